@@ -1,0 +1,1 @@
+pomona_add_module(database DEPENDS model wire absl::flat_hash_map)

@@ -1,0 +1,131 @@
+// The operations that clients submit to a router. Each gets exactly one Reply.
+#pragma once
+
+#include <tl/expected.hpp>
+#include <variant>
+
+#include "core/model/settings.h"
+#include "core/model/views.h"
+
+namespace pomona {
+
+struct PutTunnel {
+  std::string name;
+  TunnelSpec spec;
+  std::optional<std::uint64_t> expected_revision;
+};
+
+struct PatchTunnel {
+  std::string name;
+  TunnelPatch patch;
+  std::optional<std::uint64_t> expected_revision;
+};
+
+struct DeleteTunnel {
+  std::string name;
+  std::optional<std::uint64_t> expected_revision;
+};
+
+// Computes the path that PutTunnel would try first, and reserves nothing.
+struct PreviewTunnel {
+  std::string name;
+  TunnelSpec spec;
+};
+
+// Sends a probe through the label tables of a tunnel.
+struct TraceTunnel {
+  std::string name;
+};
+
+// Starts one reoptimization pass over this head-end's tunnels.
+struct ReoptimizeTunnels {};
+
+struct LinkLoad {
+  std::string link;
+  Mbps load_mbps = 0;
+};
+
+// Sets the background load of own link directions: all of `loads`, or none if one is invalid.
+struct SetLoads {
+  std::vector<LinkLoad> loads;
+  std::optional<Duration> expiry;  // After this time the loads return to 0.
+};
+
+// Saves or clears a drain of this router, or of those of its links that `drain` names.
+struct SetDrain {
+  Drain drain;
+  bool is_drained = true;
+};
+
+// Applies new settings completely, or not at all.
+struct Reconfigure {
+  RouterSettings settings;
+};
+
+// Makes a router ready without its replica quorum, from the newest state that it can reach.
+struct RecoverRequestLog {};
+
+using Command = std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel,
+                             ReoptimizeTunnels, SetLoads, SetDrain, Reconfigure, RecoverRequestLog>;
+
+struct Done {};
+
+struct TunnelResult {
+  TunnelView tunnel;
+  bool is_created = false;
+  std::vector<TunnelName> victims;  // The tunnels that this request preempted.
+};
+
+struct PathPreview {
+  std::vector<std::string> path;
+  std::uint64_t metric = 0;
+  Duration delay{};
+  bool needs_preemption = false;
+};
+
+struct TraceHop {
+  std::string router;
+  std::uint32_t in_label = 0;   // 0 at the head-end.
+  std::string out_link;         // Empty at the last router.
+  std::uint32_t out_label = 0;  // 0 at the last router.
+};
+
+struct TraceResult {
+  std::vector<TraceHop> hops;
+  bool is_complete = false;  // The probe reached the tail-end.
+};
+
+enum class ErrorCode : std::uint8_t {
+  kInvalidRequest,
+  kNotFound,
+  kRevisionMismatch,
+  kRefused,  // The command cannot be met and changed nothing. `reason` says why.
+  kLimitExceeded,
+  // After the remaining codes the outcome is unknown, and the command is safe to repeat.
+  kNotReady,
+  kTimeout,
+  kStorageFailure,
+  kUnavailable,  // Produced by clients: the router did not answer.
+};
+
+constexpr auto get_enum_names(ErrorCode /*tag*/) {
+  return std::to_array<std::string_view>({"invalid_request", "not_found", "revision_mismatch", "refused",
+                                          "limit_exceeded", "not_ready", "timeout", "storage_failure",
+                                          "unavailable"});
+}
+
+struct CommandError {
+  ErrorCode code = ErrorCode::kInvalidRequest;
+  std::string message;
+  std::optional<Reason> reason;
+  std::vector<TunnelName> blocking_tunnels;  // For Reconfigure: the tunnels that could not move.
+};
+
+using CommandResult = std::variant<Done, TunnelResult, PathPreview, TraceResult>;
+using Reply = tl::expected<CommandResult, CommandError>;
+
+inline tl::unexpected<CommandError> make_error(ErrorCode code, std::string message) {
+  return tl::unexpected(CommandError{.code = code, .message = std::move(message)});
+}
+
+}  // namespace pomona

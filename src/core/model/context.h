@@ -1,0 +1,71 @@
+// What the modules of one router share: the current time, the random source and the batch of outputs.
+#pragma once
+
+#include <random>
+#include <utility>
+
+#include "core/model/commands.h"
+#include "core/model/events.h"
+#include "core/model/storage.h"
+
+namespace pomona {
+
+struct LinkFrame {
+  LinkId link{};
+  std::string bytes;
+  // The frame only renews the lease, so a host may send it a few milliseconds late to share a wake-up.
+  bool is_keepalive = false;
+};
+
+// A replica session joins the owner of a request log with one of its replicas. The owner connects.
+struct SessionId {
+  std::string owner;
+  std::string replica;
+
+  auto operator<=>(const SessionId&) const = default;
+};
+
+struct SessionFrame {
+  SessionId session;
+  std::string bytes;
+};
+
+// The work that a host performs for a router. Frames of one connection are sent in order. A close applies to
+// the connection that exists when the batch is taken, and the host does not report it back.
+struct Output {
+  std::vector<LinkFrame> link_frames;
+  std::vector<LinkId> link_closes;
+  std::vector<SessionFrame> session_frames;
+  std::vector<SessionId> session_closes;
+  std::vector<StorageWrite> storage_writes;
+  std::vector<std::pair<RequestId, Reply>> replies;
+  std::vector<Event> events;
+  // The host starts the next slice at this time at the latest. A time in the past means that work remains.
+  TimePoint next_deadline = kNever;
+};
+
+struct Context {
+  Instant now;
+  std::mt19937_64 random;
+  Output output;
+  std::uint64_t last_storage_sequence = 0;
+
+  // Queues one atomic write. Returns the sequence that Router::handle_storage_synced later reports.
+  std::uint64_t write_storage(std::vector<StorageMutation> mutations) {
+    output.storage_writes.push_back({++last_storage_sequence, std::move(mutations)});
+    return last_storage_sequence;
+  }
+
+  void send_reply(RequestId request, Reply reply) { output.replies.emplace_back(request, std::move(reply)); }
+
+  void raise_alarm(std::string code, std::string message) {
+    output.events.emplace_back(AlarmEvent{std::move(code), std::move(message)});
+  }
+
+  // Returns a uniformly distributed duration from 0 to `maximum`.
+  Duration draw_jitter(Duration maximum) {
+    return Duration(std::uniform_int_distribution<Duration::rep>(0, maximum.count())(random));
+  }
+};
+
+}  // namespace pomona

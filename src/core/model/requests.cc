@@ -1,0 +1,106 @@
+#include "core/model/requests.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "core/model/identifiers.h"
+
+namespace pomona {
+namespace {
+
+using ErrorMessage = std::optional<std::string>;
+
+template <typename Value>
+void replace_if_given(Value& field, const std::optional<Value>& replacement) {
+  if (replacement) {
+    field = *replacement;
+  }
+}
+
+ErrorMessage find_name_error(std::string_view field, std::string_view name) {
+  if (is_valid_name(name)) {
+    return std::nullopt;
+  }
+  return fmt::format("{} \"{:.80}\" does not match {}", field, name, kNamePattern);
+}
+
+ErrorMessage find_list_error(std::string_view field, const std::vector<std::string>& names) {
+  if (names.size() > kMaxConstraintListSize) {
+    return fmt::format("{} has {} entries; the limit is {}", field, names.size(), kMaxConstraintListSize);
+  }
+  const auto invalid = std::ranges::find_if_not(names, is_valid_name);
+  return invalid == names.end() ? std::nullopt : find_name_error(field, *invalid);
+}
+
+ErrorMessage find_explicit_hop_error(std::string_view head_end, const TunnelSpec& spec) {
+  std::vector<std::string> routers;
+  std::set<std::string_view> visited{head_end};
+  for (const ExplicitHop& hop : spec.constraints.explicit_hops) {
+    if (visited.contains(spec.tail_end) || !visited.insert(hop.router).second) {
+      return fmt::format("explicit_hops visits \"{:.80}\" twice or after the tail-end", hop.router);
+    }
+    routers.push_back(hop.router);
+  }
+  return find_list_error("explicit_hops", routers);
+}
+
+ErrorMessage find_range_error(std::string_view field, std::int64_t value, std::int64_t minimum,
+                              std::int64_t maximum) {
+  if (value >= minimum && value <= maximum) {
+    return std::nullopt;
+  }
+  return fmt::format("{} is {}; expected {} to {}", field, value, minimum, maximum);
+}
+
+}  // namespace
+
+TunnelSpec apply_patch(TunnelSpec spec, const TunnelPatch& patch) {
+  replace_if_given(spec.tail_end, patch.tail_end);
+  replace_if_given(spec.bandwidth_mbps, patch.bandwidth_mbps);
+  replace_if_given(spec.priority, patch.priority);
+  replace_if_given(spec.constraints.max_delay, patch.max_delay);
+  replace_if_given(spec.constraints.max_hops, patch.max_hops);
+  replace_if_given(spec.constraints.include_admin_groups, patch.include_admin_groups);
+  replace_if_given(spec.constraints.exclude_admin_groups, patch.exclude_admin_groups);
+  replace_if_given(spec.constraints.exclude_srlgs, patch.exclude_srlgs);
+  replace_if_given(spec.constraints.explicit_hops, patch.explicit_hops);
+  replace_if_given(spec.constraints.diverse_from, patch.diverse_from);
+  replace_if_given(spec.description, patch.description);
+  return spec;
+}
+
+std::optional<std::string> find_spec_error(std::string_view head_end, std::string_view name,
+                                           const TunnelSpec& spec) {
+  const Constraints& constraints = spec.constraints;
+  if (spec.tail_end == head_end) {
+    return fmt::format("tail_end \"{}\" is the head-end itself", head_end);
+  }
+  if (!name.empty() && constraints.diverse_from == name) {
+    return fmt::format("diverse_from \"{:.80}\" is the tunnel itself", name);
+  }
+  constexpr Duration kMaxDelayBound = std::chrono::hours(1);
+  for (const ErrorMessage& error : {
+           find_name_error("name", name),
+           find_name_error("tail_end", spec.tail_end),
+           find_range_error("bandwidth_mbps", spec.bandwidth_mbps, 1, kMaxMbps),
+           find_range_error("priority", spec.priority, 0, kLowestPriority),
+           find_range_error("max_delay_us", constraints.max_delay.value_or(Duration{}).count(), 0,
+                            kMaxDelayBound.count()),
+           find_range_error("max_hops", constraints.max_hops.value_or(1), 1, kMaxHopCount),
+           find_range_error("description length in bytes", std::ssize(spec.description), 0,
+                            kMaxDescriptionBytes),
+           find_list_error("include_admin_groups", constraints.include_admin_groups),
+           find_list_error("exclude_admin_groups", constraints.exclude_admin_groups),
+           find_list_error("exclude_srlgs", constraints.exclude_srlgs),
+           find_explicit_hop_error(head_end, spec),
+       }) {
+    if (error) {
+      return error;
+    }
+  }
+  return constraints.diverse_from.empty() ? std::nullopt
+                                          : find_name_error("diverse_from", constraints.diverse_from);
+}
+
+}  // namespace pomona

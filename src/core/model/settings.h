@@ -1,0 +1,68 @@
+// The protocol's part of a router's configuration. Addresses, secrets and emulation belong to the host.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "core/model/enum_names.h"
+#include "core/model/units.h"
+
+namespace pomona {
+
+struct LinkSettings {
+  std::string name;
+  std::string neighbor;
+  Mbps capacity_mbps = 0;
+  Mbps reservable_mbps = 0;
+  std::uint32_t metric = 10;
+  Duration delay{};  // The declared one-way delay, which routers advertise.
+  std::vector<std::string> srlgs;
+  std::vector<std::string> admin_groups;
+
+  bool operator==(const LinkSettings&) const = default;
+};
+
+struct Timers {
+  Duration keepalive_interval = std::chrono::milliseconds(200);
+  Duration hold_time = std::chrono::milliseconds(800);
+  Duration bandwidth_pacing_interval = std::chrono::seconds(1);  // The longest wait of a bandwidth change.
+  Duration record_max_age = std::chrono::minutes(20);  // How long records of unreachable routers are kept.
+  Duration request_timeout = std::chrono::seconds(5);  // A request without a verdict then gets kTimeout.
+
+  bool operator==(const Timers&) const = default;
+};
+
+// The links that carry bandwidth records.
+enum class FloodingPolicy : std::uint8_t { kTree, kBiconnected, kAllLinks };
+
+constexpr auto get_enum_names(FloodingPolicy /*tag*/) {
+  return std::to_array<std::string_view>({"tree", "biconnected", "all_links"});
+}
+
+// The measures against herding. With all of them off, a head-end retries on a jittered timer from flooded
+// records alone, which is the conventional policy. See journal/restoration.md.
+struct RestorationPolicy {
+  bool feedback = true;  // Replies carry exact free bandwidth, and a head-end retries at once.
+  bool detours = true;   // A transit router routes a blocked setup around its own link.
+  bool plans = true;     // One router per SRLG plans paths that fit together.
+
+  bool operator==(const RestorationPolicy&) const = default;
+};
+
+struct RouterSettings {
+  std::string name;
+  std::vector<LinkSettings> links;
+  std::vector<std::string> replicas;  // The routers that store a copy of this router's request log.
+  Timers timers;
+  FloodingPolicy flooding = FloodingPolicy::kTree;
+  RestorationPolicy restoration;
+  std::size_t max_tunnels = 20'000;
+
+  bool operator==(const RouterSettings&) const = default;
+};
+
+// The largest frame that a router sends or accepts, on a link or on a replica session.
+inline constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 20U;
+
+}  // namespace pomona

@@ -1,0 +1,28 @@
+// The durable state of a router: a map from (table, key) to bytes. The daemon keeps it in SQLite, and the
+// simulator in memory.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace pomona {
+
+using StoredTable = std::map<std::string, std::string>;
+using StoredState = std::map<std::string, StoredTable>;
+
+struct StorageMutation {
+  std::string table;
+  std::optional<std::string> key;    // nullopt removes every row of the table.
+  std::optional<std::string> value;  // nullopt removes the row.
+};
+
+// Applied atomically, and in the order of `sequence`. Several writes may share one transaction.
+struct StorageWrite {
+  std::uint64_t sequence = 0;
+  std::vector<StorageMutation> mutations;
+};
+
+}  // namespace pomona

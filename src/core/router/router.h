@@ -1,0 +1,64 @@
+// One router: the protocol modules, connected. It does no I/O, reads no clock and starts no thread.
+//
+// A host (the daemon or the simulator) drives it in slices:
+//   1. begin_slice(now), which expires leases before any input or query is handled;
+//   2. any number of handle_*, submit_command and get_* calls;
+//   3. finish_slice(), which runs deferred work and returns what the host must do.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "core/model/context.h"
+
+namespace pomona {
+
+class Router {
+ public:
+  // `seed` determines the boot ID and every random choice, so a daemon draws a new one for each start.
+  Router(RouterSettings settings, const StoredState& stored_state, std::uint64_t seed, Instant now);
+  ~Router();
+  Router(const Router&) = delete;
+  Router& operator=(const Router&) = delete;
+
+  void begin_slice(Instant now);
+  [[nodiscard]] Output finish_slice();
+
+  // Each link is one authenticated, ordered stream of frames, opened by the end with the smaller name. A new
+  // connection replaces the previous one. A malformed frame closes its connection and raises an alarm.
+  void handle_link_connected(LinkId link);
+  void handle_link_closed(LinkId link, std::string_view cause);
+  void handle_link_frame(LinkId link, std::string_view bytes);
+  // While a connection is not writable, the router sends only keepalives on it. A new connection is writable.
+  void set_link_writable(LinkId link, bool is_writable);
+
+  // The host keeps a session open to each router of get_replica_names(), and accepts sessions from any owner.
+  void handle_session_connected(const SessionId& session);
+  void handle_session_closed(const SessionId& session);
+  void handle_session_frame(const SessionId& session, std::string_view bytes);
+  [[nodiscard]] std::vector<std::string> get_replica_names() const;
+
+  // Every write up to `sequence` is durable.
+  void handle_storage_synced(std::uint64_t sequence);
+  // The oldest unsynced write failed. The host retries it, and performs no later write before it succeeds.
+  void handle_storage_failed(std::string_view message);
+
+  // The reply leaves in the output of this slice or a later one.
+  void submit_command(RequestId request, Command command);
+
+  // Tunnel queries fail with kNotReady until the request log has caught up.
+  [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() const;
+  [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
+  [[nodiscard]] std::vector<LinkView> get_links() const;
+  [[nodiscard]] DatabaseView get_database();
+  [[nodiscard]] std::vector<RouteView> get_routes();
+  [[nodiscard]] StatusView get_status();
+  [[nodiscard]] const RouterSettings& get_settings() const;
+  [[nodiscard]] std::uint64_t get_boot_id() const;
+
+ private:
+  struct Modules;
+  std::unique_ptr<Modules> modules_;
+};
+
+}  // namespace pomona
