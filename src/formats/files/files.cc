@@ -1,0 +1,82 @@
+#include "formats/files/files.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <zlib.h>
+
+#include <memory>
+#include <system_error>
+
+namespace pomona {
+namespace {
+
+tl::unexpected<std::string> make_file_error(const std::filesystem::path& path, std::string_view cause) {
+  return tl::unexpected(fmt::format("{}: {}", path.string(), cause));
+}
+
+std::string describe_errno() {
+  return std::generic_category().message(errno);
+}
+
+// Writes `content` and closes `descriptor`. On failure errno holds the cause.
+bool write_and_close(int descriptor, std::string_view content, bool is_compressed) {
+  // The mode "T" makes zlib write the bytes as they are.
+  gzFile file = gzdopen(descriptor, is_compressed ? "wb" : "wbT");
+  if (file == nullptr) {
+    close(descriptor);
+    return false;
+  }
+  const bool is_written = gzfwrite(content.data(), 1, content.size(), file) == content.size();
+  return gzclose(file) == Z_OK && is_written;
+}
+
+}  // namespace
+
+tl::expected<std::string, std::string> read_file(const std::filesystem::path& path) {
+  const std::unique_ptr<gzFile_s, decltype(&gzclose)> file(gzopen(path.c_str(), "rbe"), &gzclose);
+  if (!file) {
+    return make_file_error(path, describe_errno());
+  }
+  constexpr unsigned kChunkBytes = 1U << 16U;
+  std::string content;
+  int byte_count = 0;
+  do {
+    const std::size_t offset = content.size();
+    content.resize(offset + kChunkBytes);
+    byte_count = gzread(file.get(), content.data() + offset, kChunkBytes);
+    content.resize(offset + std::max(byte_count, 0));
+    if (content.size() > kMaxInputFileBytes) {
+      return make_file_error(
+          path, fmt::format("the content exceeds the limit of {} MiB", kMaxInputFileBytes >> 20U));
+    }
+  } while (byte_count > 0);
+  // A truncated gzip stream ends like a complete one, and only gzerror tells them apart.
+  int error_code = Z_OK;
+  const char* message_with_path = gzerror(file.get(), &error_code);
+  if (error_code != Z_OK) {
+    return tl::unexpected<std::string>(message_with_path);
+  }
+  return content;
+}
+
+tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
+                                           FileAccess access) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);  // The mode is 0600.
+  if (descriptor < 0) {
+    return make_file_error(path, describe_errno());
+  }
+  constexpr mode_t kSharedMode = 0644;
+  if (!write_and_close(descriptor, content, path.extension() == ".gz") ||
+      (access == FileAccess::kShared && chmod(temporary_path.c_str(), kSharedMode) != 0) ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    const std::string cause = describe_errno();
+    unlink(temporary_path.c_str());
+    return make_file_error(path, cause);
+  }
+  return {};
+}
+
+}  // namespace pomona

@@ -1,0 +1,27 @@
+// Whole-file input and output. Every error message starts with the path.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+
+namespace pomona {
+
+inline constexpr std::size_t kMaxInputFileBytes = std::size_t{256} << 20U;
+
+// Returns the content of `path`, decompressed if it is in gzip format. Content of more than
+// kMaxInputFileBytes is refused.
+tl::expected<std::string, std::string> read_file(const std::filesystem::path& path);
+
+enum class FileAccess : std::uint8_t {
+  kShared,     // Mode 0644.
+  kOwnerOnly,  // Mode 0600, for secrets.
+};
+
+// Replaces `path` atomically: a reader sees the old content or the new one. The content is compressed if
+// `path` ends in ".gz". It is not synced to the disk.
+tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
+                                           FileAccess access = FileAccess::kShared);
+
+}  // namespace pomona

@@ -1,0 +1,1 @@
+pomona_add_module(placement DEPENDS model workload)

@@ -1,0 +1,79 @@
+#include "formats/units/quantities.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <cmath>
+#include <regex>
+
+namespace pomona {
+namespace {
+
+// Parses `number`, which may have a decimal point or comma, and requires `number * scale` to be whole.
+tl::expected<std::int64_t, std::string> parse_scaled_number(std::string_view text, std::string number,
+                                                            double scale) {
+  static const std::regex ambiguous_pattern(R"(-?[1-9]\d{0,2}[.,]\d{3})");
+  if (std::regex_match(number, ambiguous_pattern)) {
+    return tl::unexpected(fmt::format(
+        "\"{:.80}\" is ambiguous: its separator may mark decimals or thousands; write it without one", text));
+  }
+  std::ranges::replace(number, ',', '.');
+  constexpr double kMaxExactValue = 1e15;
+  constexpr double kTolerance = 1e-6;
+  double value = 0;
+  if (!absl::SimpleAtod(number, &value) || !(std::abs(value * scale) <= kMaxExactValue)) {
+    return tl::unexpected(fmt::format("\"{:.80}\" is not a number of at most 15 digits", text));
+  }
+  if (std::abs(value * scale - std::round(value * scale)) > kTolerance) {
+    return tl::unexpected(fmt::format("\"{:.80}\" has a fraction; expected a whole number", text));
+  }
+  return std::llround(value * scale);
+}
+
+std::optional<std::int64_t> parse_plain_integer(std::string_view text) {
+  std::int64_t value = 0;
+  return absl::SimpleAtoi(std::string(text), &value) ? std::optional(value) : std::nullopt;
+}
+
+// std::regex recurses once for each character, so longer text must not reach it.
+constexpr std::size_t kMaxQuantityLength = 64;
+
+tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text) {
+  // "B" would mean bytes, so the unit's "b" is case-sensitive.
+  static const std::regex pattern(
+      R"(\s*(-?[\d.,]+(?:[eE]\+?\d+)?)\s*(?:([MGTmgt])(?:b|bit|bps|b/s|bit/s)?)?\s*)");
+  const std::string input(text);
+  std::smatch match;
+  if (text.size() > kMaxQuantityLength || !std::regex_match(input, match, pattern)) {
+    return tl::unexpected(fmt::format(
+        "\"{:.80}\" is not a bandwidth; expected Mbit/s or a number with a unit, such as 500M or 2.5G",
+        text));
+  }
+  const std::string prefix = absl::AsciiStrToUpper(match.str(2));
+  const double scale = prefix == "T" ? 1e6 : prefix == "G" ? 1e3 : 1;
+  return parse_scaled_number(text, match.str(1), scale);
+}
+
+}  // namespace
+
+tl::expected<std::int64_t, std::string> parse_whole_number(std::string_view text) {
+  if (const auto value = parse_plain_integer(text)) {
+    return *value;
+  }
+  if (text.size() > kMaxQuantityLength) {
+    return tl::unexpected(fmt::format("\"{:.80}\" is not a number", text));
+  }
+  return parse_scaled_number(text, std::string(text), 1);
+}
+
+tl::expected<Mbps, std::string> parse_bandwidth(std::string_view text) {
+  const auto plain_value = parse_plain_integer(text);
+  auto value = plain_value ? *plain_value : parse_bandwidth_with_unit(text);
+  if (value && (*value < 0 || *value > kMaxMbps)) {
+    return tl::unexpected(fmt::format("\"{:.80}\" is outside the range of 0 to {} Mbit/s", text, kMaxMbps));
+  }
+  return value;
+}
+
+}  // namespace pomona

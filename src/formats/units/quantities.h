@@ -1,0 +1,21 @@
+// Numbers as people type them on a command line or in a spreadsheet.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+
+#include "core/model/units.h"
+
+namespace pomona {
+
+// Parses a whole number such as "2500" or "2500.0". A number such as "2,500" or "2.500" is refused, because
+// its separator may mark decimals or thousands.
+tl::expected<std::int64_t, std::string> parse_whole_number(std::string_view text);
+
+// Parses a bandwidth from 0 to kMaxMbps, such as "500", "500M", "2.5G" or "10 Gbit/s". Without a unit the
+// number is in Mbit/s. The result must be a whole number of Mbit/s.
+tl::expected<Mbps, std::string> parse_bandwidth(std::string_view text);
+
+}  // namespace pomona

@@ -1,0 +1,38 @@
+// The rows of tunnels.csv (docs/workloads.md).
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "core/model/requests.h"
+
+namespace pomona {
+
+struct TunnelRequest {
+  std::string name;
+  std::string head_end;
+  TunnelSpec spec;
+
+  bool operator==(const TunnelRequest&) const = default;
+};
+
+// A request with the row of the spreadsheet that it came from, counted from 1.
+struct TunnelRow {
+  std::size_t row_number = 0;
+  TunnelRequest request;
+};
+
+// Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
+tl::expected<std::vector<TunnelRow>, std::string> parse_tunnel_rows(std::string_view text);
+
+// `path` may be gzip-compressed. An error names the file and the row.
+tl::expected<std::vector<TunnelRow>, std::string> read_tunnel_rows(const std::filesystem::path& path);
+
+// Returns the text of tunnels.csv. An optional column appears only if a request uses it.
+std::string format_tunnel_requests(std::span<const TunnelRequest> requests);
+
+}  // namespace pomona
