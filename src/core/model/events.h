@@ -66,6 +66,13 @@ struct AlarmEvent {
 
 using Event = std::variant<TunnelEvent, LedgerEvent, AdjacencyEvent, CongestionEvent, AlarmEvent>;
 
+// The alternatives of Event, in the same order.
+enum class EventKind : std::uint8_t { kTunnel, kLedger, kAdjacency, kCongestion, kAlarm };
+
+constexpr auto get_enum_names(EventKind /*tag*/) {
+  return std::to_array<std::string_view>({"tunnel", "ledger", "adjacency", "congestion", "alarm"});
+}
+
 // An event as a host publishes it. `number` counts from 1 in each boot.
 struct RecordedEvent {
   std::uint64_t number = 0;
@@ -77,6 +84,7 @@ struct RecordedEvent {
 struct EventPage {
   std::uint64_t boot_id = 0;
   std::uint64_t missed_count = 0;  // Events after N that the bounded buffer has already dropped.
+  std::uint64_t last_number = 0;   // The N of the next query.
   std::vector<RecordedEvent> events;
 };
 

@@ -1,0 +1,1 @@
+pomona_add_module(http DEPENDS model PRIVATE_DEPENDS api Boost::headers)

@@ -1,0 +1,36 @@
+// What the HTTP server needs from the daemon. Every call is made on the event-loop thread, outside the
+// daemon's own handlers, so an implementation begins a slice (which expires leases) before it touches the
+// router.
+#pragma once
+
+#include <functional>
+
+#include "core/model/commands.h"
+#include "core/model/emulation_state.h"
+
+namespace pomona {
+
+class ApiBackend {
+ public:
+  // Called exactly once, before or after the call that received it returns. It never calls the backend.
+  using ReplyHandler = std::function<void(Reply)>;
+
+  virtual ~ApiBackend() = default;
+
+  // A batch makes many of these calls in a row, so the slice should end later, not inside each call.
+  virtual void submit_command(Command command, ReplyHandler handle_reply) = 0;
+  // Reads the configuration file again. An invalid file gives kInvalidRequest, and changes nothing.
+  virtual void reload_configuration(ReplyHandler handle_reply) = 0;
+  // Applies all of `changes` or none: kNotFound for an unknown link, kRefused if emulation is not enabled.
+  virtual Reply set_emulation(const std::vector<LinkEmulation>& changes) = 0;
+
+  virtual tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() = 0;
+  virtual tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) = 0;
+  virtual std::vector<LinkView> get_links() = 0;
+  virtual DatabaseView get_database() = 0;
+  virtual std::vector<RouteView> get_routes() = 0;
+  // The daemon may add counters of its own. /metrics exports each as pomona_NAME_total.
+  virtual StatusView get_status() = 0;
+};
+
+}  // namespace pomona

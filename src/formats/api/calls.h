@@ -1,0 +1,59 @@
+// The calls of the HTTP API as a client makes them: a request, and how to decode its response.
+#pragma once
+
+#include <functional>
+
+#include "core/model/commands.h"
+#include "core/model/emulation_state.h"
+#include "core/model/events.h"
+
+namespace pomona {
+
+template <typename Value>
+using ApiResult = tl::expected<Value, CommandError>;
+
+struct ApiRequest {
+  std::string method;
+  std::string target;
+  std::string body;
+  std::optional<std::uint64_t> expected_revision;  // Sent as If-Match.
+};
+
+struct ApiResponse {
+  unsigned status = 0;
+  std::string body;
+};
+
+template <typename Value>
+struct ApiCall {
+  ApiRequest request;
+  ApiResult<Value> (*decode_response)(const ApiResponse&) = nullptr;
+};
+
+struct EventQuery {
+  std::uint64_t after = 0;
+  std::vector<EventKind> kinds;  // Empty selects every kind.
+};
+
+// Reconfigure becomes a reload: the router reads its own configuration file, and `settings` is not sent.
+ApiCall<CommandResult> make_command_call(const Command& command);
+ApiCall<CommandResult> make_reload_call();
+// Applies all of `changes` in one step.
+ApiCall<CommandResult> make_emulation_call(const std::vector<LinkEmulation>& changes);
+
+ApiCall<StatusView> make_status_call();
+ApiCall<std::vector<TunnelView>> make_tunnels_call();
+ApiCall<TunnelView> make_tunnel_call(std::string_view name);
+// Without reservations the response is small, and LinkView::reservations is empty.
+ApiCall<std::vector<LinkView>> make_links_call(bool includes_reservations = true);
+// A non-empty `origin` selects the records and the link directions of that router.
+ApiCall<DatabaseView> make_database_call(std::string_view origin = {});
+ApiCall<std::vector<RouteView>> make_routes_call();
+ApiCall<std::vector<Drain>> make_drains_call();
+ApiCall<EventPage> make_events_call(const EventQuery& query);
+
+// The responses of these two calls are streams of JSON lines.
+ApiRequest make_batch_request(const std::vector<PutTunnel>& tunnels);
+ApiRequest make_follow_request(const EventQuery& query, std::chrono::milliseconds batching_interval);
+
+}  // namespace pomona

@@ -1,0 +1,32 @@
+// The JSON forms of the model's types. docs/openapi.yaml describes them.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+
+namespace pomona {
+
+using Json = nlohmann::json;
+
+// A value read from untrusted text, or a message that names the invalid field.
+template <typename Value>
+using Decoded = tl::expected<Value, std::string>;
+
+// Refuses invalid syntax and nesting deeper than any document of this project has.
+Decoded<Json> parse_json(std::string_view text);
+
+// Replaces invalid UTF-8 instead of throwing. A negative `indent` gives one line.
+std::string format_json(const Json& json, int indent = -1);
+
+// Value is a view, a result, a request or an event of core/model, or a vector of one; json.cc lists them.
+template <typename Value>
+Json encode_json(const Value& value);
+
+// Request types refuse unknown fields. Response types ignore them, so that a client can talk to a newer
+// router.
+template <typename Value>
+Decoded<Value> decode_json(const Json& json);
+
+}  // namespace pomona
