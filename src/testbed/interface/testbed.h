@@ -1,0 +1,54 @@
+// A running network that a workload can act on: real processes in the lab, or virtual time in the simulator.
+// The driver knows only this interface, so both produce the same report by the same method.
+#pragma once
+
+#include "formats/workload/workload.h"
+#include "testbed/interface/router_access.h"
+
+namespace pomona {
+
+using ReplyHandler = std::function<void(Reply)>;
+
+// Receives the index of a request in its batch, and its reply.
+using BatchReplyHandler = std::function<void(std::size_t, Reply)>;
+
+// Receives an error message if the action could not be applied.
+using ActionHandler = std::function<void(tl::expected<void, std::string>)>;
+
+struct TestbedProperties {
+  bool is_simulated = false;   // Queries take no time and disturb no measurement.
+  bool has_link_delay = true;  // false: the emulation ignores the links' declared delay.
+  std::size_t core_count = 0;
+  Duration max_clock_skew{};  // Between any router's event timestamps and RouterAccess::get_time.
+};
+
+// Of the routers on this machine. A simulator reports zeros.
+struct ResourceUsage {
+  Duration cpu_time{};  // Since the testbed started, including processes that have exited.
+  std::size_t process_count = 0;
+  std::uint64_t pss_bytes = 0;  // Summed over `process_count` processes.
+  std::uint64_t disk_bytes = 0;
+};
+
+class Testbed : public RouterAccess {
+ public:
+  [[nodiscard]] virtual TestbedProperties get_properties() const = 0;
+
+  // Sends the command now, however many are outstanding. If the router is dead, dies or stays silent until
+  // the implementation's timeout, the reply is kUnavailable. That timeout exceeds Timers::request_timeout.
+  virtual void submit_command(const std::string& router, Command command, ReplyHandler handler) = 0;
+
+  // Submits the requests in order, as one call. `handler` runs once for each.
+  virtual void submit_batch(const std::string& router, std::vector<PutTunnel> requests,
+                            BatchReplyHandler handler) = 0;
+
+  // Starts a cut, a repair, a load or a process action; tunnel requests and drains are commands. Actions on
+  // one router take effect in the order of the calls, and cuts and loads outlast a router's restart or pause.
+  // `handler` runs once this one has: every link end has its new state, or the process has exited or spawned.
+  virtual void apply_action(const WorkloadAction& action, ActionHandler handler) = 0;
+
+  // May block for a long time, so the driver calls it outside its measurements.
+  [[nodiscard]] virtual ResourceUsage measure_resources() = 0;
+};
+
+}  // namespace pomona
