@@ -4,7 +4,9 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
+#include <optional>
 #include <regex>
 
 namespace pomona {
