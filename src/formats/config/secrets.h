@@ -1,0 +1,34 @@
+// Secret files: network keys and API tokens. A file lists one value a line, so that an old and a new value
+// can be valid together during a rotation. No error message contains a value.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "formats/config/router_config.h"
+
+namespace pomona {
+
+inline constexpr std::size_t kMinSecretLength = 16;
+
+struct Secrets {
+  std::vector<std::string> network_keys;
+  std::vector<std::string> admin_tokens;
+  std::vector<std::string> read_only_tokens;
+};
+
+// Reads the secret files that `config` names.
+tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config);
+
+// Returns at least one value. Skips empty lines and # comments, and refuses a mode wider than 0600.
+tl::expected<std::vector<std::string>, std::string> read_secret_file(const std::filesystem::path& file);
+// Replaces `file` atomically, with mode 0600.
+tl::expected<void, std::string> write_secret_file(const std::vector<std::string>& values,
+                                                  const std::filesystem::path& file);
+
+// Returns 256 random bits as hexadecimal digits.
+std::string generate_secret();
+
+}  // namespace pomona
