@@ -9,10 +9,15 @@
 #include <optional>
 #include <string>
 
+#include "core/model/emulation_state.h"
 #include "core/model/units.h"
-#include "emulation/emulation_state.h"
 
 namespace pomona {
+
+// A connection needs both directions, so a cut end neither opens nor accepts one.
+constexpr bool can_connect(EmulationState state) {
+  return state == EmulationState::kUp;
+}
 
 class DelayLine {
  public:

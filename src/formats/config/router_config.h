@@ -7,8 +7,8 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "core/model/emulation_state.h"
 #include "core/model/settings.h"
-#include "emulation/emulation_state.h"
 #include "formats/config/endpoint.h"
 
 namespace pomona {
@@ -36,10 +36,10 @@ struct ApiConfig {
 };
 
 struct HostLimits {
-  std::size_t max_body_bytes = std::size_t{8} << 20U;
+  std::size_t max_body_bytes = std::size_t{4} << 20U;
   std::size_t max_api_connections = 256;
   std::size_t max_unauthenticated_connections = 256;  // Link and replica connections in their handshake.
-  std::size_t max_buffered_events = 16'384;
+  std::size_t max_event_bytes = std::size_t{2} << 20U;
 
   bool operator==(const HostLimits&) const = default;
 };
