@@ -10,10 +10,12 @@
 #include <array>
 #include <limits>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "core/model/identifiers.h"
+#include "core/model/settings.h"
 #include "core/model/units.h"
 
 namespace pomona {
@@ -46,12 +48,43 @@ struct EdgeDetails {
   std::int32_t reservable_mbps = 0;
   std::int32_t load_mbps = 0;
   std::array<std::int32_t, kPriorityCount> unreserved_mbps{};
+  bool is_drained_by_owner = false;
 };
 
+// A router that has a record, or that another router's record names as a neighbor.
 struct Node {
   RouterId id{};
   std::vector<EdgeIndex> out_edges;  // Every configured link, usable or not, in the order of the record.
   bool is_drained = false;           // The router is a last resort for transit.
+};
+
+// One link direction, as its owner's topology record lists it.
+struct AdvertisedLink {
+  LinkSettings settings;
+  std::uint64_t adjacency_id = 0;  // 0 while the link is down.
+  bool is_drained = false;
+
+  bool operator==(const AdvertisedLink&) const = default;
+};
+
+// One link direction, as its owner's bandwidth record lists it.
+struct LinkBandwidth {
+  std::array<Mbps, kPriorityCount> unreserved_mbps{};
+  Mbps load_mbps = 0;
+
+  bool operator==(const LinkBandwidth&) const = default;
+};
+
+// What changed since the last Graph::take_changes. An edge may be listed more than once, and as both lost and
+// gained. A lost edge keeps its index and link ID until the graph changes after that call, even if removed.
+struct GraphChanges {
+  std::vector<EdgeIndex> lost_edges;      // Stopped being usable, or changed their adjacency ID.
+  std::vector<EdgeIndex> gained_edges;    // Became usable.
+  std::vector<EdgeIndex> relieved_edges;  // Their load fell.
+  bool has_bandwidth_increase = false;
+  bool has_set_drain = false;
+  bool has_cleared_drain = false;
+  bool has_attribute_change = false;  // The metric, delay, capacity or groups of a usable edge.
 };
 
 class Graph {
@@ -75,12 +108,58 @@ class Graph {
   // Changes when a node or an edge is added or removed, or a metric or a delay changes.
   [[nodiscard]] std::uint64_t get_structure_version() const { return structure_version_; }
 
+  // Changes when an edge becomes or stops being usable, or the metric of a usable edge changes.
+  [[nodiscard]] std::uint64_t get_routing_version() const { return routing_version_; }
+
+  // Replaces the links of the router `name`, in place. `links` has no two entries of one name. A new edge, or
+  // one whose reservable bandwidth changed, has nothing reserved until the next set_bandwidth.
+  NodeIndex set_router(std::string_view name, std::span<const AdvertisedLink> links, bool is_drained = false);
+  void remove_router(NodeIndex node);
+  void set_bandwidth(EdgeIndex edge, const LinkBandwidth& bandwidth);
+  GraphChanges take_changes();
+
  private:
+  // The variable-length fields of a node and its edges, packed so that an edge owns no allocation.
+  struct NodeLabels {
+    std::string names;  // The router's name, then the name of each link.
+    std::vector<GroupId> groups;
+    std::uint32_t reference_count = 0;  // One for the node's own record, and one for each edge to it.
+    std::uint8_t name_length = 0;
+    bool has_record = false;
+  };
+
+  struct EdgeLabels {
+    std::uint32_t name_offset = 0;
+    std::uint32_t group_offset = 0;
+    std::uint8_t name_length = 0;
+    std::uint8_t srlg_count = 0;
+    std::uint8_t admin_group_count = 0;
+  };
+
+  NodeIndex find_or_add_node(std::string_view name);
+  void release_node(NodeIndex node);
+  EdgeIndex find_or_add_edge(NodeIndex from, const LinkSettings& settings);
+  void remove_edge(EdgeIndex edge);
+  void update_attributes(EdgeIndex edge, const LinkSettings& settings);
+  void update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels);
+  void update_state(EdgeIndex edge, const AdvertisedLink& link);
+  void set_usable(EdgeIndex edge, bool is_usable);
+  void set_drain_flag(bool& flag, bool is_drained);
+
   std::vector<Node> nodes_;
+  std::vector<NodeLabels> node_labels_;
   std::vector<Edge> edges_;
   std::vector<EdgeDetails> details_;
+  std::vector<EdgeLabels> edge_labels_;
   absl::flat_hash_map<RouterId, NodeIndex> node_indexes_;
+  // A removed index becomes free in take_changes, so that GraphChanges never names a reused index.
+  std::vector<NodeIndex> removed_nodes_;
+  std::vector<EdgeIndex> removed_edges_;
+  std::vector<NodeIndex> free_nodes_;
+  std::vector<EdgeIndex> free_edges_;
+  GraphChanges changes_;
   std::uint64_t structure_version_ = 0;
+  std::uint64_t routing_version_ = 0;
 };
 
 }  // namespace pomona

@@ -4,33 +4,16 @@
 
 #include <set>
 
-#include "core/model/identifiers.h"
+#include "core/model/field_checks.h"
 
 namespace pomona {
 namespace {
-
-using ErrorMessage = std::optional<std::string>;
 
 template <typename Value>
 void replace_if_given(Value& field, const std::optional<Value>& replacement) {
   if (replacement) {
     field = *replacement;
   }
-}
-
-ErrorMessage find_name_error(std::string_view field, std::string_view name) {
-  if (is_valid_name(name)) {
-    return std::nullopt;
-  }
-  return fmt::format("{} \"{:.80}\" does not match {}", field, name, kNamePattern);
-}
-
-ErrorMessage find_list_error(std::string_view field, const std::vector<std::string>& names) {
-  if (names.size() > kMaxConstraintListSize) {
-    return fmt::format("{} has {} entries; the limit is {}", field, names.size(), kMaxConstraintListSize);
-  }
-  const auto invalid = std::ranges::find_if_not(names, is_valid_name);
-  return invalid == names.end() ? std::nullopt : find_name_error(field, *invalid);
 }
 
 ErrorMessage find_explicit_hop_error(std::string_view head_end, const TunnelSpec& spec) {
@@ -42,15 +25,7 @@ ErrorMessage find_explicit_hop_error(std::string_view head_end, const TunnelSpec
     }
     routers.push_back(hop.router);
   }
-  return find_list_error("explicit_hops", routers);
-}
-
-ErrorMessage find_range_error(std::string_view field, std::int64_t value, std::int64_t minimum,
-                              std::int64_t maximum) {
-  if (value >= minimum && value <= maximum) {
-    return std::nullopt;
-  }
-  return fmt::format("{} is {}; expected {} to {}", field, value, minimum, maximum);
+  return find_list_error("explicit_hops", routers, kMaxConstraintListSize);
 }
 
 }  // namespace
@@ -90,9 +65,9 @@ std::optional<std::string> find_spec_error(std::string_view head_end, std::strin
            find_range_error("max_hops", constraints.max_hops.value_or(1), 1, kMaxHopCount),
            find_range_error("description length in bytes", std::ssize(spec.description), 0,
                             kMaxDescriptionBytes),
-           find_list_error("include_admin_groups", constraints.include_admin_groups),
-           find_list_error("exclude_admin_groups", constraints.exclude_admin_groups),
-           find_list_error("exclude_srlgs", constraints.exclude_srlgs),
+           find_list_error("include_admin_groups", constraints.include_admin_groups, kMaxConstraintListSize),
+           find_list_error("exclude_admin_groups", constraints.exclude_admin_groups, kMaxConstraintListSize),
+           find_list_error("exclude_srlgs", constraints.exclude_srlgs, kMaxConstraintListSize),
            find_explicit_hop_error(head_end, spec),
        }) {
     if (error) {

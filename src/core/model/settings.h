@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -64,5 +65,16 @@ struct RouterSettings {
 
 // The largest frame that a router sends or accepts, on a link or on a replica session.
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 20U;
+
+inline constexpr std::size_t kMaxLinkCount = 256;      // For each router.
+inline constexpr std::size_t kMaxLinkGroupCount = 64;  // For each of a link's `srlgs` and `admin_groups`.
+inline constexpr std::size_t kMaxTopologyRecordBytes = std::size_t{128} << 10U;
+
+// Returns a message that names the first invalid field of a link of `router`, or nullopt.
+std::optional<std::string> find_link_error(std::string_view router, const LinkSettings& link);
+
+// Returns a message that names the first invalid field, or nullopt. Timers and delays are invalid if a lease
+// could expire on a healthy link, or if a failure could stay unreported for more than 2 s.
+std::optional<std::string> find_settings_error(const RouterSettings& settings);
 
 }  // namespace pomona

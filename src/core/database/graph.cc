@@ -1,0 +1,270 @@
+#include "core/database/graph.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/model/congestion_threshold.h"
+
+namespace pomona {
+namespace {
+
+// Every bandwidth in the graph is within kMaxMbps of 0.
+std::int32_t narrow_mbps(Mbps value) {
+  return static_cast<std::int32_t>(value);
+}
+
+std::int32_t compute_congestion_offset(const EdgeDetails& details) {
+  return narrow_mbps(compute_congestion_threshold(details.capacity_mbps, details.reservable_mbps) -
+                     details.load_mbps - details.reservable_mbps);
+}
+
+// Returns a free index, or `size` if the arrays must grow.
+std::uint32_t take_index(std::vector<std::uint32_t>& free_indexes, std::size_t size) {
+  if (free_indexes.empty()) {
+    return static_cast<std::uint32_t>(size);
+  }
+  const std::uint32_t index = free_indexes.back();
+  free_indexes.pop_back();
+  return index;
+}
+
+template <typename Element>
+void reset_element(std::vector<Element>& elements, std::size_t index, Element element) {
+  elements.resize(std::max(elements.size(), index + 1));
+  elements[index] = std::move(element);
+}
+
+void move_indexes(std::vector<std::uint32_t>& source, std::vector<std::uint32_t>& target) {
+  target.insert(target.end(), source.begin(), source.end());
+  source.clear();
+}
+
+}  // namespace
+
+NodeIndex Graph::find_node(RouterId router) const {
+  const auto entry = node_indexes_.find(router);
+  return entry == node_indexes_.end() ? kNoNode : entry->second;
+}
+
+EdgeIndex Graph::find_edge(NodeIndex from, LinkId link) const {
+  if (from == kNoNode) {
+    return kNoEdge;
+  }
+  const std::vector<EdgeIndex>& edges = nodes_[from].out_edges;
+  const auto match = std::ranges::find(edges, link, [this](EdgeIndex edge) { return details_[edge].link; });
+  return match == edges.end() ? kNoEdge : *match;
+}
+
+std::string_view Graph::get_router_name(NodeIndex node) const {
+  return std::string_view(node_labels_[node].names).substr(0, node_labels_[node].name_length);
+}
+
+std::string_view Graph::get_link_name(EdgeIndex edge) const {
+  const EdgeLabels& labels = edge_labels_[edge];
+  return std::string_view(node_labels_[edges_[edge].from].names)
+      .substr(labels.name_offset, labels.name_length);
+}
+
+std::span<const GroupId> Graph::get_srlgs(EdgeIndex edge) const {
+  const EdgeLabels& labels = edge_labels_[edge];
+  return std::span(node_labels_[edges_[edge].from].groups).subspan(labels.group_offset, labels.srlg_count);
+}
+
+std::span<const GroupId> Graph::get_admin_groups(EdgeIndex edge) const {
+  const EdgeLabels& labels = edge_labels_[edge];
+  return std::span(node_labels_[edges_[edge].from].groups)
+      .subspan(labels.group_offset + labels.srlg_count, labels.admin_group_count);
+}
+
+NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLink> links, bool is_drained) {
+  const NodeIndex node = find_or_add_node(name);
+  if (!std::exchange(node_labels_[node].has_record, true)) {
+    ++node_labels_[node].reference_count;
+  }
+  set_drain_flag(nodes_[node].is_drained, is_drained);
+
+  std::vector<EdgeIndex> edges;
+  edges.reserve(links.size());
+  for (const AdvertisedLink& link : links) {
+    edges.push_back(find_or_add_edge(node, link.settings));
+  }
+  if (edges != nodes_[node].out_edges) {
+    for (const EdgeIndex old_edge : std::exchange(nodes_[node].out_edges, edges)) {
+      if (std::ranges::find(edges, old_edge) == edges.end()) {
+        remove_edge(old_edge);
+      }
+    }
+  }
+
+  NodeLabels new_labels{.names = std::string(name)};
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    update_labels(edges[index], links[index].settings, new_labels);
+    update_attributes(edges[index], links[index].settings);
+    update_state(edges[index], links[index]);
+  }
+  // A copy reuses the old allocation, or makes one without spare capacity.
+  node_labels_[node].names = new_labels.names;
+  node_labels_[node].groups = new_labels.groups;
+  return node;
+}
+
+void Graph::remove_router(NodeIndex node) {
+  for (const EdgeIndex edge : std::exchange(nodes_[node].out_edges, {})) {
+    remove_edge(edge);
+  }
+  nodes_[node].is_drained = false;
+  if (std::exchange(node_labels_[node].has_record, false)) {
+    release_node(node);
+  }
+}
+
+void Graph::set_bandwidth(EdgeIndex edge, const LinkBandwidth& bandwidth) {
+  EdgeDetails& details = details_[edge];
+  for (std::size_t priority = 0; priority < kPriorityCount; ++priority) {
+    const std::int32_t unreserved_mbps = narrow_mbps(bandwidth.unreserved_mbps[priority]);
+    changes_.has_bandwidth_increase |= unreserved_mbps > details.unreserved_mbps[priority];
+    details.unreserved_mbps[priority] = unreserved_mbps;
+  }
+  if (bandwidth.load_mbps < details.load_mbps) {
+    changes_.relieved_edges.push_back(edge);
+  }
+  details.load_mbps = narrow_mbps(bandwidth.load_mbps);
+  edges_[edge].free_mbps = details.unreserved_mbps[kLowestPriority];
+  edges_[edge].congestion_offset_mbps = compute_congestion_offset(details);
+}
+
+GraphChanges Graph::take_changes() {
+  move_indexes(removed_nodes_, free_nodes_);
+  move_indexes(removed_edges_, free_edges_);
+  return std::exchange(changes_, {});
+}
+
+NodeIndex Graph::find_or_add_node(std::string_view name) {
+  const RouterId router = make_router_id(name);
+  const auto [entry, is_new] = node_indexes_.try_emplace(router);
+  if (is_new) {
+    entry->second = take_index(free_nodes_, nodes_.size());
+    reset_element(nodes_, entry->second, {.id = router});
+    reset_element(node_labels_, entry->second,
+                  {.names = std::string(name), .name_length = static_cast<std::uint8_t>(name.size())});
+    ++structure_version_;
+  }
+  return entry->second;
+}
+
+void Graph::release_node(NodeIndex node) {
+  if (--node_labels_[node].reference_count == 0) {
+    node_indexes_.erase(nodes_[node].id);
+    removed_nodes_.push_back(node);
+    ++structure_version_;
+  }
+}
+
+EdgeIndex Graph::find_or_add_edge(NodeIndex from, const LinkSettings& settings) {
+  const LinkId link = make_link_id(settings.name);
+  const EdgeIndex existing = find_edge(from, link);
+  if (existing != kNoEdge && get_router_name(edges_[existing].to) == settings.neighbor) {
+    return existing;
+  }
+  const NodeIndex to = find_or_add_node(settings.neighbor);
+  ++node_labels_[to].reference_count;
+  const EdgeIndex edge = take_index(free_edges_, edges_.size());
+  reset_element(edges_, edge, {.from = from, .to = to});
+  reset_element(details_, edge, {.link = link});
+  reset_element(edge_labels_, edge, {});
+  if (const EdgeIndex reverse = find_edge(to, link); reverse != kNoEdge && edges_[reverse].to == from) {
+    edges_[edge].reverse = reverse;
+    edges_[reverse].reverse = edge;
+  }
+  ++structure_version_;
+  return edge;
+}
+
+void Graph::remove_edge(EdgeIndex edge) {
+  set_usable(edge, false);
+  if (const EdgeIndex reverse = std::exchange(edges_[edge].reverse, kNoEdge); reverse != kNoEdge) {
+    edges_[reverse].reverse = kNoEdge;
+    edges_[reverse].is_drained = details_[reverse].is_drained_by_owner;
+  }
+  details_[edge].adjacency_id = 0;
+  edge_labels_[edge] = {};
+  release_node(edges_[edge].to);
+  removed_edges_.push_back(edge);
+  ++structure_version_;
+}
+
+void Graph::update_attributes(EdgeIndex edge, const LinkSettings& settings) {
+  Edge& fields = edges_[edge];
+  EdgeDetails& details = details_[edge];
+  const auto delay_us = static_cast<std::uint32_t>(settings.delay.count());
+  if (fields.metric != settings.metric || fields.delay_us != delay_us) {
+    changes_.has_attribute_change |= fields.is_usable;
+    routing_version_ += fields.is_usable && fields.metric != settings.metric ? 1 : 0;
+    ++structure_version_;
+    fields.metric = settings.metric;
+    fields.delay_us = delay_us;
+  }
+  if (details.capacity_mbps == settings.capacity_mbps &&
+      details.reservable_mbps == settings.reservable_mbps) {
+    return;
+  }
+  changes_.has_attribute_change |= fields.is_usable;
+  if (details.reservable_mbps != settings.reservable_mbps) {
+    changes_.has_bandwidth_increase |= settings.reservable_mbps > details.reservable_mbps;
+    fields.free_mbps = details.reservable_mbps = narrow_mbps(settings.reservable_mbps);
+    details.unreserved_mbps.fill(details.reservable_mbps);
+  }
+  details.capacity_mbps = narrow_mbps(settings.capacity_mbps);
+  fields.congestion_offset_mbps = compute_congestion_offset(details);
+}
+
+void Graph::update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels) {
+  const EdgeLabels labels{.name_offset = static_cast<std::uint32_t>(new_labels.names.size()),
+                          .group_offset = static_cast<std::uint32_t>(new_labels.groups.size()),
+                          .name_length = static_cast<std::uint8_t>(settings.name.size()),
+                          .srlg_count = static_cast<std::uint8_t>(settings.srlgs.size()),
+                          .admin_group_count = static_cast<std::uint8_t>(settings.admin_groups.size())};
+  new_labels.names += settings.name;
+  std::ranges::transform(settings.srlgs, std::back_inserter(new_labels.groups), make_group_id);
+  std::ranges::transform(settings.admin_groups, std::back_inserter(new_labels.groups), make_group_id);
+
+  const auto groups = std::span(new_labels.groups).subspan(labels.group_offset);
+  changes_.has_attribute_change |=
+      edges_[edge].is_usable &&
+      !(std::ranges::equal(get_srlgs(edge), groups.first(labels.srlg_count)) &&
+        std::ranges::equal(get_admin_groups(edge), groups.subspan(labels.srlg_count)));
+  edge_labels_[edge] = labels;
+}
+
+void Graph::update_state(EdgeIndex edge, const AdvertisedLink& link) {
+  if (std::exchange(details_[edge].adjacency_id, link.adjacency_id) != link.adjacency_id) {
+    set_usable(edge, false);
+  }
+  set_drain_flag(details_[edge].is_drained_by_owner, link.is_drained);
+  edges_[edge].is_drained = link.is_drained;
+  if (const EdgeIndex reverse = edges_[edge].reverse; reverse != kNoEdge) {
+    edges_[edge].is_drained = edges_[reverse].is_drained =
+        link.is_drained || details_[reverse].is_drained_by_owner;
+    set_usable(edge, link.adjacency_id != 0 && link.adjacency_id == details_[reverse].adjacency_id);
+  }
+}
+
+// Both directions of a link are usable, or neither.
+void Graph::set_usable(EdgeIndex edge, bool is_usable) {
+  if (edges_[edge].is_usable == is_usable) {
+    return;
+  }
+  for (const EdgeIndex direction : {edge, edges_[edge].reverse}) {
+    edges_[direction].is_usable = is_usable;
+    (is_usable ? changes_.gained_edges : changes_.lost_edges).push_back(direction);
+  }
+  ++routing_version_;
+}
+
+void Graph::set_drain_flag(bool& flag, bool is_drained) {
+  if (std::exchange(flag, is_drained) != is_drained) {
+    (is_drained ? changes_.has_set_drain : changes_.has_cleared_drain) = true;
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,1 @@
+pomona_add_module(link_state DEPENDS adjacency database)

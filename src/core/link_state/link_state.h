@@ -1,0 +1,76 @@
+// The link-state protocol of one router: adjacencies, origination, the database and flooding, connected.
+//
+// In each slice the router calls expire_leases first, then any handlers, then run_timers, then fill_frame for
+// each link that needs a frame or has signaling to send. See docs/protocol/link-state.md.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "core/adjacency/adjacency_change.h"
+#include "core/database/graph.h"
+#include "core/link_state/local_link_source.h"
+#include "core/model/context.h"
+#include "core/wire/frame.pb.h"
+
+namespace pomona {
+
+class LinkState {
+ public:
+  // `settings` has passed find_settings_error. `source` already answers for its links.
+  LinkState(Context& context, const RouterSettings& settings, const StoredState& stored_state,
+            LocalLinkSource source);
+  ~LinkState();
+  LinkState(const LinkState&) = delete;
+  LinkState& operator=(const LinkState&) = delete;
+
+  // Closes each link that was removed or has a new neighbor. Every other adjacency stays up.
+  void reconfigure(const RouterSettings& settings);
+  void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links);
+  // A value that `source` returns has changed. This only sets a flag.
+  void handle_bandwidth_changed();
+
+  // These may change adjacencies, as may reconfigure. They ignore a link that is not configured.
+  void expire_leases();
+  void handle_connected(LinkId link);
+  void handle_closed(LinkId link, std::string_view cause);
+  // Ends a connection after a protocol error, and raises an alarm.
+  void close_link(LinkId link, std::string_view cause);
+  // Returns whether the adjacency is up, so that the rest of `frame` belongs to it.
+  bool handle_frame(LinkId link, const wire::Frame& frame);
+
+  // Returns the changes since the last call, in order. A new adjacency follows the end of the old one.
+  std::vector<AdjacencyChange> take_adjacency_changes();
+  [[nodiscard]] bool is_adjacency_up(LinkId link) const;
+  // Returns 0 while the adjacency is down.
+  [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
+
+  // May change the graph, but never an adjacency.
+  void run_timers();
+  // While a link is not writable, it carries only keepalives. A new connection is writable.
+  void set_writable(LinkId link, bool is_writable);
+  [[nodiscard]] bool is_writable(LinkId link) const;
+  [[nodiscard]] bool needs_frame(LinkId link) const;
+  // Adds under 256 KiB to `frame`, which the caller must send. `link` needs a frame, or its adjacency is up.
+  // Returns whether the added part is only a keepalive.
+  bool fill_frame(LinkId link, wire::Frame& frame);
+  // Valid after the frames of the slice are filled.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  [[nodiscard]] const Graph& get_graph() const;
+  [[nodiscard]] NodeIndex get_own_node() const;
+  // The first call after a topology change searches the whole graph. kNoNode is unreachable.
+  [[nodiscard]] bool is_reachable(NodeIndex node);
+  GraphChanges take_graph_changes();
+
+  [[nodiscard]] DatabaseView get_database();
+  [[nodiscard]] std::vector<RouteView> get_routes() const;
+  // Sets the digests, change times, link and router counts and has_unadvertised_changes, and adds counters.
+  void fill_status(StatusView& status);
+
+ private:
+  struct Modules;
+  std::unique_ptr<Modules> modules_;
+};
+
+}  // namespace pomona
