@@ -1,0 +1,117 @@
+// The reservations of one link direction. This class alone keeps promise P1.
+//
+// Reservations are shared-explicit (RFC 3209 section 2.5): the instances of one tunnel count once.
+//
+// A claim is charged max(its demand, its tunnel's share + its remaining victims) against admissions. No
+// release can raise that charge, so a claim can always be granted, and can always be cancelled.
+//
+// Invariant: reserved <= committed <= reservable, where committed is reserved plus the claims' shortfalls.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <optional>
+#include <tl/expected.hpp>
+
+#include "core/ledger/reservation.h"
+#include "core/model/context.h"
+
+namespace pomona {
+
+class LinkLedger {
+ public:
+  LinkLedger(Context& context, const LinkSettings& settings);
+
+  // Requires can_shrink_to(settings.reservable_mbps). Resets the admission limit.
+  void configure(const LinkSettings& settings);
+  void set_admission_limit(Mbps limit_mbps);
+  void set_load(Mbps load_mbps, Mbps admission_load_mbps);
+
+  tl::expected<Admission, ReasonCode> reserve(const ReserveRequest& request);
+  // Returns the claim that this release granted, if any.
+  std::optional<InstanceId> release(const InstanceId& instance);
+
+  [[nodiscard]] LinkId get_id() const { return id_; }
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] Mbps get_capacity_mbps() const { return capacity_mbps_; }
+  [[nodiscard]] Mbps get_reservable_mbps() const { return reservable_mbps_; }
+  [[nodiscard]] Mbps get_reserved_mbps() const { return reserved_mbps_; }
+  [[nodiscard]] Mbps get_peak_reserved_mbps() const { return peak_reserved_mbps_; }
+  [[nodiscard]] Mbps get_load_mbps() const { return load_mbps_; }
+  [[nodiscard]] Mbps get_committed_mbps() const;
+  [[nodiscard]] bool can_shrink_to(Mbps limit_mbps) const { return get_committed_mbps() <= limit_mbps; }
+
+  // What a new tunnel can reserve without preemption.
+  [[nodiscard]] Mbps get_free_mbps() const;
+  // What a new tunnel can reserve at each priority, with preemption.
+  [[nodiscard]] std::array<Mbps, kPriorityCount> get_unreserved() const;
+  // Load plus reservations above the congestion threshold, or 0.
+  [[nodiscard]] Mbps get_excess_mbps() const;
+
+  // Returns 0 if `tunnel` reserves nothing here.
+  [[nodiscard]] Mbps get_share_mbps(TunnelId tunnel) const;
+  // Sorted by tunnel ID.
+  [[nodiscard]] std::vector<TunnelShare> get_shares() const;
+  // The instances that hold a reservation, oldest first.
+  [[nodiscard]] std::vector<InstanceId> get_instances(TunnelId tunnel) const;
+  // Requires a share or a claim of `tunnel`.
+  [[nodiscard]] const TunnelName& get_tunnel_name(TunnelId tunnel) const;
+  [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;
+  // The victims that `claimant` still waits for. Empty unless it has a claim.
+  [[nodiscard]] std::vector<Victim> get_victims(const InstanceId& claimant) const;
+  // Fills every field except `neighbor`, `is_up` and `is_drained`. Reservations are sorted by name.
+  [[nodiscard]] LinkView get_view() const;
+
+ private:
+  struct Instance {
+    std::uint64_t serial = 0;
+    std::int32_t bandwidth_mbps = 0;
+    Priority priority = kLowestPriority;
+  };
+
+  enum class Role : std::uint8_t { kNone, kClaimant, kVictim };
+
+  struct Entry {
+    absl::InlinedVector<Instance, 2> instances;
+    std::int32_t share_mbps = 0;
+    std::uint8_t priority = kLowestPriority;
+    Role role = Role::kNone;
+    std::optional<MoveRecord> last_move;
+    TunnelName name;
+  };
+
+  struct Claim {
+    TunnelId tunnel{};
+    Instance instance;
+    std::vector<TunnelId> victims;
+  };
+
+  using ClaimIterator = std::vector<Claim>::iterator;
+
+  [[nodiscard]] static bool accepts_instance(const Entry& entry, const ReserveRequest& request);
+  Entry& add_entry(const ReserveRequest& request);
+  tl::expected<Admission, ReasonCode> claim_victims(const ReserveRequest& request, Mbps missing_mbps);
+  void cancel_claim(ClaimIterator claim);
+  std::optional<InstanceId> remove_victim(TunnelId victim);
+  void set_role(Entry& entry, Role role);
+  void update_share(TunnelId tunnel, Entry& entry);
+  void add_preemptible(const Entry& entry, Mbps sign);
+
+  Context* context_;
+  LinkId id_;
+  Mbps capacity_mbps_ = 0;
+  Mbps reservable_mbps_ = 0;
+  Mbps admission_limit_mbps_ = 0;
+  Mbps reserved_mbps_ = 0;
+  Mbps peak_reserved_mbps_ = 0;
+  Mbps load_mbps_ = 0;
+  Mbps admission_load_mbps_ = 0;
+  std::array<Mbps, kPriorityCount> preemptible_mbps_{};  // The shares without a role, by priority.
+  absl::flat_hash_map<TunnelId, Entry> entries_;
+  std::vector<Claim> claims_;
+  std::string name_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,85 @@
+// What a router knows about free bandwidth beyond the database: feedback from replies, and its own setups
+// that no record reflects yet. It lives outside the database, so it never affects a digest. A planner uses
+// another view for its hypothetical reservations.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "core/database/graph.h"
+
+namespace pomona {
+
+class BandwidthView {
+ public:
+  explicit BandwidthView(const Graph& graph) : graph_(&graph) {}
+
+  // `free_mbps` replaces the advertised value until it is cleared.
+  void set_observed(EdgeIndex edge, Mbps free_mbps) {
+    get_overlay(edge).observed_mbps = static_cast<std::int32_t>(std::clamp<Mbps>(free_mbps, 0, kMaxMbps));
+  }
+  void clear_observed(EdgeIndex edge) { get_overlay(edge).observed_mbps = kNotObserved; }
+
+  // A negative `delta_mbps` undoes an earlier call, or anticipates a release.
+  void add_pending(EdgeIndex edge, Mbps delta_mbps) {
+    Overlay& overlay = get_overlay(edge);
+    overlay.pending_mbps = static_cast<std::int32_t>(overlay.pending_mbps + delta_mbps);
+  }
+
+  // An avoided edge is suspected of a cut that the database does not show yet.
+  void set_avoided(EdgeIndex edge, bool is_avoided) {
+    if (edge >= is_avoided_.size()) {
+      is_avoided_.resize(graph_->get_edges().size());
+    }
+    is_avoided_[edge] = is_avoided;
+  }
+
+  // Removes all feedback, pending bandwidth and marks.
+  void clear() {
+    overlays_.clear();
+    is_avoided_.clear();
+  }
+
+  [[nodiscard]] const Graph& get_graph() const { return *graph_; }
+  [[nodiscard]] bool is_avoided(EdgeIndex edge) const {
+    return edge < is_avoided_.size() && is_avoided_[edge];
+  }
+
+  // The observed value, or else the advertised one, minus the pending bandwidth. It may be negative.
+  [[nodiscard]] Mbps get_free_mbps(EdgeIndex edge) const {
+    const Mbps advertised_mbps = graph_->get_edge(edge).free_mbps;
+    if (edge >= overlays_.size()) {
+      return advertised_mbps;
+    }
+    const Overlay& overlay = overlays_[edge];
+    return (overlay.observed_mbps == kNotObserved ? advertised_mbps : overlay.observed_mbps) -
+           overlay.pending_mbps;
+  }
+
+  // The free bandwidth plus what a tunnel of `priority` could preempt.
+  [[nodiscard]] Mbps get_unreserved_mbps(EdgeIndex edge, Priority priority) const {
+    return get_free_mbps(edge) + graph_->get_details(edge).unreserved_mbps[priority] -
+           graph_->get_edge(edge).free_mbps;
+  }
+
+ private:
+  static constexpr std::int32_t kNotObserved = -1;
+
+  struct Overlay {
+    std::int32_t observed_mbps = kNotObserved;
+    std::int32_t pending_mbps = 0;
+  };
+
+  Overlay& get_overlay(EdgeIndex edge) {
+    if (edge >= overlays_.size()) {
+      overlays_.resize(graph_->get_edges().size());
+    }
+    return overlays_[edge];
+  }
+
+  const Graph* graph_;
+  std::vector<Overlay> overlays_;
+  std::vector<bool> is_avoided_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,43 @@
+// Constrained shortest path first (CSPF). A router has one PathFinder, which keeps the memory and the
+// distance bounds that its searches share. Results do not depend on the order of hash containers.
+#pragma once
+
+#include <memory>
+
+#include "core/paths/bandwidth_view.h"
+#include "core/paths/path_query.h"
+
+namespace pomona {
+
+class DistanceBounds;
+class LabelSearch;
+
+class PathFinder {
+ public:
+  // Searches from `home`, the router itself, are the fastest.
+  PathFinder(const Graph& graph, RouterId home);
+  ~PathFinder();
+  PathFinder(const PathFinder&) = delete;
+  PathFinder& operator=(const PathFinder&) = delete;
+
+  // Computes the distance bounds of the home router and allocates the searches' memory, if the graph's
+  // structure changed. It costs one SPF run; call it when idle. Searches are correct without it.
+  void prepare();
+
+  // Returns the best simple path that meets `query`, in the order that AdmissionLevel states. An unknown
+  // source or destination (kNoNode) has no path. If `discouraged_edges` is given, the path has as few of them
+  // as possible before anything else is minimized.
+  [[nodiscard]] std::optional<Path> find_path(const BandwidthView& view, const PathQuery& query,
+                                              std::span<const EdgeIndex> discouraged_edges = {});
+
+  [[nodiscard]] std::uint64_t get_search_count() const { return search_count_; }
+  // The number of labels that all searches have expanded: their cost, independent of the machine.
+  [[nodiscard]] std::uint64_t get_expansion_count() const;
+
+ private:
+  std::unique_ptr<DistanceBounds> bounds_;
+  std::unique_ptr<LabelSearch> search_;
+  std::uint64_t search_count_ = 0;
+};
+
+}  // namespace pomona

@@ -1,0 +1,66 @@
+// The input and the result of a constrained path search.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <span>
+
+#include "core/database/graph.h"
+#include "core/paths/constraints.h"
+
+namespace pomona {
+
+// The bandwidth that an edge must offer. Each level admits every edge that the previous one admits.
+//
+// A search minimizes, in this order: the edges that need preemption, the drained edges and routers, the edges
+// that would be congested, and the metric. So one search at a level replaces a sequence of searches at the
+// levels before it.
+enum class AdmissionLevel : std::uint8_t {
+  kUncongested,
+  kAnyRoom,
+  kPreempt,
+  kEmptyNetwork,  // Only the reservable bandwidth counts.
+  kIgnoreBandwidth,
+};
+
+// Bandwidth that the tunnel already reserves on an edge. The edge needs room for the increase only.
+struct Credit {
+  EdgeIndex edge = kNoEdge;
+  Mbps bandwidth_mbps = 0;
+};
+
+// A query owns nothing: what it points to must outlive the call that takes it.
+struct PathQuery {
+  NodeIndex source = kNoNode;
+  NodeIndex destination = kNoNode;
+  Mbps bandwidth_mbps = 0;
+  Priority priority = kLowestPriority;
+  AdmissionLevel level = AdmissionLevel::kAnyRoom;
+  const ResolvedConstraints* constraints = nullptr;
+
+  std::span<const Credit> credits;  // Of several credits for one edge, the largest counts.
+  std::span<const EdgeIndex> excluded_edges;
+  std::span<const NodeIndex> excluded_nodes;  // The path enters none of them, so the source may be listed.
+  // The links and SRLGs of the tunnel that this one is diverse from.
+  std::span<const LinkId> diverse_links;
+  std::span<const GroupId> diverse_srlgs;
+
+  std::optional<std::uint64_t> max_metric;
+  bool honors_avoided = false;           // Prunes the edges that the BandwidthView marks as avoided.
+  bool allows_drained = false;           // Admits drained links and transit routers, as few as possible.
+  bool allows_credited_drained = false;  // The same for credited edges only.
+};
+
+using EdgeList = absl::InlinedVector<EdgeIndex, 14>;
+
+struct Path {
+  EdgeList edges;  // From the source to the destination.
+  std::uint64_t metric = 0;
+  Duration delay{};
+  bool needs_preemption = false;
+  bool is_drained = false;    // It uses a drained link or transit router.
+  bool is_congested = false;  // Its reservation would grow on a link that is then congested.
+};
+
+}  // namespace pomona
