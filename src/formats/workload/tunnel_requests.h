@@ -26,11 +26,16 @@ struct TunnelRow {
   TunnelRequest request;
 };
 
+struct TunnelTable {
+  std::vector<TunnelRow> rows;
+  std::vector<std::string> ignored_columns;  // Show them to the user, since one may be a misspelling.
+};
+
 // Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
-tl::expected<std::vector<TunnelRow>, std::string> parse_tunnel_rows(std::string_view text);
+tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text);
 
 // `path` may be gzip-compressed. An error names the file and the row.
-tl::expected<std::vector<TunnelRow>, std::string> read_tunnel_rows(const std::filesystem::path& path);
+tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path);
 
 // Returns the text of tunnels.csv. An optional column appears only if a request uses it.
 std::string format_tunnel_requests(std::span<const TunnelRequest> requests);

@@ -12,6 +12,7 @@ struct Workload {
   Topology topology;
   std::vector<TunnelRequest> tunnels;
   std::vector<WorkloadEvent> events;  // Sorted by time.
+  std::vector<std::string> warnings;  // What the reader ignored, to be shown to the user.
 
   bool operator==(const Workload&) const = default;
 };

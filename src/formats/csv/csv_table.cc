@@ -1,0 +1,182 @@
+#include "formats/csv/csv_table.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <csv.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
+#include <optional>
+
+#include "formats/csv/csv_records.h"
+
+namespace pomona {
+namespace {
+
+using Status = tl::expected<void, std::string>;
+
+constexpr std::size_t kMaxTitleRows = 100;
+
+std::string normalize_column_name(std::string_view name) {
+  std::string normalized = absl::AsciiStrToLower(std::string(name));
+  std::erase_if(normalized, [](char character) { return !absl::ascii_isalnum(character); });
+  return normalized;
+}
+
+bool is_column_name(const CsvColumn& column, std::string_view field) {
+  const std::string normalized = normalize_column_name(field);
+  return !normalized.empty() && (normalized == normalize_column_name(column.name) ||
+                                 normalized == normalize_column_name(column.alias));
+}
+
+// Returns whether `cell` starts like a formula, after any apostrophes.
+bool is_formula(std::string_view cell) {
+  const std::size_t start = cell.find_first_not_of('\'');
+  return start != std::string_view::npos &&
+         std::string_view("=+-@").find(cell[start]) != std::string_view::npos;
+}
+
+// Builds a table from the records that one delimiter yields.
+class TableBuilder {
+ public:
+  explicit TableBuilder(std::span<const CsvColumn> columns) : columns_(columns) {
+    for (const CsvColumn& column : columns) {
+      if (column.is_required) {
+        missing_columns_.push_back(column.name);
+      }
+    }
+  }
+
+  Status add_record(std::size_t row_number, std::vector<std::string>& fields) {
+    for (std::string& field : fields) {
+      absl::StripAsciiWhitespace(&field);
+    }
+    while (!fields.empty() && fields.back().empty()) {
+      fields.pop_back();
+    }
+    if (row_number > (has_header() ? kMaxCsvRows : kMaxTitleRows)) {
+      return tl::unexpected(fmt::format("the table exceeds the limit of {} rows", kMaxCsvRows));
+    }
+    if (fields.empty() || fields == header_) {
+      return {};
+    }
+    return has_header() ? add_row(row_number, fields) : consider_header(fields);
+  }
+
+  [[nodiscard]] bool has_header() const { return !header_.empty(); }
+  // Returns the required columns that the best candidate for a header lacked.
+  [[nodiscard]] const std::vector<std::string_view>& get_missing_columns() const { return missing_columns_; }
+  CsvTable take_table() { return std::move(table_); }
+
+ private:
+  Status consider_header(const std::vector<std::string>& fields) {
+    std::vector<std::string_view> missing;
+    for (const CsvColumn& column : columns_) {
+      const auto is_match = [&](const std::string& field) { return is_column_name(column, field); };
+      if (column.is_required && std::ranges::none_of(fields, is_match)) {
+        missing.push_back(column.name);
+      }
+    }
+    if (missing.size() < missing_columns_.size()) {
+      missing_columns_ = missing;
+    }
+    return missing.empty() ? adopt_header(fields) : Status();
+  }
+
+  Status adopt_header(const std::vector<std::string>& fields) {
+    header_ = fields;
+    field_indices_.resize(columns_.size());
+    for (std::size_t field = 0; field < fields.size(); ++field) {
+      const auto column = std::ranges::find_if(
+          columns_, [&](const CsvColumn& candidate) { return is_column_name(candidate, fields[field]); });
+      if (column == columns_.end()) {
+        table_.ignored_columns.push_back(fields[field]);
+      } else if (std::exchange(field_indices_[column - columns_.begin()], field)) {
+        return tl::unexpected(fmt::format("the header has the column {} twice", column->name));
+      }
+    }
+    std::erase(table_.ignored_columns, "");
+    return {};
+  }
+
+  Status add_row(std::size_t row_number, std::vector<std::string>& fields) {
+    if (fields.size() > header_.size()) {
+      return tl::unexpected(
+          fmt::format("the row has {} cells and the header {}; quote a cell that contains the separator",
+                      fields.size(), header_.size()));
+    }
+    fields.resize(header_.size());
+    CsvRow& row = table_.rows.emplace_back(CsvRow{.number = row_number});
+    row.cells.reserve(columns_.size());
+    for (std::size_t column = 0; column < columns_.size(); ++column) {
+      const std::optional<std::size_t> field = field_indices_[column];
+      std::string& cell = row.cells.emplace_back(field ? std::move(fields[*field]) : std::string());
+      if (cell.empty() && columns_[column].is_required) {
+        return tl::unexpected(fmt::format("{} is empty", columns_[column].name));
+      }
+      // The conversion skips invalid bytes.
+      if (boost::locale::conv::utf_to_utf<char>(cell) != cell) {
+        return tl::unexpected(
+            fmt::format("{} is not UTF-8; save the file as CSV UTF-8", columns_[column].name));
+      }
+      if (cell.starts_with('\'') && is_formula(cell)) {
+        cell.erase(0, 1);
+      }
+    }
+    return {};
+  }
+
+  std::span<const CsvColumn> columns_;
+  std::vector<std::string_view> missing_columns_;
+  std::vector<std::string> header_;
+  std::vector<std::optional<std::size_t>> field_indices_;  // By column.
+  CsvTable table_;
+};
+
+std::string format_csv_cell(const std::string& cell) {
+  std::string text = is_formula(cell) ? "'" + cell : cell;
+  if (text.find_first_of(",;\t\"\r\n") == std::string::npos) {
+    return text;
+  }
+  std::string quoted(csv_write(nullptr, 0, text.data(), text.size()), '\0');
+  csv_write(quoted.data(), quoted.size(), text.data(), text.size());
+  return quoted;
+}
+
+}  // namespace
+
+tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
+                                                    std::span<const CsvColumn> columns) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) {
+    text.remove_prefix(kByteOrderMark.size());
+  }
+  std::vector<std::string_view> missing_columns;
+  for (const char delimiter : {',', ';', '\t', '|'}) {
+    TableBuilder builder(columns);
+    const Status status =
+        parse_csv_records(text, delimiter, std::bind_front(&TableBuilder::add_record, &builder));
+    if (builder.has_header()) {
+      return status.map([&] { return builder.take_table(); });
+    }
+    if (missing_columns.empty() || builder.get_missing_columns().size() < missing_columns.size()) {
+      missing_columns = builder.get_missing_columns();
+    }
+  }
+  return tl::unexpected(
+      fmt::format("found no header row with the column{} {} in the first {} rows of UTF-8 text",
+                  missing_columns.size() == 1 ? "" : "s", fmt::join(missing_columns, ", "), kMaxTitleRows));
+}
+
+std::vector<std::string> split_csv_list(std::string_view cell) {
+  return absl::StrSplit(std::string(cell), absl::ByAnyChar(" ,;|\t\r\n"), absl::SkipEmpty());
+}
+
+std::string format_csv_row(std::span<const std::string> cells) {
+  std::vector<std::string> fields(cells.size());
+  std::ranges::transform(cells, fields.begin(), format_csv_cell);
+  return fmt::format("{}\n", fmt::join(fields, ","));
+}
+
+}  // namespace pomona

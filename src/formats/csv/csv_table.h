@@ -1,0 +1,45 @@
+// Tables as spreadsheets save them. The reader accepts UTF-8 with or without a byte order mark, any line
+// ending, commas, semicolons or tabs, title rows, empty rows, and any order and spelling of the column names
+// ("Head End" for head_end).
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+#include <vector>
+
+namespace pomona {
+
+struct CsvColumn {
+  std::string_view name;
+  bool is_required = false;  // The header must have the column, and each row a value in it.
+  std::string_view alias;    // Another accepted name, or empty.
+};
+
+struct CsvRow {
+  std::size_t number = 0;  // As a spreadsheet shows it, counted from 1.
+  // One cell for each requested column, without surrounding spaces. It is empty if the file lacks the column.
+  std::vector<std::string> cells;
+};
+
+struct CsvTable {
+  std::vector<CsvRow> rows;
+  std::vector<std::string> ignored_columns;  // Not requested. Show them, since one may be a misspelling.
+};
+
+inline constexpr std::size_t kMaxCsvRows = 2'000'000;
+inline constexpr std::size_t kMaxCsvColumns = 16'384;
+
+// The header is the first row that names every required column. An error names the row.
+tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
+                                                    std::span<const CsvColumn> columns);
+
+// Splits a cell that holds several names, separated by spaces, commas, semicolons or "|".
+std::vector<std::string> split_csv_list(std::string_view cell);
+
+// Returns one line with its line feed. A cell that a spreadsheet would evaluate as a formula gets a leading
+// apostrophe, which parse_csv_table removes.
+std::string format_csv_row(std::span<const std::string> cells);
+
+}  // namespace pomona

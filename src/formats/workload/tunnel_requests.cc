@@ -1,0 +1,191 @@
+#include "formats/workload/tunnel_requests.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "core/model/identifiers.h"
+#include "formats/csv/csv_table.h"
+#include "formats/units/quantities.h"
+#include "formats/workload/workload_files.h"
+
+namespace pomona {
+namespace {
+
+using Status = tl::expected<void, std::string>;
+
+// How one column is read into a request, and written from it. An empty cell stands for the default.
+struct TunnelColumn {
+  CsvColumn column;
+  Status (*parse_cell)(const std::string& cell, TunnelRequest& request);
+  std::string (*format_cell)(const TunnelRequest& request);
+};
+
+constexpr std::string_view kLooseSuffix = ":loose";
+
+Status parse_cell_value(const std::string& cell, std::string& text) {
+  text = cell;
+  return {};
+}
+
+Status parse_cell_value(const std::string& cell, Mbps& bandwidth_mbps) {
+  return parse_bandwidth(cell).map([&](Mbps value) { bandwidth_mbps = value; });
+}
+
+Status parse_cell_value(const std::string& cell, std::uint32_t& number) {
+  return parse_whole_number(cell).and_then([&](std::int64_t value) -> Status {
+    if (!std::in_range<std::uint32_t>(value)) {
+      return tl::unexpected(fmt::format("{} is out of range", value));
+    }
+    number = static_cast<std::uint32_t>(value);
+    return {};
+  });
+}
+
+Status parse_cell_value(const std::string& cell, std::optional<std::uint32_t>& number) {
+  return parse_cell_value(cell, number.emplace());
+}
+
+Status parse_cell_value(const std::string& cell, std::optional<Duration>& duration) {
+  return parse_whole_number(cell).map([&](std::int64_t value) { duration = Duration(value); });
+}
+
+Status parse_cell_value(const std::string& cell, std::vector<std::string>& names) {
+  names = split_csv_list(cell);
+  return {};
+}
+
+Status parse_cell_value(const std::string& cell, std::vector<ExplicitHop>& hops) {
+  for (const std::string& hop : split_csv_list(cell)) {
+    const bool is_loose = hop.ends_with(kLooseSuffix);
+    hops.push_back({hop.substr(0, hop.size() - (is_loose ? kLooseSuffix.size() : 0)), !is_loose});
+  }
+  return {};
+}
+
+template <typename Value>
+std::string format_cell_value(const Value& value) {
+  return fmt::to_string(value);
+}
+
+std::string format_cell_value(const std::optional<std::uint32_t>& number) {
+  return number ? fmt::to_string(*number) : "";
+}
+
+std::string format_cell_value(const std::optional<Duration>& duration) {
+  return duration ? fmt::to_string(duration->count()) : "";
+}
+
+std::string format_cell_value(const std::vector<std::string>& names) {
+  return fmt::to_string(fmt::join(names, " "));
+}
+
+std::string format_cell_value(const std::vector<ExplicitHop>& hops) {
+  std::vector<std::string> names(hops.size());
+  std::ranges::transform(hops, names.begin(), [](const ExplicitHop& hop) {
+    return fmt::format("{}{}", hop.router, hop.strict ? "" : kLooseSuffix);
+  });
+  return format_cell_value(names);
+}
+
+// `Members` is the chain of pointers to members that leads from a request to the column's field.
+template <auto... Members>
+constexpr TunnelColumn make_column(CsvColumn column) {
+  return {column,
+          [](const std::string& cell, TunnelRequest& request) {
+            return parse_cell_value(cell, (request.*....*Members));
+          },
+          [](const TunnelRequest& request) { return format_cell_value((request.*....*Members)); }};
+}
+
+template <auto Member>
+constexpr TunnelColumn make_constraint_column(std::string_view name) {
+  return make_column<&TunnelRequest::spec, &TunnelSpec::constraints, Member>({name});
+}
+
+constexpr std::array kTunnelColumns{
+    make_column<&TunnelRequest::name>({"name", true, "tunnel"}),
+    make_column<&TunnelRequest::head_end>({"head_end", true}),
+    make_column<&TunnelRequest::spec, &TunnelSpec::tail_end>({"tail_end", true}),
+    make_column<&TunnelRequest::spec, &TunnelSpec::bandwidth_mbps>({"bandwidth_mbps", true, "bandwidth"}),
+    make_column<&TunnelRequest::spec, &TunnelSpec::priority>({"priority"}),
+    make_constraint_column<&Constraints::max_delay>("max_delay_us"),
+    make_constraint_column<&Constraints::max_hops>("max_hops"),
+    make_constraint_column<&Constraints::include_admin_groups>("include_admin_groups"),
+    make_constraint_column<&Constraints::exclude_admin_groups>("exclude_admin_groups"),
+    make_constraint_column<&Constraints::exclude_srlgs>("exclude_srlgs"),
+    make_constraint_column<&Constraints::explicit_hops>("explicit_hops"),
+    make_constraint_column<&Constraints::diverse_from>("diverse_from"),
+    make_column<&TunnelRequest::spec, &TunnelSpec::description>({"description"}),
+};
+
+tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<std::string>& cells) {
+  TunnelRequest request;
+  for (std::size_t index = 0; index < cells.size(); ++index) {
+    const TunnelColumn& column = kTunnelColumns.at(index);
+    if (const Status status = cells[index].empty() ? Status() : column.parse_cell(cells[index], request);
+        !status) {
+      return tl::unexpected(fmt::format("{} {}", column.column.name, status.error()));
+    }
+  }
+  if (!is_valid_name(request.head_end)) {
+    return tl::unexpected(
+        fmt::format("head_end \"{:.80}\" does not match {}", request.head_end, kNamePattern));
+  }
+  if (auto error = find_spec_error(request.head_end, request.name, request.spec)) {
+    return tl::unexpected(std::move(*error));
+  }
+  return request;
+}
+
+tl::expected<TunnelTable, std::string> convert_table(CsvTable cells) {
+  TunnelTable table{.ignored_columns = std::move(cells.ignored_columns)};
+  table.rows.reserve(cells.rows.size());
+  std::map<TunnelName, std::size_t> row_numbers;
+  for (const CsvRow& row : cells.rows) {
+    auto request = parse_tunnel_request(row.cells);
+    if (!request) {
+      return tl::unexpected(fmt::format("row {}: {}", row.number, request.error()));
+    }
+    const auto [first, is_new] =
+        row_numbers.emplace(TunnelName{request->head_end, request->name}, row.number);
+    if (!is_new) {
+      return tl::unexpected(fmt::format("row {}: the tunnel {}/{} is already in row {}", row.number,
+                                        request->head_end, request->name, first->second));
+    }
+    table.rows.push_back({row.number, std::move(*request)});
+  }
+  return table;
+}
+
+}  // namespace
+
+tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text) {
+  std::array<CsvColumn, kTunnelColumns.size()> columns;
+  std::ranges::transform(kTunnelColumns, columns.begin(), &TunnelColumn::column);
+  return parse_csv_table(text, columns).and_then(convert_table);
+}
+
+tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path) {
+  return parse_file(path, parse_tunnel_table);
+}
+
+std::string format_tunnel_requests(std::span<const TunnelRequest> requests) {
+  std::vector<TunnelColumn> columns;
+  std::ranges::copy_if(kTunnelColumns, std::back_inserter(columns), [&](const TunnelColumn& column) {
+    const auto has_value = [&](const TunnelRequest& request) { return !column.format_cell(request).empty(); };
+    return column.column.is_required || std::ranges::any_of(requests, has_value);
+  });
+  std::vector<std::string> cells(columns.size());
+  std::ranges::transform(columns, cells.begin(),
+                         [](const TunnelColumn& column) { return column.column.name; });
+  std::string text = format_csv_row(cells);
+  for (const TunnelRequest& request : requests) {
+    std::ranges::transform(columns, cells.begin(),
+                           [&](const TunnelColumn& column) { return column.format_cell(request); });
+    text += format_csv_row(cells);
+  }
+  return text;
+}
+
+}  // namespace pomona
