@@ -32,15 +32,15 @@ std::vector<LinkEndChange> FaultState::apply_action(const WorkloadAction& action
   return changes;
 }
 
-LinkEndState FaultState::get_link_end_state(std::size_t link_index, std::string_view router) const {
+EmulationState FaultState::get_link_end_state(std::size_t link_index, std::string_view router) const {
   const bool is_end_a = get_end_index(link_index, router) == 0;
-  LinkEndState state = LinkEndState::kUp;
+  EmulationState state = EmulationState::kUp;
   for (const auto& [target, mode] : links_[link_index].cuts) {
     if (mode == CutMode::kSignal) {
-      return LinkEndState::kSignal;
+      return EmulationState::kSignal;
     }
     if (mode == CutMode::kSilent || is_end_a) {
-      state = LinkEndState::kSilent;
+      state = EmulationState::kSilent;
     }
   }
   return state;
@@ -91,7 +91,7 @@ std::vector<LinkEndChange> FaultState::set_cut(const CutTarget& target, std::opt
       links_[link_index].cuts.erase(target);
     }
     for (const std::string* router : {&link.a, &link.b}) {
-      const LinkEndState state = get_link_end_state(link_index, *router);
+      const EmulationState state = get_link_end_state(link_index, *router);
       if (state != previous_states.at(get_end_index(link_index, *router))) {
         changes.push_back({*router, link.name, state});
       }

@@ -4,21 +4,15 @@
 
 #include <map>
 
+#include "core/model/emulation_state.h"
 #include "formats/workload/workload.h"
 
 namespace pomona {
 
-// What one end of an emulated link does.
-enum class LinkEndState : std::uint8_t {
-  kUp,
-  kSilent,  // Drops all that this end sends.
-  kSignal,  // Loss of signal, which overrides kSilent.
-};
-
 struct LinkEndChange {
   std::string router;
   std::string link;
-  LinkEndState state = LinkEndState::kUp;
+  EmulationState state = EmulationState::kUp;
 
   bool operator==(const LinkEndChange&) const = default;
 };
@@ -35,7 +29,7 @@ class FaultState {
   // the first. An action without an effect, such as resuming a dead router, is ignored.
   std::vector<LinkEndChange> apply_action(const WorkloadAction& action);
 
-  [[nodiscard]] LinkEndState get_link_end_state(std::size_t link_index, std::string_view router) const;
+  [[nodiscard]] EmulationState get_link_end_state(std::size_t link_index, std::string_view router) const;
   [[nodiscard]] Mbps get_load(std::size_t link_index, std::string_view from) const;
   [[nodiscard]] ProcessState get_process_state(std::size_t router_index) const;
 

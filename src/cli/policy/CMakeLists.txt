@@ -1,0 +1,1 @@
+pomona_add_module(cli_policy DEPENDS model CLI11::CLI11)

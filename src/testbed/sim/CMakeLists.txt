@@ -1,0 +1,1 @@
+pomona_add_module(testbed_sim DEPENDS testbed_interface router emulation absl::flat_hash_map)

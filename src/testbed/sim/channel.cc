@@ -1,0 +1,266 @@
+#include "testbed/sim/channel.h"
+
+#include <algorithm>
+
+#include "core/model/invariant.h"
+#include "core/model/overloaded.h"
+
+namespace pomona {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(250);
+constexpr Duration kHandshakeCpuTime{600};
+constexpr int kHandshakeTraversalCount = 4;  // One round trip each for TCP and TLS 1.3.
+
+}  // namespace
+
+Channel::Channel(Environment& environment, Identity identity, SimulatedHost& initiator,
+                 SimulatedHost& acceptor, Duration delay)
+    : environment_(environment),
+      identity_(std::move(identity)),
+      source_(environment.random.draw_bits()),
+      delay_(delay),
+      ends_{End{.host = &initiator}, End{.host = &acceptor}} {}
+
+void Channel::send_frame(const SimulatedHost& host, std::string bytes) {
+  POMONA_CHECK(!bytes.empty() && bytes.size() <= kMaxFrameBytes, "router {} sent a frame of {} bytes",
+               host.get_settings().name, bytes.size());
+  const std::size_t end_index = get_end_index(host);
+  const Connection& connection = ends_[end_index].connection;
+  if (!connection) {
+    return;
+  }
+  Direction& direction = (*connection)[end_index];
+  direction.unread_bytes += bytes.size();
+  direction.line.push_bytes(environment_.scheduler.get_time(), std::move(bytes));
+  schedule_delivery(connection, end_index);
+  if (direction.unread_bytes > environment_.options.send_buffer_bytes) {
+    set_writable(connection, end_index, false);
+  }
+}
+
+void Channel::close_connection(const SimulatedHost& host) {
+  const std::size_t end_index = get_end_index(host);
+  if (ends_[end_index].connection) {
+    close_end(ends_[end_index].connection, end_index);
+  }
+}
+
+void Channel::set_emulation_state(const SimulatedHost& host, EmulationState state) {
+  const std::size_t end_index = get_end_index(host);
+  ends_[end_index].emulation_state = state;
+  for (const Connection& connection : list_connections()) {
+    (*connection)[end_index].line.set_state(state);
+    if (state == EmulationState::kSignal) {
+      post_closed(connection, end_index, "loss of signal");
+    }
+  }
+}
+
+void Channel::set_configured(const SimulatedHost& host, bool is_configured) {
+  ends_[get_end_index(host)].is_configured = is_configured;
+  if (is_configured) {
+    schedule_handshake(Duration::zero());
+  } else {
+    close_connection(host);
+  }
+}
+
+void Channel::handle_host_killed(const SimulatedHost& host, bool is_power_loss) {
+  const std::size_t end_index = get_end_index(host);
+  for (const Connection& connection : list_connections()) {
+    Direction& direction = (*connection)[end_index];
+    if (is_power_loss || direction.is_closed) {
+      continue;
+    }
+    // The process may die with segments that it has not yet handed to the kernel.
+    if (!direction.line.has_dropped() && environment_.random.draw_chance(0.5)) {
+      direction.line = DelayLine(delay_);
+      direction.line.set_state(ends_[end_index].emulation_state);
+    }
+    close_end(connection, end_index);
+  }
+  ends_[end_index].connection = nullptr;
+  if (end_index == kInitiator) {
+    is_connecting_ = false;
+    ++handshake_number_;
+  }
+}
+
+void Channel::resume_traffic() {
+  for (const Connection& connection : list_connections()) {
+    deliver_segments(connection, kInitiator);
+    deliver_segments(connection, kAcceptor);
+  }
+  schedule_handshake(Duration::zero());
+}
+
+void Channel::set_partitioned(bool is_partitioned) {
+  is_partitioned_ = is_partitioned;
+  resume_traffic();
+}
+
+void Channel::reset_connection() {
+  for (const Connection& connection : list_connections()) {
+    for (const std::size_t end_index : {kInitiator, kAcceptor}) {
+      (*connection)[end_index].line.set_state(EmulationState::kSilent);
+      post_closed(connection, end_index, "connection timed out");
+    }
+  }
+}
+
+std::size_t Channel::get_end_index(const SimulatedHost& host) const {
+  return &host == ends_[kInitiator].host ? kInitiator : kAcceptor;
+}
+
+bool Channel::can_end_connect(std::size_t end_index) const {
+  const End& end = ends_[end_index];
+  return end.is_configured && can_connect(end.emulation_state) &&
+         end.host->get_state() == ProcessState::kRunning;
+}
+
+void Channel::schedule_handshake(Duration backoff) {
+  const End& initiator = ends_[kInitiator];
+  if (is_connecting_ || initiator.connection || !initiator.is_configured ||
+      initiator.host->get_state() == ProcessState::kDead) {
+    return;
+  }
+  is_connecting_ = true;
+  const Duration handshake_time =
+      kHandshakeTraversalCount * delay_ + environment_.draw_latency(kHandshakeCpuTime);
+  environment_.scheduler.schedule_after(backoff + handshake_time, [this, number = ++handshake_number_] {
+    if (number == handshake_number_) {
+      finish_handshake();
+    }
+  });
+}
+
+void Channel::finish_handshake() {
+  if (is_partitioned_ || !can_end_connect(kInitiator) || !can_end_connect(kAcceptor)) {
+    is_connecting_ = false;
+    schedule_handshake(kRetryInterval);
+    return;
+  }
+  const auto make_direction = [this](std::size_t end_index) {
+    return Direction{.line = DelayLine(delay_), .boot_id = ends_[end_index].host->get_boot_id()};
+  };
+  const Connection connection = std::make_shared<Connection::element_type>(
+      std::array{make_direction(kInitiator), make_direction(kAcceptor)});
+  connections_.push_back(connection);
+  post_connected(connection, kInitiator);
+  // An empty segment is the last message of the handshake. Only its arrival tells the acceptor.
+  (*connection)[kInitiator].line.push_bytes(environment_.scheduler.get_time(), {});
+  schedule_delivery(connection, kInitiator);
+}
+
+void Channel::post_connected(const Connection& connection, std::size_t end_index) {
+  ends_[end_index].host->post_input(source_, [this, connection, end_index](Router& router) {
+    End& end = ends_[end_index];
+    if (end.connection) {
+      close_end(end.connection, end_index);
+    }
+    is_connecting_ = is_connecting_ && end_index != kInitiator;
+    if (!end.is_configured || (*connection)[end_index].is_closed) {
+      close_end(connection, end_index);
+      return;
+    }
+    end.connection = connection;
+    std::visit(Overloaded{[&](LinkId link) { router.handle_link_connected(link); },
+                          [&](const SessionId& session) { router.handle_session_connected(session); }},
+               identity_);
+  });
+}
+
+void Channel::post_frame(const Connection& connection, std::size_t end_index, std::string bytes) {
+  ends_[end_index].host->post_input(source_, [this, connection, end_index,
+                                              bytes = std::move(bytes)](Router& router) {
+    Direction& incoming = (*connection)[1 - end_index];
+    incoming.unread_bytes -= bytes.size();
+    if (incoming.unread_bytes <= environment_.options.send_buffer_bytes / 2) {
+      set_writable(connection, 1 - end_index, true);
+    }
+    if (ends_[end_index].connection == connection) {
+      std::visit(Overloaded{[&](LinkId link) { router.handle_link_frame(link, bytes); },
+                            [&](const SessionId& session) { router.handle_session_frame(session, bytes); }},
+                 identity_);
+    }
+  });
+}
+
+void Channel::post_closed(const Connection& connection, std::size_t end_index, std::string_view cause) {
+  ends_[end_index].host->post_input(source_, [this, connection, end_index, cause](Router& router) {
+    if (ends_[end_index].connection == connection) {
+      std::visit(Overloaded{[&](LinkId link) { router.handle_link_closed(link, cause); },
+                            [&](const SessionId& session) { router.handle_session_closed(session); }},
+                 identity_);
+    }
+    close_end(connection, end_index);
+  });
+}
+
+void Channel::set_writable(const Connection& connection, std::size_t end_index, bool is_writable) {
+  const auto* link = std::get_if<LinkId>(&identity_);
+  if (link == nullptr || std::exchange((*connection)[end_index].is_writable, is_writable) == is_writable) {
+    return;
+  }
+  ends_[end_index].host->post_input(source_,
+                                    [this, connection, end_index, link, is_writable](Router& router) {
+                                      if (ends_[end_index].connection == connection) {
+                                        router.set_link_writable(*link, is_writable);
+                                      }
+                                    });
+}
+
+// `connection` is a copy, because the caller may pass the member that this function clears.
+// NOLINTNEXTLINE(performance-unnecessary-value-param)
+void Channel::close_end(Connection connection, std::size_t end_index) {
+  Direction& direction = (*connection)[end_index];
+  if (!std::exchange(direction.is_closed, true)) {
+    direction.line.push_close(environment_.scheduler.get_time());
+    schedule_delivery(connection, end_index);
+  }
+  if (ends_[end_index].connection == connection) {
+    ends_[end_index].connection = nullptr;
+  }
+  schedule_handshake(kRetryInterval);
+}
+
+void Channel::schedule_delivery(const Connection& connection, std::size_t sender_index) {
+  environment_.scheduler.schedule_after(
+      delay_, [this, connection, sender_index] { deliver_segments(connection, sender_index); });
+}
+
+void Channel::deliver_segments(const Connection& connection, std::size_t sender_index) {
+  // The daemon's delay line is in the sending process, so a pause stops it.
+  if (is_partitioned_ || ends_[sender_index].host->get_state() == ProcessState::kPaused) {
+    return;
+  }
+  const std::size_t receiver_index = 1 - sender_index;
+  const End& receiver = ends_[receiver_index];
+  while (auto segment = (*connection)[sender_index].line.pop_due_segment(environment_.scheduler.get_time())) {
+    if (receiver.host->get_state() == ProcessState::kDead ||
+        receiver.emulation_state == EmulationState::kSignal) {
+      continue;
+    }
+    if (receiver.host->get_boot_id() != (*connection)[receiver_index].boot_id) {
+      close_end(connection, receiver_index);  // A machine that has restarted answers with a TCP reset.
+    } else if (segment->is_close) {
+      post_closed(connection, receiver_index, "closed by the peer");
+    } else if (segment->bytes.empty()) {
+      post_connected(connection, receiver_index);
+    } else {
+      post_frame(connection, receiver_index, std::move(segment->bytes));
+    }
+  }
+}
+
+std::vector<Channel::Connection> Channel::list_connections() {
+  std::erase_if(connections_, [](const Connection& connection) {
+    return std::ranges::all_of(*connection, [](const Direction& direction) {
+      return direction.is_closed && direction.line.get_next_due_time() == kNever;
+    });
+  });
+  return connections_;
+}
+
+}  // namespace pomona

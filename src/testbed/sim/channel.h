@@ -1,0 +1,84 @@
+// The transport of one link or one replica session: the successive connections between two hosts. The
+// initiator opens a connection whenever it has none, and retries every 250 ms.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <variant>
+
+#include "emulation/delay_line.h"
+#include "testbed/sim/host.h"
+
+namespace pomona {
+
+class Channel {
+ public:
+  using Identity = std::variant<LinkId, SessionId>;
+
+  Channel(Environment& environment, Identity identity, SimulatedHost& initiator, SimulatedHost& acceptor,
+          Duration delay);
+
+  // `host` is the end that acts: the initiator or the acceptor.
+  void send_frame(const SimulatedHost& host, std::string bytes);
+  void close_connection(const SimulatedHost& host);
+  void set_emulation_state(const SimulatedHost& host, EmulationState state);
+  // An end that is not configured has no connection, and neither opens nor accepts one.
+  void set_configured(const SimulatedHost& host, bool is_configured);
+  void handle_host_killed(const SimulatedHost& host, bool is_power_loss);
+
+  // Delivers what a pause or a partition has held back, and lets the initiator connect.
+  void resume_traffic();
+
+  // A partition delays the stream, as TCP retransmits it, and lets no new connection through.
+  void set_partitioned(bool is_partitioned);
+  // Both ends see their connection fail, as after a TCP timeout.
+  void reset_connection();
+
+  [[nodiscard]] const Identity& get_identity() const { return identity_; }
+
+ private:
+  static constexpr std::size_t kInitiator = 0;
+  static constexpr std::size_t kAcceptor = 1;
+
+  // What one end sends on one connection.
+  struct Direction {
+    DelayLine line;
+    std::uint64_t boot_id = 0;  // Of the sending process.
+    std::size_t unread_bytes = 0;
+    bool is_writable = true;
+    bool is_closed = false;
+  };
+  using Connection = std::shared_ptr<std::array<Direction, 2>>;
+
+  struct End {
+    SimulatedHost* host = nullptr;
+    EmulationState emulation_state = EmulationState::kUp;
+    bool is_configured = false;
+    Connection connection;  // As the router knows it. It changes only in a slice, or with a kill.
+  };
+
+  [[nodiscard]] std::size_t get_end_index(const SimulatedHost& host) const;
+  [[nodiscard]] bool can_end_connect(std::size_t end_index) const;
+  void schedule_handshake(Duration backoff);
+  void finish_handshake();
+  void post_connected(const Connection& connection, std::size_t end_index);
+  void post_frame(const Connection& connection, std::size_t end_index, std::string bytes);
+  void post_closed(const Connection& connection, std::size_t end_index, std::string_view cause);
+  void set_writable(const Connection& connection, std::size_t end_index, bool is_writable);
+  void close_end(Connection connection, std::size_t end_index);
+  void schedule_delivery(const Connection& connection, std::size_t sender_index);
+  void deliver_segments(const Connection& connection, std::size_t sender_index);
+  [[nodiscard]] std::vector<Connection> list_connections();
+
+  Environment& environment_;
+  Identity identity_;
+  std::uint64_t source_;  // Identifies this channel's inputs at both hosts.
+  Duration delay_;
+  std::array<End, 2> ends_;
+  bool is_partitioned_ = false;
+  bool is_connecting_ = false;  // A handshake is scheduled, or its result waits in the initiator's inputs.
+  std::uint64_t handshake_number_ = 0;
+  std::vector<Connection> connections_;  // Those that an end has not closed, or that hold segments.
+};
+
+}  // namespace pomona

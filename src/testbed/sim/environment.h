@@ -1,0 +1,51 @@
+// What all parts of one simulation share: its options, its time, its random source and its observer.
+#pragma once
+
+#include "core/model/context.h"
+#include "testbed/sim/random.h"
+#include "testbed/sim/scheduler.h"
+
+namespace pomona {
+
+// The defaults approximate daemons on one machine with a free core for each. A latency is drawn for each use,
+// between half its value and its value.
+struct SimulatorOptions {
+  std::uint64_t seed = 1;
+  bool has_link_delay = true;
+  Duration wakeup_latency{60};       // From an input to the slice that handles it.
+  Duration slice_time{20};           // A router is busy for this time after each slice,
+  Duration input_time{10};           // and for this time per input of the slice.
+  Duration sync_latency{600};        // Of one storage transaction.
+  Duration management_delay{100};    // One way. Drawn once for each replica session.
+  Duration max_wall_clock_offset{};  // Each router's wall clock starts up to this far ahead or behind.
+  Duration call_timeout = std::chrono::seconds(10);
+  std::size_t send_buffer_bytes = std::size_t{256} << 10U;  // A link with more unread bytes is not writable.
+  double power_loss_probability = 0;  // That a kill closes no connection, so that peers learn nothing.
+};
+
+// Each callback may be empty. It runs inside a slice, and must not call the simulator.
+struct SimulatorObserver {
+  // While this is set, events are not buffered for fetch_events.
+  std::function<void(const std::string& router, const RecordedEvent&)> on_event;
+  std::function<void(const std::string& router, const Output&)> on_output;
+};
+
+struct Environment {
+  // The observer's clock at virtual time 0: 2030-01-01T00:00:00Z.
+  static constexpr UnixTime kStartTime{std::chrono::seconds(1'893'456'000)};
+
+  explicit Environment(const SimulatorOptions& simulator_options)
+      : options(simulator_options), random(simulator_options.seed) {}
+
+  [[nodiscard]] UnixTime get_unix_time() const {
+    return kStartTime + scheduler.get_time().time_since_epoch();
+  }
+  Duration draw_latency(Duration maximum) { return random.draw_duration(maximum / 2, maximum); }
+
+  SimulatorOptions options;
+  Random random;
+  Scheduler scheduler;
+  SimulatorObserver observer;
+};
+
+}  // namespace pomona

@@ -1,0 +1,208 @@
+#include "testbed/sim/host.h"
+
+#include <algorithm>
+
+#include "core/model/invariant.h"
+
+namespace pomona {
+namespace {
+
+// No finite job needs this many slices, so a router that exceeds it would spin in the daemon.
+constexpr std::size_t kMaxIdleSliceCount = 50'000;
+
+}  // namespace
+
+SimulatedHost::SimulatedHost(Environment& environment, RouterSettings settings, Callbacks callbacks)
+    : environment_(environment),
+      settings_(std::move(settings)),
+      callbacks_(std::move(callbacks)),
+      disk_(environment, {.on_synced =
+                              [this](std::uint64_t sequence) {
+                                post_input(kDiskSource, [sequence](Router& router) {
+                                  router.handle_storage_synced(sequence);
+                                });
+                              },
+                          .on_failed =
+                              [this] {
+                                post_input(kDiskSource, [](Router& router) {
+                                  router.handle_storage_failed("simulated I/O error");
+                                });
+                              }}),
+      wall_clock_offset_(environment.random.draw_duration(-environment.options.max_wall_clock_offset,
+                                                          environment.options.max_wall_clock_offset)) {}
+
+void SimulatedHost::start_process() {
+  monotonic_clock_offset_ =
+      environment_.random.draw_duration(std::chrono::seconds(1), std::chrono::days(100));
+  router_ = std::make_unique<Router>(settings_, disk_.get_durable_state(), environment_.random.draw_bits(),
+                                     read_clocks());
+  boot_id_ = router_->get_boot_id();
+  state_ = ProcessState::kRunning;
+  events_.clear();
+  last_event_number_ = 0;
+  last_fetched_event_number_ = 0;
+  schedule_slice(environment_.scheduler.get_time());
+}
+
+void SimulatedHost::kill_process() {
+  state_ = ProcessState::kDead;
+  router_.reset();
+  inputs_.clear();
+  next_slice_time_ = kNever;
+  open_reconfigurations_.clear();
+  disk_.discard_unsynced_writes();
+  while (!open_calls_.empty()) {
+    fail_call(open_calls_.begin()->first, "was killed");
+  }
+}
+
+void SimulatedHost::resume_process() {
+  state_ = ProcessState::kRunning;
+  // A process that wakes up reads its sockets in no particular order.
+  const std::uint64_t multiplier = environment_.random.draw_bits() | 1U;
+  std::ranges::stable_sort(
+      inputs_, {}, [multiplier](const PostedInput& posted) { return (posted.source + 1) * multiplier; });
+  schedule_slice(environment_.scheduler.get_time());
+}
+
+void SimulatedHost::post_input(std::uint64_t source, Input input) {
+  if (state_ == ProcessState::kDead) {
+    return;
+  }
+  inputs_.push_back({source, std::move(input)});
+  if (inputs_.size() == 1) {
+    schedule_slice(environment_.scheduler.get_time() +
+                   environment_.draw_latency(environment_.options.wakeup_latency));
+  }
+}
+
+void SimulatedHost::submit_command(Command command, ReplyHandler handler) {
+  const RequestId request = open_call(std::move(handler));
+  post_input(kApiSource, [this, request, command = std::move(command)](Router& router) mutable {
+    if (std::holds_alternative<Reconfigure>(command)) {
+      open_reconfigurations_.push_back(request);
+    }
+    router.submit_command(request, std::move(command));
+  });
+}
+
+EventPage SimulatedHost::take_events(std::uint64_t after_number) {
+  // A larger `after_number` counts the events of an earlier boot.
+  if (after_number <= last_fetched_event_number_) {
+    while (!events_.empty() && events_.front().number <= after_number) {
+      events_.pop_front();
+    }
+    last_fetched_event_number_ = last_event_number_;
+  }
+  EventPage page{.boot_id = boot_id_};
+  page.last_number = last_event_number_;
+  page.events.assign(std::ranges::upper_bound(events_, after_number, {}, &RecordedEvent::number),
+                     events_.end());
+  return page;
+}
+
+Instant SimulatedHost::read_clocks() const {
+  return {.monotonic = environment_.scheduler.get_time() + monotonic_clock_offset_,
+          .wall = environment_.get_unix_time() + wall_clock_offset_};
+}
+
+void SimulatedHost::schedule_slice(TimePoint time) {
+  time = std::max({time, busy_until_, environment_.scheduler.get_time()});
+  if (time >= next_slice_time_) {
+    return;
+  }
+  next_slice_time_ = time;
+  environment_.scheduler.schedule_at(time, [this, time] {
+    // An earlier slice, or a kill, makes this task obsolete.
+    if (time == next_slice_time_) {
+      next_slice_time_ = kNever;
+      run_slice();
+    }
+  });
+}
+
+void SimulatedHost::run_slice() {
+  if (state_ != ProcessState::kRunning) {
+    return;
+  }
+  const Instant now = read_clocks();
+  const std::vector<PostedInput> inputs = std::exchange(inputs_, {});
+  const SimulatorOptions& options = environment_.options;
+  busy_until_ = environment_.scheduler.get_time() + options.slice_time +
+                options.input_time * static_cast<Duration::rep>(inputs.size());
+
+  router_->begin_slice(now);
+  for (const PostedInput& posted : inputs) {
+    posted.input(*router_);
+  }
+  Output output = router_->finish_slice();
+
+  idle_slice_count_ = inputs.empty() && output.next_deadline <= now.monotonic ? idle_slice_count_ + 1 : 0;
+  POMONA_CHECK(idle_slice_count_ < kMaxIdleSliceCount,
+               "router {} returned a past deadline in {} slices in a row", settings_.name, idle_slice_count_);
+  if (output.next_deadline != kNever) {
+    schedule_slice(std::max(output.next_deadline, now.monotonic) - monotonic_clock_offset_);
+  }
+  perform_output(output);
+}
+
+void SimulatedHost::perform_output(Output& output) {
+  if (environment_.observer.on_output) {
+    environment_.observer.on_output(settings_.name, output);
+  }
+  callbacks_.send_frames(output);
+  for (StorageWrite& write : output.storage_writes) {
+    disk_.submit_write(std::move(write));
+  }
+  for (Event& event : output.events) {
+    record_event(std::move(event));
+  }
+  if (!open_reconfigurations_.empty()) {
+    settings_ = router_->get_settings();
+    callbacks_.on_reconfigured();
+  }
+  for (auto& [request, reply] : output.replies) {
+    std::erase(open_reconfigurations_, request);
+    finish_call(request, std::move(reply));
+  }
+}
+
+void SimulatedHost::record_event(Event event) {
+  RecordedEvent recorded{++last_event_number_, environment_.get_unix_time(), std::move(event)};
+  if (environment_.observer.on_event) {
+    environment_.observer.on_event(settings_.name, recorded);
+  } else {
+    events_.push_back(std::move(recorded));
+  }
+}
+
+RequestId SimulatedHost::open_call(ReplyHandler handler) {
+  const RequestId request{++last_request_};
+  open_calls_.emplace(request, std::move(handler));
+  if (state_ == ProcessState::kDead) {
+    fail_call(request, "is not running");
+  } else {
+    environment_.scheduler.schedule_after(environment_.options.call_timeout, [this, request] {
+      if (open_calls_.contains(request)) {
+        fail_call(request, "did not answer");
+      }
+    });
+  }
+  return request;
+}
+
+void SimulatedHost::finish_call(RequestId request, Reply reply) {
+  if (auto call = open_calls_.extract(request)) {
+    environment_.scheduler.schedule_handler(
+        [handler = std::move(call.mapped()), reply = std::move(reply)]() mutable {
+          handler(std::move(reply));
+        });
+  }
+}
+
+void SimulatedHost::fail_call(RequestId request, std::string_view cause) {
+  finish_call(request,
+              make_error(ErrorCode::kUnavailable, fmt::format("router {} {}", settings_.name, cause)));
+}
+
+}  // namespace pomona

@@ -1,0 +1,102 @@
+// One router process in virtual time. Like the daemon, it collects inputs while the router is asleep, busy or
+// paused, and hands all of them to the router in one slice.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "core/router/router.h"
+#include "testbed/interface/fault_state.h"
+#include "testbed/interface/testbed.h"
+#include "testbed/sim/disk.h"
+
+namespace pomona {
+
+class SimulatedHost {
+ public:
+  using Input = std::function<void(Router&)>;
+
+  struct Callbacks {
+    std::function<void(Output&)> send_frames;  // Also performs the closes.
+    std::function<void()> on_reconfigured;     // The router's links or replicas may have changed.
+  };
+
+  SimulatedHost(Environment& environment, RouterSettings settings, Callbacks callbacks);
+
+  void start_process();
+  void kill_process();
+  void pause_process() { state_ = ProcessState::kPaused; }
+  void resume_process();
+  void jump_wall_clock(Duration amount) { wall_clock_offset_ += amount; }
+
+  // Inputs with the same `source` keep their order. A dead host ignores the input.
+  void post_input(std::uint64_t source, Input input);
+
+  void submit_command(Command command, ReplyHandler handler);
+
+  // Passes the result of `read`, evaluated in the router's next slice, to `handler`.
+  template <typename View, typename Read>
+  void submit_query(Read read, QueryHandler<View> handler) {
+    auto result = std::make_shared<QueryResult<View>>();
+    const RequestId request = open_call([result, handler = std::move(handler)](const Reply& reply) {
+      handler(reply ? std::move(*result) : tl::unexpected(reply.error()));
+    });
+    post_input(kApiSource, [this, request, result, read](Router& router) {
+      *result = std::invoke(read, router);
+      finish_call(request, Done{});
+    });
+  }
+
+  // Returns the events of the latest boot after `after_number`, and discards those that were fetched before.
+  [[nodiscard]] EventPage take_events(std::uint64_t after_number);
+
+  [[nodiscard]] ProcessState get_state() const { return state_; }
+  [[nodiscard]] std::uint64_t get_boot_id() const { return boot_id_; }
+  [[nodiscard]] const RouterSettings& get_settings() const { return settings_; }
+  [[nodiscard]] std::vector<std::string> get_replica_names() const { return router_->get_replica_names(); }
+  [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+
+ private:
+  static constexpr std::uint64_t kApiSource = 0;
+  static constexpr std::uint64_t kDiskSource = 1;
+
+  struct PostedInput {
+    std::uint64_t source = 0;
+    Input input;
+  };
+
+  [[nodiscard]] Instant read_clocks() const;
+  void schedule_slice(TimePoint time);
+  void run_slice();
+  void perform_output(Output& output);
+  void record_event(Event event);
+  RequestId open_call(ReplyHandler handler);
+  void finish_call(RequestId request, Reply reply);
+  void fail_call(RequestId request, std::string_view cause);
+
+  Environment& environment_;
+  RouterSettings settings_;  // The configuration file: what the next start uses.
+  Callbacks callbacks_;
+  SimulatedDisk disk_;
+  Duration wall_clock_offset_;
+  Duration monotonic_clock_offset_{};  // Differs between boots, as between machines.
+
+  ProcessState state_ = ProcessState::kDead;
+  std::unique_ptr<Router> router_;
+  std::uint64_t boot_id_ = 0;
+
+  std::vector<PostedInput> inputs_;
+  TimePoint next_slice_time_ = kNever;
+  TimePoint busy_until_{};
+  std::size_t idle_slice_count_ = 0;  // Consecutive slices without input that asked for another at once.
+
+  std::map<RequestId, ReplyHandler> open_calls_;
+  std::uint64_t last_request_ = 0;
+  std::vector<RequestId> open_reconfigurations_;
+
+  std::deque<RecordedEvent> events_;
+  std::uint64_t last_event_number_ = 0;
+  std::uint64_t last_fetched_event_number_ = 0;
+};
+
+}  // namespace pomona
