@@ -8,7 +8,8 @@ namespace pomona {
 inline constexpr std::size_t kMaxBlockingLinks = 8;
 
 // Returns why `query` has no path. It costs several searches, so call it when a reason is reported, not on
-// each failed attempt. If the query does have a path, the reason is kInsufficientBandwidth without links.
+// each failed attempt. If the query does have a path, the reason is kInsufficientBandwidth, or kCongested at
+// kUncongested.
 Reason explain_failure(PathFinder& finder, const BandwidthView& view, const PathQuery& query);
 
 // Returns whether a path would exist if no link had reservations, a drain or an avoided mark. One search.

@@ -8,8 +8,8 @@
 namespace pomona {
 
 // Returns the first requirement of `query` that `edges` break, or nullopt. Edges that are not a simple path
-// from the source to the destination, kNoEdge included, give kUnreachable. To check the constraints alone,
-// use AdmissionLevel::kIgnoreBandwidth.
+// from the source to the destination (kNoEdge included) or that exceed `max_metric` give kUnreachable. To
+// check the constraints alone, use AdmissionLevel::kIgnoreBandwidth.
 std::optional<ReasonCode> check_path(const BandwidthView& view, const PathQuery& query,
                                      std::span<const EdgeIndex> edges);
 

@@ -25,8 +25,7 @@ class PathFinder {
   void prepare();
 
   // Returns the best simple path that meets `query`, in the order that AdmissionLevel states. An unknown
-  // source or destination (kNoNode) has no path. If `discouraged_edges` is given, the path has as few of them
-  // as possible before anything else is minimized.
+  // source or destination (kNoNode) has no path. Each of `discouraged_edges` costs as much as a preemption.
   [[nodiscard]] std::optional<Path> find_path(const BandwidthView& view, const PathQuery& query,
                                               std::span<const EdgeIndex> discouraged_edges = {});
 

@@ -50,6 +50,9 @@ struct PathQuery {
   bool honors_avoided = false;           // Prunes the edges that the BandwidthView marks as avoided.
   bool allows_drained = false;           // Admits drained links and transit routers, as few as possible.
   bool allows_credited_drained = false;  // The same for credited edges only.
+  // A credited edge that is congested stays admitted, but counts as congested, so that one move leaves every
+  // congested link that it can.
+  bool leaves_congested_links = false;
 };
 
 using EdgeList = absl::InlinedVector<EdgeIndex, 14>;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <limits>
+#include <queue>
+#include <utility>
+#include <vector>
+
+#include "core/database/graph.h"
+
+namespace pomona {
+
+inline constexpr std::int64_t kNotReached = std::numeric_limits<std::int64_t>::max();
+
+// Dijkstra's algorithm for any path value that an edge cannot lower: returns the least value of each node.
+// `extend(value, edge)` gives the value after an edge, or kNotReached to prune the edge.
+template <typename Extend>
+std::vector<std::int64_t> compute_best_values(const Graph& graph, NodeIndex source, std::int64_t source_value,
+                                              const Extend& extend) {
+  using Candidate = std::pair<std::int64_t, NodeIndex>;
+  std::vector<std::int64_t> values(graph.get_nodes().size(), kNotReached);
+  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  values[source] = source_value;
+  candidates.emplace(source_value, source);
+  while (!candidates.empty()) {
+    const auto [value, node] = candidates.top();
+    candidates.pop();
+    if (value > values[node]) {
+      continue;
+    }
+    for (const EdgeIndex edge : graph.get_node(node).out_edges) {
+      const NodeIndex neighbor = graph.get_edge(edge).to;
+      if (values[neighbor] <= value) {
+        continue;
+      }
+      const std::int64_t new_value = extend(value, edge);
+      if (new_value < values[neighbor]) {
+        values[neighbor] = new_value;
+        candidates.emplace(new_value, neighbor);
+      }
+    }
+  }
+  return values;
+}
+
+}  // namespace pomona

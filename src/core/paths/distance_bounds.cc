@@ -1,0 +1,89 @@
+#include "core/paths/distance_bounds.h"
+
+#include "core/paths/best_values.h"
+
+namespace pomona {
+namespace {
+
+// Each link counts with the smaller metric of its directions, so the distances bound both directions.
+std::vector<std::int64_t> compute_undirected_distances(const Graph& graph, NodeIndex source) {
+  return compute_best_values(graph, source, 0, [&](std::int64_t distance, EdgeIndex index) {
+    const Edge& edge = graph.get_edge(index);
+    return edge.reverse == kNoEdge ? kNotReached
+                                   : distance + std::min(edge.metric, graph.get_edge(edge.reverse).metric);
+  });
+}
+
+NodeIndex find_farthest_node(const std::vector<std::int64_t>& distances) {
+  const auto farthest = std::ranges::max_element(
+      distances, {}, [](std::int64_t distance) { return distance == kNotReached ? -1 : distance; });
+  return static_cast<NodeIndex>(farthest - distances.begin());
+}
+
+// Saturation keeps a lower bound valid.
+template <typename Integer>
+Integer saturate(std::int64_t value) {
+  return static_cast<Integer>(std::min<std::int64_t>(value, std::numeric_limits<Integer>::max()));
+}
+
+}  // namespace
+
+void DistanceBounds::prepare_home_distances() {
+  if (is_current(home_table_)) {
+    return;
+  }
+  const NodeIndex home = graph_.find_node(home_);
+  if (home == kNoNode) {
+    return;
+  }
+  const auto distances = compute_best_values(graph_, home, 0, [&](std::int64_t distance, EdgeIndex edge) {
+    return distance + graph_.get_edge(edge).metric;
+  });
+  home_distances_.resize(distances.size());
+  std::ranges::transform(distances, home_distances_.begin(), saturate<std::uint32_t>);
+  home_table_ = {.structure_version = graph_.get_structure_version()};
+}
+
+void DistanceBounds::select_source(NodeIndex source) {
+  const std::size_t node_count = graph_.get_nodes().size();
+  is_source_home_ = graph_.get_node(source).id == home_;
+  if (is_source_home_) {
+    if (home_table_.unguided_expansion_count >= node_count) {
+      prepare_home_distances();
+    }
+    method_ = is_current(home_table_) ? Method::kHome : Method::kNone;
+    return;
+  }
+  if (landmark_table_.unguided_expansion_count >= kLandmarkCount * node_count) {
+    prepare_landmarks(source);
+  }
+  method_ = is_current(landmark_table_) ? Method::kLandmarks : Method::kNone;
+  if (method_ == Method::kLandmarks) {
+    source_row_ = landmark_rows_[source];
+  }
+}
+
+void DistanceBounds::record_search(std::uint64_t expansion_count) {
+  if (method_ == Method::kNone) {
+    (is_source_home_ ? home_table_ : landmark_table_).unguided_expansion_count += expansion_count;
+  }
+}
+
+// Each landmark is the node that is farthest from `start` and the landmarks before it.
+void DistanceBounds::prepare_landmarks(NodeIndex start) {
+  std::vector<std::int64_t> separations = compute_undirected_distances(graph_, start);
+  const std::int64_t diameter_bound = 2 * separations[find_farthest_node(separations)];
+  const std::int64_t unit = (diameter_bound / std::numeric_limits<std::int16_t>::max()) + 1;
+  landmark_rows_.resize(separations.size());
+  for (std::size_t landmark = 0; landmark < kLandmarkCount; ++landmark) {
+    const auto distances = compute_undirected_distances(graph_, find_farthest_node(separations));
+    for (std::size_t node = 0; node < distances.size(); ++node) {
+      landmark_rows_[node][landmark] = saturate<std::int16_t>(distances[node] / unit);
+      separations[node] = std::min(separations[node], distances[node]);
+    }
+  }
+  landmark_unit_ = static_cast<std::uint64_t>(unit);
+  landmark_table_ = {.structure_version = graph_.get_structure_version()};
+}
+
+}  // namespace pomona

@@ -1,0 +1,79 @@
+// Lower bounds on the metric from a search's source to any node, which make the search goal-directed (A*).
+//
+// Restorations and detours start at the router itself, so its exact distances are kept. Other sources, which
+// only planners have, use landmarks and the triangle inequality (ALT). Both count every configured link, so a
+// cut or a repair invalidates nothing. See journal/path-search.md.
+//
+// A table that is out of date gives the bound 0. It is rebuilt once searches without it have cost as much as
+// a rebuild, so a graph that keeps changing at most doubles the cost of unguided searches.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "core/database/graph.h"
+
+namespace pomona {
+
+class DistanceBounds {
+ public:
+  DistanceBounds(const Graph& graph, RouterId home) : graph_(graph), home_(home) {}
+
+  void prepare_home_distances();
+
+  // Makes get_bound() refer to `source`.
+  void select_source(NodeIndex source);
+  // Reports the cost of a search from the selected source.
+  void record_search(std::uint64_t expansion_count);
+
+  [[nodiscard]] std::uint64_t get_bound(NodeIndex node) const {
+    if (method_ == Method::kHome) {
+      return home_distances_[node];
+    }
+    if (method_ == Method::kNone) {
+      return 0;
+    }
+    std::int16_t largest = 0;
+    for (std::size_t landmark = 0; landmark < kLandmarkCount; ++landmark) {
+      const auto difference =
+          static_cast<std::int16_t>(landmark_rows_[node][landmark] - source_row_[landmark]);
+      largest = std::max({largest, difference, static_cast<std::int16_t>(-difference)});
+    }
+    // Rounding both distances down to a unit may have added up to a unit, less 1, to their difference.
+    return largest == 0 ? 0 : (static_cast<std::uint64_t>(largest - 1) * landmark_unit_) + 1;
+  }
+
+ private:
+  static constexpr std::size_t kLandmarkCount = 16;
+  // Undirected distances in multiples of `landmark_unit_`. 16 bits let one row fit two vector registers.
+  using LandmarkRow = std::array<std::int16_t, kLandmarkCount>;
+
+  enum class Method : std::uint8_t { kNone, kHome, kLandmarks };
+
+  struct TableState {
+    std::optional<std::uint64_t> structure_version;
+    std::uint64_t unguided_expansion_count = 0;
+  };
+
+  [[nodiscard]] bool is_current(const TableState& table) const {
+    return table.structure_version == graph_.get_structure_version();
+  }
+  void prepare_landmarks(NodeIndex start);
+
+  const Graph& graph_;
+  RouterId home_;
+  Method method_ = Method::kNone;
+  bool is_source_home_ = false;
+
+  TableState home_table_;
+  std::vector<std::uint32_t> home_distances_;
+
+  TableState landmark_table_;
+  std::vector<LandmarkRow> landmark_rows_;
+  LandmarkRow source_row_{};
+  std::uint64_t landmark_unit_ = 1;
+};
+
+}  // namespace pomona

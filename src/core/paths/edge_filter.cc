@@ -1,0 +1,73 @@
+#include "core/paths/edge_filter.h"
+
+namespace pomona {
+namespace {
+
+bool intersects(std::span<const GroupId> first, std::span<const GroupId> second) {
+  return std::ranges::find_first_of(first, second) != first.end();
+}
+
+}  // namespace
+
+const ResolvedConstraints& get_constraints(const PathQuery& query) {
+  static const ResolvedConstraints no_constraints;
+  return query.constraints == nullptr ? no_constraints : *query.constraints;
+}
+
+EdgeFilter::EdgeFilter(const BandwidthView& view, const PathQuery& query)
+    : graph_(view.get_graph()), view_(view), query_(query) {
+  for (const Credit& credit : query.credits) {
+    credit_mask_ |= get_mask_bit(credit.edge);
+  }
+  const ResolvedConstraints& constraints = get_constraints(query);
+  has_restrictions_ = !query.excluded_edges.empty() || !query.excluded_nodes.empty() ||
+                      !query.diverse_links.empty() || !query.diverse_srlgs.empty() ||
+                      !constraints.include_admin_groups.empty() ||
+                      !constraints.exclude_admin_groups.empty() || !constraints.exclude_srlgs.empty();
+}
+
+Mbps EdgeFilter::get_available_mbps(EdgeIndex index) const {
+  Mbps room_mbps = view_.get_free_mbps(index);
+  switch (query_.level) {
+    case AdmissionLevel::kUncongested:
+      room_mbps += std::min(graph_.get_edge(index).congestion_offset_mbps, 0);
+      break;
+    case AdmissionLevel::kAnyRoom:
+      break;
+    case AdmissionLevel::kPreempt:
+      room_mbps = std::max(room_mbps, view_.get_unreserved_mbps(index, query_.priority));
+      break;
+    case AdmissionLevel::kEmptyNetwork:
+      return graph_.get_details(index).reservable_mbps;
+    case AdmissionLevel::kIgnoreBandwidth:
+      return std::numeric_limits<Mbps>::max();
+  }
+  return std::max<Mbps>(room_mbps, 0) + get_credit_mbps(index);
+}
+
+std::optional<ReasonCode> EdgeFilter::find_restriction(EdgeIndex index) const {
+  if (std::ranges::count(query_.excluded_edges, index) > 0 ||
+      std::ranges::count(query_.excluded_nodes, graph_.get_edge(index).to) > 0) {
+    return ReasonCode::kLinkDown;
+  }
+  if (const ResolvedConstraints* constraints = query_.constraints) {
+    const auto& included = constraints->include_admin_groups;
+    const auto& excluded = constraints->exclude_admin_groups;
+    if ((!included.empty() && !intersects(graph_.get_admin_groups(index), included)) ||
+        (!excluded.empty() && intersects(graph_.get_admin_groups(index), excluded))) {
+      return ReasonCode::kAdminGroup;
+    }
+    if (!constraints->exclude_srlgs.empty() &&
+        intersects(graph_.get_srlgs(index), constraints->exclude_srlgs)) {
+      return ReasonCode::kExcludedSrlg;
+    }
+  }
+  if ((!query_.diverse_links.empty() &&
+       std::ranges::count(query_.diverse_links, graph_.get_details(index).link) > 0) ||
+      (!query_.diverse_srlgs.empty() && intersects(graph_.get_srlgs(index), query_.diverse_srlgs))) {
+    return ReasonCode::kDiversity;
+  }
+  return std::nullopt;
+}
+
+}  // namespace pomona

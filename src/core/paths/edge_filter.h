@@ -1,0 +1,95 @@
+// The pruning predicate of a query. Searches, path checks and explanations all use it, so they cannot
+// disagree.
+#pragma once
+
+#include <algorithm>
+
+#include "core/model/reason.h"
+#include "core/paths/bandwidth_view.h"
+#include "core/paths/path_query.h"
+
+namespace pomona {
+
+struct EdgeVerdict {
+  std::optional<ReasonCode> rejection;
+  bool needs_preemption = false;
+  bool is_drained = false;
+  bool is_congested = false;
+};
+
+class EdgeFilter {
+ public:
+  EdgeFilter(const BandwidthView& view, const PathQuery& query);
+
+  [[nodiscard]] EdgeVerdict assess_edge(EdgeIndex index) const {
+    const Edge& edge = graph_.get_edge(index);
+    if (!edge.is_usable || (query_.honors_avoided && view_.is_avoided(index))) {
+      return {ReasonCode::kLinkDown};
+    }
+    if (has_restrictions_) {
+      if (const auto rejection = find_restriction(index)) {
+        return {rejection};
+      }
+    }
+    const Mbps credit_mbps = get_credit_mbps(index);
+    EdgeVerdict verdict = assess_bandwidth(index, query_.bandwidth_mbps - credit_mbps);
+    verdict.is_drained =
+        edge.is_drained || (edge.to != query_.destination && graph_.get_node(edge.to).is_drained);
+    if (verdict.is_drained && !query_.allows_drained &&
+        !(query_.allows_credited_drained && credit_mbps > 0)) {
+      verdict.rejection = ReasonCode::kDrained;
+    }
+    return verdict;
+  }
+
+  // The largest bandwidth that the query's level admits on an edge, its credit included.
+  [[nodiscard]] Mbps get_available_mbps(EdgeIndex index) const;
+
+ private:
+  [[nodiscard]] EdgeVerdict assess_bandwidth(EdgeIndex index, Mbps growth_mbps) const {
+    if (query_.level >= AdmissionLevel::kEmptyNetwork) {
+      return get_available_mbps(index) < query_.bandwidth_mbps ? EdgeVerdict{ReasonCode::kExceedsCapacity}
+                                                               : EdgeVerdict{};
+    }
+    const Mbps free_mbps = view_.get_free_mbps(index);
+    const Mbps offset_mbps = graph_.get_edge(index).congestion_offset_mbps;
+    if (growth_mbps <= 0) {
+      return {.is_congested = query_.leaves_congested_links && free_mbps + offset_mbps < 0};
+    }
+    // A preemption leaves the direction about full.
+    EdgeVerdict verdict{.needs_preemption = growth_mbps > free_mbps,
+                        .is_congested = std::min(growth_mbps, free_mbps) > free_mbps + offset_mbps};
+    if (verdict.needs_preemption && (query_.level != AdmissionLevel::kPreempt ||
+                                     growth_mbps > view_.get_unreserved_mbps(index, query_.priority))) {
+      verdict.rejection = ReasonCode::kInsufficientBandwidth;
+    } else if (verdict.is_congested && query_.level == AdmissionLevel::kUncongested) {
+      verdict.rejection = ReasonCode::kCongested;
+    }
+    return verdict;
+  }
+
+  [[nodiscard]] Mbps get_credit_mbps(EdgeIndex index) const {
+    Mbps credit_mbps = 0;
+    if ((credit_mask_ & get_mask_bit(index)) != 0) {
+      for (const Credit& credit : query_.credits) {
+        credit_mbps = credit.edge == index ? std::max(credit_mbps, credit.bandwidth_mbps) : credit_mbps;
+      }
+    }
+    return credit_mbps;
+  }
+
+  static std::uint64_t get_mask_bit(EdgeIndex index) { return std::uint64_t{1} << (index % 64); }
+
+  [[nodiscard]] std::optional<ReasonCode> find_restriction(EdgeIndex index) const;
+
+  const Graph& graph_;
+  const BandwidthView& view_;
+  const PathQuery& query_;
+  std::uint64_t credit_mask_ = 0;  // A Bloom filter of the credited edges.
+  bool has_restrictions_ = false;  // Most queries have none, and then no search reads an edge's groups.
+};
+
+// The constraints of `query`, which are empty if it has none.
+const ResolvedConstraints& get_constraints(const PathQuery& query);
+
+}  // namespace pomona

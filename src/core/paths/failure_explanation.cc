@@ -1,0 +1,212 @@
+#include "core/paths/failure_explanation.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <tuple>
+
+#include "core/paths/best_values.h"
+#include "core/paths/edge_filter.h"
+
+namespace pomona {
+namespace {
+
+// The requirements of a query are dropped in this order until it has a path. The last one dropped is the
+// reason. Transient causes come first, so a permanent one is reported only if it blocks by itself.
+constexpr std::array kRelaxationOrder{ReasonCode::kCongested,      ReasonCode::kInsufficientBandwidth,
+                                      ReasonCode::kLinkDown,       ReasonCode::kDrained,
+                                      ReasonCode::kMaxDelay,       ReasonCode::kMaxHops,
+                                      ReasonCode::kDiversity,      ReasonCode::kExplicitHop,
+                                      ReasonCode::kExcludedSrlg,   ReasonCode::kAdminGroup,
+                                      ReasonCode::kExceedsCapacity};
+
+// A query with its own copy of the constraints.
+class RelaxedQuery {
+ public:
+  explicit RelaxedQuery(const PathQuery& query) : query_(query), constraints_(get_constraints(query)) {}
+
+  [[nodiscard]] PathQuery get_query() const {
+    PathQuery query = query_;
+    query.constraints = &constraints_;
+    return query;
+  }
+
+  // Returns whether the query had the requirement.
+  bool drop_requirement(ReasonCode requirement) {
+    switch (requirement) {
+      case ReasonCode::kCongested:
+        return raise_level(AdmissionLevel::kAnyRoom);
+      case ReasonCode::kInsufficientBandwidth:
+        return raise_level(AdmissionLevel::kEmptyNetwork);
+      case ReasonCode::kExceedsCapacity:
+        return raise_level(AdmissionLevel::kIgnoreBandwidth);
+      case ReasonCode::kLinkDown:
+        return reset_fields(query_.honors_avoided, query_.max_metric, query_.excluded_edges,
+                            query_.excluded_nodes);
+      case ReasonCode::kDrained:
+        return !std::exchange(query_.allows_drained, true);
+      case ReasonCode::kMaxDelay:
+        return reset_fields(constraints_.max_delay);
+      case ReasonCode::kMaxHops:
+        return reset_fields(constraints_.max_hops);
+      case ReasonCode::kDiversity:
+        return reset_fields(query_.diverse_links, query_.diverse_srlgs);
+      case ReasonCode::kExplicitHop:
+        return reset_fields(constraints_.explicit_hops);
+      case ReasonCode::kExcludedSrlg:
+        return reset_fields(constraints_.exclude_srlgs);
+      case ReasonCode::kAdminGroup:
+        return reset_fields(constraints_.include_admin_groups, constraints_.exclude_admin_groups);
+      default:
+        return false;
+    }
+  }
+
+ private:
+  bool raise_level(AdmissionLevel level) {
+    return std::exchange(query_.level, std::max(query_.level, level)) < level;
+  }
+
+  template <typename Field>
+  static bool is_set(const Field& field) {
+    if constexpr (std::ranges::range<Field>) {
+      return !field.empty();
+    } else {
+      return static_cast<bool>(field);
+    }
+  }
+
+  template <typename... Fields>
+  static bool reset_fields(Fields&... fields) {
+    const bool was_set = (is_set(fields) || ...);
+    ((fields = Fields{}), ...);
+    return was_set;
+  }
+
+  PathQuery query_;
+  ResolvedConstraints constraints_;
+};
+
+// Returns the edges of a minimal cut: admitting any one of them, and the rest of `relaxed`, would connect the
+// nodes that `failed` reaches to the destination. It is empty if `failed` reaches the destination, which
+// means that only a bound on the whole path blocks.
+std::vector<EdgeIndex> find_blocking_cut(const BandwidthView& view, const PathQuery& failed,
+                                         const PathQuery& relaxed) {
+  const Graph& graph = view.get_graph();
+  const EdgeFilter failed_filter(view, failed);
+  const auto source_side = compute_best_values(graph, failed.source, 0, [&](std::int64_t, EdgeIndex edge) {
+    return failed_filter.assess_edge(edge).rejection ? kNotReached : 0;
+  });
+  std::vector<EdgeIndex> cut;
+  if (source_side[failed.destination] != kNotReached) {
+    return cut;
+  }
+  const EdgeFilter relaxed_filter(view, relaxed);
+  compute_best_values(graph, failed.destination, 0, [&](std::int64_t, EdgeIndex index) -> std::int64_t {
+    const Edge& edge = graph.get_edge(index);
+    if (!edge.is_usable || relaxed_filter.assess_edge(edge.reverse).rejection) {
+      return kNotReached;
+    }
+    if (source_side[edge.to] == kNotReached) {
+      return 0;
+    }
+    cut.push_back(edge.reverse);
+    return kNotReached;
+  });
+  return cut;
+}
+
+// Returns the blocking links that come closest to fitting first.
+std::vector<BlockingLink> list_blocking_links(const BandwidthView& view, const PathQuery& failed,
+                                              const PathQuery& relaxed, const Path& relaxed_path) {
+  const Graph& graph = view.get_graph();
+  std::vector<EdgeIndex> edges = find_blocking_cut(view, failed, relaxed);
+  if (edges.empty()) {
+    edges.assign(relaxed_path.edges.begin(), relaxed_path.edges.end());
+  }
+  const EdgeFilter filter(view, failed);
+  std::vector<BlockingLink> links;
+  for (const EdgeIndex edge : edges) {
+    if (const auto rejection = filter.assess_edge(edge).rejection) {
+      links.push_back({.link = std::string(graph.get_link_name(edge)),
+                       .from = std::string(graph.get_router_name(graph.get_edge(edge).from)),
+                       .constraint = *rejection,
+                       .requested_mbps = failed.bandwidth_mbps,
+                       .available_mbps = std::min(filter.get_available_mbps(edge), kMaxMbps)});
+    }
+  }
+  std::ranges::sort(links, [](const BlockingLink& first, const BlockingLink& second) {
+    return std::tie(second.available_mbps, first.link) < std::tie(first.available_mbps, second.link);
+  });
+  links.resize(std::min(links.size(), kMaxBlockingLinks));
+  return links;
+}
+
+// Completes the sentence "no path from A to B ...".
+std::string describe_requirement(ReasonCode requirement, const PathQuery& query) {
+  const ResolvedConstraints& constraints = get_constraints(query);
+  switch (requirement) {
+    case ReasonCode::kCongested:
+      return fmt::format("stays uncongested with {} Mbit/s more", query.bandwidth_mbps);
+    case ReasonCode::kInsufficientBandwidth:
+      return fmt::format("has {} Mbit/s available at priority {}", query.bandwidth_mbps, query.priority);
+    case ReasonCode::kExceedsCapacity:
+      return fmt::format("could hold {} Mbit/s even without reservations", query.bandwidth_mbps);
+    case ReasonCode::kLinkDown:
+      return "avoids the links that have just failed or refused";
+    case ReasonCode::kDrained:
+      return "avoids the drained links and routers";
+    case ReasonCode::kMaxDelay:
+      return fmt::format("meets max_delay_us {}", constraints.max_delay->count());
+    case ReasonCode::kMaxHops:
+      return fmt::format("meets max_hops {}", *constraints.max_hops);
+    case ReasonCode::kDiversity:
+      return "avoids the links and SRLGs of the tunnel in diverse_from";
+    case ReasonCode::kExplicitHop:
+      return "visits explicit_hops in order and no router twice";
+    case ReasonCode::kExcludedSrlg:
+      return "avoids exclude_srlgs";
+    case ReasonCode::kAdminGroup:
+      return "meets include_admin_groups and exclude_admin_groups";
+    default:
+      return fmt::format("has live links and at most {} hops", kMaxHopCount);
+  }
+}
+
+Reason make_reason(const Graph& graph, ReasonCode code, const PathQuery& query) {
+  return {
+      .code = code,
+      .message = fmt::format("no path from {} to {} {}", graph.get_router_name(query.source),
+                             graph.get_router_name(query.destination), describe_requirement(code, query))};
+}
+
+}  // namespace
+
+Reason explain_failure(PathFinder& finder, const BandwidthView& view, const PathQuery& query) {
+  if (query.source == kNoNode || query.destination == kNoNode) {
+    return {.code = ReasonCode::kUnreachable, .message = "the tail-end is not in the link-state database"};
+  }
+  RelaxedQuery relaxed(query);
+  for (const ReasonCode requirement : kRelaxationOrder) {
+    const RelaxedQuery failed = relaxed;
+    if (!relaxed.drop_requirement(requirement)) {
+      continue;
+    }
+    if (const auto path = finder.find_path(view, relaxed.get_query())) {
+      Reason reason = make_reason(view.get_graph(), requirement, query);
+      reason.blocking_links = list_blocking_links(view, failed.get_query(), relaxed.get_query(), *path);
+      return reason;
+    }
+  }
+  return make_reason(view.get_graph(), ReasonCode::kUnreachable, query);
+}
+
+bool can_ever_fit(PathFinder& finder, const BandwidthView& view, const PathQuery& query) {
+  PathQuery empty_network = query;
+  empty_network.level = AdmissionLevel::kEmptyNetwork;
+  empty_network.honors_avoided = false;
+  empty_network.allows_drained = true;
+  return finder.find_path(view, empty_network).has_value();
+}
+
+}  // namespace pomona

@@ -1,0 +1,266 @@
+#include "core/paths/label_search.h"
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+// A cost packs the objectives into one integer, the most important in the highest bits. No field overflows in
+// kMaxHopCount hops, and the metric's field also has room for a 32-bit distance bound.
+constexpr std::uint64_t kCongestionCost = std::uint64_t{1} << 33U;
+constexpr std::uint64_t kDrainCost = std::uint64_t{1} << 41U;
+constexpr std::uint64_t kPreemptionCost = std::uint64_t{1} << 49U;
+
+// Most searches succeed within this many expansions, and then need no probe.
+constexpr std::size_t kProbeStartExpansionCount = 32;
+constexpr std::size_t kExpansionsPerProbeStep = 4;
+
+// Metrics and delays can be chosen so that exponentially many labels are undominated.
+constexpr std::size_t kMaxLabelsPerNode = 32;
+constexpr std::size_t kMinLabelLimit = 4096;
+
+constexpr std::size_t kInitialLabelCapacity = 256;
+constexpr std::size_t kRetainedLabelsPerNode = 4;
+
+std::uint64_t get_metric(std::uint64_t cost) {
+  return cost % kCongestionCost;
+}
+
+std::uint64_t compute_penalty(const EdgeVerdict& verdict, bool is_discouraged) {
+  return (verdict.is_congested ? kCongestionCost : 0) + (verdict.is_drained ? kDrainCost : 0) +
+         (verdict.needs_preemption ? kPreemptionCost : 0) + (is_discouraged ? kPreemptionCost : 0);
+}
+
+// The order of the heap. Of equal estimates the newest label goes first, since it is nearest to the source.
+constexpr auto kIsLater = [](const auto& first, const auto& second) {
+  return first.estimate != second.estimate ? first.estimate > second.estimate : first.label < second.label;
+};
+
+}  // namespace
+
+void LabelSearch::allocate_memory() {
+  node_states_.resize(graph_.get_nodes().size());
+  labels_.reserve(kInitialLabelCapacity);
+  queue_.reserve(kInitialLabelCapacity);
+}
+
+std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request) {
+  const ResolvedConstraints& constraints = get_constraints(request.query);
+  Pass pass{.request = request,
+            .filter = EdgeFilter(request.view, request.query),
+            .max_hops = std::min(constraints.max_hops.value_or(kMaxHopCount), kMaxHopCount),
+            .compares_hops = constraints.max_hops.has_value(),
+            .compares_metric = request.query.max_metric.has_value()};
+  if (constraints.max_delay) {
+    pass.max_delay_us = static_cast<std::uint32_t>(std::clamp<Duration::rep>(
+        constraints.max_delay->count(), 0, std::numeric_limits<std::uint32_t>::max()));
+  }
+
+  std::optional<SearchResult> result = run_pass(pass);
+  if (pass.has_reached_hop_limit && !pass.compares_hops) {
+    // The protocol's own hop limit pruned a label that may have displaced one with fewer hops.
+    pass.compares_hops = true;
+    result = run_pass(pass);
+  }
+  if (pass.has_reached_label_limit) {
+    // The least-delay path meets the delay bound if any path does, and needs few labels.
+    pass.minimizes_delay = true;
+    pass.compares_hops = true;
+    pass.compares_metric = false;
+    result = run_pass(pass);
+  }
+  if (labels_.capacity() > kInitialLabelCapacity + (kRetainedLabelsPerNode * node_states_.size())) {
+    labels_ = std::vector<Label>();
+    queue_ = std::vector<QueueEntry>();
+  }
+  return result;
+}
+
+std::optional<SearchResult> LabelSearch::run_pass(Pass& pass) {
+  begin_pass(pass);
+  const bool has_bounds = pass.max_delay_us || pass.compares_hops || pass.compares_metric;
+  const bool limits_labels = pass.max_delay_us && !pass.minimizes_delay;
+  const std::size_t label_limit =
+      kMinLabelLimit + (kMaxLabelsPerNode + pass.request.waypoints.size()) * node_states_.size();
+  std::size_t pass_expansion_count = 0;
+  std::uint8_t earliest_segment = labels_.front().segment;
+
+  while (!queue_.empty()) {
+    std::ranges::pop_heap(queue_, kIsLater);
+    const LabelIndex index = queue_.back().label;
+    queue_.pop_back();
+    const Label& label = labels_[index];
+    // Without bounds, the first label to complete a segment is the only one of that segment that matters.
+    if (label.is_dominated || (!has_bounds && label.segment > earliest_segment)) {
+      continue;
+    }
+    if (label.node == pass.request.query.source) {
+      return trace_path(index);
+    }
+    earliest_segment = label.segment;
+    expand_label(pass, index);
+    ++expansion_count_;
+    if (++pass_expansion_count >= kProbeStartExpansionCount &&
+        pass_expansion_count % kExpansionsPerProbeStep == 0 && !advance_probe(pass)) {
+      break;
+    }
+    if (limits_labels && labels_.size() > label_limit) {
+      pass.has_reached_label_limit = true;
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+void LabelSearch::begin_pass(Pass& pass) {
+  allocate_memory();
+  if (++stamp_ == 0) {
+    std::ranges::fill(node_states_, NodeState{});
+    stamp_ = 1;
+  }
+  labels_.clear();
+  queue_.clear();
+  probe_nodes_.clear();
+  pass.probe_position = 0;
+  pass.is_probe_connected = false;
+  pass.has_reached_label_limit = false;
+  add_label(pass, {.node = pass.request.query.destination,
+                   .segment = static_cast<std::uint8_t>(pass.request.waypoints.size() - 1)});
+}
+
+void LabelSearch::expand_label(Pass& pass, LabelIndex index) {
+  const Label parent = labels_[index];
+  if (parent.hop_count >= pass.max_hops) {
+    pass.has_reached_hop_limit = true;
+    return;
+  }
+  for (const EdgeIndex out_index : graph_.get_node(parent.node).out_edges) {
+    const Edge& out_edge = graph_.get_edge(out_index);
+    if (!out_edge.is_usable) {
+      continue;
+    }
+    const Edge& edge = graph_.get_edge(out_edge.reverse);
+    const std::uint64_t delay_us = pass.max_delay_us ? std::uint64_t{parent.delay_us} + edge.delay_us : 0;
+    Label label{.cost = pass.minimizes_delay ? delay_us : parent.cost + edge.metric,
+                .delay_us = static_cast<std::uint32_t>(delay_us),
+                .node = out_edge.to,
+                .edge = out_edge.reverse,
+                .parent = index,
+                .hop_count = static_cast<std::uint8_t>(parent.hop_count + 1),
+                .segment = parent.segment};
+    if (delay_us > pass.max_delay_us.value_or(0) || !assign_segment(pass, label) ||
+        is_dominated(pass, label)) {
+      continue;
+    }
+    const EdgeVerdict verdict = pass.filter.assess_edge(label.edge);
+    if (verdict.rejection) {
+      continue;
+    }
+    const bool is_discouraged = std::ranges::count(pass.request.discouraged_edges, label.edge) > 0;
+    const std::uint64_t penalty = pass.minimizes_delay ? 0 : compute_penalty(verdict, is_discouraged);
+    label.cost += penalty;
+    if (penalty == 0 || !is_dominated(pass, label)) {
+      add_label(pass, label);
+    }
+  }
+}
+
+// Moves a label that has reached the start of its segment into the segment before. Returns false if the
+// label's node is not allowed in its segment.
+bool LabelSearch::assign_segment(const Pass& pass, Label& label) {
+  const std::span<const Waypoint> waypoints = pass.request.waypoints;
+  const bool is_source = label.node == pass.request.query.source;
+  if (waypoints.size() == 1) {
+    return is_source || !waypoints.front().is_strict;
+  }
+  if (is_source) {
+    return label.segment == 0;
+  }
+  if (label.segment > 0 && label.node == waypoints[label.segment - 1].node) {
+    --label.segment;
+    return true;
+  }
+  return !waypoints[label.segment].is_strict &&
+         std::ranges::count(waypoints, label.node, &Waypoint::node) == 0 &&
+         std::ranges::none_of(pass.request.bans, [&](const SegmentBan& ban) {
+           return ban.node == label.node && ban.segment == label.segment;
+         });
+}
+
+bool LabelSearch::dominates(const Pass& pass, const Label& first, const Label& second) {
+  return first.cost <= second.cost && first.segment == second.segment && first.delay_us <= second.delay_us &&
+         (!pass.compares_hops || first.hop_count <= second.hop_count) &&
+         (!pass.compares_metric || get_metric(first.cost) <= get_metric(second.cost));
+}
+
+bool LabelSearch::is_dominated(const Pass& pass, const Label& label) const {
+  const NodeState& state = node_states_[label.node];
+  if (state.label_stamp != stamp_) {
+    return false;
+  }
+  for (LabelIndex index = state.first_label; index != kNoLabel; index = labels_[index].next) {
+    if (dominates(pass, labels_[index], label)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void LabelSearch::add_label(const Pass& pass, Label label) {
+  const std::uint64_t estimate = label.cost + (pass.minimizes_delay ? 0 : bounds_.get_bound(label.node));
+  if (pass.compares_metric && label.parent != kNoLabel &&
+      get_metric(estimate) > *pass.request.query.max_metric) {
+    return;
+  }
+  NodeState& state = node_states_[label.node];
+  if (state.label_stamp != stamp_) {
+    state.label_stamp = stamp_;
+    state.first_label = kNoLabel;
+  }
+  for (LabelIndex* link = &state.first_label; *link != kNoLabel;) {
+    Label& other = labels_[*link];
+    other.is_dominated = dominates(pass, label, other);
+    if (other.is_dominated) {
+      *link = other.next;
+    } else {
+      link = &other.next;
+    }
+  }
+  label.next = std::exchange(state.first_label, static_cast<LabelIndex>(labels_.size()));
+  labels_.push_back(label);
+  queue_.push_back({estimate, state.first_label});
+  std::ranges::push_heap(queue_, kIsLater);
+}
+
+// A search that fails visits the destination's whole side of the blocking links. The probe is a breadth-first
+// search from the source, which ends it early if the source's side is the small one. Returns false once the
+// probe has shown that there is no path.
+bool LabelSearch::advance_probe(Pass& pass) {
+  if (pass.is_probe_connected) {
+    return true;
+  }
+  if (probe_nodes_.empty()) {
+    probe_nodes_.push_back(pass.request.query.source);
+    node_states_[pass.request.query.source].probe_stamp = stamp_;
+  }
+  for (const EdgeIndex edge : graph_.get_node(probe_nodes_[pass.probe_position++]).out_edges) {
+    const NodeIndex neighbor = graph_.get_edge(edge).to;
+    NodeState& state = node_states_[neighbor];
+    if (state.probe_stamp != stamp_ && !pass.filter.assess_edge(edge).rejection) {
+      state.probe_stamp = stamp_;
+      probe_nodes_.push_back(neighbor);
+      pass.is_probe_connected = pass.is_probe_connected || state.label_stamp == stamp_;
+    }
+  }
+  return pass.is_probe_connected || pass.probe_position < probe_nodes_.size();
+}
+
+SearchResult LabelSearch::trace_path(LabelIndex index) const {
+  SearchResult result{.cost = labels_[index].cost};
+  for (; labels_[index].parent != kNoLabel; index = labels_[index].parent) {
+    result.edges.push_back(labels_[index].edge);
+  }
+  return result;
+}
+
+}  // namespace pomona

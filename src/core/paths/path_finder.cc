@@ -1,0 +1,48 @@
+#include "core/paths/path_finder.h"
+
+#include "core/paths/explicit_route.h"
+#include "core/paths/path_check.h"
+
+namespace pomona {
+
+PathFinder::PathFinder(const Graph& graph, RouterId home)
+    : bounds_(std::make_unique<DistanceBounds>(graph, home)),
+      search_(std::make_unique<LabelSearch>(graph, *bounds_)) {}
+
+PathFinder::~PathFinder() = default;
+
+void PathFinder::prepare() {
+  bounds_->prepare_home_distances();
+  search_->allocate_memory();
+}
+
+std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQuery& query,
+                                          std::span<const EdgeIndex> discouraged_edges) {
+  const auto waypoints = resolve_waypoints(view.get_graph(), query);
+  if (query.source == kNoNode || !waypoints) {
+    return std::nullopt;
+  }
+  ++search_count_;
+  const std::uint64_t first_expansion = search_->get_expansion_count();
+  bounds_->select_source(query.source);
+  const SearchRequest request{
+      .view = view, .query = query, .waypoints = *waypoints, .discouraged_edges = discouraged_edges};
+  const auto result =
+      waypoints->size() == 1 ? search_->run_search(request) : find_explicit_route(*search_, request);
+  bounds_->record_search(search_->get_expansion_count() - first_expansion);
+  if (!result) {
+    return std::nullopt;
+  }
+  Path path = describe_path(view, query, result->edges);
+  // A search that has fallen back to the least delay no longer tracks the metric.
+  if (query.max_metric && path.metric > *query.max_metric) {
+    return std::nullopt;
+  }
+  return path;
+}
+
+std::uint64_t PathFinder::get_expansion_count() const {
+  return search_->get_expansion_count();
+}
+
+}  // namespace pomona
