@@ -61,6 +61,15 @@ tl::expected<std::string, std::string> read_file(const std::filesystem::path& pa
   return content;
 }
 
+tl::expected<void, std::string> create_directory_tree(const std::filesystem::path& path) {
+  std::error_code error;
+  create_directories(path, error);
+  if (error) {
+    return make_file_error(path, error.message());
+  }
+  return {};
+}
+
 tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
                                            FileAccess access) {
   std::string temporary_path = path.string() + ".XXXXXX";

@@ -14,6 +14,17 @@ inline constexpr std::size_t kMaxInputFileBytes = std::size_t{256} << 20U;
 // kMaxInputFileBytes is refused.
 tl::expected<std::string, std::string> read_file(const std::filesystem::path& path);
 
+// Returns what `parse`, which returns a tl::expected, makes of the content of `path`.
+template <typename Parser>
+auto parse_file(const std::filesystem::path& path, const Parser& parse) {
+  return read_file(path).and_then([&](const std::string& text) {
+    return parse(text).map_error([&](const std::string& error) { return path.string() + ": " + error; });
+  });
+}
+
+// Creates the directory `path` and its parents, unless they exist.
+tl::expected<void, std::string> create_directory_tree(const std::filesystem::path& path);
+
 enum class FileAccess : std::uint8_t {
   kShared,     // Mode 0644.
   kOwnerOnly,  // Mode 0600, for secrets.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -38,25 +39,19 @@ std::size_t choose_replica(CopyCounts& copy_counts, std::span<const std::size_t>
   return replica;
 }
 
-LinkSettings make_link_settings(const TopologyLink& link, const std::string& router) {
-  return {.name = link.name,
-          .neighbor = link.a == router ? link.b : link.a,
-          .capacity_mbps = link.capacity_mbps,
-          .reservable_mbps = link.reservable_mbps,
-          .metric = link.metric,
-          .delay = link.delay,
-          .srlgs = link.srlgs,
-          .admin_groups = link.admin_groups};
-}
-
 }  // namespace
 
-std::vector<std::vector<std::size_t>> place_replicas(std::span<const std::size_t> machines) {
+ReplicaSets place_replicas(std::span<const std::size_t> machines, ReplicaSets existing) {
+  ReplicaSets replicas = std::move(existing);
+  replicas.resize(machines.size());
+  std::vector<std::size_t> existing_counts(machines.size());
+  for (const std::size_t replica : replicas | std::views::join) {
+    ++existing_counts[replica];
+  }
   CopyCounts copy_counts;
   for (std::size_t router = 0; router < machines.size(); ++router) {
-    copy_counts[machines[router]].emplace(0, router);
+    copy_counts[machines[router]].emplace(existing_counts[router], router);
   }
-  std::vector<std::vector<std::size_t>> replicas(machines.size());
   for (std::size_t owner = 0; owner < machines.size(); ++owner) {
     while (replicas[owner].size() < std::min(kReplicaCount, machines.size() - 1)) {
       replicas[owner].push_back(choose_replica(copy_counts, machines, owner, replicas[owner]));

@@ -2,21 +2,21 @@
 
 #include <set>
 
-#include "core/model/identifiers.h"
+#include "core/model/field_checks.h"
+#include "core/model/settings.h"
 #include "formats/workload/json_fields.h"
 #include "formats/workload/workload_files.h"
 
 namespace pomona {
 namespace {
 
-using ErrorMessage = std::optional<std::string>;
 using NameSet = std::set<std::string_view>;
 
-constexpr Duration kMaxLinkDelay = std::chrono::seconds(10);
+constexpr Duration kMaxLinkDelay = std::chrono::seconds(2);
 
 ErrorMessage find_new_name_error(std::string_view field, std::string_view name, NameSet& earlier_names) {
-  if (!is_valid_name(name)) {
-    return fmt::format("{} \"{:.80}\" does not match {}", field, name, kNamePattern);
+  if (ErrorMessage error = find_name_error(field, name)) {
+    return error;
   }
   if (!earlier_names.insert(name).second) {
     return fmt::format("{} \"{}\" occurs twice", field, name);
@@ -34,29 +34,19 @@ ErrorMessage find_group_error(std::string_view field, const std::vector<std::str
   return std::nullopt;
 }
 
-ErrorMessage find_link_error(const TopologyLink& link, const NameSet& routers) {
-  for (const std::string& end : {link.a, link.b}) {
-    if (!routers.contains(end)) {
-      return fmt::format("the router \"{:.80}\" is not in routers", end);
+ErrorMessage find_topology_link_error(const TopologyLink& link, const NameSet& routers) {
+  const auto find_end_error = [&](const std::string& router) {
+    return routers.contains(router) ? ErrorMessage()
+                                    : fmt::format("the router \"{:.80}\" is not in routers", router);
+  };
+  for (const ErrorMessage& error :
+       {find_end_error(link.a), find_end_error(link.b), find_group_error("srlgs", link.srlgs),
+        find_group_error("admin_groups", link.admin_groups)}) {
+    if (error) {
+      return fmt::format("link \"{}\": {}", link.name, *error);
     }
   }
-  if (link.a == link.b) {
-    return fmt::format("a and b are both \"{}\"", link.a);
-  }
-  if (link.capacity_mbps < 1 || link.capacity_mbps > kMaxMbps) {
-    return fmt::format("capacity_mbps is {}; expected 1 to {}", link.capacity_mbps, kMaxMbps);
-  }
-  if (link.reservable_mbps < 0 || link.reservable_mbps > kMaxMbps) {
-    return fmt::format("reservable_mbps is {}; expected 0 to {}", link.reservable_mbps, kMaxMbps);
-  }
-  if (link.metric < 1 || link.metric > kMaxMetric) {
-    return fmt::format("metric is {}; expected 1 to {}", link.metric, kMaxMetric);
-  }
-  if (link.delay < Duration::zero() || link.delay > kMaxLinkDelay) {
-    return fmt::format("delay_us is {}; expected 0 to {}", link.delay.count(), kMaxLinkDelay.count());
-  }
-  ErrorMessage srlg_error = find_group_error("SRLG", link.srlgs);
-  return srlg_error ? srlg_error : find_group_error("administrative group", link.admin_groups);
+  return find_link_error(link.a, make_link_settings(link, link.a));
 }
 
 // Other fields of a router are annotations, which change no behavior.
@@ -139,6 +129,17 @@ std::string format_link(const TopologyLink& link) {
 
 }  // namespace
 
+LinkSettings make_link_settings(const TopologyLink& link, const std::string& router) {
+  return {.name = link.name,
+          .neighbor = link.a == router ? link.b : link.a,
+          .capacity_mbps = link.capacity_mbps,
+          .reservable_mbps = link.reservable_mbps,
+          .metric = link.metric,
+          .delay = link.delay,
+          .srlgs = link.srlgs,
+          .admin_groups = link.admin_groups};
+}
+
 std::optional<std::string> find_topology_error(const Topology& topology) {
   if (topology.routers.empty() || topology.routers.size() > kMaxTopologyRouters) {
     return fmt::format("routers has {} entries; expected 1 to {}", topology.routers.size(),
@@ -158,8 +159,8 @@ std::optional<std::string> find_topology_error(const Topology& topology) {
     if (ErrorMessage error = find_new_name_error("link name", link.name, links)) {
       return error;
     }
-    if (const ErrorMessage error = find_link_error(link, routers)) {
-      return fmt::format("link {}: {}", link.name, *error);
+    if (ErrorMessage error = find_topology_link_error(link, routers)) {
+      return error;
     }
   }
   return std::nullopt;

@@ -8,7 +8,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
-#include "core/model/units.h"
+#include "core/model/settings.h"
 
 namespace pomona {
 
@@ -45,6 +45,9 @@ struct Topology {
 
 inline constexpr std::size_t kMaxTopologyRouters = 100'000;
 inline constexpr std::size_t kMaxTopologyLinks = 1'000'000;
+
+// Returns `link` as its end `router` sees it.
+LinkSettings make_link_settings(const TopologyLink& link, const std::string& router);
 
 // Returns a message that names the first invalid router or link, or nullopt.
 std::optional<std::string> find_topology_error(const Topology& topology);

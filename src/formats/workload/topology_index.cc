@@ -57,4 +57,16 @@ std::vector<std::size_t> TopologyIndex::get_target_links(const CutTarget& target
   return link ? std::vector{*link} : std::vector<std::size_t>{};
 }
 
+NeighborLists list_neighbors(const Topology& topology) {
+  const TopologyIndex index(topology);
+  NeighborLists neighbors(topology.routers.size());
+  for (const TopologyLink& link : topology.links) {
+    const std::size_t a = index.find_router(link.a).value();
+    const std::size_t b = index.find_router(link.b).value();
+    neighbors[a].push_back(b);
+    neighbors[b].push_back(a);
+  }
+  return neighbors;
+}
+
 }  // namespace pomona

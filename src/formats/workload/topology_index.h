@@ -33,4 +33,9 @@ class TopologyIndex {
   NameMap<std::vector<std::size_t>> srlg_links_;
 };
 
+// By router index: the router index at the far end of each of its links.
+using NeighborLists = std::vector<std::vector<std::size_t>>;
+
+NeighborLists list_neighbors(const Topology& topology);
+
 }  // namespace pomona

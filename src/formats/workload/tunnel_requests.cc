@@ -4,10 +4,11 @@
 
 #include <map>
 
+#include "core/model/field_checks.h"
 #include "core/model/identifiers.h"
 #include "formats/csv/csv_table.h"
+#include "formats/files/files.h"
 #include "formats/units/quantities.h"
-#include "formats/workload/workload_files.h"
 
 namespace pomona {
 namespace {
@@ -128,9 +129,8 @@ tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<
       return tl::unexpected(fmt::format("{} {}", column.column.name, status.error()));
     }
   }
-  if (!is_valid_name(request.head_end)) {
-    return tl::unexpected(
-        fmt::format("head_end \"{:.80}\" does not match {}", request.head_end, kNamePattern));
+  if (auto error = find_name_error("head_end", request.head_end)) {
+    return tl::unexpected(std::move(*error));
   }
   if (auto error = find_spec_error(request.head_end, request.name, request.spec)) {
     return tl::unexpected(std::move(*error));

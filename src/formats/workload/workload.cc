@@ -6,12 +6,12 @@
 
 #include <set>
 
+#include "core/model/field_checks.h"
 #include "formats/workload/workload_files.h"
 
 namespace pomona {
 namespace {
 
-using ErrorMessage = std::optional<std::string>;
 using Status = tl::expected<void, std::string>;
 
 // Finds the names in an action that the topology lacks.
@@ -167,9 +167,7 @@ tl::expected<Workload, std::string> read_workload(const std::filesystem::path& d
 
 tl::expected<void, std::string> write_workload(const Workload& workload,
                                                const std::filesystem::path& directory, bool is_compressed) {
-  // If this fails, so does the first write, which reports the cause.
   std::error_code ignored;
-  create_directories(directory, ignored);
   const auto write_workload_file = [&](std::string_view name, std::string_view content) {
     const auto get_path = [&](bool has_suffix) {
       return directory / fmt::format("{}{}", name, has_suffix ? ".gz" : "");
@@ -183,7 +181,8 @@ tl::expected<void, std::string> write_workload(const Workload& workload,
   for (const WorkloadEvent& event : workload.events) {
     events += format_workload_event(event) + '\n';
   }
-  return write_workload_file(kTopologyFileName, format_topology(workload.topology))
+  return create_directory_tree(directory)
+      .and_then([&] { return write_workload_file(kTopologyFileName, format_topology(workload.topology)); })
       .and_then(
           [&] { return write_workload_file(kTunnelsFileName, format_tunnel_requests(workload.tunnels)); })
       .and_then([&] { return write_workload_file(kEventsFileName, events); });

@@ -1,4 +1,4 @@
-// Locates and reads the files of a workload directory.
+// Locates the files of a workload directory.
 #pragma once
 
 #include <fmt/core.h>
@@ -14,14 +14,5 @@ inline constexpr std::string_view kEventsFileName = "events.jsonl";
 // Returns the path of `name` or of `name`.gz. Exactly one of them must exist.
 tl::expected<std::filesystem::path, std::string> find_workload_file(const std::filesystem::path& directory,
                                                                     std::string_view name);
-
-// Returns what `parse` makes of the content of `path`. Every error starts with the path.
-template <typename Parser>
-auto parse_file(const std::filesystem::path& path, const Parser& parse) {
-  return read_file(path).and_then([&](const std::string& text) {
-    return parse(text).map_error(
-        [&](const std::string& error) { return fmt::format("{}: {}", path.string(), error); });
-  });
-}
 
 }  // namespace pomona
