@@ -1,0 +1,108 @@
+#include "core/congestion/capacity_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace pomona {
+namespace {
+
+constexpr Duration kChangeTimeout = std::chrono::seconds(4);
+// A tunnel also declines while it is being set up or resized, or from a stale view, so it is asked again.
+constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+constexpr std::size_t kMaxRetryCount = 2;
+
+}  // namespace
+
+CapacityChange::CapacityChange(Context& context, Ledger& ledger, std::span<const LinkSettings> old_links,
+                               std::span<const LinkSettings> new_links)
+    : context_(context),
+      ledger_(ledger),
+      timeout_(context.now.monotonic + kChangeTimeout),
+      next_deadline_(context.now.monotonic) {
+  for (const LinkSettings& old_link : old_links) {
+    const auto new_link = std::ranges::find(new_links, old_link.name, &LinkSettings::name);
+    const bool is_kept = new_link != new_links.end() && new_link->neighbor == old_link.neighbor;
+    const Mbps limit_mbps = is_kept ? new_link->reservable_mbps : 0;
+    if (limit_mbps < old_link.reservable_mbps) {
+      links_.push_back({make_link_id(old_link.name), limit_mbps, MoveRound(context.now.monotonic)});
+      ledger_.set_admission_limit(links_.back().link, limit_mbps);
+    }
+  }
+}
+
+void CapacityChange::handle_decline(LinkId link, TunnelId tunnel) {
+  if (const auto shrinking = std::ranges::find(links_, link, &ShrinkingLink::link);
+      shrinking != links_.end()) {
+    shrinking->round.handle_decline(tunnel);
+    next_deadline_ = context_.now.monotonic;
+  }
+}
+
+std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<MoveRequest>& requests) {
+  const TimePoint now = context_.now.monotonic;
+  if (std::ranges::none_of(links_, [&](const ShrinkingLink& shrinking) { return has_excess(shrinking); })) {
+    return CapacityChangeResult{};
+  }
+  if (now >= timeout_) {
+    return cancel_change();
+  }
+  if (retry_time_ && now >= *retry_time_) {
+    retry_time_.reset();
+    for (ShrinkingLink& shrinking : links_) {
+      shrinking.round.restart(now, true);
+    }
+  }
+  const TimePoint request_timeout = advance_rounds(requests);
+  if (request_timeout == kNever && !retry_time_) {
+    if (retry_count_++ == kMaxRetryCount) {
+      return cancel_change();
+    }
+    retry_time_ = now + kRetryDelay;
+  }
+  next_deadline_ = std::min({timeout_, request_timeout, retry_time_.value_or(kNever)});
+  return std::nullopt;
+}
+
+bool CapacityChange::has_excess(const ShrinkingLink& shrinking) const {
+  return !ledger_.get_link(shrinking.link).can_shrink_to(shrinking.limit_mbps);
+}
+
+TimePoint CapacityChange::advance_rounds(std::vector<MoveRequest>& requests) {
+  const TimePoint now = context_.now.monotonic;
+  TimePoint first_timeout = kNever;
+  for (ShrinkingLink& shrinking : links_) {
+    const LinkLedger& link = ledger_.get_link(shrinking.link);
+    const Mbps excess_mbps = link.get_committed_mbps() - shrinking.limit_mbps;
+    shrinking.round.update_requests(link, now);
+    for (const TunnelId tunnel :
+         shrinking.round.select_requests(link, excess_mbps, now, [](TunnelId) { return true; })) {
+      requests.push_back({.link = shrinking.link, .tunnel = tunnel, .is_optional = false});
+    }
+    first_timeout = std::min(first_timeout, shrinking.round.get_next_timeout());
+  }
+  return first_timeout;
+}
+
+CapacityChangeResult CapacityChange::cancel_change() {
+  std::vector<std::string> details;
+  std::set<TunnelName> tunnels;
+  for (const ShrinkingLink& shrinking : links_) {
+    const LinkLedger& link = ledger_.get_link(shrinking.link);
+    if (has_excess(shrinking)) {
+      details.push_back(fmt::format("link {} keeps {} Mbit/s reserved, above its new limit of {} Mbit/s",
+                                    link.get_name(), link.get_committed_mbps(), shrinking.limit_mbps));
+      for (const TunnelShare& share : link.get_shares()) {
+        tunnels.insert(link.get_tunnel_name(share.tunnel));
+      }
+    }
+    ledger_.set_admission_limit(shrinking.link, link.get_reservable_mbps());
+  }
+  return tl::unexpected(CommandError{
+      .code = ErrorCode::kRefused,
+      .message = fmt::format("{} tunnel(s) cannot move: {}", tunnels.size(), fmt::join(details, "; ")),
+      .blocking_tunnels = {tunnels.begin(), tunnels.end()}});
+}
+
+}  // namespace pomona

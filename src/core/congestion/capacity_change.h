@@ -1,0 +1,49 @@
+// Makes the reservations fit new link settings before they apply, so that promise P1 holds throughout.
+//
+// Each link that shrinks admits growth only up to its new limit, and asks tunnels to leave. If some cannot,
+// the old limits return; the tunnels that have moved meanwhile stay up on their new paths.
+#pragma once
+
+#include <span>
+
+#include "core/congestion/move_request.h"
+#include "core/congestion/move_round.h"
+#include "core/ledger/ledger.h"
+
+namespace pomona {
+
+using CapacityChangeResult = tl::expected<void, CommandError>;
+
+class CapacityChange {
+ public:
+  // A link that is missing from `new_links`, or leads to another neighbor there, must become empty.
+  CapacityChange(Context& context, Ledger& ledger, std::span<const LinkSettings> old_links,
+                 std::span<const LinkSettings> new_links);
+
+  void handle_decline(LinkId link, TunnelId tunnel);
+  // Returns the result once there is one. After a success the lowered limits stay until Ledger::configure.
+  std::optional<CapacityChangeResult> run_timers(std::vector<MoveRequest>& requests);
+  [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
+
+ private:
+  struct ShrinkingLink {
+    LinkId link{};
+    Mbps limit_mbps = 0;
+    MoveRound round;
+  };
+
+  [[nodiscard]] bool has_excess(const ShrinkingLink& shrinking) const;
+  // Returns the first timeout of the open requests, or kNever if there are none.
+  TimePoint advance_rounds(std::vector<MoveRequest>& requests);
+  CapacityChangeResult cancel_change();
+
+  Context& context_;
+  Ledger& ledger_;
+  std::vector<ShrinkingLink> links_;
+  TimePoint timeout_;
+  TimePoint next_deadline_;
+  std::optional<TimePoint> retry_time_;
+  std::size_t retry_count_ = 0;
+};
+
+}  // namespace pomona

@@ -1,0 +1,118 @@
+#include "core/congestion/congestion_relief.h"
+
+#include <algorithm>
+
+#include "core/congestion/load_feed.h"
+
+namespace pomona {
+namespace {
+
+// A tunnel that an optional move has put on a link stays for this long, unless the load rises beyond noise.
+constexpr Duration kMoveHoldTime = std::chrono::minutes(5);
+// How often a noisy load asks the tunnels that have declined again.
+constexpr Duration kDeclineRetryInterval = std::chrono::seconds(30);
+
+bool is_held(const LinkLedger& link, TunnelId tunnel, TimePoint trigger_time) {
+  const std::optional<MoveRecord> move = link.get_last_move(tunnel);
+  // A move after the trigger served another link, and may have kept this one without knowing its load.
+  return move && move->time < trigger_time && trigger_time < move->time + kMoveHoldTime &&
+         is_within_noise(link.get_load_mbps(), move->load_mbps);
+}
+
+}  // namespace
+
+void CongestionRelief::handle_load_changed(LinkId link) {
+  handle_link_changed(link);
+  start_round(ledger_.get_link(link), false);
+}
+
+void CongestionRelief::restart_rounds() {
+  const auto is_removed = [&](const auto& entry) { return ledger_.find_link(entry.first) == nullptr; };
+  std::erase_if(links_, is_removed);
+  std::erase_if(reported_excess_mbps_, is_removed);
+  for (const LinkLedger& link : ledger_.get_links()) {
+    start_round(link, true);
+  }
+}
+
+void CongestionRelief::handle_link_changed(LinkId link) {
+  if (const auto state = links_.find(link); state != links_.end()) {
+    state->second.needs_update = true;
+  }
+  const LinkLedger& link_ledger = ledger_.get_link(link);
+  const Mbps excess_mbps = link_ledger.get_excess_mbps();
+  const auto reported = reported_excess_mbps_.find(link);
+  if (excess_mbps == (reported == reported_excess_mbps_.end() ? 0 : reported->second)) {
+    return;
+  }
+  if (excess_mbps == 0) {
+    reported_excess_mbps_.erase(reported);
+  } else {
+    reported_excess_mbps_[link] = excess_mbps;
+  }
+  context_.output.events.emplace_back(CongestionEvent{link_ledger.get_name(), excess_mbps});
+}
+
+void CongestionRelief::handle_decline(LinkId link, TunnelId tunnel) {
+  if (const auto state = links_.find(link); state != links_.end()) {
+    state->second.round.handle_decline(tunnel);
+    state->second.needs_update = true;
+  }
+}
+
+void CongestionRelief::run_timers(std::vector<MoveRequest>& requests) {
+  for (auto& [link, state] : links_) {
+    if (std::exchange(state.needs_update, false) ||
+        state.round.get_next_timeout() <= context_.now.monotonic) {
+      advance_round(ledger_.get_link(link), state, requests);
+    }
+  }
+}
+
+TimePoint CongestionRelief::get_next_deadline() const {
+  TimePoint deadline = kNever;
+  for (const auto& [link, state] : links_) {
+    const bool has_work = state.needs_update && (state.is_active || state.round.has_open_requests());
+    deadline = std::min(deadline, has_work ? context_.now.monotonic : state.round.get_next_timeout());
+  }
+  return deadline;
+}
+
+bool CongestionRelief::has_open_requests() const {
+  return get_next_deadline() != kNever;
+}
+
+void CongestionRelief::start_round(const LinkLedger& link, bool forces_retry) {
+  if (link.get_excess_mbps() == 0) {
+    return;
+  }
+  const TimePoint now = context_.now.monotonic;
+  const auto [entry, is_new] = links_.try_emplace(link.get_id(), LinkState{.round = MoveRound(now)});
+  LinkState& state = entry->second;
+  const bool retries_declined = is_new || forces_retry || now >= state.retry_time + kDeclineRetryInterval ||
+                                !is_within_noise(link.get_load_mbps(), state.retry_load_mbps);
+  if (retries_declined) {
+    state.retry_time = now;
+    state.retry_load_mbps = link.get_load_mbps();
+  }
+  state.round.restart(now, retries_declined);
+  state.is_active = true;
+  state.needs_update = true;
+}
+
+void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
+                                     std::vector<MoveRequest>& requests) const {
+  const TimePoint now = context_.now.monotonic;
+  const TimePoint trigger_time = state.round.get_start_time();
+  state.round.update_requests(link, now);
+  if (state.is_active && now < trigger_time + kMaxRoundDuration) {
+    const auto is_eligible = [&](TunnelId tunnel) { return !is_held(link, tunnel, trigger_time); };
+    for (const TunnelId tunnel :
+         state.round.select_requests(link, link.get_excess_mbps(), now, is_eligible)) {
+      requests.push_back({.link = link.get_id(), .tunnel = tunnel, .is_optional = true});
+    }
+  }
+  state.is_active = state.is_active && state.round.has_open_requests();
+}
+
+}  // namespace pomona

@@ -1,0 +1,53 @@
+// Moves tunnels off congested link directions.
+//
+// A round of requests starts only from an external trigger and ends within kMaxRoundDuration. Moves,
+// restorations and preemptions start none, so under a constant load the moves stop (promise P4).
+#pragma once
+
+#include <map>
+
+#include "core/congestion/move_request.h"
+#include "core/congestion/move_round.h"
+#include "core/ledger/ledger.h"
+
+namespace pomona {
+
+// Leaves time for the last request to reach its head-end within 3 s of the trigger.
+inline constexpr Duration kMaxRoundDuration = std::chrono::milliseconds(2500);
+
+class CongestionRelief {
+ public:
+  CongestionRelief(Context& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
+
+  // A trigger. If the load changed only by noise, the tunnels that have declined recently are not asked
+  // again.
+  void handle_load_changed(LinkId link);
+  // A trigger for every congested link.
+  void restart_rounds();
+  void handle_link_changed(LinkId link);
+  void handle_decline(LinkId link, TunnelId tunnel);
+
+  void run_timers(std::vector<MoveRequest>& requests);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool has_open_requests() const;
+
+ private:
+  struct LinkState {
+    MoveRound round;
+    bool is_active = false;  // The round may still ask tunnels.
+    bool needs_update = false;
+    // When the tunnels that had declined were last asked again, and the load at that time.
+    TimePoint retry_time;
+    Mbps retry_load_mbps = 0;
+  };
+
+  void start_round(const LinkLedger& link, bool forces_retry);
+  void advance_round(const LinkLedger& link, LinkState& state, std::vector<MoveRequest>& requests) const;
+
+  Context& context_;
+  const Ledger& ledger_;
+  std::map<LinkId, LinkState> links_;
+  std::map<LinkId, Mbps> reported_excess_mbps_;  // Only the congested links.
+};
+
+}  // namespace pomona

@@ -1,0 +1,49 @@
+// The background load of a router's link directions: traffic outside the tunnels, as a feed reports it.
+//
+// Optional moves are admitted against the recent peak of a noisy load, not against its latest value.
+// Otherwise every dip would attract tunnels that the next rise has to move away again.
+#pragma once
+
+#include <map>
+
+#include "core/ledger/ledger.h"
+
+namespace pomona {
+
+// Returns whether two loads are as close as two samples of one level with up to 8% noise.
+constexpr bool is_within_noise(Mbps first_mbps, Mbps second_mbps) {
+  constexpr Mbps kLowToHighPercent = 85;
+  return std::min(first_mbps, second_mbps) * 100 >= std::max(first_mbps, second_mbps) * kLowToHighPercent;
+}
+
+class LoadFeed {
+ public:
+  LoadFeed(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+
+  // Sets all loads, or none if one is invalid. Returns the links whose load changed.
+  tl::expected<std::vector<LinkId>, CommandError> set_loads(const SetLoads& command);
+  // Returns the links whose load expired.
+  std::vector<LinkId> run_timers();
+  // Forgets the links that the ledger no longer has.
+  void remove_unknown_links();
+
+  [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
+
+ private:
+  struct LinkState {
+    TimePoint expiry = kNever;
+    Mbps peak_mbps = 0;
+    TimePoint peak_expiry = kNever;
+  };
+
+  [[nodiscard]] std::optional<CommandError> find_error(const SetLoads& command) const;
+  void apply_load(LinkId link, LinkState& state, Mbps load_mbps);
+  void update_next_deadline();
+
+  Context& context_;
+  Ledger& ledger_;
+  std::map<LinkId, LinkState> links_;
+  TimePoint next_deadline_ = kNever;
+};
+
+}  // namespace pomona
