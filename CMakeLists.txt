@@ -19,6 +19,8 @@ if(POMONA_SANITIZERS)
   add_link_options(-fsanitize=${POMONA_SANITIZERS})
 endif()
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werror)
+# GCC 12 takes the unused inline storage of absl::InlinedVector for an uninitialized read.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 add_compile_options(-ffunction-sections -fdata-sections)
 add_link_options(-Wl,--gc-sections -Wl,--as-needed)
 

@@ -1,0 +1,1 @@
+pomona_add_module(drains DEPENDS model request_log)

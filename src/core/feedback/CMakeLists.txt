@@ -1,0 +1,1 @@
+pomona_add_module(feedback DEPENDS model database paths ledger signaling)

@@ -1,0 +1,136 @@
+#include "core/router/router.h"
+
+#include "core/router/router_modules.h"
+
+namespace pomona {
+
+Router::Router(RouterSettings settings, const StoredState& stored_state, std::uint64_t seed, Instant now)
+    : modules_(std::make_unique<Modules>(std::move(settings), stored_state, seed, now)) {}
+
+Router::~Router() = default;
+
+void Router::begin_slice(Instant now) {
+  modules_->context.now = now;
+  modules_->network.expire_feedback();
+  modules_->link_state.expire_leases();
+  modules_->propagate_changes();
+}
+
+Output Router::finish_slice() {
+  modules_->run_deferred_work();
+  modules_->send_frames();
+  modules_->context.output.next_deadline = modules_->get_next_deadline();
+  return std::exchange(modules_->context.output, {});
+}
+
+void Router::handle_link_connected(LinkId link) {
+  modules_->link_state.handle_connected(link);
+  modules_->propagate_changes();
+}
+
+void Router::handle_link_closed(LinkId link, std::string_view cause) {
+  modules_->link_state.handle_closed(link, cause);
+  modules_->propagate_changes();
+}
+
+void Router::handle_link_frame(LinkId link, std::string_view bytes) {
+  modules_->receive_frame(link, bytes);
+}
+
+void Router::set_link_writable(LinkId link, bool is_writable) {
+  modules_->link_state.set_writable(link, is_writable);
+}
+
+void Router::handle_session_connected(const SessionId& session) {
+  modules_->log.handle_session_connected(session);
+  modules_->propagate_log_changes();
+}
+
+void Router::handle_session_closed(const SessionId& session) {
+  modules_->log.handle_session_closed(session);
+  modules_->propagate_log_changes();
+}
+
+void Router::handle_session_frame(const SessionId& session, std::string_view bytes) {
+  modules_->log.handle_session_frame(session, bytes);
+  modules_->propagate_log_changes();
+}
+
+std::vector<std::string> Router::get_replica_names() const {
+  return modules_->log.get_replica_names();
+}
+
+void Router::handle_storage_synced(std::uint64_t sequence) {
+  modules_->log.handle_storage_synced(sequence);
+  modules_->propagate_log_changes();
+}
+
+void Router::handle_storage_failed(std::string_view message) {
+  modules_->log.handle_storage_failed(message);
+}
+
+void Router::submit_command(RequestId request, Command command) {
+  modules_->execute(request, std::move(command));
+}
+
+tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnels() const {
+  if (auto error = modules_->find_not_ready_error()) {
+    return tl::unexpected(std::move(*error));
+  }
+  return modules_->head_end.get_tunnels();
+}
+
+tl::expected<TunnelView, CommandError> Router::get_tunnel(std::string_view name) const {
+  if (auto error = modules_->find_not_ready_error()) {
+    return tl::unexpected(std::move(*error));
+  }
+  return modules_->head_end.get_tunnel(name);
+}
+
+std::vector<LinkView> Router::get_links() const {
+  const std::set<LinkId> drained_links = modules_->drains.get_drained_links();
+  std::vector<LinkView> views;
+  for (const LinkSettings& link : modules_->settings.links) {
+    const LinkId id = make_link_id(link.name);
+    LinkView& view = views.emplace_back(modules_->ledger.get_link(id).get_view());
+    view.neighbor = link.neighbor;
+    view.is_up = modules_->link_state.is_adjacency_up(id);
+    view.is_drained = drained_links.contains(id);
+  }
+  return views;
+}
+
+DatabaseView Router::get_database() {
+  return modules_->link_state.get_database();
+}
+
+std::vector<RouteView> Router::get_routes() {
+  return modules_->link_state.get_routes();
+}
+
+StatusView Router::get_status() {
+  const std::optional<CommandError> write_error = modules_->log.find_write_error();
+  const std::set<Drain>& drains = modules_->drains.get_drains();
+  StatusView status{.name = modules_->settings.name,
+                    .version = POMONA_VERSION,
+                    .boot_id = modules_->boot_id,
+                    .is_ready = !write_error,
+                    .not_ready_reason = write_error ? write_error->message : "",
+                    .drains = {drains.begin(), drains.end()}};
+  modules_->link_state.fill_status(status);
+  modules_->signaling.fill_status(status);
+  modules_->log.fill_status(status);
+  modules_->head_end.fill_status(status);
+  status.counters["path_searches"] = modules_->network.get_finder().get_search_count();
+  return status;
+}
+
+const RouterSettings& Router::get_settings() const {
+  return modules_->settings;
+}
+
+std::uint64_t Router::get_boot_id() const {
+  return modules_->boot_id;
+}
+
+}  // namespace pomona

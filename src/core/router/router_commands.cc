@@ -1,0 +1,67 @@
+// Passes each client command to the module that executes it.
+#include <fmt/core.h>
+
+#include "core/model/overloaded.h"
+#include "core/router/router_modules.h"
+
+namespace pomona {
+
+std::optional<CommandError> Router::Modules::find_not_ready_error() const {
+  if (log.is_ready()) {
+    return std::nullopt;
+  }
+  // A disk that fails during catch-up is the cause, and the message names it.
+  return CommandError{ErrorCode::kNotReady, log.find_write_error()->message};
+}
+
+void Router::Modules::execute(RequestId request, Command command) {
+  const bool needs_log = !std::holds_alternative<SetLoads>(command) &&
+                         !std::holds_alternative<Reconfigure>(command) &&
+                         !std::holds_alternative<RecoverRequestLog>(command);
+  if (auto error = find_not_ready_error(); error && needs_log) {
+    context.send_reply(request, tl::unexpected(std::move(*error)));
+    return;
+  }
+  std::visit(
+      Overloaded{
+          [&](PutTunnel& write) { head_end.submit_write(request, std::move(write)); },
+          [&](PatchTunnel& write) { head_end.submit_write(request, std::move(write)); },
+          [&](DeleteTunnel& write) { head_end.submit_write(request, std::move(write)); },
+          [&](PreviewTunnel& preview) { context.send_reply(request, head_end.preview_tunnel(preview)); },
+          [&](TraceTunnel& trace) { head_end.trace_tunnel(request, trace.name); },
+          [&](ReoptimizeTunnels&) {
+            head_end.reoptimize_tunnels();
+            context.send_reply(request, Done{});
+          },
+          [&](SetLoads& loads) {
+            for (const LinkLoad& load : loads.loads) {
+              ledger.set_load(make_link_id(load.link), load.load_mbps, load.load_mbps);
+            }
+            context.send_reply(request, Done{});
+          },
+          [&](SetDrain& drain) { drains.submit(request, drain); },
+          [&](Reconfigure& change) { reconfigure(request, std::move(change.settings)); },
+          [&](RecoverRequestLog&) {
+            log.recover_accepting_data_loss();
+            propagate_log_changes();
+            context.send_reply(request, Done{});
+          },
+      },
+      command);
+}
+
+void Router::Modules::reconfigure(RequestId request, RouterSettings new_settings) {
+  if (auto error = log.find_reconfigure_error(new_settings.replicas)) {
+    context.send_reply(request, tl::unexpected(std::move(*error)));
+    return;
+  }
+  settings = std::move(new_settings);
+  ledger.configure(settings.links);
+  link_state.reconfigure(settings);
+  log.reconfigure(settings.replicas);
+  apply_drains();
+  propagate_changes();
+  context.send_reply(request, Done{});
+}
+
+}  // namespace pomona

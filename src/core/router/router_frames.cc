@@ -1,0 +1,63 @@
+// Splits a received frame among the modules, and builds at most one frame for each link in each slice.
+#include <google/protobuf/arena.h>
+
+#include <array>
+
+#include "core/router/router_modules.h"
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+// A frame whose parts live on the stack unless it is large.
+class ScratchFrame {
+ public:
+  ScratchFrame()
+      : arena_(buffer_.data(), buffer_.size()),
+        frame_(google::protobuf::Arena::CreateMessage<wire::Frame>(&arena_)) {}
+
+  wire::Frame& operator*() { return *frame_; }
+  wire::Frame* operator->() { return frame_; }
+
+ private:
+  alignas(std::max_align_t) std::array<char, std::size_t{16} << 10U> buffer_;
+  google::protobuf::Arena arena_;
+  wire::Frame* frame_;
+};
+
+}  // namespace
+
+void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
+  ScratchFrame frame;
+  if (bytes.size() > kMaxFrameBytes || !frame->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    link_state.close_link(link, "a frame does not decode");
+  } else if (const auto error = find_batch_error(frame->signaling(), link)) {
+    link_state.close_link(link, *error);
+  } else if (link_state.handle_frame(link, *frame) && frame->has_signaling()) {
+    propagate_changes();  // A detour must know the failures that this frame reports.
+    signaling.handle_batch(link, frame->signaling());
+  }
+  propagate_changes();
+}
+
+bool Router::Modules::has_payload_for(LinkId link) const {
+  return signaling.has_messages_for(link) && link_state.is_writable(link);
+}
+
+void Router::Modules::send_frames() {
+  for (const LinkLedger& link_ledger : ledger.get_links()) {
+    const LinkId link = link_ledger.get_id();
+    const bool has_payload = has_payload_for(link);
+    if (!has_payload && !link_state.needs_frame(link)) {
+      continue;
+    }
+    ScratchFrame frame;
+    const bool is_keepalive = link_state.fill_frame(link, *frame) && !has_payload;
+    if (has_payload) {
+      signaling.fill_batch(link, *frame->mutable_signaling());
+    }
+    context.output.link_frames.push_back({link, frame->SerializeAsString(), is_keepalive});
+  }
+}
+
+}  // namespace pomona

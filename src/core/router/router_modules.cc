@@ -1,0 +1,116 @@
+#include "core/router/router_modules.h"
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+constexpr Duration kDiskFallbackDelay = std::chrono::seconds(1);
+
+Ledger make_ledger(Context& context, const RouterSettings& settings) {
+  Ledger ledger(context);
+  ledger.configure(settings.links);
+  return ledger;
+}
+
+LocalLinkSource make_link_source(const Ledger& ledger) {
+  return [&ledger](LinkId id) {
+    const LinkLedger& link = ledger.get_link(id);
+    return LocalLinkState{link.get_reservable_mbps(), link.get_unreserved(), link.get_load_mbps()};
+  };
+}
+
+}  // namespace
+
+Router::Modules::Modules(RouterSettings initial_settings, const StoredState& stored_state, std::uint64_t seed,
+                         Instant now)
+    : settings(std::move(initial_settings)),
+      context{.now = now, .random = std::mt19937_64(seed)},
+      boot_id(context.random()),
+      ledger(make_ledger(context, settings)),
+      link_state(context, settings, stored_state, make_link_source(ledger)),
+      network(context, settings, link_state.get_graph(), ledger),
+      detours(network),
+      signaling(settings, ledger, detours),
+      log(context, settings, stored_state),
+      drains(context, settings, log),
+      head_end(context, settings, network, signaling, log, hints, boot_id),
+      disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
+  apply_drains();
+  propagate_log_changes();
+}
+
+void Router::Modules::propagate_changes() {
+  propagate_adjacency_changes();
+  const GraphChanges changes = link_state.take_graph_changes();
+  network.handle_graph_changes(changes);
+  head_end.handle_graph_changes(changes);
+  head_end.handle_messages();
+}
+
+void Router::Modules::propagate_adjacency_changes() {
+  for (const auto [link, is_up] : link_state.take_adjacency_changes()) {
+    if (is_up) {
+      signaling.handle_adjacency_up(link);
+    } else {
+      signaling.handle_adjacency_down(link);
+    }
+  }
+}
+
+void Router::Modules::propagate_ledger_changes() {
+  if (!ledger.take_changed_links().empty()) {
+    link_state.handle_bandwidth_changed();
+    head_end.handle_own_bandwidth_changed();
+  }
+}
+
+void Router::Modules::propagate_log_changes() {
+  if (!has_adopted_log && log.is_ready()) {
+    has_adopted_log = true;
+    disk_fallback_time = kNever;
+    head_end.load_saved_tunnels();
+    drains.load();
+    apply_drains();
+  }
+  head_end.handle_messages();
+  if (drains.finish_commands()) {
+    apply_drains();
+  }
+}
+
+void Router::Modules::apply_drains() {
+  link_state.set_drain_state(drains.is_router_drained(), drains.get_drained_links());
+}
+
+void Router::Modules::run_deferred_work() {
+  if (disk_fallback_time <= context.now.monotonic) {
+    disk_fallback_time = kNever;
+    head_end.load_saved_tunnels();
+  }
+  propagate_log_changes();
+  link_state.run_timers();
+  propagate_changes();
+
+  head_end.run();
+  head_end.handle_messages();
+  network.prepare_if_due();
+
+  // The second run schedules the advertisement of what this slice reserved and released.
+  propagate_ledger_changes();
+  link_state.run_timers();
+  propagate_changes();
+  log.flush();
+}
+
+TimePoint Router::Modules::get_next_deadline() const {
+  const bool has_unsent_payload = std::ranges::any_of(
+      ledger.get_links(), [this](const LinkLedger& link) { return has_payload_for(link.get_id()); });
+  if (has_unsent_payload) {
+    return context.now.monotonic;
+  }
+  return std::min({link_state.get_next_deadline(), network.get_next_deadline(), log.get_next_deadline(),
+                   drains.get_next_deadline(), head_end.get_next_deadline(), disk_fallback_time});
+}
+
+}  // namespace pomona

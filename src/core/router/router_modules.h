@@ -1,0 +1,52 @@
+// The modules of one router, and the order in which changes pass between them. Private to this module.
+#pragma once
+
+#include "core/drains/drain_table.h"
+#include "core/link_state/link_state.h"
+#include "core/restoration/transit_detours.h"
+#include "core/router/router.h"
+#include "core/tunnels/head_end.h"
+
+namespace pomona {
+
+struct Router::Modules {
+  Modules(RouterSettings initial_settings, const StoredState& stored_state, std::uint64_t seed, Instant now);
+
+  // Passes what an input changed from module to module: adjacencies, the graph, then the head-end's messages.
+  void propagate_changes();
+  void propagate_adjacency_changes();
+  void propagate_ledger_changes();
+  // Call after each input of the request log.
+  void propagate_log_changes();
+  void apply_drains();
+  void run_deferred_work();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  // In router_frames.cc.
+  void receive_frame(LinkId link, std::string_view bytes);
+  void send_frames();
+  [[nodiscard]] bool has_payload_for(LinkId link) const;
+
+  // In router_commands.cc.
+  void execute(RequestId request, Command command);
+  void reconfigure(RequestId request, RouterSettings new_settings);
+  [[nodiscard]] std::optional<CommandError> find_not_ready_error() const;
+
+  RouterSettings settings;
+  Context context;
+  const std::uint64_t boot_id;
+  Ledger ledger;
+  LinkState link_state;
+  NetworkView network;
+  TransitDetours detours;
+  Signaling signaling;
+  RequestLog log;
+  DrainTable drains;
+  PlanHints hints;
+  HeadEnd head_end;
+
+  bool has_adopted_log = false;
+  TimePoint disk_fallback_time;  // When to signal the own disk's tunnels, if catch-up has not finished.
+};
+
+}  // namespace pomona

@@ -1,0 +1,1 @@
+pomona_add_module(signaling DEPENDS model wire paths ledger absl::flat_hash_map absl::inlined_vector)

@@ -1,0 +1,57 @@
+// The state of every instance that crosses this router. It is also the label table: a hop's incoming label
+// is derived from its slot.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "core/signaling/messages.h"
+
+namespace pomona {
+
+enum class HopPhase : std::uint8_t {
+  kUnused,
+  kPathQueued,  // Downstream routers know nothing yet, so a teardown sends nothing.
+  kPathSent,
+  kResvHeld,  // The Resv waits for the victims of this hop's claim to leave.
+  kEstablished,
+};
+
+// An instance visits a router at most once, because a route is simple and a detour avoids the routers passed.
+struct Hop {
+  HopPhase phase = HopPhase::kUnused;
+  bool has_claim = false;
+  std::uint32_t in_label = 0;
+  std::uint32_t out_label = 0;
+  LinkId in_link = kNoLink;   // kNoLink at the head-end.
+  LinkId out_link = kNoLink;  // kNoLink at the tail-end.
+  PathMessage path;
+  std::unique_ptr<ResvMessage> held_resv;
+};
+
+class HopTable {
+ public:
+  // Labels below 16 are reserved (RFC 3032 section 2.1), and a label has 20 bits.
+  static constexpr std::uint32_t kFirstLabel = 16;
+  static constexpr std::size_t kMaxHopStates = (std::size_t{1} << 20U) - kFirstLabel;
+
+  // Requires that path.instance is absent and that the table is not full. References stay valid until erase.
+  Hop& insert(PathMessage path, LinkId in_link, LinkId out_link);
+  void erase(Hop& hop);
+
+  [[nodiscard]] Hop* find(InstanceId instance);
+  [[nodiscard]] Hop* find_by_label(std::uint32_t in_label);
+  [[nodiscard]] std::size_t size() const { return slot_indexes_.size(); }
+
+  // Every slot, in label order. A free slot has phase kUnused and no links.
+  [[nodiscard]] std::deque<Hop>& get_slots() { return slots_; }
+  [[nodiscard]] const std::deque<Hop>& get_slots() const { return slots_; }
+
+ private:
+  std::deque<Hop> slots_;
+  std::deque<std::uint32_t> free_slot_indexes_;  // First in, first out, so a label is reused late.
+  absl::flat_hash_map<InstanceId, std::uint32_t> slot_indexes_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,77 @@
+#include "core/signaling/link_outbox.h"
+
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+// Signaling's share of kMaxFrameBytes. The last message may pass it.
+constexpr std::size_t kBatchBudgetBytes = std::size_t{256} << 10U;
+
+class BatchFiller {
+ public:
+  // Calls `encode` on the front of `queue` while the budget lasts. It returns the bytes that it added.
+  template <typename Item, typename Encode>
+  void drain(std::vector<Item>& queue, const Encode& encode) {
+    auto item = queue.begin();
+    for (; item != queue.end() && byte_count_ < kBatchBudgetBytes; ++item) {
+      const std::size_t item_bytes = encode(*item);
+      byte_count_ += item_bytes;
+      message_count_ += item_bytes > 0 ? 1 : 0;
+    }
+    if (item == queue.end()) {
+      std::vector<Item>().swap(queue);  // A burst must not leave its capacity behind on every link.
+    } else {
+      queue.erase(queue.begin(), item);
+    }
+  }
+
+  [[nodiscard]] std::size_t get_message_count() const { return message_count_; }
+
+ private:
+  std::size_t byte_count_ = 0;
+  std::size_t message_count_ = 0;
+};
+
+template <typename Message, typename Encoded>
+std::size_t encode_and_measure(const Message& message, Encoded* encoded) {
+  encode_message(message, *encoded);
+  return encoded->ByteSizeLong();
+}
+
+}  // namespace
+
+bool LinkOutbox::empty() const {
+  return path_tears_.empty() && path_errors_.empty() && resvs_.empty() && paths_.empty() &&
+         notices_.empty() && probes_.empty();
+}
+
+std::size_t LinkOutbox::fill_batch(HopTable& hops, wire::SignalingBatch& batch) {
+  BatchFiller filler;
+  filler.drain(path_tears_, [&](InstanceId instance) {
+    batch.add_path_tears(to_integer(instance.tunnel));
+    batch.add_path_tears(instance.serial);
+    return sizeof(instance);
+  });
+  filler.drain(path_errors_, [&](const PathErrMessage& error) {
+    return encode_and_measure(error, batch.add_path_errors());
+  });
+  filler.drain(resvs_, [&](const ResvMessage& resv) {
+    return hops.find(resv.instance) != nullptr ? encode_and_measure(resv, batch.add_resvs()) : 0;
+  });
+  filler.drain(paths_, [&](InstanceId instance) -> std::size_t {
+    Hop* hop = hops.find(instance);
+    if (hop == nullptr || hop->phase != HopPhase::kPathQueued) {
+      return 0;
+    }
+    hop->phase = HopPhase::kPathSent;
+    return encode_and_measure(hop->path, batch.add_paths());
+  });
+  filler.drain(notices_,
+               [&](const NoticeMessage& notice) { return encode_and_measure(notice, batch.add_notices()); });
+  filler.drain(probes_,
+               [&](const ProbeMessage& probe) { return encode_and_measure(probe, batch.add_probes()); });
+  return filler.get_message_count();
+}
+
+}  // namespace pomona

@@ -1,0 +1,37 @@
+// The signaling that waits for one adjacency. It ends with the adjacency.
+//
+// A Path is encoded from its hop when it leaves, and a Resv leaves only if its hop still exists. So a setup
+// that ends while it waits sends nothing, and a slow link holds pending states, not a history of messages.
+#pragma once
+
+#include <vector>
+
+#include "core/signaling/hop_table.h"
+#include "core/wire/signaling.pb.h"
+
+namespace pomona {
+
+class LinkOutbox {
+ public:
+  void add_path(InstanceId instance) { paths_.push_back(instance); }
+  void add_path_tear(InstanceId instance) { path_tears_.push_back(instance); }
+  void add(ResvMessage message) { resvs_.push_back(std::move(message)); }
+  void add(PathErrMessage message) { path_errors_.push_back(std::move(message)); }
+  void add(NoticeMessage message) { notices_.push_back(std::move(message)); }
+  void add(ProbeMessage message) { probes_.push_back(std::move(message)); }
+
+  [[nodiscard]] bool empty() const;
+
+  // Moves as many messages into `batch` as one frame may carry, releases first. Returns their number.
+  std::size_t fill_batch(HopTable& hops, wire::SignalingBatch& batch);
+
+ private:
+  std::vector<InstanceId> path_tears_;
+  std::vector<PathErrMessage> path_errors_;
+  std::vector<ResvMessage> resvs_;
+  std::vector<InstanceId> paths_;
+  std::vector<NoticeMessage> notices_;
+  std::vector<ProbeMessage> probes_;
+};
+
+}  // namespace pomona

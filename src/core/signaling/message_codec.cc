@@ -1,0 +1,237 @@
+#include "core/signaling/message_codec.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+constexpr int kMaxRouteSize = kMaxHopCount;
+constexpr std::uint32_t kMaxDetourCount = 16;
+
+template <typename Encoded>
+void encode_instance(InstanceId instance, Encoded& encoded) {
+  encoded.set_tunnel(to_integer(instance.tunnel));
+  encoded.set_serial(instance.serial);
+}
+
+template <typename Encoded>
+InstanceId decode_instance(const Encoded& encoded) {
+  return {TunnelId{encoded.tunnel()}, encoded.serial()};
+}
+
+void encode_name(const TunnelName& name, wire::TunnelName& encoded) {
+  encoded.set_head_end(name.head_end);
+  encoded.set_name(name.name);
+}
+
+bool is_valid_tunnel_name(const wire::TunnelName& name) {
+  return is_valid_name(name.head_end()) && is_valid_name(name.name());
+}
+
+bool has_bounded_lists(const wire::PathConstraints& constraints) {
+  return std::cmp_less_equal(
+      std::max({constraints.include_admin_groups_size(), constraints.exclude_admin_groups_size(),
+                constraints.exclude_srlgs_size()}),
+      kMaxConstraintListSize);
+}
+
+bool is_valid_path(const wire::Path& path, LinkId link) {
+  return is_valid_name(path.head_end()) && is_valid_name(path.tunnel_name()) && path.bandwidth_mbps() > 0 &&
+         path.bandwidth_mbps() <= kMaxMbps && path.priority() <= kLowestPriority &&
+         path.admission() <= static_cast<std::uint32_t>(ReserveMode::kPreempt) &&
+         path.route_size() <= kMaxRouteSize && std::cmp_less(path.hop_index(), path.route_size()) &&
+         LinkId{path.route(static_cast<int>(path.hop_index()))} == link &&
+         path.detour_budget() <= kMaxDetourCount && path.detour_count() <= kMaxDetourCount &&
+         has_bounded_lists(path.constraints());
+}
+
+template <typename Reply>
+bool has_valid_feedback(const Reply& reply) {
+  return reply.route_size() <= kMaxRouteSize && reply.free_mbps_size() <= kMaxRouteSize &&
+         std::ranges::all_of(reply.free_mbps(), [](std::uint32_t value) { return value <= kMaxMbps; });
+}
+
+bool is_valid_resv(const wire::Resv& resv) {
+  return has_valid_feedback(resv) && std::ranges::all_of(resv.victims(), is_valid_tunnel_name);
+}
+
+bool is_valid_path_error(const wire::PathErr& error) {
+  return has_valid_feedback(error) && error.reason() < get_enum_names(ReasonCode{}).size();
+}
+
+bool is_valid_notice(const wire::Notice& notice) {
+  return notice.kind() <= static_cast<std::uint32_t>(NoticeKind::kMoveDeclined) &&
+         (!notice.has_preemptor() || is_valid_tunnel_name(notice.preemptor()));
+}
+
+bool is_valid_probe(const wire::Probe& probe) {
+  return probe.hops_size() <= kMaxRouteSize + 1 &&
+         std::ranges::all_of(probe.hops(), [](const auto& hop) { return is_valid_name(hop.router()); });
+}
+
+}  // namespace
+
+std::optional<std::string> find_batch_error(const wire::SignalingBatch& batch, LinkId link) {
+  const auto is_valid_on_link = [link](const wire::Path& path) { return is_valid_path(path, link); };
+  for (const auto& [message_type, is_valid] : {
+           std::pair{"PathTear", batch.path_tears_size() % 2 == 0},
+           std::pair{"PathErr", std::ranges::all_of(batch.path_errors(), is_valid_path_error)},
+           std::pair{"Resv", std::ranges::all_of(batch.resvs(), is_valid_resv)},
+           std::pair{"Path", std::ranges::all_of(batch.paths(), is_valid_on_link)},
+           std::pair{"Notice", std::ranges::all_of(batch.notices(), is_valid_notice)},
+           std::pair{"Probe", std::ranges::all_of(batch.probes(), is_valid_probe)},
+       }) {
+    if (!is_valid) {
+      return fmt::format("a {} message has a field outside its range", message_type);
+    }
+  }
+  return std::nullopt;
+}
+
+void encode_constraints(const ResolvedConstraints& constraints, wire::PathConstraints& encoded) {
+  if (constraints.max_delay) {
+    encoded.set_max_delay_us(static_cast<std::uint64_t>(constraints.max_delay->count()));
+  }
+  if (constraints.max_hops) {
+    encoded.set_max_hops(*constraints.max_hops);
+  }
+  encode_ids(constraints.include_admin_groups, *encoded.mutable_include_admin_groups());
+  encode_ids(constraints.exclude_admin_groups, *encoded.mutable_exclude_admin_groups());
+  encode_ids(constraints.exclude_srlgs, *encoded.mutable_exclude_srlgs());
+}
+
+std::shared_ptr<const ResolvedConstraints> decode_constraints(const wire::PathConstraints& encoded) {
+  using Groups = decltype(ResolvedConstraints::exclude_srlgs);
+  auto constraints = std::make_shared<ResolvedConstraints>();
+  if (encoded.has_max_delay_us()) {
+    constraints->max_delay = Duration(std::min<std::uint64_t>(encoded.max_delay_us(), UINT32_MAX));
+  }
+  if (encoded.has_max_hops()) {
+    constraints->max_hops = encoded.max_hops();
+  }
+  constraints->include_admin_groups = decode_ids<Groups>(encoded.include_admin_groups());
+  constraints->exclude_admin_groups = decode_ids<Groups>(encoded.exclude_admin_groups());
+  constraints->exclude_srlgs = decode_ids<Groups>(encoded.exclude_srlgs());
+  return constraints;
+}
+
+void encode_message(const PathMessage& message, wire::Path& encoded) {
+  encoded.set_head_end(message.name.head_end);
+  encoded.set_tunnel_name(message.name.name);
+  encoded.set_serial(message.instance.serial);
+  encoded.set_tail_end(to_integer(message.tail_end));
+  encoded.set_bandwidth_mbps(static_cast<std::uint32_t>(message.bandwidth_mbps));
+  encoded.set_priority(message.priority);
+  encoded.set_admission(static_cast<std::uint32_t>(message.admission));
+  encode_ids(message.route, *encoded.mutable_route());
+  encoded.set_hop_index(message.hop_index);
+  encoded.set_detour_budget(message.detour_budget);
+  encoded.set_detour_count(message.detour_count);
+  encoded.set_is_head_end_routed(message.is_head_end_routed);
+  if (message.constraints) {
+    encode_constraints(*message.constraints, *encoded.mutable_constraints());
+  }
+}
+
+PathMessage decode_message(const wire::Path& encoded) {
+  const RouterId head_end = make_router_id(encoded.head_end());
+  return {.instance = {make_tunnel_id(head_end, encoded.tunnel_name()), encoded.serial()},
+          .name = {encoded.head_end(), encoded.tunnel_name()},
+          .head_end = head_end,
+          .tail_end = RouterId{encoded.tail_end()},
+          .bandwidth_mbps = encoded.bandwidth_mbps(),
+          .priority = encoded.priority(),
+          .admission = static_cast<ReserveMode>(encoded.admission()),
+          .is_head_end_routed = encoded.is_head_end_routed(),
+          .hop_index = encoded.hop_index() + 1,
+          .detour_budget = encoded.detour_budget(),
+          .detour_count = encoded.detour_count(),
+          .route = decode_ids<Route>(encoded.route()),
+          .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr};
+}
+
+void encode_message(const ResvMessage& message, wire::Resv& encoded) {
+  encode_instance(message.instance, encoded);
+  encoded.set_label(message.label);
+  encoded.set_detour_count(message.detour_count);
+  encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
+  encode_ids(message.detoured_route, *encoded.mutable_route());
+  for (const TunnelName& victim : message.victims) {
+    encode_name(victim, *encoded.add_victims());
+  }
+}
+
+ResvMessage decode_message(const wire::Resv& encoded) {
+  ResvMessage message{.instance = decode_instance(encoded),
+                      .label = encoded.label(),
+                      .detour_count = encoded.detour_count(),
+                      .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
+                      .detoured_route = decode_ids<Route>(encoded.route())};
+  for (const wire::TunnelName& victim : encoded.victims()) {
+    message.victims.push_back({victim.head_end(), victim.name()});
+  }
+  return message;
+}
+
+void encode_message(const PathErrMessage& message, wire::PathErr& encoded) {
+  encode_instance(message.instance, encoded);
+  encoded.set_reason(static_cast<std::uint32_t>(message.reason));
+  encoded.set_hop_index(message.hop_index);
+  encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
+  encode_ids(message.detoured_route, *encoded.mutable_route());
+}
+
+PathErrMessage decode_message(const wire::PathErr& encoded) {
+  return {.instance = decode_instance(encoded),
+          .reason = static_cast<ReasonCode>(encoded.reason()),
+          .hop_index = encoded.hop_index(),
+          .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
+          .detoured_route = decode_ids<Route>(encoded.route())};
+}
+
+void encode_message(const NoticeMessage& message, wire::Notice& encoded) {
+  encode_instance(message.instance, encoded);
+  encoded.set_kind(static_cast<std::uint32_t>(message.kind));
+  encoded.set_link(to_integer(message.link));
+  if (!message.preemptor.name.empty()) {
+    encode_name(message.preemptor, *encoded.mutable_preemptor());
+  }
+}
+
+NoticeMessage decode_message(const wire::Notice& encoded) {
+  return {.instance = decode_instance(encoded),
+          .kind = static_cast<NoticeKind>(encoded.kind()),
+          .link = LinkId{encoded.link()},
+          .preemptor = {encoded.preemptor().head_end(), encoded.preemptor().name()}};
+}
+
+void encode_message(const ProbeMessage& message, wire::Probe& encoded) {
+  encode_instance(message.instance, encoded);
+  encoded.set_probe_id(message.probe_id);
+  encoded.set_label(message.label);
+  encoded.set_is_returning(message.is_returning);
+  encoded.set_is_complete(message.is_complete);
+  for (const ProbeHop& hop : message.hops) {
+    wire::ProbeHop& encoded_hop = *encoded.add_hops();
+    encoded_hop.set_router(hop.router);
+    encoded_hop.set_in_label(hop.in_label);
+    encoded_hop.set_out_link(to_integer(hop.out_link));
+    encoded_hop.set_out_label(hop.out_label);
+  }
+}
+
+ProbeMessage decode_message(const wire::Probe& encoded) {
+  ProbeMessage message{.instance = decode_instance(encoded),
+                       .probe_id = encoded.probe_id(),
+                       .label = encoded.label(),
+                       .is_returning = encoded.is_returning(),
+                       .is_complete = encoded.is_complete()};
+  for (const wire::ProbeHop& hop : encoded.hops()) {
+    message.hops.push_back({hop.router(), hop.in_label(), LinkId{hop.out_link()}, hop.out_label()});
+  }
+  return message;
+}
+
+}  // namespace pomona

@@ -1,0 +1,270 @@
+// Setup, teardown and failure of hops. Notices and probes are in signaling_notices.cc.
+#include "core/signaling/signaling.h"
+
+#include <algorithm>
+
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+// Keeps a Resv within one frame. Further victims are preempted all the same, and their histories say so.
+constexpr std::size_t kMaxListedVictims = 2048;
+
+Route get_detoured_route(const PathMessage& path) {
+  return path.detour_count > 0 ? path.route : Route{};
+}
+
+}  // namespace
+
+Signaling::Signaling(const RouterSettings& settings, Ledger& ledger, DetourFinder& detour_finder)
+    : settings_(settings),
+      own_id_(make_router_id(settings.name)),
+      ledger_(ledger),
+      detour_finder_(detour_finder) {}
+
+void Signaling::start_setup(PathMessage path) {
+  handle_path(std::move(path), kNoLink);
+}
+
+void Signaling::tear_down(InstanceId instance) {
+  if (Hop* hop = find_hop_by_in_link(instance, kNoLink)) {
+    tear_down_hop(*hop);
+    confirm_granted_claims();
+  }
+}
+
+std::vector<UpstreamMessage> Signaling::take_head_end_messages() {
+  return std::exchange(head_end_messages_, {});
+}
+
+void Signaling::handle_adjacency_up(LinkId link) {
+  outboxes_.try_emplace(link);
+}
+
+void Signaling::handle_adjacency_down(LinkId link) {
+  if (!outboxes_.contains(link)) {
+    return;
+  }
+  for (Hop& hop : hops_.get_slots()) {
+    if (hop.out_link == link) {
+      fail_hop(hop);
+    } else if (hop.in_link == link) {
+      tear_down_hop(hop);
+    }
+  }
+  confirm_granted_claims();
+  outboxes_.erase(link);
+}
+
+void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
+  const auto handle_each = [&](const auto& messages) {
+    for (const auto& message : messages) {
+      handle_message(decode_message(message), link);
+    }
+  };
+  for (int index = 0; index < batch.path_tears_size(); index += 2) {
+    const InstanceId instance{TunnelId{batch.path_tears(index)}, batch.path_tears(index + 1)};
+    if (Hop* hop = find_hop_by_in_link(instance, link)) {
+      tear_down_hop(*hop);
+    }
+  }
+  handle_each(batch.path_errors());
+  confirm_granted_claims();
+  handle_each(batch.resvs());
+  for (const wire::Path& path : batch.paths()) {
+    handle_path(decode_message(path), link);
+  }
+  handle_each(batch.notices());
+  handle_each(batch.probes());
+}
+
+bool Signaling::has_messages_for(LinkId link) const {
+  const auto outbox = outboxes_.find(link);
+  return outbox != outboxes_.end() && !outbox->second.empty();
+}
+
+void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch) {
+  sent_message_count_ += outboxes_.at(link).fill_batch(hops_, batch);
+}
+
+void Signaling::fill_status(StatusView& status) const {
+  status.counters["signaling_messages_sent"] = sent_message_count_;
+  status.counters["paths_refused"] = refused_path_count_;
+  status.counters["detours"] = detour_count_;
+}
+
+void Signaling::handle_path(PathMessage path, LinkId in_link) {
+  if (hops_.find(path.instance) != nullptr) {
+    refuse_path(path, in_link, ReasonCode::kUnreachable);  // The route has a loop.
+    return;
+  }
+  if (hops_.size() == HopTable::kMaxHopStates) {
+    refuse_path(path, in_link, ReasonCode::kInsufficientBandwidth);
+    return;
+  }
+  if (path.hop_index == path.route.size()) {
+    terminate_path(std::move(path), in_link);
+    return;
+  }
+
+  tl::expected<Admission, ReasonCode> admission = reserve_next_link(path);
+  // Crankback (RFC 4920): repair the route here instead of paying a round trip to the head-end.
+  if (!admission && path.detour_budget > 0 && in_link != kNoLink && detour_finder_.replace_route(path)) {
+    --path.detour_budget;
+    ++path.detour_count;
+    ++detour_count_;
+    admission = reserve_next_link(path);
+  }
+  if (!admission) {
+    refuse_path(path, in_link, admission.error());
+    return;
+  }
+  const LinkId out_link = path.route[path.hop_index];
+  outboxes_.at(out_link).add_path(path.instance);
+  hops_.insert(std::move(path), in_link, out_link).has_claim = *admission == Admission::kClaimed;
+}
+
+void Signaling::terminate_path(PathMessage path, LinkId in_link) {
+  if (path.tail_end != own_id_) {
+    refuse_path(path, in_link, ReasonCode::kUnreachable);
+    return;
+  }
+  ResvMessage resv{.instance = path.instance,
+                   .detour_count = path.detour_count,
+                   .detoured_route = get_detoured_route(path)};
+  confirm_hop(hops_.insert(std::move(path), in_link, kNoLink), std::move(resv));
+}
+
+void Signaling::refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason) {
+  ++refused_path_count_;
+  PathErrMessage error{.instance = path.instance,
+                       .reason = reason,
+                       .hop_index = path.hop_index,
+                       .detoured_route = get_detoured_route(path)};
+  if (reason != ReasonCode::kLinkDown && path.hop_index < path.route.size() &&
+      outboxes_.contains(path.route[path.hop_index])) {
+    append_sample(error.samples, path.route[path.hop_index]);
+  }
+  send_upstream(in_link, std::move(error));
+}
+
+tl::expected<Admission, ReasonCode> Signaling::reserve_next_link(const PathMessage& path) {
+  const LinkId link = path.route[path.hop_index];
+  if (!outboxes_.contains(link)) {
+    return tl::unexpected(ReasonCode::kLinkDown);
+  }
+  return ledger_.reserve(link, {.instance = path.instance,
+                                .head_end = path.name.head_end,
+                                .name = path.name.name,
+                                .bandwidth_mbps = path.bandwidth_mbps,
+                                .priority = path.priority,
+                                .mode = path.admission});
+}
+
+void Signaling::handle_message(ResvMessage resv, LinkId link) {
+  Hop* hop = find_hop_by_out_link(resv.instance, link);
+  if (hop == nullptr || hop->phase != HopPhase::kPathSent) {
+    return;
+  }
+  hop->out_label = resv.label;
+  if (resv.detoured_route.size() > hop->path.hop_index) {
+    hop->path.route = resv.detoured_route;
+  }
+  if (hop->has_claim) {
+    preempt_victims(*hop, std::move(resv));
+  } else {
+    confirm_hop(*hop, std::move(resv));
+  }
+}
+
+// Every link downstream has admitted the instance, so only now do the victims learn of the claim.
+void Signaling::preempt_victims(Hop& hop, ResvMessage resv) {
+  for (const Victim& victim : ledger_.get_link(hop.out_link).get_victims(resv.instance)) {
+    for (const InstanceId instance : victim.instances) {
+      send_upstream(hops_.find(instance)->in_link,
+                    NoticeMessage{instance, NoticeKind::kPreempted, hop.out_link, hop.path.name});
+    }
+    if (resv.victims.size() < kMaxListedVictims && std::ranges::count(resv.victims, victim.name) == 0) {
+      resv.victims.push_back(victim.name);
+    }
+  }
+  hop.phase = HopPhase::kResvHeld;
+  hop.held_resv = std::make_unique<ResvMessage>(std::move(resv));
+}
+
+void Signaling::confirm_hop(Hop& hop, ResvMessage resv) {
+  hop.phase = HopPhase::kEstablished;
+  resv.label = hop.in_label;
+  if (hop.out_link != kNoLink) {
+    append_sample(resv.samples, hop.out_link);
+  }
+  send_upstream(hop.in_link, std::move(resv));
+}
+
+void Signaling::confirm_granted_claims() {
+  for (const GrantedClaim& claim : ledger_.take_granted_claims()) {
+    Hop* hop = find_hop_by_out_link(claim.instance, claim.link);
+    if (hop == nullptr) {
+      continue;
+    }
+    hop->has_claim = false;
+    if (const std::unique_ptr<ResvMessage> resv = std::move(hop->held_resv)) {
+      confirm_hop(*hop, std::move(*resv));
+    }
+  }
+}
+
+void Signaling::handle_message(PathErrMessage error, LinkId link) {
+  Hop* hop = find_hop_by_out_link(error.instance, link);
+  if (hop == nullptr) {
+    return;
+  }
+  const LinkId in_link = hop->in_link;
+  release_hop(*hop);
+  if (!error.samples.empty()) {
+    append_sample(error.samples, link);
+  }
+  send_upstream(in_link, std::move(error));
+}
+
+void Signaling::fail_hop(Hop& hop) {
+  // The Resv of an established hop may still wait in an outbox, so the head-end may not know a detour yet.
+  send_upstream(hop.in_link, PathErrMessage{.instance = hop.path.instance,
+                                            .reason = ReasonCode::kLinkDown,
+                                            .hop_index = hop.path.hop_index,
+                                            .detoured_route = get_detoured_route(hop.path)});
+  release_hop(hop);
+}
+
+void Signaling::tear_down_hop(Hop& hop) {
+  if (hop.out_link != kNoLink && hop.phase != HopPhase::kPathQueued) {
+    outboxes_.at(hop.out_link).add_path_tear(hop.path.instance);
+  }
+  release_hop(hop);
+}
+
+void Signaling::release_hop(Hop& hop) {
+  if (hop.out_link != kNoLink) {
+    ledger_.release(hop.out_link, hop.path.instance);
+  }
+  hops_.erase(hop);
+}
+
+Hop* Signaling::find_hop_by_out_link(InstanceId instance, LinkId link) {
+  Hop* hop = hops_.find(instance);
+  return hop != nullptr && hop->out_link == link ? hop : nullptr;
+}
+
+Hop* Signaling::find_hop_by_in_link(InstanceId instance, LinkId link) {
+  Hop* hop = hops_.find(instance);
+  return hop != nullptr && hop->in_link == link ? hop : nullptr;
+}
+
+void Signaling::append_sample(BandwidthSamples& samples, LinkId link) const {
+  if (samples.size() < kMaxHopCount) {
+    samples.push_back(static_cast<std::uint32_t>(ledger_.get_link(link).get_free_mbps()));
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,100 @@
+// Hop-by-hop reservation, in the manner of RSVP-TE (RFC 3209) but with hard state.
+//
+// A Path reserves each link as it travels downstream, and a Resv returns with the labels. A PathErr travels
+// upstream and a PathTear downstream, and each releases what it passes. Hop state ends with either of its
+// adjacencies, and a message acts only on a hop that is bound to the adjacency on which it arrived.
+#pragma once
+
+#include <map>
+
+#include "core/ledger/ledger.h"
+#include "core/model/context.h"
+#include "core/signaling/hop_table.h"
+#include "core/signaling/link_outbox.h"
+#include "core/signaling/move_cause.h"
+
+namespace pomona {
+
+class DetourFinder {
+ public:
+  virtual ~DetourFinder() = default;
+
+  // Replaces path.route from path.hop_index on, whose link is down or full. Returns false if it finds no way.
+  virtual bool replace_route(PathMessage& path) = 0;
+};
+
+class Signaling {
+ public:
+  Signaling(const RouterSettings& settings, Ledger& ledger, DetourFinder& detour_finder);
+
+  // Head-end calls. Every answer, even an immediate refusal, arrives through take_head_end_messages().
+  void start_setup(PathMessage path);
+  void tear_down(InstanceId instance);
+  void decline_move(InstanceId instance, LinkId link);
+  void send_probe(InstanceId instance, std::uint64_t probe_id);
+  [[nodiscard]] std::vector<UpstreamMessage> take_head_end_messages();
+  [[nodiscard]] bool has_head_end_messages() const { return !head_end_messages_.empty(); }
+
+  // Link owner calls.
+  void request_move(LinkId link, TunnelId tunnel, MoveCause cause);
+  [[nodiscard]] std::vector<MoveDecline> take_move_declines();
+
+  void handle_adjacency_up(LinkId link);
+  void handle_adjacency_down(LinkId link);
+  // Requires an adjacency on `link`, and a batch that find_batch_error accepted.
+  void handle_batch(LinkId link, const wire::SignalingBatch& batch);
+
+  [[nodiscard]] bool has_messages_for(LinkId link) const;
+  void fill_batch(LinkId link, wire::SignalingBatch& batch);
+
+  [[nodiscard]] const HopTable& get_hops() const { return hops_; }
+  void fill_status(StatusView& status) const;
+
+ private:
+  void handle_path(PathMessage path, LinkId in_link);
+  void handle_message(ResvMessage resv, LinkId link);
+  void handle_message(PathErrMessage error, LinkId link);
+  void handle_message(NoticeMessage notice, LinkId link);
+  void handle_message(ProbeMessage probe, LinkId link);
+
+  void terminate_path(PathMessage path, LinkId in_link);
+  void refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason);
+  [[nodiscard]] tl::expected<Admission, ReasonCode> reserve_next_link(const PathMessage& path);
+  void preempt_victims(Hop& hop, ResvMessage resv);
+  void confirm_hop(Hop& hop, ResvMessage resv);
+  void confirm_granted_claims();
+  void fail_hop(Hop& hop);
+  void tear_down_hop(Hop& hop);
+  void release_hop(Hop& hop);
+  void forward_decline(const Hop& hop, NoticeMessage notice);
+  void forward_probe(const Hop& hop, ProbeMessage probe);
+
+  [[nodiscard]] Hop* find_hop_by_out_link(InstanceId instance, LinkId link);
+  [[nodiscard]] Hop* find_hop_by_in_link(InstanceId instance, LinkId link);
+  void append_sample(BandwidthSamples& samples, LinkId link) const;
+
+  // Sends `message` on `in_link`, or to the local head-end if that is kNoLink.
+  template <typename Message>
+  void send_upstream(LinkId in_link, Message message) {
+    if (in_link == kNoLink) {
+      head_end_messages_.emplace_back(std::move(message));
+    } else {
+      outboxes_.at(in_link).add(std::move(message));
+    }
+  }
+
+  const RouterSettings& settings_;
+  const RouterId own_id_;
+  Ledger& ledger_;
+  DetourFinder& detour_finder_;
+  HopTable hops_;
+  absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
+  std::vector<UpstreamMessage> head_end_messages_;
+  std::vector<MoveDecline> move_declines_;
+
+  std::uint64_t sent_message_count_ = 0;
+  std::uint64_t refused_path_count_ = 0;
+  std::uint64_t detour_count_ = 0;
+};
+
+}  // namespace pomona

@@ -1,0 +1,81 @@
+// Notices and probes: the messages that follow an instance without changing its state.
+#include "core/signaling/signaling.h"
+
+namespace pomona {
+
+void Signaling::request_move(LinkId link, TunnelId tunnel, MoveCause cause) {
+  const NoticeKind kind =
+      cause == MoveCause::kCongestion ? NoticeKind::kCongestionMove : NoticeKind::kCapacityChangeMove;
+  for (const InstanceId instance : ledger_.get_link(link).get_instances(tunnel)) {
+    send_upstream(hops_.find(instance)->in_link, NoticeMessage{instance, kind, link, {}});
+  }
+}
+
+void Signaling::decline_move(InstanceId instance, LinkId link) {
+  if (const Hop* hop = find_hop_by_in_link(instance, kNoLink)) {
+    forward_decline(*hop, {instance, NoticeKind::kMoveDeclined, link, {}});
+  }
+}
+
+std::vector<MoveDecline> Signaling::take_move_declines() {
+  return std::exchange(move_declines_, {});
+}
+
+void Signaling::handle_message(NoticeMessage notice, LinkId link) {
+  if (notice.kind != NoticeKind::kMoveDeclined) {
+    if (const Hop* hop = find_hop_by_out_link(notice.instance, link)) {
+      send_upstream(hop->in_link, std::move(notice));
+    }
+  } else if (const Hop* hop = find_hop_by_in_link(notice.instance, link)) {
+    forward_decline(*hop, std::move(notice));
+  }
+}
+
+void Signaling::forward_decline(const Hop& hop, NoticeMessage notice) {
+  if (hop.out_link == kNoLink) {
+    return;
+  }
+  if (hop.out_link == notice.link) {
+    move_declines_.push_back({notice.link, notice.instance.tunnel});
+  } else {
+    outboxes_.at(hop.out_link).add(std::move(notice));
+  }
+}
+
+void Signaling::send_probe(InstanceId instance, std::uint64_t probe_id) {
+  if (const Hop* hop = find_hop_by_in_link(instance, kNoLink)) {
+    forward_probe(*hop, {.instance = instance, .probe_id = probe_id});
+  }
+}
+
+void Signaling::handle_message(ProbeMessage probe, LinkId link) {
+  if (probe.is_returning) {
+    if (const Hop* hop = find_hop_by_out_link(probe.instance, link)) {
+      send_upstream(hop->in_link, std::move(probe));
+    }
+    return;
+  }
+  // Like a packet, the probe is forwarded by its label alone. The instance only verifies the result.
+  const Hop* hop = hops_.find_by_label(probe.label);
+  if (hop == nullptr || hop->in_link != link || hop->path.instance != probe.instance ||
+      probe.hops.size() > kMaxHopCount) {
+    probe.is_returning = true;
+    send_upstream(link, std::move(probe));
+    return;
+  }
+  forward_probe(*hop, std::move(probe));
+}
+
+void Signaling::forward_probe(const Hop& hop, ProbeMessage probe) {
+  probe.hops.push_back({settings_.name, probe.label, hop.out_link, hop.out_label});
+  if (hop.out_link == kNoLink) {
+    probe.is_returning = true;
+    probe.is_complete = true;
+    send_upstream(hop.in_link, std::move(probe));
+  } else {
+    probe.label = hop.out_label;
+    outboxes_.at(hop.out_link).add(std::move(probe));
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,70 @@
+// The head-end role of a router: it connects the table, the setups, the moves and the clients' requests.
+#pragma once
+
+#include "core/tunnels/move_scheduler.h"
+#include "core/tunnels/request_handler.h"
+#include "core/tunnels/tunnel_tracer.h"
+
+namespace pomona {
+
+class HeadEnd : private SetupListener {
+ public:
+  HeadEnd(Context& context, const RouterSettings& settings, NetworkView& network, Signaling& signaling,
+          RequestLog& log, const PlanHints& hints, std::uint64_t boot_id);
+
+  // Takes on the tunnels of the request log, and drops all others. Called with the own disk's entries if
+  // catch-up is slow, and again when it has finished.
+  void load_saved_tunnels();
+
+  // These require that the request log is ready.
+  void submit_write(RequestId request, TunnelWrite write) { requests_.submit(request, std::move(write)); }
+  void trace_tunnel(RequestId request, const std::string& name);
+  [[nodiscard]] Reply preview_tunnel(const PreviewTunnel& command);
+  [[nodiscard]] std::vector<TunnelView> get_tunnels() const { return table_.make_sorted_views(); }
+  [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
+
+  void reoptimize_tunnels() { moves_.schedule_reoptimization(); }
+  void handle_graph_changes(const GraphChanges& changes);
+  void handle_own_bandwidth_changed() { engine_.handle_bandwidth_improved(); }
+  // Reacts to what signaling has delivered, and to commits. This alone changes what tunnels report.
+  void handle_messages();
+
+  // Starts the searches and moves that are due.
+  void run();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  void fill_status(StatusView& status) const;
+
+ private:
+  // Where an instance belongs. `setup` is null for the active instance, and `tunnel` for an unknown one.
+  struct InstanceOwner {
+    Tunnel* tunnel = nullptr;
+    Setup* setup = nullptr;
+  };
+
+  void handle_established(Tunnel& tunnel, SetupPurpose purpose) override;
+  void handle_no_path(Tunnel& tunnel, SetupPurpose purpose) override;
+
+  [[nodiscard]] InstanceOwner find_owner(InstanceId instance);
+  void handle_message(ResvMessage resv);
+  void handle_message(const PathErrMessage& error);
+  void handle_message(const NoticeMessage& notice);
+  void handle_message(const ProbeMessage& probe) { tracer_.handle_probe(probe); }
+  void handle_lost_edges(std::vector<EdgeIndex> lost_edges);
+  void handle_link_failure(Tunnel& tunnel, EdgeIndex edge);
+  [[nodiscard]] tl::unexpected<CommandError> make_not_found(std::string_view name) const;
+
+  Context& context_;
+  const RouterSettings& settings_;
+  NetworkView& network_;
+  Signaling& signaling_;
+  RequestLog& log_;
+  TunnelTable table_;
+  PathSelector selector_;
+  SetupEngine engine_;
+  TunnelLifecycle lifecycle_;
+  MoveScheduler moves_;
+  RequestHandler requests_;
+  TunnelTracer tracer_;
+};
+
+}  // namespace pomona

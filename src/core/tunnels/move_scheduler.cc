@@ -1,0 +1,178 @@
+#include "core/tunnels/move_scheduler.h"
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A pass waits for the other links of a repaired conduit, visits every tunnel within kPassStepCount steps,
+// and a move gives up after kMoveTimeout. Together they stay below the 3 s after a trigger that P4 allows.
+constexpr Duration kPassDelay = milliseconds(400);
+constexpr Duration kPassJitter = milliseconds(300);
+constexpr Duration kPassStepInterval = milliseconds(40);
+constexpr std::size_t kPassStepCount = 25;
+constexpr std::size_t kMinTunnelsPerStep = 32;
+constexpr Duration kMoveTimeout = milliseconds(1200);
+constexpr Duration kDrainRetryInterval = milliseconds(250);
+
+bool is_idle(const Tunnel& tunnel) {
+  return tunnel.active && !tunnel.reroute && !tunnel.change;
+}
+
+}  // namespace
+
+MoveScheduler::MoveScheduler(Context& context, const NetworkView& network, Signaling& signaling,
+                             TunnelTable& table, PathSelector& selector, SetupEngine& engine,
+                             TunnelLifecycle& lifecycle)
+    : context_(context),
+      network_(network),
+      signaling_(signaling),
+      table_(table),
+      selector_(selector),
+      engine_(engine),
+      lifecycle_(lifecycle) {}
+
+void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
+  if (changes.has_set_drain || changes.has_attribute_change) {
+    for (const auto& [id, tunnel] : table_.get_all()) {
+      due_reviews_.insert(due_reviews_.end(), id);
+    }
+  }
+  const bool is_trigger = !changes.gained_edges.empty() || !changes.relieved_edges.empty() ||
+                          changes.has_cleared_drain || changes.has_attribute_change;
+  if (is_trigger) {
+    schedule_reoptimization();
+  }
+  has_map_improved_ |= is_trigger || changes.has_bandwidth_increase;
+}
+
+void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
+  const auto existing = std::ranges::find(tunnel.move_requests, request.link, &MoveRequest::link);
+  if (existing == tunnel.move_requests.end()) {
+    tunnel.move_requests.push_back(request);
+  } else {
+    existing->cause = std::max(existing->cause, request.cause);
+  }
+  due_reviews_.insert(tunnel.id);
+}
+
+// A trigger during a pass extends it by one full cycle from where it stands.
+void MoveScheduler::schedule_reoptimization() {
+  if (unvisited_count_ == 0 && !table_.get_all().empty()) {
+    next_pass_step_ = context_.now.monotonic + kPassDelay + context_.draw_jitter(kPassJitter);
+  }
+  unvisited_count_ = table_.get_all().size();
+}
+
+void MoveScheduler::handle_move_failed(Tunnel& tunnel) {
+  const ChangeCause cause = tunnel.reroute->cause;
+  if (cause == ChangeCause::kConstraintViolation) {
+    lifecycle_.take_down(tunnel, cause, selector_.explain_failure(tunnel, *tunnel.reroute));
+    return;
+  }
+  std::vector<LinkId> links = std::move(tunnel.reroute->links_to_leave);
+  lifecycle_.cancel_move(tunnel);
+  if (cause == ChangeCause::kDrain) {
+    undrained_tunnels_.insert(tunnel.id);
+  } else if (links.size() > 1) {  // It cannot leave them all, so it tries the first alone.
+    start_move(tunnel, cause, {links.front()});
+  } else if (links.size() == 1) {
+    decline(tunnel, links.front());
+  }
+}
+
+void MoveScheduler::run() {
+  const TimePoint now = context_.now.monotonic;
+  if (undrained_tunnels_.empty()) {
+    has_map_improved_ = false;
+  } else if (has_map_improved_ && next_drain_retry_ <= now) {
+    has_map_improved_ = false;
+    next_drain_retry_ = now + kDrainRetryInterval;
+    due_reviews_.merge(std::exchange(undrained_tunnels_, {}));
+  }
+  const auto review_each = [this](const auto& ids) {
+    for (const TunnelId id : ids) {
+      if (Tunnel* tunnel = table_.find(id)) {
+        review(*tunnel);
+      }
+    }
+  };
+  review_each(lifecycle_.take_settled_tunnels());
+  review_each(std::exchange(due_reviews_, {}));
+  if (unvisited_count_ > 0 && next_pass_step_ <= now) {
+    continue_reoptimization();
+  }
+}
+
+TimePoint MoveScheduler::get_next_deadline() const {
+  if (!due_reviews_.empty() || lifecycle_.has_settled_tunnels()) {
+    return context_.now.monotonic;
+  }
+  return std::min(unvisited_count_ > 0 ? next_pass_step_ : kNever,
+                  has_map_improved_ && !undrained_tunnels_.empty() ? next_drain_retry_ : kNever);
+}
+
+void MoveScheduler::review(Tunnel& tunnel) {
+  if (!is_idle(tunnel)) {
+    return;
+  }
+  std::erase_if(tunnel.move_requests, [&](const MoveRequest& request) {
+    return std::ranges::count(tunnel.active->route, request.link) == 0;
+  });
+  if (tunnel.saved->constraints && !selector_.is_permitted(tunnel, *tunnel.active)) {
+    start_move(tunnel, ChangeCause::kConstraintViolation);
+  } else if (!tunnel.move_requests.empty()) {
+    start_requested_move(tunnel);
+  } else if (network_.count_drained(tunnel.active->edges) > 0 && !undrained_tunnels_.contains(tunnel.id)) {
+    start_move(tunnel, ChangeCause::kDrain);
+  }
+}
+
+void MoveScheduler::start_requested_move(Tunnel& tunnel) {
+  const MoveCause cause = std::ranges::max(tunnel.move_requests, {}, &MoveRequest::cause).cause;
+  std::vector<LinkId> links;
+  for (const MoveRequest& request : tunnel.move_requests) {
+    if (request.cause == cause) {
+      links.push_back(request.link);
+    }
+  }
+  start_move(tunnel,
+             cause == MoveCause::kCongestion ? ChangeCause::kCongestion : ChangeCause::kCapacityChange,
+             std::move(links));
+}
+
+void MoveScheduler::decline(Tunnel& tunnel, LinkId link) {
+  std::erase_if(tunnel.move_requests, [link](const MoveRequest& request) { return request.link == link; });
+  signaling_.decline_move(tunnel.active->id, link);
+}
+
+void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave) {
+  engine_.start(tunnel, {.purpose = SetupPurpose::kMove,
+                         .cause = cause,
+                         .demand = tunnel.saved,
+                         .give_up_at = context_.now.monotonic + kMoveTimeout,
+                         .links_to_leave = std::move(links_to_leave)});
+}
+
+void MoveScheduler::continue_reoptimization() {
+  std::map<TunnelId, Tunnel>& tunnels = table_.get_all();
+  unvisited_count_ = std::min(unvisited_count_, tunnels.size());
+  const std::size_t step_size =
+      std::min(unvisited_count_, std::max(kMinTunnelsPerStep, tunnels.size() / kPassStepCount + 1));
+  auto entry = tunnels.upper_bound(last_visited_);
+  for (std::size_t count = 0; count < step_size; ++count, ++entry) {
+    if (entry == tunnels.end()) {
+      entry = tunnels.begin();
+    }
+    last_visited_ = entry->first;
+    if (is_idle(entry->second)) {
+      start_move(entry->second, ChangeCause::kReoptimization);
+    }
+  }
+  unvisited_count_ -= step_size;
+  next_pass_step_ = context_.now.monotonic + kPassStepInterval;
+}
+
+}  // namespace pomona

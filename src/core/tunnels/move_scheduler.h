@@ -1,0 +1,55 @@
+// Decides when a tunnel that is up moves, make-before-break.
+//
+// A tunnel must move when its path breaks a constraint or crosses a drained element, and is asked to by the
+// owner of a congested or shrinking link. Optional moves to better paths happen in one paced pass for each
+// external trigger. Nothing that a move causes is a trigger, so moves stop.
+#pragma once
+
+#include "core/tunnels/tunnel_lifecycle.h"
+
+namespace pomona {
+
+class MoveScheduler {
+ public:
+  MoveScheduler(Context& context, const NetworkView& network, Signaling& signaling, TunnelTable& table,
+                PathSelector& selector, SetupEngine& engine, TunnelLifecycle& lifecycle);
+
+  void handle_graph_changes(const GraphChanges& changes);
+  void handle_move_request(Tunnel& tunnel, MoveRequest request);
+  void schedule_reoptimization();
+
+  // The outcome of tunnel.reroute, which is a move.
+  void handle_move_failed(Tunnel& tunnel);
+
+  void run();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool has_pending_work() const { return !due_reviews_.empty() || unvisited_count_ > 0; }
+
+ private:
+  // Starts the move that `tunnel` needs most, if it is up and has no setup.
+  void review(Tunnel& tunnel);
+  void start_requested_move(Tunnel& tunnel);
+  void decline(Tunnel& tunnel, LinkId link);
+  void start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave = {});
+  void continue_reoptimization();
+
+  Context& context_;
+  const NetworkView& network_;
+  Signaling& signaling_;
+  TunnelTable& table_;
+  PathSelector& selector_;
+  SetupEngine& engine_;
+  TunnelLifecycle& lifecycle_;
+
+  std::set<TunnelId> due_reviews_;
+
+  std::set<TunnelId> undrained_tunnels_;  // They found no way off a drained element.
+  bool has_map_improved_ = false;
+  TimePoint next_drain_retry_;
+
+  std::size_t unvisited_count_ = 0;  // The tunnels that the reoptimization pass has yet to visit.
+  TunnelId last_visited_{};
+  TimePoint next_pass_step_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,237 @@
+#include "core/tunnels/path_selector.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/paths/failure_explanation.h"
+#include "core/paths/path_check.h"
+#include "core/paths/widest_paths.h"
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::uint32_t kDetourBudget = 3;
+constexpr std::uint32_t kMaxPartnerMoves = 2;
+// An optional move must shorten the path by more than this, so equal paths never trade tunnels.
+constexpr std::uint64_t kHysteresisPercent = 1;
+// A starting head-end waits this long for its links, so that it neither routes nor refuses from part of the
+// map.
+constexpr Duration kMaxSignalingWait = std::chrono::seconds(1);
+constexpr Duration kMaxRefusalWait = std::chrono::seconds(4);
+constexpr Duration kSynchronizationPollInterval = milliseconds(25);
+// A tunnel that the plan has no room for lets the planned ones reserve first.
+constexpr Duration kUnplannedWait = milliseconds(25);
+
+bool is_optional(const Setup& setup) {
+  return setup.cause == ChangeCause::kCongestion || setup.cause == ChangeCause::kReoptimization;
+}
+
+}  // namespace
+
+bool FitFilter::may_fit(const Demand& demand) {
+  std::vector<Mbps>& widths_mbps = widths_mbps_.at(demand.spec.priority);
+  if (widths_mbps.empty()) {
+    widths_mbps = compute_widest_paths(network_.get_bandwidth(), network_.get_own_node(),
+                                       demand.spec.priority, AdmissionLevel::kPreempt);
+  }
+  const NodeIndex tail_end = network_.get_graph().find_node(demand.tail_end);
+  return tail_end != kNoNode && widths_mbps[tail_end] >= demand.spec.bandwidth_mbps;
+}
+
+PathSelector::PathSelector(Context& context, const RouterSettings& settings, NetworkView& network,
+                           TunnelTable& table, const PlanHints& hints)
+    : context_(context),
+      settings_(settings),
+      network_(network),
+      table_(table),
+      hints_(hints),
+      start_time_(context.now.monotonic) {}
+
+Selection PathSelector::select(const Tunnel& tunnel, Setup& setup) {
+  if (setup.cause == ChangeCause::kStart && is_synchronizing(kMaxSignalingWait)) {
+    return Postponement{context_.now.monotonic + kSynchronizationPollInterval};
+  }
+  TunnelQuery query(network_, tunnel, *setup.demand);
+  add_diversity(query, tunnel);
+  apply_purpose(query, tunnel, setup);
+  const ReserveMode admission = is_optional(setup) ? ReserveMode::kUncongestedOnly : ReserveMode::kAnyRoom;
+
+  if (EdgeList edges = std::exchange(setup.suggested_edges, {});
+      !edges.empty() && is_permitted(query.get(), edges)) {
+    return make_selected(tunnel, setup, std::move(edges), admission);
+  }
+  if (setup.cause == ChangeCause::kDiversity) {
+    return NoPath{};  // Only the suggested path makes room for the partner.
+  }
+  if (std::optional<Selection> selection = consult_plan(tunnel, setup, query.get())) {
+    return std::move(*selection);
+  }
+  if (std::optional<Path> path = search(setup, query.get())) {
+    if (setup.cause == ChangeCause::kDrain &&
+        network_.count_drained(path->edges) >= network_.count_drained(tunnel.active->edges)) {
+      return NoPath{};
+    }
+    return make_selected(tunnel, setup, std::move(path->edges), admission);
+  }
+  if (std::optional<PartnerMove> move = find_partner_move(tunnel, setup)) {
+    return std::move(*move);
+  }
+  if (may_preempt(setup)) {
+    query.get().level = AdmissionLevel::kPreempt;
+    if (std::optional<Path> path = search(setup, query.get())) {
+      return make_selected(tunnel, setup, std::move(path->edges), ReserveMode::kPreempt);
+    }
+  }
+  return NoPath{};
+}
+
+bool PathSelector::is_permitted(const Tunnel& tunnel, const Instance& instance) {
+  TunnelQuery query(network_, tunnel, *instance.demand);
+  add_diversity(query, tunnel);
+  query.get().allows_drained = true;
+  query.get().excluded_edges = {};  // The instance itself may be newer evidence than a failure notice.
+  return is_permitted(query.get(), instance.edges);
+}
+
+bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) {
+  TunnelQuery query(network_, tunnel, *setup.demand);
+  query.get().excluded_edges = {};
+  return !is_synchronizing(kMaxRefusalWait) &&
+         !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get());
+}
+
+Reason PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup) {
+  TunnelQuery query(network_, tunnel, *setup.demand);
+  if (query.get().destination == kNoNode) {
+    return {ReasonCode::kUnreachable,
+            fmt::format("the database has no router {}", setup.demand->spec.tail_end)};
+  }
+  add_diversity(query, tunnel);
+  query.get().level = AdmissionLevel::kPreempt;
+  query.get().allows_drained = setup.purpose != SetupPurpose::kRequest;
+  return pomona::explain_failure(network_.get_finder(), network_.get_bandwidth(), query.get());
+}
+
+void PathSelector::add_diversity(TunnelQuery& query, const Tunnel& tunnel, const Tunnel* except) {
+  for (const Tunnel* partner : table_.find_partners(tunnel.id, query.get_diverse_from())) {
+    if (partner != except) {
+      query.require_diversity(*partner);
+    }
+  }
+}
+
+void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const {
+  PathQuery& fields = query.get();
+  query.exclude_edges(setup.refusing_edges);
+  // The lost path is being released, which no advertisement shows yet.
+  query.add_credits(setup.lost_edges, setup.demand->spec.bandwidth_mbps);
+  fields.allows_drained = setup.purpose == SetupPurpose::kRestore || setup.cause == ChangeCause::kDrain ||
+                          setup.cause == ChangeCause::kConstraintViolation;
+  if (setup.purpose != SetupPurpose::kMove) {
+    return;
+  }
+  const Instance& active = *tunnel.active;
+  for (std::size_t index = 0; index < active.route.size(); ++index) {
+    if (std::ranges::count(setup.links_to_leave, active.route[index]) > 0) {
+      query.exclude_edges(std::span(active.edges).subspan(index, 1));
+    }
+  }
+  if (is_optional(setup)) {
+    fields.level = AdmissionLevel::kUncongested;
+  }
+  if (setup.cause == ChangeCause::kReoptimization) {
+    const std::uint64_t metric = network_.measure(active.edges).metric;
+    fields.max_metric = metric - 1 - metric * kHysteresisPercent / 100;
+  }
+}
+
+std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup& setup, PathQuery query) {
+  if (!settings_.restoration.plans || setup.lost_edges.empty() ||
+      std::exchange(setup.has_consulted_plan, true)) {
+    return std::nullopt;
+  }
+  for (const GroupId srlg : network_.get_diagnosis().suspects) {
+    const PlanHint* hint = hints_.find(srlg, tunnel.id);
+    if (hint == nullptr) {
+      continue;
+    }
+    if (hint->route.empty()) {
+      return Postponement{context_.now.monotonic + kUnplannedWait};
+    }
+    // The plan counts on what the cut releases, which the database does not show, so bandwidth is not
+    // checked.
+    EdgeList edges = network_.resolve_route(table_.get_own_id(), hint->route);
+    if (!is_permitted(query, edges)) {
+      return std::nullopt;
+    }
+    setup.trace.used_plan = true;
+    return make_selected(tunnel, setup, std::move(edges), ReserveMode::kAnyRoom);
+  }
+  return std::nullopt;
+}
+
+std::optional<Path> PathSelector::search(Setup& setup, PathQuery query) {
+  const auto find_path = [&] {
+    ++setup.trace.search_count;
+    return network_.get_finder().find_path(network_.get_bandwidth(), query);
+  };
+  if (network_.has_avoided_edges()) {
+    query.honors_avoided = true;
+    if (std::optional<Path> path = find_path(); path || is_optional(setup)) {
+      return path;
+    }
+    query.honors_avoided = false;
+  }
+  return find_path();
+}
+
+std::optional<PartnerMove> PathSelector::find_partner_move(const Tunnel& tunnel, Setup& setup) {
+  if (setup.purpose == SetupPurpose::kMove || setup.partner_move_count >= kMaxPartnerMoves) {
+    return std::nullopt;
+  }
+  for (Tunnel* partner : table_.find_partners(tunnel.id, setup.demand->diverse_from)) {
+    if (!partner->active || partner->reroute || partner->change) {
+      continue;
+    }
+    TunnelQuery own_query(network_, tunnel, *setup.demand);
+    add_diversity(own_query, tunnel, partner);
+    apply_purpose(own_query, tunnel, setup);
+    TunnelQuery partner_query(network_, *partner, *partner->saved);
+    add_diversity(partner_query, *partner);
+    auto pair = find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
+                                  partner_query.get());
+    if (pair && pair->second.edges != partner->active->edges) {
+      return PartnerMove{partner, std::move(pair->second.edges), std::move(pair->first.edges)};
+    }
+  }
+  return std::nullopt;
+}
+
+bool PathSelector::is_permitted(PathQuery query, std::span<const EdgeIndex> edges) {
+  query.level = AdmissionLevel::kIgnoreBandwidth;
+  return !check_path(network_.get_bandwidth(), query, edges);
+}
+
+SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
+                                         ReserveMode admission) {
+  const bool is_head_end_routed = !setup.demand->spec.constraints.explicit_hops.empty() ||
+                                  !table_.find_partners(tunnel.id, setup.demand->diverse_from).empty();
+  const bool allows_detours = settings_.restoration.detours && setup.purpose == SetupPurpose::kRestore &&
+                              admission == ReserveMode::kAnyRoom && !is_head_end_routed;
+  return {std::move(edges), admission, is_head_end_routed, allows_detours ? kDetourBudget : 0};
+}
+
+// Tunnels from the own disk may never have been committed, so they preempt nothing before catch-up.
+bool PathSelector::may_preempt(const Setup& setup) const {
+  return setup.demand->spec.priority < kLowestPriority && setup.preempt_from <= context_.now.monotonic &&
+         table_.is_publishing();
+}
+
+bool PathSelector::is_synchronizing(Duration max_uptime) const {
+  return context_.now.monotonic < start_time_ + max_uptime && !network_.has_all_own_links();
+}
+
+}  // namespace pomona

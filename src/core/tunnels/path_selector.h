@@ -1,0 +1,81 @@
+// The head-end's routing policy: which path a setup tries next.
+//
+// In order: a path suggested with the setup, the hint of an SRLG plan, a search that avoids the suspected
+// conduit, a search that does not, moving a diverse partner out of the way, and preemption.
+#pragma once
+
+#include <variant>
+
+#include "core/tunnels/plan_hints.h"
+#include "core/tunnels/tunnel_query.h"
+
+namespace pomona {
+
+struct SelectedPath {
+  EdgeList edges;
+  ReserveMode admission = ReserveMode::kAnyRoom;
+  bool is_head_end_routed = false;
+  std::uint32_t detour_budget = 0;
+};
+
+// The tunnel has a diverse path, `own_edges`, once `partner` has moved to `edges`.
+struct PartnerMove {
+  Tunnel* partner = nullptr;
+  EdgeList edges;
+  EdgeList own_edges;
+};
+
+struct Postponement {
+  TimePoint until;
+};
+
+struct NoPath {};
+
+using Selection = std::variant<SelectedPath, PartnerMove, Postponement, NoPath>;
+
+// Tells which tunnels cannot fit, with one widest-path search for each priority that it is asked about.
+class FitFilter {
+ public:
+  explicit FitFilter(NetworkView& network) : network_(network) {}
+
+  [[nodiscard]] bool may_fit(const Demand& demand);
+
+ private:
+  NetworkView& network_;
+  std::array<std::vector<Mbps>, kPriorityCount> widths_mbps_;
+};
+
+class PathSelector {
+ public:
+  PathSelector(Context& context, const RouterSettings& settings, NetworkView& network, TunnelTable& table,
+               const PlanHints& hints);
+
+  [[nodiscard]] Selection select(const Tunnel& tunnel, Setup& setup);
+
+  // Whether `instance` runs over usable links and meets its constraints.
+  [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Instance& instance);
+  // Whether no path could hold the request even when empty, so that waiting is pointless.
+  [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup);
+  [[nodiscard]] Reason explain_failure(const Tunnel& tunnel, const Setup& setup);
+
+ private:
+  void add_diversity(TunnelQuery& query, const Tunnel& tunnel, const Tunnel* except = nullptr);
+  void apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const;
+  [[nodiscard]] std::optional<Selection> consult_plan(const Tunnel& tunnel, Setup& setup, PathQuery query);
+  [[nodiscard]] std::optional<Path> search(Setup& setup, PathQuery query);
+  [[nodiscard]] std::optional<PartnerMove> find_partner_move(const Tunnel& tunnel, Setup& setup);
+  [[nodiscard]] bool is_permitted(PathQuery query, std::span<const EdgeIndex> edges);
+  [[nodiscard]] SelectedPath make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
+                                           ReserveMode admission);
+  [[nodiscard]] bool may_preempt(const Setup& setup) const;
+  [[nodiscard]] bool is_synchronizing(Duration max_uptime) const;
+
+  Context& context_;
+  const RouterSettings& settings_;
+  NetworkView& network_;
+  TunnelTable& table_;
+  const PlanHints& hints_;
+  const TimePoint start_time_;
+};
+
+}  // namespace pomona

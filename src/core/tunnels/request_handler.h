@@ -1,0 +1,79 @@
+// Clients' writes to tunnels, one at a time for each tunnel (promise P2).
+//
+// An add or a change signals first, then saves, and only then tears down the old instance and replies. So a
+// refused request writes nothing. A deletion saves first, then tears down.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "core/request_log/request_log.h"
+#include "core/tunnels/tunnel_lifecycle.h"
+
+namespace pomona {
+
+using TunnelWrite = std::variant<PutTunnel, PatchTunnel, DeleteTunnel>;
+
+class RequestHandler {
+ public:
+  RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log, TunnelTable& table,
+                 SetupEngine& engine, TunnelLifecycle& lifecycle);
+
+  void submit(RequestId request, TunnelWrite write);
+
+  // The outcome of the setup that this class started for `tunnel`.
+  void handle_established(Tunnel& tunnel);
+  void handle_refused(Tunnel& tunnel, Reason reason);
+
+  // Finishes the writes that have been committed, and those that have timed out.
+  void run();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool has_pending_work() const { return !queues_.empty(); }
+
+ private:
+  enum class Phase : std::uint8_t { kQueued, kSignaling, kSaving };
+
+  struct Operation {
+    std::uint64_t number = 0;
+    std::optional<RequestId> request;  // Empty once the client has its reply.
+    TunnelWrite write;
+    Phase phase = Phase::kQueued;
+    std::shared_ptr<const Demand> demand;  // Null for a deletion.
+  };
+
+  struct PendingTimeout {
+    TimePoint deadline;
+    TunnelId tunnel;
+  };
+
+  struct PendingCommit {
+    std::uint64_t index;
+    TunnelId tunnel;
+  };
+
+  void start_queued_operations(TunnelId id);
+  // These return the reply if the operation ends at once.
+  std::optional<Reply> start_operation(Operation& operation);
+  std::optional<Reply> start_change(Operation& operation, const std::string& name, TunnelSpec spec);
+  [[nodiscard]] std::optional<CommandError> find_admission_error(const std::string& name,
+                                                                 const TunnelSpec& spec) const;
+  void save(Operation& operation, const Tunnel& tunnel);
+  void finish_commit(const PendingCommit& commit);
+  void expire_operation(std::uint64_t number, TunnelId id);
+  void abandon_setup(Tunnel& tunnel, Reply reply);
+  void send_reply(Operation& operation, Reply reply);
+  void finish_operation(TunnelId id, Reply reply);
+
+  Context& context_;
+  const RouterSettings& settings_;
+  RequestLog& log_;
+  TunnelTable& table_;
+  SetupEngine& engine_;
+  TunnelLifecycle& lifecycle_;
+  std::map<TunnelId, std::list<Operation>> queues_;   // Only the front operation has started.
+  std::map<std::uint64_t, PendingTimeout> timeouts_;  // By operation number, which is the order of arrival.
+  std::deque<PendingCommit> commits_;
+  std::uint64_t last_operation_number_ = 0;
+};
+
+}  // namespace pomona

@@ -1,0 +1,156 @@
+#include "core/tunnels/tunnel_table.h"
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+constexpr std::size_t kMaxHistorySize = 16;
+
+TunnelState get_state(const Tunnel& tunnel) {
+  return tunnel.active ? TunnelState::kUp : TunnelState::kDown;
+}
+
+}  // namespace
+
+TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const NetworkView& network)
+    : context_(context), settings_(settings), network_(network), own_id_(make_router_id(settings.name)) {}
+
+Tunnel* TunnelTable::find(TunnelId id) {
+  const auto match = tunnels_.find(id);
+  return match == tunnels_.end() ? nullptr : &match->second;
+}
+
+const Tunnel* TunnelTable::find_saved(std::string_view name) const {
+  const auto match = tunnels_.find(make_id(name));
+  return match != tunnels_.end() && match->second.saved && match->second.name == name ? &match->second
+                                                                                      : nullptr;
+}
+
+Tunnel& TunnelTable::find_or_insert(const std::string& name) {
+  const TunnelId id = make_id(name);
+  const auto [entry, is_new] = tunnels_.try_emplace(id);
+  if (is_new) {
+    entry->second.id = id;
+    entry->second.name = name;
+  }
+  return entry->second;
+}
+
+void TunnelTable::erase(TunnelId id) {
+  tunnels_.erase(id);
+  const auto entry = partners_.find(id);
+  if (entry == partners_.end()) {
+    return;
+  }
+  // A pair outlives one of its tunnels, because a new tunnel of that name must be diverse again.
+  std::erase_if(entry->second, [&](TunnelId partner) {
+    if (tunnels_.contains(partner)) {
+      return false;
+    }
+    if (partners_[partner].erase(id); partners_[partner].empty()) {
+      partners_.erase(partner);
+    }
+    return true;
+  });
+  if (entry->second.empty()) {
+    partners_.erase(entry);
+  }
+}
+
+void TunnelTable::register_diversity(const Tunnel& tunnel, const Demand& demand) {
+  if (demand.diverse_from) {
+    partners_[tunnel.id].insert(*demand.diverse_from);
+    partners_[*demand.diverse_from].insert(tunnel.id);
+  }
+}
+
+std::vector<Tunnel*> TunnelTable::find_partners(TunnelId tunnel, std::optional<TunnelId> named) {
+  const auto entry = partners_.find(tunnel);
+  std::set<TunnelId> ids = entry == partners_.end() ? std::set<TunnelId>{} : entry->second;
+  if (named) {
+    ids.insert(*named);
+  }
+  std::vector<Tunnel*> partners;
+  for (const TunnelId id : ids) {
+    if (Tunnel* partner = find(id)) {
+      partners.push_back(partner);
+    }
+  }
+  return partners;
+}
+
+void TunnelTable::record_change(Tunnel& tunnel, ChangeCause cause, std::string message,
+                                const SetupTrace& trace) {
+  if (tunnel.history.size() == kMaxHistorySize) {
+    tunnel.history.erase(tunnel.history.begin());
+  }
+  tunnel.history.push_back({context_.now.wall, tunnel.active.has_value(), cause, std::move(message)});
+  publish(tunnel, get_state(tunnel), cause, trace);
+}
+
+void TunnelTable::record_deletion(const Tunnel& tunnel) {
+  publish(tunnel, TunnelState::kDeleted, ChangeCause::kRequest, {});
+}
+
+void TunnelTable::start_publishing() {
+  is_publishing_ = true;
+  for (const auto& [id, tunnel] : tunnels_) {
+    publish(tunnel, get_state(tunnel), ChangeCause::kStart, {});
+  }
+}
+
+void TunnelTable::publish(const Tunnel& tunnel, TunnelState state, ChangeCause cause,
+                          const SetupTrace& trace) {
+  if (!is_publishing_) {
+    return;
+  }
+  context_.output.events.emplace_back(TunnelEvent{.name = tunnel.name,
+                                                  .state = state,
+                                                  .cause = cause,
+                                                  .bandwidth_mbps = tunnel.saved->spec.bandwidth_mbps,
+                                                  .priority = tunnel.saved->spec.priority,
+                                                  .revision = tunnel.revision,
+                                                  .path = state == TunnelState::kUp
+                                                              ? network_.get_link_names(tunnel.active->edges)
+                                                              : std::vector<std::string>{},
+                                                  .setup = trace});
+}
+
+TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) const {
+  TunnelView view{.name = tunnel.name,
+                  .head_end = settings_.name,
+                  .spec = tunnel.saved->spec,
+                  .revision = tunnel.revision,
+                  .is_up = tunnel.active.has_value(),
+                  .path_changed = tunnel.path_changed,
+                  .reason = tunnel.reason};
+  if (tunnel.active) {
+    view.path = network_.get_link_names(tunnel.active->edges);
+    view.path_delay = network_.measure(tunnel.active->edges).delay;
+  } else {
+    view.last_path = network_.get_link_names(network_.resolve_route(own_id_, tunnel.last_route));
+  }
+  if (includes_history) {
+    view.history = tunnel.history;
+  }
+  return view;
+}
+
+std::vector<TunnelView> TunnelTable::make_sorted_views() const {
+  std::vector<const Tunnel*> saved_tunnels;
+  for (const auto& [id, tunnel] : tunnels_) {
+    if (tunnel.saved) {
+      saved_tunnels.push_back(&tunnel);
+    }
+  }
+  std::ranges::sort(saved_tunnels, {}, &Tunnel::name);
+  std::vector<TunnelView> views;
+  views.reserve(saved_tunnels.size());
+  for (const Tunnel* tunnel : saved_tunnels) {
+    views.push_back(make_view(*tunnel, false));
+  }
+  return views;
+}
+
+}  // namespace pomona

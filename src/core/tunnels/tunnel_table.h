@@ -1,0 +1,55 @@
+// The tunnels of one head-end, and everything that clients learn about them: views, histories and events.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/feedback/network_view.h"
+#include "core/model/context.h"
+#include "core/tunnels/tunnel.h"
+
+namespace pomona {
+
+class TunnelTable {
+ public:
+  TunnelTable(Context& context, const RouterSettings& settings, const NetworkView& network);
+
+  [[nodiscard]] TunnelId make_id(std::string_view name) const { return make_tunnel_id(own_id_, name); }
+  [[nodiscard]] RouterId get_own_id() const { return own_id_; }
+
+  [[nodiscard]] Tunnel* find(TunnelId id);
+  [[nodiscard]] const Tunnel* find_saved(std::string_view name) const;
+  Tunnel& find_or_insert(const std::string& name);
+  void erase(TunnelId id);
+  [[nodiscard]] std::map<TunnelId, Tunnel>& get_all() { return tunnels_; }
+  [[nodiscard]] const std::map<TunnelId, Tunnel>& get_all() const { return tunnels_; }
+
+  // Diversity is mutual. Call this for each demand that a tunnel takes on.
+  void register_diversity(const Tunnel& tunnel, const Demand& demand);
+  // Returns every tunnel that one of `tunnel`'s demands names, or that names `tunnel`, and `named`.
+  [[nodiscard]] std::vector<Tunnel*> find_partners(TunnelId tunnel, std::optional<TunnelId> named = {});
+
+  // Records the tunnel's present state in its history, and as an event.
+  void record_change(Tunnel& tunnel, ChangeCause cause, std::string message, const SetupTrace& trace = {});
+  void record_deletion(const Tunnel& tunnel);
+
+  // Events start when the request log has caught up: before that, a tunnel may never have been committed.
+  void start_publishing();
+  [[nodiscard]] bool is_publishing() const { return is_publishing_; }
+
+  [[nodiscard]] TunnelView make_view(const Tunnel& tunnel, bool includes_history) const;
+  [[nodiscard]] std::vector<TunnelView> make_sorted_views() const;
+
+ private:
+  void publish(const Tunnel& tunnel, TunnelState state, ChangeCause cause, const SetupTrace& trace);
+
+  Context& context_;
+  const RouterSettings& settings_;
+  const NetworkView& network_;
+  const RouterId own_id_;
+  std::map<TunnelId, Tunnel> tunnels_;
+  std::map<TunnelId, std::set<TunnelId>> partners_;
+  bool is_publishing_ = false;
+};
+
+}  // namespace pomona
