@@ -67,6 +67,9 @@ class RequestLog {
   void recover_accepting_data_loss();
 
  private:
+  [[nodiscard]] bool is_owned(const SessionId& session) const;
+
+  Context& context_;
   std::unique_ptr<LogOwner> owner_;
   std::unique_ptr<ReplicaHost> replica_host_;
 };

@@ -1,0 +1,93 @@
+#include "daemon/storage/sqlite_connection.h"
+
+#include <sqlite3.h>
+
+#include <system_error>
+
+#include "core/model/overloaded.h"
+
+namespace pomona {
+namespace {
+
+void check_result(sqlite3* connection, int code) {
+  if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) {
+    return;
+  }
+  std::string message = sqlite3_errmsg(connection);
+  const int system_error = sqlite3_system_errno(connection);
+  if ((code == SQLITE_IOERR || code == SQLITE_CANTOPEN) && system_error != 0) {
+    message += " (" + std::generic_category().message(system_error) + ")";
+  }
+  throw SqliteError(code, message);
+}
+
+}  // namespace
+
+SqliteStatement::SqliteStatement(sqlite3* connection, const char* sql)
+    : statement_(nullptr, sqlite3_finalize) {
+  sqlite3_stmt* statement = nullptr;
+  check_result(connection, sqlite3_prepare_v2(connection, sql, -1, &statement, nullptr));
+  statement_.reset(statement);
+}
+
+void SqliteStatement::execute_with(std::initializer_list<Parameter> parameters) {
+  sqlite3_stmt* statement = statement_.get();
+  sqlite3_reset(statement);  // Its result repeats the previous error, which was already thrown.
+  int number = 0;
+  for (const Parameter& parameter : parameters) {
+    ++number;
+    const auto bind_bytes = [&](std::string_view bytes) {
+      // A null pointer would bind NULL instead of an empty BLOB.
+      return sqlite3_bind_blob64(statement, number, bytes.empty() ? "" : bytes.data(), bytes.size(),
+                                 SQLITE_STATIC);
+    };
+    const auto bind_integer = [&](std::int64_t value) {
+      return sqlite3_bind_int64(statement, number, value);
+    };
+    check_result(sqlite3_db_handle(statement), std::visit(Overloaded{bind_bytes, bind_integer}, parameter));
+  }
+  while (read_next_row()) {
+  }
+}
+
+bool SqliteStatement::read_next_row() {
+  const int code = sqlite3_step(statement_.get());
+  check_result(sqlite3_db_handle(statement_.get()), code);
+  return code == SQLITE_ROW;
+}
+
+std::string_view SqliteStatement::get_bytes(int column) const {
+  // sqlite3_column_blob() must precede sqlite3_column_bytes(), because it may convert the value.
+  const auto* data = static_cast<const char*>(sqlite3_column_blob(statement_.get(), column));
+  return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_.get(), column))};
+}
+
+std::int64_t SqliteStatement::get_integer(int column) const {
+  return sqlite3_column_int64(statement_.get(), column);
+}
+
+SqliteConnection::SqliteConnection(const std::filesystem::path& database_path)
+    : connection_(nullptr, sqlite3_close_v2) {
+  sqlite3* connection = nullptr;
+  const int code = sqlite3_open_v2(database_path.c_str(), &connection,
+                                   SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, nullptr);
+  connection_.reset(connection);
+  check_result(connection, code);
+}
+
+void SqliteConnection::execute_script(const std::string& sql) {
+  check_result(connection_.get(), sqlite3_exec(connection_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+std::string SqliteConnection::query_value(const char* sql) {
+  SqliteStatement statement = prepare_statement(sql);
+  return std::string(statement.read_next_row() ? statement.get_bytes(0) : "");
+}
+
+void SqliteConnection::roll_back_transaction() {
+  if (sqlite3_get_autocommit(connection_.get()) == 0) {
+    execute_script("ROLLBACK");
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,58 @@
+#include "daemon/storage/storage_thread.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pomona {
+namespace {
+
+constexpr std::chrono::milliseconds kInitialRetryDelay{50};
+constexpr std::chrono::milliseconds kMaxRetryDelay{1000};
+
+}  // namespace
+
+StorageThread::StorageThread(Store store, StorageCallbacks callbacks)
+    : store_(std::move(store)),
+      callbacks_(std::move(callbacks)),
+      thread_([this](const std::stop_token& stop_token) { run_commit_loop(stop_token); }) {}
+
+void StorageThread::submit_writes(std::vector<StorageWrite> writes) {
+  if (writes.empty()) {
+    return;
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    std::ranges::move(writes, std::back_inserter(queue_));
+  }
+  queue_changed_.notify_one();
+}
+
+void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
+  std::vector<StorageWrite> batch;  // After a failure it keeps its writes, so that none is skipped.
+  auto retry_delay = kInitialRetryDelay;
+  for (bool is_last_attempt = false; !is_last_attempt;) {
+    {
+      std::unique_lock lock(mutex_);
+      if (batch.empty()) {
+        queue_changed_.wait(lock, stop_token, [&] { return !queue_.empty(); });
+      } else {
+        queue_changed_.wait_for(lock, stop_token, retry_delay, [] { return false; });
+        retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+      }
+      is_last_attempt = stop_token.stop_requested();
+      std::ranges::move(std::exchange(queue_, {}), std::back_inserter(batch));
+    }
+    if (batch.empty()) {
+      continue;
+    }
+    if (auto result = store_.commit_writes(batch)) {
+      callbacks_.on_synced(batch.back().sequence);
+      batch = std::vector<StorageWrite>();
+      retry_delay = kInitialRetryDelay;
+    } else {
+      callbacks_.on_failed(std::move(result.error()));
+    }
+  }
+}
+
+}  // namespace pomona

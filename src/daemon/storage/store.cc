@@ -1,0 +1,254 @@
+#include "daemon/storage/store.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sqlite3.h>
+#include <sys/file.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <utility>
+
+#include "daemon/storage/sqlite_connection.h"
+
+namespace pomona {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kApplicationId = 0x506f6d6f;  // "Pomo"
+
+// Exclusive locking keeps the WAL index in the heap, which saves the shared-memory file and the locking calls
+// of each transaction. The cache is 128 KiB, and the WAL starts over after 1 MiB.
+constexpr const char* kConnectionSettings = R"(
+  PRAGMA locking_mode = EXCLUSIVE;
+  PRAGMA synchronous = FULL;
+  PRAGMA cache_size = -128;
+  PRAGMA cell_size_check = ON;
+  PRAGMA wal_autocheckpoint = 256;
+  PRAGMA journal_size_limit = 2097152;
+)";
+
+constexpr const char* kSchema = R"(
+  CREATE TABLE rows (
+    table_name BLOB NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL, checksum INTEGER NOT NULL,
+    PRIMARY KEY (table_name, key)) WITHOUT ROWID;
+)";
+
+class FileDescriptor {
+ public:
+  FileDescriptor(const fs::path& path, int flags)
+      : descriptor_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {
+    if (descriptor_ < 0) {
+      throw std::system_error(errno, std::generic_category(), "open " + path.string());
+    }
+  }
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  ~FileDescriptor() {
+    if (descriptor_ >= 0) {
+      ::close(descriptor_);
+    }
+  }
+
+  void sync_file() const {
+    if (::fsync(descriptor_) != 0) {
+      throw std::system_error(errno, std::generic_category(), "fsync");
+    }
+  }
+
+  // The kernel releases the lock when the process ends.
+  void lock_exclusively() const {
+    if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) {
+      return;
+    }
+    if (errno == EWOULDBLOCK) {
+      throw std::runtime_error("another process is using this data directory");
+    }
+    throw std::system_error(errno, std::generic_category(), "flock");
+  }
+
+ private:
+  int descriptor_;
+};
+
+// Syncs the parent of each new directory, because a power loss would otherwise take the database with it.
+void create_durable_directory(const fs::path& directory) {
+  if (fs::exists(directory)) {
+    return;
+  }
+  create_durable_directory(directory.parent_path());
+  if (fs::create_directory(directory)) {
+    FileDescriptor(directory.parent_path(), O_DIRECTORY).sync_file();
+  }
+}
+
+// Returns the locked directory, with a database file of mode 0600 in it. SQLite gives the WAL the same mode.
+FileDescriptor prepare_data_directory(const fs::path& database_path) {
+  create_durable_directory(database_path.parent_path());
+  FileDescriptor directory(database_path.parent_path(), O_DIRECTORY);
+  directory.lock_exclusively();
+  if (!fs::exists(database_path)) {
+    const FileDescriptor database_file(database_path, O_WRONLY | O_CREAT);
+    directory.sync_file();
+  }
+  return directory;
+}
+
+[[noreturn]] void throw_corruption(const std::string& message) {
+  throw SqliteError(SQLITE_CORRUPT, message);
+}
+
+void create_schema(SqliteConnection& connection) {
+  connection.execute_script(
+      fmt::format("BEGIN; {} PRAGMA application_id = {}; PRAGMA user_version = {}; COMMIT", kSchema,
+                  kApplicationId, kStoredFormatVersion));
+}
+
+// Changes nothing in a database that it refuses.
+SqliteConnection open_database(const fs::path& database_path) {
+  SqliteConnection connection(database_path);
+  connection.execute_script(kConnectionSettings);
+  const bool is_new = connection.query_value("SELECT count(*) FROM sqlite_schema") == "0";
+  const int version = std::stoi(connection.query_value("PRAGMA user_version"));
+  if (!is_new && std::stoi(connection.query_value("PRAGMA application_id")) != kApplicationId) {
+    throw std::runtime_error("the file is not a Pomona database");
+  }
+  if (version > kStoredFormatVersion) {
+    throw std::runtime_error(
+        fmt::format("its format version is {}, and this program supports versions up to {}; upgrade pomonad",
+                    version, kStoredFormatVersion));
+  }
+  if (connection.query_value("PRAGMA journal_mode = WAL") != "wal") {
+    throw std::runtime_error("SQLite cannot enable write-ahead logging for it");
+  }
+  if (is_new) {
+    create_schema(connection);
+  }
+  return connection;
+}
+
+// SQLite detects damaged structure, but not damaged content.
+std::int64_t compute_checksum(std::string_view table, std::string_view key, std::string_view value) {
+  XXH64_hash_t hash = 0;
+  for (const std::string_view part : {table, key, value}) {
+    hash = XXH3_64bits_withSeed(part.data(), part.size(), hash);
+  }
+  return static_cast<std::int64_t>(hash);
+}
+
+std::string describe_remedy(const std::exception& error) {
+  const auto* sqlite_error = dynamic_cast<const SqliteError*>(&error);
+  switch (sqlite_error == nullptr ? SQLITE_ERROR : sqlite_error->get_primary_code()) {
+    case SQLITE_CORRUPT:
+    case SQLITE_NOTADB:
+      return "; the database is corrupt: stop the router, move its data directory away and start it again, "
+             "and it recovers its saved requests from its replicas";
+    case SQLITE_FULL:
+    case SQLITE_IOERR:
+      return "; free space on the disk or repair it";
+    default:
+      return "";
+  }
+}
+
+// Runs `operation`, and converts an exception into an error message.
+template <typename Operation>
+auto run_guarded(std::string_view verb, const fs::path& database_path, Operation operation)
+    -> decltype(operation()) {
+  try {
+    return operation();
+  } catch (const std::runtime_error& error) {
+    return tl::unexpected(fmt::format("cannot {} {}: {}{}", verb, database_path.string(), error.what(),
+                                      describe_remedy(error)));
+  }
+}
+
+}  // namespace
+
+class Store::Implementation {
+ public:
+  explicit Implementation(fs::path database_path)
+      : database_path_(std::move(database_path)),
+        locked_directory_(prepare_data_directory(database_path_)),
+        connection_(open_database(database_path_)) {}
+
+  [[nodiscard]] const fs::path& get_path() const { return database_path_; }
+
+  StoredState load_state() {
+    if (const std::string finding = connection_.query_value("PRAGMA integrity_check(1)"); finding != "ok") {
+      throw_corruption("the integrity check failed: " + finding);
+    }
+    StoredState state;
+    SqliteStatement rows = connection_.prepare_statement("SELECT table_name, key, value, checksum FROM rows");
+    while (rows.read_next_row()) {
+      if (compute_checksum(rows.get_bytes(0), rows.get_bytes(1), rows.get_bytes(2)) != rows.get_integer(3)) {
+        throw_corruption("a row does not match its checksum");
+      }
+      state[std::string(rows.get_bytes(0))].emplace(rows.get_bytes(1), rows.get_bytes(2));
+    }
+    return state;
+  }
+
+  // After a failed fsync the kernel may mark the pages clean without having written them, so a second fsync
+  // proves nothing. A retry is safe because it writes every frame of the transaction again: SQLite advances
+  // the end of the WAL only after a successful sync, and a failed checkpoint leaves the WAL in force.
+  void commit_writes(std::span<const StorageWrite> writes) {
+    connection_.roll_back_transaction();
+    begin_.execute_with({});
+    for (const StorageWrite& write : writes) {
+      for (const StorageMutation& mutation : write.mutations) {
+        apply_mutation(mutation);
+      }
+    }
+    commit_.execute_with({});
+  }
+
+ private:
+  void apply_mutation(const StorageMutation& mutation) {
+    const auto& [table, key, value] = mutation;
+    if (!key) {
+      delete_table_.execute_with({table});
+    } else if (!value) {
+      delete_row_.execute_with({table, *key});
+    } else {
+      put_row_.execute_with({table, *key, *value, compute_checksum(table, *key, *value)});
+    }
+  }
+
+  fs::path database_path_;
+  FileDescriptor locked_directory_;
+  SqliteConnection connection_;
+  SqliteStatement begin_ = connection_.prepare_statement("BEGIN IMMEDIATE");
+  SqliteStatement commit_ = connection_.prepare_statement("COMMIT");
+  SqliteStatement put_row_ = connection_.prepare_statement("REPLACE INTO rows VALUES (?, ?, ?, ?)");
+  SqliteStatement delete_row_ =
+      connection_.prepare_statement("DELETE FROM rows WHERE table_name = ? AND key = ?");
+  SqliteStatement delete_table_ = connection_.prepare_statement("DELETE FROM rows WHERE table_name = ?");
+};
+
+Store::Store(std::unique_ptr<Implementation> implementation) : implementation_(std::move(implementation)) {}
+Store::Store(Store&& other) noexcept = default;
+Store& Store::operator=(Store&& other) noexcept = default;
+Store::~Store() = default;
+
+tl::expected<Store, std::string> Store::open(const fs::path& data_directory) {
+  const fs::path database_path = data_directory / kDatabaseFileName;
+  return run_guarded("open", database_path, [&]() -> tl::expected<Store, std::string> {
+    return Store(std::make_unique<Implementation>(fs::absolute(database_path)));
+  });
+}
+
+tl::expected<StoredState, std::string> Store::load_state() {
+  return run_guarded("read", implementation_->get_path(), [&]() -> tl::expected<StoredState, std::string> {
+    return implementation_->load_state();
+  });
+}
+
+tl::expected<void, std::string> Store::commit_writes(std::span<const StorageWrite> writes) {
+  return run_guarded("write", implementation_->get_path(), [&]() -> tl::expected<void, std::string> {
+    implementation_->commit_writes(writes);
+    return {};
+  });
+}
+
+}  // namespace pomona
