@@ -1,1 +1,2 @@
-pomona_add_module(config DEPENDS emulation model PRIVATE_DEPENDS OpenSSL::Crypto tomlplusplus::tomlplusplus)
+pomona_add_module(config DEPENDS model PRIVATE_DEPENDS absl::strings files OpenSSL::Crypto
+                                                       tomlplusplus::tomlplusplus)

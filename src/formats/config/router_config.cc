@@ -1,0 +1,143 @@
+#include "formats/config/router_config.h"
+
+#include "formats/config/file_schema.h"
+#include "formats/config/table_binders.h"
+#include "formats/files/files.h"
+
+namespace pomona {
+namespace {
+
+constexpr std::size_t kMaxConfigBytes = std::size_t{4} << 20U;
+
+RouterConfig convert_to_config(RootTable root) {
+  RouterConfig config = std::move(root.config);
+  for (LinkTable& link : root.links) {
+    link.settings.reservable_mbps = link.reservable_mbps.value_or(link.settings.capacity_mbps);
+    config.links.emplace(link.settings.name, std::move(link.config));
+    config.settings.links.push_back(std::move(link.settings));
+  }
+  for (ReplicaTable& replica : root.replicas) {
+    config.replica_addresses.emplace(replica.name, std::move(replica.address));
+    config.settings.replicas.push_back(std::move(replica.name));
+  }
+  return config;
+}
+
+RootTable convert_to_tables(const RouterConfig& config) {
+  RootTable root{.config = config};
+  for (const LinkSettings& link : config.settings.links) {
+    root.links.push_back({link, config.links.at(link.name), link.reservable_mbps});
+  }
+  for (const std::string& replica : config.settings.replicas) {
+    root.replicas.push_back({replica, config.replica_addresses.at(replica)});
+  }
+  return root;
+}
+
+void resolve_relative_paths(RouterConfig& config, const std::filesystem::path& base_directory) {
+  for (std::filesystem::path* path :
+       {&config.data_directory, &config.network_key_file, &config.api.admin_token_file,
+        &config.api.read_only_token_file, &config.api.certificate_file, &config.api.private_key_file}) {
+    if (!path->empty()) {
+      *path = base_directory / *path;
+    }
+  }
+}
+
+std::optional<std::string> find_link_error(const LinkConfig& link, const RouterConfig& config) {
+  if (link.load_mbps.value_or(0) > kMaxMbps) {
+    return fmt::format("load_mbps is {}, and the maximum is {}", *link.load_mbps, kMaxMbps);
+  }
+  const bool is_cut = link.emulated_state.value_or(EmulationState::kUp) != EmulationState::kUp;
+  if (!config.is_emulation_enabled && (is_cut || link.emulated_delay > Duration::zero())) {
+    return "emulated_delay_us and emulated_state need emulation = true";
+  }
+  if (3 * link.emulated_delay >= config.settings.timers.hold_time) {
+    return fmt::format("emulated_delay_us is {}, but a handshake takes three delays and ends at hold_time_ms",
+                       link.emulated_delay.count());
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_host_error(const RouterConfig& config) {
+  const ApiConfig& api = config.api;
+  if (api.certificate_file.empty() != api.private_key_file.empty()) {
+    return "api.certificate_file and api.private_key_file must be set together";
+  }
+  if (!is_loopback(api.listen) && api.certificate_file.empty()) {
+    return fmt::format("api.listen: {} is not a loopback address, so it needs api.certificate_file and "
+                       "api.private_key_file",
+                       format_endpoint(api.listen));
+  }
+  const HostLimits& limits = config.limits;
+  for (const auto& [key, value] :
+       {std::pair("max_body_bytes", limits.max_body_bytes),
+        std::pair("max_api_connections", limits.max_api_connections),
+        std::pair("max_unauthenticated_connections", limits.max_unauthenticated_connections),
+        std::pair("max_event_bytes", limits.max_event_bytes)}) {
+    if (value == 0) {
+      return fmt::format("limits.{}: expected at least 1, found 0", key);
+    }
+  }
+  for (const auto& [name, link] : config.links) {
+    if (const auto error = find_link_error(link, config)) {
+      return fmt::format("link {}: {}", name, *error);
+    }
+  }
+  return std::nullopt;
+}
+
+tl::expected<RootTable, std::string> parse_tables(std::string_view text) {
+  try {
+    const toml::table table = toml::parse(text);
+    RootTable root;
+    TableReader reader(table, "");
+    bind_fields(reader, root);
+    if (auto error = reader.find_error()) {
+      return tl::unexpected(std::move(*error));
+    }
+    return root;
+  } catch (const toml::parse_error& error) {
+    return tl::unexpected(fmt::format("{}: {}", error.source().begin.line, error.description()));
+  }
+}
+
+}  // namespace
+
+tl::expected<RouterConfig, std::string> read_router_config(const std::filesystem::path& file) {
+  return read_file(file).and_then([&](const std::string& text) { return parse_router_config(text, file); });
+}
+
+tl::expected<RouterConfig, std::string> parse_router_config(std::string_view text,
+                                                            const std::filesystem::path& file) {
+  if (text.size() > kMaxConfigBytes) {
+    return tl::unexpected(
+        fmt::format("{}: the file has {} bytes, and the limit is {}", file.string(), text.size(), kMaxConfigBytes));
+  }
+  auto root = parse_tables(text);
+  if (!root) {
+    return tl::unexpected(fmt::format("{}:{}", file.string(), root.error()));
+  }
+  RouterConfig config = convert_to_config(std::move(*root));
+  resolve_relative_paths(config, file.parent_path());
+  for (const auto& error : {find_settings_error(config.settings), find_host_error(config)}) {
+    if (error) {
+      return tl::unexpected(fmt::format("{}: {}", file.string(), *error));
+    }
+  }
+  return config;
+}
+
+std::string format_router_config(const RouterConfig& config) {
+  RootTable root = convert_to_tables(config);
+  std::ostringstream text;
+  text << toml::toml_formatter(TableWriter::write_table(root), toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+tl::expected<void, std::string> write_router_config(const RouterConfig& config,
+                                                    const std::filesystem::path& file) {
+  return write_file(file, format_router_config(config));
+}
+
+}  // namespace pomona

@@ -1,0 +1,92 @@
+#include "formats/config/secrets.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+
+#include "core/model/invariant.h"
+#include "formats/files/files.h"
+
+namespace pomona {
+namespace {
+
+using Values = std::vector<std::string>;
+
+tl::expected<void, std::string> check_mode(const std::filesystem::path& file) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const perms mode = std::filesystem::status(file, error).permissions();
+  if (error) {
+    return tl::unexpected(fmt::format("{}: {}", file.string(), error.message()));
+  }
+  if ((mode & ~(perms::owner_read | perms::owner_write)) != perms::none) {
+    return tl::unexpected(fmt::format("{}: mode {:04o} is wider than 0600; restrict it with chmod 600",
+                                      file.string(), static_cast<unsigned>(mode)));
+  }
+  return {};
+}
+
+tl::expected<Values, std::string> parse_secrets(const std::string& text, const std::filesystem::path& file) {
+  Values values;
+  int line_number = 0;
+  for (const absl::string_view line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) {
+    ++line_number;
+    const absl::string_view value = absl::StripAsciiWhitespace(line);
+    if (value.empty() || value.front() == '#') {
+      continue;
+    }
+    if (value.size() < kMinSecretLength || !std::ranges::all_of(value, absl::ascii_isgraph)) {
+      return tl::unexpected(
+          fmt::format("{}:{}: a secret needs at least {} printable ASCII characters and no spaces",
+                      file.string(), line_number, kMinSecretLength));
+    }
+    values.emplace_back(value);
+  }
+  if (values.empty()) {
+    return tl::unexpected(fmt::format("{}: the file lists no secret", file.string()));
+  }
+  return values;
+}
+
+}  // namespace
+
+tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config) {
+  Secrets secrets;
+  for (const auto& [file, values] : {std::pair(&config.network_key_file, &secrets.network_keys),
+                                     std::pair(&config.api.admin_token_file, &secrets.admin_tokens),
+                                     std::pair(&config.api.read_only_token_file, &secrets.read_only_tokens)}) {
+    auto content = file->empty() ? Values() : read_secret_file(*file);
+    if (!content) {
+      return tl::unexpected(content.error());
+    }
+    *values = std::move(*content);
+  }
+  if (std::ranges::find_first_of(secrets.read_only_tokens, secrets.admin_tokens) !=
+      secrets.read_only_tokens.end()) {
+    return tl::unexpected(fmt::format("{}: a read-only token is also listed as an admin token",
+                                      config.api.read_only_token_file.string()));
+  }
+  return secrets;
+}
+
+tl::expected<Values, std::string> read_secret_file(const std::filesystem::path& file) {
+  return check_mode(file).and_then([&] { return read_file(file); }).and_then([&](const std::string& text) {
+    return parse_secrets(text, file);
+  });
+}
+
+tl::expected<void, std::string> write_secret_file(const Values& values, const std::filesystem::path& file) {
+  return write_file(file, fmt::format("{}\n", fmt::join(values, "\n")), FileAccess::kOwnerOnly);
+}
+
+std::string generate_secret() {
+  std::array<unsigned char, 32> bytes{};
+  POMONA_CHECK(RAND_bytes(bytes.data(), bytes.size()) == 1, "the random generator failed");
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+}  // namespace pomona
