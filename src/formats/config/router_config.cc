@@ -44,7 +44,7 @@ void resolve_relative_paths(RouterConfig& config, const std::filesystem::path& b
   }
 }
 
-std::optional<std::string> find_link_error(const LinkConfig& link, const RouterConfig& config) {
+std::optional<std::string> find_link_config_error(const LinkConfig& link, const RouterConfig& config) {
   if (link.load_mbps.value_or(0) > kMaxMbps) {
     return fmt::format("load_mbps is {}, and the maximum is {}", *link.load_mbps, kMaxMbps);
   }
@@ -65,9 +65,10 @@ std::optional<std::string> find_host_error(const RouterConfig& config) {
     return "api.certificate_file and api.private_key_file must be set together";
   }
   if (!is_loopback(api.listen) && api.certificate_file.empty()) {
-    return fmt::format("api.listen: {} is not a loopback address, so it needs api.certificate_file and "
-                       "api.private_key_file",
-                       format_endpoint(api.listen));
+    return fmt::format(
+        "api.listen: {} is not a loopback address, so it needs api.certificate_file and "
+        "api.private_key_file",
+        format_endpoint(api.listen));
   }
   const HostLimits& limits = config.limits;
   for (const auto& [key, value] :
@@ -80,7 +81,7 @@ std::optional<std::string> find_host_error(const RouterConfig& config) {
     }
   }
   for (const auto& [name, link] : config.links) {
-    if (const auto error = find_link_error(link, config)) {
+    if (const auto error = find_link_config_error(link, config)) {
       return fmt::format("link {}: {}", name, *error);
     }
   }
@@ -111,8 +112,8 @@ tl::expected<RouterConfig, std::string> read_router_config(const std::filesystem
 tl::expected<RouterConfig, std::string> parse_router_config(std::string_view text,
                                                             const std::filesystem::path& file) {
   if (text.size() > kMaxConfigBytes) {
-    return tl::unexpected(
-        fmt::format("{}: the file has {} bytes, and the limit is {}", file.string(), text.size(), kMaxConfigBytes));
+    return tl::unexpected(fmt::format("{}: the file has {} bytes, and the limit is {}", file.string(),
+                                      text.size(), kMaxConfigBytes));
   }
   auto root = parse_tables(text);
   if (!root) {
@@ -131,7 +132,8 @@ tl::expected<RouterConfig, std::string> parse_router_config(std::string_view tex
 std::string format_router_config(const RouterConfig& config) {
   RootTable root = convert_to_tables(config);
   std::ostringstream text;
-  text << toml::toml_formatter(TableWriter::write_table(root), toml::format_flags::allow_unicode_strings) << '\n';
+  text << toml::toml_formatter(TableWriter::write_table(root), toml::format_flags::allow_unicode_strings)
+       << '\n';
   return text.str();
 }
 

@@ -1,0 +1,58 @@
+#include "daemon/transport/dialer.h"
+
+#include <thread>
+
+namespace pomona {
+
+tl::expected<FileDescriptor, std::string> Dialer::dial(TimePoint now) {
+  if (untried_addresses_.empty()) {
+    Resolution addresses = poll_resolution();
+    if (!addresses) {
+      skip_attempt(now);
+      return tl::unexpected(std::move(addresses.error()));
+    }
+    if (addresses->empty()) {
+      next_attempt_time_ = now + kMinRetryInterval;
+      return FileDescriptor();
+    }
+    untried_addresses_.assign(addresses->rbegin(), addresses->rend());
+  }
+  skip_attempt(now);
+  const SocketAddress address = untried_addresses_.back();
+  untried_addresses_.pop_back();
+  return start_connect(address);
+}
+
+void Dialer::skip_attempt(TimePoint now) {
+  next_attempt_time_ = now + retry_interval_;
+  retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
+}
+
+void Dialer::handle_established(TimePoint now) {
+  untried_addresses_.clear();
+  next_attempt_time_ = now + kMaxRetryInterval;
+  retry_interval_ = kMinRetryInterval;
+}
+
+void Dialer::retry_immediately() {
+  next_attempt_time_ = {};
+  retry_interval_ = kMinRetryInterval;
+}
+
+Dialer::Resolution Dialer::poll_resolution() {
+  if (const auto address = parse_numeric_address(endpoint_)) {
+    return std::vector{*address};
+  }
+  if (!resolution_.valid()) {
+    // getaddrinfo cannot be canceled, so the thread is detached and shares only the result.
+    std::packaged_task task([endpoint = endpoint_] { return resolve_addresses(endpoint); });
+    resolution_ = task.get_future();
+    std::thread(std::move(task)).detach();
+  }
+  if (resolution_.wait_for(Duration::zero()) != std::future_status::ready) {
+    return std::vector<SocketAddress>();
+  }
+  return resolution_.get();
+}
+
+}  // namespace pomona

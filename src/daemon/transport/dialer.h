@@ -1,0 +1,45 @@
+// When and where to open the next connection to one peer.
+#pragma once
+
+#include <future>
+
+#include "core/model/units.h"
+#include "daemon/transport/sockets.h"
+
+namespace pomona {
+
+class Dialer {
+ public:
+  // The interval between attempts doubles from the first value to the second, so that a peer which starts or
+  // is repaired a moment later is found quickly.
+  static constexpr Duration kMinRetryInterval = std::chrono::milliseconds(8);
+  static constexpr Duration kMaxRetryInterval = std::chrono::milliseconds(250);
+
+  explicit Dialer(Endpoint endpoint) : endpoint_(std::move(endpoint)) {}
+
+  // Starts an attempt. The result is not open while a host name is still being resolved on another thread.
+  tl::expected<FileDescriptor, std::string> dial(TimePoint now);
+  // Counts an attempt that an emulated cut drops.
+  void skip_attempt(TimePoint now);
+
+  // The full interval applies after this connection, so a peer that closes each one causes no busy loop.
+  void handle_established(TimePoint now);
+  void retry_immediately();
+
+  [[nodiscard]] TimePoint get_next_attempt_time() const { return next_attempt_time_; }
+  [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
+
+ private:
+  using Resolution = tl::expected<std::vector<SocketAddress>, std::string>;
+
+  // Returns no address while the resolution runs.
+  Resolution poll_resolution();
+
+  Endpoint endpoint_;
+  std::vector<SocketAddress> untried_addresses_;
+  std::future<Resolution> resolution_;
+  TimePoint next_attempt_time_{};
+  Duration retry_interval_ = kMinRetryInterval;
+};
+
+}  // namespace pomona

@@ -1,0 +1,31 @@
+// Non-blocking TCP sockets, with the options that links and replica sessions need.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "daemon/transport/file_descriptor.h"
+#include "formats/config/endpoint.h"
+
+namespace pomona {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t length = sizeof(storage);
+};
+
+// Returns the address of an endpoint whose host is an IP address. It never blocks.
+std::optional<SocketAddress> parse_numeric_address(const Endpoint& endpoint);
+// Returns at least one address. It blocks while a name server answers.
+tl::expected<std::vector<SocketAddress>, std::string> resolve_addresses(const Endpoint& endpoint);
+Endpoint convert_to_endpoint(const SocketAddress& address);
+
+tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint);
+
+// The socket becomes writable once it is connected. A failure appears on its first read or write.
+tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address);
+
+}  // namespace pomona

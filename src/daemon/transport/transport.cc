@@ -1,0 +1,212 @@
+#include "daemon/transport/transport.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "daemon/transport/clock.h"
+
+namespace pomona {
+
+Transport::Transport(Poller& poller, FileDescriptor listener, TransportSettings settings,
+                     FailureHandler report_failure)
+    : poller_(poller),
+      report_failure_(std::move(report_failure)),
+      listener_(std::move(listener)),
+      listener_watch_(poller, listener_.get(), [this](std::uint32_t /*events*/) { accept_connection(); }) {
+  apply_settings(std::move(settings));
+  listener_watch_.set_events(EPOLLIN);
+}
+
+void Transport::apply_settings(TransportSettings settings) {
+  settings_ = std::move(settings);
+  std::set<StreamId> configured_ids;
+  for (const TransportLink& link : settings_.links) {
+    const LinkId id = make_link_id(link.name);
+    configured_ids.insert(id);
+    configure_stream(id, link.neighbor,
+                     settings_.name < link.neighbor ? std::optional(link.address) : std::nullopt);
+    Stream& stream = streams_.at(id);
+    stream.link = link.name;
+    stream.emulated_delay = link.emulated_delay;
+    set_emulation_state(id, link.emulated_state.value_or(stream.emulated_state));
+  }
+  for (const auto& [replica, address] : settings_.replicas) {
+    const SessionId id{.owner = settings_.name, .replica = replica};
+    configured_ids.insert(id);
+    configure_stream(id, replica, address);
+  }
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    const auto& [id, stream] = *entry;
+    const bool is_accepted_session = stream.link.empty() && stream.dialer == nullptr;
+    if (is_accepted_session || configured_ids.contains(id)) {
+      ++entry;
+      continue;
+    }
+    close_connections(id, "removed from the configuration");
+    events_.discard_events(id);
+    entry = streams_.erase(entry);
+  }
+}
+
+void Transport::configure_stream(const StreamId& id, const std::string& peer,
+                                 const std::optional<Endpoint>& dial_address) {
+  Stream& stream = streams_[id];
+  const auto old_address = stream.dialer ? std::optional(stream.dialer->get_endpoint()) : std::nullopt;
+  if (stream.peer != peer || old_address != dial_address) {
+    close_connections(id, "the configured peer changed");
+    stream.peer = peer;
+    stream.dialer = dial_address ? std::make_unique<Dialer>(*dial_address) : nullptr;
+  }
+}
+
+void Transport::set_emulation_state(LinkId link, EmulationState state) {
+  const StreamId id = link;
+  Stream& stream = streams_.at(id);
+  // Only the return of a signal is visible to an end. After a silent cut it keeps its retry schedule.
+  if (std::exchange(stream.emulated_state, state) == EmulationState::kSignal && stream.dialer) {
+    stream.dialer->retry_immediately();
+    next_dial_time_ = {};
+  }
+  for (const auto& connection : connections_) {
+    if (connection->get_peer().stream == id) {
+      connection->get_delay_line().set_delay(stream.emulated_delay);
+      connection->get_delay_line().set_state(state);
+    }
+  }
+  if (state == EmulationState::kSignal) {
+    close_connections(id, "loss of signal");
+  }
+}
+
+void Transport::queue_frame(const StreamId& stream, std::string_view frame, bool is_keepalive) {
+  if (Connection* connection = find_announced_connection(stream)) {
+    connection->queue_frame(frame, is_keepalive);
+    unflushed_connections_.push_back(connection);
+  }
+}
+
+void Transport::flush_frames() {
+  const TimePoint now = read_monotonic_clock();
+  for (Connection* connection : unflushed_connections_) {
+    if (connection->is_active()) {
+      connection->flush_frames(now);
+    }
+  }
+  unflushed_connections_.clear();
+}
+
+void Transport::close_stream(const StreamId& stream) {
+  if (!events_.has_connected_event(stream)) {
+    close_connections(stream, "");
+    events_.discard_events(stream);
+  }
+}
+
+void Transport::run_timers(TimePoint now) {
+  flush_frames();
+  for (const auto& connection : connections_) {
+    connection->run_timers(now);
+  }
+  std::erase_if(connections_, [](const auto& connection) {
+    return connection->get_phase() == Connection::Phase::kFinished;
+  });
+  if (now >= next_dial_time_) {
+    run_dialers(now);
+  }
+  if (now >= accept_resume_time_) {
+    accept_resume_time_ = kNever;
+    listener_watch_.set_events(EPOLLIN);
+  }
+}
+
+TimePoint Transport::get_next_deadline() const {
+  TimePoint deadline = std::min(next_dial_time_, accept_resume_time_);
+  TimePoint delivery_deadline = kNever;
+  for (const auto& connection : connections_) {
+    deadline = std::min(deadline, connection->get_timeout_time());
+    delivery_deadline = std::min(delivery_deadline, connection->get_delay_line().get_delivery_deadline());
+  }
+  if (delivery_deadline == kNever) {
+    return deadline;
+  }
+  // One wake-up delivers every segment that is due before the first slack ends, and waits for no other.
+  TimePoint delivery_time = TimePoint::min();
+  for (const auto& connection : connections_) {
+    delivery_time =
+        std::max(delivery_time, connection->get_delay_line().get_last_due_time(delivery_deadline));
+  }
+  return std::min(deadline, delivery_time);
+}
+
+void Transport::close_connections(const StreamId& id, std::string_view cause) {
+  for (const auto& connection : connections_) {
+    if (connection->get_peer().stream == id) {
+      close_connection(*connection, cause);
+    }
+  }
+  next_dial_time_ = {};
+}
+
+void Transport::close_connection(Connection& connection, std::string_view cause) {
+  release_stream(connection, cause);
+  // By then the peer's lease has expired, so the end of the socket tells it nothing new.
+  const Duration linger_time = 3 * settings_.hold_time;
+  connection.close(read_monotonic_clock(), linger_time);
+}
+
+void Transport::release_stream(Connection& connection, std::string_view cause) {
+  const std::optional<StreamId>& id = connection.get_peer().stream;
+  const auto entry = id ? streams_.find(*id) : streams_.end();
+  if (entry == streams_.end() || entry->second.connection != &connection) {
+    return;
+  }
+  entry->second.connection = nullptr;
+  next_dial_time_ = {};
+  if (connection.get_phase() == Connection::Phase::kEstablished) {
+    handle_event(connection, StreamEvent::Kind::kClosed, cause);
+  }
+}
+
+Connection* Transport::find_announced_connection(const StreamId& id) {
+  const auto entry = streams_.find(id);
+  Connection* connection = entry == streams_.end() ? nullptr : entry->second.connection;
+  const bool is_established =
+      connection != nullptr && connection->get_phase() == Connection::Phase::kEstablished;
+  return is_established && !events_.has_connected_event(id) ? connection : nullptr;
+}
+
+void Transport::handle_established(Connection& connection) {
+  ++counters_.handshakes;
+  // The stream of an accepted replica session is created here, so only a holder of the key can add one.
+  Stream& stream = streams_[*connection.get_peer().stream];
+  if (stream.connection != nullptr && stream.connection != &connection) {
+    close_connection(*stream.connection, "the peer opened a new connection");
+  }
+  stream.connection = &connection;
+  stream.last_failure.clear();
+  if (stream.dialer) {
+    stream.dialer->handle_established(read_monotonic_clock());
+  }
+  handle_event(connection, StreamEvent::Kind::kConnected, {});
+}
+
+void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std::string_view data) {
+  events_.push_event({*connection.get_peer().stream, kind, std::string(data)});
+}
+
+void Transport::handle_failure(Connection& connection, std::string_view cause) {
+  release_stream(connection, cause);
+  if (connection.get_phase() != Connection::Phase::kHandshaking) {
+    return;
+  }
+  const Connection::Peer& peer = connection.get_peer();
+  if (peer.is_dialed) {
+    report_dial_failure(streams_.at(*peer.stream), cause);
+  } else {
+    ++counters_.refused_connections;
+    report_failure_("connection_refused", fmt::format("connection from {}: {}", peer.address, cause));
+  }
+}
+
+}  // namespace pomona

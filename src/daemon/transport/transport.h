@@ -1,0 +1,109 @@
+// Keeps one authenticated connection for each link and replica session of a router.
+// docs/protocol/transport.md describes the protocol.
+//
+// One iteration of the host's loop: Poller::run_ready_handlers, take_events, queue_frame and flush_frames for
+// the router's output, run_timers, and a wait until get_next_deadline. No call blocks.
+#pragma once
+
+#include <map>
+
+#include "daemon/transport/connection.h"
+#include "daemon/transport/dialer.h"
+#include "daemon/transport/event_queue.h"
+
+namespace pomona {
+
+struct TransportLink {
+  std::string name;
+  std::string neighbor;
+  Endpoint address;
+  Duration emulated_delay{};
+  std::optional<EmulationState> emulated_state;  // nullopt keeps the current state.
+};
+
+struct TransportSettings {
+  std::string name;
+  TlsContext tls;
+  std::vector<TransportLink> links;
+  std::map<std::string, Endpoint> replicas;
+  Duration hold_time = Timers().hold_time;
+  std::size_t max_unauthenticated_connections = 256;
+};
+
+class Transport : private Connection::Listener {
+ public:
+  // Receives the failures that no StreamEvent reports: those before a connection is established.
+  using FailureHandler = std::function<void(std::string_view code, std::string_view message)>;
+
+  Transport(Poller& poller, FileDescriptor listener, TransportSettings settings,
+            FailureHandler report_failure);
+
+  // Established connections stay, whatever key they used, unless their stream is removed or its peer changes.
+  void apply_settings(TransportSettings settings);
+  // Requires a configured link.
+  void set_emulation_state(LinkId link, EmulationState state);
+
+  [[nodiscard]] bool has_events() const { return events_.has_events(); }
+  [[nodiscard]] std::vector<StreamEvent> take_events() { return events_.take_batch(); }
+
+  // These apply to the connection that the taken events describe, and do nothing if it is gone.
+  void queue_frame(const StreamId& stream, std::string_view frame, bool is_keepalive = false);
+  void close_stream(const StreamId& stream);
+  // Hands the queued frames to their links. The emulated delay counts from this call.
+  void flush_frames();
+
+  void run_timers(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  [[nodiscard]] const TransportCounters& get_counters() const { return counters_; }
+
+ private:
+  struct Stream {
+    // The established connection, or this end's attempt. An accepted one is set only once it is
+    // authenticated.
+    Connection* connection = nullptr;
+    Duration emulated_delay{};
+    EmulationState emulated_state = EmulationState::kUp;
+    std::string peer;
+    std::string link;  // Empty for a replica session.
+    std::unique_ptr<Dialer> dialer;
+    std::size_t key_index = 0;  // Advances with each failed attempt, so any key that both ends list is found.
+    std::string last_failure;
+  };
+
+  // transport.cc
+  void configure_stream(const StreamId& id, const std::string& peer,
+                        const std::optional<Endpoint>& dial_address);
+  void close_connections(const StreamId& id, std::string_view cause);
+  void close_connection(Connection& connection, std::string_view cause);
+  // Detaches `connection` from its stream, and reports the close if it was established.
+  void release_stream(Connection& connection, std::string_view cause);
+  Connection* find_announced_connection(const StreamId& id);
+  void handle_established(Connection& connection) override;
+  void handle_event(Connection& connection, StreamEvent::Kind kind, std::string_view data) override;
+  void handle_failure(Connection& connection, std::string_view cause) override;
+
+  // transport_handshakes.cc
+  Connection& add_connection(FileDescriptor socket, Connection::Peer peer);
+  void run_dialers(TimePoint now);
+  void dial_stream(const StreamId& id, Stream& stream, TimePoint now);
+  void report_dial_failure(Stream& stream, std::string_view cause);
+  void accept_connection();
+  void limit_unauthenticated_connections();
+  tl::expected<NetworkKey, std::string> admit_dialer(Connection& connection, const Preamble& preamble);
+
+  Poller& poller_;
+  TransportSettings settings_;
+  FailureHandler report_failure_;
+  FileDescriptor listener_;
+  Poller::Watch listener_watch_;
+  TimePoint accept_resume_time_ = kNever;
+  TimePoint next_dial_time_{};  // At most the next attempt time of every dialer that has no connection.
+  std::map<StreamId, Stream> streams_;
+  std::vector<std::unique_ptr<Connection>> connections_;  // Oldest first.
+  std::vector<Connection*> unflushed_connections_;
+  EventQueue events_;
+  TransportCounters counters_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,124 @@
+// The part of Transport that opens connections: dialing, accepting and admission.
+#include <fmt/core.h>
+
+#include "daemon/transport/clock.h"
+#include "daemon/transport/transport.h"
+
+namespace pomona {
+
+Connection& Transport::add_connection(FileDescriptor socket, Connection::Peer peer) {
+  const Connection::Environment environment{.poller = poller_, .listener = *this, .counters = counters_};
+  return *connections_.emplace_back(std::make_unique<Connection>(
+      environment, std::move(socket), std::move(peer), read_monotonic_clock() + settings_.hold_time));
+}
+
+void Transport::run_dialers(TimePoint now) {
+  TimePoint next_dial_time = kNever;
+  for (auto& [id, stream] : streams_) {
+    const auto is_waiting = [&stream = stream] { return stream.dialer && stream.connection == nullptr; };
+    if (is_waiting() && now >= stream.dialer->get_next_attempt_time()) {
+      dial_stream(id, stream, now);
+    }
+    if (is_waiting() && stream.emulated_state != EmulationState::kSignal) {
+      next_dial_time = std::min(next_dial_time, stream.dialer->get_next_attempt_time());
+    }
+  }
+  next_dial_time_ = next_dial_time;
+}
+
+void Transport::dial_stream(const StreamId& id, Stream& stream, TimePoint now) {
+  if (!can_connect(stream.emulated_state)) {
+    stream.dialer->skip_attempt(now);
+    return;
+  }
+  auto socket = stream.dialer->dial(now);
+  if (!socket) {
+    report_dial_failure(stream, socket.error());
+    return;
+  }
+  if (!socket->is_open()) {
+    return;
+  }
+  Connection& connection = add_connection(std::move(*socket), {.stream = id, .is_dialed = true});
+  stream.connection = &connection;
+  connection.get_delay_line().set_delay(stream.emulated_delay);
+  const std::vector<NetworkKey>& keys = settings_.tls.get_keys();
+  const NetworkKey& key = keys[stream.key_index % keys.size()];
+  connection.start_dialing(
+      settings_.tls,
+      {.key_id = key.id, .dialer = settings_.name, .acceptor = stream.peer, .link = stream.link}, key);
+}
+
+void Transport::report_dial_failure(Stream& stream, std::string_view cause) {
+  ++stream.key_index;
+  if (std::exchange(stream.last_failure, cause) != cause) {
+    report_failure_(
+        "dial_failed",
+        fmt::format("{} to {} at {}: {}", stream.link.empty() ? "replica session" : "link " + stream.link,
+                    stream.peer, format_endpoint(stream.dialer->get_endpoint()), cause));
+  }
+}
+
+void Transport::accept_connection() {
+  SocketAddress address;
+  FileDescriptor socket(accept4(listener_.get(), reinterpret_cast<sockaddr*>(&address.storage),
+                                &address.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket.is_open()) {
+    if (errno != EAGAIN && errno != ECONNABORTED) {
+      // The listener stays readable while descriptors or memory are exhausted, so it is paused.
+      report_failure_("accept_failed", format_system_error());
+      listener_watch_.set_events(0);
+      accept_resume_time_ = read_monotonic_clock() + Dialer::kMaxRetryInterval;
+    }
+    return;
+  }
+  Connection& connection =
+      add_connection(std::move(socket), {.address = format_endpoint(convert_to_endpoint(address))});
+  connection.start_accepting(settings_.tls, [this, &connection](const Preamble& preamble) {
+    return admit_dialer(connection, preamble);
+  });
+  limit_unauthenticated_connections();
+}
+
+void Transport::limit_unauthenticated_connections() {
+  const auto is_unauthenticated = [](const std::unique_ptr<Connection>& connection) {
+    return connection->get_phase() == Connection::Phase::kHandshaking && !connection->get_peer().is_dialed;
+  };
+  const std::size_t limit = settings_.max_unauthenticated_connections;
+  // The oldest is evicted, so that idle connections cannot lock out a neighbor.
+  if (std::cmp_greater(std::ranges::count_if(connections_, is_unauthenticated), limit)) {
+    (*std::ranges::find_if(connections_, is_unauthenticated))
+        ->fail(fmt::format("more than {} connections are unauthenticated", limit));
+  }
+}
+
+tl::expected<NetworkKey, std::string> Transport::admit_dialer(Connection& connection,
+                                                              const Preamble& preamble) {
+  const auto refuse = [&](const std::string& cause) {
+    return tl::unexpected(fmt::format("{} {}", preamble.dialer, cause));
+  };
+  const std::vector<NetworkKey>& keys = settings_.tls.get_keys();
+  const auto key = std::ranges::find(keys, preamble.key_id, &NetworkKey::id);
+  if (key == keys.end()) {
+    return refuse("uses a network key that this router does not list");
+  }
+  if (preamble.acceptor != settings_.name || preamble.dialer == settings_.name) {
+    return refuse(fmt::format("dialed router {}, but this is {}", preamble.acceptor, settings_.name));
+  }
+  if (preamble.link.empty()) {
+    connection.get_peer().stream = SessionId{.owner = preamble.dialer, .replica = settings_.name};
+    return *key;
+  }
+  const auto entry = streams_.find(make_link_id(preamble.link));
+  if (entry == streams_.end() || entry->second.peer != preamble.dialer || entry->second.dialer) {
+    return refuse(fmt::format("dialed link {}, which this router does not accept from it", preamble.link));
+  }
+  if (!can_connect(entry->second.emulated_state)) {
+    return refuse(fmt::format("dialed link {}, which is cut", preamble.link));
+  }
+  connection.get_peer().stream = entry->first;
+  connection.get_delay_line().set_delay(entry->second.emulated_delay);
+  return *key;
+}
+
+}  // namespace pomona
