@@ -33,28 +33,37 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
     link_state.close_link(link, "a frame does not decode");
   } else if (const auto error = find_batch_error(frame->signaling(), link)) {
     link_state.close_link(link, *error);
-  } else if (link_state.handle_frame(link, *frame) && frame->has_signaling()) {
+  } else if (link_state.handle_frame(link, *frame)) {
     propagate_changes();  // A detour must know the failures that this frame reports.
     signaling.handle_batch(link, frame->signaling());
+    for (wire::PlanMessage& message : *frame->mutable_plan_messages()) {
+      planning.get_courier().forward(std::move(message));
+    }
+    head_end.handle_messages();
+    return;
   }
   propagate_changes();
 }
 
-bool Router::Modules::has_payload_for(LinkId link) const {
-  return signaling.has_messages_for(link) && link_state.is_writable(link);
+TimePoint Router::Modules::get_payload_time(LinkId link) const {
+  const TimePoint time =
+      signaling.has_messages_for(link) ? context.now.monotonic : planning.get_courier().get_send_time(link);
+  return time != kNever && link_state.is_writable(link) ? time : kNever;
 }
 
 void Router::Modules::send_frames() {
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
-    const bool has_payload = has_payload_for(link);
+    const bool has_payload = get_payload_time(link) <= context.now.monotonic;
     if (!has_payload && !link_state.needs_frame(link)) {
       continue;
     }
     ScratchFrame frame;
     const bool is_keepalive = link_state.fill_frame(link, *frame) && !has_payload;
-    if (has_payload) {
+    if (has_payload && signaling.has_messages_for(link)) {
       signaling.fill_batch(link, *frame->mutable_signaling());
+    } else if (has_payload) {
+      planning.get_courier().fill_frame(link, *frame);
     }
     context.output.link_frames.push_back({link, frame->SerializeAsString(), is_keepalive});
   }

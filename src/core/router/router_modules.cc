@@ -34,7 +34,8 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       signaling(settings, ledger, detours),
       log(context, settings, stored_state),
       drains(context, settings, log),
-      head_end(context, settings, network, signaling, log, hints, boot_id),
+      planning(context, settings, network, signaling.get_hops()),
+      head_end(context, settings, network, signaling, log, planning.get_hints(), boot_id),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
   apply_drains();
   propagate_log_changes();
@@ -45,6 +46,7 @@ void Router::Modules::propagate_changes() {
   const GraphChanges changes = link_state.take_graph_changes();
   network.handle_graph_changes(changes);
   head_end.handle_graph_changes(changes);
+  planning.handle_graph_changes(changes);
   head_end.handle_messages();
 }
 
@@ -52,8 +54,10 @@ void Router::Modules::propagate_adjacency_changes() {
   for (const auto [link, is_up] : link_state.take_adjacency_changes()) {
     if (is_up) {
       signaling.handle_adjacency_up(link);
+      planning.get_courier().handle_adjacency_up(link);
     } else {
       signaling.handle_adjacency_down(link);
+      planning.get_courier().handle_adjacency_down(link);
     }
   }
 }
@@ -62,6 +66,7 @@ void Router::Modules::propagate_ledger_changes() {
   if (!ledger.take_changed_links().empty()) {
     link_state.handle_bandwidth_changed();
     head_end.handle_own_bandwidth_changed();
+    planning.handle_reservations_changed();
   }
 }
 
@@ -95,6 +100,7 @@ void Router::Modules::run_deferred_work() {
   head_end.run();
   head_end.handle_messages();
   network.prepare_if_due();
+  planning.run();
 
   // The second run schedules the advertisement of what this slice reserved and released.
   propagate_ledger_changes();
@@ -104,13 +110,14 @@ void Router::Modules::run_deferred_work() {
 }
 
 TimePoint Router::Modules::get_next_deadline() const {
-  const bool has_unsent_payload = std::ranges::any_of(
-      ledger.get_links(), [this](const LinkLedger& link) { return has_payload_for(link.get_id()); });
-  if (has_unsent_payload) {
-    return context.now.monotonic;
+  TimePoint deadline =
+      std::min({link_state.get_next_deadline(), network.get_next_deadline(), log.get_next_deadline(),
+                drains.get_next_deadline(), planning.get_next_deadline(), head_end.get_next_deadline(),
+                disk_fallback_time});
+  for (const LinkLedger& link : ledger.get_links()) {
+    deadline = std::min(deadline, get_payload_time(link.get_id()));
   }
-  return std::min({link_state.get_next_deadline(), network.get_next_deadline(), log.get_next_deadline(),
-                   drains.get_next_deadline(), head_end.get_next_deadline(), disk_fallback_time});
+  return deadline;
 }
 
 }  // namespace pomona

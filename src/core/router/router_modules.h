@@ -3,6 +3,7 @@
 
 #include "core/drains/drain_table.h"
 #include "core/link_state/link_state.h"
+#include "core/restoration/srlg_planning.h"
 #include "core/restoration/transit_detours.h"
 #include "core/router/router.h"
 #include "core/tunnels/head_end.h"
@@ -25,7 +26,8 @@ struct Router::Modules {
   // In router_frames.cc.
   void receive_frame(LinkId link, std::string_view bytes);
   void send_frames();
-  [[nodiscard]] bool has_payload_for(LinkId link) const;
+  // When `link` next has signaling or plan messages to send.
+  [[nodiscard]] TimePoint get_payload_time(LinkId link) const;
 
   // In router_commands.cc.
   void execute(RequestId request, Command command);
@@ -42,7 +44,7 @@ struct Router::Modules {
   Signaling signaling;
   RequestLog log;
   DrainTable drains;
-  PlanHints hints;
+  SrlgPlanning planning;
   HeadEnd head_end;
 
   bool has_adopted_log = false;

@@ -1,0 +1,125 @@
+#include "core/restoration/inventory_reporter.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/restoration/planner_election.h"
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+// A report waits for the end of a burst of changes, but not for the end of steady churn.
+constexpr Duration kQuietTime = std::chrono::milliseconds(400);
+constexpr Duration kMaxReportDelay = std::chrono::milliseconds(1500);
+constexpr Mbps kReportThresholdPercent = 1;
+
+void encode_tunnels(std::vector<const PathMessage*> paths, wire::LinkInventory& inventory) {
+  std::ranges::stable_sort(paths, std::greater{}, &PathMessage::bandwidth_mbps);
+  std::size_t byte_count = 0;
+  for (const PathMessage* path : paths) {
+    wire::LinkInventory::Tunnel& tunnel = *inventory.add_tunnels();
+    tunnel.set_tunnel(to_integer(path->instance.tunnel));
+    tunnel.set_head_end(to_integer(path->head_end));
+    tunnel.set_bandwidth_mbps(static_cast<std::uint32_t>(path->bandwidth_mbps));
+    tunnel.set_priority(path->priority);
+    tunnel.set_is_head_end_routed(path->is_head_end_routed);
+    encode_ids(path->route, *tunnel.mutable_route());
+    if (path->constraints) {
+      encode_constraints(*path->constraints, *tunnel.mutable_constraints());
+    }
+    if (byte_count += tunnel.ByteSizeLong(); byte_count > kMaxPlanPayloadBytes) {
+      return;
+    }
+  }
+}
+
+}  // namespace
+
+InventoryReporter::InventoryReporter(Context& context, NetworkView& network, const HopTable& hops,
+                                     PlanCourier& courier)
+    : context_(context), network_(network), hops_(hops), courier_(courier) {}
+
+void InventoryReporter::schedule_check() {
+  last_change_ = context_.now.monotonic;
+  first_change_ = std::min(first_change_, last_change_);
+}
+
+TimePoint InventoryReporter::get_next_deadline() const {
+  return first_change_ == kNever ? kNever
+                                 : std::min(last_change_ + kQuietTime, first_change_ + kMaxReportDelay);
+}
+
+void InventoryReporter::run() {
+  if (get_next_deadline() > context_.now.monotonic) {
+    return;
+  }
+  first_change_ = kNever;
+  std::map<LinkId, std::vector<const PathMessage*>> paths_by_link;
+  for (const Hop& hop : hops_.get_slots()) {
+    if (hop.phase == HopPhase::kEstablished) {
+      paths_by_link[hop.out_link].push_back(&hop.path);
+    }
+  }
+  const Graph& graph = network_.get_graph();
+  std::map<LinkId, LinkReport> old_reports = std::exchange(reports_, {});
+  for (const EdgeIndex edge : graph.get_node(network_.get_own_node()).out_edges) {
+    if (graph.get_edge(edge).is_usable && !graph.get_srlgs(edge).empty()) {
+      const LinkId link = graph.get_details(edge).link;
+      check_link(edge, std::move(paths_by_link[link]), reports_[link] = std::move(old_reports[link]));
+    }
+  }
+}
+
+void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage*> paths,
+                                   LinkReport& report) {
+  std::vector<ReportedInstance> instances;
+  instances.reserve(paths.size());
+  for (const PathMessage* path : paths) {
+    instances.push_back({path->instance.serial, path->bandwidth_mbps});
+  }
+  std::ranges::sort(instances);
+  std::vector<ReportedInstance> changes;
+  std::ranges::set_symmetric_difference(instances, report.instances, std::back_inserter(changes));
+  const auto sum_bandwidth = [](const std::vector<ReportedInstance>& list) {
+    return std::transform_reduce(list.begin(), list.end(), Mbps{0}, std::plus{},
+                                 std::mem_fn(&ReportedInstance::bandwidth_mbps));
+  };
+  const Mbps changed_mbps = sum_bandwidth(changes);
+
+  const Graph& graph = network_.get_graph();
+  std::map<GroupId, std::uint64_t> planner_identities;
+  for (const GroupId srlg : graph.get_srlgs(edge)) {
+    planner_identities[srlg] = get_identity(*elect_planner(network_, srlg), srlg);
+  }
+  if (changed_mbps * 100 <= sum_bandwidth(instances) * kReportThresholdPercent &&
+      (instances.empty() || planner_identities == report.planner_identities)) {
+    return;
+  }
+  report = {std::move(instances), std::move(planner_identities)};
+
+  wire::PlanPayload payload;
+  wire::LinkInventory& inventory = *payload.mutable_inventory();
+  inventory.set_owner(to_integer(graph.get_node(network_.get_own_node()).id));
+  inventory.set_link(to_integer(graph.get_details(edge).link));
+  inventory.set_changed_mbps(static_cast<std::uint64_t>(changed_mbps));
+  encode_tunnels(std::move(paths), inventory);
+  for (const GroupId srlg : graph.get_srlgs(edge)) {
+    payload.set_srlg(to_integer(srlg));
+    courier_.send(*elect_planner(network_, srlg), payload);
+  }
+}
+
+// A restart renews a planner's adjacencies, so their IDs tell when it has lost the inventories.
+std::uint64_t InventoryReporter::get_identity(RouterId planner, GroupId srlg) const {
+  const Graph& graph = network_.get_graph();
+  std::uint64_t identity = to_integer(planner);
+  for (const EdgeIndex edge : graph.get_node(graph.find_node(planner)).out_edges) {
+    if (std::ranges::count(graph.get_srlgs(edge), srlg) > 0) {
+      identity += graph.get_details(edge).adjacency_id;
+    }
+  }
+  return identity;
+}
+
+}  // namespace pomona

@@ -1,0 +1,44 @@
+// Tells the planner of each SRLG which tunnels cross this router's links in it. A link is reported again only
+// when a noticeable share of its bandwidth has changed hands, so churn costs little and idleness nothing.
+#pragma once
+
+#include "core/restoration/plan_courier.h"
+#include "core/signaling/hop_table.h"
+
+namespace pomona {
+
+class InventoryReporter {
+ public:
+  InventoryReporter(Context& context, NetworkView& network, const HopTable& hops, PlanCourier& courier);
+
+  // Reservations changed, or planners may have.
+  void schedule_check();
+  void run();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  struct ReportedInstance {
+    std::uint64_t serial;
+    Mbps bandwidth_mbps;
+
+    auto operator<=>(const ReportedInstance&) const = default;
+  };
+
+  struct LinkReport {
+    std::vector<ReportedInstance> instances;  // Sorted.
+    std::map<GroupId, std::uint64_t> planner_identities;
+  };
+
+  void check_link(EdgeIndex edge, std::vector<const PathMessage*> paths, LinkReport& report);
+  [[nodiscard]] std::uint64_t get_identity(RouterId planner, GroupId srlg) const;
+
+  Context& context_;
+  NetworkView& network_;
+  const HopTable& hops_;
+  PlanCourier& courier_;
+  std::map<LinkId, LinkReport> reports_;
+  TimePoint first_change_ = kNever;
+  TimePoint last_change_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,72 @@
+#include "core/restoration/plan_courier.h"
+
+namespace pomona {
+namespace {
+
+// When many planners send at once, this gap makes their messages share frames and wake-ups.
+constexpr Duration kSendGap = std::chrono::milliseconds(20);
+constexpr std::size_t kMaxBacklogBytes = std::size_t{2} << 20U;
+constexpr std::size_t kFrameBudgetBytes = std::size_t{32} << 10U;  // The last message may pass it.
+
+}  // namespace
+
+bool PlanCourier::send(RouterId destination, const wire::PlanPayload& payload) {
+  wire::PlanMessage message;
+  const NodeIndex node = network_.get_graph().find_node(destination);
+  if (node != network_.get_own_node()) {
+    const std::optional<Path> path =
+        network_.get_finder().find_path(network_.get_bandwidth(), {.source = network_.get_own_node(),
+                                                                   .destination = node,
+                                                                   .level = AdmissionLevel::kIgnoreBandwidth,
+                                                                   .allows_drained = true});
+    if (!path) {
+      return false;
+    }
+    const Route route = network_.make_route(path->edges);
+    std::for_each(route.rbegin(), route.rend(),
+                  [&](LinkId link) { message.add_remaining_route(to_integer(link)); });
+  }
+  message.set_payload(payload.SerializeAsString());
+  forward(std::move(message));
+  return true;
+}
+
+void PlanCourier::forward(wire::PlanMessage message) {
+  auto& route = *message.mutable_remaining_route();
+  if (route.empty()) {
+    deliveries_.push_back(std::move(*message.mutable_payload()));
+    return;
+  }
+  const auto outbox = outboxes_.find(LinkId{*route.rbegin()});
+  route.RemoveLast();
+  const std::size_t byte_count = message.ByteSizeLong();
+  if (outbox != outboxes_.end() && outbox->second.byte_count < kMaxBacklogBytes &&
+      byte_count <= kMaxPlanPayloadBytes + kFrameBudgetBytes) {
+    outbox->second.byte_count += byte_count;
+    outbox->second.messages.push_back(std::move(message));
+  }
+}
+
+TimePoint PlanCourier::get_send_time(LinkId link) const {
+  const auto outbox = outboxes_.find(link);
+  return outbox == outboxes_.end() || outbox->second.messages.empty() ? kNever
+                                                                      : outbox->second.next_send_time;
+}
+
+void PlanCourier::fill_frame(LinkId link, wire::Frame& frame) {
+  Outbox& outbox = outboxes_.at(link);
+  std::size_t byte_count = 0;
+  auto message = outbox.messages.begin();
+  for (; message != outbox.messages.end() && byte_count < kFrameBudgetBytes; ++message) {
+    byte_count += message->ByteSizeLong();
+    *frame.add_plan_messages() = std::move(*message);
+  }
+  outbox.messages.erase(outbox.messages.begin(), message);
+  outbox.byte_count -= byte_count;
+  sent_byte_count_ += byte_count;
+  if (outbox.messages.empty()) {
+    outbox = {.next_send_time = context_.now.monotonic + kSendGap};
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,48 @@
+// Carries the messages of SRLG planning across the network, as source-routed datagrams. Plans are only hints,
+// so a message that meets a failed or backlogged link is dropped.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/feedback/network_view.h"
+#include "core/wire/frame.pb.h"
+
+namespace pomona {
+
+// Senders leave out the smallest tunnels rather than pass this size.
+inline constexpr std::size_t kMaxPlanPayloadBytes = std::size_t{160} << 10U;
+
+class PlanCourier {
+ public:
+  PlanCourier(Context& context, NetworkView& network) : context_(context), network_(network) {}
+
+  // Returns false if the database has no path to `destination`, which may be this router.
+  bool send(RouterId destination, const wire::PlanPayload& payload);
+  void forward(wire::PlanMessage message);
+  // Returns the payloads that have arrived for this router.
+  [[nodiscard]] std::vector<std::string> take_deliveries() { return std::exchange(deliveries_, {}); }
+
+  void handle_adjacency_up(LinkId link) { outboxes_.try_emplace(link); }
+  void handle_adjacency_down(LinkId link) { outboxes_.erase(link); }
+
+  // When `link` next wants to send, or kNever.
+  [[nodiscard]] TimePoint get_send_time(LinkId link) const;
+  void fill_frame(LinkId link, wire::Frame& frame);
+  [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+
+ private:
+  struct Outbox {
+    std::vector<wire::PlanMessage> messages;
+    std::size_t byte_count = 0;
+    TimePoint next_send_time;
+  };
+
+  Context& context_;
+  NetworkView& network_;
+  std::map<LinkId, Outbox> outboxes_;
+  std::vector<std::string> deliveries_;
+  std::uint64_t sent_byte_count_ = 0;
+};
+
+}  // namespace pomona

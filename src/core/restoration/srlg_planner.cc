@@ -1,0 +1,197 @@
+#include "core/restoration/srlg_planner.h"
+
+#include <algorithm>
+
+#include "core/restoration/planner_election.h"
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Lets the other inventories and the bandwidth records of the same changes arrive.
+constexpr Duration kGatherTime = milliseconds(700);
+constexpr Duration kGatherJitter = milliseconds(200);
+constexpr Duration kDriftCheckInterval = milliseconds(500);
+constexpr Mbps kDriftThresholdPercent = 2;
+constexpr std::size_t kMaxWatchedEdgeCount = 256;
+
+}  // namespace
+
+SrlgPlanner::SrlgPlanner(Context& context, NetworkView& network, PlanCourier& courier)
+    : context_(context), network_(network), courier_(courier) {}
+
+void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload) {
+  const Graph& graph = network_.get_graph();
+  const std::pair key{RouterId{inventory.owner()}, LinkId{inventory.link()}};
+  const EdgeList edges = network_.resolve_route(key.first, {key.second});
+  if (edges.empty() || std::ranges::count(graph.get_srlgs(edges.front()), srlg) == 0) {
+    return;
+  }
+  Plan& plan = plans_[srlg];
+  const bool is_new = plan.inventories.insert_or_assign(key, std::move(payload)).second;
+  plan.changed_mbps +=
+      is_new ? kMaxMbps : static_cast<Mbps>(std::min<std::uint64_t>(inventory.changed_mbps(), kMaxMbps));
+  schedule_if_drifted(plan);
+}
+
+void SrlgPlanner::run() {
+  const TimePoint now = context_.now.monotonic;
+  // Keepalives start slices often enough, so this check has no deadline of its own.
+  if (next_drift_check_ <= now) {
+    next_drift_check_ = now + kDriftCheckInterval;
+    std::erase_if(plans_, [&](const auto& entry) {
+      const Graph& graph = network_.get_graph();
+      return !computation_ &&
+             elect_planner(network_, entry.first) != graph.get_node(network_.get_own_node()).id;
+    });
+    for (auto& [srlg, plan] : plans_) {
+      schedule_if_drifted(plan);
+    }
+  }
+  for (auto& [srlg, plan] : plans_) {
+    if (!computation_ && plan.due_time <= now) {
+      start_computation(srlg, plan);
+    }
+  }
+  if (!computation_) {
+    return;
+  }
+  Plan& plan = plans_.at(computation_->get_srlg());
+  if (plan.structure_version != network_.get_graph().get_structure_version()) {
+    computation_.reset();  // The next drift check starts it again.
+  } else if (computation_->run_step()) {
+    finish_computation(plan);
+    computation_.reset();
+  }
+}
+
+TimePoint SrlgPlanner::get_next_deadline() const {
+  TimePoint deadline = computation_ ? context_.now.monotonic : kNever;
+  for (const auto& [srlg, plan] : plans_) {
+    deadline = std::min(deadline, plan.due_time);
+  }
+  return deadline;
+}
+
+void SrlgPlanner::schedule_if_drifted(Plan& plan) {
+  if (plan.due_time == kNever && has_drifted(plan)) {
+    plan.due_time = context_.now.monotonic + kGatherTime + context_.draw_jitter(kGatherJitter);
+  }
+}
+
+bool SrlgPlanner::has_drifted(const Plan& plan) const {
+  const Graph& graph = network_.get_graph();
+  const auto is_usable = [&](EdgeIndex edge) { return graph.get_edge(edge).is_usable; };
+  if (plan.structure_version != graph.get_structure_version() ||
+      std::ranges::any_of(plan.unusable_edges, is_usable)) {
+    return true;
+  }
+  Mbps drift_mbps = plan.changed_mbps;
+  for (const EdgeAssumption& assumption : plan.assumptions) {
+    const Mbps free_mbps = is_usable(assumption.edge) ? graph.get_edge(assumption.edge).free_mbps : 0;
+    const Mbps expected_mbps = std::min(assumption.added_mbps, assumption.free_mbps);
+    drift_mbps += std::max<Mbps>(0, expected_mbps - free_mbps);
+    // New room matters only where the plan left tunnels out, on a link that it filled.
+    if (plan.is_short_of_room && Mbps{assumption.added_mbps} * 10 > Mbps{assumption.free_mbps} * 9) {
+      drift_mbps += std::max<Mbps>(0, free_mbps - assumption.free_mbps);
+    }
+  }
+  return drift_mbps * 100 > plan.total_mbps * kDriftThresholdPercent;
+}
+
+void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
+  const Graph& graph = network_.get_graph();
+  std::erase_if(plan.inventories, [&](const auto& entry) {
+    const EdgeList edges = network_.resolve_route(entry.first.first, {entry.first.second});
+    return edges.empty() || !graph.get_edge(edges.front()).is_usable;
+  });
+  std::vector<PlannedTunnel> tunnels;
+  for (const auto& [key, payload] : plan.inventories) {
+    append_tunnels(payload, tunnels);
+  }
+  plan.due_time = kNever;
+  plan.structure_version = graph.get_structure_version();
+  plan.changed_mbps = 0;
+  plan.assumptions.clear();
+  plan.unusable_edges.clear();
+  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
+    if (!graph.get_edge(edge).is_usable && plan.unusable_edges.size() < kMaxWatchedEdgeCount) {
+      plan.unusable_edges.push_back(edge);
+    }
+  }
+  computation_.emplace(network_, srlg, std::move(tunnels));
+}
+
+void SrlgPlanner::append_tunnels(const std::string& payload, std::vector<PlannedTunnel>& tunnels) const {
+  wire::PlanPayload decoded;
+  decoded.ParseFromString(payload);
+  for (const wire::LinkInventory::Tunnel& tunnel : decoded.inventory().tunnels()) {
+    const RouterId head_end{tunnel.head_end()};
+    EdgeList edges = network_.resolve_route(head_end, decode_ids<Route>(tunnel.route()));
+    if (!edges.empty() && std::ssize(edges) == tunnel.route_size() && tunnel.bandwidth_mbps() <= kMaxMbps &&
+        tunnel.priority() <= kLowestPriority) {
+      tunnels.push_back(
+          {.id = TunnelId{tunnel.tunnel()},
+           .head_end = head_end,
+           .bandwidth_mbps = tunnel.bandwidth_mbps(),
+           .priority = tunnel.priority(),
+           .is_head_end_routed = tunnel.is_head_end_routed(),
+           .constraints = tunnel.has_constraints() ? decode_constraints(tunnel.constraints()) : nullptr,
+           .current_edges = std::move(edges)});
+    }
+  }
+}
+
+void SrlgPlanner::finish_computation(Plan& plan) {
+  ++plan_count_;
+  plan.assumptions = computation_->list_assumptions();
+  plan.total_mbps = 0;
+  plan.is_short_of_room = false;
+  Mbps largest_mbps = 0;
+  for (const PlannedTunnel& tunnel : computation_->get_tunnels()) {
+    plan.total_mbps += tunnel.bandwidth_mbps;
+    plan.is_short_of_room |= tunnel.planned_edges.empty() && !tunnel.is_head_end_routed;
+    largest_mbps = std::max(largest_mbps, tunnel.bandwidth_mbps);
+  }
+  // If no link fills up, each head-end's own search succeeds at once, and hints would gain nothing.
+  const bool is_contended = std::ranges::any_of(plan.assumptions, [&](const EdgeAssumption& assumption) {
+    return assumption.free_mbps - assumption.added_mbps < largest_mbps;
+  });
+  send_hints(plan, is_contended);
+}
+
+void SrlgPlanner::send_hints(Plan& plan, bool is_contended) {
+  struct HeadEndHints {
+    wire::PlanPayload payload;
+    std::size_t byte_count = 0;
+  };
+  std::map<RouterId, HeadEndHints> lists;
+  for (const auto& [head_end, hash] : plan.sent_hint_hashes) {
+    lists.try_emplace(head_end);  // An empty list withdraws the old one.
+  }
+  for (const PlannedTunnel& tunnel : computation_->get_tunnels()) {
+    if (is_contended && !tunnel.is_head_end_routed &&
+        lists[tunnel.head_end].byte_count < kMaxPlanPayloadBytes) {
+      HeadEndHints& list = lists[tunnel.head_end];
+      wire::HintList::Hint& hint = *list.payload.mutable_hints()->add_hints();
+      hint.set_tunnel(to_integer(tunnel.id));
+      encode_ids(network_.make_route(tunnel.planned_edges), *hint.mutable_route());
+      list.byte_count += hint.ByteSizeLong();
+    }
+  }
+  const std::map<RouterId, std::size_t> old_hashes = std::exchange(plan.sent_hint_hashes, {});
+  for (auto& [head_end, list] : lists) {
+    list.payload.set_srlg(to_integer(computation_->get_srlg()));
+    const std::size_t hash = std::hash<std::string>{}(list.payload.mutable_hints()->SerializeAsString());
+    const auto old_hash = old_hashes.find(head_end);
+    const bool is_current =
+        (old_hash != old_hashes.end() && old_hash->second == hash) || courier_.send(head_end, list.payload);
+    if (is_current && list.byte_count > 0) {
+      plan.sent_hint_hashes[head_end] = hash;
+    }
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,70 @@
+#include "core/restoration/srlg_planning.h"
+
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+// Planning leaves the CPU to restoration for this long after a link failure.
+constexpr Duration kFailurePause = std::chrono::milliseconds(500);
+
+}  // namespace
+
+SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, NetworkView& network,
+                           const HopTable& hops)
+    : context_(context),
+      settings_(settings),
+      network_(network),
+      courier_(context, network),
+      reporter_(context, network, hops, courier_),
+      planner_(context, network, courier_) {}
+
+void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
+  if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change) {
+    reporter_.schedule_check();
+  }
+}
+
+void SrlgPlanning::run() {
+  if (settings_.restoration.plans && get_resume_time() <= context_.now.monotonic) {
+    reporter_.run();
+    planner_.run();
+  }
+  handle_deliveries();
+}
+
+TimePoint SrlgPlanning::get_next_deadline() const {
+  const TimePoint deadline = std::min(reporter_.get_next_deadline(), planner_.get_next_deadline());
+  return settings_.restoration.plans ? std::max(deadline, get_resume_time()) : kNever;
+}
+
+void SrlgPlanning::fill_status(StatusView& status) const {
+  status.counters["plans_computed"] = planner_.get_plan_count();
+  status.counters["plan_bytes_sent"] = courier_.get_sent_byte_count();
+}
+
+void SrlgPlanning::handle_deliveries() {
+  for (std::string& bytes : courier_.take_deliveries()) {
+    wire::PlanPayload payload;
+    if (!payload.ParseFromString(bytes)) {
+      context_.raise_alarm("invalid_plan_message", "the payload of a plan message does not decode");
+      continue;
+    }
+    const GroupId srlg{payload.srlg()};
+    if (payload.has_inventory()) {
+      planner_.handle_inventory(srlg, payload.inventory(), std::move(bytes));
+      continue;
+    }
+    std::vector<PlanHint> hints;
+    for (const wire::HintList::Hint& hint : payload.hints().hints()) {
+      hints.push_back({TunnelId{hint.tunnel()}, decode_ids<Route>(hint.route())});
+    }
+    hints_.replace(srlg, std::move(hints));
+  }
+}
+
+TimePoint SrlgPlanning::get_resume_time() const {
+  return network_.get_last_failure_time() + kFailurePause;
+}
+
+}  // namespace pomona

@@ -1,0 +1,39 @@
+// Per-SRLG plans against herding: link owners report their tunnels, one router for each SRLG plans paths that
+// fit together, and head-ends keep those as hints. See docs/protocol/restoration.md.
+#pragma once
+
+#include "core/restoration/inventory_reporter.h"
+#include "core/restoration/srlg_planner.h"
+#include "core/tunnels/plan_hints.h"
+
+namespace pomona {
+
+class SrlgPlanning {
+ public:
+  SrlgPlanning(Context& context, const RouterSettings& settings, NetworkView& network, const HopTable& hops);
+
+  [[nodiscard]] PlanCourier& get_courier() { return courier_; }
+  [[nodiscard]] const PlanCourier& get_courier() const { return courier_; }
+  [[nodiscard]] const PlanHints& get_hints() const { return hints_; }
+
+  void handle_reservations_changed() { reporter_.schedule_check(); }
+  void handle_graph_changes(const GraphChanges& changes);
+
+  void run();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  void fill_status(StatusView& status) const;
+
+ private:
+  void handle_deliveries();
+  [[nodiscard]] TimePoint get_resume_time() const;
+
+  Context& context_;
+  const RouterSettings& settings_;
+  const NetworkView& network_;
+  PlanCourier courier_;
+  InventoryReporter reporter_;
+  SrlgPlanner planner_;
+  PlanHints hints_;
+};
+
+}  // namespace pomona
