@@ -12,7 +12,7 @@ namespace {
 // One read for each wake-up bounds what a single peer adds to a slice.
 constexpr std::size_t kMaxReadBytes = std::size_t{64} << 10U;
 // A replica session has no flow control, so a peer that stops reading is disconnected at this backlog.
-constexpr std::size_t kMaxUnsentBytes = std::size_t{64} << 20U;
+constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 20U;
 constexpr std::size_t kMaxIdleBufferBytes = 1024;
 
 // How late a delayed segment may leave, in order to share a wake-up. See journal/event-loop.md.

@@ -6,16 +6,14 @@ namespace pomona {
 
 tl::expected<FileDescriptor, std::string> Dialer::dial(TimePoint now) {
   if (untried_addresses_.empty()) {
-    Resolution addresses = poll_resolution();
-    if (!addresses) {
+    if (auto result = refill_addresses(); !result) {
       skip_attempt(now);
-      return tl::unexpected(std::move(addresses.error()));
+      return tl::unexpected(std::move(result.error()));
     }
-    if (addresses->empty()) {
-      next_attempt_time_ = now + kMinRetryInterval;
-      return FileDescriptor();
-    }
-    untried_addresses_.assign(addresses->rbegin(), addresses->rend());
+  }
+  if (untried_addresses_.empty()) {
+    next_attempt_time_ = now + kMinRetryInterval;
+    return FileDescriptor();
   }
   skip_attempt(now);
   const SocketAddress address = untried_addresses_.back();
@@ -39,9 +37,10 @@ void Dialer::retry_immediately() {
   retry_interval_ = kMinRetryInterval;
 }
 
-Dialer::Resolution Dialer::poll_resolution() {
+tl::expected<void, std::string> Dialer::refill_addresses() {
   if (const auto address = parse_numeric_address(endpoint_)) {
-    return std::vector{*address};
+    untried_addresses_.push_back(*address);
+    return {};
   }
   if (!resolution_.valid()) {
     // getaddrinfo cannot be canceled, so the thread is detached and shares only the result.
@@ -50,9 +49,11 @@ Dialer::Resolution Dialer::poll_resolution() {
     std::thread(std::move(task)).detach();
   }
   if (resolution_.wait_for(Duration::zero()) != std::future_status::ready) {
-    return std::vector<SocketAddress>();
+    return {};
   }
-  return resolution_.get();
+  return resolution_.get().map([this](const std::vector<SocketAddress>& addresses) {
+    untried_addresses_.assign(addresses.rbegin(), addresses.rend());
+  });
 }
 
 }  // namespace pomona

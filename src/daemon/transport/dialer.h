@@ -32,8 +32,8 @@ class Dialer {
  private:
   using Resolution = tl::expected<std::vector<SocketAddress>, std::string>;
 
-  // Returns no address while the resolution runs.
-  Resolution poll_resolution();
+  // Adds no address while the resolution runs.
+  tl::expected<void, std::string> refill_addresses();
 
   Endpoint endpoint_;
   std::vector<SocketAddress> untried_addresses_;
