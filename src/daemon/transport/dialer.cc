@@ -44,9 +44,11 @@ tl::expected<void, std::string> Dialer::refill_addresses() {
   }
   if (!resolution_.valid()) {
     // getaddrinfo cannot be canceled, so the thread is detached and shares only the result.
-    std::packaged_task task([endpoint = endpoint_] { return resolve_addresses(endpoint); });
-    resolution_ = task.get_future();
-    std::thread(std::move(task)).detach();
+    std::promise<Resolution> promise;
+    resolution_ = promise.get_future();
+    std::thread([endpoint = endpoint_, promise = std::move(promise)]() mutable {
+      promise.set_value(resolve_addresses(endpoint));
+    }).detach();
   }
   if (resolution_.wait_for(Duration::zero()) != std::future_status::ready) {
     return {};
