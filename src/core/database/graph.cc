@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/database/index_allocation.h"
 #include "core/model/congestion_threshold.h"
 
 namespace pomona {
@@ -16,22 +17,6 @@ std::int32_t narrow_mbps(Mbps value) {
 std::int32_t compute_congestion_offset(const EdgeDetails& details) {
   return narrow_mbps(compute_congestion_threshold(details.capacity_mbps, details.reservable_mbps) -
                      details.load_mbps - details.reservable_mbps);
-}
-
-// Returns a free index, or `size` if the arrays must grow.
-std::uint32_t take_index(std::vector<std::uint32_t>& free_indexes, std::size_t size) {
-  if (free_indexes.empty()) {
-    return static_cast<std::uint32_t>(size);
-  }
-  const std::uint32_t index = free_indexes.back();
-  free_indexes.pop_back();
-  return index;
-}
-
-template <typename Element>
-void reset_element(std::vector<Element>& elements, std::size_t index, Element element) {
-  elements.resize(std::max(elements.size(), index + 1));
-  elements[index] = std::move(element);
 }
 
 void move_indexes(std::vector<std::uint32_t>& source, std::vector<std::uint32_t>& target) {
@@ -163,7 +148,7 @@ void Graph::release_node(NodeIndex node) {
 EdgeIndex Graph::find_or_add_edge(NodeIndex from, const LinkSettings& settings) {
   const LinkId link = make_link_id(settings.name);
   const EdgeIndex existing = find_edge(from, link);
-  if (existing != kNoEdge && get_router_name(edges_[existing].to) == settings.neighbor) {
+  if (existing != kNoEdge && nodes_[edges_[existing].to].id == make_router_id(settings.neighbor)) {
     return existing;
   }
   const NodeIndex to = find_or_add_node(settings.neighbor);

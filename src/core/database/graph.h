@@ -116,6 +116,7 @@ class Graph {
   NodeIndex set_router(std::string_view name, std::span<const AdvertisedLink> links, bool is_drained = false);
   void remove_router(NodeIndex node);
   void set_bandwidth(EdgeIndex edge, const LinkBandwidth& bandwidth);
+  [[nodiscard]] const GraphChanges& get_changes() const { return changes_; }
   GraphChanges take_changes();
 
  private:

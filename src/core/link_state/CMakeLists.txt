@@ -1,1 +1,1 @@
-pomona_add_module(link_state DEPENDS adjacency database)
+pomona_add_module(link_state DEPENDS adjacency database PRIVATE_DEPENDS flooding TEST_DEPENDS flooding)

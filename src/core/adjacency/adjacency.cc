@@ -1,0 +1,141 @@
+#include "core/adjacency/adjacency.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace pomona {
+namespace {
+
+// A name from the wire reaches the log only if it is valid.
+std::string_view get_printable_name(std::string_view name) {
+  return is_valid_name(name) ? name : "(invalid name)";
+}
+
+}  // namespace
+
+Adjacency::Adjacency(std::string router, const LinkSettings& link, const Timers& timers)
+    : link_(make_link_id(link.name)),
+      timers_(timers),
+      delay_(link.delay),
+      router_(std::move(router)),
+      link_name_(link.name),
+      neighbor_(link.neighbor) {}
+
+void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
+  timers_ = timers;
+  delay_ = link.delay;
+}
+
+void Adjacency::open_connection(TimePoint now, std::uint64_t nonce) {
+  connection_ = Connection{.lease = Lease(now, timers_), .nonce = nonce};
+}
+
+void Adjacency::close_connection(TimePoint now) {
+  if (is_up()) {
+    damper_.record_loss(now);
+  }
+  connection_.reset();
+}
+
+tl::expected<void, std::string> Adjacency::handle_frame(const wire::Frame& frame, TimePoint now) {
+  Connection& connection = *connection_;
+  if (frame.has_hello() == connection.peer_nonce.has_value()) {
+    return tl::unexpected<std::string>(frame.has_hello() ? "the peer sent a second hello"
+                                                         : "the first frame has no hello");
+  }
+  if (frame.has_hello()) {
+    if (auto result = check_hello(frame.hello()); !result) {
+      return result;
+    }
+    connection.peer_nonce = frame.hello().nonce();
+    connection.is_handshake_reply_due = true;
+  }
+  if (auto result = connection.lease.handle_message(frame.lease(), now, timers_); !result) {
+    return result;
+  }
+  if (frame.lease().is_ready() && frame.lease().echo_timestamp_us() == 0) {
+    return tl::unexpected<std::string>("the peer is ready, but echoes no timestamp");
+  }
+  if (!connection.is_up && frame.lease().is_ready() && is_ready(now)) {
+    connection.is_up = true;
+    // A peer that was damped longer than this end comes up on this reply.
+    connection.is_handshake_reply_due = true;
+  }
+  return {};
+}
+
+void Adjacency::handle_keepalive_tick(TimePoint now) {
+  // A recent frame replaces the keepalive. That takes time from the lease's slack, which long links need for
+  // their round trip.
+  const Duration skip_window = timers_.keepalive_interval / 4 - delay_;
+  if (connection_ && now - connection_->lease.get_last_send_time() >= skip_window) {
+    connection_->is_keepalive_due = true;
+  }
+}
+
+void Adjacency::set_writable(bool is_writable) {
+  if (connection_) {
+    connection_->is_writable = is_writable;
+  }
+}
+
+bool Adjacency::needs_frame(TimePoint now) const {
+  return connection_ && (connection_->is_keepalive_due || has_handshake_message(now));
+}
+
+bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
+  Connection& connection = *connection_;
+  const bool is_keepalive = !has_handshake_message(now);
+  if (!std::exchange(connection.has_sent_hello, true)) {
+    wire::Hello& hello = *frame.mutable_hello();
+    hello.set_min_version(kMinProtocolVersion);
+    hello.set_max_version(kMaxProtocolVersion);
+    hello.set_router(router_);
+    hello.set_neighbor(neighbor_);
+    hello.set_link(link_name_);
+    hello.set_nonce(connection.nonce);
+  }
+  connection.lease.fill_message(*frame.mutable_lease(), now);
+  connection.has_sent_ready = is_ready(now);
+  frame.mutable_lease()->set_is_ready(connection.has_sent_ready);
+  connection.is_handshake_reply_due = false;
+  connection.is_keepalive_due = false;
+  return is_keepalive;
+}
+
+std::uint64_t Adjacency::get_id() const {
+  return is_up() ? (connection_->nonce + *connection_->peer_nonce) | 1U : 0;
+}
+
+TimePoint Adjacency::get_next_deadline() const {
+  const bool is_damped = connection_ && connection_->peer_nonce && !connection_->has_sent_ready;
+  return is_damped ? std::min(get_expiry(), damper_.get_release_time()) : get_expiry();
+}
+
+tl::expected<void, std::string> Adjacency::check_hello(const wire::Hello& hello) const {
+  if (std::max(hello.min_version(), kMinProtocolVersion) >
+      std::min(hello.max_version(), kMaxProtocolVersion)) {
+    return tl::unexpected(fmt::format("the hello offers protocol versions {} to {}; expected one of {} to {}",
+                                      hello.min_version(), hello.max_version(), kMinProtocolVersion,
+                                      kMaxProtocolVersion));
+  }
+  if (hello.router() != neighbor_ || hello.neighbor() != router_ || hello.link() != link_name_) {
+    return tl::unexpected(
+        fmt::format("the hello is from {} to {} on link {}; expected from {} to {} on link {}",
+                    get_printable_name(hello.router()), get_printable_name(hello.neighbor()),
+                    get_printable_name(hello.link()), neighbor_, router_, link_name_));
+  }
+  return {};
+}
+
+bool Adjacency::is_ready(TimePoint now) const {
+  return connection_->peer_nonce && now >= damper_.get_release_time();
+}
+
+bool Adjacency::has_handshake_message(TimePoint now) const {
+  return !connection_->has_sent_hello || connection_->is_handshake_reply_due ||
+         (!connection_->has_sent_ready && is_ready(now));
+}
+
+}  // namespace pomona

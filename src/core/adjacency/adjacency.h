@@ -1,0 +1,77 @@
+// The state machine of one link: hello, lease and readiness.
+//
+// An end reports `is_ready` once it has accepted the hello and its damping has ended, and it comes up when it
+// is ready and receives a frame of a ready peer. So an end that is up has a ready peer, which comes up on its
+// next frame at the latest: no payload reaches a connected end that is not up.
+#pragma once
+
+#include <optional>
+
+#include "core/adjacency/flap_damper.h"
+#include "core/adjacency/lease.h"
+#include "core/model/identifiers.h"
+#include "core/wire/frame.pb.h"
+
+namespace pomona {
+
+inline constexpr std::uint32_t kMinProtocolVersion = 1;
+inline constexpr std::uint32_t kMaxProtocolVersion = 1;
+
+class Adjacency {
+ public:
+  Adjacency(std::string router, const LinkSettings& link, const Timers& timers);
+  // `link` has the same name and neighbor as before.
+  void reconfigure(const LinkSettings& link, const Timers& timers);
+
+  void open_connection(TimePoint now, std::uint64_t nonce);
+  void close_connection(TimePoint now);
+  // After an error the caller closes the connection.
+  tl::expected<void, std::string> handle_frame(const wire::Frame& frame, TimePoint now);
+  void handle_keepalive_tick(TimePoint now);
+  void set_writable(bool is_writable);
+
+  [[nodiscard]] bool needs_frame(TimePoint now) const;
+  // Returns whether the added part only renews the lease.
+  bool fill_frame(wire::Frame& frame, TimePoint now);
+
+  [[nodiscard]] LinkId get_link() const { return link_; }
+  [[nodiscard]] const std::string& get_link_name() const { return link_name_; }
+  [[nodiscard]] const std::string& get_neighbor() const { return neighbor_; }
+  [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
+  [[nodiscard]] bool is_up() const { return connection_ && connection_->is_up; }
+  [[nodiscard]] bool is_writable() const { return connection_ && connection_->is_writable; }
+  // Returns 0 unless the adjacency is up.
+  [[nodiscard]] std::uint64_t get_id() const;
+  [[nodiscard]] TimePoint get_expiry() const {
+    return connection_ ? connection_->lease.get_expiry() : kNever;
+  }
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  struct Connection {
+    Lease lease;
+    std::uint64_t nonce = 0;
+    std::optional<std::uint64_t> peer_nonce;  // Set by the peer's hello.
+    bool has_sent_hello = false;
+    bool has_sent_ready = false;
+    bool is_up = false;
+    bool is_writable = true;
+    bool is_handshake_reply_due = false;
+    bool is_keepalive_due = false;
+  };
+
+  [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
+  [[nodiscard]] bool is_ready(TimePoint now) const;
+  [[nodiscard]] bool has_handshake_message(TimePoint now) const;
+
+  LinkId link_;
+  std::optional<Connection> connection_;
+  FlapDamper damper_;
+  Timers timers_;
+  Duration delay_;
+  std::string router_;
+  std::string link_name_;
+  std::string neighbor_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,149 @@
+#include "core/adjacency/adjacency_table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/model/ticks.h"
+
+namespace pomona {
+
+AdjacencyTable::AdjacencyTable(Context& context, const RouterSettings& settings) : context_(context) {
+  reconfigure(settings);
+}
+
+void AdjacencyTable::reconfigure(const RouterSettings& settings) {
+  for (Adjacency& adjacency : adjacencies_) {
+    const auto link = std::ranges::find(settings.links, adjacency.get_link_name(), &LinkSettings::name);
+    if (link == settings.links.end() || link->neighbor != adjacency.get_neighbor()) {
+      abort_connection(adjacency, "the link left the configuration");
+    }
+  }
+  std::vector<Adjacency> adjacencies;
+  adjacencies.reserve(settings.links.size());
+  for (const LinkSettings& link : settings.links) {
+    Adjacency* existing = find_adjacency(make_link_id(link.name));
+    if (existing != nullptr && existing->get_neighbor() == link.neighbor) {
+      adjacencies.emplace_back(std::move(*existing)).reconfigure(link, settings.timers);
+    } else {
+      adjacencies.emplace_back(settings.name, link, settings.timers);
+    }
+  }
+  adjacencies_ = std::move(adjacencies);
+  links_.clear();
+  std::ranges::transform(adjacencies_, std::back_inserter(links_), &Adjacency::get_link);
+  keepalive_interval_ = settings.timers.keepalive_interval;
+  next_tick_ = std::min(next_tick_, get_next_tick(context_.now, keepalive_interval_));
+}
+
+void AdjacencyTable::handle_connected(LinkId link) {
+  if (Adjacency* adjacency = find_adjacency(link)) {
+    end_connection(*adjacency, "a new connection replaced the old one");
+    // A close that is still in the output would apply to the new connection.
+    std::erase(context_.output.link_closes, link);
+    adjacency->open_connection(context_.now.monotonic, context_.random());
+    earliest_expiry_ = std::min(earliest_expiry_, adjacency->get_expiry());
+  }
+}
+
+void AdjacencyTable::handle_closed(LinkId link, std::string_view cause) {
+  if (Adjacency* adjacency = find_adjacency(link)) {
+    end_connection(*adjacency, cause);
+  }
+}
+
+void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause) {
+  if (Adjacency* adjacency = find_adjacency(link); adjacency != nullptr && adjacency->is_connected()) {
+    context_.raise_alarm("protocol_error", fmt::format("link {}: {}", adjacency->get_link_name(), cause));
+    abort_connection(*adjacency, cause);
+  }
+}
+
+bool AdjacencyTable::handle_frame(LinkId link, const wire::Frame& frame) {
+  Adjacency* adjacency = find_adjacency(link);
+  if (adjacency == nullptr || !adjacency->is_connected()) {
+    return false;
+  }
+  const bool was_up = adjacency->is_up();
+  if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic); !result) {
+    handle_protocol_error(link, result.error());
+  } else if (adjacency->is_up() && !was_up) {
+    changes_.push_back({.link = link, .is_up = true});
+    context_.output.events.emplace_back(AdjacencyEvent{.link = adjacency->get_link_name(), .is_up = true});
+  }
+  return adjacency->is_up();
+}
+
+void AdjacencyTable::expire_leases() {
+  if (context_.now.monotonic < earliest_expiry_) {
+    return;
+  }
+  earliest_expiry_ = kNever;
+  for (Adjacency& adjacency : adjacencies_) {
+    if (adjacency.get_expiry() <= context_.now.monotonic) {
+      abort_connection(adjacency, "the lease expired");
+    }
+    earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
+  }
+}
+
+bool AdjacencyTable::run_timers() {
+  if (context_.now.monotonic < next_tick_) {
+    return false;
+  }
+  next_tick_ = get_next_tick(context_.now, keepalive_interval_);
+  for (Adjacency& adjacency : adjacencies_) {
+    adjacency.handle_keepalive_tick(context_.now.monotonic);
+  }
+  return true;
+}
+
+TimePoint AdjacencyTable::get_next_deadline() const {
+  TimePoint deadline = next_tick_;
+  for (const Adjacency& adjacency : adjacencies_) {
+    deadline = std::min(deadline, adjacency.get_next_deadline());
+  }
+  return deadline;
+}
+
+std::vector<AdjacencyChange> AdjacencyTable::take_changes() {
+  return std::exchange(changes_, {});
+}
+
+Adjacency* AdjacencyTable::find_adjacency(LinkId link) {
+  return const_cast<Adjacency*>(std::as_const(*this).find_adjacency(link));
+}
+
+const Adjacency* AdjacencyTable::find_adjacency(LinkId link) const {
+  const auto match = std::ranges::find(links_, link);
+  return match == links_.end() ? nullptr : &adjacencies_[match - links_.begin()];
+}
+
+std::uint64_t AdjacencyTable::get_adjacency_id(LinkId link) const {
+  const Adjacency* adjacency = find_adjacency(link);
+  return adjacency == nullptr ? 0 : adjacency->get_id();
+}
+
+std::size_t AdjacencyTable::get_up_link_count() const {
+  return std::ranges::count_if(adjacencies_, &Adjacency::is_up);
+}
+
+void AdjacencyTable::end_connection(Adjacency& adjacency, std::string_view cause) {
+  if (adjacency.is_up()) {
+    ++loss_count_;
+    changes_.push_back({.link = adjacency.get_link(), .is_up = false});
+    context_.output.events.emplace_back(
+        AdjacencyEvent{.link = adjacency.get_link_name(), .is_up = false, .message = std::string(cause)});
+  }
+  adjacency.close_connection(context_.now.monotonic);
+}
+
+void AdjacencyTable::abort_connection(Adjacency& adjacency, std::string_view cause) {
+  if (adjacency.is_connected()) {
+    context_.output.link_closes.push_back(adjacency.get_link());
+    end_connection(adjacency, cause);
+  }
+}
+
+}  // namespace pomona

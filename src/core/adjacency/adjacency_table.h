@@ -1,0 +1,55 @@
+// The adjacencies of one router. It applies connection events and the clock to them, and turns the results
+// into closes, events, alarms and an ordered list of changes.
+#pragma once
+
+#include <vector>
+
+#include "core/adjacency/adjacency.h"
+#include "core/adjacency/adjacency_change.h"
+#include "core/model/context.h"
+
+namespace pomona {
+
+class AdjacencyTable {
+ public:
+  AdjacencyTable(Context& context, const RouterSettings& settings);
+  void reconfigure(const RouterSettings& settings);
+
+  // These ignore a link that is not configured.
+  void handle_connected(LinkId link);
+  void handle_closed(LinkId link, std::string_view cause);
+  void handle_protocol_error(LinkId link, std::string_view cause);
+  // Returns whether the adjacency is up after `frame`.
+  bool handle_frame(LinkId link, const wire::Frame& frame);
+
+  void expire_leases();
+  // Returns whether a keepalive tick has passed.
+  bool run_timers();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  std::vector<AdjacencyChange> take_changes();
+  // These return nullptr if `link` is not configured.
+  [[nodiscard]] Adjacency* find_adjacency(LinkId link);
+  [[nodiscard]] const Adjacency* find_adjacency(LinkId link) const;
+  // Returns 0 unless the adjacency is up.
+  [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
+  [[nodiscard]] std::size_t get_link_count() const { return adjacencies_.size(); }
+  [[nodiscard]] std::size_t get_up_link_count() const;
+  [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
+
+ private:
+  void end_connection(Adjacency& adjacency, std::string_view cause);
+  // Also asks the host to close the connection.
+  void abort_connection(Adjacency& adjacency, std::string_view cause);
+
+  Context& context_;
+  Duration keepalive_interval_{};
+  std::vector<Adjacency> adjacencies_;  // In the order of the settings.
+  std::vector<LinkId> links_;           // The same order. Searching these touches one cache line.
+  std::vector<AdjacencyChange> changes_;
+  TimePoint next_tick_ = kNever;
+  TimePoint earliest_expiry_ = kNever;  // A lower bound, since leases are only extended.
+  std::uint64_t loss_count_ = 0;
+};
+
+}  // namespace pomona

@@ -1,0 +1,47 @@
+#include "core/adjacency/lease.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace pomona {
+
+Lease::Lease(TimePoint connected_at, const Timers& timers)
+    : epoch_(connected_at - Duration(1)),
+      expires_at_(connected_at + timers.hold_time),
+      last_sent_at_(epoch_) {}
+
+tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message, TimePoint now,
+                                                      const Timers& timers) {
+  if (message.timestamp_us() == 0) {
+    return tl::unexpected<std::string>("the frame has no timestamp_us");
+  }
+  if (message.echo_timestamp_us() > get_timestamp(last_sent_at_)) {
+    return tl::unexpected(fmt::format("echo_timestamp_us is {}; the latest timestamp sent is {}",
+                                      message.echo_timestamp_us(), get_timestamp(last_sent_at_)));
+  }
+  peer_timestamp_us_ = message.timestamp_us();
+  peer_timestamp_received_at_ = now;
+  if (message.echo_timestamp_us() != 0) {
+    // The limit on the credit ends the lease when the peer still sends but no longer receives.
+    const Duration credit(
+        std::min<std::uint64_t>(message.echo_delay_us(), timers.keepalive_interval.count()));
+    const TimePoint earliest_send_time =
+        std::min(now, epoch_ + Duration(message.echo_timestamp_us()) + credit);
+    expires_at_ = std::max(expires_at_, earliest_send_time + timers.hold_time);
+  }
+  return {};
+}
+
+void Lease::fill_message(wire::Lease& message, TimePoint now) {
+  last_sent_at_ = now;
+  message.set_timestamp_us(get_timestamp(now));
+  message.set_echo_timestamp_us(peer_timestamp_us_);
+  message.set_echo_delay_us(peer_timestamp_us_ == 0 ? 0 : (now - peer_timestamp_received_at_).count());
+}
+
+std::uint64_t Lease::get_timestamp(TimePoint time) const {
+  return (time - epoch_).count();
+}
+
+}  // namespace pomona

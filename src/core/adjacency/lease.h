@@ -1,0 +1,36 @@
+// Liveness of one connection, judged on the local clock alone.
+//
+// The time at which a frame is read says nothing about the peer: the frame may have waited in a buffer while
+// this router was paused. Its echo of a local timestamp does, since the peer sent the frame after that time.
+#pragma once
+
+#include <tl/expected.hpp>
+
+#include "core/model/settings.h"
+#include "core/wire/link_state.pb.h"
+
+namespace pomona {
+
+class Lease {
+ public:
+  // The first term covers the handshake.
+  Lease(TimePoint connected_at, const Timers& timers);
+
+  tl::expected<void, std::string> handle_message(const wire::Lease& message, TimePoint now,
+                                                 const Timers& timers);
+  void fill_message(wire::Lease& message, TimePoint now);
+
+  [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }
+  [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
+
+ private:
+  [[nodiscard]] std::uint64_t get_timestamp(TimePoint time) const;
+
+  TimePoint epoch_;  // Just before the connection started, so that no timestamp is 0.
+  TimePoint expires_at_;
+  TimePoint last_sent_at_;
+  std::uint64_t peer_timestamp_us_ = 0;
+  TimePoint peer_timestamp_received_at_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,241 @@
+#include "core/database/database.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/database/index_allocation.h"
+#include "core/model/invariant.h"
+
+namespace pomona {
+namespace {
+
+std::uint64_t compute_record_digest(RouterId router, RecordKind kind, const RecordVersion& version) {
+  const std::array fields{to_integer(router), version.incarnation, version.sequence, version.content_hash};
+  return XXH3_64bits_withSeed(fields.data(), sizeof(fields), static_cast<std::uint64_t>(kind));
+}
+
+}  // namespace
+
+tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind kind, RouterId router,
+                                                                    RecordVersion version,
+                                                                    const std::string& body, UnixTime now) {
+  const std::uint64_t routing_version = graph_.get_routing_version();
+  const std::size_t lost_edge_count = graph_.get_changes().lost_edges.size();
+  const auto origin =
+      kind == RecordKind::kTopology ? apply_topology(router, body) : apply_bandwidth(router, body);
+  if (!origin) {
+    return tl::unexpected(fmt::format("{} record of origin {}: {}", get_enum_name(kind),
+                                      format_hex(to_integer(router)), origin.error()));
+  }
+  // Assigning to the old body would double its capacity whenever a record grows by one byte.
+  Record record{.version = version, .body = body};
+  std::swap(origins_[*origin].records[kind], record);
+  digests_.reset();
+  changed_at_ = now;
+  if (graph_.get_routing_version() != routing_version) {
+    routing_changed_at_ = now;
+    has_unchecked_origins_ = true;
+  }
+  return InstalledRecord{.origin = *origin,
+                         .is_withdrawal = graph_.get_changes().lost_edges.size() > lost_edge_count};
+}
+
+void Database::age_records(TimePoint now, Duration max_age) {
+  if (!has_unchecked_origins_ && oldest_unreachable_since_ > now - max_age) {
+    return;
+  }
+  has_unchecked_origins_ = false;
+  oldest_unreachable_since_ = kNever;
+  std::vector<OriginIndex> aged_origins;
+  for (OriginIndex index = 0; index < origins_.size(); ++index) {
+    Origin& origin = origins_[index];
+    if (!origin.records.topology.is_present() && !origin.records.bandwidth.is_present()) {
+      continue;
+    }
+    origin.unreachable_since = is_reachable(origin.node) ? kNever : std::min(origin.unreachable_since, now);
+    if (origin.unreachable_since <= now - max_age) {
+      aged_origins.push_back(index);
+    } else {
+      oldest_unreachable_since_ = std::min(oldest_unreachable_since_, origin.unreachable_since);
+    }
+  }
+  for (const OriginIndex index : aged_origins) {
+    remove_origin(index);
+  }
+}
+
+OriginIndex Database::find_origin(RouterId router) const {
+  const auto entry = origin_indexes_.find(router);
+  return entry == origin_indexes_.end() ? kNoOrigin : entry->second;
+}
+
+const Record& Database::get_record(RecordKind kind, OriginIndex origin) const {
+  static const Record absent_record;
+  return origin == kNoOrigin ? absent_record : origins_[origin].records[kind];
+}
+
+bool Database::is_reachable(NodeIndex node) {
+  update_reachability();
+  return node < reachable_nodes_.size() && reachable_nodes_[node];
+}
+
+std::size_t Database::get_reachable_count() {
+  update_reachability();
+  return reachable_count_;
+}
+
+const PerKind<std::uint64_t>& Database::get_digests() {
+  if (digests_) {
+    return *digests_;
+  }
+  PerKind<std::uint64_t>& digests = digests_.emplace();
+  for (const Origin& origin : origins_) {
+    for (const RecordKind kind : kRecordKinds) {
+      if (origin.records[kind].is_present() && is_reachable(origin.node)) {
+        digests[kind] += compute_record_digest(origin.router, kind, origin.records[kind].version);
+      }
+    }
+  }
+  return digests;
+}
+
+std::uint64_t Database::get_combined_digest() {
+  return get_digests().topology + get_digests().bandwidth;
+}
+
+DatabaseView Database::make_view() {
+  std::vector<const Origin*> reachable_origins;
+  for (const Origin& origin : origins_) {
+    if (is_reachable(origin.node)) {
+      reachable_origins.push_back(&origin);
+    }
+  }
+  std::ranges::sort(reachable_origins, {},
+                    [this](const Origin* origin) { return graph_.get_router_name(origin->node); });
+
+  DatabaseView view{.digest = get_combined_digest()};
+  view.links.reserve(std::ranges::count_if(graph_.get_edges(), &Edge::is_usable));
+  for (const Origin* origin : reachable_origins) {
+    for (const RecordKind kind : kRecordKinds) {
+      if (const Record& record = origin->records[kind]; record.is_present()) {
+        view.records.push_back({.origin = std::string(graph_.get_router_name(origin->node)),
+                                .kind = kind,
+                                .incarnation = record.version.incarnation,
+                                .sequence = record.version.sequence,
+                                .content_hash = record.version.content_hash});
+      }
+    }
+    add_link_views(*origin, view.links);
+  }
+  return view;
+}
+
+tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router, const std::string& body) {
+  const auto decoded = decoder_.decode_topology(body);
+  if (!decoded) {
+    return tl::unexpected(decoded.error());
+  }
+  const TopologyContent& content = **decoded;
+  if (make_router_id(content.router) != router) {
+    return tl::unexpected(fmt::format("the body belongs to router {}", content.router));
+  }
+  const OriginIndex index = find_or_add_origin(router);
+  Origin& origin = origins_[index];
+  origin.node = graph_.set_router(content.router, content.links, content.is_drained);
+  // The graph must not depend on which of the two records arrived first.
+  if (origin.records.bandwidth.is_present()) {
+    set_usage(origin.node, *decoder_.decode_bandwidth(origin.records.bandwidth.body).value());
+  }
+  return index;
+}
+
+tl::expected<OriginIndex, std::string> Database::apply_bandwidth(RouterId router, const std::string& body) {
+  return decoder_.decode_bandwidth(body).map([&](const BandwidthContent* content) {
+    const OriginIndex index = find_or_add_origin(router);
+    if (origins_[index].node != kNoNode) {
+      set_usage(origins_[index].node, *content);
+    }
+    return index;
+  });
+}
+
+// A bandwidth record for another list of links counts as absent, which means that nothing is reserved.
+void Database::set_usage(NodeIndex node, const BandwidthContent& content) {
+  const std::vector<EdgeIndex>& edges = graph_.get_node(node).out_edges;
+  const bool is_applicable =
+      content.links.size() == edges.size() && content.layout_hash == compute_layout_hash(graph_, node);
+  for (std::size_t index = 0; index < edges.size(); ++index) {
+    graph_.set_bandwidth(edges[index],
+                         make_link_bandwidth(graph_.get_details(edges[index]).reservable_mbps,
+                                             is_applicable ? content.links[index] : LinkUsage{}));
+  }
+}
+
+OriginIndex Database::find_or_add_origin(RouterId router) {
+  const auto [entry, is_new] = origin_indexes_.try_emplace(router);
+  if (is_new) {
+    entry->second = take_index(free_origins_, origins_.size());
+    reset_element(origins_, entry->second, {.router = router});
+    has_unchecked_origins_ = true;
+  }
+  return entry->second;
+}
+
+void Database::remove_origin(OriginIndex index) {
+  const Origin origin = std::exchange(origins_[index], {});
+  if (origin.node != kNoNode) {
+    graph_.remove_router(origin.node);
+  }
+  origin_indexes_.erase(origin.router);
+  free_origins_.push_back(index);
+}
+
+void Database::update_reachability() {
+  if (reachability_version_ == graph_.get_routing_version()) {
+    return;
+  }
+  const NodeIndex own_node = graph_.find_node(own_router_);
+  POMONA_CHECK(own_node != kNoNode, "the database lacks the own topology record");
+  reachability_version_ = graph_.get_routing_version();
+  reachable_nodes_.assign(graph_.get_nodes().size(), false);
+  reachable_nodes_[own_node] = true;
+  std::vector<NodeIndex> queue{own_node};
+  for (std::size_t head = 0; head < queue.size(); ++head) {
+    for (const EdgeIndex index : graph_.get_node(queue[head]).out_edges) {
+      if (const Edge& edge = graph_.get_edge(index); edge.is_usable && !reachable_nodes_[edge.to]) {
+        reachable_nodes_[edge.to] = true;
+        queue.push_back(edge.to);
+      }
+    }
+  }
+  reachable_count_ = queue.size();
+}
+
+// The graph holds only the IDs of groups, so their names come from the record.
+void Database::add_link_views(const Origin& origin, std::vector<DatabaseLinkView>& views) {
+  const TopologyContent& content = *decoder_.decode_topology(origin.records.topology.body).value();
+  for (std::size_t index = 0; index < content.links.size(); ++index) {
+    const EdgeIndex edge = graph_.get_node(origin.node).out_edges[index];
+    if (!graph_.get_edge(edge).is_usable) {
+      continue;
+    }
+    const LinkSettings& settings = content.links[index].settings;
+    views.push_back({.name = settings.name,
+                     .from = content.router,
+                     .to = settings.neighbor,
+                     .metric = settings.metric,
+                     .delay = settings.delay,
+                     .capacity_mbps = settings.capacity_mbps,
+                     .reservable_mbps = settings.reservable_mbps,
+                     .load_mbps = graph_.get_details(edge).load_mbps,
+                     .is_drained = graph_.get_edge(edge).is_drained,
+                     .srlgs = settings.srlgs,
+                     .admin_groups = settings.admin_groups});
+    std::ranges::copy(graph_.get_details(edge).unreserved_mbps, views.back().unreserved_mbps.begin());
+  }
+}
+
+}  // namespace pomona

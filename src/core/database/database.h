@@ -1,0 +1,86 @@
+// The newest record of each kind from each router, and the graph that these records describe.
+//
+// Aging is by reachability, as in RFC 7787 section 4.6: only the records of reachable routers are listed and
+// digested, so the moment at which a router drops the others cannot make databases differ. Reachability and
+// digests are computed on demand; installing a record costs only its own size.
+#pragma once
+
+#include "core/database/graph.h"
+#include "core/database/record.h"
+#include "core/database/record_codec.h"
+
+namespace pomona {
+
+// Local to one router, and dense. An index is reused after its records have aged out.
+using OriginIndex = std::uint32_t;
+inline constexpr OriginIndex kNoOrigin = std::numeric_limits<OriginIndex>::max();
+
+struct Origin {
+  RouterId router{};
+  NodeIndex node = kNoNode;  // Set by the first topology record.
+  TimePoint unreachable_since = kNever;
+  PerKind<Record> records;
+};
+
+struct InstalledRecord {
+  OriginIndex origin = kNoOrigin;
+  bool is_withdrawal = false;  // The record made a link unusable.
+};
+
+class Database {
+ public:
+  explicit Database(RouterId own_router) : own_router_(own_router) {}
+
+  // Replaces the record of `router`. The caller has compared versions. An invalid body changes nothing.
+  tl::expected<InstalledRecord, std::string> install_record(RecordKind kind, RouterId router,
+                                                            RecordVersion version, const std::string& body,
+                                                            UnixTime now);
+  // Drops the records of routers that calls of this function have seen unreachable for `max_age`.
+  void age_records(TimePoint now, Duration max_age);
+
+  [[nodiscard]] OriginIndex find_origin(RouterId router) const;
+  // Includes unused indexes, which have no record.
+  [[nodiscard]] std::span<const Origin> get_origins() const { return origins_; }
+  // Returns a record that is not present if `origin` is kNoOrigin.
+  [[nodiscard]] const Record& get_record(RecordKind kind, OriginIndex origin) const;
+  [[nodiscard]] RouterId get_own_router() const { return own_router_; }
+  [[nodiscard]] const Graph& get_graph() const { return graph_; }
+  GraphChanges take_graph_changes() { return graph_.take_changes(); }
+
+  bool is_reachable(NodeIndex node);
+  std::size_t get_reachable_count();
+  // Each is a sum over the records of one kind from reachable routers.
+  const PerKind<std::uint64_t>& get_digests();
+  std::uint64_t get_combined_digest();
+  DatabaseView make_view();
+
+  [[nodiscard]] UnixTime get_change_time() const { return changed_at_; }
+  [[nodiscard]] UnixTime get_routing_change_time() const { return routing_changed_at_; }
+
+ private:
+  tl::expected<OriginIndex, std::string> apply_topology(RouterId router, const std::string& body);
+  tl::expected<OriginIndex, std::string> apply_bandwidth(RouterId router, const std::string& body);
+  void set_usage(NodeIndex node, const BandwidthContent& content);
+  OriginIndex find_or_add_origin(RouterId router);
+  void remove_origin(OriginIndex index);
+  void update_reachability();
+  void add_link_views(const Origin& origin, std::vector<DatabaseLinkView>& views);
+
+  RouterId own_router_;
+  Graph graph_;
+  RecordDecoder decoder_;
+  std::vector<Origin> origins_;
+  std::vector<OriginIndex> free_origins_;
+  absl::flat_hash_map<RouterId, OriginIndex> origin_indexes_;
+  UnixTime changed_at_;
+  UnixTime routing_changed_at_;
+
+  std::vector<bool> reachable_nodes_;
+  std::size_t reachable_count_ = 0;
+  std::optional<std::uint64_t> reachability_version_;  // The graph's routing version at the last search.
+  std::optional<PerKind<std::uint64_t>> digests_;
+  bool has_unchecked_origins_ = false;  // Reachability may have changed since the last age_records.
+  TimePoint oldest_unreachable_since_ = kNever;
+};
+
+}  // namespace pomona

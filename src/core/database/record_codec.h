@@ -1,0 +1,56 @@
+// The bodies of records, to and from bytes. Decoding validates every field.
+#pragma once
+
+#include <span>
+#include <tl/expected.hpp>
+
+#include "core/database/graph.h"
+#include "core/wire/link_state.pb.h"
+
+namespace pomona {
+
+struct TopologyContent {
+  std::string router;
+  std::vector<AdvertisedLink> links;
+  bool is_drained = false;
+};
+
+// What a bandwidth record says about one link. It lists reserved rather than unreserved bandwidth, because
+// most of these values are 0 and take no space.
+struct LinkUsage {
+  std::array<Mbps, kPriorityCount> reserved_mbps{};  // At exactly that priority.
+  Mbps load_mbps = 0;
+
+  bool operator==(const LinkUsage&) const = default;
+};
+
+struct BandwidthContent {
+  std::uint64_t layout_hash = 0;
+  std::vector<LinkUsage> links;
+};
+
+LinkUsage make_link_usage(Mbps reservable_mbps, const LinkBandwidth& bandwidth);
+LinkBandwidth make_link_bandwidth(Mbps reservable_mbps, const LinkUsage& usage);
+
+std::uint64_t compute_content_hash(std::string_view body);
+// Identifies the links of `node` and their order.
+std::uint64_t compute_layout_hash(const Graph& graph, NodeIndex node);
+
+std::string encode_topology(const TopologyContent& content);
+std::string encode_bandwidth(const BandwidthContent& content);
+
+// Reuses its buffers from record to record. A result is valid until the next call for the same kind.
+class RecordDecoder {
+ public:
+  tl::expected<const TopologyContent*, std::string> decode_topology(const std::string& body);
+  tl::expected<const BandwidthContent*, std::string> decode_bandwidth(const std::string& body);
+
+ private:
+  wire::TopologyRecord topology_message_;
+  wire::BandwidthRecord bandwidth_message_;
+  TopologyContent topology_;
+  BandwidthContent bandwidth_;
+  std::vector<LinkId> link_ids_;
+};
+
+}  // namespace pomona

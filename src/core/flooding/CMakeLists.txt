@@ -1,0 +1,1 @@
+pomona_add_module(flooding DEPENDS database Boost::headers)

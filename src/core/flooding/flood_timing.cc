@@ -1,0 +1,55 @@
+#include "core/flooding/flood_timing.h"
+
+#include <algorithm>
+
+#include "core/model/ticks.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinTopologyGap = 4ms;
+constexpr Duration kMaxWithdrawalGap = 8ms;
+constexpr Duration kMaxTopologyGap = 32ms;
+constexpr int kQuietGapCount = 4;  // After this many gaps without a flush, the gap returns to its minimum.
+
+constexpr int kRoundsPerPacingInterval = 5;
+
+}  // namespace
+
+TimePoint TopologyThrottle::get_next_flush_time(bool has_withdrawal) const {
+  return last_flush_at_ + (has_withdrawal ? std::min(gap_, kMaxWithdrawalGap) : gap_);
+}
+
+void TopologyThrottle::record_flush(TimePoint now) {
+  const bool is_sustained = now < last_flush_at_ + kQuietGapCount * gap_;
+  gap_ = is_sustained ? std::min(2 * gap_, kMaxTopologyGap) : kMinTopologyGap;
+  last_flush_at_ = now;
+}
+
+Duration get_round_interval(const Timers& timers) {
+  return timers.bandwidth_pacing_interval / kRoundsPerPacingInterval;
+}
+
+TimePoint compute_bandwidth_flush_time(Instant now, Duration round_interval, const FloodingTopology& topology,
+                                       FloodingRole role) {
+  const Duration upward_time = round_interval * 2 / 5;
+  const Duration hold_time = round_interval / 20;
+  Duration slot_phase{};
+  if (role == FloodingRole::kParent) {
+    slot_phase = upward_time * (topology.max_depth - topology.own_depth) / std::max(1U, topology.max_depth);
+  } else if (role == FloodingRole::kChild) {
+    // Below the root this is a timeout: the parent sends nothing if only this subtree has changed.
+    slot_phase = topology.own_depth == 0 ? upward_time : 2 * upward_time;
+  }
+  // The tolerance keeps a timer that fires just before its tick on the wall clock in the new round.
+  const Duration tolerance = round_interval / 200;
+  const Duration phase = get_tick_phase(now.wall + tolerance, round_interval) - tolerance;
+  if (role != FloodingRole::kPeer && phase <= slot_phase + tolerance) {
+    return now.monotonic + (slot_phase - phase);
+  }
+  return now.monotonic + hold_time;
+}
+
+}  // namespace pomona

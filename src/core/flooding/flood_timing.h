@@ -1,0 +1,31 @@
+// When queued records leave. A frame costs far more than a record in it, so records wait for one another
+// wherever that delays nothing urgent. See journal/flooding.md for the measurements behind the constants.
+#pragma once
+
+#include "core/flooding/flooding_topology.h"
+
+namespace pomona {
+
+// Spaces the rounds of topology frames. The first after a quiet period leaves at once.
+class TopologyThrottle {
+ public:
+  [[nodiscard]] TimePoint get_next_flush_time(bool has_withdrawal) const;
+  void record_flush(TimePoint now);
+
+ private:
+  TimePoint last_flush_at_ = TimePoint::min();
+  Duration gap_{};
+};
+
+// Bandwidth records are originated only on ticks of this interval.
+Duration get_round_interval(const Timers& timers);
+
+// Returns when to send bandwidth records that became pending at `now` for a neighbor with `role`.
+//
+// A round starts at a tick. Each router sends to its parent one time slot after its children do, and the root
+// then sends everything down in one batch, which each router forwards on arrival. A record that misses its
+// slot follows after a short hold.
+TimePoint compute_bandwidth_flush_time(Instant now, Duration round_interval, const FloodingTopology& topology,
+                                       FloodingRole role);
+
+}  // namespace pomona

@@ -1,0 +1,226 @@
+#include "core/flooding/flooder.h"
+
+#include <algorithm>
+
+#include "core/model/ticks.h"
+
+namespace pomona {
+namespace {
+
+// Both ends keep buffers as large as the largest frame. One record may exceed this by
+// kMaxTopologyRecordBytes.
+constexpr std::ptrdiff_t kFrameBudgetBytes = std::ptrdiff_t{32} * 1024;
+
+// How long bandwidth records wait after a link has failed.
+constexpr Duration kRestorationTime = std::chrono::milliseconds(50);
+
+bool has_due_frame(const FloodingNeighbor& neighbor) {
+  return neighbor.is_writable && (neighbor.is_flush_due.topology || neighbor.is_flush_due.bandwidth);
+}
+
+bool has_bandwidth_work(const FloodingNeighbor& neighbor) {
+  const SendQueue& queue = neighbor.queues.bandwidth;
+  return neighbor.is_writable &&
+         (neighbor.role == FloodingRole::kNone ? queue.has_synchronization() : queue.has_work());
+}
+
+}  // namespace
+
+Flooder::Flooder(const Context& context, Database& database, const RouterSettings& settings)
+    : context_(context), database_(database), synchronizer_(context, database) {
+  reconfigure(settings);
+}
+
+void Flooder::reconfigure(const RouterSettings& settings) {
+  synchronizer_.set_record_max_age(settings.timers.record_max_age);
+  round_interval_ = get_round_interval(settings.timers);
+  policy_ = settings.flooding;
+  flooding_topology_version_.reset();
+}
+
+tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire::FloodingBatch& message) {
+  FloodingNeighbor& neighbor = *synchronizer_.find_neighbor(link);
+  if (message.has_digests()) {
+    neighbor.digest_monitors.topology.record_peer_digest(message.digests().topology());
+    neighbor.digest_monitors.bandwidth.record_peer_digest(message.digests().bandwidth());
+  }
+  tl::expected<void, std::string> result;
+  if (message.has_topology()) {
+    result = synchronizer_.handle_batch(neighbor, RecordKind::kTopology, message.topology());
+  }
+  if (result && message.has_bandwidth()) {
+    result = synchronizer_.handle_batch(neighbor, RecordKind::kBandwidth, message.bandwidth());
+  }
+  return result;
+}
+
+void Flooder::handle_keepalive_tick() {
+  digests_ = database_.get_digests();
+  for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    neighbor.is_digest_due = true;
+    for (const RecordKind kind : kRecordKinds) {
+      if (neighbor.digest_monitors[kind].compare_digests(digests_[kind], context_.now.monotonic)) {
+        synchronizer_.start_summary_exchange(neighbor, kind);
+        ++counters_.summary_exchange_count;
+      }
+    }
+  }
+}
+
+void Flooder::set_writable(LinkId link, bool is_writable) {
+  if (FloodingNeighbor* neighbor = synchronizer_.find_neighbor(link)) {
+    neighbor->is_writable = is_writable;
+  }
+}
+
+void Flooder::run_timers() {
+  const TimePoint now = context_.now.monotonic;
+  const Synchronizer::Activity activity = synchronizer_.take_activity();
+  has_unsent_withdrawal_ |= activity.has_withdrawal;
+  // Pauses are kRestorationTime apart, so a series of failures cannot stop bandwidth records.
+  if (activity.has_withdrawal && now >= bandwidth_resumes_at_ + kRestorationTime) {
+    bandwidth_resumes_at_ = now + kRestorationTime;
+  }
+  schedule_topology();
+  update_flooding_topology();
+  schedule_bandwidth(activity.has_bandwidth_from_parent);
+}
+
+bool Flooder::needs_frame(LinkId link) const {
+  const auto neighbors = synchronizer_.get_neighbors();
+  const auto match = std::ranges::find(neighbors, link, &FloodingNeighbor::link);
+  return match != neighbors.end() && has_due_frame(*match);
+}
+
+bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
+  FloodingNeighbor* neighbor = synchronizer_.find_neighbor(link);
+  if (neighbor == nullptr || !neighbor->is_writable) {
+    return false;
+  }
+  if (std::exchange(neighbor->is_digest_due, false)) {
+    wire::Digests& digests = *frame.mutable_flooding()->mutable_digests();
+    digests.set_topology(digests_.topology);
+    digests.set_bandwidth(digests_.bandwidth);
+  }
+  std::ptrdiff_t remaining_bytes = kFrameBudgetBytes;
+  // Topology records join any frame, whether or not they are due.
+  SendQueue& topology_queue = neighbor->queues.topology;
+  const bool has_topology = topology_queue.has_work();
+  if (has_topology) {
+    if (topology_queue.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
+      topology_queue.start_announcing();
+    }
+    fill_batch(*neighbor, RecordKind::kTopology, *frame.mutable_flooding()->mutable_topology(),
+               remaining_bytes);
+  }
+  const bool has_bandwidth = neighbor->is_flush_due.bandwidth && remaining_bytes > 0;
+  if (has_bandwidth) {
+    if (neighbor->role == FloodingRole::kNone) {
+      neighbor->queues.bandwidth.start_announcing();
+    }
+    fill_batch(*neighbor, RecordKind::kBandwidth, *frame.mutable_flooding()->mutable_bandwidth(),
+               remaining_bytes);
+    neighbor->bandwidth_flush_at = neighbor->is_flush_due.bandwidth ? context_.now.monotonic : kNever;
+  }
+  counters_.frame_count += has_topology || has_bandwidth ? 1 : 0;
+  return has_topology || has_bandwidth;
+}
+
+TimePoint Flooder::get_next_deadline() const {
+  TimePoint deadline = kNever;
+  for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    if (has_due_frame(neighbor)) {
+      return context_.now.monotonic;
+    }
+    deadline = std::min(deadline, std::max(neighbor.bandwidth_flush_at, bandwidth_resumes_at_));
+  }
+  if (has_topology_work()) {
+    deadline = std::min(deadline, topology_throttle_.get_next_flush_time(has_unsent_withdrawal_));
+  }
+  if (flooding_topology_update_at_ != kNever && has_pending_bandwidth()) {
+    deadline = std::min(deadline, flooding_topology_update_at_);
+  }
+  return deadline;
+}
+
+// One timer serves all links, so that their frames share a wake-up.
+void Flooder::schedule_topology() {
+  const TimePoint now = context_.now.monotonic;
+  const bool has_work = has_topology_work();
+  const bool is_due = has_work && now >= topology_throttle_.get_next_flush_time(has_unsent_withdrawal_);
+  if (is_due) {
+    topology_throttle_.record_flush(now);
+  }
+  has_unsent_withdrawal_ &= has_work && !is_due;
+  for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    neighbor.is_flush_due.topology =
+        (neighbor.is_flush_due.topology || is_due) && neighbor.queues.topology.has_work();
+  }
+}
+
+void Flooder::schedule_bandwidth(bool has_records_from_parent) {
+  const TimePoint now = context_.now.monotonic;
+  for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    TimePoint& flush_at = neighbor.bandwidth_flush_at;
+    if (!has_bandwidth_work(neighbor)) {
+      flush_at = kNever;
+    } else if (neighbor.queues.bandwidth.has_synchronization() ||
+               (has_records_from_parent && neighbor.role == FloodingRole::kChild)) {
+      flush_at = now;
+    } else if (flush_at == kNever) {
+      flush_at =
+          compute_bandwidth_flush_time(context_.now, round_interval_, flooding_topology_, neighbor.role);
+    }
+    neighbor.is_flush_due.bandwidth = std::max(flush_at, bandwidth_resumes_at_) <= now;
+  }
+}
+
+// The search covers the whole graph, so it runs at most once in a round, after restoration, and only when
+// there is a record to send. Until then the old roles apply, and what they do not carry stays queued.
+void Flooder::update_flooding_topology() {
+  const Graph& graph = database_.get_graph();
+  if (flooding_topology_version_ == graph.get_routing_version()) {
+    return;
+  }
+  const Instant now = context_.now;
+  if (flooding_topology_update_at_ == kNever) {
+    flooding_topology_update_at_ =
+        get_next_tick({now.monotonic + kRestorationTime, now.wall + kRestorationTime}, round_interval_);
+  }
+  if (now.monotonic < flooding_topology_update_at_ || !has_pending_bandwidth()) {
+    return;
+  }
+  flooding_topology_ = compute_flooding_topology(graph, graph.find_node(database_.get_own_router()), policy_);
+  flooding_topology_version_ = graph.get_routing_version();
+  flooding_topology_update_at_ = kNever;
+  for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    const FloodingRole old_role = std::exchange(neighbor.role, flooding_topology_.get_role(neighbor.link));
+    // The neighbor has received most of this link's backlog on other links.
+    if (old_role == FloodingRole::kNone && neighbor.role != FloodingRole::kNone &&
+        neighbor.queues.bandwidth.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
+      neighbor.queues.bandwidth.start_announcing();
+    }
+  }
+}
+
+bool Flooder::has_topology_work() const {
+  return std::ranges::any_of(synchronizer_.get_neighbors(), [](const FloodingNeighbor& neighbor) {
+    return neighbor.is_writable && neighbor.queues.topology.has_work();
+  });
+}
+
+bool Flooder::has_pending_bandwidth() const {
+  return std::ranges::any_of(synchronizer_.get_neighbors(), [](const FloodingNeighbor& neighbor) {
+    return neighbor.queues.bandwidth.get_pending_count() != 0;
+  });
+}
+
+void Flooder::fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
+                         std::ptrdiff_t& remaining_bytes) {
+  neighbor.queues[kind].fill_batch(database_, kind, batch, remaining_bytes);
+  neighbor.is_flush_due[kind] = neighbor.queues[kind].has_work();
+  counters_.copy_counts[kind] += batch.bodies_size();
+  counters_.announcement_count += batch.content_hashes_size();
+}
+
+}  // namespace pomona

@@ -1,0 +1,67 @@
+// Decides when each neighbor's queues are sent, and builds the flooding part of frames.
+//
+// Topology records travel on every link, because a tree breaks exactly when they matter. Bandwidth records
+// travel in rounds on the flooding topology, and pause after a failure while restoration needs the CPU.
+#pragma once
+
+#include "core/flooding/flood_timing.h"
+#include "core/flooding/synchronizer.h"
+#include "core/wire/frame.pb.h"
+
+namespace pomona {
+
+struct FloodingCounters {
+  std::uint64_t frame_count = 0;  // Frames with records, announcements or requests.
+  PerKind<std::uint64_t> copy_counts;
+  std::uint64_t announcement_count = 0;
+  std::uint64_t summary_exchange_count = 0;
+};
+
+class Flooder {
+ public:
+  Flooder(const Context& context, Database& database, const RouterSettings& settings);
+  void reconfigure(const RouterSettings& settings);
+
+  [[nodiscard]] Synchronizer& get_synchronizer() { return synchronizer_; }
+  [[nodiscard]] const FloodingCounters& get_counters() const { return counters_; }
+
+  // The adjacency of `link` is up. After an error the caller ends it.
+  tl::expected<void, std::string> handle_message(LinkId link, const wire::FloodingBatch& message);
+  // Compares the neighbors' digests with the own ones, which each link's next frame then carries.
+  void handle_keepalive_tick();
+  void set_writable(LinkId link, bool is_writable);
+
+  void run_timers();
+  [[nodiscard]] bool needs_frame(LinkId link) const;
+  // Returns whether it added more than digests.
+  bool fill_frame(LinkId link, wire::Frame& frame);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  void schedule_topology();
+  void schedule_bandwidth(bool has_records_from_parent);
+  void update_flooding_topology();
+  [[nodiscard]] bool has_topology_work() const;
+  [[nodiscard]] bool has_pending_bandwidth() const;
+  void fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
+                  std::ptrdiff_t& remaining_bytes);
+
+  const Context& context_;
+  Database& database_;
+  Synchronizer synchronizer_;
+  FloodingPolicy policy_{};
+  Duration round_interval_{};
+
+  TopologyThrottle topology_throttle_;
+  bool has_unsent_withdrawal_ = false;
+  TimePoint bandwidth_resumes_at_ = TimePoint::min();
+
+  FloodingTopology flooding_topology_;
+  std::optional<std::uint64_t> flooding_topology_version_;  // The graph's routing version that it describes.
+  TimePoint flooding_topology_update_at_ = kNever;
+
+  PerKind<std::uint64_t> digests_;  // As of the last keepalive tick.
+  FloodingCounters counters_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,64 @@
+#include "core/flooding/send_queue.h"
+
+#include <utility>
+
+namespace pomona {
+namespace {
+
+constexpr std::ptrdiff_t kMaxHeaderBytes = 34;
+
+void add_header(wire::RecordHeaders& headers, RouterId router, const RecordVersion& version) {
+  headers.add_origins(to_integer(router));
+  headers.add_incarnations(version.incarnation);
+  headers.add_sequences(version.sequence);
+}
+
+}  // namespace
+
+void SendQueue::remove_record(OriginIndex origin) {
+  pending_.erase(origin);
+  required_.erase(origin);
+  is_announcing_ &= !pending_.empty();
+}
+
+bool SendQueue::has_synchronization() const {
+  return !required_.empty() || !requests_.empty() || requests_summary_ || is_announcing_;
+}
+
+void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::RecordBatch& batch,
+                           std::ptrdiff_t& remaining_bytes) {
+  const auto add_record = [&](OriginIndex index, bool has_body) {
+    const Origin& origin = database.get_origins()[index];
+    const Record& record = origin.records[kind];
+    pending_.erase(index);
+    if (!record.is_present()) {
+      return true;  // The record aged out while it was queued.
+    }
+    if (has_body) {
+      add_header(*batch.mutable_records(), origin.router, record.version);
+      batch.add_bodies(record.body);
+      remaining_bytes -= std::ssize(record.body);
+    } else {
+      add_header(*batch.mutable_announcements(), origin.router, record.version);
+      batch.add_content_hashes(record.version.content_hash);
+    }
+    remaining_bytes -= kMaxHeaderBytes;
+    return remaining_bytes > 0;
+  };
+
+  batch.set_requests_summary(std::exchange(requests_summary_, false));
+  for (; !requests_.empty() && remaining_bytes > 0; requests_.pop_back()) {
+    batch.add_requested_origins(to_integer(requests_.back()));
+    remaining_bytes -= sizeof(RouterId);
+  }
+  requests_.shrink_to_fit();
+  if (remaining_bytes > 0) {
+    required_.drain([&](OriginIndex index) { return add_record(index, true); });
+  }
+  if (remaining_bytes > 0) {
+    pending_.drain([&](OriginIndex index) { return add_record(index, !is_announcing_); });
+  }
+  is_announcing_ &= !pending_.empty();
+}
+
+}  // namespace pomona

@@ -1,0 +1,45 @@
+// What one neighbor is still to be told about the records of one kind.
+//
+// It holds origins, not messages, and a frame takes each record as it is at that moment. So a newer version
+// replaces an unsent one, and the queue of a stalled neighbor never exceeds a few bits for each router.
+#pragma once
+
+#include "core/flooding/origin_set.h"
+
+namespace pomona {
+
+class SendQueue {
+ public:
+  // With more pending records than this, announcing their versions first saves more than its round trip
+  // costs.
+  static constexpr std::size_t kMaxUnannouncedCount = 16;
+
+  // The neighbor is not known to have the record.
+  void add_pending(OriginIndex origin) { pending_.insert(origin); }
+  // The neighbor lacks the record, or must not wait for the round trip of an announcement.
+  void add_required(OriginIndex origin) { required_.insert(origin); }
+  // The neighbor has the current version.
+  void remove_record(OriginIndex origin);
+  void add_request(RouterId router) { requests_.push_back(router); }
+  void request_summary() { requests_summary_ = true; }
+  // Announces the pending records instead of sending their bodies, until none is left.
+  void start_announcing() { is_announcing_ = !pending_.empty(); }
+
+  [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
+  // Whether there is anything to send besides pending records that have no announcement in progress.
+  [[nodiscard]] bool has_synchronization() const;
+  [[nodiscard]] bool has_work() const { return !pending_.empty() || has_synchronization(); }
+
+  // Adds entries to `batch` until `remaining_bytes`, which it reduces, is no longer positive.
+  void fill_batch(const Database& database, RecordKind kind, wire::RecordBatch& batch,
+                  std::ptrdiff_t& remaining_bytes);
+
+ private:
+  OriginSet pending_;
+  OriginSet required_;
+  std::vector<RouterId> requests_;
+  bool requests_summary_ = false;
+  bool is_announcing_ = false;
+};
+
+}  // namespace pomona

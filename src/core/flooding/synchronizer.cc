@@ -1,0 +1,171 @@
+#include "core/flooding/synchronizer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+bool are_valid_headers(const wire::RecordHeaders& headers, int expected_count) {
+  return headers.origins_size() == expected_count && headers.incarnations_size() == expected_count &&
+         headers.sequences_size() == expected_count && std::ranges::count(headers.incarnations(), 0) == 0;
+}
+
+RecordVersion get_version(const wire::RecordHeaders& headers, int index, std::uint64_t content_hash) {
+  return {.incarnation = headers.incarnations(index),
+          .sequence = headers.sequences(index),
+          .content_hash = content_hash};
+}
+
+}  // namespace
+
+void Synchronizer::add_neighbor(LinkId link) {
+  neighbors_.push_back({.link = link});
+  for (const RecordKind kind : kRecordKinds) {
+    announce_database(neighbors_.back(), kind);
+  }
+}
+
+void Synchronizer::remove_neighbor(LinkId link) {
+  std::erase_if(neighbors_, [link](const FloodingNeighbor& neighbor) { return neighbor.link == link; });
+  for (const RecordKind kind : kRecordKinds) {
+    const std::size_t request_count = requests_[kind].size();
+    absl::erase_if(requests_[kind], [link](const auto& entry) { return entry.second.link == link; });
+    if (requests_[kind].size() == request_count) {
+      continue;
+    }
+    // Other neighbors may have announced the same records, and would not do so again.
+    for (FloodingNeighbor& neighbor : neighbors_) {
+      neighbor.queues[kind].request_summary();
+    }
+  }
+}
+
+FloodingNeighbor* Synchronizer::find_neighbor(LinkId link) {
+  const auto match = std::ranges::find(neighbors_, link, &FloodingNeighbor::link);
+  return match == neighbors_.end() ? nullptr : &*match;
+}
+
+void Synchronizer::flood_record(RecordKind kind, InstalledRecord record) {
+  activity_.has_withdrawal |= record.is_withdrawal;
+  for (FloodingNeighbor& neighbor : neighbors_) {
+    if (record.is_withdrawal) {
+      neighbor.queues[kind].add_required(record.origin);
+    } else {
+      neighbor.queues[kind].add_pending(record.origin);
+    }
+  }
+}
+
+tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& neighbor, RecordKind kind,
+                                                           const wire::RecordBatch& batch) {
+  if (!are_valid_headers(batch.records(), batch.bodies_size()) ||
+      !are_valid_headers(batch.announcements(), batch.content_hashes_size())) {
+    return tl::unexpected(
+        fmt::format("a {} batch has arrays of different lengths, or incarnation 0", get_enum_name(kind)));
+  }
+  if (batch.requests_summary()) {
+    announce_database(neighbor, kind);
+  }
+  for (const std::uint64_t router : batch.requested_origins()) {
+    if (const OriginIndex origin = database_.find_origin(RouterId{router}); origin != kNoOrigin) {
+      neighbor.queues[kind].add_required(origin);
+    }
+  }
+  for (int index = 0; index < batch.bodies_size(); ++index) {
+    const std::string& body = batch.bodies(index);
+    const RecordVersion version = get_version(batch.records(), index, compute_content_hash(body));
+    if (auto result = handle_record(neighbor, kind, RouterId{batch.records().origins(index)}, version, body);
+        !result) {
+      return result;
+    }
+  }
+  for (int index = 0; index < batch.content_hashes_size(); ++index) {
+    handle_announcement(neighbor, kind, RouterId{batch.announcements().origins(index)},
+                        get_version(batch.announcements(), index, batch.content_hashes(index)));
+  }
+  return {};
+}
+
+void Synchronizer::start_summary_exchange(FloodingNeighbor& neighbor, RecordKind kind) {
+  // A request for a record that has since aged out is never answered, and must not suppress a new one.
+  requests_[kind].clear();
+  announce_database(neighbor, kind);
+  neighbor.queues[kind].request_summary();
+}
+
+std::optional<RecordVersion> Synchronizer::take_conflicting_version(RecordKind kind) {
+  return std::exchange(conflicting_versions_[kind], std::nullopt);
+}
+
+// Follows RFC 2328 section 13, steps 5, 7 and 8, and section 13.4.
+tl::expected<void, std::string> Synchronizer::handle_record(FloodingNeighbor& neighbor, RecordKind kind,
+                                                            RouterId router, RecordVersion version,
+                                                            const std::string& body) {
+  const OriginIndex origin = database_.find_origin(router);
+  const RecordVersion known_version = database_.get_record(kind, origin).version;
+  if (version < known_version) {
+    neighbor.queues[kind].add_required(origin);
+  } else if (version == known_version) {
+    neighbor.queues[kind].remove_record(origin);
+  } else if (router == database_.get_own_router()) {
+    conflicting_versions_[kind] = std::max(conflicting_versions_[kind], std::optional(version));
+  } else {
+    const auto installed = database_.install_record(kind, router, version, body, context_.now.wall);
+    if (!installed) {
+      return tl::unexpected(installed.error());
+    }
+    flood_record(kind, *installed);
+    neighbor.queues[kind].remove_record(installed->origin);
+    activity_.has_bandwidth_from_parent |=
+        kind == RecordKind::kBandwidth && neighbor.role == FloodingRole::kParent;
+  }
+  complete_request(kind, router, version);
+  return {};
+}
+
+// An older announcement needs no answer: by the invariant, the newer version is queued or on its way.
+void Synchronizer::handle_announcement(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
+                                       RecordVersion version) {
+  const OriginIndex origin = database_.find_origin(router);
+  const RecordVersion known_version = database_.get_record(kind, origin).version;
+  if (version < known_version) {
+    return;
+  }
+  neighbor.queues[kind].remove_record(origin);
+  if (version == known_version) {
+    return;
+  }
+  if (Request& request = requests_[kind][router]; request.version < version) {
+    request = {.version = version, .link = neighbor.link};
+    neighbor.queues[kind].add_request(router);
+  }
+}
+
+void Synchronizer::complete_request(RecordKind kind, RouterId router, RecordVersion version) {
+  auto& requests = requests_[kind];
+  if (const auto entry = requests.find(router); entry != requests.end() && entry->second.version <= version) {
+    requests.erase(entry);
+    if (requests.empty()) {
+      requests.rehash(0);  // Frees the table, which a synchronization grows to the size of the network.
+    }
+  }
+}
+
+void Synchronizer::announce_database(FloodingNeighbor& neighbor, RecordKind kind) {
+  // A record that is about to age out is left out. The neighbor would start its age from 0, and could later
+  // hand it back.
+  const TimePoint oldest_announced = context_.now.monotonic - record_max_age_ / 2;
+  const std::span<const Origin> origins = database_.get_origins();
+  for (OriginIndex index = 0; index < origins.size(); ++index) {
+    const Origin& origin = origins[index];
+    if (origin.records[kind].is_present() &&
+        (origin.unreachable_since > oldest_announced || database_.is_reachable(origin.node))) {
+      neighbor.queues[kind].add_pending(index);
+    }
+  }
+  neighbor.queues[kind].start_announcing();
+}
+
+}  // namespace pomona

@@ -1,0 +1,67 @@
+// Tracks which records each neighbor may lack, and applies what neighbors send. It has no timers: Flooder
+// decides when the queues are sent.
+//
+// Invariant: for each neighbor and record, the neighbor has sent or announced this version, or the version
+// has been sent or announced to it, or the record is in its queue. Streams are reliable, so nothing is
+// acknowledged.
+#pragma once
+
+#include "core/flooding/neighbor.h"
+#include "core/model/context.h"
+
+namespace pomona {
+
+class Synchronizer {
+ public:
+  // What installed records ask of the schedule.
+  struct Activity {
+    bool has_withdrawal = false;
+    bool has_bandwidth_from_parent = false;
+  };
+
+  Synchronizer(const Context& context, Database& database) : context_(context), database_(database) {}
+  void set_record_max_age(Duration max_age) { record_max_age_ = max_age; }
+
+  // Starts by announcing the whole database to the neighbor.
+  void add_neighbor(LinkId link);
+  void remove_neighbor(LinkId link);
+  // Returns nullptr unless the adjacency of `link` is up.
+  [[nodiscard]] FloodingNeighbor* find_neighbor(LinkId link);
+  [[nodiscard]] std::span<FloodingNeighbor> get_neighbors() { return neighbors_; }
+  [[nodiscard]] std::span<const FloodingNeighbor> get_neighbors() const { return neighbors_; }
+
+  // Queues a record that is in the database for every neighbor.
+  void flood_record(RecordKind kind, InstalledRecord record);
+  tl::expected<void, std::string> handle_batch(FloodingNeighbor& neighbor, RecordKind kind,
+                                               const wire::RecordBatch& batch);
+  void start_summary_exchange(FloodingNeighbor& neighbor, RecordKind kind);
+
+  Activity take_activity() { return std::exchange(activity_, {}); }
+  // Returns the newest version received of an own record that is newer than the database's. Such a record is
+  // not installed: the router must originate one that replaces it.
+  std::optional<RecordVersion> take_conflicting_version(RecordKind kind);
+
+ private:
+  struct Request {
+    RecordVersion version;
+    LinkId link{};
+  };
+
+  tl::expected<void, std::string> handle_record(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
+                                                RecordVersion version, const std::string& body);
+  void handle_announcement(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
+                           RecordVersion version);
+  void complete_request(RecordKind kind, RouterId router, RecordVersion version);
+  void announce_database(FloodingNeighbor& neighbor, RecordKind kind);
+
+  const Context& context_;
+  Database& database_;
+  Duration record_max_age_{};
+  std::vector<FloodingNeighbor> neighbors_;
+  // Unanswered requests. A record that several neighbors announce is requested from only one.
+  PerKind<absl::flat_hash_map<RouterId, Request>> requests_;
+  PerKind<std::optional<RecordVersion>> conflicting_versions_;
+  Activity activity_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,220 @@
+#include "core/link_state/link_state.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/database/routes.h"
+#include "core/flooding/flooder.h"
+#include "core/link_state/originator.h"
+#include "core/model/invariant.h"
+
+namespace pomona {
+
+struct LinkState::Modules {
+  Modules(Context& router_context, const RouterSettings& settings, const StoredState& stored_state,
+          LocalLinkSource source)
+      : context(router_context),
+        adjacencies(context, settings),
+        database(make_router_id(settings.name)),
+        flooder(context, database, settings),
+        originator(context, stored_state, std::move(source), adjacencies, database,
+                   flooder.get_synchronizer()),
+        record_max_age(settings.timers.record_max_age) {
+    originator.reconfigure(settings);
+    own_node = database.get_graph().find_node(database.get_own_router());
+  }
+
+  // Runs after every call that may change an adjacency.
+  void apply_adjacency_changes() {
+    for (const AdjacencyChange change : adjacencies.take_changes()) {
+      if (change.is_up) {
+        flooder.get_synchronizer().add_neighbor(change.link);
+        flooder.set_writable(change.link, adjacencies.find_adjacency(change.link)->is_writable());
+      } else {
+        flooder.get_synchronizer().remove_neighbor(change.link);
+      }
+      originator.handle_adjacency_change(change);
+      adjacency_changes.push_back(change);
+    }
+  }
+
+  Context& context;
+  AdjacencyTable adjacencies;
+  Database database;
+  Flooder flooder;
+  Originator originator;
+  Duration record_max_age;
+  NodeIndex own_node = kNoNode;
+  std::vector<AdjacencyChange> adjacency_changes;
+  std::uint64_t keepalive_count = 0;
+};
+
+LinkState::LinkState(Context& context, const RouterSettings& settings, const StoredState& stored_state,
+                     LocalLinkSource source)
+    : modules_(std::make_unique<Modules>(context, settings, stored_state, std::move(source))) {}
+
+LinkState::~LinkState() = default;
+
+void LinkState::reconfigure(const RouterSettings& settings) {
+  POMONA_CHECK(make_router_id(settings.name) == modules_->database.get_own_router(),
+               "a running router cannot take the name {}", settings.name);
+  modules_->record_max_age = settings.timers.record_max_age;
+  modules_->adjacencies.reconfigure(settings);
+  modules_->flooder.reconfigure(settings);
+  modules_->originator.reconfigure(settings);
+  modules_->apply_adjacency_changes();
+}
+
+void LinkState::set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links) {
+  modules_->originator.set_drain_state(is_router_drained, drained_links);
+}
+
+void LinkState::handle_bandwidth_changed() {
+  modules_->originator.handle_bandwidth_changed();
+}
+
+void LinkState::expire_leases() {
+  modules_->adjacencies.expire_leases();
+  modules_->apply_adjacency_changes();
+}
+
+void LinkState::handle_connected(LinkId link) {
+  modules_->adjacencies.handle_connected(link);
+  modules_->apply_adjacency_changes();
+}
+
+void LinkState::handle_closed(LinkId link, std::string_view cause) {
+  modules_->adjacencies.handle_closed(link, cause);
+  modules_->apply_adjacency_changes();
+}
+
+void LinkState::close_link(LinkId link, std::string_view cause) {
+  modules_->adjacencies.handle_protocol_error(link, cause);
+  modules_->apply_adjacency_changes();
+}
+
+bool LinkState::handle_frame(LinkId link, const wire::Frame& frame) {
+  const bool is_up = modules_->adjacencies.handle_frame(link, frame);
+  modules_->apply_adjacency_changes();
+  if (!is_up || !frame.has_flooding()) {
+    return is_up;
+  }
+  const auto result = modules_->flooder.handle_message(link, frame.flooding());
+  if (!result) {
+    close_link(link, result.error());
+  }
+  return result.has_value();
+}
+
+std::vector<AdjacencyChange> LinkState::take_adjacency_changes() {
+  return std::exchange(modules_->adjacency_changes, {});
+}
+
+bool LinkState::is_adjacency_up(LinkId link) const {
+  return get_adjacency_id(link) != 0;
+}
+
+std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
+  return modules_->adjacencies.get_adjacency_id(link);
+}
+
+void LinkState::run_timers() {
+  if (modules_->adjacencies.run_timers()) {
+    modules_->database.age_records(modules_->context.now.monotonic, modules_->record_max_age);
+    modules_->flooder.handle_keepalive_tick();
+  }
+  for (const RecordKind kind : kRecordKinds) {
+    if (const auto version = modules_->flooder.get_synchronizer().take_conflicting_version(kind)) {
+      modules_->originator.handle_conflicting_version(kind, *version);
+    }
+  }
+  modules_->originator.run_timers();
+  modules_->flooder.run_timers();
+}
+
+void LinkState::set_writable(LinkId link, bool is_writable) {
+  if (Adjacency* adjacency = modules_->adjacencies.find_adjacency(link)) {
+    adjacency->set_writable(is_writable);
+    modules_->flooder.set_writable(link, is_writable);
+  }
+}
+
+bool LinkState::is_writable(LinkId link) const {
+  const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
+  return adjacency != nullptr && adjacency->is_writable();
+}
+
+bool LinkState::needs_frame(LinkId link) const {
+  const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
+  return adjacency != nullptr &&
+         (adjacency->needs_frame(modules_->context.now.monotonic) || modules_->flooder.needs_frame(link));
+}
+
+bool LinkState::fill_frame(LinkId link, wire::Frame& frame) {
+  const TimePoint now = modules_->context.now.monotonic;
+  Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
+  POMONA_CHECK(adjacency != nullptr && adjacency->is_connected(), "link {:x} has no connection",
+               to_integer(link));
+  const bool is_due = adjacency->needs_frame(now);
+  const bool is_lease_only = adjacency->fill_frame(frame, now);
+  const bool is_keepalive = !modules_->flooder.fill_frame(link, frame) && is_lease_only;
+  modules_->keepalive_count += is_keepalive && is_due ? 1 : 0;
+  return is_keepalive;
+}
+
+TimePoint LinkState::get_next_deadline() const {
+  return std::min({modules_->adjacencies.get_next_deadline(), modules_->originator.get_next_deadline(),
+                   modules_->flooder.get_next_deadline()});
+}
+
+const Graph& LinkState::get_graph() const {
+  return modules_->database.get_graph();
+}
+
+NodeIndex LinkState::get_own_node() const {
+  return modules_->own_node;
+}
+
+bool LinkState::is_reachable(NodeIndex node) {
+  return modules_->database.is_reachable(node);
+}
+
+GraphChanges LinkState::take_graph_changes() {
+  return modules_->database.take_graph_changes();
+}
+
+DatabaseView LinkState::get_database() {
+  return modules_->database.make_view();
+}
+
+std::vector<RouteView> LinkState::get_routes() const {
+  return compute_routes(get_graph(), get_own_node());
+}
+
+void LinkState::fill_status(StatusView& status) {
+  Database& database = modules_->database;
+  status.database_digest = database.get_combined_digest();
+  status.topology_digest = database.get_digests().topology;
+  status.routes_changed = database.get_routing_change_time();
+  status.database_changed = database.get_change_time();
+  status.link_count = modules_->adjacencies.get_link_count();
+  status.up_link_count = modules_->adjacencies.get_up_link_count();
+  status.reachable_router_count = database.get_reachable_count();
+  status.has_unadvertised_changes = modules_->originator.has_unadvertised_changes();
+
+  const FloodingCounters& flooding = modules_->flooder.get_counters();
+  status.counters.merge(Counters{
+      {"adjacency_losses", modules_->adjacencies.get_loss_count()},
+      {"keepalives_sent", modules_->keepalive_count},
+      {"records_originated", modules_->originator.get_record_count()},
+      {"version_jumps", modules_->originator.get_jump_count()},
+      {"flood_frames", flooding.frame_count},
+      {"record_copies", flooding.copy_counts.topology + flooding.copy_counts.bandwidth},
+      {"topology_copies", flooding.copy_counts.topology},
+      {"bandwidth_copies", flooding.copy_counts.bandwidth},
+      {"record_announcements", flooding.announcement_count},
+      {"summary_exchanges", flooding.summary_exchange_count},
+  });
+}
+
+}  // namespace pomona

@@ -1,0 +1,194 @@
+#include "core/link_state/originator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/flooding/flood_timing.h"
+#include "core/model/invariant.h"
+#include "core/model/ticks.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+// While some links are still down, a link that comes up waits for them. The first delay covers one reconnect
+// interval; it doubles while links keep coming up, as in a slow cold start.
+constexpr Duration kMinLinkUpDelay = 250ms;
+constexpr Duration kMaxLinkUpDelay = 1s;
+constexpr Duration kLinkUpQuietInterval = 3s;
+
+// Percentages of the reservable bandwidth. The distance between them keeps a link that hovers around one
+// threshold from originating in every round.
+constexpr Mbps kNearlyFullPercent = 5;
+constexpr Mbps kSpareRoomPercent = 25;
+constexpr Mbps kLoadStepPercent = 20;
+
+// Returns whether head-ends that still see `advertised` would choose paths badly.
+bool is_urgent_change(const EdgeDetails& advertised, const LocalLinkState& current) {
+  const auto [min_free_mbps, max_free_mbps] = std::minmax<Mbps>(
+      {advertised.unreserved_mbps[kLowestPriority], current.unreserved_mbps[kLowestPriority]});
+  const Mbps load_step_mbps = std::abs(current.load_mbps - advertised.load_mbps);
+  return (100 * min_free_mbps < kNearlyFullPercent * current.reservable_mbps &&
+          100 * max_free_mbps > kSpareRoomPercent * current.reservable_mbps) ||
+         100 * load_step_mbps > kLoadStepPercent * advertised.capacity_mbps;
+}
+
+}  // namespace
+
+Originator::Originator(Context& context, const StoredState& stored_state, LocalLinkSource source,
+                       const AdjacencyTable& adjacencies, Database& database, Synchronizer& synchronizer)
+    : context_(context),
+      source_(std::move(source)),
+      adjacencies_(adjacencies),
+      database_(database),
+      synchronizer_(synchronizer),
+      versions_(context, stored_state) {}
+
+void Originator::reconfigure(const RouterSettings& settings) {
+  timers_ = settings.timers;
+  topology_.router = settings.name;
+  topology_.links.clear();
+  for (const LinkSettings& link : settings.links) {
+    topology_.links.push_back({.settings = link});
+  }
+  update_topology();
+  update_bandwidth();
+}
+
+void Originator::set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links) {
+  if (is_router_drained != topology_.is_drained || drained_links != drained_links_) {
+    topology_.is_drained = is_router_drained;
+    drained_links_ = drained_links;
+    update_topology();
+  }
+}
+
+void Originator::handle_adjacency_change(AdjacencyChange change) {
+  if (change.is_up) {
+    schedule_link_up();
+  } else {
+    update_topology();
+  }
+}
+
+void Originator::handle_conflicting_version(RecordKind kind, const RecordVersion& version) {
+  replace_at_[kind] = std::min(replace_at_[kind], versions_.advance_past(version));
+}
+
+void Originator::run_timers() {
+  const TimePoint now = context_.now.monotonic;
+  if (now >= link_up_due_at_ || is_replacement_due(RecordKind::kTopology)) {
+    update_topology();
+  }
+  if (now >= bandwidth_due_at_ || is_replacement_due(RecordKind::kBandwidth)) {
+    update_bandwidth();
+  } else if (now >= bandwidth_check_at_) {
+    check_bandwidth();
+  }
+  if (has_unchecked_bandwidth_ && bandwidth_check_at_ == kNever) {
+    bandwidth_check_at_ = get_next_tick(context_.now, get_round_interval(timers_));
+    bandwidth_due_at_ =
+        std::min(bandwidth_due_at_, get_next_tick(context_.now, timers_.bandwidth_pacing_interval));
+  }
+}
+
+TimePoint Originator::get_next_deadline() const {
+  return std::min(
+      {link_up_due_at_, bandwidth_check_at_, bandwidth_due_at_, replace_at_.topology, replace_at_.bandwidth});
+}
+
+bool Originator::has_unadvertised_changes() const {
+  return has_unchecked_bandwidth_ || get_next_deadline() != kNever;
+}
+
+void Originator::schedule_link_up() {
+  const TimePoint now = context_.now.monotonic;
+  const bool was_quiet = now >= std::exchange(last_link_up_at_, now) + kLinkUpQuietInterval;
+  if (link_up_due_at_ == kNever) {
+    link_up_delay_ = was_quiet ? kMinLinkUpDelay : std::min(2 * link_up_delay_, kMaxLinkUpDelay);
+    link_up_due_at_ = now + link_up_delay_;
+  }
+  if (adjacencies_.get_up_link_count() == adjacencies_.get_link_count()) {
+    link_up_due_at_ = now;
+  }
+}
+
+void Originator::check_bandwidth() {
+  has_unchecked_bandwidth_ = false;
+  bandwidth_check_at_ = kNever;
+  if (has_urgent_bandwidth_change()) {
+    update_bandwidth();
+  }
+}
+
+bool Originator::has_urgent_bandwidth_change() const {
+  const Graph& graph = database_.get_graph();
+  return std::ranges::any_of(graph.get_node(get_own_node()).out_edges, [&](EdgeIndex edge) {
+    const EdgeDetails& advertised = graph.get_details(edge);
+    const LocalLinkState current = source_(advertised.link);
+    return current.reservable_mbps != advertised.reservable_mbps ||
+           (graph.get_edge(edge).is_usable && is_urgent_change(advertised, current));
+  });
+}
+
+void Originator::update_topology() {
+  link_up_due_at_ = kNever;
+  for (AdvertisedLink& link : topology_.links) {
+    const LinkId id = make_link_id(link.settings.name);
+    link.settings.reservable_mbps = source_(id).reservable_mbps;
+    link.adjacency_id = adjacencies_.get_adjacency_id(id);
+    link.is_drained = drained_links_.contains(id);
+  }
+  const std::string body = encode_topology(topology_);
+  if (body != get_own_record(RecordKind::kTopology).body || is_replacement_due(RecordKind::kTopology)) {
+    originate_record(RecordKind::kTopology, body);
+  }
+}
+
+void Originator::update_bandwidth() {
+  has_unchecked_bandwidth_ = false;
+  bandwidth_check_at_ = bandwidth_due_at_ = kNever;
+  BandwidthContent content{.layout_hash = compute_layout_hash(database_.get_graph(), get_own_node())};
+  bool has_new_reservable = false;
+  for (const AdvertisedLink& link : topology_.links) {
+    const LocalLinkState state = source_(make_link_id(link.settings.name));
+    content.links.push_back(make_link_usage(state.reservable_mbps, {state.unreserved_mbps, state.load_mbps}));
+    has_new_reservable |= state.reservable_mbps != link.settings.reservable_mbps;
+  }
+  if (has_new_reservable) {
+    update_topology();
+  }
+  const std::string body = encode_bandwidth(content);
+  const Record& record = get_own_record(RecordKind::kBandwidth);
+  const bool has_changed = record.is_present()
+                               ? body != record.body
+                               : content.links != std::vector<LinkUsage>(content.links.size());
+  if (has_changed || is_replacement_due(RecordKind::kBandwidth)) {
+    originate_record(RecordKind::kBandwidth, body);
+  }
+}
+
+void Originator::originate_record(RecordKind kind, const std::string& body) {
+  const auto installed = database_.install_record(kind, database_.get_own_router(),
+                                                  versions_.take_next_version(compute_content_hash(body)),
+                                                  body, context_.now.wall);
+  POMONA_CHECK(installed, "an own record is invalid: {}", installed.error());
+  synchronizer_.flood_record(kind, *installed);
+  replace_at_[kind] = kNever;
+  ++record_count_;
+}
+
+bool Originator::is_replacement_due(RecordKind kind) const {
+  return context_.now.monotonic >= replace_at_[kind];
+}
+
+const Record& Originator::get_own_record(RecordKind kind) const {
+  return database_.get_record(kind, database_.find_origin(database_.get_own_router()));
+}
+
+NodeIndex Originator::get_own_node() const {
+  return database_.get_graph().find_node(database_.get_own_router());
+}
+
+}  // namespace pomona

@@ -1,0 +1,69 @@
+// Builds this router's two records, and decides when a change is worth a new version.
+//
+// A lost link is advertised at once. Links that come up share a record. Bandwidth changes wait for a tick, so
+// that all routers' records travel in one round. A router without a bandwidth record has nothing reserved, so
+// a cold start floods none.
+#pragma once
+
+#include <set>
+
+#include "core/adjacency/adjacency_table.h"
+#include "core/flooding/synchronizer.h"
+#include "core/link_state/local_link_source.h"
+#include "core/link_state/version_counter.h"
+
+namespace pomona {
+
+class Originator {
+ public:
+  Originator(Context& context, const StoredState& stored_state, LocalLinkSource source,
+             const AdjacencyTable& adjacencies, Database& database, Synchronizer& synchronizer);
+
+  // The first call originates the first record.
+  void reconfigure(const RouterSettings& settings);
+  void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links);
+  void handle_adjacency_change(AdjacencyChange change);
+  void handle_bandwidth_changed() { has_unchecked_bandwidth_ = true; }
+  // The network holds `version` of an own record, which is newer than the database's.
+  void handle_conflicting_version(RecordKind kind, const RecordVersion& version);
+
+  void run_timers();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool has_unadvertised_changes() const;
+  [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
+  [[nodiscard]] std::uint64_t get_jump_count() const { return versions_.get_jump_count(); }
+
+ private:
+  void schedule_link_up();
+  void check_bandwidth();
+  [[nodiscard]] bool has_urgent_bandwidth_change() const;
+  // These originate a record only if its content changed, or if it must replace a conflicting one.
+  void update_topology();
+  void update_bandwidth();
+  void originate_record(RecordKind kind, const std::string& body);
+  [[nodiscard]] bool is_replacement_due(RecordKind kind) const;
+  [[nodiscard]] const Record& get_own_record(RecordKind kind) const;
+  [[nodiscard]] NodeIndex get_own_node() const;
+
+  Context& context_;
+  LocalLinkSource source_;
+  const AdjacencyTable& adjacencies_;
+  Database& database_;
+  Synchronizer& synchronizer_;
+  VersionCounter versions_;
+  Timers timers_;
+  TopologyContent topology_;
+  std::set<LinkId> drained_links_;
+  PerKind<TimePoint> replace_at_{kNever, kNever};
+  std::uint64_t record_count_ = 0;
+
+  TimePoint link_up_due_at_ = kNever;
+  TimePoint last_link_up_at_ = TimePoint::min();
+  Duration link_up_delay_{};
+
+  bool has_unchecked_bandwidth_ = false;
+  TimePoint bandwidth_check_at_ = kNever;  // The next round, at which urgent changes leave.
+  TimePoint bandwidth_due_at_ = kNever;    // The next pacing tick, at which any change leaves.
+};
+
+}  // namespace pomona
