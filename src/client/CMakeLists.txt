@@ -1,1 +1,4 @@
-pomona_add_module(client DEPENDS api PRIVATE_DEPENDS Boost::headers)
+pomona_add_module(client
+  DEPENDS api
+  PRIVATE_DEPENDS http_stream
+  TEST_DEPENDS http Boost::headers Threads::Threads)

@@ -22,7 +22,7 @@ struct ClientOptions {
   Duration timeout = std::chrono::seconds(10);
   // Calls beyond these limits wait for a connection, in order. Streams of follow_events count too.
   std::size_t max_connections_per_router = 64;
-  std::size_t max_connections = 16'384;  // Lowered to fit the process's descriptor limit.
+  std::size_t max_connections = 16'384;  // At most half of the descriptor limit, which is raised.
   std::size_t fan_out = 64;              // The routers that call_routers asks at once.
 };
 
@@ -62,7 +62,7 @@ class ApiClient {
     send_call(router, make_command_call(command), std::move(handle_reply));
   }
 
-  // Submits any number of tunnels with distinct names, and calls `handle_reply` once for each as it finishes.
+  // Submits any number of tunnels, and calls `handle_reply` once for each as it finishes.
   void submit_batch(std::string_view router, const std::vector<PutTunnel>& tunnels,
                     BatchHandler handle_reply);
 

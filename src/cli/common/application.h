@@ -54,7 +54,8 @@ class Application {
   ApiClient& get_client();
 
  private:
-  Inventory load_inventory();
+  [[nodiscard]] Inventory load_inventory() const;
+  [[nodiscard]] std::unique_ptr<ApiClient> create_client(const Inventory& inventory) const;
   ExitStatus run_selected_command();
 
   CLI::App root_;

@@ -13,7 +13,7 @@ namespace pomona {
 // Replaces control characters with visible escapes, so that users' text cannot drive the terminal.
 std::string escape_for_terminal(std::string_view text);
 
-// Print `text`, escaped, and a newline.
+// Print `text` and a newline. Every control character but the newline is escaped.
 void print_line(std::string_view text);
 void print_error_line(std::string_view text);
 
@@ -34,6 +34,8 @@ struct Column {
 void print_table(const Json& rows, const std::vector<Column>& columns);
 // Prints one "title: value" line for each field that `object` has.
 void print_fields(const Json& object, const std::vector<Column>& fields);
+
+const std::vector<Column>& get_blocking_link_columns();
 
 // Prints `error` with its blocking links and tunnels: as JSON on standard output, or as text on standard
 // error.

@@ -15,8 +15,9 @@ namespace pomona {
 struct HttpSettings {
   std::string address = "127.0.0.1";  // An IP address. Any but loopback requires TLS.
   std::uint16_t port = 0;             // 0 selects a free port.
-  std::string token;
-  std::string read_only_token;  // Optional. It permits GET only.
+  // Several tokens are valid at once while one replaces another.
+  std::vector<std::string> tokens;
+  std::vector<std::string> read_only_tokens;  // They permit the calls that change nothing.
   // PEM files. Setting both enables TLS.
   std::string certificate_file;
   std::string private_key_file;

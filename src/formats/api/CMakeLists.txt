@@ -1,1 +1,1 @@
-pomona_add_module(api DEPENDS model nlohmann_json::nlohmann_json)
+pomona_add_module(api DEPENDS model nlohmann_json::nlohmann_json PRIVATE_DEPENDS files absl::strings absl::inlined_vector)

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
-#include "core/model/commands.h"
-#include "core/model/emulation_state.h"
 #include "core/model/events.h"
+#include "formats/api/bodies.h"
 
 namespace pomona {
 
@@ -38,6 +38,7 @@ struct EventQuery {
 // Reconfigure becomes a reload: the router reads its own configuration file, and `settings` is not sent.
 ApiCall<CommandResult> make_command_call(const Command& command);
 ApiCall<CommandResult> make_reload_call();
+ApiCall<CommandResult> make_ping_call();
 // Applies all of `changes` in one step.
 ApiCall<CommandResult> make_emulation_call(const std::vector<LinkEmulation>& changes);
 
@@ -53,7 +54,11 @@ ApiCall<std::vector<Drain>> make_drains_call();
 ApiCall<EventPage> make_events_call(const EventQuery& query);
 
 // The responses of these two calls are streams of JSON lines.
-ApiRequest make_batch_request(const std::vector<PutTunnel>& tunnels);
+ApiRequest make_batch_request(std::span<const PutTunnel> tunnels);
 ApiRequest make_follow_request(const EventQuery& query, std::chrono::milliseconds batching_interval);
+ApiResult<BatchLine> parse_batch_line(std::string_view line);
+ApiResult<EventPage> parse_follow_line(std::string_view line);
+// The error of a stream that has ended without all of its lines.
+CommandError decode_stream_error(const ApiResponse& response);
 
 }  // namespace pomona

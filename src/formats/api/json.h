@@ -14,13 +14,13 @@ using Json = nlohmann::json;
 template <typename Value>
 using Decoded = tl::expected<Value, std::string>;
 
-// Refuses invalid syntax and nesting deeper than any document of this project has.
+// Refuses invalid syntax, a repeated key, and nesting deeper than any document of this project has.
 Decoded<Json> parse_json(std::string_view text);
 
 // Replaces invalid UTF-8 instead of throwing. A negative `indent` gives one line.
 std::string format_json(const Json& json, int indent = -1);
 
-// Value is a view, a result, a request or an event of core/model, or a vector of one; json.cc lists them.
+// Value is a view, a result, a request or an event of core/model, or a vector of one; schema.cc lists them.
 template <typename Value>
 Json encode_json(const Value& value);
 

@@ -78,4 +78,12 @@ tl::expected<Mbps, std::string> parse_bandwidth(std::string_view text) {
   return value;
 }
 
+std::string format_bandwidth(Mbps bandwidth_mbps) {
+  constexpr Mbps kMbpsPerGbps = 1000;
+  if (std::abs(bandwidth_mbps) < kMbpsPerGbps) {
+    return fmt::format("{}M", bandwidth_mbps);
+  }
+  return fmt::format("{}G", static_cast<double>(bandwidth_mbps) / kMbpsPerGbps);
+}
+
 }  // namespace pomona

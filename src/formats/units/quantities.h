@@ -18,4 +18,7 @@ tl::expected<std::int64_t, std::string> parse_whole_number(std::string_view text
 // number is in Mbit/s. The result must be a whole number of Mbit/s.
 tl::expected<Mbps, std::string> parse_bandwidth(std::string_view text);
 
+// Returns the shortest exact form, such as "500M" or "2.5G".
+std::string format_bandwidth(Mbps bandwidth_mbps);
+
 }  // namespace pomona

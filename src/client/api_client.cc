@@ -1,0 +1,160 @@
+#include "client/api_client.h"
+
+#include "client/connection_pool.h"
+#include "core/model/invariant.h"
+
+namespace pomona {
+namespace {
+
+// Well below the routers' limits, so that no request of a batch holds a router's event loop for long.
+constexpr std::size_t kMaxTunnelsPerRequest = 5000;
+constexpr std::size_t kMaxBatchRequestBytes = std::size_t{1} << 20U;
+
+CommandError get_stream_error(const ApiResult<ApiResponse>& response) {
+  return response ? decode_stream_error(*response) : response.error();
+}
+
+// `tunnels` starts at `first_index` of the caller's batch.
+void send_batch(ConnectionPool& pool, std::string_view router, std::span<const PutTunnel> tunnels,
+                std::size_t first_index, const std::shared_ptr<ApiClient::BatchHandler>& handle_reply) {
+  const bool is_too_long = tunnels.size() > kMaxTunnelsPerRequest;
+  ApiRequest request = is_too_long ? ApiRequest{} : make_batch_request(tunnels);
+  if (is_too_long || (request.body.size() > kMaxBatchRequestBytes && tunnels.size() > 1)) {
+    const std::size_t half = tunnels.size() / 2;
+    send_batch(pool, router, tunnels.first(half), first_index, handle_reply);
+    send_batch(pool, router, tunnels.subspan(half), first_index + half, handle_reply);
+    return;
+  }
+  auto is_answered = std::make_shared<std::vector<bool>>(tunnels.size());
+  const auto answer_once = [is_answered, first_index, handle_reply](std::size_t index, Reply reply) {
+    if (index < is_answered->size() && !(*is_answered)[index]) {
+      (*is_answered)[index] = true;
+      (*handle_reply)(first_index + index, std::move(reply));
+    }
+  };
+  // A tunnel whose line is unreadable or missing gets the error that ends the stream.
+  const auto handle_line = [answer_once](std::string_view text) {
+    if (ApiResult<BatchLine> line = parse_batch_line(text)) {
+      answer_once(line->index, std::move(line->reply));
+    }
+  };
+  const auto handle_end = [answer_once, is_answered](const ApiResult<ApiResponse>& response) {
+    const CommandError error = get_stream_error(response);
+    for (std::size_t index = 0; index < is_answered->size(); ++index) {
+      answer_once(index, tl::unexpected(error));
+    }
+  };
+  pool.send_request(router, {std::move(request), handle_line, handle_end});
+}
+
+}  // namespace
+
+struct ApiClient::State {
+  std::unique_ptr<boost::asio::io_context> own_io;
+  boost::asio::io_context& io;
+  std::shared_ptr<ConnectionPool> pool;
+  std::vector<std::string> router_names;
+  std::size_t fan_out = 0;
+};
+
+tl::expected<std::unique_ptr<ApiClient>, std::string> ApiClient::create(boost::asio::io_context& io,
+                                                                        const Inventory& inventory,
+                                                                        const ClientOptions& options) {
+  return ConnectionPool::create(io, inventory, options).map([&](std::shared_ptr<ConnectionPool> pool) {
+    auto state =
+        std::make_unique<State>(State{.io = io, .pool = std::move(pool), .fan_out = options.fan_out});
+    for (const InventoryRouter& router : inventory.routers) {
+      state->router_names.push_back(router.name);
+    }
+    return std::unique_ptr<ApiClient>(new ApiClient(std::move(state)));
+  });
+}
+
+tl::expected<std::unique_ptr<ApiClient>, std::string> ApiClient::create(const Inventory& inventory,
+                                                                        const ClientOptions& options) {
+  auto io = std::make_unique<boost::asio::io_context>(/*concurrency_hint=*/1);
+  auto client = create(*io, inventory, options);
+  if (client) {
+    (*client)->state_->own_io = std::move(io);
+  }
+  return client;
+}
+
+ApiClient::ApiClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+ApiClient::~ApiClient() {
+  state_->pool->close();
+}
+
+const std::vector<std::string>& ApiClient::get_router_names() const {
+  return state_->router_names;
+}
+
+void ApiClient::send_request(std::string_view router, ApiRequest request,
+                             Handler<ApiResponse> handle_response) {
+  state_->pool->send_request(router,
+                             {.request = std::move(request), .handle_response = std::move(handle_response)});
+}
+
+void ApiClient::submit_batch(std::string_view router, const std::vector<PutTunnel>& tunnels,
+                             BatchHandler handle_reply) {
+  if (!tunnels.empty()) {
+    send_batch(*state_->pool, router, tunnels, 0, std::make_shared<BatchHandler>(std::move(handle_reply)));
+  }
+}
+
+void ApiClient::follow_events(std::string_view router, const EventQuery& query,
+                              std::chrono::milliseconds batching_interval, Handler<EventPage> handle_page) {
+  // The first error is the last call, whether it is an unreadable line or the end of the stream.
+  auto handler = std::make_shared<Handler<EventPage>>(std::move(handle_page));
+  const auto deliver_page = [handler](ApiResult<EventPage> page) {
+    if (*handler && page) {
+      (*handler)(std::move(page));
+    } else if (*handler) {
+      std::exchange(*handler, nullptr)(std::move(page));
+    }
+  };
+  state_->pool->send_request(
+      router,
+      {.request = make_follow_request(query, batching_interval),
+       .handle_line = [deliver_page](std::string_view line) { deliver_page(parse_follow_line(line)); },
+       .handle_response =
+           [deliver_page](const auto& end) { deliver_page(tl::unexpected(get_stream_error(end))); },
+       .is_endless = true});
+}
+
+// A router closes a connection that shows no token, so a request follows the handshake.
+void ApiClient::open_connection(std::string_view router, Handler<Done> handle_result) {
+  send_call(router, make_ping_call(), [handler = std::move(handle_result)](const Reply& reply) {
+    handler(reply.map([](const CommandResult& /*result*/) { return Done{}; }));
+  });
+}
+
+void ApiClient::run_until(const std::function<bool()>& is_done) {
+  // An io_context stops whenever it runs out of work, and then needs a restart.
+  while (!is_done()) {
+    state_->io.restart();
+    const std::size_t handler_count = state_->io.run_one();
+    POMONA_CHECK(handler_count > 0 || is_done(),
+                 "run_until waits for a condition that no pending call can meet");
+  }
+  state_->io.restart();
+}
+
+void ApiClient::request_from_routers(
+    const std::vector<std::string>& routers, const ApiRequest& request,
+    const std::function<void(std::size_t, ApiResult<ApiResponse>)>& handle_response) {
+  std::size_t sent_count = 0;
+  std::size_t finished_count = 0;
+  run_until([&] {
+    for (; sent_count < std::min(routers.size(), finished_count + state_->fan_out); ++sent_count) {
+      send_request(routers[sent_count], request, [&, index = sent_count](ApiResult<ApiResponse> response) {
+        ++finished_count;
+        handle_response(index, std::move(response));
+      });
+    }
+    return finished_count == routers.size();
+  });
+}
+
+}  // namespace pomona

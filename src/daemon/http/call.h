@@ -1,0 +1,57 @@
+// One request that matched an endpoint. Its getters return checked values, or throw InvalidRequest.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+#include "daemon/http/endpoints.h"
+#include "formats/api/target.h"
+
+namespace pomona {
+
+// dispatch_request turns it into a response with status 400.
+class InvalidRequest : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Returns the value of `Enum` that `text`, the value of `field`, names.
+template <typename Enum>
+Enum require_enum(std::string_view field, std::string_view text) {
+  if (const std::optional<Enum> value = parse_enum<Enum>(text)) {
+    return *value;
+  }
+  throw InvalidRequest(
+      fmt::format("{}: expected {}, got \"{:.80}\"", field, fmt::join(get_enum_names(Enum{}), " or "), text));
+}
+
+struct Call {
+  ApiServices& services;
+  const HttpRequest& request;
+  const RequestTarget& target;
+  const ResponseHandler& respond;
+
+  // The path segment at `index`, which is a valid name.
+  [[nodiscard]] std::string get_name(std::size_t index) const;
+  [[nodiscard]] std::optional<std::string> find_parameter(std::string_view name) const;
+  [[nodiscard]] bool get_flag(std::string_view name, bool default_value) const;
+  // 0 if the parameter is absent.
+  [[nodiscard]] std::uint64_t get_number(std::string_view name, std::uint64_t maximum) const;
+  [[nodiscard]] std::optional<std::uint64_t> get_expected_revision() const;
+
+  template <typename Body>
+  [[nodiscard]] Body get_body() const {
+    Decoded<Body> body = parse_json(request.body).and_then(decode_json<Body>);
+    if (!body) {
+      throw InvalidRequest(body.error());
+    }
+    return std::move(*body);
+  }
+
+  [[nodiscard]] ApiBackend::ReplyHandler make_reply_handler() const;
+  void submit_command(Command command) const;
+};
+
+}  // namespace pomona

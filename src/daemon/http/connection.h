@@ -1,0 +1,89 @@
+// One client of the HTTP server: it reads a request, checks the token, and sends the response, in a loop.
+// Every step that depends on the client has a timeout.
+#pragma once
+
+#include "daemon/http_stream/message_bytes.h"
+
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+
+#include "daemon/http/endpoints.h"
+#include "daemon/http/server.h"
+
+namespace pomona {
+
+class HttpConnection;
+
+// What the connections of one server share.
+struct ServerState {
+  HttpSettings settings;
+  ApiServices services;
+  std::list<std::shared_ptr<HttpConnection>> connections;  // The open ones, oldest first.
+};
+
+class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
+ public:
+  HttpConnection(boost::asio::ip::tcp::socket socket, std::shared_ptr<ServerState> server);
+
+  // Joins the server's connections. `tls_context` is null without TLS.
+  void start(boost::asio::ssl::context* tls_context);
+  // Tells a connection that has not authenticated that the server is full, and closes it.
+  void refuse();
+  // Ends an event stream whose token the current settings no longer accept.
+  void recheck_token();
+  void close();
+
+  [[nodiscard]] bool has_authenticated() const { return has_authenticated_; }
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
+
+ private:
+  enum class Phase : std::uint8_t { kHandshake, kIdle, kReceiving, kResponding, kLingering, kClosed };
+
+  void read_input();
+  void handle_input(boost::system::error_code error);
+  void parse_input();
+  bool accept_header();
+  void dispatch_parsed_request();
+
+  void reject_request(HttpResponse response);
+  void send_response(HttpResponse response);
+  void produce_slice();
+  void append_slice(std::string& bytes, const std::string& slice) const;
+  void schedule_slice(Duration delay);
+  void write_output(std::string bytes);
+  void continue_output();
+  void finish_response();
+
+  void set_timeout(std::optional<Duration> timeout);
+  void arm_timeout_timer();
+  void release_request_memory();
+
+  std::shared_ptr<ServerState> server_;
+  std::list<std::shared_ptr<HttpConnection>>::iterator position_;
+  boost::asio::steady_timer timeout_timer_;
+  boost::asio::steady_timer slice_timer_;
+  SocketStream stream_;
+  Phase phase_ = Phase::kHandshake;
+  bool is_reading_ = false;
+  bool is_writing_ = false;
+  bool has_input_ended_ = false;
+  bool has_authenticated_ = false;
+  bool is_refused_ = false;
+  // A deadline moves with every request. The timer follows only when it fires, or if the deadline is earlier.
+  std::chrono::steady_clock::time_point deadline_;
+  bool is_timer_armed_ = false;
+
+  // The current request and its response.
+  std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
+  std::string token_;
+  bool keeps_alive_ = false;
+  bool is_chunked_ = false;
+  bool is_head_request_ = false;
+  bool has_response_started_ = false;
+  std::shared_ptr<BodySource> source_;
+  BodySource::Progress progress_ = BodySource::Progress::kFinished;
+  std::string queued_output_;
+  std::size_t transferred_bytes_ = 0;
+};
+
+}  // namespace pomona

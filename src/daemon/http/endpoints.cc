@@ -1,0 +1,278 @@
+#include "daemon/http/endpoints.h"
+
+#include <absl/strings/str_split.h>
+
+#include "daemon/http/batch_source.h"
+#include "daemon/http/call.h"
+#include "daemon/http/event_source.h"
+#include "daemon/http/list_source.h"
+#include "daemon/http/metrics.h"
+#include "formats/api/bodies.h"
+
+namespace pomona {
+namespace {
+
+constexpr std::size_t kNameSegment = 2;  // /v1/COLLECTION/NAME
+constexpr std::uint64_t kMaxBatchingIntervalMs = 60'000;
+
+// Queries
+
+template <typename Element>
+void respond_with_list(const Call& call, std::string_view key, std::vector<Element> elements) {
+  auto source = std::make_shared<ListSource>();
+  source->add_list(key, std::move(elements));
+  call.respond({.source = std::move(source)});
+}
+
+void list_tunnels(const Call& call) {
+  if (auto tunnels = call.services.backend.get_tunnels()) {
+    respond_with_list(call, "tunnels", std::move(*tunnels));
+  } else {
+    call.respond(make_reply_response(tl::unexpected(tunnels.error())));
+  }
+}
+
+void get_tunnel(const Call& call) {
+  const auto tunnel = call.services.backend.get_tunnel(call.get_name(kNameSegment));
+  call.respond(tunnel ? make_tunnel_response(*tunnel) : make_reply_response(tl::unexpected(tunnel.error())));
+}
+
+void list_links(const Call& call) {
+  const bool includes_reservations = call.get_flag("reservations", true);
+  std::vector<LinkView> links = call.services.backend.get_links();
+  if (!includes_reservations) {
+    std::ranges::for_each(links, [](LinkView& link) { link.reservations.clear(); });
+  }
+  respond_with_list(call, "links", std::move(links));
+}
+
+void get_database(const Call& call) {
+  DatabaseView database = call.services.backend.get_database();
+  if (const std::optional<std::string> origin = call.find_parameter("origin")) {
+    std::erase_if(database.records, [&](const RecordView& record) { return record.origin != *origin; });
+    std::erase_if(database.links, [&](const DatabaseLinkView& link) { return link.from != *origin; });
+  }
+  auto source = std::make_shared<ListSource>(Json{{"digest", format_hex(database.digest)}});
+  source->add_list("records", std::move(database.records));
+  source->add_list("links", std::move(database.links));
+  call.respond({.source = std::move(source)});
+}
+
+void list_routes(const Call& call) {
+  respond_with_list(call, "routes", call.services.backend.get_routes());
+}
+
+// Drains are saved requests, so they are unknown until the request log has caught up.
+void list_drains(const Call& call) {
+  StatusView status = call.services.backend.get_status();
+  if (status.is_ready) {
+    respond_with_list(call, "drains", std::move(status.drains));
+  } else {
+    call.respond(make_reply_response(make_error(ErrorCode::kNotReady, status.not_ready_reason)));
+  }
+}
+
+void get_status(const Call& call) {
+  call.respond({.body = format_json(encode_json(call.services.backend.get_status())) + '\n'});
+}
+
+void answer_ping(const Call& call) {
+  call.respond(make_reply_response(Done{}));
+}
+
+void list_events(const Call& call) {
+  EventQuery query{.after = call.get_number("after", UINT64_MAX)};
+  if (const std::optional<std::string> kinds = call.find_parameter("kind")) {
+    for (const std::string& kind : std::vector<std::string>(absl::StrSplit(*kinds, ','))) {
+      query.kinds.push_back(require_enum<EventKind>("kind", kind));
+    }
+  }
+  const std::chrono::milliseconds batching_interval(call.get_number("batch_ms", kMaxBatchingIntervalMs));
+  call.respond(call.get_flag("follow", false)
+                   ? make_follow_response(call.services.events, query, batching_interval)
+                   : make_events_response(call.services.events, query));
+}
+
+void get_metrics(const Call& call) {
+  ApiBackend& backend = call.services.backend;
+  call.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                .body = format_metrics(backend.get_status(), backend.get_links(), call.services.start_time)});
+}
+
+// Commands
+
+void put_tunnel(const Call& call) {
+  call.submit_command(
+      PutTunnel{call.get_name(kNameSegment), call.get_body<TunnelSpec>(), call.get_expected_revision()});
+}
+
+void patch_tunnel(const Call& call) {
+  call.submit_command(
+      PatchTunnel{call.get_name(kNameSegment), call.get_body<TunnelPatch>(), call.get_expected_revision()});
+}
+
+void delete_tunnel(const Call& call) {
+  call.submit_command(DeleteTunnel{call.get_name(kNameSegment), call.get_expected_revision()});
+}
+
+void preview_tunnel(const Call& call) {
+  call.submit_command(PreviewTunnel{call.get_name(kNameSegment), call.get_body<TunnelSpec>()});
+}
+
+void trace_tunnel(const Call& call) {
+  call.submit_command(TraceTunnel{call.get_name(kNameSegment)});
+}
+
+void submit_batch(const Call& call) {
+  call.respond(make_batch_response(call.services.backend, call.request.body));
+}
+
+void submit_loads(const Call& call, LoadsBody body) {
+  if (body.expiry && (body.expiry->count() < 1 || *body.expiry > kMaxLoadExpiry)) {
+    throw InvalidRequest(
+        fmt::format("expiry_ms is {}; expected 1 to {}", body.expiry->count(), kMaxLoadExpiry.count()));
+  }
+  call.submit_command(SetLoads{std::move(body.loads), body.expiry});
+}
+
+void set_load(const Call& call) {
+  const auto body = call.get_body<LoadBody>();
+  submit_loads(call, {.loads = {{call.get_name(kNameSegment), body.load_mbps}}, .expiry = body.expiry});
+}
+
+void set_loads(const Call& call) {
+  submit_loads(call, call.get_body<LoadsBody>());
+}
+
+void set_emulation(const Call& call) {
+  const LinkEmulation change{call.get_name(kNameSegment), call.get_body<EmulationBody>().state};
+  call.respond(make_reply_response(call.services.backend.set_emulation({change})));
+}
+
+void set_emulations(const Call& call) {
+  call.respond(
+      make_reply_response(call.services.backend.set_emulation(call.get_body<EmulationsBody>().links)));
+}
+
+void set_drain(const Call& call) {
+  const Drain drain{require_enum<DrainKind>("the drain's kind", call.get_name(kNameSegment)),
+                    call.get_name(kNameSegment + 1)};
+  call.submit_command(SetDrain{drain, call.request.method == "PUT"});
+}
+
+void reoptimize_tunnels(const Call& call) {
+  call.submit_command(ReoptimizeTunnels{});
+}
+
+void reload_configuration(const Call& call) {
+  call.services.backend.reload_configuration(call.make_reply_handler());
+}
+
+void recover_request_log(const Call& call) {
+  if (!call.get_body<RecoverBody>().accept_data_loss) {
+    throw InvalidRequest("accept_data_loss must be true: recovery can lose acknowledged requests");
+  }
+  call.submit_command(RecoverRequestLog{});
+}
+
+// Dispatch
+
+struct Endpoint {
+  std::string_view method;
+  std::array<std::string_view, 4> path;  // "*" matches any segment.
+  Access access = Access::kAdmin;
+  void (*handle_call)(const Call&) = nullptr;
+  std::array<std::string_view, 4> parameters;
+  bool honors_if_match = false;
+};
+
+constexpr auto kEndpoints = std::to_array<Endpoint>({
+    {"GET", {"v1", "tunnels"}, Access::kReadOnly, list_tunnels},
+    {"GET", {"v1", "tunnels", "*"}, Access::kReadOnly, get_tunnel},
+    {"PUT", {"v1", "tunnels", "*"}, Access::kAdmin, put_tunnel, {}, true},
+    {"PATCH", {"v1", "tunnels", "*"}, Access::kAdmin, patch_tunnel, {}, true},
+    {"DELETE", {"v1", "tunnels", "*"}, Access::kAdmin, delete_tunnel, {}, true},
+    {"POST", {"v1", "tunnels", "*", "preview"}, Access::kReadOnly, preview_tunnel},
+    {"POST", {"v1", "tunnels", "*", "trace"}, Access::kReadOnly, trace_tunnel},
+    {"POST", {"v1", "tunnel-batches"}, Access::kAdmin, submit_batch},
+    {"POST", {"v1", "reoptimize"}, Access::kAdmin, reoptimize_tunnels},
+    {"GET", {"v1", "links"}, Access::kReadOnly, list_links, {"reservations"}},
+    {"PUT", {"v1", "links", "*", "load"}, Access::kAdmin, set_load},
+    {"PUT", {"v1", "loads"}, Access::kAdmin, set_loads},
+    {"PUT", {"v1", "links", "*", "emulation"}, Access::kAdmin, set_emulation},
+    {"PUT", {"v1", "emulation"}, Access::kAdmin, set_emulations},
+    {"GET", {"v1", "drains"}, Access::kReadOnly, list_drains},
+    {"PUT", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
+    {"DELETE", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
+    {"GET", {"v1", "database"}, Access::kReadOnly, get_database, {"origin"}},
+    {"GET", {"v1", "routes"}, Access::kReadOnly, list_routes},
+    {"GET", {"v1", "status"}, Access::kReadOnly, get_status},
+    {"GET", {"v1", "ping"}, Access::kReadOnly, answer_ping},
+    {"GET", {"v1", "events"}, Access::kReadOnly, list_events, {"after", "kind", "follow", "batch_ms"}},
+    {"POST", {"v1", "reload"}, Access::kAdmin, reload_configuration},
+    {"POST", {"v1", "recover"}, Access::kAdmin, recover_request_log},
+    {"GET", {"metrics"}, Access::kReadOnly, get_metrics},
+});
+
+bool matches_path(const Endpoint& endpoint, const std::vector<std::string>& segments) {
+  return std::equal(endpoint.path.begin(), std::ranges::find(endpoint.path, ""), segments.begin(),
+                    segments.end(), [](std::string_view pattern, std::string_view segment) {
+                      return pattern == "*" || pattern == segment;
+                    });
+}
+
+// A condition or an option that the endpoint would ignore is refused, so that a typing error changes nothing.
+void run_endpoint(const Endpoint& endpoint, const Call& call) {
+  if (call.request.access < endpoint.access) {
+    call.respond(make_error_response(403, "forbidden", "the read-only token does not permit this call"));
+    return;
+  }
+  for (const auto& [name, value] : call.target.parameters) {
+    if (std::ranges::find(endpoint.parameters, name) == endpoint.parameters.end()) {
+      throw InvalidRequest(fmt::format("unknown parameter \"{:.80}\"", name));
+    }
+  }
+  if (call.request.if_match && !endpoint.honors_if_match && endpoint.method != "GET") {
+    throw InvalidRequest("If-Match applies only to PUT, PATCH and DELETE of a tunnel");
+  }
+  endpoint.handle_call(call);
+}
+
+void route_call(const Call& call) {
+  std::vector<std::string_view> allowed_methods;
+  for (const Endpoint& endpoint : kEndpoints) {
+    if (!matches_path(endpoint, call.target.segments)) {
+      continue;
+    }
+    if (endpoint.method == call.request.method) {
+      run_endpoint(endpoint, call);
+      return;
+    }
+    allowed_methods.push_back(endpoint.method);
+  }
+  if (allowed_methods.empty()) {
+    call.respond(make_error_response(404, "unknown_endpoint",
+                                     fmt::format("the API has no path {:.200}", call.request.target)));
+    return;
+  }
+  const std::string methods = fmt::format("{}", fmt::join(allowed_methods, ", "));
+  HttpResponse response = make_error_response(405, "method_not_allowed", "this path accepts " + methods);
+  response.headers.emplace_back("Allow", methods);
+  call.respond(std::move(response));
+}
+
+}  // namespace
+
+void dispatch_request(ApiServices& services, const HttpRequest& request, const ResponseHandler& respond) {
+  try {
+    const Decoded<RequestTarget> target = parse_target(request.target);
+    if (!target) {
+      throw InvalidRequest(target.error());
+    }
+    route_call({services, request, *target, respond});
+  } catch (const InvalidRequest& error) {
+    respond(make_reply_response(make_error(ErrorCode::kInvalidRequest, error.what())));
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,40 @@
+#include "daemon/http/response.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "formats/api/bodies.h"
+
+namespace pomona {
+namespace {
+
+HttpResponse make_json_response(unsigned status, const Json& body) {
+  return {.status = status, .body = body.is_null() ? "" : format_json(body) + '\n'};
+}
+
+void add_entity_tag(HttpResponse& response, const TunnelView& tunnel) {
+  response.headers.emplace_back("ETag", fmt::format("\"{}\"", tunnel.revision));
+}
+
+}  // namespace
+
+HttpResponse make_error_response(unsigned status, std::string_view code, std::string_view message) {
+  return make_json_response(status, {{"error", {{"code", code}, {"message", message}}}});
+}
+
+HttpResponse make_reply_response(const Reply& reply) {
+  HttpResponse response = make_json_response(get_http_status(reply), encode_reply(reply));
+  if (reply && std::holds_alternative<TunnelResult>(*reply)) {
+    add_entity_tag(response, std::get<TunnelResult>(*reply).tunnel);
+  }
+  return response;
+}
+
+HttpResponse make_tunnel_response(const TunnelView& tunnel) {
+  HttpResponse response = make_json_response(200, encode_json(tunnel));
+  add_entity_tag(response, tunnel);
+  return response;
+}
+
+}  // namespace pomona

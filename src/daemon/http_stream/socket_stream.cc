@@ -1,0 +1,91 @@
+#include "daemon/http_stream/socket_stream.h"
+
+#include <fcntl.h>
+
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
+
+namespace pomona {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+
+// Most messages fit the small size, so an open connection holds little memory.
+constexpr std::size_t kSmallReadBytes = 2048;
+constexpr std::size_t kLargeReadBytes = 65536;
+
+}  // namespace
+
+struct SocketStream::TlsLayer : asio::ssl::stream<asio::ip::tcp::socket&> {
+  using stream::stream;
+};
+
+SocketStream::SocketStream(asio::ip::tcp::socket socket) : socket_(std::move(socket)) {
+  error_code ignored;
+  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  // Asio does not set this flag. A child process that inherited the socket would keep the connection open.
+  ::fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
+}
+
+SocketStream::~SocketStream() = default;
+
+void SocketStream::accept_tls(asio::ssl::context& context, Handler handler) {
+  tls_ = std::make_unique<TlsLayer>(socket_, context);
+  tls_->async_handshake(TlsLayer::server, std::move(handler));
+}
+
+void SocketStream::connect_tls(asio::ssl::context& context, const std::string& host, Handler handler) {
+  tls_ = std::make_unique<TlsLayer>(socket_, context);
+  tls_->set_verify_mode(asio::ssl::verify_peer);
+  tls_->set_verify_callback(asio::ssl::host_name_verification(host));
+  tls_->async_handshake(TlsLayer::client, std::move(handler));
+}
+
+void SocketStream::read_some(Handler handler) {
+  if (!was_last_read_full_ && input_.size() == 0 && input_.capacity() > kSmallReadBytes) {
+    input_.shrink_to_fit();
+  }
+  const asio::mutable_buffer space = input_.prepare(was_last_read_full_ ? kLargeReadBytes : kSmallReadBytes);
+  auto handle_read = [this, handler = std::move(handler)](error_code error, std::size_t byte_count) {
+    input_.commit(byte_count);
+    was_last_read_full_ = byte_count >= kSmallReadBytes;
+    handler(error);
+  };
+  if (tls_) {
+    tls_->async_read_some(space, std::move(handle_read));
+  } else {
+    socket_.async_read_some(space, std::move(handle_read));
+  }
+}
+
+void SocketStream::write_all(std::string bytes, Handler handler) {
+  output_ = std::move(bytes);
+  auto handle_write = [this, handler = std::move(handler)](error_code error, std::size_t /*byte_count*/) {
+    std::string().swap(output_);
+    handler(error);
+  };
+  if (tls_) {
+    asio::async_write(*tls_, asio::buffer(output_), std::move(handle_write));
+  } else {
+    asio::async_write(socket_, asio::buffer(output_), std::move(handle_write));
+  }
+}
+
+bool SocketStream::is_quiet() {
+  char byte = 0;
+  return input_.size() == 0 && ::recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 &&
+         errno == EAGAIN;
+}
+
+void SocketStream::shut_down_sending() {
+  error_code ignored;
+  socket_.shutdown(asio::socket_base::shutdown_send, ignored);
+}
+
+void SocketStream::close() {
+  error_code ignored;
+  socket_.close(ignored);
+}
+
+}  // namespace pomona

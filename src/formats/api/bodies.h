@@ -1,0 +1,59 @@
+// The request and response bodies that have no counterpart in core/model, and the HTTP form of a Reply.
+#pragma once
+
+#include "core/model/commands.h"
+#include "core/model/emulation_state.h"
+#include "formats/api/json.h"
+
+namespace pomona {
+
+// Bounds expiry_ms, so that its conversion to a deadline cannot overflow.
+inline constexpr std::chrono::milliseconds kMaxLoadExpiry = std::chrono::days(365);
+
+// PUT /v1/links/NAME/load
+struct LoadBody {
+  Mbps load_mbps = 0;
+  std::optional<std::chrono::milliseconds> expiry;
+};
+
+// PUT /v1/loads
+struct LoadsBody {
+  std::vector<LinkLoad> loads;
+  std::optional<std::chrono::milliseconds> expiry;
+};
+
+// PUT /v1/links/NAME/emulation
+struct EmulationBody {
+  EmulationState state = EmulationState::kUp;
+};
+
+// PUT /v1/emulation
+struct EmulationsBody {
+  std::vector<LinkEmulation> links;
+};
+
+// POST /v1/recover
+struct RecoverBody {
+  bool accept_data_loss = false;
+};
+
+unsigned get_http_status(const Reply& reply);
+
+// The value of "error" in a response. The code of a refusal is its reason code.
+Json encode_error(const CommandError& error);
+// Errors of the HTTP layer, such as "unauthorized", have no ErrorCode of their own and map by `status`.
+CommandError decode_error(unsigned status, const Json& error);
+
+// The response body; null for Done.
+Json encode_reply(const Reply& reply);
+
+// One line of the response to POST /v1/tunnel-batches. `index` is the tunnel's position in the request.
+struct BatchLine {
+  std::size_t index = 0;
+  Reply reply;
+};
+
+Json encode_batch_line(const BatchLine& line, std::string_view name);
+Decoded<BatchLine> decode_batch_line(const Json& json);
+
+}  // namespace pomona

@@ -1,0 +1,216 @@
+#include "formats/api/calls.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "formats/api/bodies.h"
+#include "formats/api/target.h"
+
+namespace pomona {
+namespace {
+
+using CommandCall = ApiCall<CommandResult>;
+
+// Returns the body of a successful response, or the error that the response reports.
+ApiResult<Json> parse_response(const ApiResponse& response) {
+  Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  if (response.status / 100 != 2) {
+    return tl::unexpected(decode_error(response.status, body.contains("error") ? body["error"] : Json()));
+  }
+  return ApiResult<Json>(tl::in_place, std::move(body));
+}
+
+CommandError describe_invalid_response(const std::string& problem) {
+  return {.code = ErrorCode::kUnavailable, .message = "invalid response: " + problem};
+}
+
+template <typename Value>
+ApiResult<Value> decode_body(const ApiResponse& response) {
+  return parse_response(response).and_then(
+      [](const Json& body) { return decode_json<Value>(body).map_error(describe_invalid_response); });
+}
+
+template <typename Element>
+ApiResult<std::vector<Element>> decode_list(const ApiResponse& response, std::string_view key) {
+  return parse_response(response).and_then([&](const Json& body) {
+    const Json missing;
+    return decode_json<std::vector<Element>>(body.contains(key) ? body[key] : missing)
+        .map_error(describe_invalid_response);
+  });
+}
+
+Reply decode_done(const ApiResponse& response) {
+  return parse_response(response).map([](const Json& /*body*/) { return CommandResult(Done{}); });
+}
+
+template <typename Result>
+Reply decode_result(const ApiResponse& response) {
+  return decode_body<Result>(response).map([&](Result result) {
+    if constexpr (std::is_same_v<Result, TunnelResult>) {
+      result.is_created = response.status == 201;
+    }
+    return CommandResult(std::move(result));
+  });
+}
+
+// Omits the fields that hold their empty default, which more than halves a batch.
+template <typename Value>
+std::string format_sparse_object(const Value& value) {
+  Json json = encode_json(value);
+  std::erase_if(json.get_ref<Json::object_t&>(), [](const auto& field) {
+    return field.first != "name" && field.first != "tail_end" && (field.second.empty() || field.second == "");
+  });
+  return format_json(json);
+}
+
+std::string make_tunnel_target(std::string_view name, std::string_view suffix = {}) {
+  return fmt::format("/v1/tunnels/{}{}", encode_percent(name), suffix);
+}
+
+CommandCall make_call(const PutTunnel& put) {
+  return {{"PUT", make_tunnel_target(put.name), format_sparse_object(put.spec), put.expected_revision},
+          decode_result<TunnelResult>};
+}
+
+CommandCall make_call(const PatchTunnel& patch) {
+  return {{"PATCH", make_tunnel_target(patch.name), format_json(encode_json(patch.patch)),
+           patch.expected_revision},
+          decode_result<TunnelResult>};
+}
+
+CommandCall make_call(const DeleteTunnel& deletion) {
+  return {{"DELETE", make_tunnel_target(deletion.name), "", deletion.expected_revision}, decode_done};
+}
+
+CommandCall make_call(const PreviewTunnel& preview) {
+  return {{"POST", make_tunnel_target(preview.name, "/preview"), format_sparse_object(preview.spec)},
+          decode_result<PathPreview>};
+}
+
+CommandCall make_call(const TraceTunnel& trace) {
+  return {{"POST", make_tunnel_target(trace.name, "/trace")}, decode_result<TraceResult>};
+}
+
+CommandCall make_call(const ReoptimizeTunnels& /*command*/) {
+  return {{"POST", "/v1/reoptimize"}, decode_done};
+}
+
+CommandCall make_call(const SetLoads& command) {
+  LoadsBody body{.loads = command.loads};
+  if (command.expiry) {
+    body.expiry = std::chrono::ceil<std::chrono::milliseconds>(*command.expiry);
+  }
+  return {{"PUT", "/v1/loads", format_json(encode_json(body))}, decode_done};
+}
+
+CommandCall make_call(const SetDrain& command) {
+  return {{command.is_drained ? "PUT" : "DELETE",
+           fmt::format("/v1/drains/{}/{}", get_enum_name(command.drain.kind),
+                       encode_percent(command.drain.name))},
+          decode_done};
+}
+
+CommandCall make_call(const Reconfigure& /*command*/) {
+  return make_reload_call();
+}
+
+CommandCall make_call(const RecoverRequestLog& /*command*/) {
+  return {{"POST", "/v1/recover", format_json(encode_json(RecoverBody{.accept_data_loss = true}))},
+          decode_done};
+}
+
+std::string make_events_target(const EventQuery& query) {
+  std::string target = fmt::format("/v1/events?after={}", query.after);
+  std::string_view separator = "&kind=";
+  for (const EventKind kind : query.kinds) {
+    target.append(std::exchange(separator, ",")).append(get_enum_name(kind));
+  }
+  return target;
+}
+
+}  // namespace
+
+CommandCall make_command_call(const Command& command) {
+  return std::visit([](const auto& alternative) { return make_call(alternative); }, command);
+}
+
+CommandCall make_reload_call() {
+  return {{"POST", "/v1/reload"}, decode_done};
+}
+
+CommandCall make_ping_call() {
+  return {{"GET", "/v1/ping"}, decode_done};
+}
+
+CommandCall make_emulation_call(const std::vector<LinkEmulation>& changes) {
+  return {{"PUT", "/v1/emulation", format_json(encode_json(EmulationsBody{changes}))}, decode_done};
+}
+
+ApiCall<StatusView> make_status_call() {
+  return {{"GET", "/v1/status"}, decode_body<StatusView>};
+}
+
+ApiCall<std::vector<TunnelView>> make_tunnels_call() {
+  return {{"GET", "/v1/tunnels"},
+          [](const ApiResponse& response) { return decode_list<TunnelView>(response, "tunnels"); }};
+}
+
+ApiCall<TunnelView> make_tunnel_call(std::string_view name) {
+  return {{"GET", make_tunnel_target(name)}, decode_body<TunnelView>};
+}
+
+ApiCall<std::vector<LinkView>> make_links_call(bool includes_reservations) {
+  return {{"GET", includes_reservations ? "/v1/links" : "/v1/links?reservations=false"},
+          [](const ApiResponse& response) { return decode_list<LinkView>(response, "links"); }};
+}
+
+ApiCall<DatabaseView> make_database_call(std::string_view origin) {
+  return {{"GET", origin.empty() ? "/v1/database" : "/v1/database?origin=" + encode_percent(origin)},
+          decode_body<DatabaseView>};
+}
+
+ApiCall<std::vector<RouteView>> make_routes_call() {
+  return {{"GET", "/v1/routes"},
+          [](const ApiResponse& response) { return decode_list<RouteView>(response, "routes"); }};
+}
+
+ApiCall<std::vector<Drain>> make_drains_call() {
+  return {{"GET", "/v1/drains"},
+          [](const ApiResponse& response) { return decode_list<Drain>(response, "drains"); }};
+}
+
+ApiCall<EventPage> make_events_call(const EventQuery& query) {
+  return {{"GET", make_events_target(query)}, decode_body<EventPage>};
+}
+
+ApiRequest make_batch_request(std::span<const PutTunnel> tunnels) {
+  std::vector<std::string> entries;
+  entries.reserve(tunnels.size());
+  for (const PutTunnel& tunnel : tunnels) {
+    entries.push_back(format_sparse_object(tunnel));
+  }
+  return {"POST", "/v1/tunnel-batches", fmt::format(R"({{"tunnels":[{}]}})", fmt::join(entries, ","))};
+}
+
+ApiRequest make_follow_request(const EventQuery& query, std::chrono::milliseconds batching_interval) {
+  return {"GET",
+          fmt::format("{}&follow=true&batch_ms={}", make_events_target(query), batching_interval.count())};
+}
+
+CommandError decode_stream_error(const ApiResponse& response) {
+  const ApiResult<Json> body = parse_response(response);
+  return body ? describe_invalid_response("the stream ended early") : body.error();
+}
+
+ApiResult<BatchLine> parse_batch_line(std::string_view line) {
+  return decode_batch_line(Json::parse(line, nullptr, /*allow_exceptions=*/false))
+      .map_error(describe_invalid_response);
+}
+
+ApiResult<EventPage> parse_follow_line(std::string_view line) {
+  return decode_json<EventPage>(Json::parse(line, nullptr, /*allow_exceptions=*/false))
+      .map_error(describe_invalid_response);
+}
+
+}  // namespace pomona
