@@ -40,7 +40,7 @@ void CapacityChange::handle_decline(LinkId link, TunnelId tunnel) {
   }
 }
 
-std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<MoveRequest>& requests) {
+std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkMoveRequest>& requests) {
   const TimePoint now = context_.now.monotonic;
   if (std::ranges::none_of(links_, [&](const ShrinkingLink& shrinking) { return has_excess(shrinking); })) {
     return CapacityChangeResult{};
@@ -69,7 +69,7 @@ bool CapacityChange::has_excess(const ShrinkingLink& shrinking) const {
   return !ledger_.get_link(shrinking.link).can_shrink_to(shrinking.limit_mbps);
 }
 
-TimePoint CapacityChange::advance_rounds(std::vector<MoveRequest>& requests) {
+TimePoint CapacityChange::advance_rounds(std::vector<LinkMoveRequest>& requests) {
   const TimePoint now = context_.now.monotonic;
   TimePoint first_timeout = kNever;
   for (ShrinkingLink& shrinking : links_) {

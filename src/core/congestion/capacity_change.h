@@ -6,7 +6,7 @@
 
 #include <span>
 
-#include "core/congestion/move_request.h"
+#include "core/congestion/link_move_request.h"
 #include "core/congestion/move_round.h"
 #include "core/ledger/ledger.h"
 
@@ -22,7 +22,7 @@ class CapacityChange {
 
   void handle_decline(LinkId link, TunnelId tunnel);
   // Returns the result once there is one. After a success the lowered limits stay until Ledger::configure.
-  std::optional<CapacityChangeResult> run_timers(std::vector<MoveRequest>& requests);
+  std::optional<CapacityChangeResult> run_timers(std::vector<LinkMoveRequest>& requests);
   [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:
@@ -34,7 +34,7 @@ class CapacityChange {
 
   [[nodiscard]] bool has_excess(const ShrinkingLink& shrinking) const;
   // Returns the first timeout of the open requests, or kNever if there are none.
-  TimePoint advance_rounds(std::vector<MoveRequest>& requests);
+  TimePoint advance_rounds(std::vector<LinkMoveRequest>& requests);
   CapacityChangeResult cancel_change();
 
   Context& context_;

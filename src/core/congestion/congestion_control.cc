@@ -40,8 +40,8 @@ std::optional<CapacityChangeResult> CongestionControl::take_capacity_result() {
   return std::exchange(capacity_result_, std::nullopt);
 }
 
-std::vector<MoveRequest> CongestionControl::run_timers() {
-  std::vector<MoveRequest> requests;
+std::vector<LinkMoveRequest> CongestionControl::run_timers() {
+  std::vector<LinkMoveRequest> requests;
   for (const LinkId link : load_feed_.run_timers()) {
     relief_.handle_link_changed(link);
   }

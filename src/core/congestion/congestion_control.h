@@ -32,7 +32,7 @@ class CongestionControl {
   // run_timers() produces the result, at its first call if the reservations already fit.
   [[nodiscard]] std::optional<CapacityChangeResult> take_capacity_result();
 
-  [[nodiscard]] std::vector<MoveRequest> run_timers();
+  [[nodiscard]] std::vector<LinkMoveRequest> run_timers();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
 

@@ -60,7 +60,7 @@ void CongestionRelief::handle_decline(LinkId link, TunnelId tunnel) {
   }
 }
 
-void CongestionRelief::run_timers(std::vector<MoveRequest>& requests) {
+void CongestionRelief::run_timers(std::vector<LinkMoveRequest>& requests) {
   for (auto& [link, state] : links_) {
     if (std::exchange(state.needs_update, false) ||
         state.round.get_next_timeout() <= context_.now.monotonic) {
@@ -101,7 +101,7 @@ void CongestionRelief::start_round(const LinkLedger& link, bool forces_retry) {
 }
 
 void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
-                                     std::vector<MoveRequest>& requests) const {
+                                     std::vector<LinkMoveRequest>& requests) const {
   const TimePoint now = context_.now.monotonic;
   const TimePoint trigger_time = state.round.get_start_time();
   state.round.update_requests(link, now);

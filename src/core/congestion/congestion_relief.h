@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "core/congestion/move_request.h"
+#include "core/congestion/link_move_request.h"
 #include "core/congestion/move_round.h"
 #include "core/ledger/ledger.h"
 
@@ -27,7 +27,7 @@ class CongestionRelief {
   void handle_link_changed(LinkId link);
   void handle_decline(LinkId link, TunnelId tunnel);
 
-  void run_timers(std::vector<MoveRequest>& requests);
+  void run_timers(std::vector<LinkMoveRequest>& requests);
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_open_requests() const;
 
@@ -42,7 +42,7 @@ class CongestionRelief {
   };
 
   void start_round(const LinkLedger& link, bool forces_retry);
-  void advance_round(const LinkLedger& link, LinkState& state, std::vector<MoveRequest>& requests) const;
+  void advance_round(const LinkLedger& link, LinkState& state, std::vector<LinkMoveRequest>& requests) const;
 
   Context& context_;
   const Ledger& ledger_;

@@ -17,12 +17,14 @@ const ResolvedConstraints& get_constraints(const PathQuery& query) {
 EdgeFilter::EdgeFilter(const BandwidthView& view, const PathQuery& query)
     : graph_(view.get_graph()), view_(view), query_(query) {
   for (const Credit& credit : query.credits) {
-    credit_mask_ |= get_mask_bit(credit.edge);
+    listed_edges_.set(credit.edge % listed_edges_.size());
+  }
+  for (const EdgeIndex edge : query.excluded_edges) {
+    listed_edges_.set(edge % listed_edges_.size());
   }
   const ResolvedConstraints& constraints = get_constraints(query);
-  has_restrictions_ = !query.excluded_edges.empty() || !query.excluded_nodes.empty() ||
-                      !query.diverse_links.empty() || !query.diverse_srlgs.empty() ||
-                      !constraints.include_admin_groups.empty() ||
+  has_restrictions_ = !query.excluded_nodes.empty() || !query.diverse_links.empty() ||
+                      !query.diverse_srlgs.empty() || !constraints.include_admin_groups.empty() ||
                       !constraints.exclude_admin_groups.empty() || !constraints.exclude_srlgs.empty();
 }
 
@@ -46,8 +48,7 @@ Mbps EdgeFilter::get_available_mbps(EdgeIndex index) const {
 }
 
 std::optional<ReasonCode> EdgeFilter::find_restriction(EdgeIndex index) const {
-  if (std::ranges::count(query_.excluded_edges, index) > 0 ||
-      std::ranges::count(query_.excluded_nodes, graph_.get_edge(index).to) > 0) {
+  if (std::ranges::count(query_.excluded_nodes, graph_.get_edge(index).to) > 0) {
     return ReasonCode::kLinkDown;
   }
   if (const ResolvedConstraints* constraints = query_.constraints) {

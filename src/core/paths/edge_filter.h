@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 
 #include "core/model/reason.h"
 #include "core/paths/bandwidth_view.h"
@@ -23,7 +24,8 @@ class EdgeFilter {
 
   [[nodiscard]] EdgeVerdict assess_edge(EdgeIndex index) const {
     const Edge& edge = graph_.get_edge(index);
-    if (!edge.is_usable || (query_.honors_avoided && view_.is_avoided(index))) {
+    if (!edge.is_usable || (query_.honors_avoided && view_.is_avoided(index)) ||
+        (may_be_listed(index) && std::ranges::count(query_.excluded_edges, index) > 0)) {
       return {ReasonCode::kLinkDown};
     }
     if (has_restrictions_) {
@@ -70,7 +72,7 @@ class EdgeFilter {
 
   [[nodiscard]] Mbps get_credit_mbps(EdgeIndex index) const {
     Mbps credit_mbps = 0;
-    if ((credit_mask_ & get_mask_bit(index)) != 0) {
+    if (may_be_listed(index)) {
       for (const Credit& credit : query_.credits) {
         credit_mbps = credit.edge == index ? std::max(credit_mbps, credit.bandwidth_mbps) : credit_mbps;
       }
@@ -78,15 +80,17 @@ class EdgeFilter {
     return credit_mbps;
   }
 
-  static std::uint64_t get_mask_bit(EdgeIndex index) { return std::uint64_t{1} << (index % 64); }
+  [[nodiscard]] bool may_be_listed(EdgeIndex index) const {
+    return listed_edges_[index % listed_edges_.size()];
+  }
 
   [[nodiscard]] std::optional<ReasonCode> find_restriction(EdgeIndex index) const;
 
   const Graph& graph_;
   const BandwidthView& view_;
   const PathQuery& query_;
-  std::uint64_t credit_mask_ = 0;  // A Bloom filter of the credited edges.
-  bool has_restrictions_ = false;  // Most queries have none, and then no search reads an edge's groups.
+  std::bitset<1024> listed_edges_;  // A Bloom filter of the credited and the excluded edges.
+  bool has_restrictions_ = false;   // Most queries have none, and then no search reads an edge's groups.
 };
 
 // The constraints of `query`, which are empty if it has none.
