@@ -25,4 +25,7 @@ struct StorageWrite {
   std::vector<StorageMutation> mutations;
 };
 
+// Defines the meaning of a write, for hosts that keep the state in memory.
+void apply_storage_write(StoredState& state, const StorageWrite& write);
+
 }  // namespace pomona

@@ -5,21 +5,6 @@ namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
-void apply_mutation(StoredState& state, StorageMutation mutation) {
-  StoredTable& table = state[mutation.table];
-  if (!mutation.key) {
-    table.clear();
-  } else if (mutation.value) {
-    table.insert_or_assign(std::move(*mutation.key), std::move(*mutation.value));
-  } else {
-    table.erase(*mutation.key);
-  }
-  // The daemon's store loads no table without rows.
-  if (table.empty()) {
-    state.erase(mutation.table);
-  }
-}
-
 }  // namespace
 
 void SimulatedDisk::submit_write(StorageWrite write) {
@@ -75,9 +60,7 @@ void SimulatedDisk::finish_transaction(std::size_t write_count) {
 
 void SimulatedDisk::commit_writes(std::size_t write_count) {
   for (; write_count > 0; --write_count) {
-    for (StorageMutation& mutation : unsynced_writes_.front().mutations) {
-      apply_mutation(durable_state_, std::move(mutation));
-    }
+    apply_storage_write(durable_state_, unsynced_writes_.front());
     unsynced_writes_.pop_front();
   }
 }

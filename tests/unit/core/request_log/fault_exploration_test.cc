@@ -1,0 +1,277 @@
+// Seeded random schedules of frames, syncs and faults, checked against a model of the committed state.
+// POMONA_LOG_SEED_COUNT sets the number of seeds.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <set>
+
+#include "core/request_log/log_copy.h"
+#include "log_cluster.h"
+
+namespace pomona {
+namespace {
+
+constexpr int kStepCount = 5000;
+constexpr std::uint64_t kDefaultSeedCount = 500;
+
+class FaultExploration {
+ public:
+  explicit FaultExploration(std::uint64_t seed)
+      : random_(seed),
+        // Without a clock, epochs come from the promises alone, which is the harder case.
+        has_wall_clock_(seed % 3 == 0),
+        cluster_(choose_replicas(seed)),
+        max_lost_disk_count_(std::min<std::size_t>(2, cluster_.get_replicas().size())) {
+    // Each seed has its own mix of faults, and its own slow nodes.
+    for (const Action& action : actions_) {
+      action_weights_.push_back(action.weight *
+                                (action.is_fault ? std::array{0, 1, 1, 4}[draw_below(4)] : 1));
+    }
+    shuffle_node_speeds();
+  }
+
+  void run_steps() {
+    std::discrete_distribution<std::size_t> action_distribution(action_weights_.begin(),
+                                                                action_weights_.end());
+    for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
+      const std::string& name = LogCluster::get_node_names()[node_distribution_(random_)];
+      actions_[action_distribution(random_)].perform(name);
+      check_owner();
+    }
+  }
+
+  // Once the faults end, the log must commit again and fill every replica.
+  void check_convergence() {
+    for (const std::string& name : LogCluster::get_node_names()) {
+      LogNode& node = cluster_.get_node(name);
+      node.is_paused = node.is_disk_failing = false;
+      start_if_down(name);
+    }
+    cluster_.run_until_idle();
+    check_owner();
+    ASSERT_FALSE(cluster_.get_owner().find_write_error()) << cluster_.get_owner().find_write_error()->message;
+    append_update();
+    cluster_.run_until_idle();
+    check_owner();
+    EXPECT_TRUE(uncommitted_updates_.empty());
+    EXPECT_EQ(cluster_.get_owner().get_next_deadline(), kNever);
+    for (const std::string& replica : cluster_.get_replicas()) {
+      Context context;
+      EXPECT_EQ(CopyStorage(context, kOwner).load_copy(cluster_.get_node(replica).disk).entries,
+                committed_entries_)
+          << "on replica " << replica;
+    }
+    check_alarms();
+  }
+
+  [[nodiscard]] std::uint64_t get_commit_index() const { return commit_index_; }
+
+ private:
+  struct Action {
+    int weight;
+    bool is_fault;
+    std::function<void(const std::string&)> perform;
+  };
+
+  static Names choose_replicas(std::uint64_t seed) {
+    Names replicas = {"a", "b", "c"};
+    replicas.resize(std::min<std::size_t>(3, seed % 16));
+    return replicas;
+  }
+
+  std::size_t draw_below(std::size_t limit) { return random_() % limit; }
+
+  void shuffle_node_speeds() {
+    std::vector<double> weights;
+    for (const std::string& name : LogCluster::get_node_names()) {
+      const bool is_member = name == kOwner || std::ranges::count(cluster_.get_replicas(), name) > 0;
+      weights.push_back(!is_member || draw_below(4) == 0 ? 1 : 20);
+    }
+    node_distribution_ = {weights.begin(), weights.end()};
+  }
+
+  void start_if_down(const std::string& name) {
+    LogNode& node = cluster_.get_node(name);
+    if (node.log == nullptr) {
+      node.wall_time = UnixTime(std::chrono::milliseconds(has_wall_clock_ ? draw_below(100) : 0));
+      cluster_.start_node(name);
+    }
+  }
+
+  // Completes one round trip, so that a schedule makes progress between its faults.
+  void run_exchange(const std::string& name) {
+    while (cluster_.deliver_to_replica(name)) {
+    }
+    while (cluster_.sync_oldest_write(name)) {
+    }
+    while (cluster_.deliver_to_owner(name)) {
+    }
+  }
+
+  void crash_node(const std::string& name) {
+    LogNode& node = cluster_.get_node(name);
+    // Some writes reach the disk without being reported.
+    for (std::size_t index = 0; index < node.unsynced_writes.size() && draw_below(2) == 0; ++index) {
+      apply_storage_write(node.disk, node.unsynced_writes[index]);
+    }
+    cluster_.crash_node(name);
+  }
+
+  // Marks the disk of `name` as lost, unless that would exceed the documented limit.
+  bool try_mark_lost(const std::string& name) {
+    if (name != kOwner && std::ranges::count(cluster_.get_replicas(), name) == 0) {
+      return true;
+    }
+    if (!lost_disks_.contains(name) && lost_disks_.size() == max_lost_disk_count_) {
+      return false;
+    }
+    lost_disks_.insert(name);
+    return true;
+  }
+
+  void lose_disk(const std::string& name) {
+    if (try_mark_lost(name)) {
+      cluster_.crash_node(name);
+      const std::vector<StoredState>& snapshots = snapshots_[name];
+      const std::size_t index = draw_below(snapshots.size() + 1);
+      cluster_.get_node(name).disk = index < snapshots.size() ? snapshots[index] : StoredState();
+    }
+  }
+
+  // A replaced replica counts as a lost disk until its successor has caught up.
+  void replace_replica(const std::string& name) {
+    Names replicas = cluster_.get_replicas();
+    const auto replaced = std::ranges::find(replicas, name);
+    const std::string& successor = LogCluster::get_node_names()[1 + draw_below(5)];
+    if (replicas.size() < 2 || replaced == replicas.end() || std::ranges::count(replicas, successor) > 0 ||
+        has_unfinished_replacement_ || !try_mark_lost(name)) {
+      return;
+    }
+    *replaced = successor;
+    if (cluster_.get_node(kOwner).log == nullptr) {
+      cluster_.edit_configuration(replicas);
+    } else if (!cluster_.is_running(kOwner) || cluster_.reconfigure_owner(replicas)) {
+      return;
+    }
+    lost_disks_.erase(name);
+    lost_disks_.insert(successor);
+    has_unfinished_replacement_ = true;
+    shuffle_node_speeds();
+  }
+
+  void append_update() {
+    if (!cluster_.is_running(kOwner) || !cluster_.get_owner().is_ready()) {
+      return;
+    }
+    LogUpdate update{.key = fmt::format("key-{}", draw_below(8))};
+    if (draw_below(4) != 0) {
+      update.value = std::to_string(random_());
+    }
+    update.index = cluster_.append_entry(update.key, update.value);
+    ASSERT_EQ(update.index, commit_index_ + uncommitted_updates_.size() + 1);
+    uncommitted_updates_.push_back(std::move(update));
+  }
+
+  // A ready owner shows the committed state plus a prefix of the updates whose outcome was unknown.
+  void check_owner() {
+    const RequestLog* owner = cluster_.get_node(kOwner).log.get();
+    const bool was_ready = std::exchange(is_owner_ready_, owner != nullptr && owner->is_ready());
+    if (!is_owner_ready_) {
+      return;
+    }
+    ASSERT_GE(owner->get_commit_index(), commit_index_) << "a committed entry was undone";
+    for (; commit_index_ < owner->get_commit_index(); ++commit_index_) {
+      ASSERT_FALSE(uncommitted_updates_.empty()) << "a discarded entry returned";
+      apply_update(committed_entries_, uncommitted_updates_.front());
+      uncommitted_updates_.pop_front();
+    }
+    ASSERT_EQ(owner->get_entries(), committed_entries_);
+    if (!was_ready) {
+      uncommitted_updates_.clear();
+    }
+    record_repairs();
+  }
+
+  void record_repairs() {
+    lost_disks_.erase(kOwner);
+    std::size_t caught_up_count = 0;
+    for (const ReplicaView& replica : cluster_.get_owner_status().replicas) {
+      if (replica.is_caught_up && cluster_.get_connection(replica.name).is_replica_end_open) {
+        lost_disks_.erase(replica.name);
+        ++caught_up_count;
+      }
+    }
+    if (caught_up_count == cluster_.get_replicas().size()) {
+      has_unfinished_replacement_ = false;
+    }
+  }
+
+  void check_alarms() {
+    for (const std::string& name : LogCluster::get_node_names()) {
+      for (const AlarmEvent& alarm : cluster_.get_node(name).alarms) {
+        EXPECT_EQ(alarm.code, "replica_unresponsive") << name << ": " << alarm.message;
+      }
+    }
+  }
+
+  const std::vector<Action> actions_ = {
+      {300, false, [this](const auto& name) { cluster_.deliver_to_replica(name); }},
+      {300, false, [this](const auto& name) { cluster_.deliver_to_owner(name); }},
+      {300, false, [this](const auto& name) { cluster_.sync_oldest_write(name); }},
+      {300, false, [this](const auto& name) { run_exchange(name); }},
+      {100, false, [this](const auto& name) { cluster_.connect_replica(name); }},
+      {60, false, [this](const auto& name) { start_if_down(name); }},
+      {30, false, [this](const auto& /*name*/) { append_update(); }},
+      {10, false, [this](const auto& name) { snapshots_[name].push_back(cluster_.get_node(name).disk); }},
+      {20, false, [this](const auto& name) { cluster_.get_node(name).is_paused = false; }},
+      {20, false, [this](const auto& name) { cluster_.get_node(name).is_disk_failing = false; }},
+      {3, false, [this](const auto& /*name*/) { shuffle_node_speeds(); }},
+      {4, true, [this](const auto& name) { crash_node(name); }},
+      {3, true, [this](const auto& /*name*/) { crash_node(kOwner); }},
+      {4, true, [this](const auto& name) { lose_disk(name); }},
+      {2, true, [this](const auto& /*name*/) { lose_disk(kOwner); }},
+      {5, true, [this](const auto& name) { cluster_.drop_connection(name); }},
+      {3, true, [this](const auto& name) { cluster_.get_node(name).is_paused = true; }},
+      {2, true, [this](const auto& name) { cluster_.get_node(name).is_disk_failing = true; }},
+      {3, true, [this](const auto& name) { replace_replica(name); }},
+      {2, true, [this](const auto& /*name*/) { cluster_.advance_time(std::chrono::seconds(2)); }},
+  };
+
+  std::mt19937_64 random_;
+  bool has_wall_clock_;
+  LogCluster cluster_;
+  std::vector<int> action_weights_;
+  std::discrete_distribution<std::size_t> node_distribution_;
+  std::map<std::string, std::vector<StoredState>> snapshots_;
+  std::size_t max_lost_disk_count_;
+  std::set<std::string> lost_disks_;
+  bool has_unfinished_replacement_ = false;
+
+  bool is_owner_ready_ = false;
+  LogEntries committed_entries_;
+  std::uint64_t commit_index_ = 0;
+  std::deque<LogUpdate> uncommitted_updates_;
+};
+
+TEST(RequestLogExplorationTest, NoCommittedEntryIsEverUndone) {
+  const char* seed_count_text = std::getenv("POMONA_LOG_SEED_COUNT");
+  const std::uint64_t seed_count =
+      seed_count_text == nullptr ? kDefaultSeedCount : std::stoull(seed_count_text);
+  std::uint64_t commit_count = 0;
+  for (std::uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    FaultExploration exploration(seed);
+    exploration.run_steps();
+    commit_count += exploration.get_commit_index();
+    if (!HasFailure()) {
+      exploration.check_convergence();
+    }
+  }
+  // Schedules that rarely commit would check nothing.
+  EXPECT_GE(commit_count, 5 * seed_count);
+  RecordProperty("commit_count", std::to_string(commit_count));
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,390 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "core/request_log/replica_session.h"
+#include "log_cluster.h"
+
+namespace pomona {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Key;
+
+class RequestLogTest : public testing::Test, public LogCluster {
+ protected:
+  RequestLogTest() { run_until_idle(); }
+
+  void commit_entry(const std::string& key, std::optional<std::string> value = "value") {
+    const std::uint64_t index = append_entry(key, std::move(value));
+    run_until_idle();
+    ASSERT_EQ(get_owner().get_commit_index(), index);
+  }
+
+  void stop_node(const std::string& name) {
+    crash_node(name);
+    run_until_idle();
+  }
+
+  void restart_and_settle(const std::string& name) {
+    restart_node(name);
+    run_until_idle();
+  }
+
+  std::string get_write_error() {
+    const auto error = get_owner().find_write_error();
+    return error ? fmt::format("{}: {}", get_enum_name(error->code), error->message) : "";
+  }
+
+  // Returns the message of the refusal, or an empty string.
+  std::string change_replicas(const Names& replicas) {
+    const auto error = reconfigure_owner(replicas);
+    run_until_idle();
+    return error ? error->message : "";
+  }
+
+  void expect_committed_keys(const Names& keys) {
+    ASSERT_TRUE(get_owner().is_ready()) << get_write_error();
+    Names actual_keys;
+    for (const auto& [key, entry] : get_owner().get_entries()) {
+      actual_keys.push_back(key);
+    }
+    EXPECT_EQ(actual_keys, keys);
+  }
+};
+
+TEST_F(RequestLogTest, CommitWaitsForTheOwnSync) {
+  get_node(kOwner).is_disk_stalled = true;
+  append_entry("t1", "value");
+  run_until_idle();
+  expect_committed_keys({});
+
+  get_node(kOwner).is_disk_stalled = false;
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, CommitWaitsForTheSyncOfAMajority) {
+  get_node("b").is_disk_stalled = get_node("c").is_disk_stalled = true;
+  append_entry("t1", "value");
+  run_until_idle();
+  expect_committed_keys({});
+
+  get_node("b").is_disk_stalled = false;
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, OneSliceMakesOneWriteAndOneFramePerReplica) {
+  for (int number = 0; number < 500; ++number) {
+    get_owner().append(fmt::format("t{}", number), "value");
+  }
+  finish_slice(kOwner);
+  EXPECT_EQ(get_node(kOwner).unsynced_writes.size(), 1U);
+  EXPECT_EQ(get_connection("a").frames_to_replica.size(), 1U);
+  run_until_idle();
+  EXPECT_EQ(get_owner().get_commit_index(), 500U);
+  EXPECT_EQ(get_owner().get_next_deadline(), kNever);
+}
+
+TEST_F(RequestLogTest, DeletedKeyStaysDeletedOnTwoOldDisks) {
+  commit_entry("t1");
+  const StoredState owner_snapshot = get_node(kOwner).disk;
+  const StoredState replica_snapshot = get_node("a").disk;
+  stop_node("c");
+  commit_entry("t1", std::nullopt);
+
+  restart_node_on_disk(kOwner, owner_snapshot);
+  restart_node_on_disk("a", replica_snapshot);
+  crash_node("b");
+  start_node("c");
+  run_until_idle();
+  EXPECT_EQ(get_write_error(), "not_ready: the request log of owner is catching up: waiting for replicas b");
+  EXPECT_THAT(get_owner().get_entries(), ElementsAre(Key("t1")));  // What the own disk holds.
+
+  restart_and_settle("b");
+  expect_committed_keys({});
+  EXPECT_EQ(append_entry("t1", "value"), 3U);
+}
+
+TEST_F(RequestLogTest, CaughtUpMajorityRestoresAnEmptyDisk) {
+  commit_entry("t1");
+  stop_node("c");
+  restart_node_on_disk(kOwner, {});
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, AllRoutersRestartWithTwoEmptyDisks) {
+  commit_entry("t1");
+  get_node(kOwner).disk = get_node("b").disk = {};
+  for (const std::string& name : get_node_names()) {
+    restart_node(name);
+  }
+  run_until_idle();
+  expect_committed_keys({"t1"});
+  EXPECT_THAT(get_owner_status().replicas, testing::Each(Field(&ReplicaView::is_caught_up, true)));
+}
+
+TEST_F(RequestLogTest, ReconnectVoidsAnAcknowledgment) {
+  get_node("b").is_paused = get_node("c").is_paused = true;
+  append_entry("t1", "value");
+  run_until_idle();
+  restart_node_on_disk("a", {});
+  get_node("a").is_disk_stalled = true;
+  run_until_idle();
+
+  get_node("b").is_paused = false;
+  run_until_idle();
+  expect_committed_keys({});
+}
+
+TEST_F(RequestLogTest, ReadyOwnerPassesAHigherPromiseOfAMinority) {
+  commit_entry("t1");
+  // A boot with a fast clock ends after its promise has reached only c.
+  get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+  restart_node(kOwner);
+  for (const char* replica : {"a", "c"}) {
+    connect_replica(replica);
+    deliver_to_replica(replica);
+    deliver_to_owner(replica);
+  }
+  deliver_to_replica("c");
+  ASSERT_TRUE(sync_oldest_write("c"));
+  drop_connection("a");
+  crash_node("c");
+
+  get_node(kOwner).wall_time = UnixTime();
+  restart_and_settle(kOwner);
+  ASSERT_TRUE(get_owner().is_ready());
+  const std::uint64_t low_epoch = get_owner_status().replicas[0].epoch;
+
+  restart_and_settle("c");
+  EXPECT_THAT(get_owner_status().replicas, testing::Each(Field(&ReplicaView::is_caught_up, true)));
+  EXPECT_GT(get_owner_status().replicas[0].epoch, low_epoch);
+  commit_entry("t2");
+}
+
+TEST_F(RequestLogTest, LargeStateTravelsInChunks) {
+  for (int number = 0; number < 20'000; ++number) {
+    get_owner().append(fmt::format("t{}", number), std::string(200, 'x'));
+  }
+  commit_entry("largest", std::string(kMaxLogEntryBytes - 7, 'x'));
+  const LogEntries expected_entries = get_owner().get_entries();
+  for (const char* name : {"a", "b", "c", kOwner}) {
+    restart_node_on_disk(name, {});
+    run_until_idle();
+  }
+  EXPECT_TRUE(get_owner().get_entries() == expected_entries);
+}
+
+TEST_F(RequestLogTest, ReconnectRewritesOnlyChangedRows) {
+  commit_entry("t1");
+  stop_node("a");
+  commit_entry("t2");
+  get_node("a").is_disk_stalled = true;
+  restart_and_settle("a");
+  EXPECT_THAT(get_node("a").unsynced_writes.back().mutations,
+              ElementsAre(Field(&StorageMutation::key, "t2"), Field(&StorageMutation::key, kOwner)));
+}
+
+TEST_F(RequestLogTest, DiskUseStaysFlatUnderChurn) {
+  for (int number = 0; number < 1000; ++number) {
+    commit_entry(fmt::format("t{}", number));
+    commit_entry(fmt::format("t{}", number), std::nullopt);
+  }
+  EXPECT_THAT(get_node(kOwner).disk["log/owner"], IsEmpty());
+  EXPECT_THAT(get_node("a").disk["log/owner"], IsEmpty());
+}
+
+TEST_F(RequestLogTest, SilentSessionIsClosedAfterTheResponseTimeout) {
+  get_node("c").is_paused = true;
+  commit_entry("t1");
+  advance_time(kInitialResponseTimeout - Duration(1));
+  EXPECT_TRUE(get_connection("c").is_owner_end_open);
+  advance_time(Duration(1));
+  EXPECT_FALSE(get_connection("c").is_owner_end_open);
+  EXPECT_EQ(get_owner().get_next_deadline(), kNever);
+}
+
+TEST_F(RequestLogTest, PausedReplicaHasABoundedBacklog) {
+  get_node("c").is_paused = true;
+  const std::string value(60'000, 'x');
+  for (std::size_t bytes = 0; bytes <= kMaxAppendBacklogBytes; bytes += value.size()) {
+    commit_entry("t1", value);
+  }
+  EXPECT_FALSE(get_connection("c").is_owner_end_open);
+}
+
+TEST_F(RequestLogTest, StalledReplicaDiskReceivesNothingAfterItsTimeout) {
+  get_node("c").is_disk_stalled = true;
+  for (int number = 0; number < 20; ++number) {
+    commit_entry("t1");
+    advance_time(kMaxResponseTimeout);
+  }
+  EXPECT_EQ(get_node("c").unsynced_writes.size(), 1U);
+}
+
+TEST_F(RequestLogTest, LostQuorumNamesTheReplicasAndKeepsTheEntry) {
+  stop_node("a");
+  get_node("b").is_disk_failing = true;
+  append_entry("t1", "value");
+  run_until_idle();
+  run_until_idle();
+  EXPECT_THAT(get_write_error(),
+              HasSubstr("no quorum: waiting for replicas a (not connected), b (storage failure)"));
+
+  get_node("b").is_disk_failing = false;
+  run_until_idle();
+  expect_committed_keys({"t1"});
+  EXPECT_EQ(get_write_error(), "");
+}
+
+TEST_F(RequestLogTest, OwnDiskFailureIsReportedUntilTheRetrySucceeds) {
+  get_node(kOwner).is_disk_failing = true;
+  append_entry("t1", "value");
+  run_until_idle();
+  EXPECT_EQ(get_write_error(), "storage_failure: owner cannot save requests: disk is full");
+  expect_committed_keys({});
+
+  get_node(kOwner).is_disk_failing = false;
+  run_until_idle();
+  EXPECT_EQ(get_write_error(), "");
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, UndecodableCopyCountsAsALostDisk) {
+  commit_entry("t1");
+  get_node(kOwner).disk["log/owner"]["t2"] = "\xff";
+  restart_and_settle(kOwner);
+  EXPECT_THAT(get_node(kOwner).alarms, Contains(Field(&AlarmEvent::code, "log_copy_corrupt")));
+  expect_committed_keys({"t1"});
+  EXPECT_THAT(get_node(kOwner).disk["log/owner"], ElementsAre(Key("t1")));
+}
+
+TEST_F(RequestLogTest, OldProcessDoesNotOverwriteItsSuccessor) {
+  commit_entry("t1");
+  LogNode old_process = std::exchange(get_node(kOwner), {});
+  restart_and_settle(kOwner);
+  commit_entry("t2");
+
+  crash_node(kOwner);
+  get_node(kOwner) = std::move(old_process);
+  append_entry("t3", "value");
+  run_until_idle();
+  EXPECT_THAT(get_write_error(), HasSubstr("a (holds a newer log of a router with the same name)"));
+  expect_committed_keys({"t1"});
+
+  restart_and_settle(kOwner);
+  expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(RequestLogTest, ReplacementReceivesTheState) {
+  commit_entry("t1");
+  stop_node("c");
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  stop_node("a");
+  commit_entry("t2");
+  restart_node_on_disk(kOwner, {});
+  run_until_idle();
+  expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(RequestLogTest, TwoDeadReplicasAreReplacedInTurn) {
+  stop_node("b");
+  stop_node("c");
+  append_entry("t1", "value");
+  EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
+  EXPECT_THAT(get_write_error(), HasSubstr("is changing its replica set: waiting for replicas c"));
+  EXPECT_EQ(change_replicas({"a", "d", "e"}), "");
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, RestoredReplicaSetDoesNotTrustItsOldMembers) {
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  get_node("b").is_paused = true;
+  commit_entry("t1");
+  get_connection("b").frames_to_replica.clear();
+
+  // Only a holds t1 now, and c has never learned of its removal.
+  edit_configuration({"a", "b", "c"});
+  restart_node_on_disk(kOwner, {});
+  get_node("a").is_paused = true;
+  get_node("b").is_paused = false;
+  run_until_idle();
+  EXPECT_FALSE(get_owner().is_ready());
+
+  get_node("a").is_paused = false;
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, UnsafeReplicaChangesAreRefused) {
+  EXPECT_THAT(change_replicas({"a", "b", "b"}), HasSubstr("distinct"));
+  EXPECT_THAT(change_replicas({"a", "b", kOwner}), HasSubstr("other than owner"));
+  EXPECT_THAT(change_replicas({"a", "d", "e"}), HasSubstr("one replica at a time"));
+  stop_node("b");
+  EXPECT_THAT(change_replicas({"a", "b", "d"}), HasSubstr("replicas b are not connected"));
+  EXPECT_EQ(change_replicas({"c", "b", "a"}), "");
+
+  stop_node("c");
+  restart_and_settle(kOwner);
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  EXPECT_THAT(change_replicas({"a", "e", "d"}), HasSubstr("may hold the only copies"));
+}
+
+TEST_F(RequestLogTest, ConfigurationWithoutAMajorityOfTheReplicasNeedsAnOperator) {
+  commit_entry("t1");
+  edit_configuration({"a", "d", "e"});
+  restart_and_settle(kOwner);
+  EXPECT_THAT(get_write_error(), HasSubstr("the configuration lacks replicas b, c"));
+
+  get_owner().recover_accepting_data_loss();
+  finish_slice(kOwner);
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, RecoveryAdoptsTheNewestReachableStateAndOutranksTheOthers) {
+  commit_entry("t1");
+  stop_node("a");
+  commit_entry("t2");
+  for (int restart = 0; restart < 3; ++restart) {
+    restart_and_settle(kOwner);
+  }
+  stop_node("b");
+  stop_node("c");
+  get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+  restart_node_on_disk(kOwner, {});
+  restart_and_settle("a");
+  get_owner().recover_accepting_data_loss();
+  finish_slice(kOwner);
+  run_until_idle();
+  expect_committed_keys({"t1"});
+  EXPECT_THAT(get_write_error(), HasSubstr("no quorum"));
+
+  restart_and_settle("b");
+  commit_entry("t3");
+  restart_node("c");
+  restart_and_settle(kOwner);
+  expect_committed_keys({"t1", "t3"});
+}
+
+TEST(SmallRequestLogTest, EveryReplicaCountCommitsAndRestarts) {
+  for (const Names& replicas : {Names{}, Names{"a"}, Names{"a", "b"}}) {
+    LogCluster cluster(replicas);
+    cluster.run_until_idle();
+    cluster.append_entry("t1", "");
+    cluster.run_until_idle();
+    cluster.restart_node_on_disk(kOwner, replicas.empty() ? cluster.get_node(kOwner).disk : StoredState());
+    cluster.run_until_idle();
+    EXPECT_EQ(cluster.get_owner().get_entries(), (LogEntries{{"t1", {"", 1}}})) << replicas.size();
+    EXPECT_EQ(cluster.get_owner().get_commit_index(), 1U);
+  }
+}
+
+}  // namespace
+}  // namespace pomona
