@@ -1,0 +1,73 @@
+#include "core/feedback/failure_diagnosis.h"
+
+#include <gmock/gmock.h>
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr TimePoint kFailureTime{std::chrono::seconds(100)};
+
+// Parallel links between a and b, which differ only in their conduits.
+class FailureDiagnosisTest : public testing::Test {
+ protected:
+  FailureDiagnosisTest() {
+    for (const auto& [router, neighbor] : {std::pair{"a", "b"}, std::pair{"b", "a"}}) {
+      std::vector<AdvertisedLink> links;
+      links.reserve(srlgs_by_link.size());
+      for (const auto& [name, srlgs] : srlgs_by_link) {
+        links.push_back({{.name = name, .neighbor = neighbor, .srlgs = srlgs}, 1});
+      }
+      graph.set_router(router, links);
+    }
+  }
+
+  FailureDiagnosis diagnose(const std::vector<std::string>& links) {
+    std::vector<LinkFailure> failures;
+    failures.reserve(links.size());
+    for (const std::string& link : links) {
+      failures.push_back(
+          {graph.find_edge(graph.find_node(make_router_id("a")), make_link_id(link)), kFailureTime});
+    }
+    return diagnose_failures(graph, srlg_index, failures);
+  }
+
+  const std::map<std::string, std::vector<std::string>> srlgs_by_link{{"east", {"east"}},
+                                                                      {"express-1", {"east", "west"}},
+                                                                      {"express-2", {"east", "west"}},
+                                                                      {"west", {"west"}},
+                                                                      {"alone", {"own"}},
+                                                                      {"indoor", {}}};
+  Graph graph;
+  SrlgIndex srlg_index{graph};
+};
+
+TEST_F(FailureDiagnosisTest, OneFailureSuspectsNothingAndWaitsForMore) {
+  const FailureDiagnosis diagnosis = diagnose({"east"});
+  EXPECT_THAT(diagnosis.suspects, IsEmpty());
+  EXPECT_GT(diagnosis.evidence_deadline, kFailureTime);
+}
+
+TEST_F(FailureDiagnosisTest, TheCommonConduitOfTwoFailuresIsCertain) {
+  const FailureDiagnosis diagnosis = diagnose({"express-1", "west"});
+  EXPECT_THAT(diagnosis.suspects, ElementsAre(make_group_id("west")));
+  EXPECT_LT(diagnosis.evidence_deadline, kFailureTime);
+}
+
+TEST_F(FailureDiagnosisTest, AmbiguousFailuresSuspectBothConduits) {
+  const FailureDiagnosis diagnosis = diagnose({"express-1", "express-2"});
+  EXPECT_THAT(diagnosis.suspects, UnorderedElementsAre(make_group_id("east"), make_group_id("west")));
+  EXPECT_GT(diagnosis.evidence_deadline, kFailureTime);
+}
+
+TEST_F(FailureDiagnosisTest, LinksThatShareNothingNeedNoWait) {
+  const FailureDiagnosis diagnosis = diagnose({"alone", "indoor"});
+  EXPECT_THAT(diagnosis.suspects, ElementsAre(make_group_id("own")));
+  EXPECT_LT(diagnosis.evidence_deadline, kFailureTime);
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,107 @@
+#include <gmock/gmock.h>
+
+#include "core/restoration/plan_computation.h"
+#include "core/restoration/transit_detours.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+using testing::UnorderedElementsAre;
+
+// Router b of a - b = c. Three links of 1000 Mbit/s join b and c: "cut" in a conduit, "near" and "far".
+class RestorationTest : public testing::Test {
+ protected:
+  RestorationTest() {
+    const auto make_link = [](const std::string& name, const std::string& neighbor) {
+      return LinkSettings{.name = name,
+                          .neighbor = neighbor,
+                          .capacity_mbps = name == "ab" ? 10'000 : 1000,
+                          .reservable_mbps = name == "ab" ? 10'000 : 1000,
+                          .metric = name == "far" ? 13U : 10U,
+                          .delay = Duration(name == "near" ? 500 : 100),
+                          .srlgs = {name == "cut" ? "conduit" : name}};
+    };
+    settings.links = {make_link("ab", "a"), make_link("cut", "c"), make_link("near", "c"),
+                      make_link("far", "c")};
+    set_router("b", settings.links);
+    set_router("a", {make_link("ab", "b")});
+    set_router("c", {make_link("cut", "b"), make_link("near", "b"), make_link("far", "b")});
+    ledger.configure(settings.links);
+  }
+
+  void set_router(const std::string& name, const std::vector<LinkSettings>& links) {
+    std::vector<AdvertisedLink> advertised;
+    advertised.reserve(links.size());
+    for (const LinkSettings& link : links) {
+      advertised.push_back({link, 1});
+    }
+    graph.set_router(name, advertised);
+  }
+
+  // Returns the last link that the plan gives each tunnel, by its bandwidth.
+  std::map<Mbps, std::string> compute_plan(const std::map<Mbps, Priority>& priorities_by_bandwidth) {
+    std::vector<PlannedTunnel> tunnels;
+    tunnels.reserve(priorities_by_bandwidth.size());
+    for (const auto& [bandwidth_mbps, priority] : priorities_by_bandwidth) {
+      tunnels.push_back({.id = TunnelId{tunnels.size()},
+                         .bandwidth_mbps = bandwidth_mbps,
+                         .priority = priority,
+                         .current_edges = network.resolve_route(make_router_id("a"), blocked_route)});
+    }
+    PlanComputation computation(network, make_group_id("conduit"), tunnels);
+    while (!computation.run_step()) {
+    }
+    std::map<Mbps, std::string> last_links;
+    for (const PlannedTunnel& tunnel : computation.get_tunnels()) {
+      last_links[tunnel.bandwidth_mbps] =
+          tunnel.planned_edges.empty() ? "none" : network.get_link_names(tunnel.planned_edges).back();
+    }
+    return last_links;
+  }
+
+  // Returns the link of b's detour, or "none".
+  std::string find_detour(Mbps bandwidth_mbps, const ResolvedConstraints& constraints) {
+    PathMessage path{.head_end = make_router_id("a"),
+                     .tail_end = make_router_id("c"),
+                     .bandwidth_mbps = bandwidth_mbps,
+                     .hop_index = 1,
+                     .route = blocked_route,
+                     .constraints = std::make_shared<ResolvedConstraints>(constraints)};
+    return TransitDetours(network).replace_route(path)
+               ? network.get_link_names(network.resolve_route(path.head_end, path.route)).back()
+               : "none";
+  }
+
+  const Route blocked_route{make_link_id("ab"), make_link_id("cut")};
+  RouterSettings settings{.name = "b"};
+  Context context;
+  Graph graph;
+  Ledger ledger{context};
+  NetworkView network{context, settings, graph, ledger};
+};
+
+TEST_F(RestorationTest, PlannedPathsFitTogether) {
+  EXPECT_THAT(compute_plan({{700, 7}, {600, 7}, {200, 7}}),
+              UnorderedElementsAre(Pair(700, "near"), Pair(600, "far"), Pair(200, "near")));
+}
+
+TEST_F(RestorationTest, PlanServesHigherPrioritiesFirstAndFillsTheMargin) {
+  EXPECT_THAT(compute_plan({{1000, 0}, {900, 7}, {600, 1}}),
+              ElementsAre(Pair(600, "far"), Pair(900, "none"), Pair(1000, "near")));
+}
+
+TEST_F(RestorationTest, DetourTakesTheBestOtherLink) {
+  EXPECT_EQ(find_detour(100, {}), "near");
+}
+
+TEST_F(RestorationTest, DetourObeysWhatRemainsOfTheConstraints) {
+  EXPECT_EQ(find_detour(100, {.max_delay = Duration(599)}), "far");
+  EXPECT_EQ(find_detour(100, {.exclude_srlgs = {make_group_id("near")}}), "far");
+  EXPECT_EQ(find_detour(100, {.max_hops = 1}), "none");
+  EXPECT_EQ(find_detour(1001, {}), "none");
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,166 @@
+#include "core/signaling/signaling.h"
+
+#include <gmock/gmock.h>
+
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const LinkId link_ab = make_link_id("ab");
+const LinkId link_bc = make_link_id("bc");
+
+class NoDetours : public DetourFinder {
+ public:
+  bool replace_route(PathMessage& /*path*/) override { return false; }
+};
+
+struct TestRouter {
+  TestRouter(const std::string& name, const std::vector<std::string>& link_names) : settings{.name = name} {
+    for (const std::string& link : link_names) {
+      settings.links.push_back(
+          {.name = link, .capacity_mbps = 1000, .reservable_mbps = link == "ab" ? 1000 : 500});
+    }
+    ledger.configure(settings.links);
+    signaling.emplace(settings, ledger, detours);
+    for (const std::string& link : link_names) {
+      signaling->handle_adjacency_up(make_link_id(link));
+    }
+  }
+
+  RouterSettings settings;
+  Context context;
+  Ledger ledger{context};
+  NoDetours detours;
+  std::optional<Signaling> signaling;
+};
+
+// The chain a - b - c. Link ab holds 1000 Mbit/s and link bc 500.
+class SignalingTest : public testing::Test {
+ protected:
+  InstanceId start_setup(const std::string& name, Mbps bandwidth_mbps, Priority priority = kLowestPriority) {
+    const InstanceId instance{make_tunnel_id(make_router_id("a"), name), ++last_serial};
+    a.signaling->start_setup({.instance = instance,
+                              .name = {"a", name},
+                              .head_end = make_router_id("a"),
+                              .tail_end = make_router_id("c"),
+                              .bandwidth_mbps = bandwidth_mbps,
+                              .priority = priority,
+                              .admission = ReserveMode::kPreempt,
+                              .route = {link_ab, link_bc}});
+    return instance;
+  }
+
+  static bool deliver(TestRouter& sender, LinkId link, TestRouter& receiver) {
+    if (!sender.signaling->has_messages_for(link)) {
+      return false;
+    }
+    wire::SignalingBatch batch;
+    sender.signaling->fill_batch(link, batch);
+    EXPECT_EQ(find_batch_error(batch, link), std::nullopt);
+    receiver.signaling->handle_batch(link, batch);
+    return true;
+  }
+
+  std::vector<UpstreamMessage> deliver_all() {
+    while (deliver(a, link_ab, b) || deliver(b, link_bc, c) || deliver(c, link_bc, b) ||
+           deliver(b, link_ab, a)) {
+    }
+    return a.signaling->take_head_end_messages();
+  }
+
+  [[nodiscard]] std::array<Mbps, 2> get_reserved_mbps() const {
+    return {a.ledger.get_link(link_ab).get_reserved_mbps(), b.ledger.get_link(link_bc).get_reserved_mbps()};
+  }
+
+  TestRouter a{"a", {"ab"}};
+  TestRouter b{"b", {"ab", "bc"}};
+  TestRouter c{"c", {"bc"}};
+  std::uint64_t last_serial = 0;
+};
+
+TEST_F(SignalingTest, ResvReportsTheFreeBandwidthOfEachLink) {
+  start_setup("t", 100);
+  EXPECT_THAT(std::get<ResvMessage>(deliver_all().at(0)).samples, ElementsAre(400, 900));
+  EXPECT_THAT(get_reserved_mbps(), ElementsAre(100, 100));
+}
+
+TEST_F(SignalingTest, RefusalNamesTheLinkAndReleasesUpstream) {
+  start_setup("t", 600);
+  const auto error = std::get<PathErrMessage>(deliver_all().at(0));
+  EXPECT_EQ(error.reason, ReasonCode::kInsufficientBandwidth);
+  EXPECT_EQ(error.hop_index, 1);
+  EXPECT_THAT(error.samples, ElementsAre(500, 1000));
+  EXPECT_THAT(get_reserved_mbps(), ElementsAre(0, 0));
+}
+
+TEST_F(SignalingTest, SetupThatEndsBeforeItsPathLeavesSendsNothing) {
+  a.signaling->tear_down(start_setup("t", 100));
+  wire::SignalingBatch batch;
+  a.signaling->fill_batch(link_ab, batch);
+  EXPECT_EQ(batch.ByteSizeLong(), 0);
+}
+
+TEST_F(SignalingTest, LostAdjacencyReleasesBothSides) {
+  start_setup("t", 100);
+  deliver_all();
+  b.signaling->handle_adjacency_down(link_bc);
+  c.signaling->handle_adjacency_down(link_bc);
+  EXPECT_EQ(std::get<PathErrMessage>(deliver_all().at(0)).reason, ReasonCode::kLinkDown);
+  for (const TestRouter* router : {&a, &b, &c}) {
+    EXPECT_EQ(router->signaling->get_hops().size(), 0);
+  }
+}
+
+TEST_F(SignalingTest, MessageOnAnotherAdjacencyChangesNothing) {
+  const InstanceId instance = start_setup("t", 100);
+  deliver_all();
+  wire::SignalingBatch tear;
+  tear.add_path_tears(to_integer(instance.tunnel));
+  tear.add_path_tears(instance.serial);
+  b.signaling->handle_batch(link_bc, tear);
+  wire::SignalingBatch error;
+  encode_message(PathErrMessage{.instance = instance}, *error.add_path_errors());
+  b.signaling->handle_batch(link_ab, error);
+  EXPECT_THAT(deliver_all(), IsEmpty());
+  EXPECT_THAT(get_reserved_mbps(), ElementsAre(100, 100));
+}
+
+TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
+  const InstanceId victim = start_setup("victim", 400);
+  deliver_all();
+  start_setup("claimant", 300, 0);
+  const std::vector<UpstreamMessage> messages = deliver_all();
+  ASSERT_EQ(messages.size(), 1);
+  EXPECT_EQ(std::get<NoticeMessage>(messages[0]).instance, victim);
+  EXPECT_THAT(get_reserved_mbps(), ElementsAre(700, 400));
+
+  a.signaling->tear_down(victim);
+  EXPECT_THAT(std::get<ResvMessage>(deliver_all().at(0)).victims, ElementsAre(TunnelName{"a", "victim"}));
+  EXPECT_THAT(get_reserved_mbps(), ElementsAre(300, 300));
+}
+
+TEST_F(SignalingTest, ProbeFollowsTheLabels) {
+  const InstanceId instance = start_setup("t", 100);
+  deliver_all();
+  a.signaling->send_probe(instance, 1);
+  const auto probe = std::get<ProbeMessage>(deliver_all().at(0));
+  EXPECT_TRUE(probe.is_complete);
+  ASSERT_EQ(probe.hops.size(), 3);
+  EXPECT_EQ(probe.hops[0].out_label, probe.hops[1].in_label);
+  EXPECT_EQ(probe.hops[1].out_label, probe.hops[2].in_label);
+}
+
+TEST(SignalingBatch, PathForAnotherLinkIsInvalid) {
+  wire::SignalingBatch batch;
+  encode_message(PathMessage{.name = {"a", "t"}, .bandwidth_mbps = 1, .route = {link_ab}},
+                 *batch.add_paths());
+  EXPECT_EQ(find_batch_error(batch, link_ab), std::nullopt);
+  EXPECT_NE(find_batch_error(batch, link_bc), std::nullopt);
+}
+
+}  // namespace
+}  // namespace pomona
