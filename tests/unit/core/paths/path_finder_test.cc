@@ -1,0 +1,214 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "core/paths/diverse_pair.h"
+#include "core/paths/failure_explanation.h"
+#include "core/paths/path_check.h"
+#include "test_network.h"
+
+namespace pomona {
+namespace {
+
+using ::testing::ElementsAre;
+
+// The short route l0 l1 and the long route l2 l3 lead from r0 to r3.
+class SquareTest : public ::testing::Test {
+ protected:
+  Reason explain() { return explain_failure(network.finder, network.view, query); }
+
+  TestNetwork network{4,
+                      {{.a = 0, .b = 1, .delay_us = 900, .srlgs = {"north"}},
+                       {.a = 1, .b = 3},
+                       {.a = 0, .b = 2, .metric = 20, .delay_us = 100, .srlgs = {"south"}},
+                       {.a = 2, .b = 3}}};
+  ResolvedConstraints constraints;
+  PathQuery query{.source = 0, .destination = 3, .bandwidth_mbps = 50, .constraints = &constraints};
+};
+
+TEST_F(SquareTest, FeedbackAndPendingSetupsOverrideTheAdvertisement) {
+  const EdgeIndex edge = network.get_edge(1);
+  network.view.add_pending(edge, 51);
+  EXPECT_EQ(network.find_path(query), "l2 l3");
+  network.view.add_pending(edge, -51);
+  EXPECT_EQ(network.find_path(query), "l0 l1");
+  network.view.set_observed(edge, 49);
+  EXPECT_EQ(network.find_path(query), "l2 l3");
+  network.view.clear_observed(edge);
+  EXPECT_EQ(network.find_path(query), "l0 l1");
+}
+
+TEST_F(SquareTest, PrefersALongerPathToCongestionAndCongestionToPreemption) {
+  query.priority = 0;
+  query.level = AdmissionLevel::kPreempt;
+  network.set_free(0, 100, 60);
+  EXPECT_EQ(network.find_path(query), "l2 l3");
+  network.set_free(2, 0);
+  EXPECT_EQ(network.find_path(query), "l0 l1");
+  network.set_free(0, 0);
+  network.set_free(1, 0);
+  EXPECT_EQ(network.find_path(query), "l2 l3");
+  EXPECT_TRUE(network.finder.find_path(network.view, query)->needs_preemption);
+}
+
+TEST_F(SquareTest, LeavesACongestedCreditedLinkOnlyOnRequest) {
+  const std::array credits{Credit{network.get_edge(0), 50}};
+  query.credits = credits;
+  query.level = AdmissionLevel::kUncongested;
+  network.set_free(0, 0, 10);
+  EXPECT_EQ(network.find_path(query), "l0 l1");
+  query.leaves_congested_links = true;
+  EXPECT_EQ(network.find_path(query), "l2 l3");
+}
+
+TEST_F(SquareTest, StaysExactWhenAMetricFallsAfterPrepare) {
+  network.finder.prepare();
+  network.links[2].metric = 1;
+  network.update_graph();
+  EXPECT_EQ(network.find_path(query), "l2 l3");
+}
+
+TEST_F(SquareTest, RejectsEdgesThatAreNotAPath) {
+  const auto check = [&](const EdgeList& edges) { return check_path(network.view, query, edges); };
+  EXPECT_EQ(check({network.get_edge(0), network.get_edge(1)}), std::nullopt);
+  EXPECT_EQ(check({}), ReasonCode::kUnreachable);
+  EXPECT_EQ(check({network.get_edge(0), kNoEdge}), ReasonCode::kUnreachable);
+  EXPECT_EQ(check({network.get_edge(0), network.get_edge(3)}), ReasonCode::kUnreachable);
+}
+
+TEST_F(SquareTest, ExplainsAShortageWithTheBlockingLinks) {
+  network.set_free(1, 10);
+  network.set_free(2, 30);
+  const Reason reason = explain();
+  EXPECT_EQ(reason.message, "no path from r0 to r3 has 50 Mbit/s available at priority 7");
+  EXPECT_THAT(reason.blocking_links,
+              ElementsAre(BlockingLink{"l2", "r0", ReasonCode::kInsufficientBandwidth, 50, 30},
+                          BlockingLink{"l1", "r1", ReasonCode::kInsufficientBandwidth, 50, 10}));
+  EXPECT_TRUE(can_ever_fit(network.finder, network.view, query));
+}
+
+TEST_F(SquareTest, ExplainsARequestThatCanNeverFit) {
+  query.bandwidth_mbps = 101;
+  EXPECT_EQ(explain().code, ReasonCode::kExceedsCapacity);
+  EXPECT_FALSE(can_ever_fit(network.finder, network.view, query));
+}
+
+TEST_F(SquareTest, ExplainsEachConstraint) {
+  const std::vector<std::pair<Constraints, ReasonCode>> cases{
+      {{.max_delay = Duration(99)}, ReasonCode::kMaxDelay},
+      {{.max_hops = 1}, ReasonCode::kMaxHops},
+      {{.include_admin_groups = {"gold"}}, ReasonCode::kAdminGroup},
+      {{.exclude_srlgs = {"north", "south"}}, ReasonCode::kExcludedSrlg},
+      {{.explicit_hops = {{"r3", true}}}, ReasonCode::kExplicitHop},
+      {{.explicit_hops = {{"unknown", false}}}, ReasonCode::kExplicitHop}};
+  for (const auto& [requested, expected_code] : cases) {
+    constraints = resolve_constraints(requested);
+    EXPECT_EQ(network.find_path(query), "none");
+    EXPECT_EQ(explain().code, expected_code) << explain().message;
+  }
+}
+
+TEST_F(SquareTest, ExplainsADrainAPartitionAndAnUnknownTailEnd) {
+  network.links[0].is_up = false;
+  network.is_router_drained[2] = true;
+  network.update_graph();
+  EXPECT_EQ(explain().code, ReasonCode::kDrained);
+  network.links[3].is_up = false;
+  network.update_graph();
+  EXPECT_EQ(explain().code, ReasonCode::kUnreachable);
+  query.destination = kNoNode;
+  EXPECT_EQ(network.find_path(query), "none");
+  EXPECT_EQ(explain().code, ReasonCode::kUnreachable);
+}
+
+TEST(PathFinderTest, FindsADiversePairOnATrapTopology) {
+  TestNetwork network(4, {{0, 1, 1}, {1, 2, 1}, {2, 3, 1}, {0, 2, 5}, {1, 3, 5}});
+  const PathQuery query{.source = 0, .destination = 3, .bandwidth_mbps = 1};
+  ASSERT_EQ(network.find_path(query), "l0 l1 l2");
+  const auto pair = find_diverse_pair(network.finder, network.view, query, query);
+  ASSERT_TRUE(pair);
+  EXPECT_THAT((std::array{network.format_path(pair->first), network.format_path(pair->second)}),
+              ::testing::UnorderedElementsAre("l0 l4", "l3 l2"));
+}
+
+TEST(PathFinderTest, FindsASimplePathWhereTheShortestSegmentsOverlap) {
+  // The shortest segment to r2 passes r1, which the segment from r2 needs.
+  TestNetwork network(4, {{0, 1, 1}, {1, 2, 1}, {1, 3, 1}, {0, 2, 9}});
+  const auto constraints = resolve_constraints({.explicit_hops = {{"r2", false}}});
+  EXPECT_EQ(network.find_path({.source = 0, .destination = 3, .constraints = &constraints}), "l3 l1 l2");
+}
+
+TEST(PathFinderTest, KeepsTheProtocolHopLimit) {
+  constexpr NodeIndex kLastNode = kMaxHopCount + 1;
+  std::vector<TestLink> links{{kLastNode - 2, kLastNode, 1000}};
+  for (NodeIndex node = 0; node < kLastNode; ++node) {
+    links.push_back({node, node + 1, 1});
+  }
+  TestNetwork network(kLastNode + 1, links);
+  const auto path = network.finder.find_path(network.view, {.source = 0, .destination = kLastNode});
+  ASSERT_TRUE(path);
+  EXPECT_EQ(path->edges.size(), kMaxHopCount);
+}
+
+TEST(PathFinderTest, MeetsADelayBoundAmongExponentiallyManyTradeOffs) {
+  constexpr NodeIndex kStageCount = 22;
+  std::vector<TestLink> links;
+  for (NodeIndex node = 0; node < kStageCount; ++node) {
+    links.push_back({.a = node, .b = node + 1, .metric = 1, .delay_us = 1U << node});
+    links.push_back({.a = node, .b = node + 1, .metric = 1 + (1U << node)});
+  }
+  TestNetwork network(kStageCount + 1, links);
+  const ResolvedConstraints constraints{.max_delay = Duration(3'000'000)};
+  const auto path = network.finder.find_path(
+      network.view, {.source = kStageCount, .destination = 0, .constraints = &constraints});
+  ASSERT_TRUE(path);
+  EXPECT_LE(path->delay, *constraints.max_delay);
+  EXPECT_LT(network.finder.get_expansion_count(), 10'000U);
+}
+
+class GridTest : public ::testing::Test {
+ protected:
+  static constexpr NodeIndex kWidth = 20;
+  static constexpr NodeIndex kNodeCount = kWidth * kWidth;
+
+  static std::vector<TestLink> make_links() {
+    std::vector<TestLink> links;
+    for (NodeIndex node = 0; node < kNodeCount; ++node) {
+      if (node % kWidth != kWidth - 1) {
+        links.push_back({node, node + 1});
+      }
+      if (node + kWidth < kNodeCount) {
+        links.push_back({node, node + kWidth});
+      }
+    }
+    return links;
+  }
+
+  TestNetwork network{kNodeCount, make_links()};
+  PathQuery query{.source = 0, .destination = kNodeCount - 1, .bandwidth_mbps = 1};
+};
+
+TEST_F(GridTest, APreparedSearchExpandsOnlyItsPath) {
+  network.finder.prepare();
+  const auto path = network.finder.find_path(network.view, query);
+  ASSERT_TRUE(path);
+  EXPECT_EQ(network.finder.get_expansion_count(), path->edges.size());
+}
+
+TEST_F(GridTest, ASearchFromABlockedSourceFailsEarly) {
+  network.set_free(0, 0);
+  network.set_free(1, 0);
+  EXPECT_EQ(network.find_path(query), "none");
+  EXPECT_LT(network.finder.get_expansion_count(), kNodeCount / 8);
+}
+
+TEST_F(GridTest, VisitsLooseHopsAgainstTheDirectionOfTravel) {
+  const auto constraints =
+      resolve_constraints({.explicit_hops = {{"r310", false}, {"r70", false}, {"r215", false}}});
+  query.constraints = &constraints;
+  const auto path = network.finder.find_path(network.view, query);
+  ASSERT_TRUE(path);
+  EXPECT_EQ(check_path(network.view, query, path->edges), std::nullopt);
+}
+
+}  // namespace
+}  // namespace pomona
