@@ -6,7 +6,6 @@
 #include <functional>
 #include <set>
 
-#include "core/request_log/log_copy.h"
 #include "log_cluster.h"
 
 namespace pomona {
@@ -57,10 +56,7 @@ class FaultExploration {
     EXPECT_TRUE(uncommitted_updates_.empty());
     EXPECT_EQ(cluster_.get_owner().get_next_deadline(), kNever);
     for (const std::string& replica : cluster_.get_replicas()) {
-      Context context;
-      EXPECT_EQ(CopyStorage(context, kOwner).load_copy(cluster_.get_node(replica).disk).entries,
-                committed_entries_)
-          << "on replica " << replica;
+      EXPECT_EQ(cluster_.load_stored_copy(replica).entries, committed_entries_) << "on replica " << replica;
     }
     check_alarms();
   }

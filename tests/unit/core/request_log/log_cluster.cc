@@ -32,6 +32,11 @@ StatusView LogCluster::get_owner_status() {
   return status;
 }
 
+LogCopy LogCluster::load_stored_copy(const std::string& name) {
+  Context context;
+  return CopyStorage(context, kOwner).load_copy(get_node(name).disk);
+}
+
 bool LogCluster::is_running(const std::string& name) {
   return get_node(name).log != nullptr && !get_node(name).is_paused;
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "core/request_log/log_copy.h"
 #include "core/request_log/request_log.h"
 
 namespace pomona {
@@ -42,6 +43,8 @@ class LogCluster {
   LogConnection& get_connection(const std::string& replica) { return connections_[replica]; }
   [[nodiscard]] const Names& get_replicas() const { return replicas_; }
   StatusView get_owner_status();
+  // Returns the owner's log as the disk of `name` holds it.
+  LogCopy load_stored_copy(const std::string& name);
   bool is_running(const std::string& name);
 
   void start_node(const std::string& name);

@@ -1,8 +1,5 @@
-#include <fmt/core.h>
-#include <gmock/gmock.h>
-
 #include "core/request_log/replica_session.h"
-#include "log_cluster.h"
+#include "request_log_fixture.h"
 
 namespace pomona {
 namespace {
@@ -13,48 +10,6 @@ using testing::Field;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Key;
-
-class RequestLogTest : public testing::Test, public LogCluster {
- protected:
-  RequestLogTest() { run_until_idle(); }
-
-  void commit_entry(const std::string& key, std::optional<std::string> value = "value") {
-    const std::uint64_t index = append_entry(key, std::move(value));
-    run_until_idle();
-    ASSERT_EQ(get_owner().get_commit_index(), index);
-  }
-
-  void stop_node(const std::string& name) {
-    crash_node(name);
-    run_until_idle();
-  }
-
-  void restart_and_settle(const std::string& name) {
-    restart_node(name);
-    run_until_idle();
-  }
-
-  std::string get_write_error() {
-    const auto error = get_owner().find_write_error();
-    return error ? fmt::format("{}: {}", get_enum_name(error->code), error->message) : "";
-  }
-
-  // Returns the message of the refusal, or an empty string.
-  std::string change_replicas(const Names& replicas) {
-    const auto error = reconfigure_owner(replicas);
-    run_until_idle();
-    return error ? error->message : "";
-  }
-
-  void expect_committed_keys(const Names& keys) {
-    ASSERT_TRUE(get_owner().is_ready()) << get_write_error();
-    Names actual_keys;
-    for (const auto& [key, entry] : get_owner().get_entries()) {
-      actual_keys.push_back(key);
-    }
-    EXPECT_EQ(actual_keys, keys);
-  }
-};
 
 TEST_F(RequestLogTest, CommitWaitsForTheOwnSync) {
   get_node(kOwner).is_disk_stalled = true;
@@ -108,6 +63,27 @@ TEST_F(RequestLogTest, DeletedKeyStaysDeletedOnTwoOldDisks) {
   restart_and_settle("b");
   expect_committed_keys({});
   EXPECT_EQ(append_entry("t1", "value"), 3U);
+}
+
+TEST_F(RequestLogTest, EachRoundOfCatchUpWaitsForItsMajority) {
+  const std::uint64_t old_epoch = load_stored_copy(kOwner).header.position.epoch;
+  get_node("b").is_disk_stalled = get_node("c").is_disk_stalled = true;
+  restart_and_settle(kOwner);
+  EXPECT_EQ(load_stored_copy("a").header.promised_epoch, old_epoch + 1);
+  EXPECT_EQ(load_stored_copy("a").header.position.epoch, old_epoch);
+
+  get_node("b").is_disk_stalled = false;
+  ASSERT_TRUE(sync_oldest_write("b"));
+  get_node("b").is_disk_stalled = true;
+  run_until_idle();
+  EXPECT_EQ(load_stored_copy("a").header.position.epoch, old_epoch + 1);
+  EXPECT_EQ(load_stored_copy(kOwner).header.position.epoch, old_epoch);
+  EXPECT_THAT(get_write_error(), HasSubstr("is catching up: waiting for replicas b, c"));
+
+  get_node("b").is_disk_stalled = false;
+  run_until_idle();
+  EXPECT_EQ(load_stored_copy(kOwner).header.position.epoch, old_epoch + 1);
+  EXPECT_TRUE(get_owner().is_ready());
 }
 
 TEST_F(RequestLogTest, CaughtUpMajorityRestoresAnEmptyDisk) {
@@ -258,7 +234,7 @@ TEST_F(RequestLogTest, OwnDiskFailureIsReportedUntilTheRetrySucceeds) {
 
 TEST_F(RequestLogTest, UndecodableCopyCountsAsALostDisk) {
   commit_entry("t1");
-  get_node(kOwner).disk["log/owner"]["t2"] = "\xff";
+  get_node(kOwner).disk["log/owner"].emplace("t2", "\xff");
   restart_and_settle(kOwner);
   EXPECT_THAT(get_node(kOwner).alarms, Contains(Field(&AlarmEvent::code, "log_copy_corrupt")));
   expect_committed_keys({"t1"});
@@ -280,97 +256,6 @@ TEST_F(RequestLogTest, OldProcessDoesNotOverwriteItsSuccessor) {
 
   restart_and_settle(kOwner);
   expect_committed_keys({"t1", "t2"});
-}
-
-TEST_F(RequestLogTest, ReplacementReceivesTheState) {
-  commit_entry("t1");
-  stop_node("c");
-  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
-  stop_node("a");
-  commit_entry("t2");
-  restart_node_on_disk(kOwner, {});
-  run_until_idle();
-  expect_committed_keys({"t1", "t2"});
-}
-
-TEST_F(RequestLogTest, TwoDeadReplicasAreReplacedInTurn) {
-  stop_node("b");
-  stop_node("c");
-  append_entry("t1", "value");
-  EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
-  EXPECT_THAT(get_write_error(), HasSubstr("is changing its replica set: waiting for replicas c"));
-  EXPECT_EQ(change_replicas({"a", "d", "e"}), "");
-  expect_committed_keys({"t1"});
-}
-
-TEST_F(RequestLogTest, RestoredReplicaSetDoesNotTrustItsOldMembers) {
-  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
-  get_node("b").is_paused = true;
-  commit_entry("t1");
-  get_connection("b").frames_to_replica.clear();
-
-  // Only a holds t1 now, and c has never learned of its removal.
-  edit_configuration({"a", "b", "c"});
-  restart_node_on_disk(kOwner, {});
-  get_node("a").is_paused = true;
-  get_node("b").is_paused = false;
-  run_until_idle();
-  EXPECT_FALSE(get_owner().is_ready());
-
-  get_node("a").is_paused = false;
-  run_until_idle();
-  expect_committed_keys({"t1"});
-}
-
-TEST_F(RequestLogTest, UnsafeReplicaChangesAreRefused) {
-  EXPECT_THAT(change_replicas({"a", "b", "b"}), HasSubstr("distinct"));
-  EXPECT_THAT(change_replicas({"a", "b", kOwner}), HasSubstr("other than owner"));
-  EXPECT_THAT(change_replicas({"a", "d", "e"}), HasSubstr("one replica at a time"));
-  stop_node("b");
-  EXPECT_THAT(change_replicas({"a", "b", "d"}), HasSubstr("replicas b are not connected"));
-  EXPECT_EQ(change_replicas({"c", "b", "a"}), "");
-
-  stop_node("c");
-  restart_and_settle(kOwner);
-  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
-  EXPECT_THAT(change_replicas({"a", "e", "d"}), HasSubstr("may hold the only copies"));
-}
-
-TEST_F(RequestLogTest, ConfigurationWithoutAMajorityOfTheReplicasNeedsAnOperator) {
-  commit_entry("t1");
-  edit_configuration({"a", "d", "e"});
-  restart_and_settle(kOwner);
-  EXPECT_THAT(get_write_error(), HasSubstr("the configuration lacks replicas b, c"));
-
-  get_owner().recover_accepting_data_loss();
-  finish_slice(kOwner);
-  run_until_idle();
-  expect_committed_keys({"t1"});
-}
-
-TEST_F(RequestLogTest, RecoveryAdoptsTheNewestReachableStateAndOutranksTheOthers) {
-  commit_entry("t1");
-  stop_node("a");
-  commit_entry("t2");
-  for (int restart = 0; restart < 3; ++restart) {
-    restart_and_settle(kOwner);
-  }
-  stop_node("b");
-  stop_node("c");
-  get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
-  restart_node_on_disk(kOwner, {});
-  restart_and_settle("a");
-  get_owner().recover_accepting_data_loss();
-  finish_slice(kOwner);
-  run_until_idle();
-  expect_committed_keys({"t1"});
-  EXPECT_THAT(get_write_error(), HasSubstr("no quorum"));
-
-  restart_and_settle("b");
-  commit_entry("t3");
-  restart_node("c");
-  restart_and_settle(kOwner);
-  expect_committed_keys({"t1", "t3"});
 }
 
 TEST(SmallRequestLogTest, EveryReplicaCountCommitsAndRestarts) {

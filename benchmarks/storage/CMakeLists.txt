@@ -1,0 +1,3 @@
+add_executable(storage_benchmark storage_benchmark.cc)
+set_target_properties(storage_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmark-bin)
+target_link_libraries(storage_benchmark PRIVATE storage benchmark::benchmark)

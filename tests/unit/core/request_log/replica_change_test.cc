@@ -1,0 +1,112 @@
+#include "request_log_fixture.h"
+
+namespace pomona {
+namespace {
+
+using testing::HasSubstr;
+
+TEST_F(RequestLogTest, ReplacementReceivesTheState) {
+  commit_entry("t1");
+  stop_node("c");
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  stop_node("a");
+  commit_entry("t2");
+  restart_node_on_disk(kOwner, {});
+  run_until_idle();
+  expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(RequestLogTest, NewReplicaSetWaitsForEveryMember) {
+  get_node("b").is_paused = true;
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  append_entry("t1", "value");
+  run_until_idle();
+  expect_committed_keys({});
+
+  get_node("b").is_paused = false;
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, TwoDeadReplicasAreReplacedInTurn) {
+  stop_node("b");
+  stop_node("c");
+  append_entry("t1", "value");
+  EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
+  EXPECT_THAT(get_write_error(), HasSubstr("is changing its replica set: waiting for replicas c"));
+  EXPECT_EQ(change_replicas({"a", "d", "e"}), "");
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, RestoredReplicaSetDoesNotTrustItsOldMembers) {
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  get_node("b").is_paused = true;
+  commit_entry("t1");
+  get_connection("b").frames_to_replica.clear();
+
+  // Only a holds t1 now, and c has never learned of its removal.
+  edit_configuration({"a", "b", "c"});
+  restart_node_on_disk(kOwner, {});
+  get_node("a").is_paused = true;
+  get_node("b").is_paused = false;
+  run_until_idle();
+  EXPECT_FALSE(get_owner().is_ready());
+
+  get_node("a").is_paused = false;
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, UnsafeReplicaChangesAreRefused) {
+  EXPECT_THAT(change_replicas({"a", "b", "b"}), HasSubstr("distinct"));
+  EXPECT_THAT(change_replicas({"a", "b", kOwner}), HasSubstr("other than owner"));
+  EXPECT_THAT(change_replicas({"a", "d", "e"}), HasSubstr("one replica at a time"));
+  stop_node("b");
+  EXPECT_THAT(change_replicas({"a", "b", "d"}), HasSubstr("replicas b are not connected"));
+  EXPECT_EQ(change_replicas({"c", "b", "a"}), "");
+
+  stop_node("c");
+  restart_and_settle(kOwner);
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  EXPECT_THAT(change_replicas({"a", "e", "d"}), HasSubstr("may hold the only copies"));
+}
+
+TEST_F(RequestLogTest, ConfigurationWithoutAMajorityOfTheReplicasNeedsAnOperator) {
+  commit_entry("t1");
+  edit_configuration({"a", "d", "e"});
+  restart_and_settle(kOwner);
+  EXPECT_THAT(get_write_error(), HasSubstr("the configuration lacks replicas b, c"));
+
+  get_owner().recover_accepting_data_loss();
+  finish_slice(kOwner);
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, RecoveryAdoptsTheNewestReachableStateAndOutranksTheOthers) {
+  commit_entry("t1");
+  stop_node("a");
+  commit_entry("t2");
+  for (int restart = 0; restart < 3; ++restart) {
+    restart_and_settle(kOwner);
+  }
+  stop_node("b");
+  stop_node("c");
+  get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+  restart_node_on_disk(kOwner, {});
+  restart_and_settle("a");
+  get_owner().recover_accepting_data_loss();
+  finish_slice(kOwner);
+  run_until_idle();
+  expect_committed_keys({"t1"});
+  EXPECT_THAT(get_write_error(), HasSubstr("no quorum"));
+
+  restart_and_settle("b");
+  commit_entry("t3");
+  restart_node("c");
+  restart_and_settle(kOwner);
+  expect_committed_keys({"t1", "t3"});
+}
+
+}  // namespace
+}  // namespace pomona
