@@ -26,6 +26,8 @@ TlsChannel::TlsChannel(const TlsContext& context, const Preamble& preamble, Netw
   identity_ = format_preamble(preamble);
   key_ = std::move(key);
   SSL_set_psk_use_session_callback(ssl_.get(), offer_key);
+  // A server that lacks the key can fall back to a certificate. The trust store is empty, so all are refused.
+  SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl_.get());
   // Without a ClientHello the handshake times out, which reports the failure.
   std::ignore = continue_handshake();

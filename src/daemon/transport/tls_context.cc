@@ -46,8 +46,6 @@ tl::expected<TlsContext, std::string> TlsContext::create(const std::string& grou
   SSL_CTX_clear_options(handle, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // An idle connection then holds neither of its 17 KB record buffers.
   SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
-  // A server that lacks the key can fall back to a certificate. The trust store is empty, so all are refused.
-  SSL_CTX_set_verify(handle, SSL_VERIFY_PEER, nullptr);
   for (const std::string& secret : secrets) {
     context.keys_.push_back(derive_key(secret));
   }

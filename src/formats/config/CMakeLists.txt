@@ -1,2 +1,3 @@
 pomona_add_module(config DEPENDS model PRIVATE_DEPENDS absl::strings files OpenSSL::Crypto
-                                                       tomlplusplus::tomlplusplus)
+                                                       tomlplusplus::tomlplusplus
+                  TEST_DEPENDS absl::strings)

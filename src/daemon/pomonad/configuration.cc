@@ -1,0 +1,87 @@
+#include "daemon/pomonad/configuration.h"
+
+#include <fmt/core.h>
+
+#include "formats/config/secrets.h"
+
+namespace pomona {
+namespace {
+
+TransportSettings make_transport_settings(const RouterConfig& config, TlsContext tls) {
+  TransportSettings settings{.name = config.settings.name,
+                             .tls = std::move(tls),
+                             .replicas = config.replica_addresses,
+                             .hold_time = config.settings.timers.hold_time,
+                             .max_unauthenticated_connections = config.limits.max_unauthenticated_connections};
+  for (const LinkSettings& link : config.settings.links) {
+    const LinkConfig& host = config.links.at(link.name);
+    settings.links.push_back(
+        {.name = link.name,
+         .neighbor = link.neighbor,
+         .address = host.address,
+         .emulated_delay = host.emulated_delay,
+         .emulated_state = config.is_emulation_enabled ? host.emulated_state : EmulationState::kUp});
+  }
+  return settings;
+}
+
+HttpSettings make_http_settings(const RouterConfig& config, const Secrets& secrets) {
+  const ApiConfig& api = config.api;
+  return {.address = api.listen.host == "localhost" ? "127.0.0.1" : api.listen.host,
+          .port = api.listen.port,
+          .tokens = secrets.admin_tokens,
+          .read_only_tokens = secrets.read_only_tokens,
+          .certificate_file = api.certificate_file,
+          .private_key_file = api.private_key_file,
+          .max_connections = config.limits.max_api_connections,
+          .max_body_bytes = config.limits.max_body_bytes,
+          .max_event_bytes = config.limits.max_event_bytes};
+}
+
+}  // namespace
+
+tl::expected<Configuration, std::string> load_configuration(const std::filesystem::path& file) {
+  auto config = read_router_config(file);
+  if (!config) {
+    return tl::unexpected(config.error());
+  }
+  const auto secrets = read_secrets(*config);
+  if (!secrets) {
+    return tl::unexpected(secrets.error());
+  }
+  auto tls = TlsContext::create(config->tls_group, secrets->network_keys);
+  if (!tls) {
+    return tl::unexpected(fmt::format("{}: {}", file.string(), tls.error()));
+  }
+  HttpSettings http = make_http_settings(*config, *secrets);
+  if (const auto error = find_http_settings_error(http)) {
+    return tl::unexpected(fmt::format("{}: api: {}", file.string(), *error));
+  }
+  TransportSettings transport = make_transport_settings(*config, std::move(*tls));
+  return Configuration{std::move(*config), std::move(transport), std::move(http)};
+}
+
+std::optional<std::string> find_restart_only_change(const RouterConfig& current, const RouterConfig& next) {
+  for (const auto& [key, is_changed] :
+       {std::pair("name", current.settings.name != next.settings.name),
+        std::pair("data_directory", current.data_directory != next.data_directory),
+        std::pair("listen", current.listen != next.listen),
+        std::pair("api.listen", current.api.listen != next.api.listen)}) {
+    if (is_changed) {
+      return fmt::format("{} changed, which needs a restart", key);
+    }
+  }
+  return std::nullopt;
+}
+
+SetLoads make_load_command(const RouterConfig& config) {
+  SetLoads command;
+  for (const auto& [name, link] : config.links) {
+    if (link.load_mbps) {
+      command.loads.push_back({.link = name, .load_mbps = *link.load_mbps});
+    }
+  }
+  return command;
+}
+
+}  // namespace pomona

@@ -1,0 +1,144 @@
+#include "daemon/pomonad/daemon.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+
+namespace pomona {
+
+tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_file, Configuration configuration,
+                                            const SignalReceiver& signals, Log& log) {
+  auto resources = open_resources(configuration.router);
+  if (!resources) {
+    return tl::unexpected(resources.error());
+  }
+  Daemon daemon(config_file, configuration, std::move(*resources), signals, log);
+  auto http = HttpServer::listen(daemon.loop_.get_io_context(), configuration.http, daemon, daemon.host_.get_boot_id());
+  if (!http) {
+    return tl::unexpected(http.error());
+  }
+  daemon.http_ = std::move(*http);
+  daemon.serve_until_stopped();
+  return {};
+}
+
+tl::expected<Daemon::Resources, std::string> Daemon::open_resources(const RouterConfig& config) {
+  auto store = Store::open(config.data_directory);
+  if (!store) {
+    return tl::unexpected(store.error());
+  }
+  auto stored_state = store->load_state();
+  if (!stored_state) {
+    return tl::unexpected(stored_state.error());
+  }
+  return open_listener(config.listen).map([&](FileDescriptor listener) {
+    return Resources{std::move(listener), std::move(*store), std::move(*stored_state)};
+  });
+}
+
+Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, Resources resources,
+               const SignalReceiver& signals, Log& log)
+    : config_file_(std::move(config_file)),
+      config_(std::move(configuration.router)),
+      log_(log),
+      signal_watch_(loop_.get_poller(), signals.get_descriptor(),
+                    [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal().value_or(0)); }),
+      transport_(loop_.get_poller(), std::move(resources.listener), std::move(configuration.transport),
+                 [&log](std::string_view code, std::string_view message) {
+                   log.write_entry(LogLevel::kWarning, code, message);
+                 }),
+      host_(loop_.get_poller(), transport_, config_.settings, std::move(resources.store), resources.stored_state,
+            {.post_task = std::bind_front(&EventLoop::post_task, &loop_),
+             .publish_events = std::bind_front(&Daemon::publish_events, this)}) {
+  log_.set_level(config_.log_level);
+  signal_watch_.set_events(EPOLLIN);
+  submit_configured_loads();
+}
+
+void Daemon::serve_until_stopped() {
+  log_.write_entry(LogLevel::kInfo, "started",
+                   fmt::format("router {}, version {}, links on {}, API on {}", config_.settings.name, POMONA_VERSION,
+                               format_endpoint(config_.listen), format_endpoint(config_.api.listen)));
+  notify_service_manager("READY=1");
+  while (!is_stopping_) {
+    host_.run_ready_work();
+    loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline());
+  }
+  notify_service_manager("STOPPING=1");
+  log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");
+}
+
+void Daemon::handle_signal(int number) {
+  if (number == SIGHUP) {
+    reload_configuration([](const Reply& /*reply*/) {});
+  } else if (number == SIGTERM || number == SIGINT) {
+    is_stopping_ = true;
+  }
+}
+
+void Daemon::publish_events(const std::vector<Event>& events, UnixTime time) {
+  http_->publish_events(events, time);
+  for (const Event& event : events) {
+    log_.write_event(event);
+  }
+}
+
+void Daemon::submit_configured_loads() {
+  if (SetLoads command = make_load_command(config_); !command.loads.empty()) {
+    host_.submit_command(std::move(command), [this](const Reply& reply) {
+      if (!reply) {
+        log_.write_entry(LogLevel::kError, "load_refused", reply.error().message);
+      }
+    });
+  }
+}
+
+void Daemon::reload_configuration(ReplyHandler handle_reply) {
+  waiting_reload_handlers_.push_back(std::move(handle_reply));
+  start_waiting_reload();
+}
+
+void Daemon::start_waiting_reload() {
+  if (!running_reload_handlers_.empty() || waiting_reload_handlers_.empty()) {
+    return;
+  }
+  running_reload_handlers_ = std::exchange(waiting_reload_handlers_, {});
+  auto next = load_configuration(config_file_);
+  if (const auto error = next ? find_restart_only_change(config_, next->router) : next.error()) {
+    finish_reload(make_error(ErrorCode::kInvalidRequest, *error));
+  } else if (next->router.settings == config_.settings) {
+    finish_reload(apply_host_configuration(std::move(*next)));
+  } else {
+    // The router may refuse, and then the host's part stays as it is too.
+    Reconfigure command{next->router.settings};
+    host_.submit_command(std::move(command), [this, configuration = std::move(*next)](const Reply& reply) {
+      finish_reload(reply ? apply_host_configuration(configuration) : reply);
+    });
+  }
+}
+
+Reply Daemon::apply_host_configuration(Configuration configuration) {
+  config_ = std::move(configuration.router);
+  log_.set_level(config_.log_level);
+  transport_.apply_settings(std::move(configuration.transport));
+  submit_configured_loads();
+  // load_configuration has checked these settings, so this fails only if a TLS file has changed since.
+  if (const auto result = http_->apply_settings(configuration.http); !result) {
+    return make_error(ErrorCode::kInvalidRequest, "all but the API's settings were applied: " + result.error());
+  }
+  return Done{};
+}
+
+void Daemon::finish_reload(const Reply& reply) {
+  if (reply) {
+    log_.write_entry(LogLevel::kInfo, "reloaded", config_file_.string());
+  } else {
+    log_.write_entry(LogLevel::kError, "reload_failed", reply.error().message);
+  }
+  for (const ReplyHandler& handle_reply : std::exchange(running_reload_handlers_, {})) {
+    handle_reply(reply);
+  }
+  start_waiting_reload();
+}
+
+}  // namespace pomona

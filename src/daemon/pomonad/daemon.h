@@ -1,0 +1,64 @@
+// The pomonad process: it connects the router to its links, its storage, its API and its configuration file.
+#pragma once
+
+#include "daemon/pomonad/configuration.h"
+#include "daemon/pomonad/event_loop.h"
+#include "daemon/pomonad/log.h"
+#include "daemon/pomonad/process.h"
+#include "daemon/pomonad/router_host.h"
+
+namespace pomona {
+
+class Daemon : private ApiBackend {
+ public:
+  // Opens the data directory and the listeners, and serves until SIGTERM or SIGINT.
+  static tl::expected<void, std::string> run(const std::filesystem::path& config_file, Configuration configuration,
+                                             const SignalReceiver& signals, Log& log);
+
+ private:
+  struct Resources {
+    FileDescriptor listener;
+    Store store;
+    StoredState stored_state;
+  };
+
+  static tl::expected<Resources, std::string> open_resources(const RouterConfig& config);
+
+  Daemon(std::filesystem::path config_file, Configuration& configuration, Resources resources,
+         const SignalReceiver& signals, Log& log);
+
+  void serve_until_stopped();
+  void handle_signal(int number);
+  void publish_events(const std::vector<Event>& events, UnixTime time);
+  void submit_configured_loads();
+
+  void start_waiting_reload();
+  Reply apply_host_configuration(Configuration configuration);
+  void finish_reload(const Reply& reply);
+
+  // ApiBackend.
+  void submit_command(Command command, ReplyHandler handle_reply) override;
+  void reload_configuration(ReplyHandler handle_reply) override;
+  Reply set_emulation(const std::vector<LinkEmulation>& changes) override;
+  tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() override;
+  tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) override;
+  std::vector<LinkView> get_links() override;
+  DatabaseView get_database() override;
+  std::vector<RouteView> get_routes() override;
+  StatusView get_status() override;
+
+  std::filesystem::path config_file_;
+  RouterConfig config_;
+  Log& log_;
+  EventLoop loop_;
+  Poller::Watch signal_watch_;
+  Transport transport_;
+  RouterHost host_;
+  std::unique_ptr<HttpServer> http_;
+  bool is_stopping_ = false;
+  // One reload runs at a time. Requests that arrive meanwhile share the next one, which reads the file again.
+  std::vector<ReplyHandler> running_reload_handlers_;
+  std::vector<ReplyHandler> waiting_reload_handlers_;
+};
+
+}  // namespace pomona

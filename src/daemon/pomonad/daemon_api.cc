@@ -1,0 +1,67 @@
+// The part of Daemon that serves the HTTP API.
+#include <fmt/core.h>
+
+#include "daemon/pomonad/daemon.h"
+
+namespace pomona {
+
+void Daemon::submit_command(Command command, ReplyHandler handle_reply) {
+  host_.submit_command(std::move(command), std::move(handle_reply));
+}
+
+Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes) {
+  if (!config_.is_emulation_enabled) {
+    return make_error(ErrorCode::kRefused, "the configuration does not set emulation = true");
+  }
+  for (const LinkEmulation& change : changes) {
+    if (!config_.links.contains(change.link)) {
+      return make_error(ErrorCode::kNotFound,
+                        fmt::format("router {} has no link {}", config_.settings.name, change.link));
+    }
+  }
+  for (const LinkEmulation& change : changes) {
+    transport_.set_emulation_state(make_link_id(change.link), change.state);
+  }
+  // The router reacts to a loss of signal before the response is written.
+  host_.run_ready_work();
+  return Done{};
+}
+
+tl::expected<std::vector<TunnelView>, CommandError> Daemon::get_tunnels() {
+  return host_.run_query(std::mem_fn(&Router::get_tunnels));
+}
+
+tl::expected<TunnelView, CommandError> Daemon::get_tunnel(std::string_view name) {
+  return host_.run_query([name](const Router& router) { return router.get_tunnel(name); });
+}
+
+std::vector<LinkView> Daemon::get_links() {
+  return host_.run_query(std::mem_fn(&Router::get_links));
+}
+
+DatabaseView Daemon::get_database() {
+  return host_.run_query(std::mem_fn(&Router::get_database));
+}
+
+std::vector<RouteView> Daemon::get_routes() {
+  return host_.run_query(std::mem_fn(&Router::get_routes));
+}
+
+StatusView Daemon::get_status() {
+  StatusView status = host_.run_query(std::mem_fn(&Router::get_status));
+  const TransportCounters& transport = transport_.get_counters();
+  status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
+                          {"slices", host_.get_slice_count()},
+                          {"cpu_time_us", read_cpu_time().count()},
+                          {"read_calls", transport.read_calls},
+                          {"write_calls", transport.write_calls},
+                          {"frames_received", transport.frames_received},
+                          {"frames_sent", transport.frames_sent},
+                          {"bytes_received", transport.bytes_received},
+                          {"bytes_sent", transport.bytes_sent},
+                          {"handshakes", transport.handshakes},
+                          {"refused_connections", transport.refused_connections}});
+  return status;
+}
+
+}  // namespace pomona

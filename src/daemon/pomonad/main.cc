@@ -1,0 +1,64 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "daemon/pomonad/daemon.h"
+
+namespace pomona {
+namespace {
+
+constexpr int kExitFailure = 1;
+constexpr int kExitInvalidInput = 2;
+
+struct Options {
+  std::filesystem::path config_file;
+  bool is_check_only = false;
+};
+
+// Returns the exit status in place of the options if the arguments are wrong, or ask for a text.
+tl::expected<Options, int> parse_options(int argument_count, char** arguments) {
+  Options options;
+  CLI::App parser("Runs one Pomona router. SIGHUP reloads its configuration.", "pomonad");
+  parser.add_option("--config", options.config_file, "The router's TOML file")->required()->type_name("FILE");
+  parser.add_flag("--check", options.is_check_only, "Validate the file and its secrets, then exit");
+  parser.set_version_flag("--version", "pomonad " POMONA_VERSION);
+  try {
+    parser.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return tl::unexpected(parser.exit(error) == 0 ? 0 : kExitInvalidInput);
+  }
+  return options;
+}
+
+int run_daemon(const Options& options) {
+  const SignalReceiver signals;
+  auto configuration = load_configuration(options.config_file);
+  if (!configuration) {
+    fmt::print(stderr, "pomonad: {}\n", configuration.error());
+    return kExitInvalidInput;
+  }
+  if (options.is_check_only) {
+    fmt::print("{}: valid\n", options.config_file.string());
+    return 0;
+  }
+  raise_descriptor_limit();
+  Log log;
+  const auto result = Daemon::run(options.config_file, std::move(*configuration), signals, log);
+  if (!result) {
+    log.write_entry(LogLevel::kError, "start_failed", result.error());
+  }
+  return result ? 0 : kExitFailure;
+}
+
+}  // namespace
+}  // namespace pomona
+
+int main(int argument_count, char** arguments) {
+  try {
+    const auto options = pomona::parse_options(argument_count, arguments);
+    return options ? pomona::run_daemon(*options) : options.error();
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "pomonad: %s\n", error.what());
+    return pomona::kExitFailure;
+  }
+}

@@ -1,0 +1,61 @@
+#include "daemon/pomonad/process.h"
+
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <csignal>
+
+#include "core/model/invariant.h"
+
+namespace pomona {
+
+SignalReceiver::SignalReceiver() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  // Linux queues a blocked signal even if the parent left it ignored.
+  for (const int number : {SIGHUP, SIGINT, SIGTERM}) {
+    sigaddset(&signals, number);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  POMONA_CHECK(descriptor_.is_open(), "signalfd: {}", format_system_error());
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+}
+
+std::optional<int> SignalReceiver::take_signal() const {
+  signalfd_siginfo info{};
+  return read(descriptor_.get(), &info, sizeof(info)) > 0 ? std::optional<int>(info.ssi_signo) : std::nullopt;
+}
+
+void raise_descriptor_limit() {
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+void notify_service_manager(std::string_view state) {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) {
+    return;
+  }
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t path_size = std::string_view(path).copy(address.sun_path, sizeof(address.sun_path));
+  if (address.sun_path[0] == '@') {
+    address.sun_path[0] = '\0';  // An abstract socket.
+  }
+  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sendto(sender.get(), state.data(), state.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + path_size);
+}
+
+Duration read_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::floor<Duration>(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
+
+}  // namespace pomona

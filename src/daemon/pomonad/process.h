@@ -1,0 +1,34 @@
+// What the daemon needs from the operating system and the service manager.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "core/model/units.h"
+#include "daemon/transport/file_descriptor.h"
+
+namespace pomona {
+
+// Delivers SIGHUP, SIGINT and SIGTERM through a descriptor, and ignores SIGPIPE and SIGXFSZ. Create it before
+// any thread, and before the first read of the configuration, so that no reload request is lost.
+class SignalReceiver {
+ public:
+  SignalReceiver();
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  // Returns the number of a pending signal. It never blocks.
+  [[nodiscard]] std::optional<int> take_signal() const;
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+// Raises the soft limit on open descriptors to the hard limit.
+void raise_descriptor_limit();
+
+// Sends a state such as "READY=1" as in sd_notify(3), if systemd started this process.
+void notify_service_manager(std::string_view state);
+
+Duration read_cpu_time();
+
+}  // namespace pomona

@@ -1,0 +1,147 @@
+#include "daemon/pomonad/router_host.h"
+
+#include <random>
+
+#include "core/model/invariant.h"
+#include "daemon/transport/clock.h"
+
+namespace pomona {
+namespace {
+
+// Bounds the length of a slice during a burst, so that links are read and written in between.
+constexpr std::size_t kMaxCommandsPerSlice = 256;
+
+std::uint64_t draw_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+}  // namespace
+
+RouterHost::RouterHost(Poller& poller, Transport& transport, const RouterSettings& settings, Store store,
+                       const StoredState& stored_state, Callbacks callbacks)
+    : poller_(poller),
+      transport_(transport),
+      callbacks_(std::move(callbacks)),
+      router_(settings, stored_state, draw_seed(), read_clocks()),
+      storage_(std::move(store), make_storage_callbacks()) {}
+
+StorageCallbacks RouterHost::make_storage_callbacks() {
+  const auto post_result = [this](StorageResult result) {
+    callbacks_.post_task([this, result = std::move(result)] { storage_results_.push_back(result); });
+  };
+  return {.on_synced = post_result,
+          .on_failed = [post_result](std::string message) { post_result(tl::unexpected(std::move(message))); }};
+}
+
+void RouterHost::submit_command(Command command, ReplyHandler handle_reply) {
+  const RequestId request{++last_request_number_};
+  commands_.emplace_back(request, std::move(command));
+  reply_handlers_.emplace(request, std::move(handle_reply));
+}
+
+void RouterHost::run_ready_work() {
+  poller_.run_ready_handlers();
+  const TimePoint now = read_monotonic_clock();
+  transport_.run_timers(now);
+  if (has_inputs() || now >= router_deadline_) {
+    begin_slice();
+    finish_slice();
+    transport_.run_timers(read_monotonic_clock());
+  }
+}
+
+TimePoint RouterHost::get_next_deadline() const {
+  return has_inputs() ? TimePoint() : std::min(router_deadline_, transport_.get_next_deadline());
+}
+
+bool RouterHost::has_inputs() const {
+  return transport_.has_events() || !commands_.empty() || !storage_results_.empty();
+}
+
+void RouterHost::begin_slice() {
+  ++slice_count_;
+  router_.begin_slice(read_clocks());
+  for (const StreamEvent& event : transport_.take_events()) {
+    if (const auto* link = std::get_if<LinkId>(&event.stream)) {
+      deliver_link_event(*link, event);
+    } else {
+      deliver_session_event(std::get<SessionId>(event.stream), event);
+    }
+  }
+  for (const StorageResult& result : std::exchange(storage_results_, {})) {
+    if (result) {
+      router_.handle_storage_synced(*result);
+    } else {
+      router_.handle_storage_failed(result.error());
+    }
+  }
+  for (std::size_t count = 0; count < kMaxCommandsPerSlice && !commands_.empty(); ++count) {
+    router_.submit_command(commands_.front().first, std::move(commands_.front().second));
+    commands_.pop_front();
+  }
+}
+
+void RouterHost::deliver_link_event(LinkId link, const StreamEvent& event) {
+  switch (event.kind) {
+    case StreamEvent::Kind::kConnected:
+      return router_.handle_link_connected(link);
+    case StreamEvent::Kind::kFrame:
+      return router_.handle_link_frame(link, event.data);
+    case StreamEvent::Kind::kBlocked:
+    case StreamEvent::Kind::kWritable:
+      return router_.set_link_writable(link, event.kind == StreamEvent::Kind::kWritable);
+    case StreamEvent::Kind::kClosed:
+      return router_.handle_link_closed(link, event.data);
+  }
+}
+
+void RouterHost::deliver_session_event(const SessionId& session, const StreamEvent& event) {
+  switch (event.kind) {
+    case StreamEvent::Kind::kConnected:
+      return router_.handle_session_connected(session);
+    case StreamEvent::Kind::kFrame:
+      return router_.handle_session_frame(session, event.data);
+    case StreamEvent::Kind::kBlocked:
+    case StreamEvent::Kind::kWritable:
+      return;
+    case StreamEvent::Kind::kClosed:
+      return router_.handle_session_closed(session);
+  }
+}
+
+void RouterHost::finish_slice() {
+  Output output = router_.finish_slice();
+  router_deadline_ = output.next_deadline;
+  // Frames go first: everything below then runs during their propagation delay.
+  send_frames(output);
+  if (!output.storage_writes.empty()) {
+    storage_.submit_writes(std::move(output.storage_writes));
+  }
+  if (!output.events.empty()) {
+    callbacks_.publish_events(output.events, read_wall_clock());
+  }
+  for (auto& [request, reply] : output.replies) {
+    const auto entry = reply_handlers_.extract(request);
+    POMONA_CHECK(!entry.empty(), "request {} is not pending", to_integer(request));
+    entry.mapped()(std::move(reply));
+  }
+}
+
+void RouterHost::send_frames(const Output& output) {
+  for (const LinkFrame& frame : output.link_frames) {
+    transport_.queue_frame(frame.link, frame.bytes, frame.is_keepalive);
+  }
+  for (const SessionFrame& frame : output.session_frames) {
+    transport_.queue_frame(frame.session, frame.bytes);
+  }
+  transport_.flush_frames();
+  for (const LinkId link : output.link_closes) {
+    transport_.close_stream(link);
+  }
+  for (const SessionId& session : output.session_closes) {
+    transport_.close_stream(session);
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,77 @@
+// Drives one Router: it collects the inputs, runs slices, and performs their output.
+//
+// No slice stays open between calls. Each one reads the ready links first and the clock second, so the router
+// checks its leases against a fresh time before every input and every query, even after SIGSTOP.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "core/router/router.h"
+#include "daemon/storage/storage_thread.h"
+#include "daemon/transport/transport.h"
+
+namespace pomona {
+
+class RouterHost {
+ public:
+  using ReplyHandler = std::function<void(Reply)>;
+
+  struct Callbacks {
+    // Runs a task on the event-loop thread. The storage thread calls it.
+    std::function<void(std::function<void()>)> post_task;
+    std::function<void(const std::vector<Event>&, UnixTime)> publish_events;
+  };
+
+  RouterHost(Poller& poller, Transport& transport, const RouterSettings& settings, Store store,
+             const StoredState& stored_state, Callbacks callbacks);
+
+  // The next slice takes the command. `handle_reply` may submit commands, and must not run a slice.
+  void submit_command(Command command, ReplyHandler handle_reply);
+
+  // Reads the links, and runs a slice if the router has an input or a due timer.
+  void run_ready_work();
+
+  // Returns the result of `query(router)`, from a slice of its own.
+  template <typename Query>
+  auto run_query(const Query& query) {
+    poller_.run_ready_handlers();
+    begin_slice();
+    auto result = query(router_);
+    finish_slice();
+    return result;
+  }
+
+  // When run_ready_work must be called, unless a link becomes ready earlier. It is in the past if work remains.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  [[nodiscard]] std::uint64_t get_boot_id() const { return router_.get_boot_id(); }
+  [[nodiscard]] std::uint64_t get_slice_count() const { return slice_count_; }
+
+ private:
+  // The synced sequence, or the message of a failure.
+  using StorageResult = tl::expected<std::uint64_t, std::string>;
+
+  [[nodiscard]] bool has_inputs() const;
+  StorageCallbacks make_storage_callbacks();
+  void begin_slice();
+  void deliver_link_event(LinkId link, const StreamEvent& event);
+  void deliver_session_event(const SessionId& session, const StreamEvent& event);
+  void finish_slice();
+  void send_frames(const Output& output);
+
+  Poller& poller_;
+  Transport& transport_;
+  Callbacks callbacks_;
+  Router router_;
+  TimePoint router_deadline_{};
+  std::uint64_t slice_count_ = 0;
+  std::uint64_t last_request_number_ = 0;
+  std::deque<std::pair<RequestId, Command>> commands_;
+  absl::flat_hash_map<RequestId, ReplyHandler> reply_handlers_;
+  std::vector<StorageResult> storage_results_;
+  StorageThread storage_;  // Last, so that its thread ends first.
+};
+
+}  // namespace pomona

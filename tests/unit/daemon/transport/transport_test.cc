@@ -1,0 +1,260 @@
+// Two transports on loopback sockets, driven by one thread.
+#include "daemon/transport/transport.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "daemon/transport/clock.h"
+
+namespace pomona {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr const char* kLinkName = "a-b";
+
+TlsContext make_tls(const std::vector<std::string>& secrets) {
+  return TlsContext::create("X25519", secrets).value();
+}
+
+// Records the events of one transport as text.
+struct TestHost {
+  explicit TestHost(std::string name) : settings{.name = std::move(name), .tls = make_tls({"key"}), .hold_time = 5s} {
+    FileDescriptor listener = open_listener({"127.0.0.1", 0}).value();
+    getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
+    transport.emplace(poller, std::move(listener), settings,
+                      [this](std::string_view /*code*/, std::string_view message) { failures.emplace_back(message); });
+  }
+
+  void run_once() {
+    constexpr auto kPrefixes = std::to_array({"connected", "", "blocked", "writable", "closed: "});
+    poller.run_ready_handlers();
+    for (const StreamEvent& event : transport->take_events()) {
+      events.push_back(kPrefixes.at(static_cast<std::size_t>(event.kind)) + event.data);
+    }
+    transport->run_timers(read_monotonic_clock());
+  }
+
+  void send_frame(const StreamId& stream, std::string_view frame) {
+    transport->queue_frame(stream, frame);
+    transport->flush_frames();
+  }
+
+  TransportSettings settings;
+  SocketAddress address;
+  Poller poller;
+  std::optional<Transport> transport;
+  std::vector<std::string> events;
+  std::vector<std::string> failures;
+  bool is_stalled = false;
+};
+
+class TransportPair : public testing::Test {
+ protected:
+  TransportPair() {
+    a.settings.links = {{.name = kLinkName, .neighbor = "b", .address = convert_to_endpoint(b.address)}};
+    b.settings.links = {{.name = kLinkName, .neighbor = "a", .address = convert_to_endpoint(a.address)}};
+  }
+
+  void apply_settings() {
+    a.transport->apply_settings(a.settings);
+    b.transport->apply_settings(b.settings);
+  }
+
+  bool run_until(const std::function<bool()>& condition, Duration timeout = 20s) {
+    const TimePoint deadline = read_monotonic_clock() + timeout;
+    while (!condition() && read_monotonic_clock() < deadline) {
+      for (TestHost* host : {&a, &b}) {
+        if (!host->is_stalled) {
+          host->run_once();
+        }
+      }
+      std::this_thread::sleep_for(Duration(100));
+    }
+    return condition();
+  }
+
+  void run_for(Duration duration) {
+    run_until([] { return false; }, duration);
+  }
+
+  void wait_until_connected() {
+    const auto is_connected = [](const TestHost& host) { return !host.events.empty() && host.events.back() == "connected"; };
+    ASSERT_TRUE(run_until([&] { return is_connected(a) && is_connected(b); }));
+    a.events.clear();
+    b.events.clear();
+  }
+
+  void connect_hosts() {
+    apply_settings();
+    wait_until_connected();
+  }
+
+  void expect_refusal(const std::string& cause) {
+    apply_settings();
+    ASSERT_TRUE(run_until([&] { return !b.failures.empty() && !a.failures.empty(); }));
+    EXPECT_THAT(b.failures[0], HasSubstr(cause));
+    EXPECT_THAT(a.events, IsEmpty());
+    EXPECT_THAT(b.events, IsEmpty());
+  }
+
+  TestHost a{"a"};
+  TestHost b{"b"};
+  LinkId link = make_link_id(kLinkName);
+};
+
+TEST_F(TransportPair, DeliversFramesInOrderWithOneWrite) {
+  connect_hosts();
+  const std::uint64_t write_calls = b.transport->get_counters().write_calls;
+  b.transport->queue_frame(link, "first");
+  b.send_frame(link, "second");
+  EXPECT_EQ(b.transport->get_counters().write_calls, write_calls + 1);
+  run_until([&] { return a.events.size() == 2; });
+  EXPECT_THAT(a.events, ElementsAre("first", "second"));
+}
+
+TEST_F(TransportPair, ResolvesAHostNameAndOpensAReplicaSession) {
+  a.settings.links.clear();
+  a.settings.replicas = {{"b", {"localhost", convert_to_endpoint(b.address).port}}};
+  connect_hosts();
+  b.send_frame(SessionId{"a", "b"}, "acknowledgment");
+  run_until([&] { return !a.events.empty(); });
+  EXPECT_THAT(a.events, ElementsAre("acknowledgment"));
+}
+
+TEST_F(TransportPair, RefusesAnUnknownKey) {
+  a.settings.tls = make_tls({"other key"});
+  expect_refusal("network key that this router does not list");
+}
+
+TEST_F(TransportPair, RefusesALinkOfAnotherNeighbor) {
+  b.settings.links[0].neighbor = "a2";
+  expect_refusal("dialed link a-b, which this router does not accept");
+}
+
+TEST_F(TransportPair, RefusesADialerThatExpectsAnotherRouter) {
+  a.settings.links[0].neighbor = "c";
+  expect_refusal("dialed router c, but this is b");
+}
+
+TEST_F(TransportPair, FindsTheSharedKeyAndKeepsTheConnectionThroughARotation) {
+  a.settings.tls = make_tls({"new key", "key"});
+  connect_hosts();
+  a.settings.tls = b.settings.tls = make_tls({"new key"});
+  apply_settings();
+  a.send_frame(link, "frame");
+  run_until([&] { return !b.events.empty(); });
+  EXPECT_THAT(b.events, ElementsAre("frame"));
+}
+
+TEST_F(TransportPair, DelaysFramesAndTheClose) {
+  a.settings.links[0].emulated_delay = 30ms;
+  connect_hosts();
+  const TimePoint start = read_monotonic_clock();
+  a.send_frame(link, "frame");
+  a.transport->close_stream(link);
+  run_until([&] { return !b.events.empty(); });
+  EXPECT_GE(read_monotonic_clock() - start, 30ms);
+  run_until([&] { return b.events.size() >= 3; });
+  EXPECT_THAT(b.events, ElementsAre("frame", "closed: the peer closed the connection", "connected"));
+  EXPECT_THAT(a.events, ElementsAre("connected"));
+}
+
+TEST_F(TransportPair, ReportsALossOfSignalOnlyAtItsOwnEnd) {
+  b.settings.links[0].emulated_delay = 30ms;
+  connect_hosts();
+  b.send_frame(link, "in flight");
+  b.transport->set_emulation_state(link, EmulationState::kSignal);
+  run_for(100ms);
+  EXPECT_THAT(b.events, ElementsAre("closed: loss of signal"));
+  EXPECT_THAT(a.events, IsEmpty());
+
+  a.transport->close_stream(link);
+  ASSERT_TRUE(run_until([&] { return !b.failures.empty(); }));
+  EXPECT_THAT(b.failures[0], HasSubstr("which is cut"));
+  b.transport->set_emulation_state(link, EmulationState::kUp);
+  wait_until_connected();
+}
+
+TEST_F(TransportPair, KeepsOneDirectionSilentAfterARepair) {
+  connect_hosts();
+  a.transport->set_emulation_state(link, EmulationState::kSilent);
+  a.send_frame(link, "dropped");
+  a.transport->set_emulation_state(link, EmulationState::kUp);
+  a.send_frame(link, "after the repair");
+  b.send_frame(link, "other direction");
+  run_until([&] { return !a.events.empty(); });
+  run_for(50ms);
+  EXPECT_THAT(a.events, ElementsAre("other direction"));
+  EXPECT_THAT(b.events, IsEmpty());
+
+  a.transport->close_stream(link);
+  run_until([&] { return b.events.size() >= 2; });
+  EXPECT_THAT(b.events, ElementsAre("closed: the peer opened a new connection", "connected"));
+}
+
+TEST_F(TransportPair, ReportsAStalledPeerWithoutBlocking) {
+  connect_hosts();
+  b.is_stalled = true;
+  const std::string frame(kMaxFrameBytes, 'x');
+  std::size_t frame_count = 0;
+  for (; a.events.empty(); ++frame_count) {
+    a.send_frame(link, frame);
+    a.run_once();
+  }
+  EXPECT_THAT(a.events, ElementsAre("blocked"));
+  b.is_stalled = false;
+  ASSERT_TRUE(run_until([&] { return b.events.size() == frame_count; }));
+  EXPECT_TRUE(b.events.back() == frame);
+  run_until([&] { return a.events.size() == 2; });
+  EXPECT_THAT(a.events, ElementsAre("blocked", "writable"));
+}
+
+TEST_F(TransportPair, EvictsIdleConnectionsInFavorOfANeighbor) {
+  b.settings.max_unauthenticated_connections = 2;
+  std::array<FileDescriptor, 5> idle_sockets;
+  for (FileDescriptor& socket : idle_sockets) {
+    socket = std::move(start_connect(b.address).value());
+  }
+  connect_hosts();
+  EXPECT_THAT(b.failures, Contains(HasSubstr("more than 2 connections are unauthenticated")).Times(4));
+}
+
+TEST_F(TransportPair, TimesOutAHandshake) {
+  b.settings.hold_time = 20ms;
+  b.transport->apply_settings(b.settings);
+  const auto idle_socket = start_connect(b.address);
+  run_until([&] { return !b.failures.empty(); });
+  EXPECT_THAT(b.failures, ElementsAre(HasSubstr("the handshake timed out")));
+}
+
+TEST_F(TransportPair, ClosesALinkThatIsRemovedFromTheSettings) {
+  connect_hosts();
+  a.settings.links.clear();
+  apply_settings();
+  run_until([&] { return !b.events.empty(); });
+  EXPECT_THAT(b.events, ElementsAre("closed: the peer closed the connection"));
+  EXPECT_THAT(a.events, IsEmpty());
+  EXPECT_EQ(a.transport->get_next_deadline(), kNever);
+}
+
+TEST(EventQueue, EndsABatchBeforeTheSuccessorOfAClosedConnection) {
+  EventQueue queue;
+  const StreamId stream = LinkId{1};
+  queue.push_event({stream, StreamEvent::Kind::kClosed});
+  queue.push_event({LinkId{2}, StreamEvent::Kind::kFrame});
+  queue.push_event({stream, StreamEvent::Kind::kConnected});
+  EXPECT_EQ(queue.take_batch().size(), 2);
+  EXPECT_TRUE(queue.has_connected_event(stream));
+  EXPECT_EQ(queue.take_batch().size(), 1);
+  EXPECT_FALSE(queue.has_events());
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,51 @@
+#include "formats/config/secrets.h"
+
+#include <gmock/gmock.h>
+
+namespace pomona {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+class SecretFile : public testing::Test {
+ protected:
+  void TearDown() override { std::filesystem::remove(file); }
+
+  tl::expected<std::vector<std::string>, std::string> write_and_read(const std::vector<std::string>& lines) {
+    return write_secret_file(lines, file).and_then([&] { return read_secret_file(file); });
+  }
+
+  std::filesystem::path file = std::filesystem::path(testing::TempDir()) / generate_secret();
+};
+
+TEST_F(SecretFile, ListsSeveralValuesInOrder) {
+  EXPECT_THAT(write_and_read({"\xEF\xBB\xBF# new", " 0123456789abcdef \r", "", "fedcba9876543210"}).value(),
+              ElementsAre("0123456789abcdef", "fedcba9876543210"));
+}
+
+TEST_F(SecretFile, RefusesAModeWiderThan0600) {
+  ASSERT_TRUE(write_and_read({generate_secret()}));
+  std::filesystem::permissions(file, std::filesystem::perms::group_read, std::filesystem::perm_options::add);
+  EXPECT_THAT(read_secret_file(file).error(), HasSubstr("mode 0640 is wider than 0600"));
+}
+
+TEST_F(SecretFile, NamesTheLineOfAShortValueButNotTheValue) {
+  EXPECT_THAT(write_and_read({"", "hunter2"}).error(), AllOf(HasSubstr(":2: "), Not(HasSubstr("hunter2"))));
+}
+
+TEST_F(SecretFile, RefusesAMissingOrEmptyFile) {
+  EXPECT_THAT(read_secret_file(file).error(), HasSubstr("No such file"));
+  EXPECT_THAT(write_and_read({"# none"}).error(), HasSubstr("lists no secret"));
+}
+
+TEST_F(SecretFile, RefusesATokenWithBothRoles) {
+  ASSERT_TRUE(write_and_read({generate_secret()}));
+  const RouterConfig config{.api = {.admin_token_file = file, .read_only_token_file = file}};
+  EXPECT_THAT(read_secrets(config).error(), HasSubstr("also listed as an admin token"));
+}
+
+}  // namespace
+}  // namespace pomona
