@@ -172,8 +172,8 @@ void Connection::report_frames() {
 }
 
 void Connection::write_socket() {
-  const ssize_t size =
-      send(socket_.get(), unsent_ciphertext_.data(), unsent_ciphertext_.size(), MSG_NOSIGNAL);
+  const std::string_view unsent = std::string_view(unsent_ciphertext_).substr(sent_prefix_size_);
+  const ssize_t size = send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
   ++environment_.counters.write_calls;
   if (size < 0 && errno != EAGAIN) {
     fail(format_system_error());
@@ -181,7 +181,11 @@ void Connection::write_socket() {
   }
   const std::size_t sent_size = std::max<ssize_t>(size, 0);
   environment_.counters.bytes_sent += sent_size;
-  erase_prefix(unsent_ciphertext_, sent_size);
+  sent_prefix_size_ += sent_size;
+  // Erasing only from half the size on keeps the cost of a long backlog linear.
+  if (2 * sent_prefix_size_ >= unsent_ciphertext_.size()) {
+    erase_prefix(unsent_ciphertext_, std::exchange(sent_prefix_size_, 0));
+  }
   if (!is_active()) {
     return;
   }

@@ -82,7 +82,8 @@ class Connection {
   TimePoint timeout_time_;
   DelayLine delay_line_;
   std::string queued_plaintext_;
-  std::string unsent_ciphertext_;  // Due, but the socket has not taken it.
+  std::string unsent_ciphertext_;     // Due, but the socket has not taken it.
+  std::size_t sent_prefix_size_ = 0;  // The bytes at its start that are sent and not yet erased.
   std::string received_plaintext_;
   FileDescriptor socket_;
   Poller::Watch watch_;
