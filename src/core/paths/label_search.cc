@@ -128,7 +128,8 @@ void LabelSearch::begin_pass(Pass& pass) {
                    .segment = static_cast<std::uint8_t>(pass.request.waypoints.size() - 1)});
 }
 
-void LabelSearch::expand_label(Pass& pass, LabelIndex index) {
+// Inlining the filter and the label operations nearly halves the time of a search.
+[[gnu::flatten]] void LabelSearch::expand_label(Pass& pass, LabelIndex index) {
   const Label parent = labels_[index];
   if (parent.hop_count >= pass.max_hops) {
     pass.has_reached_hop_limit = true;
@@ -235,7 +236,7 @@ void LabelSearch::add_label(const Pass& pass, Label label) {
 // A search that fails visits the destination's whole side of the blocking links. The probe is a breadth-first
 // search from the source, which ends it early if the source's side is the small one. Returns false once the
 // probe has shown that there is no path.
-bool LabelSearch::advance_probe(Pass& pass) {
+[[gnu::flatten]] bool LabelSearch::advance_probe(Pass& pass) {
   if (pass.is_probe_connected) {
     return true;
   }
