@@ -69,6 +69,12 @@ void complete_replicas(DeploymentPlan& plan, const Topology& topology,
 
 }  // namespace
 
+DeploymentPlan apply_plan_options(DeploymentPlan plan, const PlanOptions& options) {
+  plan.base_port = options.base_port.value_or(plan.base_port);
+  plan.hosts = options.hosts.value_or(plan.hosts);
+  return plan;
+}
+
 tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology) {
   std::map<std::string, std::string> previous_hosts;
   for (const auto& [router, placement] : plan.routers) {

@@ -23,6 +23,14 @@ struct DeploymentPlan {
   bool operator==(const DeploymentPlan&) const = default;
 };
 
+// What the user chooses. A value that is not set stays as the plan has it.
+struct PlanOptions {
+  std::optional<std::uint32_t> base_port;
+  std::optional<std::vector<Host>> hosts;
+};
+
+DeploymentPlan apply_plan_options(DeploymentPlan plan, const PlanOptions& options);
+
 // Returns `plan` with exactly the routers of `topology`. It keeps every placement that is still possible.
 tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology);
 

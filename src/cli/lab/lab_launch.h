@@ -1,0 +1,36 @@
+// The options and the steps that `lab prepare`, `lab up`, `lab run` and `config generate` share.
+#pragma once
+
+#include "cli/common/application.h"
+#include "testbed/lab/shutdown.h"
+#include "testbed/lab/startup.h"
+
+namespace pomona {
+
+struct LaunchOptions {
+  PlanOptions plan;
+  LabSettings settings;
+  bool clears_data = false;
+  double timeout_s = 300;
+};
+
+// `options` must outlive `command`.
+void add_plan_options(CLI::App& command, PlanOptions& options);
+void add_launch_options(CLI::App& command, LaunchOptions& options);
+
+// Starts a lab and waits for its convergence. The lab stops with this object, unless keep_running is called.
+class LabLaunch {
+ public:
+  LabLaunch(const LabDirectory& directory, Topology topology, const LaunchOptions& options);
+
+  [[nodiscard]] const Lab& get_lab() const { return *lab_; }
+  [[nodiscard]] double get_duration_s() const { return duration_.count(); }
+  void keep_running() { guard_->release(); }
+
+ private:
+  std::optional<Lab> lab_;
+  std::optional<CleanupGuard> guard_;
+  std::chrono::duration<double> duration_{};
+};
+
+}  // namespace pomona

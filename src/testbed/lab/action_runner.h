@@ -1,0 +1,70 @@
+// Applies cuts, loads and process faults to a lab. A command for a link leaves at once, on a connection that
+// carries nothing else. The files that keep it in force are written later, away from the measurement.
+#pragma once
+
+#include <utility>
+
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <set>
+
+#include "testbed/lab/link_changes.h"
+#include "testbed/lab/process_control.h"
+
+namespace pomona {
+
+class ActionRunner {
+ public:
+  // `lab` must outlive the runner.
+  ActionRunner(boost::asio::io_context& io, const Lab& lab);
+
+  // Opens a connection to each router that one of `actions` will cut, and keeps it open.
+  void prepare_actions(std::span<const WorkloadAction> actions);
+
+  // As Testbed::apply_action.
+  void apply_action(const WorkloadAction& action, ActionHandler handler);
+
+  // Writes the changes that are still waiting to the lab's files.
+  void save_changes();
+
+  // Returns whether no connection is being opened, and no action or write is unfinished.
+  [[nodiscard]] bool is_idle() const { return queues_.empty() && pending_count_ == 0; }
+  // Returns the first error of a write that no handler was waiting for.
+  [[nodiscard]] const std::optional<std::string>& get_save_error() const { return save_error_; }
+  [[nodiscard]] const ProcessControl& get_processes() const { return processes_; }
+
+ private:
+  using Step = std::function<void(ActionHandler)>;
+
+  void apply_cut_or_repair(const WorkloadAction& action, ActionHandler handler);
+  void apply_process_action(const std::string& router, const WorkloadAction& action, ActionHandler handler);
+  void queue_link_changes(const std::string& router, LinkChanges changes, ActionHandler handler);
+
+  // The steps of one router run one after another. The first starts before queue_step returns.
+  void queue_step(const std::string& router, Step step, ActionHandler handler);
+  void run_first_step(const std::string& router);
+
+  void send_link_changes(const std::string& router, const LinkChanges& changes, TimePoint deadline,
+                         const ActionHandler& handler);
+  void save_router_changes(const std::string& router, bool requests_reload, ActionHandler handler);
+  void schedule_save(Duration delay);
+  void open_connections();
+
+  boost::asio::io_context* io_;
+  const Lab* lab_;
+  std::unique_ptr<ApiClient> client_;
+  FaultState faults_;
+  std::map<std::string, std::deque<std::pair<Step, ActionHandler>>> queues_;
+  std::map<std::string, LinkChanges> unsaved_changes_;
+  bool has_unsaved_cuts_ = false;
+  bool is_save_scheduled_ = false;
+  std::optional<std::string> save_error_;
+  std::set<std::string> connected_routers_;
+  std::size_t pending_count_ = 0;
+  boost::asio::steady_timer save_timer_;
+  boost::asio::steady_timer connection_timer_;
+  ProcessControl processes_;
+  BackgroundWorker worker_;  // Last, so that its jobs end before what they use.
+};
+
+}  // namespace pomona

@@ -1,0 +1,41 @@
+// Runs blocking work (files, processes) on a second thread, so that the event loop keeps a workload's timing.
+#pragma once
+
+#include <utility>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "testbed/interface/testbed.h"
+
+namespace pomona {
+
+class BackgroundWorker {
+ public:
+  explicit BackgroundWorker(boost::asio::io_context& io) : io_(&io) {}
+  // Finishes the jobs that are queued.
+  ~BackgroundWorker() { thread_.join(); }
+  BackgroundWorker(const BackgroundWorker&) = delete;
+  BackgroundWorker& operator=(const BackgroundWorker&) = delete;
+
+  // Jobs run one at a time, in order. `handler` then runs on the event loop, with the job's exception as the
+  // error.
+  void submit_job(std::function<void()> job, ActionHandler handler) {
+    post(thread_, [this, job = std::move(job), handler = std::move(handler)]() mutable {
+      tl::expected<void, std::string> result;
+      try {
+        job();
+      } catch (const std::exception& error) {
+        result = tl::unexpected<std::string>(error.what());
+      }
+      post(*io_, [handler = std::move(handler), result] { handler(result); });
+    });
+  }
+
+ private:
+  boost::asio::io_context* io_;
+  boost::asio::thread_pool thread_{1};
+};
+
+}  // namespace pomona

@@ -1,0 +1,127 @@
+#include <fmt/core.h>
+
+#include <boost/pending/disjoint_sets.hpp>
+#include <thread>
+
+#include "testbed/lab/lab_error.h"
+#include "testbed/lab/shutdown.h"
+#include "testbed/lab/startup.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A connected part of the topology. Routers agree only within one.
+struct Component {
+  std::size_t id = 0;
+  std::size_t router_count = 0;
+};
+
+std::map<std::string, Component> find_components(const Topology& topology) {
+  const NeighborLists neighbors = list_neighbors(topology);
+  boost::disjoint_sets_with_storage<> sets(neighbors.size());
+  for (std::size_t router = 0; router < neighbors.size(); ++router) {
+    std::ranges::for_each(neighbors[router], [&](std::size_t neighbor) { sets.union_set(router, neighbor); });
+  }
+  std::vector<std::size_t> router_counts(neighbors.size());
+  for (std::size_t router = 0; router < neighbors.size(); ++router) {
+    ++router_counts[sets.find_set(router)];
+  }
+  std::map<std::string, Component> components;
+  for (std::size_t router = 0; router < neighbors.size(); ++router) {
+    components[topology.routers[router].name] = {sets.find_set(router), router_counts[sets.find_set(router)]};
+  }
+  return components;
+}
+
+// Returns what a router still lacks, as far as its own status shows.
+std::optional<std::string> find_own_obstacle(const ApiResult<StatusView>& status,
+                                             const Component& component) {
+  if (!status) {
+    return status.error().message;
+  }
+  if (!status->is_ready) {
+    return "not ready: " + status->not_ready_reason;
+  }
+  if (status->up_link_count != status->link_count) {
+    return fmt::format("{} of {} links are up", status->up_link_count, status->link_count);
+  }
+  if (status->reachable_router_count != component.router_count) {
+    return fmt::format("it reaches {} of {} routers", status->reachable_router_count, component.router_count);
+  }
+  if (status->has_unadvertised_changes || status->has_pending_work) {
+    return "it has unfinished setups or advertisements";
+  }
+  return std::nullopt;
+}
+
+class ConvergenceCheck {
+ public:
+  explicit ConvergenceCheck(const Lab& lab)
+      : client_(get_or_throw(ApiClient::create(lab.inventory))),
+        components_(find_components(lab.topology)),
+        routers_(list_local_routers(lab)) {}
+
+  // Returns why the lab has not converged, or nullopt.
+  std::optional<std::string> find_obstacle() {
+    // Asking every router takes CPU time from them, so it waits until the last obstacle has gone.
+    if (!suspects_.empty()) {
+      if (auto obstacle = find_obstacle_among(suspects_)) {
+        return obstacle;
+      }
+    }
+    return find_obstacle_among(routers_);
+  }
+
+ private:
+  std::optional<std::string> find_obstacle_among(const std::vector<std::string>& routers) {
+    const auto statuses = client_->call_routers(routers, make_status_call());
+    std::map<std::size_t, std::size_t> first_indices;  // By component.
+    for (std::size_t index = 0; index < routers.size(); ++index) {
+      const Component& component = components_.at(routers[index]);
+      const std::size_t first = first_indices.emplace(component.id, index).first->second;
+      auto obstacle = find_own_obstacle(statuses[index], component);
+      if (!obstacle && statuses[index]->database_digest != statuses[first]->database_digest) {
+        obstacle = "its database differs from that of " + routers[first];
+      }
+      if (obstacle) {
+        obstacle = fmt::format("{}: {}", routers[index], *obstacle);
+        suspects_ = {routers[first], routers[index]};
+        return obstacle;
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::unique_ptr<ApiClient> client_;
+  std::map<std::string, Component> components_;
+  std::vector<std::string> routers_;
+  std::vector<std::string> suspects_;
+};
+
+}  // namespace
+
+void wait_for_convergence(const Lab& lab, Duration timeout) {
+  const auto start = std::chrono::steady_clock::now();
+  auto next_exit_check = start + 200ms;
+  ConvergenceCheck check(lab);
+  while (const auto obstacle = check.find_obstacle()) {
+    const auto now = std::chrono::steady_clock::now();
+    if (is_interrupted()) {
+      throw LabError("interrupted");
+    }
+    if (now >= next_exit_check) {
+      if (const auto exits = find_unexpected_exits(lab.directory, lab.inventory); !exits.empty()) {
+        throw LabError(exits.front());
+      }
+      next_exit_check = now + 500ms;
+    }
+    if (now - start > timeout) {
+      throw LabError(fmt::format("the lab has not converged after {} s; {}", timeout / 1s, *obstacle));
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,46 @@
+// A lab of real processes as a Testbed: queries and commands go over the routers' HTTP APIs.
+#pragma once
+
+#include "testbed/interface/testbed.h"
+#include "testbed/lab/lab.h"
+
+namespace pomona {
+
+class LabTestbed final : public Testbed {
+ public:
+  // `lab` must be running, and outlive the testbed.
+  explicit LabTestbed(const Lab& lab, Duration max_clock_skew = {});
+  ~LabTestbed() override;
+
+  // Opens the connections on which the cuts among `actions` will leave.
+  void prepare_actions(std::span<const WorkloadAction> actions);
+  // Waits for the unfinished actions, and writes the cuts and loads to the lab's files.
+  void finish_actions();
+  // Returns a message, with the end of its log, for each router that ended although the lab did not kill it.
+  std::vector<std::string> list_unexpected_exits();
+
+  [[nodiscard]] UnixTime get_time() const override;
+  bool run_until(UnixTime deadline, const std::function<bool()>& is_done) override;
+  void fetch_status(const std::string& router, QueryHandler<StatusView> handler) override;
+  void fetch_links(const std::string& router, QueryHandler<std::vector<LinkView>> handler) override;
+  void fetch_tunnels(const std::string& router, QueryHandler<std::vector<TunnelView>> handler) override;
+  void fetch_database(const std::string& router, QueryHandler<DatabaseView> handler) override;
+  void fetch_routes(const std::string& router, QueryHandler<std::vector<RouteView>> handler) override;
+  void fetch_events(const std::string& router, std::uint64_t after_number,
+                    QueryHandler<EventPage> handler) override;
+
+  [[nodiscard]] TestbedProperties get_properties() const override;
+  void submit_command(const std::string& router, Command command, ReplyHandler handler) override;
+  void submit_batch(const std::string& router, std::vector<PutTunnel> requests,
+                    BatchReplyHandler handler) override;
+  void apply_action(const WorkloadAction& action, ActionHandler handler) override;
+  [[nodiscard]] ResourceUsage measure_resources() override;
+
+ private:
+  void wait_until_idle();
+
+  struct State;  // Keeps Asio out of this header.
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace pomona

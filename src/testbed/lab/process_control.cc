@@ -1,0 +1,174 @@
+#include "testbed/lab/process_control.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "daemon/storage/snapshot.h"
+#include "testbed/lab/lab_error.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSignalTimeout = 30s;
+
+void replace_data_directory(const std::string& router, const RouterFiles& files, DiskChoice disk) {
+  if (disk == DiskChoice::kSnapshot && !exists(files.snapshot)) {
+    throw LabError(fmt::format("the router {} has no snapshot; save one with snapshot_disk", router));
+  }
+  if (disk != DiskChoice::kKept) {
+    remove_all(files.data);
+    create_directories(files.data);
+  }
+  if (disk == DiskChoice::kSnapshot) {
+    get_or_throw(save_snapshot(files.snapshot, files.data));
+  }
+}
+
+std::uint64_t measure_directory_bytes(const std::filesystem::path& directory) {
+  std::uint64_t byte_count = 0;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    const std::uintmax_t size = entry.file_size(error);
+    byte_count += error ? 0 : size;
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+ProcessControl::ProcessControl(const Lab& lab, BackgroundWorker& worker) : lab_(&lab), worker_(&worker) {
+  for (const InventoryRouter& router : lab.inventory.routers) {
+    process_ids_.emplace(router.name, router.pid);
+  }
+}
+
+ProcessState ProcessControl::get_state(const std::string& router) {
+  const auto known = states_.find(router);
+  return known == states_.end() ? probe_state(router) : known->second;
+}
+
+ProcessState ProcessControl::probe_state(const std::string& router) {
+  return states_[router] = probe_process_state(*lab_, router);
+}
+
+void ProcessControl::kill_router(const std::string& router, ActionHandler handler) {
+  const auto process = std::make_shared<std::optional<RouterProcess>>(
+      RouterProcess::find(lab_->directory.get_router_files(router)));
+  if (*process) {
+    killed_cpu_time_ += (*process)->read_cpu_time();
+    (*process)->send_signal(SIGKILL);
+  }
+  states_[router] = ProcessState::kDead;
+  const auto wait_for_exit = [this, router, process] {
+    if (!*process) {
+      record_unexpected_exit(router);
+    } else if (!(*process)->wait_for_exit(kSignalTimeout)) {
+      throw LabError(fmt::format("the router {} did not exit after SIGKILL", router));
+    }
+    return std::nullopt;
+  };
+  change_process(router, wait_for_exit, std::move(handler));
+}
+
+void ProcessControl::start_router(const std::string& router, DiskChoice disk, ActionHandler handler) {
+  states_.erase(router);
+  const auto start = [this, router, disk] {
+    const RouterFiles files = lab_->directory.get_router_files(router);
+    if (const auto process = RouterProcess::find(files)) {
+      return process->get_id();
+    }
+    record_unexpected_exit(router);
+    replace_data_directory(router, files, disk);
+    return RouterProcess::spawn(find_daemon_executable(), files);
+  };
+  change_process(router, start, std::move(handler));
+}
+
+void ProcessControl::pause_router(const std::string& router, ActionHandler handler) {
+  const auto process = std::make_shared<std::optional<RouterProcess>>(
+      RouterProcess::find(lab_->directory.get_router_files(router)));
+  if (*process) {
+    (*process)->send_signal(SIGSTOP);
+  }
+  states_[router] = *process ? ProcessState::kPaused : ProcessState::kDead;
+  const auto wait_for_pause = [router, process] {
+    const auto deadline = std::chrono::steady_clock::now() + kSignalTimeout;
+    while (*process && !(*process)->is_paused() && !(*process)->wait_for_exit(1ms)) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw LabError(fmt::format("the router {} did not pause after SIGSTOP", router));
+      }
+    }
+  };
+  worker_->submit_job(wait_for_pause, std::move(handler));
+}
+
+void ProcessControl::resume_router(const std::string& router, ActionHandler handler) {
+  const auto process = RouterProcess::find(lab_->directory.get_router_files(router));
+  if (process) {
+    process->send_signal(SIGCONT);
+  }
+  states_[router] = process ? ProcessState::kRunning : ProcessState::kDead;
+  worker_->submit_job([] {}, std::move(handler));
+}
+
+void ProcessControl::snapshot_disk(const std::string& router, ActionHandler handler) {
+  const RouterFiles files = lab_->directory.get_router_files(router);
+  worker_->submit_job([files] { get_or_throw(save_snapshot(files.data, files.snapshot)); },
+                      std::move(handler));
+}
+
+ResourceUsage ProcessControl::measure_resources() const {
+  ResourceUsage usage{.cpu_time = killed_cpu_time_};
+  for (const std::string& router : list_local_routers(*lab_)) {
+    const RouterFiles files = lab_->directory.get_router_files(router);
+    usage.disk_bytes += measure_directory_bytes(files.data);
+    if (const auto process = RouterProcess::find(files)) {
+      ++usage.process_count;
+      usage.cpu_time += process->read_cpu_time();
+      usage.pss_bytes += process->read_pss_bytes();
+    }
+  }
+  return usage;
+}
+
+std::vector<std::string> ProcessControl::list_unexpected_exits() const {
+  const Inventory inventory = get_or_throw(read_inventory(lab_->directory.get_inventory_file()));
+  std::vector<std::string> messages = find_unexpected_exits(lab_->directory, inventory);
+  messages.insert(messages.begin(), unexpected_exits_.begin(), unexpected_exits_.end());
+  return messages;
+}
+
+void ProcessControl::change_process(const std::string& router,
+                                    std::function<std::optional<std::int64_t>()> job, ActionHandler handler) {
+  const auto save_ids = [this] {
+    if (!unsaved_ids_.empty()) {
+      record_process_ids(lab_->directory, std::exchange(unsaved_ids_, {}));
+    }
+  };
+  // The second job queues behind the other routers' first jobs, so a mass restart writes the inventory once.
+  worker_->submit_job(
+      [this, router, job = std::move(job)] {
+        const std::optional<std::int64_t> id = job();
+        process_ids_[router] = unsaved_ids_[router] = id;
+      },
+      [this, save_ids, handler = std::move(handler)](const auto& result) {
+        if (result) {
+          worker_->submit_job(save_ids, handler);
+        } else {
+          handler(result);
+        }
+      });
+}
+
+void ProcessControl::record_unexpected_exit(const std::string& router) {
+  const auto recorded = process_ids_.find(router);
+  if (recorded != process_ids_.end() && recorded->second) {
+    unexpected_exits_.push_back(describe_unexpected_exit(router, static_cast<pid_t>(*recorded->second),
+                                                         lab_->directory.get_router_files(router)));
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,48 @@
+// Kills, starts, pauses and resumes the routers of this machine, and keeps the inventory current.
+#pragma once
+
+#include "testbed/lab/background_worker.h"
+#include "testbed/lab/lab.h"
+#include "testbed/lab/router_process.h"
+
+namespace pomona {
+
+// A signal leaves before the call returns, and the waiting happens on the worker. A call for a router must
+// follow the handler of the previous one. A call without an effect, such as pausing a dead router, succeeds.
+class ProcessControl {
+ public:
+  ProcessControl(const Lab& lab, BackgroundWorker& worker);
+
+  // The first form answers from memory if it can, so it misses what another process has done meanwhile.
+  ProcessState get_state(const std::string& router);
+  ProcessState probe_state(const std::string& router);
+
+  void kill_router(const std::string& router, ActionHandler handler);
+  void start_router(const std::string& router, DiskChoice disk, ActionHandler handler);
+  void pause_router(const std::string& router, ActionHandler handler);
+  void resume_router(const std::string& router, ActionHandler handler);
+  void snapshot_disk(const std::string& router, ActionHandler handler);
+
+  // These require that no call is unfinished.
+  [[nodiscard]] ResourceUsage measure_resources() const;
+  // Returns a message for each process that has ended although nobody killed it through the lab.
+  [[nodiscard]] std::vector<std::string> list_unexpected_exits() const;
+
+ private:
+  // Runs `job`, which returns the router's new process ID, and then updates the inventory.
+  void change_process(const std::string& router, std::function<std::optional<std::int64_t>()> job,
+                      ActionHandler handler);
+  void record_unexpected_exit(const std::string& router);
+
+  const Lab* lab_;
+  BackgroundWorker* worker_;
+  std::map<std::string, ProcessState> states_;
+  Duration killed_cpu_time_{};
+
+  // Only the worker uses these while a call is unfinished.
+  ProcessIds process_ids_;
+  ProcessIds unsaved_ids_;
+  std::vector<std::string> unexpected_exits_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,19 @@
+// Changes the topology of a running lab.
+#pragma once
+
+#include "testbed/lab/reload.h"
+
+namespace pomona {
+
+struct ReconfigurationResult {
+  std::vector<std::string> added_routers;
+  std::vector<std::string> changed_routers;
+  std::vector<std::string> removed_routers;
+  std::vector<ReloadRefusal> refusals;  // If there is one, every router is back at the previous topology.
+};
+
+// Starts the new local routers, reloads the changed ones, moves replicas, and then stops the removed ones,
+// whose data directories stay. Cuts and loads stay in force.
+ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology);
+
+}  // namespace pomona

@@ -1,0 +1,101 @@
+#include "testbed/lab/reload.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "testbed/lab/lab_error.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReloadTimeout = 30s;  // A router first moves the tunnels that no longer fit.
+
+// Returns `config` without one of the replicas that `target` lacks, and filled up from `target`.
+RouterConfig advance_replicas(RouterConfig config, const std::map<std::string, Endpoint>& target) {
+  auto& addresses = config.replica_addresses;
+  const auto obsolete =
+      std::ranges::find_if(addresses, [&](const auto& entry) { return !target.contains(entry.first); });
+  if (obsolete != addresses.end()) {
+    addresses.erase(obsolete);
+  }
+  for (const auto& [replica, address] : target) {
+    if (addresses.size() < target.size() || addresses.contains(replica)) {
+      addresses[replica] = address;
+    }
+  }
+  config.settings.replicas.resize(addresses.size());
+  std::ranges::transform(addresses, config.settings.replicas.begin(),
+                         [](const auto& entry) { return entry.first; });
+  return config;
+}
+
+void wait_for_replicas(const Lab& lab, const ReplicaTargets& targets) {
+  const auto client = get_or_throw(ApiClient::create(lab.inventory));
+  const auto deadline = std::chrono::steady_clock::now() + kReloadTimeout;
+  for (const auto& [owner, target] : targets) {
+    // A replica that is still to be replaced may be dead.
+    const auto is_waiting = [&expected = target](const ReplicaView& replica) {
+      return !replica.is_caught_up && expected.contains(replica.name);
+    };
+    const auto has_caught_up = [&](const ApiResult<StatusView>& status) {
+      return status && std::ranges::none_of(status->replicas, is_waiting);
+    };
+    while (!has_caught_up(client->call_router(owner, make_status_call()))) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        throw LabError(fmt::format(
+            "the new replicas of {} have not caught up; run `lab apply` again once they have", owner));
+      }
+      std::this_thread::sleep_for(20ms);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ReloadRefusal> reload_routers(const Lab& lab, const RouterConfigs& configs) {
+  std::vector<std::string> running_routers;
+  for (const auto& [router, config] : configs) {
+    const FileDescriptor lock = lab.directory.lock_files();
+    get_or_throw(write_router_config(config, lab.directory.get_router_files(router).config));
+    if (probe_process_state(lab, router) == ProcessState::kRunning) {
+      running_routers.push_back(router);
+    }
+  }
+  const ClientOptions options{.timeout = kReloadTimeout, .fan_out = std::max<std::size_t>(configs.size(), 1)};
+  const auto replies = get_or_throw(ApiClient::create(lab.inventory, options))
+                           ->call_routers(running_routers, make_reload_call());
+  std::vector<ReloadRefusal> refusals;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index]) {
+      refusals.push_back({running_routers[index], replies[index].error()});
+    }
+  }
+  return refusals;
+}
+
+void replace_replicas(const Lab& lab, ReplicaTargets targets) {
+  while (!targets.empty()) {
+    RouterConfigs before;
+    RouterConfigs after;
+    for (const auto& [owner, target] : targets) {
+      before[owner] = get_or_throw(read_router_config(lab.directory.get_router_files(owner).config));
+      after[owner] = advance_replicas(before[owner], target);
+    }
+    if (const std::vector<ReloadRefusal> refusals = reload_routers(lab, after); !refusals.empty()) {
+      for (const ReloadRefusal& refusal : refusals) {
+        get_or_throw(write_router_config(before.at(refusal.router),
+                                         lab.directory.get_router_files(refusal.router).config));
+      }
+      throw LabError(fmt::format("the links have changed, but {}; then run `lab apply` again",
+                                 refusals.front().error.message));
+    }
+    wait_for_replicas(lab, targets);
+    std::erase_if(targets,
+                  [&](const auto& entry) { return after.at(entry.first).replica_addresses == entry.second; });
+  }
+}
+
+}  // namespace pomona

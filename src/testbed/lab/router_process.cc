@@ -1,0 +1,169 @@
+#include "testbed/lab/router_process.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <span>
+
+#include "formats/files/files.h"
+#include "testbed/lab/lab_error.h"
+
+namespace pomona {
+namespace {
+
+// Returns the process that holds the lock on `file`, or 0.
+pid_t get_lock_holder(const FileDescriptor& file) {
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  return fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
+}
+
+// Returns the word that follows `key` in /proc/ID/`file`, or an empty string.
+std::string read_process_field(pid_t id, std::string_view file, std::string_view key) {
+  std::ifstream input(fmt::format("/proc/{}/{}", id, file));
+  std::string word;
+  while (input >> word && word != key) {
+  }
+  return input >> word ? word : std::string();
+}
+
+// Runs in the child of vfork, which shares the parent's memory, so it makes system calls only.
+[[noreturn]] void execute_daemon(const char* const* arguments, int null_device, int log,
+                                 const char* lock_path) {
+  setsid();
+  // A reload that arrives before the daemon handles SIGHUP must not end it.
+  signal(SIGHUP, SIG_IGN);
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  // The other descriptors close at exec and not before, so a CleanupGuard's pipe outlasts the locking.
+  if (dup2(null_device, STDIN_FILENO) >= 0 && dup2(log, STDOUT_FILENO) >= 0 &&
+      dup2(log, STDERR_FILENO) >= 0 && close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) == 0 &&
+      fcntl(open(lock_path, O_RDWR | O_CREAT, S_IRUSR | S_IWUSR), F_SETLK, &lock) == 0) {
+    execv(arguments[0], const_cast<char* const*>(arguments));
+  }
+  constexpr int kCannotExecute = 127;
+  _exit(kCannotExecute);
+}
+
+// Only the parent can learn how a process ended.
+std::string describe_exit_status(pid_t id) {
+  int status = 0;
+  if (waitpid(id, &status, WNOHANG) != id) {
+    return "exited by itself";
+  }
+  return WIFSIGNALED(status) ? fmt::format("was ended by SIG{}", sigabbrev_np(WTERMSIG(status)))
+                             : fmt::format("exited by itself with status {}", WEXITSTATUS(status));
+}
+
+}  // namespace
+
+std::optional<RouterProcess> RouterProcess::find(const RouterFiles& files) {
+  const FileDescriptor file(open(files.process_lock.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() && errno != ENOENT && errno != ENOTDIR) {
+    throw std::system_error(errno, std::generic_category(), files.process_lock.string());
+  }
+  const pid_t id = get_lock_holder(file);
+  if (id <= 0) {
+    return std::nullopt;
+  }
+  FileDescriptor handle(static_cast<int>(syscall(SYS_pidfd_open, id, 0)));
+  const int open_error = errno;
+  // If `id` still holds the lock, it did when the handle was opened.
+  if (get_lock_holder(file) != id) {
+    return std::nullopt;
+  }
+  if (!handle.is_open()) {
+    throw std::system_error(open_error, std::generic_category(),
+                            fmt::format("cannot open the process {}", id));
+  }
+  return RouterProcess(id, std::move(handle));
+}
+
+pid_t RouterProcess::spawn(const std::filesystem::path& daemon, const RouterFiles& files) {
+  const FileDescriptor null_device(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const FileDescriptor log(open(files.log.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, DEFFILEMODE));
+  if (!null_device.is_open() || !log.is_open()) {
+    throw std::system_error(errno, std::generic_category(), files.log.string());
+  }
+  const std::array<const char*, 4> arguments{daemon.c_str(), "--config", files.config.c_str(), nullptr};
+  // posix_spawn cannot take a lock in the child, and fork would copy the page tables of a large workload.
+  const pid_t id = vfork();
+  if (id == 0) {
+    execute_daemon(arguments.data(), null_device.get(), log.get(), files.process_lock.c_str());
+  }
+  if (id < 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot start " + daemon.string());
+  }
+  return id;
+}
+
+bool RouterProcess::is_paused() const {
+  return read_process_field(id_, "status", "State:") == "T";
+}
+
+Duration RouterProcess::read_cpu_time() const {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(id_, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+    return {};
+  }
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec));
+}
+
+std::uint64_t RouterProcess::read_pss_bytes() const {
+  constexpr std::uint64_t kBytesPerKibibyte = 1024;
+  const std::string kibibytes = read_process_field(id_, "smaps_rollup", "Pss:");
+  return kibibytes.empty() ? 0 : std::stoull(kibibytes) * kBytesPerKibibyte;
+}
+
+void RouterProcess::send_signal(int signal_number) const {
+  if (syscall(SYS_pidfd_send_signal, handle_.get(), signal_number, nullptr, 0) != 0 && errno != ESRCH) {
+    throw std::system_error(errno, std::generic_category(), fmt::format("cannot signal the process {}", id_));
+  }
+}
+
+bool RouterProcess::wait_for_exit(Duration timeout) const {
+  const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(std::max(timeout, Duration{})).count();
+  pollfd request{.fd = handle_.get(), .events = POLLIN};
+  if (TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(timeout_ms))) != 1) {
+    return false;
+  }
+  siginfo_t status{};
+  waitid(P_PIDFD, handle_.get(), &status, WEXITED | WNOHANG);
+  return true;
+}
+
+std::filesystem::path find_daemon_executable() {
+  std::filesystem::path daemon = std::filesystem::read_symlink("/proc/self/exe").replace_filename("pomonad");
+  if (access(daemon.c_str(), X_OK) != 0) {
+    throw LabError(fmt::format("{} is missing or not executable; it belongs beside pomona", daemon.string()));
+  }
+  return daemon;
+}
+
+std::string describe_unexpected_exit(const std::string& router, pid_t id, const RouterFiles& files) {
+  constexpr std::size_t kTailLineCount = 20;
+  const std::string log = read_file(files.log).value_or("");
+  const std::vector<std::string> lines = absl::StrSplit(log, '\n', absl::SkipEmpty());
+  return fmt::format("the router {} {}; {} ends with:\n  {}", router, describe_exit_status(id),
+                     files.log.string(),
+                     fmt::join(std::span(lines).last(std::min(lines.size(), kTailLineCount)), "\n  "));
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,51 @@
+// The pomonad process of one router.
+//
+// The process holds a POSIX lock on its RouterFiles::process_lock, taken before exec. So the kernel tells
+// which process belongs to a router, and no recorded ID can go stale: neither ID reuse, a reboot nor a copied
+// lab directory can direct a signal at a stranger. See journal/lab-processes.md.
+#pragma once
+
+#include <optional>
+
+#include "core/model/units.h"
+#include "testbed/lab/lab_directory.h"
+
+namespace pomona {
+
+class RouterProcess {
+ public:
+  static std::optional<RouterProcess> find(const RouterFiles& files);
+
+  // Starts `daemon` in a session of its own, and returns its ID once it holds the lock. No other thread may
+  // call find() with `files` meanwhile: the child would inherit that descriptor, and unlock by closing it.
+  static pid_t spawn(const std::filesystem::path& daemon, const RouterFiles& files);
+
+  [[nodiscard]] pid_t get_id() const { return id_; }
+  [[nodiscard]] bool is_paused() const;
+
+  // These return 0 once the process has exited.
+  [[nodiscard]] Duration read_cpu_time() const;
+  [[nodiscard]] std::uint64_t read_pss_bytes() const;
+
+  void send_signal(int signal_number) const;
+  // Returns whether the process has exited within `timeout`, and reaps it if it is a child.
+  [[nodiscard]] bool wait_for_exit(Duration timeout) const;
+
+ private:
+  RouterProcess(pid_t id, FileDescriptor handle) : id_(id), handle_(std::move(handle)) {}
+
+  pid_t id_;
+  FileDescriptor handle_;  // A pidfd, which refers to this process even after `id_` is reused.
+};
+
+// Returns the pomonad beside the running executable.
+std::filesystem::path find_daemon_executable();
+
+// Returns a message about `router`, whose process `id` ended although the lab did not stop it, with the last
+// lines of its log.
+std::string describe_unexpected_exit(const std::string& router, pid_t id, const RouterFiles& files);
+
+// Lets this process hold a descriptor for each router of a large lab.
+void raise_descriptor_limit();
+
+}  // namespace pomona

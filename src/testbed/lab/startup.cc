@@ -1,0 +1,122 @@
+#include "testbed/lab/startup.h"
+
+#include <fmt/format.h>
+#include <netdb.h>
+
+#include <future>
+
+#include "formats/deployment/secrets_directory.h"
+#include "testbed/lab/lab_error.h"
+#include "testbed/lab/router_process.h"
+#include "testbed/lab/shutdown.h"
+
+namespace pomona {
+namespace {
+
+void require_stopped_lab(const LabDirectory& directory) {
+  for (const std::string& router : directory.list_router_directories()) {
+    if (const auto process = RouterProcess::find(directory.get_router_files(router))) {
+      throw LabError(
+          fmt::format("the lab in {} is already up ({} runs as process {}); use `lab down` or `lab apply`",
+                      directory.get_root().string(), router, process->get_id()));
+    }
+  }
+}
+
+// Binds the port as the daemon will, so that a conflict is reported before any router starts.
+void require_free_port(const std::string& router, const Endpoint& endpoint) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* address = nullptr;
+  if (const int error =
+          getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &address)) {
+    throw LabError(fmt::format("cannot resolve the address {}: {}", endpoint.host, gai_strerror(error)));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> address_owner(address, freeaddrinfo);
+  const FileDescriptor probe(socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
+  if (setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
+      bind(probe.get(), address->ai_addr, address->ai_addrlen) != 0) {
+    const int error = errno;
+    throw LabError(fmt::format("the router {} cannot listen on {}: {}{}", router, format_endpoint(endpoint),
+                               std::generic_category().message(error),
+                               error == EADDRINUSE ? "; choose another --base-port" : ""));
+  }
+}
+
+// Each spawn blocks its thread until the child has called exec.
+void run_in_parallel(const RouterConfigs& configs, const std::function<void(const RouterConfig&)>& work) {
+  constexpr std::size_t kThreadCount = 8;
+  std::vector<std::future<void>> workers;
+  workers.reserve(kThreadCount);
+  for (std::size_t worker = 0; worker < kThreadCount; ++worker) {
+    workers.push_back(std::async(std::launch::async, [&, worker] {
+      std::size_t index = 0;
+      for (const auto& [name, config] : configs) {
+        if (index++ % kThreadCount == worker && !is_interrupted()) {
+          work(config);
+        }
+      }
+    }));
+  }
+  std::ranges::for_each(workers, &std::future<void>::get);
+  if (is_interrupted()) {
+    throw LabError("interrupted");
+  }
+}
+
+}  // namespace
+
+Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOptions& options,
+                LabSettings settings) {
+  require_stopped_lab(directory);
+  DeploymentPlan plan = apply_plan_options(get_or_throw(read_plan(directory.get_plan_file())), options);
+  adopt_configured_replicas(directory, plan);
+  plan = get_or_throw<LabInputError>(update_plan(std::move(plan), topology));
+  get_or_throw<LabInputError>(make_router_configs(topology, plan, settings.router_defaults));
+  if (settings.local_host.empty() && plan.hosts.size() == 1) {
+    settings.local_host = plan.hosts.front().name;
+  }
+  get_or_throw(create_missing_secrets(directory.get_secrets_directory(), plan));
+  Lab lab{directory, std::move(topology), std::move(plan), std::move(settings)};
+  save_lab(lab);
+  write_cuts(directory, {});
+  return lab;
+}
+
+void start_lab(Lab& lab, bool clears_data) {
+  if (std::ranges::count(lab.plan.hosts, lab.settings.local_host, &Host::name) == 0) {
+    throw LabInputError(
+        fmt::format("--host is \"{:.80}\"; expected this machine's name in the hosts file, such as {}",
+                    lab.settings.local_host, lab.plan.hosts.front().name));
+  }
+  if (clears_data) {
+    for (const std::string& router : lab.directory.list_router_directories()) {
+      remove_all(lab.directory.get_router_files(router).directory);
+    }
+  }
+  start_routers(lab.directory, make_local_configs(lab));
+  lab.inventory = get_or_throw(read_inventory(lab.directory.get_inventory_file()));
+}
+
+void start_routers(const LabDirectory& directory, const RouterConfigs& configs) {
+  const std::filesystem::path daemon = find_daemon_executable();
+  for (const auto& [name, config] : configs) {
+    require_free_port(name, config.api.listen);
+    require_free_port(name, config.listen);
+  }
+  run_in_parallel(configs, [&](const RouterConfig& config) {
+    const RouterFiles files = directory.get_router_files(config.settings.name);
+    create_directories(files.data);
+    get_or_throw(write_router_config(config, files.config));
+  });
+  std::mutex mutex;
+  ProcessIds process_ids;
+  run_in_parallel(configs, [&](const RouterConfig& config) {
+    const pid_t id = RouterProcess::spawn(daemon, directory.get_router_files(config.settings.name));
+    const std::scoped_lock lock(mutex);
+    process_ids.emplace(config.settings.name, id);
+  });
+  record_process_ids(directory, process_ids);
+}
+
+}  // namespace pomona

@@ -1,0 +1,24 @@
+// Bringing a lab up: prepare_lab, start_lab, wait_for_convergence.
+#pragma once
+
+#include "testbed/lab/lab.h"
+
+namespace pomona {
+
+// Extends the directory's plan to `topology`, and creates the missing secrets. A lab that spans machines
+// needs the same result on each of them. Refuses a lab that is running.
+Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOptions& options,
+                LabSettings settings);
+
+// Starts the local routers from their data directories, with no cut or load in force. With `clears_data` it
+// deletes those directories first.
+void start_lab(Lab& lab, bool clears_data);
+
+// Checks that the ports of `configs` are free, writes the files, and starts the processes.
+void start_routers(const LabDirectory& directory, const RouterConfigs& configs);
+
+// Waits until the local routers are ready, their links are up, and their databases are complete and equal.
+// Throws, with the cause, after `timeout`, on an interrupt, and if a router exits.
+void wait_for_convergence(const Lab& lab, Duration timeout);
+
+}  // namespace pomona
