@@ -1,0 +1,218 @@
+"""pomonad by itself: its command line, its link listener, signals and reloads."""
+
+import hashlib
+import os
+import signal
+import socket
+import struct
+import subprocess
+import threading
+import time
+
+import pytest
+
+from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter, wait_until
+
+NEW_SECRET = "new-secret-0123456789"
+HOLD_TIME_S = 0.8
+
+
+@pytest.fixture
+def create_router(tmp_path):
+    routers = []
+
+    def create(name, links):
+        routers.append(StandaloneRouter(tmp_path, name, links))
+        return routers[-1]
+
+    yield create
+    for router in routers:
+        router.stop()
+
+
+@pytest.fixture
+def pair(create_router):
+    """Routers b and c, adjacent over b-c. Link a-b has no router behind it, so a test can dial it."""
+    b = create_router("b", {"b-c": "c", "a-b": "a"})
+    c = create_router("c", {"b-c": "b"})
+    b.start()
+    c.start()
+    wait_until(lambda: b.is_link_up("b-c") and c.is_link_up("b-c"))
+    return b, c
+
+
+def assert_undisturbed(*routers):
+    for router in routers:
+        assert router.is_link_up("b-c")
+        assert 'event=adjacency_down message="link b-c' not in router.read_log()
+
+
+def reload_router(router):
+    return router.call("POST", "/v1/reload")
+
+
+def send_as_router_a(router, content):
+    """Dials link a-b as docs/protocol/transport.md describes. Returns once the router has closed it."""
+    key_id = hashlib.sha256(f"pomona id {NETWORK_KEY}".encode()).hexdigest()[:16]
+    key = hashlib.sha256(f"pomona key {NETWORK_KEY}".encode()).hexdigest()
+    command = ["openssl", "s_client", "-quiet", "-tls1_3", "-connect", "{}:{}".format(*router.link_address),
+               "-ciphersuites", "TLS_AES_128_GCM_SHA256", "-psk", key,
+               "-psk_identity", f"pomona/1 {key_id} a b a-b"]
+    return subprocess.run(command, input=content, capture_output=True, timeout=20).stdout
+
+
+def test_check_accepts_a_valid_file_and_creates_nothing(create_router):
+    router = create_router("a", {"a-b": "b"})
+    assert router.run_to_completion("--check").returncode == 0
+    assert not (router.directory / "data").exists()
+
+
+@pytest.mark.parametrize("old_text, new_text, message", [
+    ("capacity_mbps", "capacity", "router.toml:13: links[0].capacity: unknown key"),
+    ("[api]", "[api", "router.toml:6: "),
+    ("[api]", "tls_group = 'none'\n[api]", "tls_group: OpenSSL has no group"),
+    ("[api]", "[timers]\nhold_time_ms = 5000\n[api]", "hold_time"),
+    ('"network.key"', '"absent.key"', "absent.key: No such file"),
+])
+def test_an_invalid_file_gives_status_2_and_names_the_cause(create_router, old_text, new_text, message):
+    router = create_router("a", {"a-b": "b"})
+    router.edit_config(old_text, new_text)
+    for arguments in (["--check"], []):
+        result = router.run_to_completion(*arguments)
+        assert result.returncode == 2
+        assert message in result.stderr
+
+
+def test_a_readable_secret_file_is_refused(create_router):
+    router = create_router("a", {})
+    (router.directory / "admin.token").chmod(0o644)
+    assert "mode 0644 is wider than 0600" in router.run_to_completion().stderr
+
+
+def test_a_second_process_on_the_same_data_directory_fails(pair):
+    assert pair[0].run_to_completion().returncode == 1
+    assert_undisturbed(*pair)
+
+
+def test_the_service_manager_is_told_of_readiness(create_router):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(f"\0pomona-test-{os.getpid()}")
+        manager.settimeout(20)
+        create_router("a", {}).start(os.environ | {"NOTIFY_SOCKET": f"@pomona-test-{os.getpid()}"})
+        assert manager.recv(100) == b"READY=1"
+
+
+def test_a_wrong_key_forms_no_adjacency_and_no_secret_is_logged(create_router):
+    a, b = create_router("a", {"a-b": "b"}), create_router("b", {"a-b": "a"})
+    a.write_secrets("network.key", NEW_SECRET)
+    a.start()
+    b.start()
+    wait_until(lambda: "a uses a network key that this router does not list" in b.read_log())
+    for router in (a, b):
+        assert not router.is_link_up("a-b")
+        assert not any(secret in router.read_log() for secret in (NEW_SECRET, NETWORK_KEY, ADMIN_TOKEN))
+
+
+def test_plain_text_on_the_link_port_is_refused(pair):
+    with socket.create_connection(pair[0].link_address) as client:
+        client.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        wait_until(lambda: "event=connection_refused" in pair[0].read_log())
+    assert_undisturbed(*pair)
+
+
+@pytest.mark.parametrize("content, message", [
+    (struct.pack("!I", 3) + b"\xff\xff\xff", "a frame does not decode"),
+    (struct.pack("!I", 2**20 + 1), "a frame has 1048577 bytes, and the limit is 1048576"),
+])
+def test_a_malformed_frame_closes_only_its_own_connection(pair, content, message):
+    send_as_router_a(pair[0], content)
+    wait_until(lambda: message in pair[0].read_log())
+    assert not pair[0].is_link_up("a-b")
+    assert_undisturbed(*pair)
+
+
+def test_keys_and_tokens_rotate_with_no_adjacency_lost(pair):
+    b, c = pair
+    for values in ([NEW_SECRET, NETWORK_KEY], [NEW_SECRET]):
+        for router in pair:
+            router.write_secrets("network.key", *values)
+            assert reload_router(router)[0] < 300
+    b.write_secrets("admin.token", NEW_SECRET, ADMIN_TOKEN)
+    reload_router(b)
+    assert b.call("GET", "/v1/status", token=NEW_SECRET)[0] == 200
+    assert_undisturbed(b, c)
+
+    assert send_as_router_a(b, b"") == b""  # An accepted dialer would receive a hello.
+    c.stop()
+    c.start()
+    wait_until(lambda: c.is_link_up("b-c"))
+    b.write_secrets("admin.token", NEW_SECRET)
+    reload_router(b)
+    assert b.call("GET", "/v1/status")[0] == 401
+
+
+def test_sighup_adds_and_removes_a_link_and_keeps_the_others(pair):
+    b, c = pair
+    for links in (["b-c", "b-c.2"], ["b-c"]):
+        for router, neighbor in ((b, "c"), (c, "b")):
+            router.write_config(dict.fromkeys(links, neighbor))
+            router.process.send_signal(signal.SIGHUP)
+        expected_states = dict.fromkeys(links, "up")
+        wait_until(lambda: all({name: link["state"] for name, link in router.get_links().items()}
+                               == expected_states for router in pair))
+    assert_undisturbed(b, c)
+
+
+@pytest.mark.parametrize("old_text, new_text, message", [
+    ("emulation = true", "emulation = 1", "expected true or false"),
+    ('"data"', '"other"', "data_directory changed, which needs a restart"),
+])
+def test_a_refused_reload_changes_nothing(pair, old_text, new_text, message):
+    b = pair[0]
+    b.edit_config("capacity_mbps = 1000", "capacity_mbps = 2000")
+    b.edit_config(old_text, new_text)
+    b.write_secrets("admin.token", NEW_SECRET)
+    status, body = reload_router(b)
+    assert status == 400
+    assert message in body["error"]["message"]
+    assert b.get_links()["b-c"]["capacity_mbps"] == 1000
+    assert_undisturbed(*pair)
+
+
+def test_a_reload_applies_the_declared_load_and_cut(pair):
+    b = pair[0]
+    b.edit_config("capacity_mbps = 1000", "capacity_mbps = 1000\nload_mbps = 70\nemulated_state = 'signal'")
+    reload_router(b)
+    link = b.get_links()["b-c"]
+    assert (link["state"], link["load_mbps"]) == ("down", 70)
+
+
+def test_a_resumed_router_does_not_trust_buffered_keepalives(pair):
+    b, c = pair
+    b.process.send_signal(signal.SIGSTOP)
+    time.sleep(0.5 * HOLD_TIME_S)
+    c.process.send_signal(signal.SIGSTOP)  # Its keepalives wait in b's socket, and it sends no close.
+    time.sleep(HOLD_TIME_S)
+    b.process.send_signal(signal.SIGCONT)
+    assert not b.is_link_up("b-c")
+
+
+def test_a_flood_of_api_requests_drops_no_adjacency(pair):
+    request = f"GET /metrics HTTP/1.1\r\nHost: b\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n\r\n".encode()
+    deadline = time.monotonic() + 3 * HOLD_TIME_S
+    received_sizes = []
+
+    def send_requests():
+        with socket.create_connection(pair[0].api_address) as client:
+            client.sendall(request * 1000)
+            while time.monotonic() < deadline:
+                client.sendall(request)
+                received_sizes.append(len(client.recv(1 << 20)))
+
+    threads = [threading.Thread(target=send_requests) for _ in range(100)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert min(received_sizes) > 0
+    assert_undisturbed(*pair)
