@@ -2,38 +2,28 @@
 
 import http.client
 import json
-import os
 import signal
 import subprocess
-import time
-from pathlib import Path
 
-BUILD_DIRECTORY = Path(os.environ.get("POMONA_BUILD_DIRECTORY", Path(__file__).parents[2] / "build"))
-POMONAD = BUILD_DIRECTORY / "bin" / "pomonad"
-# Each test process has its own loopback address, so parallel runs can use the same ports.
-HOST = "127." + ".".join(str(byte) for byte in (os.getpid() + (1 << 22)).to_bytes(3, "big"))
-LINK_PORTS = {"a": 17000, "b": 17002, "c": 17004}
+from lab_harness import POMONAD, wait_until
+
+HOST = "127.0.0.1"
+PORT_OFFSETS = {"a": 0, "b": 2, "c": 4}
 NETWORK_KEY = "network-key-0123456789"
 ADMIN_TOKEN = "admin-token-0123456789"
-
-
-def wait_until(condition, timeout_s=20):
-    deadline = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition was not met within {timeout_s} s"
-        time.sleep(0.02)
 
 
 class StandaloneRouter:
     """`links` maps each link name to the neighbor's name."""
 
-    def __init__(self, directory, name, links):
+    def __init__(self, directory, base_port, name, links):
+        self.base_port = base_port
         self.name = name
         self.directory = directory / name
         self.directory.mkdir()
         self.config_file = self.directory / "router.toml"
-        self.link_address = (HOST, LINK_PORTS[name])
-        self.api_address = (HOST, LINK_PORTS[name] + 1)
+        self.link_address = (HOST, base_port + PORT_OFFSETS[name])
+        self.api_address = (HOST, base_port + PORT_OFFSETS[name] + 1)
         self.process = None
         self.write_secrets("network.key", NETWORK_KEY)
         self.write_secrets("admin.token", ADMIN_TOKEN)
@@ -58,7 +48,7 @@ admin_token_file = "admin.token"
             text += f"""[[links]]
 name = "{link}"
 neighbor = "{neighbor}"
-address = "{HOST}:{LINK_PORTS[neighbor]}"
+address = "{HOST}:{self.base_port + PORT_OFFSETS[neighbor]}"
 capacity_mbps = 1000
 """
         self.config_file.write_text(text)
@@ -74,7 +64,8 @@ capacity_mbps = 1000
 
     def start(self, environment=None):
         with open(self.directory / "log", "w") as log:
-            self.process = subprocess.Popen([POMONAD, "--config", self.config_file], stderr=log, env=environment)
+            self.process = subprocess.Popen([POMONAD, "--config", self.config_file], stderr=log,
+                                            env=environment)
         wait_until(lambda: "event=started" in self.read_log() or self.process.poll() is not None)
         assert self.process.poll() is None, self.read_log()
 

@@ -11,18 +11,20 @@ import time
 
 import pytest
 
-from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter, wait_until
+from lab_harness import wait_until
+from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter
 
 NEW_SECRET = "new-secret-0123456789"
 HOLD_TIME_S = 0.8
 
 
 @pytest.fixture
-def create_router(tmp_path):
+def create_router(tmp_path, reserve_ports):
+    base_port = reserve_ports()
     routers = []
 
     def create(name, links):
-        routers.append(StandaloneRouter(tmp_path, name, links))
+        routers.append(StandaloneRouter(tmp_path, base_port, name, links))
         return routers[-1]
 
     yield create
@@ -44,7 +46,7 @@ def pair(create_router):
 def assert_undisturbed(*routers):
     for router in routers:
         assert router.is_link_up("b-c")
-        assert 'event=adjacency_down message="link b-c' not in router.read_log()
+        assert 'event=adjacency_down message="link b-c:' not in router.read_log()
 
 
 def reload_router(router):

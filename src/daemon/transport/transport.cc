@@ -176,10 +176,19 @@ Connection* Transport::find_announced_connection(const StreamId& id) {
   return is_established && !events_.has_connected_event(id) ? connection : nullptr;
 }
 
+std::string Transport::describe_stream(const Stream& stream) {
+  return stream.link.empty() ? fmt::format("replica session with {}", stream.peer)
+                             : fmt::format("link {} to {}", stream.link, stream.peer);
+}
+
 void Transport::handle_established(Connection& connection) {
   ++counters_.handshakes;
   // The stream of an accepted replica session is created here, so only a holder of the key can add one.
-  Stream& stream = streams_[*connection.get_peer().stream];
+  const StreamId& id = *connection.get_peer().stream;
+  Stream& stream = streams_[id];
+  if (stream.peer.empty()) {
+    stream.peer = std::get<SessionId>(id).owner;
+  }
   if (stream.connection != nullptr && stream.connection != &connection) {
     close_connection(*stream.connection, "the peer opened a new connection");
   }
@@ -197,11 +206,11 @@ void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std
 
 void Transport::handle_failure(Connection& connection, std::string_view cause) {
   release_stream(connection, cause);
-  if (connection.get_phase() != Connection::Phase::kHandshaking) {
-    return;
-  }
   const Connection::Peer& peer = connection.get_peer();
-  if (peer.is_dialed) {
+  if (connection.get_phase() == Connection::Phase::kEstablished) {
+    report_failure_("connection_lost",
+                    fmt::format("{}: {}", describe_stream(streams_.at(*peer.stream)), cause));
+  } else if (peer.is_dialed) {
     report_dial_failure(streams_.at(*peer.stream), cause);
   } else {
     ++counters_.refused_connections;

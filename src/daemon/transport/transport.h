@@ -32,7 +32,7 @@ struct TransportSettings {
 
 class Transport : private Connection::Listener {
  public:
-  // Receives the failures that no StreamEvent reports: those before a connection is established.
+  // Receives each failure of a connection, for the log. Repeated failures of a dialer are reported once.
   using FailureHandler = std::function<void(std::string_view code, std::string_view message)>;
 
   Transport(Poller& poller, FileDescriptor listener, TransportSettings settings,
@@ -79,6 +79,7 @@ class Transport : private Connection::Listener {
   // Detaches `connection` from its stream, and reports the close if it was established.
   void release_stream(Connection& connection, std::string_view cause);
   Connection* find_announced_connection(const StreamId& id);
+  static std::string describe_stream(const Stream& stream);
   void handle_established(Connection& connection) override;
   void handle_event(Connection& connection, StreamEvent::Kind kind, std::string_view data) override;
   void handle_failure(Connection& connection, std::string_view cause) override;

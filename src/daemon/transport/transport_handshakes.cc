@@ -52,10 +52,8 @@ void Transport::dial_stream(const StreamId& id, Stream& stream, TimePoint now) {
 void Transport::report_dial_failure(Stream& stream, std::string_view cause) {
   ++stream.key_index;
   if (std::exchange(stream.last_failure, cause) != cause) {
-    report_failure_(
-        "dial_failed",
-        fmt::format("{} to {} at {}: {}", stream.link.empty() ? "replica session" : "link " + stream.link,
-                    stream.peer, format_endpoint(stream.dialer->get_endpoint()), cause));
+    report_failure_("dial_failed", fmt::format("{} at {}: {}", describe_stream(stream),
+                                               format_endpoint(stream.dialer->get_endpoint()), cause));
   }
 }
 
