@@ -118,14 +118,22 @@ std::size_t FaultState::get_end_index(std::size_t link_index, std::string_view r
   return topology_->links[link_index].a == router ? 0 : 1;
 }
 
+std::vector<std::size_t> find_drain_links(const Drain& drain, const TopologyIndex& index) {
+  if (drain.kind == DrainKind::kRouter) {
+    const auto links = index.get_router_links(drain.name);
+    return {links.begin(), links.end()};
+  }
+  const CutTargetKind kind = drain.kind == DrainKind::kLink ? CutTargetKind::kLink : CutTargetKind::kSrlg;
+  return index.get_target_links({kind, drain.name});
+}
+
 std::vector<std::string> find_drain_routers(const Drain& drain, const Topology& topology,
                                             const TopologyIndex& index) {
   if (drain.kind == DrainKind::kRouter) {
     return {drain.name};
   }
-  const CutTargetKind kind = drain.kind == DrainKind::kLink ? CutTargetKind::kLink : CutTargetKind::kSrlg;
   std::set<std::string> routers;
-  for (const std::size_t link_index : index.get_target_links({kind, drain.name})) {
+  for (const std::size_t link_index : find_drain_links(drain, index)) {
     routers.insert({topology.links[link_index].a, topology.links[link_index].b});
   }
   return {routers.begin(), routers.end()};

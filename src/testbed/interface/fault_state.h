@@ -59,6 +59,8 @@ class FaultState {
   std::vector<ProcessState> processes_;
 };
 
+std::vector<std::size_t> find_drain_links(const Drain& drain, const TopologyIndex& index);
+
 // Returns the routers that own a link which `drain` names, in ascending order. Each needs the SetDrain
 // command.
 std::vector<std::string> find_drain_routers(const Drain& drain, const Topology& topology,

@@ -1,0 +1,22 @@
+// Runs a workload on a testbed, checks the promises, and measures (docs/report.md).
+#pragma once
+
+#include "testbed/driver/report.h"
+#include "testbed/interface/testbed.h"
+
+namespace pomona {
+
+struct DriverOptions {
+  Timers timers;  // Those of the routers.
+  // Receives a line of text at each phase and fault, and every few seconds. May be empty.
+  std::function<void(std::string_view)> report_progress;
+  // The run ends early, with an error, once this returns true. May be empty.
+  std::function<bool()> is_interrupted;
+};
+
+// Every router of `workload.topology` must be running, and no fault in force; the driver waits until all are
+// ready. A broken promise is not an error: it is listed in Report::violations.
+tl::expected<Report, std::string> run_workload(Testbed& testbed, const Workload& workload,
+                                               const DriverOptions& options);
+
+}  // namespace pomona

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "core/model/settings.h"
+
+namespace pomona::verify {
+
+// The defaults suit a history with exact timestamps, such as a simulator's.
+struct CheckerOptions {
+  Timers timers;
+  // The most by which the timestamps of two sources misstate the order or the distance of their entries.
+  Duration timestamp_tolerance{};
+  // How long a router may take to run again after its resumption.
+  Duration resume_delay = std::chrono::milliseconds(150);
+};
+
+}  // namespace pomona::verify
