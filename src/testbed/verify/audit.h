@@ -2,6 +2,7 @@
 // network was quiet meanwhile.
 #pragma once
 
+#include "testbed/verify/network_mirror.h"
 #include "testbed/verify/snapshot.h"
 #include "testbed/verify/violations.h"
 
@@ -13,6 +14,9 @@ struct AuditOptions {
   bool requires_exact_databases = true;  // false: bandwidth records may be in flight.
 };
 
+// A router may be unable to become ready while any of its replicas is away.
+bool can_become_ready(const NetworkGraph& graph, const StatusView& status, const AuditOptions& options);
+
 void audit_snapshot(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
                     ViolationLog& log);
 
@@ -22,5 +26,9 @@ void audit_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot, V
 // P4: each partition has one database, which matches the ledgers, and routes follow all shortest paths.
 void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot, bool requires_exact_databases,
                      ViolationLog& log);
+
+// Checks that the routers' events add up to the state that their queries return. Otherwise the history checker
+// has not seen every change.
+void audit_mirror(const NetworkMirror& mirror, const NetworkSnapshot& snapshot, ViolationLog& log);
 
 }  // namespace pomona::verify

@@ -11,6 +11,9 @@ struct CheckerOptions {
   Duration timestamp_tolerance{};
   // How long a router may take to run again after its resumption.
   Duration resume_delay = std::chrono::milliseconds(150);
+  // Link settings may differ from the graph's. Limits then come from the events, and constraints are left to
+  // the audit.
+  bool allows_reconfiguration = false;
 };
 
 }  // namespace pomona::verify

@@ -21,15 +21,13 @@ struct InjectedActions {
   std::vector<WorkloadAction> actions;
 };
 
-enum class CallKind : std::uint8_t { kPut, kResize, kDelete };
-
+// A write of one tunnel. With neither `spec` nor `patch`, it is a deletion.
 struct ClientCall {
   std::uint64_t number = 0;  // Unique in the history.
-  CallKind kind = CallKind::kPut;
   RouterIndex head_end = 0;
   std::string name;
-  Mbps bandwidth_mbps = 0;                 // Unless kDelete.
-  std::shared_ptr<const TunnelSpec> spec;  // For kPut.
+  std::shared_ptr<const TunnelSpec> spec;
+  std::shared_ptr<const TunnelPatch> patch;
 };
 
 struct ClientReply {
@@ -37,8 +35,16 @@ struct ClientReply {
   std::optional<ErrorCode> error;
   bool has_reason = false;  // For kRefused.
   bool is_created = false;
-  Mbps bandwidth_mbps = 0;  // Of the tunnel in an acknowledgment.
+  std::shared_ptr<const TunnelSpec> spec;  // Of the tunnel in an acknowledgment.
 };
+
+constexpr bool is_outcome_unknown(ErrorCode code) {
+  return code >= ErrorCode::kNotReady;
+}
+
+// Returns nullopt unless `command` writes a tunnel.
+std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex head_end, const Command& command);
+ClientReply make_client_reply(std::uint64_t number, const Reply& reply);
 
 // Events of the router from now on were lost. Its state is unknown until its next snapshots or its death.
 struct EventGap {
@@ -81,11 +87,6 @@ inline constexpr Duration kRerouteDeadline = std::chrono::seconds(2);
 inline constexpr Duration kConvergenceDeadline = std::chrono::seconds(10);
 
 // Returns whether `action` changes which links are live or drained.
-inline bool changes_topology(const WorkloadAction& action) {
-  return std::holds_alternative<CutAction>(action) || std::holds_alternative<RepairAction>(action) ||
-         std::holds_alternative<KillRouterAction>(action) || std::holds_alternative<StartRouterAction>(action) ||
-         std::holds_alternative<PauseRouterAction>(action) ||
-         std::holds_alternative<ResumeRouterAction>(action) || std::holds_alternative<DrainAction>(action);
-}
+bool changes_topology(const WorkloadAction& action);
 
 }  // namespace pomona::verify

@@ -116,7 +116,7 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
 }
 
 void HistoryChecker::check_constraints(UnixTime time, TunnelId id, const MirroredTunnel& tunnel) {
-  if (is_catching_up_[tunnel.head_end]) {
+  if (is_catching_up_[tunnel.head_end] || options_.allows_reconfiguration) {
     return;
   }
   std::optional<std::string> error;
@@ -146,7 +146,7 @@ void HistoryChecker::handle_ledger_event(UnixTime time, RouterIndex router, cons
   mirror_.set_reservation(time, *direction, event.tunnel, event.bandwidth_mbps);
   const bool is_exact = mirror_.get_router(router).links_exact_after < time;
   const Mbps sum_mbps = is_exact ? mirror_.get_direction(*direction).reserved_mbps : event.reserved_mbps;
-  const Mbps limit_mbps = graph_.get_direction(*direction).reservable_mbps;
+  const Mbps limit_mbps = options_.allows_reconfiguration ? event.reservable_mbps : graph_.get_direction(*direction).reservable_mbps;
   if (sum_mbps > limit_mbps || sum_mbps != event.reserved_mbps) {
     log_.add_violation(kNoOverbooking,
                        fmt::format("{}: reservations sum to {} Mbit/s, reserved_mbps is {}, reservable_mbps is {}",

@@ -23,6 +23,12 @@ NetworkGraph::NetworkGraph(Topology topology)
   }
 }
 
+std::vector<std::string> NetworkGraph::get_router_names(std::span<const RouterIndex> routers) const {
+  std::vector<std::string> names;
+  std::ranges::transform(routers, std::back_inserter(names), [&](RouterIndex router) { return get_router_name(router); });
+  return names;
+}
+
 std::optional<RouterIndex> NetworkGraph::find_router(std::string_view name) const {
   const auto match = router_indices_.find(make_router_id(name));
   return match == router_indices_.end() ? std::nullopt : std::optional(match->second);

@@ -47,6 +47,7 @@ class NetworkGraph {
   [[nodiscard]] const std::string& get_router_name(RouterIndex router) const {
     return topology_.routers[router].name;
   }
+  [[nodiscard]] std::vector<std::string> get_router_names(std::span<const RouterIndex> routers) const;
   [[nodiscard]] const TopologyLink& get_link(DirectionIndex direction) const {
     return topology_.links[get_link_index(direction)];
   }

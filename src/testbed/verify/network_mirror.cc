@@ -11,8 +11,7 @@ NetworkMirror::NetworkMirror(const NetworkGraph& graph)
       head_end_tunnels_(graph.get_router_count()),
       drain_ends_(graph.get_link_count()) {}
 
-std::vector<LinkIndex> NetworkMirror::apply_actions(UnixTime time, std::span<const WorkloadAction> actions) {
-  std::set<LinkIndex> failed_links;
+void NetworkMirror::apply_actions(UnixTime time, std::span<const WorkloadAction> actions) {
   for (const WorkloadAction& action : actions) {
     faults_.apply_action(action);
     if (const auto* load = std::get_if<SetLoadAction>(&action)) {
@@ -27,15 +26,11 @@ std::vector<LinkIndex> NetworkMirror::apply_actions(UnixTime time, std::span<con
         if (MirroredLink& link = links_[index]; link.is_live != faults_.is_link_live(index)) {
           link.is_live = !link.is_live;
           link.live_changed = time;
-          if (!link.is_live) {
-            link.last_failure = time;
-            failed_links.insert(index);
-          }
+          link.last_failure = link.is_live ? link.last_failure : time;
         }
       }
     }
   }
-  return {failed_links.begin(), failed_links.end()};
 }
 
 void NetworkMirror::apply_gap(RouterIndex router) {

@@ -49,8 +49,7 @@ class NetworkMirror {
   // `graph` must outlive the mirror. The network starts empty, with every router running and no adjacency up.
   explicit NetworkMirror(const NetworkGraph& graph);
 
-  // Returns the links that stopped being live.
-  std::vector<LinkIndex> apply_actions(UnixTime time, std::span<const WorkloadAction> actions);
+  void apply_actions(UnixTime time, std::span<const WorkloadAction> actions);
   void apply_gap(RouterIndex router);
   void apply_snapshot(UnixTime time, const LinksSnapshot& snapshot);
   void apply_snapshot(const TunnelsSnapshot& snapshot);

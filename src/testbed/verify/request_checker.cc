@@ -10,17 +10,8 @@ namespace {
 // Allowed beyond Timers::request_timeout for the transport of a call and its reply.
 constexpr Duration kReplyAllowance = std::chrono::seconds(2);
 
-bool is_outcome_unknown(ErrorCode code) {
-  return code >= ErrorCode::kNotReady;
-}
-
-std::string format_value(Mbps bandwidth_mbps) {
-  return bandwidth_mbps == 0 ? "absent" : fmt::format("saved with {} Mbit/s", bandwidth_mbps);
-}
-
-bool equals_except_bandwidth(TunnelSpec left, const TunnelSpec& right) {
-  left.bandwidth_mbps = right.bandwidth_mbps;
-  return left == right;
+std::string format_value(const TunnelSpec* spec) {
+  return spec == nullptr ? "absent" : fmt::format("saved with {} Mbit/s to {}", spec->bandwidth_mbps, spec->tail_end);
 }
 
 }  // namespace
@@ -28,25 +19,44 @@ bool equals_except_bandwidth(TunnelSpec left, const TunnelSpec& right) {
 RequestChecker::RequestChecker(const NetworkMirror& mirror, const CheckerOptions& options, ViolationLog& log)
     : mirror_(mirror), options_(options), log_(log), head_ends_(mirror.get_graph().get_router_count()) {}
 
+bool RequestChecker::Write::has_spec(const TunnelSpec& spec) const {
+  return std::ranges::any_of(specs, [&](const SharedSpec& own) { return *own == spec; });
+}
+
 void RequestChecker::handle_call(UnixTime time, const ClientCall& call) {
   Register& saved = get_register(call.head_end, call.name);
-  Write write{.call_number = call.number, .bandwidth_mbps = call.bandwidth_mbps};
-  if (call.kind == CallKind::kPut) {
-    write.specs = {call.spec};
-    record_diversity(call.head_end, call.name, *call.spec);
+  saved.writes.push_back({.call_number = call.number, .patch = call.patch});
+  if (call.spec) {
+    saved.writes.back().specs = {call.spec};
+    record_diversity(call.head_end, call.name, call.spec->constraints.diverse_from);
+  } else if (call.patch) {
+    record_diversity(call.head_end, call.name, call.patch->diverse_from.value_or(""));
   }
-  // A resize keeps the spec of whichever write precedes it, which may be one that is sent later.
-  for (Write& other : saved.writes) {
-    if (call.kind == CallKind::kResize && other.superseded >= time) {
-      std::ranges::copy_if(other.specs, std::back_inserter(write.specs),
-                           [&](const auto& spec) { return std::ranges::count(write.specs, spec) == 0; });
-    } else if (call.kind == CallKind::kPut && other.bandwidth_mbps != 0 && other.ordered_by >= time) {
-      other.specs.push_back(call.spec);
-    }
-  }
-  saved.writes.push_back(std::move(write));
+  apply_open_patches(time, saved);
   ++saved.pending_call_count;
   pending_calls_.emplace(call.number, PendingCall{time, call});
+}
+
+// A patch that is not yet ordered may follow any write that can still be read, including a later call's.
+void RequestChecker::apply_open_patches(UnixTime time, Register& saved) {
+  std::vector<SharedSpec> inputs;
+  for (const Write& write : saved.writes) {
+    if (write.superseded >= time) {
+      std::ranges::copy(write.specs, std::back_inserter(inputs));
+    }
+  }
+  while (!inputs.empty()) {
+    const SharedSpec input = std::move(inputs.back());
+    inputs.pop_back();
+    for (Write& write : saved.writes) {
+      if (!write.patch || write.ordered_by < time) {
+        continue;
+      }
+      if (TunnelSpec result = apply_patch(*input, *write.patch); !write.has_spec(result)) {
+        write.specs.push_back(inputs.emplace_back(std::make_shared<const TunnelSpec>(std::move(result))));
+      }
+    }
+  }
 }
 
 void RequestChecker::handle_reply(UnixTime time, const ClientReply& reply) {
@@ -60,32 +70,46 @@ void RequestChecker::handle_reply(UnixTime time, const ClientReply& reply) {
 
   auto* const write = std::ranges::find(saved.writes, call.number, &Write::call_number);
   if (!reply.error || reply.error == ErrorCode::kNotFound) {
-    const bool existed = !reply.error && !reply.is_created;
-    check_existence(time, pending, saved, existed);
-    if (reply.error) {
-      *write = {.call_number = call.number};
-    } else if (reply.bandwidth_mbps != call.bandwidth_mbps) {
-      log_.add_violation(kSavedRequests,
-                         fmt::format("{} was acknowledged with {} Mbit/s", format_call(call), reply.bandwidth_mbps),
-                         time);
-    }
-    write->ordered_by = time;
-    for (Write& other : saved.writes) {
-      if (other.ordered_by < pending.sent) {
-        other.superseded = std::min(other.superseded, time);
-      }
-    }
-  } else if (is_outcome_unknown(*reply.error)) {
-    // A call that a live router never answered may still be in its socket buffer, behind any later call.
-    if (reply.error != ErrorCode::kUnavailable ||
-        mirror_.get_router(call.head_end).state == ProcessState::kDead) {
-      write->ordered_by = time;
-    }
-  } else {
+    handle_verdict(time, pending, saved, reply);
+  } else if (!is_outcome_unknown(*reply.error)) {
     saved.writes.erase(write);
     check_refusal(time, pending, saved, reply);
+  } else if (reply.error != ErrorCode::kUnavailable ||
+             mirror_.get_router(call.head_end).state == ProcessState::kDead) {
+    // Otherwise the call may still be in a live router's socket buffer, behind any later call.
+    write->ordered_by = time;
   }
   compact_register(call.head_end, mirror_.get_graph().get_tunnel_id(call.head_end, call.name));
+}
+
+// An acknowledgment and a "not found" both read whether the tunnel existed, and then fix its value.
+void RequestChecker::handle_verdict(UnixTime time, const PendingCall& pending, Register& saved,
+                                    const ClientReply& reply) {
+  Write& write = *std::ranges::find(saved.writes, reply.number, &Write::call_number);
+  const bool existed = !reply.error && !reply.is_created;
+  if (std::ranges::none_of(saved.writes, [&](const Write& other) {
+        const bool has_value = existed ? !other.specs.empty() : other.specs.empty() && !other.patch;
+        return &other != &write && other.superseded >= pending.sent && has_value;
+      })) {
+    log_.add_violation(kSavedRequests,
+                       fmt::format("{} found the tunnel {}, which contradicts the earlier replies",
+                                   format_call(pending.call), existed ? "saved" : "absent"),
+                       time);
+  } else if (reply.spec && !write.has_spec(*reply.spec)) {
+    log_.add_violation(kSavedRequests,
+                       fmt::format("{} left the tunnel {}, with fields that no sequence of the calls explains",
+                                   format_call(pending.call), format_value(reply.spec.get())),
+                       time);
+  }
+  write = {.call_number = reply.number, .ordered_by = time};
+  if (reply.spec) {
+    write.specs = {reply.spec};
+  }
+  for (Write& other : saved.writes) {
+    if (other.ordered_by < pending.sent) {
+      other.superseded = std::min(other.superseded, time);
+    }
+  }
 }
 
 void RequestChecker::handle_snapshot(UnixTime time, const TunnelsSnapshot& snapshot) {
@@ -96,9 +120,8 @@ void RequestChecker::handle_snapshot(UnixTime time, const TunnelsSnapshot& snaps
   }
   for (const TunnelView& view : snapshot.tunnels) {
     Write& initial = get_register(snapshot.router, view.name).writes.front();
-    initial.bandwidth_mbps = view.spec.bandwidth_mbps;
     initial.specs = {std::make_shared<const TunnelSpec>(view.spec)};
-    record_diversity(snapshot.router, view.name, view.spec);
+    record_diversity(snapshot.router, view.name, view.spec.constraints.diverse_from);
   }
 }
 
@@ -139,10 +162,10 @@ RequestChecker::Register& RequestChecker::get_register(RouterIndex head_end, con
   return entry->second;
 }
 
-void RequestChecker::record_diversity(RouterIndex head_end, const std::string& name, const TunnelSpec& spec) {
-  if (!spec.constraints.diverse_from.empty()) {
+void RequestChecker::record_diversity(RouterIndex head_end, const std::string& name, const std::string& diverse_from) {
+  if (!diverse_from.empty()) {
     diverse_pairs_.emplace(mirror_.get_graph().get_tunnel_id(head_end, name),
-                           mirror_.get_graph().get_tunnel_id(head_end, spec.constraints.diverse_from));
+                           mirror_.get_graph().get_tunnel_id(head_end, diverse_from));
   }
 }
 
@@ -157,7 +180,7 @@ void RequestChecker::compact_register(RouterIndex head_end, TunnelId id) {
       std::ranges::remove_if(writes, [](const Write& write) { return write.superseded != kEndOfTime; });
   writes.erase(superseded.begin(), superseded.end());
   writes.shrink_to_fit();
-  if (writes.size() == 1 && writes.front().bandwidth_mbps == 0) {
+  if (writes.size() == 1 && writes.front().specs.empty()) {
     registers.erase(id);
   }
 }
@@ -180,26 +203,15 @@ void RequestChecker::check_verdict_time(UnixTime time, const PendingCall& pendin
   }
 }
 
-void RequestChecker::check_existence(UnixTime time, const PendingCall& pending, const Register& saved,
-                                     bool exists) {
-  if (std::ranges::none_of(saved.writes, [&](const Write& write) {
-        return write.call_number != pending.call.number && write.superseded >= pending.sent &&
-               (write.bandwidth_mbps != 0) == exists;
-      })) {
-    log_.add_violation(kSavedRequests,
-                       fmt::format("{} found the tunnel {}, which contradicts the earlier replies",
-                                   format_call(pending.call), exists ? "saved" : "absent"),
-                       time);
-  }
-}
-
 void RequestChecker::check_refusal(UnixTime time, const PendingCall& pending, const Register& saved,
                                    const ClientReply& reply) {
   const ClientCall& call = pending.call;
   const MirroredTunnel* tunnel = mirror_.find_tunnel(mirror_.get_graph().get_tunnel_id(call.head_end, call.name));
+  const auto explains_tunnel = [&](const Write& write) {
+    return std::ranges::count(write.specs, tunnel->bandwidth_mbps, &TunnelSpec::bandwidth_mbps) > 0;
+  };
   if (tunnel != nullptr && tunnel->cause == ChangeCause::kRequest && tunnel->changed >= pending.sent &&
-      tunnel->bandwidth_mbps == call.bandwidth_mbps &&
-      std::ranges::count(saved.writes, call.bandwidth_mbps, &Write::bandwidth_mbps) == 0) {
+      std::ranges::none_of(saved.writes, explains_tunnel)) {
     log_.add_violation(kSavedRequests, fmt::format("{} was refused, but took effect", format_call(call)), time);
   }
   if (reply.error != ErrorCode::kRefused) {
@@ -224,21 +236,17 @@ void RequestChecker::check_snapshot(const PendingSnapshot& pending) {
   for (const auto& [id, saved] : head_ends_[router].registers) {
     const auto match = listed.find(saved.name);
     const TunnelSpec* actual = match == listed.end() ? nullptr : match->second;
-    const Mbps actual_mbps = actual == nullptr ? 0 : actual->bandwidth_mbps;
     const auto explains_listing = [&](const Write& write) {
-      return write.superseded >= pending.queried && write.bandwidth_mbps == actual_mbps &&
-             (actual == nullptr || std::ranges::any_of(write.specs, [&](const auto& spec) {
-                return equals_except_bandwidth(*spec, *actual);
-              }));
+      return write.superseded >= pending.queried &&
+             (actual == nullptr ? write.specs.empty() && !write.patch : write.has_spec(*actual));
     };
     if (std::ranges::none_of(saved.writes, explains_listing)) {
-      const Mbps expected_mbps = saved.writes.back().bandwidth_mbps;
-      log_.add_violation(
-          kSavedRequests,
-          fmt::format("{} is {}, but by the replies it is {}{}",
-                      mirror_.get_graph().format_tunnel(router, saved.name), format_value(actual_mbps),
-                      format_value(expected_mbps), expected_mbps == actual_mbps ? " and other fields" : ""),
-          pending.queried);
+      const auto& expected = saved.writes.back().specs;
+      log_.add_violation(kSavedRequests,
+                         fmt::format("{} is {}, which differs from what the replies imply: {}",
+                                     mirror_.get_graph().format_tunnel(router, saved.name), format_value(actual),
+                                     format_value(expected.empty() ? nullptr : expected.back().get())),
+                         pending.queried);
     }
   }
 }
@@ -249,24 +257,24 @@ bool RequestChecker::has_fit_throughout(const PendingCall& pending) const {
   const ClientCall& call = pending.call;
   const TunnelId id = graph.get_tunnel_id(call.head_end, call.name);
   const auto specs = call.spec ? std::vector{call.spec.get()} : get_possible_specs(call.head_end, id);
-  if (specs.size() != 1 || has_loose_hops(specs.front()->constraints) ||
+  if (specs.size() != 1 || options_.allows_reconfiguration ||
       std::ranges::any_of(diverse_pairs_, [&](const auto& pair) { return pair.first == id || pair.second == id; })) {
     return false;
   }
-  const auto tail_end = graph.find_router(specs.front()->tail_end);
-  return tail_end &&
-         find_path(graph, call.head_end, *tail_end, specs.front()->constraints, [&](DirectionIndex direction) {
-           return mirror_.has_had_room(direction, pending.sent, call.bandwidth_mbps);
+  const TunnelSpec spec = call.patch ? apply_patch(*specs.front(), *call.patch) : *specs.front();
+  const auto tail_end = graph.find_router(spec.tail_end);
+  return tail_end && !has_loose_hops(spec.constraints) &&
+         find_path(graph, call.head_end, *tail_end, spec.constraints, [&](DirectionIndex direction) {
+           return mirror_.has_had_room(direction, pending.sent, spec.bandwidth_mbps);
          });
 }
 
 std::string RequestChecker::format_call(const ClientCall& call) const {
   const std::string tunnel = mirror_.get_graph().format_tunnel(call.head_end, call.name);
-  if (call.kind == CallKind::kDelete) {
-    return fmt::format("the deletion of {}", tunnel);
+  if (call.spec) {
+    return fmt::format("the request for {} with {} Mbit/s", tunnel, call.spec->bandwidth_mbps);
   }
-  return fmt::format("the {} {} with {} Mbit/s", call.kind == CallKind::kPut ? "request for" : "resize of", tunnel,
-                     call.bandwidth_mbps);
+  return fmt::format("the {} of {}", call.patch ? "change" : "deletion", tunnel);
 }
 
 }  // namespace pomona::verify

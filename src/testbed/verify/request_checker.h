@@ -28,7 +28,7 @@ class RequestChecker {
   // Reports the calls that are still unanswered.
   void finish_history(UnixTime time);
 
-  // Returns the specs that the tunnel may have now, newest last. A resize does not change them.
+  // Returns the specs that the tunnel may have now, newest last.
   [[nodiscard]] std::vector<const TunnelSpec*> get_possible_specs(RouterIndex head_end, TunnelId id) const;
 
   // Returns each (tunnel, tunnel that it names in diverse_from) that has ever been requested.
@@ -38,12 +38,17 @@ class RequestChecker {
   [[nodiscard]] const std::vector<std::string>& get_needless_refusals() const { return needless_refusals_; }
 
  private:
+  using SharedSpec = std::shared_ptr<const TunnelSpec>;
+
   struct Write {
     std::uint64_t call_number = 0;
-    Mbps bandwidth_mbps = 0;           // 0: the tunnel does not exist.
+    // The values that it may have left; none if the tunnel is absent. A patch has one for each predecessor.
+    absl::InlinedVector<SharedSpec, 1> specs;
+    std::shared_ptr<const TunnelPatch> patch;  // Until the write is acknowledged.
     UnixTime ordered_by = kEndOfTime;  // A call that starts after this time is ordered after this write.
     UnixTime superseded = kEndOfTime;  // A read that starts after this time cannot return this write.
-    std::vector<std::shared_ptr<const TunnelSpec>> specs;  // A resize inherits those that it may have changed.
+
+    [[nodiscard]] bool has_spec(const TunnelSpec& spec) const;
   };
 
   struct Register {
@@ -68,10 +73,11 @@ class RequestChecker {
   };
 
   Register& get_register(RouterIndex head_end, const std::string& name);
-  void record_diversity(RouterIndex head_end, const std::string& name, const TunnelSpec& spec);
+  static void apply_open_patches(UnixTime time, Register& saved);
+  void handle_verdict(UnixTime time, const PendingCall& pending, Register& saved, const ClientReply& reply);
+  void record_diversity(RouterIndex head_end, const std::string& name, const std::string& diverse_from);
   void compact_register(RouterIndex head_end, TunnelId id);
   void check_verdict_time(UnixTime time, const PendingCall& pending, const ClientReply& reply);
-  void check_existence(UnixTime time, const PendingCall& pending, const Register& saved, bool exists);
   void check_refusal(UnixTime time, const PendingCall& pending, const Register& saved, const ClientReply& reply);
   void check_snapshot(const PendingSnapshot& pending);
   [[nodiscard]] bool has_fit_throughout(const PendingCall& pending) const;

@@ -30,10 +30,7 @@ class SnapshotCollector {
   template <typename View>
   std::vector<RouterIndex> collect_views(const std::vector<RouterIndex>& routers, Query<View> query,
                                          std::optional<View> RouterSnapshot::* member) {
-    std::vector<std::string> names;
-    std::ranges::transform(routers, std::back_inserter(names),
-                           [&](RouterIndex router) { return graph_.get_router_name(router); });
-    auto results = query_routers<View>(access_, query, names);
+    auto results = query_routers<View>(access_, query, graph_.get_router_names(routers));
     std::vector<RouterIndex> answering;
     for (std::size_t index = 0; index < routers.size(); ++index) {
       if (results[index]) {

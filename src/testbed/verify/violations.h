@@ -18,6 +18,7 @@ inline constexpr std::string_view kConstraints = "constraint";
 inline constexpr std::string_view kNoLeaks = "leak";
 inline constexpr std::string_view kLiveness = "liveness";
 inline constexpr std::string_view kCompleteEvents = "events";
+inline constexpr std::string_view kAppliedEvents = "testbed";
 
 struct Violation {
   std::string promise;

@@ -1,0 +1,201 @@
+#include "testbed/driver/event_collector.h"
+
+#include <fmt/core.h>
+
+namespace pomona {
+namespace {
+
+// A silent router holds the watermark, and so every later entry in memory, for at most this long.
+constexpr Duration kMaxSilence = std::chrono::seconds(30);
+
+// Few queries at a time keep each turn of the event loop short, so that replies are timed accurately.
+std::size_t compute_max_busy_routers(std::size_t router_count) {
+  return std::max<std::size_t>(4, router_count / 100);
+}
+
+}  // namespace
+
+EventCollector::EventCollector(Testbed& testbed, const verify::NetworkGraph& graph, HistoryReplay& replay,
+                               verify::ViolationLog& log)
+    : testbed_(testbed), graph_(graph), replay_(replay), log_(log), properties_(testbed.get_properties()) {
+  const UnixTime now = testbed.get_time();
+  for (verify::RouterIndex router = 0; router < graph.get_router_count(); ++router) {
+    sources_.push_back(std::make_shared<Source>(Source{.router = router, .complete_through = now, .is_baseline = true}));
+    add_gap(*sources_.back());
+  }
+}
+
+void EventCollector::poll_routers(Duration max_age) {
+  due_before_ = testbed_.get_time() - max_age;
+  start_due_fetches();
+}
+
+void EventCollector::poll_router(verify::RouterIndex router) {
+  if (const SharedSource& source = sources_[router];
+      source->query_count == 0 && (source->state == ProcessState::kRunning || properties_.is_simulated)) {
+    fetch_events(source);
+  }
+}
+
+void EventCollector::drain_routers() {
+  const auto is_idle = [&] { return busy_routers_.empty(); };
+  // A query that is under way may have been answered already, so it must end before the last round starts.
+  due_before_ = UnixTime::min();
+  run_until_done(testbed_, is_idle);
+  for (const SharedSource& source : sources_) {
+    source->last_attempt = UnixTime::min();
+  }
+  start_due_fetches();
+  run_until_done(testbed_, is_idle);
+}
+
+void EventCollector::set_process_state(UnixTime time, verify::RouterIndex router, ProcessState state) {
+  SharedSource& source = sources_[router];
+  if (source->state == state) {
+    return;
+  }
+  if (source->state == ProcessState::kDead) {
+    // Its tunnels are listed once it is ready, to check them against the acknowledged requests.
+    source = std::make_shared<Source>(Source{.router = router,
+                                             .previous_boot_id = source->boot_id,
+                                             .complete_through = time,
+                                             .last_entry_time = time,
+                                             .needs_tunnels = true});
+  }
+  source->state = state;
+  source->state_changed = time;
+  busy_routers_.erase(router);
+  if (state == ProcessState::kDead) {
+    killed_sources_.push_back(source);
+  }
+}
+
+UnixTime EventCollector::compute_watermark() {
+  const UnixTime now = testbed_.get_time();
+  UnixTime watermark = now;
+  std::erase_if(killed_sources_, [&](const SharedSource& source) {
+    watermark = std::min(watermark, source->complete_through);
+    if (source->query_count == 0 && source->complete_through < source->state_changed) {
+      add_gap(*source);
+    }
+    return source->query_count == 0;
+  });
+  for (const SharedSource& source : sources_) {
+    if (source->state == ProcessState::kDead || source->is_abandoned) {
+      continue;
+    }
+    watermark = std::min(watermark, source->complete_through);
+    if (now - source->complete_through > kMaxSilence) {
+      source->is_abandoned = true;
+      add_gap(*source);
+    }
+  }
+  return watermark - properties_.max_clock_skew;
+}
+
+void EventCollector::start_due_fetches() {
+  const std::size_t limit = properties_.is_simulated ? sources_.size() : compute_max_busy_routers(sources_.size());
+  for (std::size_t count = 0; count < sources_.size() && busy_routers_.size() < limit; ++count) {
+    const SharedSource& source = sources_[next_router_];
+    next_router_ = (next_router_ + 1) % sources_.size();
+    if (source->state != ProcessState::kDead && source->last_attempt <= due_before_) {
+      poll_router(source->router);
+    }
+  }
+}
+
+void EventCollector::fetch_events(const SharedSource& source) {
+  const UnixTime requested = testbed_.get_time();
+  source->last_attempt = requested;
+  ++source->query_count;
+  busy_routers_.insert(source->router);
+  testbed_.fetch_events(graph_.get_router_name(source->router), source->last_number,
+                        [this, source, requested](QueryResult<EventPage> page) {
+                          if (page && page->boot_id != source->previous_boot_id) {
+                            handle_page(source, requested, std::move(*page));
+                          }
+                          finish_query(*source);
+                        });
+}
+
+void EventCollector::handle_page(const SharedSource& source, UnixTime requested, EventPage page) {
+  if (source->boot_id && source->boot_id != page.boot_id) {
+    if (source->state != ProcessState::kDead) {
+      log_.add_violation(verify::kLiveness,
+                         fmt::format("{} restarted without an injected fault", graph_.get_router_name(source->router)),
+                         requested);
+      source->boot_id = page.boot_id;
+      source->last_number = 0;
+      add_gap(*source);
+    }
+    return;
+  }
+  source->boot_id = page.boot_id;
+  if (page.missed_count > 0 && !source->is_baseline) {
+    ++gap_count_;
+    missed_event_count_ += page.missed_count;
+    add_gap(*source);
+  }
+  source->last_number += page.missed_count;
+  for (RecordedEvent& recorded : page.events) {
+    source->last_number = recorded.number;
+    if (!source->is_baseline) {
+      add_item(*source, recorded.time, verify::RouterEvent{source->router, std::move(recorded.event)});
+    }
+  }
+  source->complete_through = requested;
+  source->is_abandoned = false;
+  if (source->state == ProcessState::kRunning) {
+    fetch_snapshots(source, requested);
+  }
+}
+
+// No further events are fetched meanwhile, so the watermark stays at or before the snapshots' entries.
+void EventCollector::fetch_snapshots(const SharedSource& source, UnixTime requested) {
+  const std::string& name = graph_.get_router_name(source->router);
+  const UnixTime entry_time = requested - properties_.max_clock_skew;
+  const auto get_answer_time = [this] { return testbed_.get_time() + properties_.max_clock_skew; };
+  if (source->needs_links) {
+    ++source->query_count;
+    testbed_.fetch_links(name, [=, this](QueryResult<std::vector<LinkView>> links) {
+      if (links && source->state != ProcessState::kDead) {
+        source->needs_links = false;
+        add_item(*source, entry_time, verify::LinksSnapshot{source->router, get_answer_time(), std::move(*links)});
+      }
+      finish_query(*source);
+    });
+  }
+  if (source->needs_tunnels) {
+    ++source->query_count;
+    testbed_.fetch_tunnels(name, [=, this](QueryResult<std::vector<TunnelView>> tunnels) {
+      if (tunnels && source->state != ProcessState::kDead) {
+        source->needs_tunnels = false;
+        add_item(*source, entry_time,
+                 verify::TunnelsSnapshot{source->router, get_answer_time(), std::move(*tunnels),
+                                         std::exchange(source->is_baseline, false)});
+      }
+      finish_query(*source);
+    });
+  }
+}
+
+void EventCollector::finish_query(Source& source) {
+  if (--source.query_count == 0 && sources_[source.router].get() == &source) {
+    busy_routers_.erase(source.router);
+    if (!properties_.is_simulated) {
+      start_due_fetches();
+    }
+  }
+}
+
+void EventCollector::add_item(Source& source, UnixTime time, verify::HistoryItem item) {
+  source.last_entry_time = std::max(source.last_entry_time, time);
+  replay_.add_item(source.last_entry_time, std::move(item));
+}
+
+void EventCollector::add_gap(Source& source) {
+  source.needs_links = source.needs_tunnels = true;
+  add_item(source, source.complete_through - properties_.max_clock_skew, verify::EventGap{source.router});
+}
+
+}  // namespace pomona

@@ -1,0 +1,76 @@
+// Fetches every router's events, a few routers at a time, and knows up to which time the history is complete.
+// Where events are lost, it says so in the history and replaces them with snapshots.
+#pragma once
+
+#include "testbed/driver/history_replay.h"
+#include "testbed/interface/testbed.h"
+
+namespace pomona {
+
+class EventCollector {
+ public:
+  // All arguments must outlive the collector and its handlers. The history starts with a snapshot of each router.
+  EventCollector(Testbed& testbed, const verify::NetworkGraph& graph, HistoryReplay& replay,
+                 verify::ViolationLog& log);
+
+  // Until the next call, fetches from each router that was last asked `max_age` ago or earlier. It must be positive.
+  void poll_routers(Duration max_age);
+
+  // Fetches from the router now, because it is about to be killed or paused.
+  void poll_router(verify::RouterIndex router);
+
+  // Runs the event loop until every running router has been asked once more.
+  void drain_routers();
+
+  // Call it when a router's process changes state at `time`.
+  void set_process_state(UnixTime time, verify::RouterIndex router, ProcessState state);
+
+  // No entry before this time is still to come.
+  [[nodiscard]] UnixTime compute_watermark();
+
+  [[nodiscard]] std::size_t get_gap_count() const { return gap_count_; }
+  [[nodiscard]] std::uint64_t get_missed_event_count() const { return missed_event_count_; }
+
+ private:
+  // One boot of one router.
+  struct Source {
+    verify::RouterIndex router = 0;
+    ProcessState state = ProcessState::kRunning;
+    UnixTime state_changed;
+    std::optional<std::uint64_t> boot_id;
+    std::optional<std::uint64_t> previous_boot_id;
+    std::uint64_t last_number = 0;
+    UnixTime last_attempt;
+    UnixTime complete_through;
+    UnixTime last_entry_time;  // Keeps the source's entries in their order if its clock steps back.
+    std::size_t query_count = 0;
+    bool is_baseline = false;   // Its events so far precede the history.
+    bool is_abandoned = false;  // It has been silent for so long that the watermark ignores it.
+    bool needs_links = false;
+    bool needs_tunnels = false;
+  };
+  using SharedSource = std::shared_ptr<Source>;
+
+  void start_due_fetches();
+  void fetch_events(const SharedSource& source);
+  void handle_page(const SharedSource& source, UnixTime requested, EventPage page);
+  void fetch_snapshots(const SharedSource& source, UnixTime requested);
+  void finish_query(Source& source);
+  void add_item(Source& source, UnixTime time, verify::HistoryItem item);
+  void add_gap(Source& source);
+
+  Testbed& testbed_;
+  const verify::NetworkGraph& graph_;
+  HistoryReplay& replay_;
+  verify::ViolationLog& log_;
+  TestbedProperties properties_;
+  std::vector<SharedSource> sources_;         // By router: its latest boot.
+  std::vector<SharedSource> killed_sources_;  // Until their last query has ended.
+  std::set<verify::RouterIndex> busy_routers_;
+  std::size_t next_router_ = 0;
+  UnixTime due_before_;
+  std::size_t gap_count_ = 0;
+  std::uint64_t missed_event_count_ = 0;
+};
+
+}  // namespace pomona

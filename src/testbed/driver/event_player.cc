@@ -1,0 +1,209 @@
+#include "testbed/driver/event_player.h"
+
+#include <fmt/core.h>
+
+namespace pomona {
+namespace {
+
+constexpr Duration kProgressInterval = std::chrono::seconds(10);
+constexpr Duration kResourceSampleInterval = std::chrono::seconds(60);
+
+bool is_tunnel_request(const WorkloadAction& action) {
+  return std::holds_alternative<AddTunnelAction>(action) || std::holds_alternative<ResizeTunnelAction>(action) ||
+         std::holds_alternative<DeleteTunnelAction>(action);
+}
+
+}  // namespace
+
+EventPlayer::EventPlayer(Testbed& testbed, const Workload& workload, const DriverOptions& options,
+                         Observer& observer, RequestClient& client)
+    : testbed_(testbed),
+      workload_(workload),
+      options_(options),
+      observer_(observer),
+      client_(client),
+      bursts_(observer.get_schedule().get_burst_count()),
+      next_progress_at_(kProgressInterval) {
+  for (std::size_t index = 0; index < workload.events.size(); ++index) {
+    if (const auto burst = observer.get_schedule().find_burst(index)) {
+      ++bursts_[*burst].unanswered_count;
+    }
+  }
+}
+
+void EventPlayer::play_events() {
+  observer_.start_schedule();
+  const UnixTime origin = observer_.get_origin();
+  for (std::size_t index = 0; index < workload_.events.size();) {
+    const WorkloadEvent& event = workload_.events[index];
+    if (index == 0 || workload_.events[index - 1].at != event.at) {
+      sample_resources(event.at);
+      observer_.run_until_time(origin + event.at);
+      max_issue_lag_ = std::max(max_issue_lag_, testbed_.get_time() - origin - event.at);
+    }
+    if (std::holds_alternative<AddTunnelAction>(event.action)) {
+      index += issue_tunnel_adds(index);
+    } else if (auto request = make_tunnel_command(event.action)) {
+      client_.send_command(request->first, std::move(request->second),
+                           [this, index](std::size_t /*single*/, const RequestSample& sample) { record_sample(index, sample); });
+      ++index;
+    } else {
+      index += issue_actions(index);
+    }
+    report_progress(event.at, index);
+  }
+  observer_.run_until_done([&] { return client_.get_pending_count() == 0 && pending_action_count_ == 0; });
+  observer_.run_until_time(origin + observer_.get_schedule().get_end());
+  while (const auto sweep_time = observer_.get_sampler().get_next_sweep_time()) {
+    observer_.run_until_time(std::max(*sweep_time, testbed_.get_time()) + std::chrono::milliseconds(1));
+  }
+}
+
+std::size_t EventPlayer::issue_tunnel_adds(std::size_t first_index) {
+  const auto& events = workload_.events;
+  std::vector<const TunnelRequest*> requests;
+  for (std::size_t index = first_index; index < events.size() && events[index].at == events[first_index].at; ++index) {
+    const auto* add = std::get_if<AddTunnelAction>(&events[index].action);
+    if (add == nullptr) {
+      break;
+    }
+    requests.push_back(&add->request);
+  }
+  if (observer_.get_schedule().find_burst(first_index)) {
+    pending_burst_request_count_ += requests.size();
+    observer_.set_burst_active(true);
+  }
+  client_.send_tunnels(requests, [this, first_index](std::size_t offset, const RequestSample& sample) {
+    record_sample(first_index + offset, sample);
+  });
+  return requests.size();
+}
+
+std::size_t EventPlayer::issue_actions(std::size_t first_index) {
+  const auto events = std::span(workload_.events).subspan(first_index);
+  const auto group = std::span(events.begin(), std::ranges::find_if(events, [&](const WorkloadEvent& event) {
+                                 return event.at != events.front().at || is_tunnel_request(event.action);
+                               }));
+  verify::InjectedActions entry{.at = group.front().at};
+  std::ranges::transform(group, std::back_inserter(entry.actions), &WorkloadEvent::action);
+  // The clock of a restoration starts here, before the first command is sent.
+  observer_.record_actions(testbed_.get_time(), std::move(entry));
+  for (const WorkloadEvent& event : group) {
+    issue_action(event.action);
+  }
+  if (options_.report_progress && verify::changes_topology(group.front().action)) {
+    options_.report_progress(format_workload_event(group.front()) +
+                             (group.size() > 1 ? fmt::format(" and {} more", group.size() - 1) : ""));
+  }
+  return group.size();
+}
+
+void EventPlayer::issue_action(const WorkloadAction& action) {
+  if (const auto* drain = std::get_if<DrainAction>(&action)) {
+    issue_drain(*drain);
+    return;
+  }
+  ++pending_action_count_;
+  testbed_.apply_action(action, [this](const tl::expected<void, std::string>& result) {
+    --pending_action_count_;
+    if (!result) {
+      observer_.get_log().add_violation(verify::kAppliedEvents, result.error(), testbed_.get_time());
+    }
+  });
+}
+
+void EventPlayer::issue_drain(const DrainAction& action) {
+  for (const std::string& router :
+       find_drain_routers(action.drain, workload_.topology, observer_.get_faults().get_index())) {
+    ++pending_action_count_;
+    testbed_.submit_command(router, SetDrain{action.drain, action.is_drained}, [this, router](const Reply& reply) {
+      --pending_action_count_;
+      if (!reply && options_.report_progress) {
+        options_.report_progress(fmt::format("{} did not confirm the drain state: {}", router, reply.error().message));
+      }
+    });
+  }
+}
+
+void EventPlayer::record_sample(std::size_t event_index, const RequestSample& sample) {
+  const auto burst_index = observer_.get_schedule().find_burst(event_index);
+  if (!burst_index) {
+    churn_.push_back(sample);
+    return;
+  }
+  Burst& burst = bursts_[*burst_index];
+  burst.samples.push_back(sample);
+  burst.first_sent = std::min(burst.first_sent, sample.sent);
+  burst.last_sent = std::max(burst.last_sent, sample.sent);
+  burst.last_acknowledged = std::max(burst.last_acknowledged, sample.sent + (sample.error ? Duration() : sample.latency));
+  observer_.set_burst_active(--pending_burst_request_count_ > 0);
+  if (--burst.unanswered_count == 0) {
+    observer_.get_sampler().schedule_sweep(burst.last_acknowledged + kBurstAftermath);
+  }
+}
+
+void EventPlayer::report_progress(Duration at, std::size_t issued_count) {
+  if (options_.report_progress && at >= next_progress_at_) {
+    next_progress_at_ = at + kProgressInterval;
+    options_.report_progress(fmt::format("{:.0f} s: {} of {} events issued, {} violations", to_seconds(at), issued_count,
+                                         workload_.events.size(), observer_.get_log().get_total_count()));
+  }
+}
+
+// Measuring blocks the event loop. So it waits for outstanding replies first, and keeps clear of measurements.
+void EventPlayer::sample_resources(Duration at) {
+  const UnixTime now = testbed_.get_time();
+  const Duration elapsed = now - observer_.get_origin();
+  const Duration previous_at = time_series_.empty() ? Duration() : time_series_.back().at;
+  if (elapsed < previous_at + kResourceSampleInterval || pending_burst_request_count_ > 0 ||
+      observer_.get_schedule().is_measuring(elapsed, std::max(at, elapsed) + std::chrono::seconds(2))) {
+    return;
+  }
+  if (!testbed_.get_properties().is_simulated) {
+    observer_.run_until(now + std::chrono::milliseconds(100), [&] { return client_.get_pending_count() == 0; });
+  }
+  ResourceSample& sample = time_series_.emplace_back(make_resource_sample(testbed_.measure_resources()));
+  sample.at = elapsed;
+  sample.requests = summarize_requests(std::span(churn_).subspan(std::exchange(sampled_churn_count_, churn_.size())));
+}
+
+void EventPlayer::fill_report(Report& report) {
+  report.churn = summarize_churn();
+  for (std::size_t index = 0; index < bursts_.size(); ++index) {
+    const Burst& burst = bursts_[index];
+    report.bursts.push_back(
+        {.at = observer_.get_schedule().get_burst_time(index),
+         .requests = summarize_requests(burst.samples),
+         .duration = burst.last_acknowledged - burst.last_sent,
+         .send_time = burst.last_sent - burst.first_sent,
+         .cost = observer_.get_sampler().compute_delta(burst.first_sent, burst.last_acknowledged + kBurstAftermath)});
+  }
+  report.time_series = time_series_;
+  report.observation.max_issue_lag = max_issue_lag_;
+}
+
+ChurnReport EventPlayer::summarize_churn() const {
+  const int delay_factor = testbed_.get_properties().has_link_delay ? 2 : 0;
+  std::vector<RequestSample> during_cuts;
+  std::vector<Duration> over_round_trip;
+  for (const RequestSample& sample : churn_) {
+    const bool is_during_burst = std::ranges::any_of(bursts_, [&](const Burst& burst) {
+      return sample.sent + sample.latency >= burst.first_sent && sample.sent <= burst.last_acknowledged;
+    });
+    if (observer_.get_schedule().is_restoring(sample.sent - observer_.get_origin())) {
+      during_cuts.push_back(sample);
+    } else if (sample.path_delay && !is_during_burst) {
+      over_round_trip.push_back(sample.latency - (delay_factor * *sample.path_delay));
+    }
+  }
+  return {summarize_requests(churn_), compute_percentiles(std::move(over_round_trip)), summarize_requests(during_cuts)};
+}
+
+ResourceSample make_resource_sample(const ResourceUsage& usage) {
+  const double divisor = 1e6 * static_cast<double>(std::max<std::size_t>(1, usage.process_count));
+  return {.cpu_time = usage.cpu_time,
+          .pss_mb_per_router = static_cast<double>(usage.pss_bytes) / divisor,
+          .disk_mb_per_router = static_cast<double>(usage.disk_bytes) / divisor};
+}
+
+}  // namespace pomona

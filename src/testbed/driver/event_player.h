@@ -1,0 +1,58 @@
+// Issues a workload's events open-loop: each at its time, whether or not earlier ones have finished.
+#pragma once
+
+#include "testbed/driver/observer.h"
+#include "testbed/driver/request_client.h"
+
+namespace pomona {
+
+class EventPlayer {
+ public:
+  // All arguments must outlive the player and its handlers.
+  EventPlayer(Testbed& testbed, const Workload& workload, const DriverOptions& options, Observer& observer,
+              RequestClient& client);
+
+  // Returns once every event has finished and every measurement has ended.
+  void play_events();
+
+  // Adds the churn, the bursts and the time series.
+  void fill_report(Report& report);
+
+ private:
+  struct Burst {
+    std::vector<RequestSample> samples;
+    std::size_t unanswered_count = 0;  // Includes the requests not yet sent.
+    UnixTime first_sent = verify::kEndOfTime;
+    UnixTime last_sent;
+    UnixTime last_acknowledged;
+  };
+
+  // These take the events of one time, and return how many they issued.
+  std::size_t issue_tunnel_adds(std::size_t first_index);
+  std::size_t issue_actions(std::size_t first_index);
+
+  void issue_action(const WorkloadAction& action);
+  void issue_drain(const DrainAction& action);
+  void record_sample(std::size_t event_index, const RequestSample& sample);
+  void report_progress(Duration at, std::size_t issued_count);
+  void sample_resources(Duration at);
+  [[nodiscard]] ChurnReport summarize_churn() const;
+
+  Testbed& testbed_;
+  const Workload& workload_;
+  const DriverOptions& options_;
+  Observer& observer_;
+  RequestClient& client_;
+  std::vector<RequestSample> churn_;
+  std::vector<Burst> bursts_;
+  std::size_t pending_burst_request_count_ = 0;
+  std::size_t pending_action_count_ = 0;
+  Duration max_issue_lag_{};
+  Duration next_progress_at_{};
+  std::vector<ResourceSample> time_series_;
+  std::size_t sampled_churn_count_ = 0;
+};
+
+ResourceSample make_resource_sample(const ResourceUsage& usage);
+
+}  // namespace pomona

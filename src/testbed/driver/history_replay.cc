@@ -1,0 +1,25 @@
+#include "testbed/driver/history_replay.h"
+
+namespace pomona {
+
+bool HistoryReplay::replay_items(UnixTime watermark, std::size_t max_count) {
+  for (std::size_t count = 0; !buffer_.empty() && buffer_.begin()->first < watermark; ++count) {
+    if (count == max_count) {
+      return false;
+    }
+    const auto entry = buffer_.extract(buffer_.begin());
+    // Only a router that the watermark has stopped waiting for delivers entries from the past.
+    replayed_time_ = std::max(replayed_time_, entry.key());
+    cuts_.process_item(replayed_time_, entry.mapped());
+    congestion_.process_item(replayed_time_, entry.mapped());
+    checker_.process_item(replayed_time_, entry.mapped());
+  }
+  return true;
+}
+
+void HistoryReplay::finish_history(UnixTime time) {
+  replay_items(verify::kEndOfTime);
+  checker_.finish_history(std::max(time, replayed_time_));
+}
+
+}  // namespace pomona

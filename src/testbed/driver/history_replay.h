@@ -1,0 +1,38 @@
+// Puts the entries of a history, which arrive late and out of order, back into the order of their times, and
+// feeds them to the checker and the recorders.
+#pragma once
+
+#include "testbed/driver/congestion_recorder.h"
+#include "testbed/driver/cut_recorder.h"
+
+namespace pomona {
+
+class HistoryReplay {
+ public:
+  // All arguments except `options` must outlive the replay.
+  HistoryReplay(const verify::NetworkGraph& graph, std::span<const WorkloadEvent> events,
+                const verify::CheckerOptions& options, verify::ViolationLog& log)
+      : checker_(graph, options, log), cuts_(checker_, options.timers), congestion_(checker_, events) {}
+
+  // Entries with equal times keep the order of the calls.
+  void add_item(UnixTime time, verify::HistoryItem item) { buffer_.emplace(time, std::move(item)); }
+
+  // Processes at most `max_count` entries before `watermark`, the time up to which the history is complete.
+  // Returns whether none remains.
+  bool replay_items(UnixTime watermark, std::size_t max_count = std::numeric_limits<std::size_t>::max());
+
+  void finish_history(UnixTime time);
+
+  [[nodiscard]] const verify::HistoryChecker& get_checker() const { return checker_; }
+  [[nodiscard]] const CutRecorder& get_cuts() const { return cuts_; }
+  [[nodiscard]] CongestionRecorder& get_congestion() { return congestion_; }
+
+ private:
+  verify::HistoryChecker checker_;
+  CutRecorder cuts_;
+  CongestionRecorder congestion_;
+  std::multimap<UnixTime, verify::HistoryItem> buffer_;
+  UnixTime replayed_time_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,170 @@
+#include "testbed/driver/observer.h"
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kTick = milliseconds(20);
+constexpr Duration kInitialPollInterval = milliseconds(200);
+constexpr Duration kPollInterval = milliseconds(1000);
+// Measurements may follow each other without a break, but the routers' event buffers are bounded.
+constexpr Duration kMaxPostponement = milliseconds(3000);
+// A killed router's events are lost from the last fetch on, so one more precedes the kill by about this time.
+constexpr Duration kPrefetchLead = 2 * kTick;
+// About a millisecond of work, so that the replay does not delay the timing of replies.
+constexpr std::size_t kReplaySliceSize = 1000;
+
+Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t router_count) {
+  return properties.is_simulated ? milliseconds(2) : milliseconds(100 + (router_count / 4));
+}
+
+verify::CheckerOptions make_checker_options(const TestbedProperties& properties, const Timers& timers) {
+  verify::CheckerOptions options{.timers = timers, .timestamp_tolerance = 2 * properties.max_clock_skew};
+  if (!properties.is_simulated) {
+    options.resume_delay = milliseconds(500);
+  }
+  return options;
+}
+
+// Returns the router whose process `action` changes, or nullptr.
+const std::string* find_process_target(const WorkloadAction& action) {
+  return std::visit(
+      []<typename Action>(const Action& specific) -> const std::string* {
+        if constexpr (requires { specific.router; } && !std::is_same_v<Action, SnapshotDiskAction>) {
+          return &specific.router;
+        }
+        return nullptr;
+      },
+      action);
+}
+
+bool stops_process(const WorkloadAction& action) {
+  return std::holds_alternative<KillRouterAction>(action) || std::holds_alternative<PauseRouterAction>(action);
+}
+
+}  // namespace
+
+Observer::Observer(Testbed& testbed, const Workload& workload, const DriverOptions& options)
+    : testbed_(testbed),
+      workload_(workload),
+      options_(options),
+      properties_(testbed.get_properties()),
+      graph_(workload.topology),
+      faults_(graph_.get_topology()),
+      schedule_(workload.events, options.timers, estimate_sweep_lead(properties_, graph_.get_router_count())),
+      replay_(graph_, workload.events, make_checker_options(properties_, options.timers), log_),
+      collector_(testbed, graph_, replay_, log_),
+      sampler_(testbed, graph_, faults_, replay_) {}
+
+bool Observer::run_until(UnixTime deadline, const std::function<bool()>& is_done) {
+  do {
+    if (testbed_.get_time() >= next_work_time_) {
+      next_work_time_ = run_background_work();
+    }
+    if (testbed_.run_until(std::min(deadline, next_work_time_), is_done)) {
+      return true;
+    }
+  } while (testbed_.get_time() < deadline);
+  return false;
+}
+
+void Observer::run_until_time(UnixTime deadline) {
+  run_until(deadline, [] { return false; });
+}
+
+void Observer::run_until_done(const std::function<bool()>& is_done) {
+  run_until(verify::kEndOfTime, is_done);
+}
+
+void Observer::catch_up() {
+  sampler_.start_sweep();
+  run_until_done([&] { return sampler_.is_idle(); });
+  // The watermark excludes its own time, and lags by the clock skew.
+  run_for(testbed_, (2 * properties_.max_clock_skew) + Duration(1));
+  collector_.drain_routers();
+  replay_.replay_items(collector_.compute_watermark());
+}
+
+void Observer::start_schedule() {
+  origin_ = last_action_time_ = next_work_time_ = testbed_.get_time();
+  for (const Duration at : schedule_.get_sweep_times()) {
+    if (at > Duration::zero()) {
+      sampler_.schedule_sweep(*origin_ + at);
+    }
+  }
+}
+
+void Observer::record_actions(UnixTime time, verify::InjectedActions entry) {
+  last_action_time_ = std::max(last_action_time_, time);
+  for (const WorkloadAction& action : entry.actions) {
+    faults_.apply_action(action);
+    if (const std::string* name = find_process_target(action)) {
+      const verify::RouterIndex router = graph_.find_router(*name).value();
+      if (properties_.is_simulated && stops_process(action)) {
+        collector_.poll_router(router);
+      }
+      collector_.set_process_state(time, router, faults_.get_process_state(router));
+    }
+  }
+  replay_.add_item(time, std::move(entry));
+}
+
+UnixTime Observer::run_background_work() {
+  if (options_.is_interrupted && options_.is_interrupted()) {
+    throw RunInterrupted();
+  }
+  record_external_faults();
+  const UnixTime now = testbed_.get_time();
+  const bool is_silent = !properties_.is_simulated && origin_ &&
+                         (is_burst_active_ || schedule_.is_measuring(now - *origin_, now - *origin_));
+  fetch_before_process_faults(now);
+
+  if (const auto sweep_time = sampler_.get_next_sweep_time();
+      sweep_time && *sweep_time + (is_silent ? kMaxPostponement : Duration()) <= now) {
+    sampler_.start_sweep();
+  }
+  // Fetching events between the two sweeps around a measurement would add to its counters.
+  const bool is_sweep_near = !properties_.is_simulated && (sampler_.is_sweeping() || is_silent);
+  collector_.poll_routers(is_sweep_near ? kMaxPostponement : (origin_ ? kPollInterval : kInitialPollInterval));
+
+  UnixTime next_time = now + kTick;
+  if (!is_silent || now - last_replay_time_ > kMaxPostponement) {
+    const std::size_t slice_size =
+        properties_.is_simulated ? std::numeric_limits<std::size_t>::max() : kReplaySliceSize;
+    if (replay_.replay_items(collector_.compute_watermark(), slice_size)) {
+      last_replay_time_ = now;
+    } else {
+      next_time = testbed_.get_time() + Duration(200);
+    }
+  }
+  const UnixTime sweep_time = sampler_.get_next_sweep_time().value_or(next_time);
+  return sweep_time > now ? std::min(next_time, sweep_time) : next_time;
+}
+
+void Observer::record_external_faults() {
+  if (!options_.take_external_faults) {
+    return;
+  }
+  // The routers of one machine fail together, and are measured as one cut.
+  std::map<UnixTime, std::vector<WorkloadAction>> groups;
+  for (ExternalFault& fault : options_.take_external_faults()) {
+    groups[fault.time].push_back(std::move(fault.action));
+  }
+  for (auto& [time, actions] : groups) {
+    record_actions(time, {time - origin_.value_or(time), std::move(actions)});
+  }
+}
+
+void Observer::fetch_before_process_faults(UnixTime now) {
+  const auto& events = workload_.events;
+  for (; origin_ && next_prefetch_index_ < events.size() &&
+         *origin_ + events[next_prefetch_index_].at <= now + kPrefetchLead;
+       ++next_prefetch_index_) {
+    if (const WorkloadAction& action = events[next_prefetch_index_].action; stops_process(action)) {
+      collector_.poll_router(graph_.find_router(*find_process_target(action)).value());
+    }
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,106 @@
+#include "testbed/driver/request_client.h"
+
+namespace pomona {
+
+std::optional<std::pair<std::string, Command>> make_tunnel_command(const WorkloadAction& action) {
+  if (const auto* add = std::get_if<AddTunnelAction>(&action)) {
+    return {{add->request.head_end, PutTunnel{.name = add->request.name, .spec = add->request.spec}}};
+  }
+  if (const auto* resize = std::get_if<ResizeTunnelAction>(&action)) {
+    return {{resize->head_end, PatchTunnel{.name = resize->name, .patch = {.bandwidth_mbps = resize->bandwidth_mbps}}}};
+  }
+  if (const auto* deletion = std::get_if<DeleteTunnelAction>(&action)) {
+    return {{deletion->head_end, DeleteTunnel{.name = deletion->name}}};
+  }
+  return std::nullopt;
+}
+
+RequestReport summarize_requests(std::span<const RequestSample> samples) {
+  RequestReport report{.sent = samples.size()};
+  std::vector<Duration> latencies;
+  std::vector<Duration> refusal_latencies;
+  for (const RequestSample& sample : samples) {
+    if (!sample.error) {
+      latencies.push_back(sample.latency);
+      continue;
+    }
+    if (sample.error == ErrorCode::kRefused) {
+      refusal_latencies.push_back(sample.latency);
+    }
+    ++report.errors[std::string(sample.reason ? get_enum_name(*sample.reason) : get_enum_name(*sample.error))];
+  }
+  report.acknowledged = latencies.size();
+  report.refused = refusal_latencies.size();
+  report.failed = report.sent - report.acknowledged - report.refused;
+  report.latency = compute_percentiles(std::move(latencies));
+  report.refusal_latency = compute_percentiles(std::move(refusal_latencies));
+  return report;
+}
+
+void RequestClient::send_command(const std::string& head_end, Command command, SampleHandler handler) {
+  const UnixTime sent = testbed_.get_time();
+  const std::uint64_t number = record_call(sent, head_end, command);
+  testbed_.submit_command(head_end, std::move(command),
+                          [this, sent, number, handler = std::move(handler)](const Reply& reply) {
+                            handler(0, record_reply(sent, number, reply));
+                          });
+}
+
+void RequestClient::send_tunnels(std::span<const TunnelRequest* const> requests, const SampleHandler& handler) {
+  std::map<std::string, std::vector<std::size_t>> batches;
+  std::set<std::pair<std::string_view, std::string_view>> batched_names;
+  std::vector<std::size_t> single_indices;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    // The names of a batch must be distinct.
+    const bool is_batched =
+        requests.size() > 1 && batched_names.emplace(requests[index]->head_end, requests[index]->name).second;
+    (is_batched ? batches[requests[index]->head_end] : single_indices).push_back(index);
+  }
+  for (auto& [head_end, indices] : batches) {
+    send_batch(head_end, requests, std::move(indices), handler);
+  }
+  for (const std::size_t index : single_indices) {
+    send_command(requests[index]->head_end, PutTunnel{.name = requests[index]->name, .spec = requests[index]->spec},
+                 [handler, index](std::size_t /*single*/, const RequestSample& sample) { handler(index, sample); });
+  }
+}
+
+void RequestClient::send_batch(const std::string& head_end, std::span<const TunnelRequest* const> requests,
+                               std::vector<std::size_t> indices, const SampleHandler& handler) {
+  const UnixTime sent = testbed_.get_time();
+  const std::uint64_t first_number = call_count_;
+  std::vector<PutTunnel> batch;
+  for (const std::size_t index : indices) {
+    batch.push_back({.name = requests[index]->name, .spec = requests[index]->spec});
+    record_call(sent, head_end, batch.back());
+  }
+  testbed_.submit_batch(
+      head_end, std::move(batch),
+      [this, sent, first_number, handler, indices = std::move(indices)](std::size_t position, const Reply& reply) {
+        handler(indices[position], record_reply(sent, first_number + position, reply));
+      });
+}
+
+std::uint64_t RequestClient::record_call(UnixTime sent, const std::string& head_end, const Command& command) {
+  ++pending_count_;
+  replay_.add_item(sent, verify::make_client_call(call_count_, graph_.find_router(head_end).value(), command).value());
+  return call_count_++;
+}
+
+RequestSample RequestClient::record_reply(UnixTime sent, std::uint64_t number, const Reply& reply) {
+  --pending_count_;
+  last_reply_time_ = testbed_.get_time();
+  replay_.add_item(last_reply_time_, verify::make_client_reply(number, reply));
+  RequestSample sample{.sent = sent, .latency = last_reply_time_ - sent};
+  if (!reply) {
+    sample.error = reply.error().code;
+    if (sample.error == ErrorCode::kRefused && reply.error().reason) {
+      sample.reason = reply.error().reason->code;
+    }
+  } else if (const auto* result = std::get_if<TunnelResult>(&*reply)) {
+    sample.path_delay = result->tunnel.path_delay;
+  }
+  return sample;
+}
+
+}  // namespace pomona

@@ -1,0 +1,53 @@
+// Sends tunnel requests, enters each call and reply in the history, and times them.
+#pragma once
+
+#include "testbed/driver/history_replay.h"
+#include "testbed/interface/testbed.h"
+
+namespace pomona {
+
+// Returns the head-end and the command of an add, a resize or a deletion, or nullopt for any other action.
+std::optional<std::pair<std::string, Command>> make_tunnel_command(const WorkloadAction& action);
+
+struct RequestSample {
+  UnixTime sent;
+  Duration latency{};
+  std::optional<Duration> path_delay;  // Of an acknowledged add or resize.
+  std::optional<ErrorCode> error;
+  std::optional<ReasonCode> reason;
+};
+
+RequestReport summarize_requests(std::span<const RequestSample> samples);
+
+class RequestClient {
+ public:
+  // Receives the sample of the request with this index in the call's arguments.
+  using SampleHandler = std::function<void(std::size_t, const RequestSample&)>;
+
+  // All arguments must outlive the client and its handlers.
+  RequestClient(Testbed& testbed, const verify::NetworkGraph& graph, HistoryReplay& replay)
+      : testbed_(testbed), graph_(graph), replay_(replay) {}
+
+  void send_command(const std::string& head_end, Command command, SampleHandler handler);
+
+  // Sends one batch to each head-end, keeping the order of its requests.
+  void send_tunnels(std::span<const TunnelRequest* const> requests, const SampleHandler& handler);
+
+  [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
+  [[nodiscard]] UnixTime get_last_reply_time() const { return last_reply_time_; }
+
+ private:
+  void send_batch(const std::string& head_end, std::span<const TunnelRequest* const> requests,
+                  std::vector<std::size_t> indices, const SampleHandler& handler);
+  std::uint64_t record_call(UnixTime sent, const std::string& head_end, const Command& command);
+  RequestSample record_reply(UnixTime sent, std::uint64_t number, const Reply& reply);
+
+  Testbed& testbed_;
+  const verify::NetworkGraph& graph_;
+  HistoryReplay& replay_;
+  std::uint64_t call_count_ = 0;
+  std::size_t pending_count_ = 0;
+  UnixTime last_reply_time_;
+};
+
+}  // namespace pomona
