@@ -39,8 +39,9 @@ CongestionReport CongestionRecorder::evaluate_episodes() {
   CongestionReport report = totals_;
   report.remaining_excess_mbps = checker_.get_mirror().get_total_excess();
   report.episodes.resize(episodes_.size());
-  verify::run_in_parallel(episodes_.size(), checker_.get_mirror().get_graph().get_router_count(),
-                          [&](std::size_t index) { report.episodes[index] = evaluate_episode(episodes_[index]); });
+  verify::run_in_parallel(
+      episodes_.size(), checker_.get_mirror().get_graph().get_router_count(),
+      [&](std::size_t index) { report.episodes[index] = evaluate_episode(episodes_[index]); });
   return report;
 }
 
@@ -118,7 +119,8 @@ CongestionEpisode CongestionRecorder::evaluate_episode(const Episode& episode) c
   report.planner_removed_mbps = report.excess_mbps - verify::compute_total_excess(graph, usage);
   report.excess_after_1s_mbps = report.remaining_excess_mbps = report.excess_mbps;
   for (const auto& [elapsed, excess_mbps] : episode.excess_changes) {
-    if (!report.relief && 100 * (report.excess_mbps - excess_mbps) >= kReliefPercent * report.planner_removed_mbps) {
+    if (!report.relief &&
+        100 * (report.excess_mbps - excess_mbps) >= kReliefPercent * report.planner_removed_mbps) {
       report.relief = elapsed;
     }
     if (elapsed <= std::chrono::seconds(1)) {

@@ -1,5 +1,6 @@
-// Measures congestion steering. An episode starts when new loads raise the network's total excess, and lasts until
-// the next loads or for 10 s. The planner runs afterwards, on a copy of the state at the episode's start.
+// Measures congestion steering. An episode starts when new loads raise the network's total excess, and lasts
+// until the next loads or for 10 s. The planner runs afterwards, on a copy of the state at the episode's
+// start.
 #pragma once
 
 #include "testbed/driver/report.h"

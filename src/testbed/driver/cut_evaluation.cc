@@ -53,7 +53,8 @@ MetricMean run_planner(const verify::NetworkGraph& graph, const CutRecord& recor
   for (const verify::Reroute& reroute : verify::plan_restoration(graph, record.tunnels, usage)) {
     if (reroute.path && record.outcomes[reroute.tunnel_index].is_affected) {
       ++report.planner_tunnels;
-      metrics.add_path(graph.compute_metric(*reroute.path), record.tunnels[reroute.tunnel_index].bandwidth_mbps);
+      metrics.add_path(graph.compute_metric(*reroute.path),
+                       record.tunnels[reroute.tunnel_index].bandwidth_mbps);
     }
   }
   report.planner_mbps = metrics.get_total_bandwidth();
@@ -63,7 +64,8 @@ MetricMean run_planner(const verify::NetworkGraph& graph, const CutRecord& recor
 // `restored` holds indices into the record's tunnels.
 void add_restoration_times(const CutRecord& record, const Floors& floors, std::vector<std::size_t> restored,
                            CutReport& report) {
-  std::ranges::stable_sort(restored, {}, [&](std::size_t index) { return record.outcomes[index].restore_time; });
+  std::ranges::stable_sort(restored, {},
+                           [&](std::size_t index) { return record.outcomes[index].restore_time; });
   std::vector<Duration> times;
   std::vector<std::pair<Duration, Mbps>> weighted_times;
   for (const std::size_t index : restored) {
@@ -75,7 +77,8 @@ void add_restoration_times(const CutRecord& record, const Floors& floors, std::v
   report.restore = compute_percentiles(std::move(times));
   report.weighted_p99 = compute_weighted_p99(std::move(weighted_times));
   report.all_restored = compute_breakdown(record, floors, restored);
-  report.slowest_percent = compute_breakdown(record, floors, std::span(restored).last((restored.size() + 99) / 100));
+  report.slowest_percent =
+      compute_breakdown(record, floors, std::span(restored).last((restored.size() + 99) / 100));
 }
 
 }  // namespace
@@ -87,9 +90,9 @@ CutReport evaluate_cut(const verify::NetworkGraph& graph, const CutRecord& recor
                    .link_count = record.failed_links.size(),
                    .preempted_tunnels = record.preempted.size(),
                    .has_event_gaps = record.has_event_gaps};
-  const Floors floors = has_link_delay
-                            ? verify::compute_floors(graph, record.tunnels, record.usage.is_live, record.failed_links)
-                            : Floors(record.tunnels.size());
+  const Floors floors = has_link_delay ? verify::compute_floors(graph, record.tunnels, record.usage.is_live,
+                                                                record.failed_links)
+                                       : Floors(record.tunnels.size());
   std::vector<Duration> floor_times;
   std::vector<std::size_t> restored;
   MetricMean restored_metrics;

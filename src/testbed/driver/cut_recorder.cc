@@ -161,7 +161,8 @@ void CutRecorder::handle_tunnel_event(UnixTime time, const OpenCut& cut, verify:
   }
 }
 
-// A snapshot that replaces lost events shows each tunnel's last change, which is never earlier than its first.
+// A snapshot that replaces lost events shows each tunnel's last change, which is never earlier than its
+// first.
 void CutRecorder::handle_snapshot(const OpenCut& cut, const verify::TunnelsSnapshot& snapshot) {
   CutRecord& record = records_[cut.record_index];
   if (checker_.get_mirror().get_router(snapshot.router).tunnels_exact_after != verify::kEndOfTime) {

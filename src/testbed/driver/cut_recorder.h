@@ -1,5 +1,5 @@
-// Measures restoration. It copies the state just before each failure and follows the affected tunnels for 2 s.
-// The planner and the floor are computed afterwards, so that they take no CPU from the routers.
+// Measures restoration. It copies the state just before each failure and follows the affected tunnels for 2
+// s. The planner and the floor are computed afterwards, so that they take no CPU from the routers.
 #pragma once
 
 #include "testbed/driver/report.h"
@@ -27,7 +27,8 @@ struct CutRecord {
   verify::LinkUsage usage;  // The reservations before the failure, and the links that survive it.
   std::vector<verify::RoutedTunnel> tunnels;
   std::vector<TunnelOutcome> outcomes;  // Of `tunnels`.
-  std::map<TunnelId, Mbps> preempted;   // The value is the bandwidth of an unaffected tunnel that is still down.
+  std::map<TunnelId, Mbps>
+      preempted;  // The value is the bandwidth of an unaffected tunnel that is still down.
   bool has_event_gaps = false;
   std::optional<UnixTime> next_topology_change;
 };
@@ -54,7 +55,8 @@ class CutRecorder {
   void handle_actions(UnixTime time, const verify::InjectedActions& entry);
   void open_cut(CutRecord record);
   void credit_repairs(UnixTime time, const OpenCut& cut);
-  void handle_tunnel_event(UnixTime time, const OpenCut& cut, verify::RouterIndex router, const TunnelEvent& event);
+  void handle_tunnel_event(UnixTime time, const OpenCut& cut, verify::RouterIndex router,
+                           const TunnelEvent& event);
   void handle_snapshot(const OpenCut& cut, const verify::TunnelsSnapshot& snapshot);
   [[nodiscard]] bool avoids_cut(const CutRecord& record, const verify::Path& path) const;
 

@@ -88,7 +88,8 @@ class Driver {
       const auto wave = indices.first(std::min(wave_size, indices.size()));
       indices = indices.subspan(wave.size());
       std::vector<const TunnelRequest*> requests;
-      std::ranges::transform(wave, std::back_inserter(requests), [&](std::size_t index) { return &workload_.tunnels[index]; });
+      std::ranges::transform(wave, std::back_inserter(requests),
+                             [&](std::size_t index) { return &workload_.tunnels[index]; });
       client_.send_tunnels(requests, [&samples, wave](std::size_t offset, const RequestSample& sample) {
         samples[wave[offset]] = sample;
       });
@@ -116,7 +117,8 @@ class Driver {
     return std::max(client_.get_last_reply_time(), observer_.get_last_action_time());
   }
 
-  // Returns the time of the last change of any database, or nullopt if P4's deadline passed without agreement.
+  // Returns the time of the last change of any database, or nullopt if P4's deadline passed without
+  // agreement.
   std::optional<UnixTime> wait_for_convergence() {
     const auto state = wait_for_rest(get_last_input_time() + verify::kConvergenceDeadline);
     if (state.disagreement.empty()) {
@@ -204,8 +206,9 @@ class Driver {
     const StatusSampler& sampler = observer_.get_sampler();
     const std::vector<CutRecord>& records = replay.get_cuts().get_records();
     report_.cuts.resize(records.size());
-    verify::run_in_parallel(records.size(), report_.routers,
-                            [&](std::size_t index) { report_.cuts[index] = make_cut_report(records[index], sampler); });
+    verify::run_in_parallel(records.size(), report_.routers, [&](std::size_t index) {
+      report_.cuts[index] = make_cut_report(records[index], sampler);
+    });
     report_.congestion = replay.get_congestion().evaluate_episodes();
     report_.counters = sampler.get_totals();
 
@@ -217,7 +220,8 @@ class Driver {
     report_.observation.missed_event_count = observer_.get_collector().get_missed_event_count();
     report_.observation.gap_count = observer_.get_collector().get_gap_count();
     for (const auto& [promise, message, time] : observer_.get_log().get_violations()) {
-      report_.violations.push_back({promise, message, time ? std::optional(*time - observer_.get_origin()) : std::nullopt});
+      report_.violations.push_back(
+          {promise, message, time ? std::optional(*time - observer_.get_origin()) : std::nullopt});
     }
     report_.violation_count = observer_.get_log().get_total_count();
   }

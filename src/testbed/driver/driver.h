@@ -6,7 +6,8 @@
 
 namespace pomona {
 
-// A kill, start, pause or resumption that happened at `time` without the driver, such as the loss of a machine.
+// A kill, start, pause or resumption that happened at `time` without the driver, such as the loss of a
+// machine.
 struct ExternalFault {
   UnixTime time;
   WorkloadAction action;

@@ -20,7 +20,8 @@ EventCollector::EventCollector(Testbed& testbed, const verify::NetworkGraph& gra
     : testbed_(testbed), graph_(graph), replay_(replay), log_(log), properties_(testbed.get_properties()) {
   const UnixTime now = testbed.get_time();
   for (verify::RouterIndex router = 0; router < graph.get_router_count(); ++router) {
-    sources_.push_back(std::make_shared<Source>(Source{.router = router, .complete_through = now, .is_baseline = true}));
+    sources_.push_back(
+        std::make_shared<Source>(Source{.router = router, .complete_through = now, .is_baseline = true}));
     add_gap(*sources_.back());
   }
 }
@@ -94,7 +95,8 @@ UnixTime EventCollector::compute_watermark() {
 }
 
 void EventCollector::start_due_fetches() {
-  const std::size_t limit = properties_.is_simulated ? sources_.size() : compute_max_busy_routers(sources_.size());
+  const std::size_t limit =
+      properties_.is_simulated ? sources_.size() : compute_max_busy_routers(sources_.size());
   for (std::size_t count = 0; count < sources_.size() && busy_routers_.size() < limit; ++count) {
     const SharedSource& source = sources_[next_router_];
     next_router_ = (next_router_ + 1) % sources_.size();
@@ -121,9 +123,10 @@ void EventCollector::fetch_events(const SharedSource& source) {
 void EventCollector::handle_page(const SharedSource& source, UnixTime requested, EventPage page) {
   if (source->boot_id && source->boot_id != page.boot_id) {
     if (source->state != ProcessState::kDead) {
-      log_.add_violation(verify::kLiveness,
-                         fmt::format("{} restarted without an injected fault", graph_.get_router_name(source->router)),
-                         requested);
+      log_.add_violation(
+          verify::kLiveness,
+          fmt::format("{} restarted without an injected fault", graph_.get_router_name(source->router)),
+          requested);
       source->boot_id = page.boot_id;
       source->last_number = 0;
       add_gap(*source);
@@ -160,7 +163,8 @@ void EventCollector::fetch_snapshots(const SharedSource& source, UnixTime reques
     testbed_.fetch_links(name, [=, this](QueryResult<std::vector<LinkView>> links) {
       if (links && source->state != ProcessState::kDead) {
         source->needs_links = false;
-        add_item(*source, entry_time, verify::LinksSnapshot{source->router, get_answer_time(), std::move(*links)});
+        add_item(*source, entry_time,
+                 verify::LinksSnapshot{source->router, get_answer_time(), std::move(*links)});
       }
       finish_query(*source);
     });

@@ -9,11 +9,13 @@ namespace pomona {
 
 class EventCollector {
  public:
-  // All arguments must outlive the collector and its handlers. The history starts with a snapshot of each router.
+  // All arguments must outlive the collector and its handlers. The history starts with a snapshot of each
+  // router.
   EventCollector(Testbed& testbed, const verify::NetworkGraph& graph, HistoryReplay& replay,
                  verify::ViolationLog& log);
 
-  // Until the next call, fetches from each router that was last asked `max_age` ago or earlier. It must be positive.
+  // Until the next call, fetches from each router that was last asked `max_age` ago or earlier. It must be
+  // positive.
   void poll_routers(Duration max_age);
 
   // Fetches from the router now, because it is about to be killed or paused.

@@ -9,7 +9,8 @@ constexpr Duration kProgressInterval = std::chrono::seconds(10);
 constexpr Duration kResourceSampleInterval = std::chrono::seconds(60);
 
 bool is_tunnel_request(const WorkloadAction& action) {
-  return std::holds_alternative<AddTunnelAction>(action) || std::holds_alternative<ResizeTunnelAction>(action) ||
+  return std::holds_alternative<AddTunnelAction>(action) ||
+         std::holds_alternative<ResizeTunnelAction>(action) ||
          std::holds_alternative<DeleteTunnelAction>(action);
 }
 
@@ -45,7 +46,9 @@ void EventPlayer::play_events() {
       index += issue_tunnel_adds(index);
     } else if (auto request = make_tunnel_command(event.action)) {
       client_.send_command(request->first, std::move(request->second),
-                           [this, index](std::size_t /*single*/, const RequestSample& sample) { record_sample(index, sample); });
+                           [this, index](std::size_t /*single*/, const RequestSample& sample) {
+                             record_sample(index, sample);
+                           });
       ++index;
     } else {
       index += issue_actions(index);
@@ -62,7 +65,8 @@ void EventPlayer::play_events() {
 std::size_t EventPlayer::issue_tunnel_adds(std::size_t first_index) {
   const auto& events = workload_.events;
   std::vector<const TunnelRequest*> requests;
-  for (std::size_t index = first_index; index < events.size() && events[index].at == events[first_index].at; ++index) {
+  for (std::size_t index = first_index; index < events.size() && events[index].at == events[first_index].at;
+       ++index) {
     const auto* add = std::get_if<AddTunnelAction>(&events[index].action);
     if (add == nullptr) {
       break;
@@ -116,12 +120,14 @@ void EventPlayer::issue_drain(const DrainAction& action) {
   for (const std::string& router :
        find_drain_routers(action.drain, workload_.topology, observer_.get_faults().get_index())) {
     ++pending_action_count_;
-    testbed_.submit_command(router, SetDrain{action.drain, action.is_drained}, [this, router](const Reply& reply) {
-      --pending_action_count_;
-      if (!reply && options_.report_progress) {
-        options_.report_progress(fmt::format("{} did not confirm the drain state: {}", router, reply.error().message));
-      }
-    });
+    testbed_.submit_command(
+        router, SetDrain{action.drain, action.is_drained}, [this, router](const Reply& reply) {
+          --pending_action_count_;
+          if (!reply && options_.report_progress) {
+            options_.report_progress(
+                fmt::format("{} did not confirm the drain state: {}", router, reply.error().message));
+          }
+        });
   }
 }
 
@@ -135,7 +141,8 @@ void EventPlayer::record_sample(std::size_t event_index, const RequestSample& sa
   burst.samples.push_back(sample);
   burst.first_sent = std::min(burst.first_sent, sample.sent);
   burst.last_sent = std::max(burst.last_sent, sample.sent);
-  burst.last_acknowledged = std::max(burst.last_acknowledged, sample.sent + (sample.error ? Duration() : sample.latency));
+  burst.last_acknowledged =
+      std::max(burst.last_acknowledged, sample.sent + (sample.error ? Duration() : sample.latency));
   observer_.set_burst_active(--pending_burst_request_count_ > 0);
   if (--burst.unanswered_count == 0) {
     observer_.get_sampler().schedule_sweep(burst.last_acknowledged + kBurstAftermath);
@@ -145,12 +152,14 @@ void EventPlayer::record_sample(std::size_t event_index, const RequestSample& sa
 void EventPlayer::report_progress(Duration at, std::size_t issued_count) {
   if (options_.report_progress && at >= next_progress_at_) {
     next_progress_at_ = at + kProgressInterval;
-    options_.report_progress(fmt::format("{:.0f} s: {} of {} events issued, {} violations", to_seconds(at), issued_count,
-                                         workload_.events.size(), observer_.get_log().get_total_count()));
+    options_.report_progress(fmt::format("{:.0f} s: {} of {} events issued, {} violations", to_seconds(at),
+                                         issued_count, workload_.events.size(),
+                                         observer_.get_log().get_total_count()));
   }
 }
 
-// Measuring blocks the event loop. So it waits for outstanding replies first, and keeps clear of measurements.
+// Measuring blocks the event loop. So it waits for outstanding replies first, and keeps clear of
+// measurements.
 void EventPlayer::sample_resources(Duration at) {
   const UnixTime now = testbed_.get_time();
   const Duration elapsed = now - observer_.get_origin();
@@ -160,23 +169,25 @@ void EventPlayer::sample_resources(Duration at) {
     return;
   }
   if (!testbed_.get_properties().is_simulated) {
-    observer_.run_until(now + std::chrono::milliseconds(100), [&] { return client_.get_pending_count() == 0; });
+    observer_.run_until(now + std::chrono::milliseconds(100),
+                        [&] { return client_.get_pending_count() == 0; });
   }
   ResourceSample& sample = time_series_.emplace_back(make_resource_sample(testbed_.measure_resources()));
   sample.at = elapsed;
-  sample.requests = summarize_requests(std::span(churn_).subspan(std::exchange(sampled_churn_count_, churn_.size())));
+  sample.requests =
+      summarize_requests(std::span(churn_).subspan(std::exchange(sampled_churn_count_, churn_.size())));
 }
 
 void EventPlayer::fill_report(Report& report) {
   report.churn = summarize_churn();
   for (std::size_t index = 0; index < bursts_.size(); ++index) {
     const Burst& burst = bursts_[index];
-    report.bursts.push_back(
-        {.at = observer_.get_schedule().get_burst_time(index),
-         .requests = summarize_requests(burst.samples),
-         .duration = burst.last_acknowledged - burst.last_sent,
-         .send_time = burst.last_sent - burst.first_sent,
-         .cost = observer_.get_sampler().compute_delta(burst.first_sent, burst.last_acknowledged + kBurstAftermath)});
+    report.bursts.push_back({.at = observer_.get_schedule().get_burst_time(index),
+                             .requests = summarize_requests(burst.samples),
+                             .duration = burst.last_acknowledged - burst.last_sent,
+                             .send_time = burst.last_sent - burst.first_sent,
+                             .cost = observer_.get_sampler().compute_delta(
+                                 burst.first_sent, burst.last_acknowledged + kBurstAftermath)});
   }
   report.time_series = time_series_;
   report.observation.max_issue_lag = max_issue_lag_;
@@ -196,7 +207,8 @@ ChurnReport EventPlayer::summarize_churn() const {
       over_round_trip.push_back(sample.latency - (delay_factor * *sample.path_delay));
     }
   }
-  return {summarize_requests(churn_), compute_percentiles(std::move(over_round_trip)), summarize_requests(during_cuts)};
+  return {summarize_requests(churn_), compute_percentiles(std::move(over_round_trip)),
+          summarize_requests(during_cuts)};
 }
 
 ResourceSample make_resource_sample(const ResourceUsage& usage) {

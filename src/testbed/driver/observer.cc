@@ -40,7 +40,8 @@ const std::string* find_process_target(const WorkloadAction& action) {
 }
 
 bool stops_process(const WorkloadAction& action) {
-  return std::holds_alternative<KillRouterAction>(action) || std::holds_alternative<PauseRouterAction>(action);
+  return std::holds_alternative<KillRouterAction>(action) ||
+         std::holds_alternative<PauseRouterAction>(action);
 }
 
 }  // namespace
@@ -126,7 +127,8 @@ UnixTime Observer::run_background_work() {
   }
   // Fetching events between the two sweeps around a measurement would add to its counters.
   const bool is_sweep_near = !properties_.is_simulated && (sampler_.is_sweeping() || is_silent);
-  collector_.poll_routers(is_sweep_near ? kMaxPostponement : (origin_ ? kPollInterval : kInitialPollInterval));
+  collector_.poll_routers(is_sweep_near ? kMaxPostponement
+                                        : (origin_ ? kPollInterval : kInitialPollInterval));
 
   UnixTime next_time = now + kTick;
   if (!is_silent || now - last_replay_time_ > kMaxPostponement) {

@@ -18,7 +18,9 @@ Percentiles compute_percentiles(std::vector<Duration> samples) {
     return {};
   }
   std::ranges::sort(samples);
-  const auto get_percentile = [&](std::size_t percent) { return samples[compute_rank(samples.size(), percent) - 1]; };
+  const auto get_percentile = [&](std::size_t percent) {
+    return samples[compute_rank(samples.size(), percent) - 1];
+  };
   return {get_percentile(50), get_percentile(99), samples.back()};
 }
 

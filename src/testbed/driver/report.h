@@ -1,4 +1,5 @@
-// The result of a workload. docs/report.md defines each field. Times named `at` count from the workload's time 0.
+// The result of a workload. docs/report.md defines each field. Times named `at` count from the workload's
+// time 0.
 #pragma once
 
 #include "core/model/views.h"
@@ -31,7 +32,7 @@ struct CounterDelta {
 struct BurstReport {
   Duration at{};
   RequestReport requests;
-  Duration duration{};    // From the last request to the last acknowledgment.
+  Duration duration{};   // From the last request to the last acknowledgment.
   Duration send_time{};  // From the first request to the last.
   CounterDelta cost;
 };

@@ -166,7 +166,8 @@ Document encode_observation(const ObservationReport& observation) {
 }
 
 Document encode_violation(const ReportedViolation& violation) {
-  return {{"promise", violation.promise}, {"message", violation.message}, {"at_ms", encode_time(violation.at)}};
+  return {
+      {"promise", violation.promise}, {"message", violation.message}, {"at_ms", encode_time(violation.at)}};
 }
 
 }  // namespace

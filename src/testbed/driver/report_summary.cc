@@ -15,8 +15,8 @@ std::string format_time(std::optional<Duration> duration) {
 
 std::string format_requests(const RequestReport& requests) {
   return fmt::format("{} sent, {} acknowledged, {} refused, {} failed; p50 {}, p99 {}", requests.sent,
-                     requests.acknowledged, requests.refused, requests.failed, format_time(requests.latency.p50),
-                     format_time(requests.latency.p99));
+                     requests.acknowledged, requests.refused, requests.failed,
+                     format_time(requests.latency.p50), format_time(requests.latency.p99));
 }
 
 std::string format_burst(const BurstReport& burst) {
@@ -32,8 +32,9 @@ std::string format_cut(const CutReport& cut) {
   std::string text = fmt::format("Cut at {:.1f} s, {} ({}): {} of {} tunnels restored", to_seconds(cut.at),
                                  cut.target, cut.mode, cut.restored_tunnels, cut.affected_tunnels);
   if (cut.planner_mbps > 0) {
-    text += fmt::format(", {:.1f}% of the planner's bandwidth",
-                        100.0 * static_cast<double>(cut.restored_mbps) / static_cast<double>(cut.planner_mbps));
+    text +=
+        fmt::format(", {:.1f}% of the planner's bandwidth",
+                    100.0 * static_cast<double>(cut.restored_mbps) / static_cast<double>(cut.planner_mbps));
   }
   text += fmt::format("; p50 {}, p99 {}", format_time(cut.restore.p50), format_time(cut.restore.p99));
   if (cut.floor.p99 > Duration::zero()) {
@@ -45,15 +46,18 @@ std::string format_cut(const CutReport& cut) {
 
 std::string format_episode(const CongestionEpisode& episode) {
   return fmt::format(
-      "Congestion at {:.1f} s: {} Mbit/s of excess on {} directions, {} left; relief in {}; {} moves of {} Mbit/s "
+      "Congestion at {:.1f} s: {} Mbit/s of excess on {} directions, {} left; relief in {}; {} moves of {} "
+      "Mbit/s "
       "(planner: {})\n",
-      to_seconds(episode.at), episode.excess_mbps, episode.congested_directions, episode.remaining_excess_mbps,
-      format_time(episode.relief), episode.moves, episode.moved_mbps, episode.planner_moved_mbps);
+      to_seconds(episode.at), episode.excess_mbps, episode.congested_directions,
+      episode.remaining_excess_mbps, format_time(episode.relief), episode.moves, episode.moved_mbps,
+      episode.planner_moved_mbps);
 }
 
 std::string format_violation(const ReportedViolation& violation) {
   return fmt::format("  {}{}: {}\n", violation.promise,
-                     violation.at ? fmt::format(" at {:.3f} s", to_seconds(*violation.at)) : "", violation.message);
+                     violation.at ? fmt::format(" at {:.3f} s", to_seconds(*violation.at)) : "",
+                     violation.message);
 }
 
 template <typename Item>

@@ -7,7 +7,8 @@ std::optional<std::pair<std::string, Command>> make_tunnel_command(const Workloa
     return {{add->request.head_end, PutTunnel{.name = add->request.name, .spec = add->request.spec}}};
   }
   if (const auto* resize = std::get_if<ResizeTunnelAction>(&action)) {
-    return {{resize->head_end, PatchTunnel{.name = resize->name, .patch = {.bandwidth_mbps = resize->bandwidth_mbps}}}};
+    return {{resize->head_end,
+             PatchTunnel{.name = resize->name, .patch = {.bandwidth_mbps = resize->bandwidth_mbps}}}};
   }
   if (const auto* deletion = std::get_if<DeleteTunnelAction>(&action)) {
     return {{deletion->head_end, DeleteTunnel{.name = deletion->name}}};
@@ -27,7 +28,8 @@ RequestReport summarize_requests(std::span<const RequestSample> samples) {
     if (sample.error == ErrorCode::kRefused) {
       refusal_latencies.push_back(sample.latency);
     }
-    ++report.errors[std::string(sample.reason ? get_enum_name(*sample.reason) : get_enum_name(*sample.error))];
+    ++report
+          .errors[std::string(sample.reason ? get_enum_name(*sample.reason) : get_enum_name(*sample.error))];
   }
   report.acknowledged = latencies.size();
   report.refused = refusal_latencies.size();
@@ -46,7 +48,8 @@ void RequestClient::send_command(const std::string& head_end, Command command, S
                           });
 }
 
-void RequestClient::send_tunnels(std::span<const TunnelRequest* const> requests, const SampleHandler& handler) {
+void RequestClient::send_tunnels(std::span<const TunnelRequest* const> requests,
+                                 const SampleHandler& handler) {
   std::map<std::string, std::vector<std::size_t>> batches;
   std::set<std::pair<std::string_view, std::string_view>> batched_names;
   std::vector<std::size_t> single_indices;
@@ -60,8 +63,9 @@ void RequestClient::send_tunnels(std::span<const TunnelRequest* const> requests,
     send_batch(head_end, requests, std::move(indices), handler);
   }
   for (const std::size_t index : single_indices) {
-    send_command(requests[index]->head_end, PutTunnel{.name = requests[index]->name, .spec = requests[index]->spec},
-                 [handler, index](std::size_t /*single*/, const RequestSample& sample) { handler(index, sample); });
+    send_command(
+        requests[index]->head_end, PutTunnel{.name = requests[index]->name, .spec = requests[index]->spec},
+        [handler, index](std::size_t /*single*/, const RequestSample& sample) { handler(index, sample); });
   }
 }
 
@@ -74,16 +78,17 @@ void RequestClient::send_batch(const std::string& head_end, std::span<const Tunn
     batch.push_back({.name = requests[index]->name, .spec = requests[index]->spec});
     record_call(sent, head_end, batch.back());
   }
-  testbed_.submit_batch(
-      head_end, std::move(batch),
-      [this, sent, first_number, handler, indices = std::move(indices)](std::size_t position, const Reply& reply) {
-        handler(indices[position], record_reply(sent, first_number + position, reply));
-      });
+  testbed_.submit_batch(head_end, std::move(batch),
+                        [this, sent, first_number, handler, indices = std::move(indices)](
+                            std::size_t position, const Reply& reply) {
+                          handler(indices[position], record_reply(sent, first_number + position, reply));
+                        });
 }
 
 std::uint64_t RequestClient::record_call(UnixTime sent, const std::string& head_end, const Command& command) {
   ++pending_count_;
-  replay_.add_item(sent, verify::make_client_call(call_count_, graph_.find_router(head_end).value(), command).value());
+  replay_.add_item(
+      sent, verify::make_client_call(call_count_, graph_.find_router(head_end).value(), command).value());
   return call_count_++;
 }
 

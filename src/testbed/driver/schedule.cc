@@ -60,7 +60,8 @@ Schedule::Schedule(std::span<const WorkloadEvent> events, const Timers& timers, 
 }
 
 std::optional<std::size_t> Schedule::find_burst(std::size_t event_index) const {
-  const auto burst = std::ranges::lower_bound(bursts_, event_index, {}, [](const auto& range) { return range.second; });
+  const auto burst =
+      std::ranges::lower_bound(bursts_, event_index, {}, [](const auto& range) { return range.second; });
   if (burst == bursts_.end() || burst->first > event_index ||
       !std::holds_alternative<AddTunnelAction>(events_[event_index].action)) {
     return std::nullopt;

@@ -1,5 +1,5 @@
-// What a workload's timetable implies for measuring: where its bursts are, when the observer must stay silent,
-// and when it reads the routers' counters.
+// What a workload's timetable implies for measuring: where its bursts are, when the observer must stay
+// silent, and when it reads the routers' counters.
 #pragma once
 
 #include <span>

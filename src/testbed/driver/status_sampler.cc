@@ -6,7 +6,11 @@ namespace pomona {
 
 StatusSampler::StatusSampler(Testbed& testbed, const verify::NetworkGraph& graph, const FaultState& faults,
                              HistoryReplay& replay)
-    : testbed_(testbed), graph_(graph), faults_(faults), replay_(replay), router_counters_(graph.get_router_count()) {}
+    : testbed_(testbed),
+      graph_(graph),
+      faults_(faults),
+      replay_(replay),
+      router_counters_(graph.get_router_count()) {}
 
 std::optional<UnixTime> StatusSampler::get_next_sweep_time() const {
   return scheduled_.empty() ? std::nullopt : std::optional(*scheduled_.begin());
@@ -28,7 +32,8 @@ bool StatusSampler::is_sweeping() const {
 
 CounterDelta StatusSampler::compute_delta(UnixTime start, UnixTime end) const {
   const StatusSweep* before = find_last_sweep(UnixTime::min(), start);
-  const auto after = std::ranges::find_if(sweeps_, [&](const StatusSweep& sweep) { return sweep.started >= end; });
+  const auto after =
+      std::ranges::find_if(sweeps_, [&](const StatusSweep& sweep) { return sweep.started >= end; });
   if (before == nullptr || after == sweeps_.end()) {
     return {};
   }
@@ -47,19 +52,21 @@ const StatusSweep* StatusSampler::find_last_sweep(UnixTime start, UnixTime end) 
 }
 
 void StatusSampler::continue_sweep(const std::shared_ptr<Progress>& progress) {
-  while (progress->next_router < graph_.get_router_count() && progress->pending_count < kMaxConcurrentQueries) {
+  while (progress->next_router < graph_.get_router_count() &&
+         progress->pending_count < kMaxConcurrentQueries) {
     const verify::RouterIndex router = progress->next_router++;
     if (faults_.get_process_state(router) != ProcessState::kRunning) {
       continue;
     }
     ++progress->pending_count;
-    testbed_.fetch_status(graph_.get_router_name(router), [this, progress, router](const QueryResult<StatusView>& status) {
-      --progress->pending_count;
-      if (status) {
-        record_status(*progress, router, *status);
-      }
-      continue_sweep(progress);
-    });
+    testbed_.fetch_status(graph_.get_router_name(router),
+                          [this, progress, router](const QueryResult<StatusView>& status) {
+                            --progress->pending_count;
+                            if (status) {
+                              record_status(*progress, router, *status);
+                            }
+                            continue_sweep(progress);
+                          });
   }
   if (progress->pending_count == 0) {
     --unfinished_count_;

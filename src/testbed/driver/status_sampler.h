@@ -1,4 +1,5 @@
-// Reads the status of all running routers at chosen times, in the background. It keeps only each sweep's totals.
+// Reads the status of all running routers at chosen times, in the background. It keeps only each sweep's
+// totals.
 #pragma once
 
 #include "testbed/driver/history_replay.h"
@@ -29,7 +30,8 @@ class StatusSampler {
   [[nodiscard]] bool is_sweeping() const;
   [[nodiscard]] bool is_idle() const { return unfinished_count_ == 0; }
 
-  // Returns the gain from the last sweep that finished by `start` to the first that started at `end` or later.
+  // Returns the gain from the last sweep that finished by `start` to the first that started at `end` or
+  // later.
   [[nodiscard]] CounterDelta compute_delta(UnixTime start, UnixTime end) const;
 
   // Returns the last sweep that started at `start` or later and finished by `end`, or nullptr.

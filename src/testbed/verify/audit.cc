@@ -31,7 +31,8 @@ void audit_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot, con
     }
     if (options.is_link_expected.empty()) {
       if (links.is_up(direction) && links.find_view(reverse) != nullptr && !links.is_up(reverse)) {
-        log.add_violation(kOneMap, fmt::format("{} is up at this end only", graph.format_direction(direction)));
+        log.add_violation(kOneMap,
+                          fmt::format("{} is up at this end only", graph.format_direction(direction)));
       }
     } else if (const bool is_expected = options.is_link_expected[get_link_index(direction)];
                links.is_up(direction) != is_expected) {
@@ -78,7 +79,8 @@ void audit_mirror(const NetworkMirror& mirror, const NetworkSnapshot& snapshot, 
     }
     for (const TunnelView& view : *state.tunnels) {
       if (!matches_tunnel(mirror, router, view)) {
-        log.add_violation(kCompleteEvents, fmt::format("the last event of {}/{} differs from its state", name, view.name));
+        log.add_violation(kCompleteEvents,
+                          fmt::format("the last event of {}/{} differs from its state", name, view.name));
       }
     }
   }

@@ -24,11 +24,11 @@ void audit_snapshot(const NetworkGraph& graph, const NetworkSnapshot& snapshot, 
 void audit_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log);
 
 // P4: each partition has one database, which matches the ledgers, and routes follow all shortest paths.
-void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot, bool requires_exact_databases,
-                     ViolationLog& log);
+void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
+                     bool requires_exact_databases, ViolationLog& log);
 
-// Checks that the routers' events add up to the state that their queries return. Otherwise the history checker
-// has not seen every change.
+// Checks that the routers' events add up to the state that their queries return. Otherwise the history
+// checker has not seen every change.
 void audit_mirror(const NetworkMirror& mirror, const NetworkSnapshot& snapshot, ViolationLog& log);
 
 }  // namespace pomona::verify

@@ -9,7 +9,8 @@
 namespace pomona::verify {
 namespace {
 
-using RecordVersions = std::set<std::tuple<std::string, RecordKind, std::uint64_t, std::uint64_t, std::uint64_t>>;
+using RecordVersions =
+    std::set<std::tuple<std::string, RecordKind, std::uint64_t, std::uint64_t, std::uint64_t>>;
 
 RecordVersions get_record_versions(const DatabaseView& database) {
   RecordVersions versions;
@@ -28,7 +29,8 @@ class DatabaseAudit {
     for (const auto& partition : links_.find_partitions()) {
       check_agreement(partition);
     }
-    // The expected databases and routes are unknown if a router that did not answer takes part in the network.
+    // The expected databases and routes are unknown if a router that did not answer takes part in the
+    // network.
     if (links_.has_unanswered_neighbor()) {
       return;
     }
@@ -93,8 +95,8 @@ class DatabaseAudit {
     }
     const std::vector<std::int64_t> metrics = compute_metrics(router);
     for (DirectionIndex direction = 0; direction < entries.size(); ++direction) {
-      const bool is_expected =
-          links_.is_up_at_both_ends(direction) && metrics[graph_.get_direction(direction).from] != kUnreachable;
+      const bool is_expected = links_.is_up_at_both_ends(direction) &&
+                               metrics[graph_.get_direction(direction).from] != kUnreachable;
       if (is_expected != (entries[direction] != nullptr)) {
         return fmt::format("the database {} {}", is_expected ? "lacks" : "has the unusable link",
                            graph_.format_direction(direction));
@@ -124,8 +126,8 @@ class DatabaseAudit {
     }
     if (entry.unreserved_mbps != expected_mbps || entry.load_mbps != ledger.load_mbps) {
       return fmt::format("unreserved_mbps [{}] and load_mbps {}, expected [{}] and {}",
-                         fmt::join(entry.unreserved_mbps, ", "), entry.load_mbps, fmt::join(expected_mbps, ", "),
-                         ledger.load_mbps);
+                         fmt::join(entry.unreserved_mbps, ", "), entry.load_mbps,
+                         fmt::join(expected_mbps, ", "), ledger.load_mbps);
     }
     return std::nullopt;
   }
@@ -176,8 +178,8 @@ class DatabaseAudit {
 
 }  // namespace
 
-void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot, bool requires_exact_databases,
-                     ViolationLog& log) {
+void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
+                     bool requires_exact_databases, ViolationLog& log) {
   DatabaseAudit(graph, snapshot, requires_exact_databases, log).run_checks();
 }
 

@@ -36,7 +36,9 @@ class TunnelAudit {
   }
 
  private:
-  static TunnelId get_id(const TunnelName& name) { return make_tunnel_id(make_router_id(name.head_end), name.name); }
+  static TunnelId get_id(const TunnelName& name) {
+    return make_tunnel_id(make_router_id(name.head_end), name.name);
+  }
 
   [[nodiscard]] std::string format_tunnel(std::size_t index) const {
     return graph_.format_tunnel(tunnels_[index].head_end, tunnels_[index].name);
@@ -84,7 +86,8 @@ class TunnelAudit {
         add_violation(kUpMeansUp, fmt::format("up, but {} {}", graph_.format_direction(direction), *error));
       }
     }
-    if (const auto tail_end = graph_.find_router(view.spec.tail_end); tail_end && view.is_up != path.empty()) {
+    if (const auto tail_end = graph_.find_router(view.spec.tail_end);
+        tail_end && view.is_up != path.empty()) {
       tunnels_.push_back({view.name, head_end, *tail_end, view.spec.bandwidth_mbps, view.spec.priority,
                           view.spec.constraints, std::move(path)});
     }
@@ -110,11 +113,14 @@ class TunnelAudit {
   void check_diversity(const TunnelSet& set) {
     for (std::size_t index = 0; index < tunnels_.size(); ++index) {
       for (const std::size_t partner : set.get_partners(index)) {
-        if (index < partner && std::ranges::any_of(tunnels_[index].path, [&](DirectionIndex direction) {
-              return shares_risk(graph_, direction, tunnels_[partner].path);
-            })) {
-          log_.add_violation(kConstraints, fmt::format("{} and {} must be diverse, but share a link or an SRLG",
-                                                       format_tunnel(index), format_tunnel(partner)));
+        if (index < partner && std::ranges::any_of(
+                                   tunnels_[index].path,
+                                   [&](DirectionIndex direction) {
+                                     return shares_risk(graph_, direction, tunnels_[partner].path);
+                                   })) {
+          log_.add_violation(kConstraints,
+                             fmt::format("{} and {} must be diverse, but share a link or an SRLG",
+                                         format_tunnel(index), format_tunnel(partner)));
         }
       }
     }
@@ -127,7 +133,8 @@ class TunnelAudit {
       const auto has_room = [&](DirectionIndex direction) {
         return links_.get_free_bandwidth(direction) >= tunnel.bandwidth_mbps;
       };
-      has_path[index] = tunnel.path.empty() && !has_loose_hops(tunnel.constraints) && set.find_path(index, has_room);
+      has_path[index] =
+          tunnel.path.empty() && !has_loose_hops(tunnel.constraints) && set.find_path(index, has_room);
     });
     for (std::size_t index = 0; index < tunnels_.size(); ++index) {
       if (has_path[index] != 0) {
@@ -144,9 +151,10 @@ class TunnelAudit {
     for (const ReservationView& reservation : links_.find_view(direction)->reservations) {
       if (unclaimed_[direction].contains(get_id(reservation.tunnel)) &&
           !may_have_unlisted_tunnels(reservation.tunnel.head_end)) {
-        log_.add_violation(kNoLeaks, fmt::format("{} reserves {} Mbit/s for {}/{}, which is not up on it",
-                                                 graph_.format_direction(direction), reservation.bandwidth_mbps,
-                                                 reservation.tunnel.head_end, reservation.tunnel.name));
+        log_.add_violation(kNoLeaks,
+                           fmt::format("{} reserves {} Mbit/s for {}/{}, which is not up on it",
+                                       graph_.format_direction(direction), reservation.bandwidth_mbps,
+                                       reservation.tunnel.head_end, reservation.tunnel.name));
       }
     }
   }

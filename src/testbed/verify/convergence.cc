@@ -39,9 +39,12 @@ AuditOptions make_audit_options(const NetworkGraph& graph, const FaultState& fau
   return options;
 }
 
-ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& graph, const AuditOptions& expected) {
+ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& graph,
+                                   const AuditOptions& expected) {
   ConvergenceState state{.queried = access.get_time()};
-  const auto is_live = [&](DirectionIndex direction) { return expected.is_link_expected[get_link_index(direction)]; };
+  const auto is_live = [&](DirectionIndex direction) {
+    return expected.is_link_expected[get_link_index(direction)];
+  };
   for (const auto& partition : find_partitions(graph, is_live)) {
     if (!expected.is_router_expected[partition.front()]) {
       continue;
@@ -50,10 +53,12 @@ ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& gra
     const auto statuses = query_routers<StatusView>(access, &RouterAccess::fetch_status, names);
     for (std::size_t index = 0; index < partition.size() && state.disagreement.empty(); ++index) {
       if (!statuses[index]) {
-        state.disagreement = fmt::format("{} does not answer: {}", names[index], statuses[index].error().message);
+        state.disagreement =
+            fmt::format("{} does not answer: {}", names[index], statuses[index].error().message);
         break;
       }
-      state.disagreement = find_disagreement(graph, expected, partition[index], *statuses[index], *statuses.front());
+      state.disagreement =
+          find_disagreement(graph, expected, partition[index], *statuses[index], *statuses.front());
       state.database_changed = std::max(state.database_changed, statuses[index]->database_changed);
       if (statuses[index]->has_pending_work) {
         state.activity = fmt::format("{} has pending work", names[index]);

@@ -11,7 +11,7 @@ struct ConvergenceState {
   UnixTime queried;
   // Why the databases are not yet identical and exact, or the routers not ready. Empty if they are.
   std::string disagreement;
-  std::string activity;  // Names a router that still has work to do, or is empty.
+  std::string activity;       // Names a router that still has work to do, or is empty.
   UnixTime database_changed;  // The latest of any router.
 
   [[nodiscard]] bool is_at_rest() const { return disagreement.empty() && activity.empty(); }
@@ -21,6 +21,7 @@ struct ConvergenceState {
 AuditOptions make_audit_options(const NetworkGraph& graph, const FaultState& faults);
 
 // `expected.is_link_expected` must not be empty.
-ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& graph, const AuditOptions& expected);
+ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& graph,
+                                   const AuditOptions& expected);
 
 }  // namespace pomona::verify

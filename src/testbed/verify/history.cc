@@ -2,12 +2,14 @@
 
 namespace pomona::verify {
 
-std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex head_end, const Command& command) {
+std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex head_end,
+                                           const Command& command) {
   if (const auto* put = std::get_if<PutTunnel>(&command)) {
     return ClientCall{number, head_end, put->name, std::make_shared<const TunnelSpec>(put->spec), nullptr};
   }
   if (const auto* patch = std::get_if<PatchTunnel>(&command)) {
-    return ClientCall{number, head_end, patch->name, nullptr, std::make_shared<const TunnelPatch>(patch->patch)};
+    return ClientCall{number, head_end, patch->name, nullptr,
+                      std::make_shared<const TunnelPatch>(patch->patch)};
   }
   if (const auto* deletion = std::get_if<DeleteTunnel>(&command)) {
     return ClientCall{number, head_end, deletion->name, nullptr, nullptr};
@@ -30,7 +32,8 @@ ClientReply make_client_reply(std::uint64_t number, const Reply& reply) {
 
 bool changes_topology(const WorkloadAction& action) {
   return std::holds_alternative<CutAction>(action) || std::holds_alternative<RepairAction>(action) ||
-         std::holds_alternative<KillRouterAction>(action) || std::holds_alternative<StartRouterAction>(action) ||
+         std::holds_alternative<KillRouterAction>(action) ||
+         std::holds_alternative<StartRouterAction>(action) ||
          std::holds_alternative<PauseRouterAction>(action) ||
          std::holds_alternative<ResumeRouterAction>(action) || std::holds_alternative<DrainAction>(action);
 }

@@ -1,4 +1,5 @@
-// The entries of a run's history: what clients sent and got back, what was injected, and what routers reported.
+// The entries of a run's history: what clients sent and got back, what was injected, and what routers
+// reported.
 #pragma once
 
 #include <memory>
@@ -15,7 +16,8 @@ struct RouterEvent {
   Event event;
 };
 
-// Faults, loads and drains that a workload schedules for the same time. Entered just before the first is sent.
+// Faults, loads and drains that a workload schedules for the same time. Entered just before the first is
+// sent.
 struct InjectedActions {
   Duration at{};
   std::vector<WorkloadAction> actions;
@@ -43,7 +45,8 @@ constexpr bool is_outcome_unknown(ErrorCode code) {
 }
 
 // Returns nullopt unless `command` writes a tunnel.
-std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex head_end, const Command& command);
+std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex head_end,
+                                           const Command& command);
 ClientReply make_client_reply(std::uint64_t number, const Reply& reply);
 
 // Events of the router from now on were lost. Its state is unknown until its next snapshots or its death.
@@ -51,8 +54,8 @@ struct EventGap {
   RouterIndex router = 0;
 };
 
-// A snapshot is entered at the time of the query, and shows the state at some time up to `answered`. Events state
-// absolute values, so replaying the later ones on top of it gives the exact state from `answered` on.
+// A snapshot is entered at the time of the query, and shows the state at some time up to `answered`. Events
+// state absolute values, so replaying the later ones on top of it gives the exact state from `answered` on.
 struct LinksSnapshot {
   RouterIndex router = 0;
   UnixTime answered;
@@ -77,8 +80,8 @@ struct DigestSweep {
   std::vector<std::optional<RouterDigests>> digests;  // By router; nullopt without an answer.
 };
 
-using HistoryItem = std::variant<RouterEvent, InjectedActions, ClientCall, ClientReply, EventGap, LinksSnapshot,
-                                 TunnelsSnapshot, DigestSweep>;
+using HistoryItem = std::variant<RouterEvent, InjectedActions, ClientCall, ClientReply, EventGap,
+                                 LinksSnapshot, TunnelsSnapshot, DigestSweep>;
 
 inline constexpr UnixTime kEndOfTime = UnixTime::max();
 

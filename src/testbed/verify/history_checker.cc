@@ -67,7 +67,8 @@ std::vector<RoutedTunnel> HistoryChecker::collect_tunnels(
   for (const TunnelId id : ids) {
     if (const MirroredTunnel* tunnel = mirror_.find_tunnel(id); tunnel != nullptr && !tunnel->path.empty()) {
       tunnels.push_back({tunnel->name, tunnel->head_end, graph_.get_direction(tunnel->path.back()).to,
-                         tunnel->bandwidth_mbps, tunnel->priority, get_constraints(id, *tunnel), tunnel->path});
+                         tunnel->bandwidth_mbps, tunnel->priority, get_constraints(id, *tunnel),
+                         tunnel->path});
     }
   }
   return tunnels;
@@ -128,7 +129,8 @@ void HistoryChecker::check_constraints(UnixTime time, TunnelId id, const Mirrore
   }
   if (error) {
     log_.add_violation(kConstraints,
-                       fmt::format("{}: {}", graph_.format_tunnel(tunnel.head_end, tunnel.name), *error), time);
+                       fmt::format("{}: {}", graph_.format_tunnel(tunnel.head_end, tunnel.name), *error),
+                       time);
   }
 }
 
@@ -146,12 +148,14 @@ void HistoryChecker::handle_ledger_event(UnixTime time, RouterIndex router, cons
   mirror_.set_reservation(time, *direction, event.tunnel, event.bandwidth_mbps);
   const bool is_exact = mirror_.get_router(router).links_exact_after < time;
   const Mbps sum_mbps = is_exact ? mirror_.get_direction(*direction).reserved_mbps : event.reserved_mbps;
-  const Mbps limit_mbps = options_.allows_reconfiguration ? event.reservable_mbps : graph_.get_direction(*direction).reservable_mbps;
+  const Mbps limit_mbps = options_.allows_reconfiguration ? event.reservable_mbps
+                                                          : graph_.get_direction(*direction).reservable_mbps;
   if (sum_mbps > limit_mbps || sum_mbps != event.reserved_mbps) {
-    log_.add_violation(kNoOverbooking,
-                       fmt::format("{}: reservations sum to {} Mbit/s, reserved_mbps is {}, reservable_mbps is {}",
-                                   graph_.format_direction(*direction), sum_mbps, event.reserved_mbps, limit_mbps),
-                       time);
+    log_.add_violation(
+        kNoOverbooking,
+        fmt::format("{}: reservations sum to {} Mbit/s, reserved_mbps is {}, reservable_mbps is {}",
+                    graph_.format_direction(*direction), sum_mbps, event.reserved_mbps, limit_mbps),
+        time);
   }
   if (const MirroredTunnel* tunnel = mirror_.find_tunnel(event.tunnel);
       event.bandwidth_mbps != previous_mbps && tunnel != nullptr &&
@@ -169,8 +173,9 @@ void HistoryChecker::handle_adjacency_event(UnixTime time, RouterIndex router, c
   // A connection that dropped anything stays silent after the repair, so each end may still time out.
   const Duration aftermath = 2 * (options_.timers.hold_time + options_.timers.keepalive_interval);
   const MirroredLink& link = mirror_.get_link(get_link_index(*direction));
-  const bool was_up = mirror_.get_direction(*direction).adjacency_up_since != kEndOfTime &&
-                      mirror_.get_direction(get_reverse_direction(*direction)).adjacency_up_since != kEndOfTime;
+  const bool was_up =
+      mirror_.get_direction(*direction).adjacency_up_since != kEndOfTime &&
+      mirror_.get_direction(get_reverse_direction(*direction)).adjacency_up_since != kEndOfTime;
   if (!event.is_up && was_up && link.is_live && time > link.live_changed + aftermath) {
     findings_.unexpected_adjacency_losses.push_back(
         fmt::format("{}: {}", graph_.format_direction(*direction), event.message));
@@ -213,7 +218,9 @@ void HistoryChecker::check_digests(UnixTime time, const DigestSweep& sweep) {
     return;
   }
   const bool is_quiet = last_input_ + kConvergenceDeadline <= sweep.started;
-  const auto is_live = [&](DirectionIndex direction) { return mirror_.get_link(get_link_index(direction)).is_live; };
+  const auto is_live = [&](DirectionIndex direction) {
+    return mirror_.get_link(get_link_index(direction)).is_live;
+  };
   for (const auto& partition : find_partitions(graph_, is_live)) {
     std::set<std::uint64_t> digests;
     for (const RouterIndex router : partition) {

@@ -1,5 +1,5 @@
-// Checks the promises after every entry of a history, at a cost that follows the size of the entry. It keeps the
-// current state and not the history, so its memory does not grow with the length of a run.
+// Checks the promises after every entry of a history, at a cost that follows the size of the entry. It keeps
+// the current state and not the history, so its memory does not grow with the length of a run.
 #pragma once
 
 #include "testbed/verify/path_checker.h"

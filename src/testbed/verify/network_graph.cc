@@ -25,7 +25,8 @@ NetworkGraph::NetworkGraph(Topology topology)
 
 std::vector<std::string> NetworkGraph::get_router_names(std::span<const RouterIndex> routers) const {
   std::vector<std::string> names;
-  std::ranges::transform(routers, std::back_inserter(names), [&](RouterIndex router) { return get_router_name(router); });
+  std::ranges::transform(routers, std::back_inserter(names),
+                         [&](RouterIndex router) { return get_router_name(router); });
   return names;
 }
 
@@ -79,7 +80,8 @@ std::uint64_t NetworkGraph::compute_metric(const Path& path) const {
 
 Mbps NetworkGraph::compute_excess(DirectionIndex direction, Mbps used_mbps) const {
   const Direction& limits = directions_[direction];
-  return std::max<Mbps>(0, used_mbps - compute_congestion_threshold(limits.capacity_mbps, limits.reservable_mbps));
+  return std::max<Mbps>(
+      0, used_mbps - compute_congestion_threshold(limits.capacity_mbps, limits.reservable_mbps));
 }
 
 std::string NetworkGraph::format_direction(DirectionIndex direction) const {

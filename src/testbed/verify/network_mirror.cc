@@ -48,7 +48,8 @@ void NetworkMirror::apply_snapshot(UnixTime time, const LinksSnapshot& snapshot)
     MirroredDirection& state = directions_[*direction];
     state.reservations.clear();
     for (const ReservationView& reservation : link.reservations) {
-      const TunnelId id = make_tunnel_id(make_router_id(reservation.tunnel.head_end), reservation.tunnel.name);
+      const TunnelId id =
+          make_tunnel_id(make_router_id(reservation.tunnel.head_end), reservation.tunnel.name);
       state.reservations[id] = reservation.bandwidth_mbps;
     }
     set_totals(time, *direction, link.reserved_mbps, state.load_mbps);
@@ -125,8 +126,8 @@ LinkUsage NetworkMirror::get_usage() const {
 }
 
 bool NetworkMirror::is_path_live(const Path& path) const {
-  return std::ranges::all_of(path,
-                             [&](DirectionIndex direction) { return links_[get_link_index(direction)].is_live; });
+  return std::ranges::all_of(
+      path, [&](DirectionIndex direction) { return links_[get_link_index(direction)].is_live; });
 }
 
 bool NetworkMirror::has_had_room(DirectionIndex direction, UnixTime start, Mbps bandwidth_mbps) const {
@@ -196,8 +197,9 @@ void NetworkMirror::apply_drain(UnixTime time, const DrainAction& action) {
     return routers_[graph_.find_router(name).value()].state == ProcessState::kRunning;
   };
   const TopologyIndex& index = faults_.get_index();
-  const bool has_ended = !action.is_drained &&
-                         std::ranges::all_of(find_drain_routers(action.drain, graph_.get_topology(), index), is_running);
+  const bool has_ended =
+      !action.is_drained &&
+      std::ranges::all_of(find_drain_routers(action.drain, graph_.get_topology(), index), is_running);
   for (const std::size_t link : find_drain_links(action.drain, index)) {
     drain_ends_[link][action.drain] = has_ended ? time : kEndOfTime;
   }

@@ -1,5 +1,5 @@
-// The state of the whole network at one point of its history, rebuilt from the history alone. It judges nothing:
-// the checkers and the measurements read it.
+// The state of the whole network at one point of its history, rebuilt from the history alone. It judges
+// nothing: the checkers and the measurements read it.
 #pragma once
 
 #include <set>
@@ -72,8 +72,8 @@ class NetworkMirror {
   [[nodiscard]] LinkUsage get_usage() const;
   [[nodiscard]] bool is_path_live(const Path& path) const;
 
-  // Returns whether the direction has been up, undrained and observed without interruption since `start`, always
-  // with `bandwidth_mbps` free. Totals are remembered for kPeakRetention.
+  // Returns whether the direction has been up, undrained and observed without interruption since `start`,
+  // always with `bandwidth_mbps` free. Totals are remembered for kPeakRetention.
   [[nodiscard]] bool has_had_room(DirectionIndex direction, UnixTime start, Mbps bandwidth_mbps) const;
 
   static constexpr Duration kPeakRetention = std::chrono::seconds(10);

@@ -7,8 +7,8 @@
 
 namespace pomona::verify {
 
-// Calls `function` for each index below `count`. Networks so small that a thread would cost more than the work
-// stay on the calling thread, which matters when the simulator runs thousands of them.
+// Calls `function` for each index below `count`. Networks so small that a thread would cost more than the
+// work stay on the calling thread, which matters when the simulator runs thousands of them.
 template <typename Function>
 void run_in_parallel(std::size_t count, std::size_t router_count, const Function& function) {
   constexpr std::size_t kRoutersPerThread = 100;

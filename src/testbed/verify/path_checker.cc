@@ -20,7 +20,8 @@ void PathChecker::check_tunnel(UnixTime time, TunnelId id) {
 void PathChecker::check_after_faults(UnixTime time) {
   for (const auto& [id, tunnel] : mirror_.get_tunnels()) {
     // Testing the links first avoids a ledger lookup for each hop of the unaffected majority.
-    if (mirror_.get_router(tunnel.head_end).state_changed == time || std::ranges::any_of(tunnel.path, [&](DirectionIndex direction) {
+    if (mirror_.get_router(tunnel.head_end).state_changed == time ||
+        std::ranges::any_of(tunnel.path, [&](DirectionIndex direction) {
           return mirror_.get_link(get_link_index(direction)).live_changed == time;
         })) {
       check_tunnel(time, id);
@@ -59,10 +60,12 @@ std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTim
   for (const DirectionIndex direction : tunnel->path) {
     last_failure = std::max(last_failure, mirror_.get_link(get_link_index(direction)).last_failure);
     // A lost event may have been the loss of an adjacency.
-    const UnixTime exact_after = mirror_.get_router(mirror_.get_graph().get_direction(direction).to).links_exact_after;
+    const UnixTime exact_after =
+        mirror_.get_router(mirror_.get_graph().get_direction(direction).to).links_exact_after;
     last_failure = std::max(last_failure, exact_after == kEndOfTime ? broken_since : UnixTime());
   }
-  // Only a recent failure on the path excuses a missing reservation, and later failures do not extend the excuse.
+  // Only a recent failure on the path excuses a missing reservation, and later failures do not extend the
+  // excuse.
   const UnixTime reservation_deadline =
       std::max(broken_since, std::min(last_failure, broken_since) + kRerouteDeadline);
 
@@ -94,8 +97,9 @@ void PathChecker::report_defect(UnixTime time, TunnelId id, DirectionIndex direc
   const MirroredTunnel& tunnel = *mirror_.find_tunnel(id);
   const MirroredLink& link = mirror_.get_link(get_link_index(direction));
   const std::string defect =
-      link.is_live ? fmt::format("reserves {} Mbit/s for it", mirror_.get_reservation(direction, id))
-                   : fmt::format("failed {} ms ago", (time - link.live_changed) / std::chrono::milliseconds(1));
+      link.is_live
+          ? fmt::format("reserves {} Mbit/s for it", mirror_.get_reservation(direction, id))
+          : fmt::format("failed {} ms ago", (time - link.live_changed) / std::chrono::milliseconds(1));
   log_.add_violation(kUpMeansUp,
                      fmt::format("{} is reported up with {} Mbit/s, but {} {}",
                                  graph.format_tunnel(tunnel.head_end, tunnel.name), tunnel.bandwidth_mbps,

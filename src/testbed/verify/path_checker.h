@@ -1,5 +1,5 @@
-// P3: a tunnel that is reported up has its reservation on every hop, over live links. After a link on its path
-// fails, its head-end has kRerouteDeadline to reroute it or report it down.
+// P3: a tunnel that is reported up has its reservation on every hop, over live links. After a link on its
+// path fails, its head-end has kRerouteDeadline to reroute it or report it down.
 #pragma once
 
 #include "testbed/verify/checker_options.h"
@@ -8,8 +8,8 @@
 
 namespace pomona::verify {
 
-// The caller names each tunnel that a change may have broken. A broken tunnel gets a deadline, and is a violation
-// if it is still broken then.
+// The caller names each tunnel that a change may have broken. A broken tunnel gets a deadline, and is a
+// violation if it is still broken then.
 class PathChecker {
  public:
   // All arguments must outlive the checker.

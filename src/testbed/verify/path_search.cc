@@ -8,9 +8,8 @@ namespace pomona::verify {
 namespace {
 
 template <typename Value>
-using MinimumQueue =
-    std::priority_queue<std::pair<std::int64_t, Value>, std::vector<std::pair<std::int64_t, Value>>,
-                        std::greater<>>;
+using MinimumQueue = std::priority_queue<std::pair<std::int64_t, Value>,
+                                         std::vector<std::pair<std::int64_t, Value>>, std::greater<>>;
 
 bool intersects(const std::vector<std::string>& left, const std::vector<std::string>& right) {
   return std::ranges::find_first_of(left, right) != left.end();
@@ -56,7 +55,8 @@ class LabelSearch {
       }
       labels_[index].next_settled = std::exchange(get_state(labels_[index]).first_settled, index);
       for (const DirectionIndex direction : graph_.get_outgoing(labels_[index].router)) {
-        if (is_usable(direction) && find_excluding_constraint(graph_.get_link(direction), constraints_).empty()) {
+        if (is_usable(direction) &&
+            find_excluding_constraint(graph_.get_link(direction), constraints_).empty()) {
           extend_label(index, direction);
         }
       }
@@ -84,7 +84,9 @@ class LabelSearch {
     std::int64_t least_metric = kUnreachable;
   };
 
-  State& get_state(const Label& label) { return states_[(label.stage * graph_.get_router_count()) + label.router]; }
+  State& get_state(const Label& label) {
+    return states_[(label.stage * graph_.get_router_count()) + label.router];
+  }
 
   bool is_dominated(const Label& label) {
     for (std::size_t index = get_state(label).first_settled; index != kNoLabel;
@@ -123,7 +125,8 @@ class LabelSearch {
         return true;
       }
     }
-    return std::ranges::count(std::span(waypoints_).subspan(label.stage), label.router, &Waypoint::router) > 0;
+    return std::ranges::count(std::span(waypoints_).subspan(label.stage), label.router, &Waypoint::router) >
+           0;
   }
 
   void add_label(const Label& label) {

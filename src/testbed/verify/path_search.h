@@ -27,12 +27,13 @@ std::vector<std::vector<RouterIndex>> find_partitions(const NetworkGraph& graph,
 std::optional<Path> find_path(const NetworkGraph& graph, RouterIndex head_end, RouterIndex tail_end,
                               const Constraints& constraints, DirectionFilter is_usable);
 
-// A simple path through loose hops is an NP-hard problem, so with them one correct search may miss a path that
-// another finds.
+// A simple path through loose hops is an NP-hard problem, so with them one correct search may miss a path
+// that another finds.
 bool has_loose_hops(const Constraints& constraints);
 
 // Returns why `path` is not a simple path to `spec.tail_end` that meets the constraints apart from diversity.
-std::optional<std::string> find_path_error(const NetworkGraph& graph, const Path& path, const TunnelSpec& spec);
+std::optional<std::string> find_path_error(const NetworkGraph& graph, const Path& path,
+                                           const TunnelSpec& spec);
 
 // Returns whether the link of `direction` is on `path`, or shares an SRLG with one that is.
 bool shares_risk(const NetworkGraph& graph, DirectionIndex direction, const Path& path);

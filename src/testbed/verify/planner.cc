@@ -86,7 +86,9 @@ std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const
                                       LinkUsage& usage) {
   TunnelSet set(graph, tunnels);
   std::vector<Reroute> reroutes;
-  const auto is_live = [&](DirectionIndex direction) -> bool { return usage.is_live[get_link_index(direction)]; };
+  const auto is_live = [&](DirectionIndex direction) -> bool {
+    return usage.is_live[get_link_index(direction)];
+  };
   for (std::size_t index = 0; index < tunnels.size(); ++index) {
     if (!std::ranges::all_of(tunnels[index].path, is_live)) {
       add_reservation(usage, tunnels[index].path, -tunnels[index].bandwidth_mbps);

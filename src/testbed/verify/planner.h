@@ -1,5 +1,5 @@
-// Central planners with perfect knowledge. They are yardsticks for reports and answers to "what if", and never
-// an input to a router (docs/report.md).
+// Central planners with perfect knowledge. They are yardsticks for reports and answers to "what if", and
+// never an input to a router (docs/report.md).
 #pragma once
 
 #include "testbed/verify/tunnel_set.h"
@@ -17,9 +17,10 @@ struct Reroute {
   std::optional<Path> path;  // nullopt: the tunnel stays down.
 };
 
-// Releases each tunnel whose path has a link that is not live, then places them one by one without preemption:
-// by priority, largest first, each on its path of least metric with room. Returns one Reroute for each of them,
-// in that order, and updates `usage`. `tunnels` needs only those tunnels and their diverse partners.
+// Releases each tunnel whose path has a link that is not live, then places them one by one without
+// preemption: by priority, largest first, each on its path of least metric with room. Returns one Reroute for
+// each of them, in that order, and updates `usage`. `tunnels` needs only those tunnels and their diverse
+// partners.
 std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const RoutedTunnel> tunnels,
                                       LinkUsage& usage);
 
@@ -31,8 +32,8 @@ std::vector<std::optional<Duration>> compute_floors(const NetworkGraph& graph,
                                                     std::span<const LinkIndex> failed_links);
 
 // Moves just enough tunnels off congested directions, lowest priority first and each at most once, onto
-// directions that stay uncongested. Returns the moves, and updates `usage`. `tunnels` needs only the tunnels on
-// congested directions and their diverse partners.
+// directions that stay uncongested. Returns the moves, and updates `usage`. `tunnels` needs only the tunnels
+// on congested directions and their diverse partners.
 std::vector<Reroute> plan_congestion_relief(const NetworkGraph& graph, std::span<const RoutedTunnel> tunnels,
                                             LinkUsage& usage);
 

@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kReplyAllowance = std::chrono::seconds(2);
 
 std::string format_value(const TunnelSpec* spec) {
-  return spec == nullptr ? "absent" : fmt::format("saved with {} Mbit/s to {}", spec->bandwidth_mbps, spec->tail_end);
+  return spec == nullptr ? "absent"
+                         : fmt::format("saved with {} Mbit/s to {}", spec->bandwidth_mbps, spec->tail_end);
 }
 
 }  // namespace
@@ -96,10 +97,11 @@ void RequestChecker::handle_verdict(UnixTime time, const PendingCall& pending, R
                                    format_call(pending.call), existed ? "saved" : "absent"),
                        time);
   } else if (reply.spec && !write.has_spec(*reply.spec)) {
-    log_.add_violation(kSavedRequests,
-                       fmt::format("{} left the tunnel {}, with fields that no sequence of the calls explains",
-                                   format_call(pending.call), format_value(reply.spec.get())),
-                       time);
+    log_.add_violation(
+        kSavedRequests,
+        fmt::format("{} left the tunnel {}, with fields that no sequence of the calls explains",
+                    format_call(pending.call), format_value(reply.spec.get())),
+        time);
   }
   write = {.call_number = reply.number, .ordered_by = time};
   if (reply.spec) {
@@ -145,7 +147,8 @@ std::vector<const TunnelSpec*> RequestChecker::get_possible_specs(RouterIndex he
   const auto& registers = head_ends_[head_end].registers;
   if (const auto saved = registers.find(id); saved != registers.end()) {
     for (const Write& write : saved->second.writes) {
-      std::ranges::transform(write.specs, std::back_inserter(specs), [](const auto& spec) { return spec.get(); });
+      std::ranges::transform(write.specs, std::back_inserter(specs),
+                             [](const auto& spec) { return spec.get(); });
     }
   }
   return specs;
@@ -162,7 +165,8 @@ RequestChecker::Register& RequestChecker::get_register(RouterIndex head_end, con
   return entry->second;
 }
 
-void RequestChecker::record_diversity(RouterIndex head_end, const std::string& name, const std::string& diverse_from) {
+void RequestChecker::record_diversity(RouterIndex head_end, const std::string& name,
+                                      const std::string& diverse_from) {
   if (!diverse_from.empty()) {
     diverse_pairs_.emplace(mirror_.get_graph().get_tunnel_id(head_end, name),
                            mirror_.get_graph().get_tunnel_id(head_end, diverse_from));
@@ -206,19 +210,22 @@ void RequestChecker::check_verdict_time(UnixTime time, const PendingCall& pendin
 void RequestChecker::check_refusal(UnixTime time, const PendingCall& pending, const Register& saved,
                                    const ClientReply& reply) {
   const ClientCall& call = pending.call;
-  const MirroredTunnel* tunnel = mirror_.find_tunnel(mirror_.get_graph().get_tunnel_id(call.head_end, call.name));
+  const MirroredTunnel* tunnel =
+      mirror_.find_tunnel(mirror_.get_graph().get_tunnel_id(call.head_end, call.name));
   const auto explains_tunnel = [&](const Write& write) {
     return std::ranges::count(write.specs, tunnel->bandwidth_mbps, &TunnelSpec::bandwidth_mbps) > 0;
   };
   if (tunnel != nullptr && tunnel->cause == ChangeCause::kRequest && tunnel->changed >= pending.sent &&
       std::ranges::none_of(saved.writes, explains_tunnel)) {
-    log_.add_violation(kSavedRequests, fmt::format("{} was refused, but took effect", format_call(call)), time);
+    log_.add_violation(kSavedRequests, fmt::format("{} was refused, but took effect", format_call(call)),
+                       time);
   }
   if (reply.error != ErrorCode::kRefused) {
     return;
   }
   if (!reply.has_reason) {
-    log_.add_violation(kSavedRequests, fmt::format("{} was refused without a reason", format_call(call)), time);
+    log_.add_violation(kSavedRequests, fmt::format("{} was refused without a reason", format_call(call)),
+                       time);
   }
   if (has_fit_throughout(pending)) {
     needless_refusals_.push_back(fmt::format("{}, refused after {} ms", format_call(call),
@@ -242,23 +249,26 @@ void RequestChecker::check_snapshot(const PendingSnapshot& pending) {
     };
     if (std::ranges::none_of(saved.writes, explains_listing)) {
       const auto& expected = saved.writes.back().specs;
-      log_.add_violation(kSavedRequests,
-                         fmt::format("{} is {}, which differs from what the replies imply: {}",
-                                     mirror_.get_graph().format_tunnel(router, saved.name), format_value(actual),
-                                     format_value(expected.empty() ? nullptr : expected.back().get())),
-                         pending.queried);
+      log_.add_violation(
+          kSavedRequests,
+          fmt::format("{} is {}, which differs from what the replies imply: {}",
+                      mirror_.get_graph().format_tunnel(router, saved.name), format_value(actual),
+                      format_value(expected.empty() ? nullptr : expected.back().get())),
+          pending.queried);
     }
   }
 }
 
-// It never counts a request wrongly. It misses one that needs preemption, its own reservations or a diverse path.
+// It never counts a request wrongly. It misses one that needs preemption, its own reservations or a diverse
+// path.
 bool RequestChecker::has_fit_throughout(const PendingCall& pending) const {
   const NetworkGraph& graph = mirror_.get_graph();
   const ClientCall& call = pending.call;
   const TunnelId id = graph.get_tunnel_id(call.head_end, call.name);
   const auto specs = call.spec ? std::vector{call.spec.get()} : get_possible_specs(call.head_end, id);
   if (specs.size() != 1 || options_.allows_reconfiguration ||
-      std::ranges::any_of(diverse_pairs_, [&](const auto& pair) { return pair.first == id || pair.second == id; })) {
+      std::ranges::any_of(diverse_pairs_,
+                          [&](const auto& pair) { return pair.first == id || pair.second == id; })) {
     return false;
   }
   const TunnelSpec spec = call.patch ? apply_patch(*specs.front(), *call.patch) : *specs.front();

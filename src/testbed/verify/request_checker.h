@@ -1,7 +1,7 @@
 // P2: what a head-end has saved is explained by the clients' calls, and every call gets a verdict in time.
 //
-// Each tunnel is a register. A read may return the value of any write that could have been the last: one that no
-// acknowledged write followed entirely. A write with an unknown outcome may or may not have happened.
+// Each tunnel is a register. A read may return the value of any write that could have been the last: one that
+// no acknowledged write followed entirely. A write with an unknown outcome may or may not have happened.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -20,8 +20,8 @@ class RequestChecker {
   void handle_call(UnixTime time, const ClientCall& call);
   void handle_reply(UnixTime time, const ClientReply& reply);
 
-  // Call it at the snapshot's time. A write that starts before `snapshot.answered` may be visible in it, so the
-  // verdict waits for run_deadlines.
+  // Call it at the snapshot's time. A write that starts before `snapshot.answered` may be visible in it, so
+  // the verdict waits for run_deadlines.
   void handle_snapshot(UnixTime time, const TunnelsSnapshot& snapshot);
   void run_deadlines(UnixTime time);
 
@@ -32,7 +32,9 @@ class RequestChecker {
   [[nodiscard]] std::vector<const TunnelSpec*> get_possible_specs(RouterIndex head_end, TunnelId id) const;
 
   // Returns each (tunnel, tunnel that it names in diverse_from) that has ever been requested.
-  [[nodiscard]] const std::set<std::pair<TunnelId, TunnelId>>& get_diverse_pairs() const { return diverse_pairs_; }
+  [[nodiscard]] const std::set<std::pair<TunnelId, TunnelId>>& get_diverse_pairs() const {
+    return diverse_pairs_;
+  }
 
   // Describes the refused requests for which one path had room throughout their wait.
   [[nodiscard]] const std::vector<std::string>& get_needless_refusals() const { return needless_refusals_; }
@@ -78,7 +80,8 @@ class RequestChecker {
   void record_diversity(RouterIndex head_end, const std::string& name, const std::string& diverse_from);
   void compact_register(RouterIndex head_end, TunnelId id);
   void check_verdict_time(UnixTime time, const PendingCall& pending, const ClientReply& reply);
-  void check_refusal(UnixTime time, const PendingCall& pending, const Register& saved, const ClientReply& reply);
+  void check_refusal(UnixTime time, const PendingCall& pending, const Register& saved,
+                     const ClientReply& reply);
   void check_snapshot(const PendingSnapshot& pending);
   [[nodiscard]] bool has_fit_throughout(const PendingCall& pending) const;
   [[nodiscard]] std::string format_call(const ClientCall& call) const;

@@ -48,14 +48,16 @@ class SnapshotCollector {
 };
 
 // Returns the usable directions of all partitions, with one database query for each.
-std::vector<DatabaseLinkView> collect_database_links(RouterAccess& access, std::span<const std::string> routers) {
+std::vector<DatabaseLinkView> collect_database_links(RouterAccess& access,
+                                                     std::span<const std::string> routers) {
   std::vector<DatabaseLinkView> links;
   std::set<std::string> covered_routers;
   for (const std::string& router : routers) {
     if (covered_routers.contains(router)) {
       continue;
     }
-    if (auto database = query_routers<DatabaseView>(access, &RouterAccess::fetch_database, {&router, 1}).front()) {
+    if (auto database =
+            query_routers<DatabaseView>(access, &RouterAccess::fetch_database, {&router, 1}).front()) {
       for (DatabaseLinkView& link : database->links) {
         covered_routers.insert(link.from);
         links.push_back(std::move(link));
@@ -124,7 +126,8 @@ Mbps ReportedLinks::get_free_bandwidth(DirectionIndex direction) const {
 }
 
 std::vector<std::vector<RouterIndex>> ReportedLinks::find_partitions() const {
-  return verify::find_partitions(graph_, [&](DirectionIndex direction) { return is_up_at_both_ends(direction); });
+  return verify::find_partitions(graph_,
+                                 [&](DirectionIndex direction) { return is_up_at_both_ends(direction); });
 }
 
 bool ReportedLinks::has_unanswered_neighbor() const {
@@ -153,7 +156,8 @@ NetworkSnapshot collect_snapshot(RouterAccess& access, const NetworkGraph& graph
   std::vector<RouterIndex> database_sample;
   for (const auto& partition : ReportedLinks(graph, snapshot).find_partitions()) {
     if (snapshot[partition.front()].links) {
-      std::ranges::copy(select_sample(partition, kDatabasesPerPartition), std::back_inserter(database_sample));
+      std::ranges::copy(select_sample(partition, kDatabasesPerPartition),
+                        std::back_inserter(database_sample));
     }
   }
   collector.collect_views(database_sample, &RouterAccess::fetch_database, &RouterSnapshot::database);

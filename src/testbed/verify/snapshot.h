@@ -38,13 +38,14 @@ class ReportedLinks {
   std::vector<const LinkView*> views_;
 };
 
-// Queries the routers that `is_queried` selects. Digests cover every router's database, so full databases, which
-// are large, come from a sample of each partition. Routes come from all routers, or a sample of a large network.
+// Queries the routers that `is_queried` selects. Digests cover every router's database, so full databases,
+// which are large, come from a sample of each partition. Routes come from all routers, or a sample of a large
+// network.
 NetworkSnapshot collect_snapshot(RouterAccess& access, const NetworkGraph& graph,
                                  const std::vector<bool>& is_queried);
 
-// Builds the graph from what `routers` say about their links, for a network without a topology file. It includes
-// the neighbors that they name. A link that is down in every database keeps the default metric.
+// Builds the graph from what `routers` say about their links, for a network without a topology file. It
+// includes the neighbors that they name. A link that is down in every database keeps the default metric.
 NetworkGraph discover_graph(RouterAccess& access, std::span<const std::string> routers);
 
 }  // namespace pomona::verify

@@ -38,12 +38,12 @@ std::span<const std::size_t> TunnelSet::get_partners(std::size_t index) const {
 std::optional<Path> TunnelSet::find_path(std::size_t index, DirectionFilter is_usable) const {
   const RoutedTunnel& tunnel = tunnels_[index];
   const auto partners = get_partners(index);
-  return verify::find_path(graph_, tunnel.head_end, tunnel.tail_end, tunnel.constraints,
-                           [&](DirectionIndex direction) {
-                             return is_usable(direction) && std::ranges::none_of(partners, [&](std::size_t partner) {
-                                      return shares_risk(graph_, direction, get_path(partner));
-                                    });
-                           });
+  return verify::find_path(
+      graph_, tunnel.head_end, tunnel.tail_end, tunnel.constraints, [&](DirectionIndex direction) {
+        return is_usable(direction) && std::ranges::none_of(partners, [&](std::size_t partner) {
+                 return shares_risk(graph_, direction, get_path(partner));
+               });
+      });
 }
 
 }  // namespace pomona::verify
