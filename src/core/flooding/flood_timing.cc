@@ -9,8 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMinTopologyGap = 4ms;
-constexpr Duration kMaxWithdrawalGap = 8ms;
+constexpr Duration kWithdrawalHoldTime = 2ms;
+constexpr Duration kMinTopologyGap = 8ms;
 constexpr Duration kMaxTopologyGap = 32ms;
 constexpr int kQuietGapCount = 4;  // After this many gaps without a flush, the gap returns to its minimum.
 
@@ -18,8 +18,12 @@ constexpr int kRoundsPerPacingInterval = 5;
 
 }  // namespace
 
-TimePoint TopologyThrottle::get_next_flush_time(bool has_withdrawal) const {
-  return last_flush_at_ + (has_withdrawal ? std::min(gap_, kMaxWithdrawalGap) : gap_);
+TimePoint TopologyThrottle::get_next_flush_time(bool is_restoring) const {
+  return std::max(hold_ends_at_, last_flush_at_ + (is_restoring ? kMinTopologyGap : gap_));
+}
+
+void TopologyThrottle::record_first_withdrawal(TimePoint now) {
+  hold_ends_at_ = now + kWithdrawalHoldTime;
 }
 
 void TopologyThrottle::record_flush(TimePoint now) {

@@ -6,14 +6,18 @@
 
 namespace pomona {
 
-// Spaces the rounds of topology frames. The first after a quiet period leaves at once.
+// Spaces the flushes of topology records. The gap grows under sustained flooding, such as a cold start.
 class TopologyThrottle {
  public:
-  [[nodiscard]] TimePoint get_next_flush_time(bool has_withdrawal) const;
+  [[nodiscard]] TimePoint get_next_flush_time(bool is_restoring) const;
   void record_flush(TimePoint now);
+  // Holds the next flush briefly. A cut fails several links, and a first record that leaves alone stays ahead
+  // of the others, so each of them costs every router another frame on every link.
+  void record_first_withdrawal(TimePoint now);
 
  private:
   TimePoint last_flush_at_ = TimePoint::min();
+  TimePoint hold_ends_at_ = TimePoint::min();
   Duration gap_{};
 };
 

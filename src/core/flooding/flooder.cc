@@ -11,7 +11,8 @@ namespace {
 // kMaxTopologyRecordBytes.
 constexpr std::ptrdiff_t kFrameBudgetBytes = std::ptrdiff_t{32} * 1024;
 
-// How long bandwidth records wait after a link has failed.
+// After a link has failed, only withdrawals start a frame for this long. That defers bandwidth records, and
+// the record of a failed link's second end, which changes no route.
 constexpr Duration kRestorationTime = std::chrono::milliseconds(50);
 
 bool has_due_frame(const FloodingNeighbor& neighbor) {
@@ -76,10 +77,10 @@ void Flooder::set_writable(LinkId link, bool is_writable) {
 void Flooder::run_timers() {
   const TimePoint now = context_.now.monotonic;
   const Synchronizer::Activity activity = synchronizer_.take_activity();
-  has_unsent_withdrawal_ |= activity.has_withdrawal;
-  // Pauses are kRestorationTime apart, so a series of failures cannot stop bandwidth records.
-  if (activity.has_withdrawal && now >= bandwidth_resumes_at_ + kRestorationTime) {
-    bandwidth_resumes_at_ = now + kRestorationTime;
+  // Pauses are kRestorationTime apart, so a series of failures cannot stop the other records.
+  if (activity.has_withdrawal && now >= restoration_ends_at_ + kRestorationTime) {
+    restoration_ends_at_ = now + kRestorationTime;
+    topology_throttle_.record_first_withdrawal(now);
   }
   schedule_topology();
   update_flooding_topology();
@@ -132,10 +133,7 @@ TimePoint Flooder::get_next_deadline() const {
     if (has_due_frame(neighbor)) {
       return context_.now.monotonic;
     }
-    deadline = std::min(deadline, std::max(neighbor.bandwidth_flush_at, bandwidth_resumes_at_));
-  }
-  if (has_topology_work()) {
-    deadline = std::min(deadline, topology_throttle_.get_next_flush_time(has_unsent_withdrawal_));
+    deadline = std::min({deadline, get_topology_flush_time(neighbor), get_bandwidth_flush_time(neighbor)});
   }
   if (flooding_topology_update_at_ != kNever && has_pending_bandwidth()) {
     deadline = std::min(deadline, flooding_topology_update_at_);
@@ -146,15 +144,16 @@ TimePoint Flooder::get_next_deadline() const {
 // One timer serves all links, so that their frames share a wake-up.
 void Flooder::schedule_topology() {
   const TimePoint now = context_.now.monotonic;
-  const bool has_work = has_topology_work();
-  const bool is_due = has_work && now >= topology_throttle_.get_next_flush_time(has_unsent_withdrawal_);
-  if (is_due) {
-    topology_throttle_.record_flush(now);
-  }
-  has_unsent_withdrawal_ &= has_work && !is_due;
+  bool starts_flush = false;
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    const bool is_due = get_topology_flush_time(neighbor) <= now;
+    // The remainder of a queue that did not fit in one frame stays due.
     neighbor.is_flush_due.topology =
-        (neighbor.is_flush_due.topology || is_due) && neighbor.queues.topology.has_work();
+        is_due || (neighbor.is_flush_due.topology && neighbor.queues.topology.has_work());
+    starts_flush |= is_due;
+  }
+  if (starts_flush) {
+    topology_throttle_.record_flush(now);
   }
 }
 
@@ -171,7 +170,7 @@ void Flooder::schedule_bandwidth(bool has_records_from_parent) {
       flush_at =
           compute_bandwidth_flush_time(context_.now, round_interval_, flooding_topology_, neighbor.role);
     }
-    neighbor.is_flush_due.bandwidth = std::max(flush_at, bandwidth_resumes_at_) <= now;
+    neighbor.is_flush_due.bandwidth = get_bandwidth_flush_time(neighbor) <= now;
   }
 }
 
@@ -203,10 +202,18 @@ void Flooder::update_flooding_topology() {
   }
 }
 
-bool Flooder::has_topology_work() const {
-  return std::ranges::any_of(synchronizer_.get_neighbors(), [](const FloodingNeighbor& neighbor) {
-    return neighbor.is_writable && neighbor.queues.topology.has_work();
-  });
+TimePoint Flooder::get_topology_flush_time(const FloodingNeighbor& neighbor) const {
+  const SendQueue& queue = neighbor.queues.topology;
+  if (!neighbor.is_writable || !queue.has_work()) {
+    return kNever;
+  }
+  const TimePoint flush_time =
+      topology_throttle_.get_next_flush_time(context_.now.monotonic < restoration_ends_at_);
+  return queue.has_synchronization() ? flush_time : std::max(flush_time, restoration_ends_at_);
+}
+
+TimePoint Flooder::get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const {
+  return std::max(neighbor.bandwidth_flush_at, restoration_ends_at_);
 }
 
 bool Flooder::has_pending_bandwidth() const {

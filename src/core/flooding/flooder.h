@@ -41,7 +41,8 @@ class Flooder {
   void schedule_topology();
   void schedule_bandwidth(bool has_records_from_parent);
   void update_flooding_topology();
-  [[nodiscard]] bool has_topology_work() const;
+  [[nodiscard]] TimePoint get_topology_flush_time(const FloodingNeighbor& neighbor) const;
+  [[nodiscard]] TimePoint get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] bool has_pending_bandwidth() const;
   void fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
                   std::ptrdiff_t& remaining_bytes);
@@ -53,8 +54,7 @@ class Flooder {
   Duration round_interval_{};
 
   TopologyThrottle topology_throttle_;
-  bool has_unsent_withdrawal_ = false;
-  TimePoint bandwidth_resumes_at_ = TimePoint::min();
+  TimePoint restoration_ends_at_ = TimePoint::min();
 
   FloodingTopology flooding_topology_;
   std::optional<std::uint64_t> flooding_topology_version_;  // The graph's routing version that it describes.

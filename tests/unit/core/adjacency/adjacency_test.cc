@@ -1,0 +1,119 @@
+#include "core/adjacency/adjacency.h"
+
+#include <gmock/gmock.h>
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class AdjacencyTest : public testing::Test {
+ protected:
+  AdjacencyTest() {
+    near_end.open_connection(now, 10);
+    far_end.open_connection(now, 20);
+  }
+
+  wire::Frame take_frame(Adjacency& sender) const {
+    wire::Frame frame;
+    sender.fill_frame(frame, now);
+    return frame;
+  }
+
+  void exchange_frames() {
+    const wire::Frame near_frame = take_frame(near_end);
+    const wire::Frame far_frame = take_frame(far_end);
+    now += 5ms;
+    ASSERT_TRUE(near_end.handle_frame(far_frame, now));
+    ASSERT_TRUE(far_end.handle_frame(near_frame, now));
+  }
+
+  // Returns the error of the near end for the far end's next frame, after `change`.
+  std::string get_error(const std::function<void(wire::Frame&)>& change) {
+    wire::Frame frame = take_frame(far_end);
+    change(frame);
+    const auto result = near_end.handle_frame(frame, now);
+    return result ? "" : result.error();
+  }
+
+  TimePoint now{1h};
+  Adjacency near_end{"a", {.name = "link", .neighbor = "b"}, {}};
+  Adjacency far_end{"b", {.name = "link", .neighbor = "a"}, {}};
+};
+
+TEST_F(AdjacencyTest, ComesUpAfterOneRoundTripWithSameId) {
+  exchange_frames();
+  EXPECT_EQ(near_end.get_id(), 0);
+  exchange_frames();
+  EXPECT_NE(near_end.get_id(), 0);
+  EXPECT_EQ(near_end.get_id(), far_end.get_id());
+}
+
+TEST_F(AdjacencyTest, HandshakeExpiresAfterHoldTime) {
+  EXPECT_EQ(near_end.get_expiry(), now + 800ms);
+}
+
+TEST_F(AdjacencyTest, LeaseCountsFromSendTimeRatherThanReadTime) {
+  exchange_frames();
+  now += 100ms;
+  const TimePoint send_time = now;
+  const wire::Frame frame = take_frame(far_end);
+  ASSERT_TRUE(near_end.handle_frame(frame, now + 500ms));
+  EXPECT_EQ(near_end.get_expiry(), send_time - 5ms + 800ms);
+}
+
+TEST_F(AdjacencyTest, RecentFrameReplacesKeepalive) {
+  exchange_frames();
+  exchange_frames();
+  exchange_frames();
+  near_end.handle_keepalive_tick(now + 20ms);
+  EXPECT_FALSE(near_end.needs_frame(now + 20ms));
+  near_end.handle_keepalive_tick(now + 60ms);
+  EXPECT_TRUE(near_end.needs_frame(now + 60ms));
+}
+
+TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
+  EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(9); }), "");
+}
+
+TEST_F(AdjacencyTest, RefusesDisjointVersionRange) {
+  EXPECT_THAT(get_error([](wire::Frame& frame) {
+                frame.mutable_hello()->set_min_version(8);
+                frame.mutable_hello()->set_max_version(9);
+              }),
+              HasSubstr("versions 8 to 9"));
+}
+
+TEST_F(AdjacencyTest, RefusesUnexpectedNeighbor) {
+  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_router("c"); }),
+              HasSubstr("from c to a on link link; expected from b"));
+}
+
+TEST_F(AdjacencyTest, KeepsInvalidNameOutOfMessage) {
+  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_link("x\ny"); }),
+              HasSubstr("on link (invalid name);"));
+}
+
+TEST_F(AdjacencyTest, RefusesFirstFrameWithoutHello) {
+  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.clear_hello(); }), HasSubstr("no hello"));
+}
+
+TEST_F(AdjacencyTest, RefusesSecondHello) {
+  exchange_frames();
+  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.mutable_hello(); }), HasSubstr("second hello"));
+}
+
+TEST_F(AdjacencyTest, RefusesEchoOfUnsentTimestamp) {
+  exchange_frames();
+  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.mutable_lease()->set_echo_timestamp_us(UINT64_MAX); }),
+              HasSubstr("echo_timestamp_us"));
+}
+
+TEST_F(AdjacencyTest, RefusesReadinessWithoutEcho) {
+  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.mutable_lease()->set_is_ready(true); }),
+              HasSubstr("echoes no timestamp"));
+}
+
+}  // namespace
+}  // namespace pomona
