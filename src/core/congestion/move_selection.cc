@@ -19,16 +19,16 @@ std::vector<TunnelShare> cover_excess(std::span<const TunnelShare> tier, Mbps mi
   const TunnelShare* best_last = nullptr;
   std::size_t best_count = 0;
   Mbps best_overshoot_mbps = 0;
-  for (std::size_t index = 0; index < tier.size(); ++index) {
-    const Mbps overshoot_mbps = tier[index].bandwidth_mbps - missing_mbps;
+  for (const TunnelShare& share : tier) {
+    const Mbps overshoot_mbps = share.bandwidth_mbps - missing_mbps;
     if (overshoot_mbps < 0) {
       if (best_last != nullptr && best_overshoot_mbps <= tolerance_mbps) {
         break;
       }
-      selected.push_back(tier[index]);
-      missing_mbps -= tier[index].bandwidth_mbps;
+      selected.push_back(share);
+      missing_mbps -= share.bandwidth_mbps;
     } else if (best_last == nullptr || overshoot_mbps < best_overshoot_mbps) {
-      best_last = &tier[index];
+      best_last = &share;
       best_count = selected.size();
       best_overshoot_mbps = overshoot_mbps;
     }

@@ -38,7 +38,7 @@ class EdgeFilter {
     verdict.is_drained =
         edge.is_drained || (edge.to != query_.destination && graph_.get_node(edge.to).is_drained);
     if (verdict.is_drained && !query_.allows_drained &&
-        !(query_.allows_credited_drained && credit_mbps > 0)) {
+        (!query_.allows_credited_drained || credit_mbps == 0)) {
       verdict.rejection = ReasonCode::kDrained;
     }
     return verdict;

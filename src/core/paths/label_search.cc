@@ -100,7 +100,8 @@ std::optional<SearchResult> LabelSearch::run_pass(Pass& pass) {
     earliest_segment = label.segment;
     expand_label(pass, index);
     ++expansion_count_;
-    if (++pass_expansion_count >= kProbeStartExpansionCount &&
+    ++pass_expansion_count;
+    if (pass_expansion_count >= kProbeStartExpansionCount &&
         pass_expansion_count % kExpansionsPerProbeStep == 0 && !advance_probe(pass)) {
       break;
     }

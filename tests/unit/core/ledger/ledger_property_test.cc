@@ -115,9 +115,9 @@ RC_GTEST_PROP(LedgerProperty, NeverOverbooksAndLeaksNothing, ()) {
 
 RC_GTEST_PROP(LedgerProperty, SelectsTheFewestVictimsOfEachPriority, ()) {
   using Counts = std::array<int, kPriorityCount>;
-  std::vector<TunnelShare> candidates;
-  for (std::uint64_t index = 0; index < 10; ++index) {
-    candidates.push_back({TunnelId{index}, 1 + draw_below<Mbps>(30), 5 + draw_below<Priority>(3)});
+  std::vector<TunnelShare> candidates(10);
+  for (std::uint64_t index = 0; index < candidates.size(); ++index) {
+    candidates[index] = {TunnelId{index}, 1 + draw_below<Mbps>(30), 5 + draw_below<Priority>(3)};
   }
   const Mbps missing_mbps = 1 + draw_below<Mbps>(170);
   const auto count_if_sufficient = [&](std::uint32_t subset) {

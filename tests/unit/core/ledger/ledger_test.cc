@@ -91,6 +91,7 @@ TEST_F(LedgerTest, ReportsEachChangeOfAShareOnce) {
   release("t", 1);
   release("t", 2);
   std::vector<Mbps> shares_mbps;
+  shares_mbps.reserve(context.output.events.size());
   for (const Event& event : context.output.events) {
     shares_mbps.push_back(std::get<LedgerEvent>(event).bandwidth_mbps);
   }
