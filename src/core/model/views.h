@@ -73,6 +73,7 @@ struct LinkView {
   bool is_congested = false;
   bool is_drained = false;
   std::vector<ReservationView> reservations;
+  std::vector<std::string> srlgs;
 };
 
 enum class RecordKind : std::uint8_t { kTopology, kBandwidth };

@@ -94,6 +94,7 @@ std::vector<LinkView> Router::get_links() const {
     const LinkId id = make_link_id(link.name);
     LinkView& view = views.emplace_back(modules_->ledger.get_link(id).get_view());
     view.neighbor = link.neighbor;
+    view.srlgs = link.srlgs;
     view.is_up = modules_->link_state.is_adjacency_up(id);
     view.is_drained = drained_links.contains(id);
   }

@@ -180,6 +180,7 @@ void visit_fields(auto& fields, Is<LinkView> auto& link) {
   fields.add("load_mbps", link.load_mbps);
   fields.add("congested", link.is_congested);
   fields.add("drained", link.is_drained);
+  fields.add("srlgs", link.srlgs);
   fields.add("reservations", link.reservations);
 }
 

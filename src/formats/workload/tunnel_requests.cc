@@ -58,8 +58,7 @@ Status parse_cell_value(const std::string& cell, std::vector<std::string>& names
 
 Status parse_cell_value(const std::string& cell, std::vector<ExplicitHop>& hops) {
   for (const std::string& hop : split_csv_list(cell)) {
-    const bool is_loose = hop.ends_with(kLooseSuffix);
-    hops.push_back({hop.substr(0, hop.size() - (is_loose ? kLooseSuffix.size() : 0)), !is_loose});
+    hops.push_back(parse_explicit_hop(hop));
   }
   return {};
 }
@@ -159,6 +158,11 @@ tl::expected<TunnelTable, std::string> convert_table(CsvTable cells) {
 }
 
 }  // namespace
+
+ExplicitHop parse_explicit_hop(const std::string& text) {
+  const bool is_loose = text.ends_with(kLooseSuffix);
+  return {text.substr(0, text.size() - (is_loose ? kLooseSuffix.size() : 0)), !is_loose};
+}
 
 tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text) {
   std::array<CsvColumn, kTunnelColumns.size()> columns;

@@ -31,6 +31,9 @@ struct TunnelTable {
   std::vector<std::string> ignored_columns;  // Show them to the user, since one may be a misspelling.
 };
 
+// Parses ROUTER, a strict hop, or ROUTER:loose.
+ExplicitHop parse_explicit_hop(const std::string& text);
+
 // Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
 tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text);
 

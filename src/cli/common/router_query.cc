@@ -1,0 +1,34 @@
+#include "cli/common/router_query.h"
+
+#include <fmt/core.h>
+
+namespace pomona {
+
+std::vector<std::string> select_routers(Application& application, const std::string& name) {
+  const std::vector<std::string>& routers = application.get_client().get_router_names();
+  if (name.empty()) {
+    return routers;
+  }
+  if (std::ranges::find(routers, name) == routers.end()) {
+    throw CliError(ExitStatus::kUsage, fmt::format("the inventory has no router \"{}\"", name));
+  }
+  return {name};
+}
+
+ExitStatus print_answers(const Application& application, Json document, const RouterErrors& unanswered,
+                         const std::function<void(const Json&)>& print_text) {
+  Json& errors = document["unanswered"] = Json::array();
+  for (const auto& [router, error] : unanswered) {
+    errors.push_back({{"router", router}, {"error", encode_error(error)}});
+  }
+  print_document(application.get_options().is_json, document, [&](const Json& /*document*/) {
+    print_text(document);
+    for (const auto& [router, error] : unanswered) {
+      print_error_line(
+          escape_for_terminal(fmt::format("pomona: incomplete without {}: {}", router, error.message)));
+    }
+  });
+  return unanswered.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
+}
+
+}  // namespace pomona

@@ -1,0 +1,54 @@
+// Commands that ask many routers. Their output names the routers that did not answer, and is then incomplete.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "cli/common/application.h"
+#include "cli/common/output.h"
+
+namespace pomona {
+
+// By router name.
+using RouterErrors = std::map<std::string, CommandError>;
+
+// Returns all routers if `name` is empty, and otherwise that router, which must be in the inventory.
+std::vector<std::string> select_routers(Application& application, const std::string& name = {});
+
+// Returns the results of `call` by router name, and adds the failures to `unanswered`.
+template <typename Value>
+std::map<std::string, Value> query_routers(Application& application, const std::vector<std::string>& routers,
+                                           const ApiCall<Value>& call, RouterErrors& unanswered) {
+  std::vector<ApiResult<Value>> results = application.get_client().call_routers(routers, call);
+  std::map<std::string, Value> values;
+  for (std::size_t index = 0; index < routers.size(); ++index) {
+    if (results[index]) {
+      values.emplace(routers[index], std::move(*results[index]));
+    } else {
+      unanswered.emplace(routers[index], std::move(results[index].error()));
+    }
+  }
+  return values;
+}
+
+// Asks the router `name`, or if that is empty, the first router that answers. Returns it and its result.
+template <typename Value>
+std::pair<std::string, Value> query_one_router(Application& application, const std::string& name,
+                                               const ApiCall<Value>& call) {
+  CommandError error{.message = "the inventory has no routers"};
+  for (const std::string& router : select_routers(application, name)) {
+    ApiResult<Value> result = application.get_client().call_router(router, call);
+    if (result) {
+      return {router, std::move(*result)};
+    }
+    error = std::move(result.error());
+  }
+  throw CliError(std::move(error));
+}
+
+// Prints `document` with the added field "unanswered", which text output sends to standard error. Returns
+// kFailed if a router did not answer.
+ExitStatus print_answers(const Application& application, Json document, const RouterErrors& unanswered,
+                         const std::function<void(const Json&)>& print_text);
+
+}  // namespace pomona

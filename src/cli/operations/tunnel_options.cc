@@ -1,0 +1,130 @@
+#include "cli/operations/tunnel_options.h"
+
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include "formats/units/quantities.h"
+#include "formats/workload/tunnel_requests.h"
+
+namespace pomona {
+namespace {
+
+constexpr std::string_view kNone = "none";
+
+// Adds an option whose text `parse` turns into the value of `field`.
+template <typename Value, typename Parser>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, std::optional<Value>& field,
+                               Parser parse, const std::string& description) {
+  const auto set_field = [&field, parse, name](const std::string& text) {
+    const Decoded<Value> value = parse(text);
+    if (!value) {
+      throw CLI::ValidationError(name, value.error());
+    }
+    field = *value;
+  };
+  return command.add_option_function<std::string>(name, set_field, description);
+}
+
+template <typename Element>
+CLI::Option* add_list_option(CLI::App& command, const std::string& name,
+                             std::optional<std::vector<Element>>& field,
+                             Element (*parse_element)(const std::string&), const std::string& description) {
+  const auto set_field = [&field, parse_element](const std::vector<std::string>& texts) {
+    field.emplace();
+    if (texts.size() != 1 || texts.front() != kNone) {
+      std::ranges::transform(texts, std::back_inserter(*field), parse_element);
+    }
+  };
+  return command.add_option_function<std::vector<std::string>>(name, set_field, description)
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("NAME");
+}
+
+std::string copy_text(const std::string& text) {
+  return text;
+}
+
+Decoded<std::uint32_t> parse_count(const std::string& text) {
+  return parse_whole_number(text).and_then([&](std::int64_t number) -> Decoded<std::uint32_t> {
+    if (!std::in_range<std::uint32_t>(number)) {
+      return tl::unexpected(fmt::format("{} is out of range", number));
+    }
+    return static_cast<std::uint32_t>(number);
+  });
+}
+
+Decoded<std::optional<std::uint32_t>> parse_hop_bound(const std::string& text) {
+  return text == kNone ? Decoded<std::optional<std::uint32_t>>() : parse_count(text);
+}
+
+// A number without a unit is refused, since it could mean milliseconds or microseconds.
+Decoded<std::optional<Duration>> parse_delay_bound(const std::string& text) {
+  if (text == kNone) {
+    return std::nullopt;
+  }
+  absl::Duration delay;
+  if (!absl::ParseDuration(text, &delay)) {
+    return tl::unexpected(fmt::format("\"{}\" is not a time with a unit, such as 12.5ms or 800us", text));
+  }
+  return absl::ToChronoMicroseconds(delay);
+}
+
+Decoded<std::string> parse_optional_name(const std::string& text) {
+  return text == kNone ? "" : text;
+}
+
+}  // namespace
+
+CLI::Option* add_bandwidth_option(CLI::App& command, const std::string& name, TunnelPatch& patch) {
+  return add_parsed_option(command, name, patch.bandwidth_mbps, parse_bandwidth,
+                           "Such as 500M or 10G; Mbit/s without a unit")
+      ->type_name("RATE");
+}
+
+void add_tunnel_field_options(CLI::App& command, TunnelPatch& patch) {
+  add_parsed_option(command, "--to,--tail-end", patch.tail_end, copy_text, "The tail-end")
+      ->type_name("ROUTER");
+  add_bandwidth_option(command, "--bandwidth", patch);
+  add_parsed_option(command, "--priority", patch.priority, parse_count, "0 (highest) to 7 (default)")
+      ->type_name("N");
+  add_parsed_option(command, "--max-delay", patch.max_delay, parse_delay_bound,
+                    "The one-way delay bound, such as 12ms")
+      ->type_name("TIME");
+  add_parsed_option(command, "--max-hops", patch.max_hops, parse_hop_bound, "The most links of the path")
+      ->type_name("N");
+  add_list_option(command, "--include-admin-groups", patch.include_admin_groups, copy_text,
+                  "Use only links that have one of these groups");
+  add_list_option(command, "--exclude-admin-groups", patch.exclude_admin_groups, copy_text,
+                  "Avoid links that have one of these groups");
+  add_list_option(command, "--exclude-srlgs", patch.exclude_srlgs, copy_text,
+                  "Avoid the links of these SRLGs");
+  add_list_option(command, "--explicit-hops", patch.explicit_hops, parse_explicit_hop,
+                  "Routers to visit in order, each ROUTER (strict) or ROUTER:loose");
+  add_parsed_option(command, "--diverse-from", patch.diverse_from, parse_optional_name,
+                    "Share no link and no SRLG with this tunnel of the same head-end")
+      ->type_name("NAME");
+  add_parsed_option(command, "--description", patch.description, copy_text, "Free text");
+}
+
+// A hop's strictness describes the segment that ends at it, so it moves to the segment's other end.
+TunnelSpec reverse_tunnel_spec(const std::string& head_end, const TunnelSpec& spec) {
+  std::vector<ExplicitHop> hops = spec.constraints.explicit_hops;
+  if (hops.empty() || hops.back().router != spec.tail_end) {
+    hops.push_back({spec.tail_end, /*strict=*/false});
+  }
+  std::string previous_router = head_end;
+  for (ExplicitHop& hop : hops) {
+    std::swap(hop.router, previous_router);
+  }
+  std::ranges::reverse(hops);
+  if (!hops.back().strict) {
+    hops.pop_back();
+  }
+  TunnelSpec reversed = spec;
+  reversed.tail_end = head_end;
+  reversed.constraints.explicit_hops = std::move(hops);
+  return reversed;
+}
+
+}  // namespace pomona
