@@ -1,0 +1,237 @@
+// The client against the real HTTP server, on one io_context.
+#include "client/api_client.h"
+
+#include <utility>  // Asio 1.74 uses std::exchange without including its header.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <boost/asio/io_context.hpp>
+
+#include "daemon/http/server.h"
+#include "fake_backend.h"
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::size_t kAliasCount = 20;
+
+class Client : public testing::Test {
+ protected:
+  // The routers r0, r1, ... are all the one server.
+  void start(const ClientOptions& options = {}, const std::string& token = "admin") {
+    server = HttpServer::listen(io, settings, backend, /*boot_id=*/1).value();
+    settings.port = server->get_port();
+    Inventory inventory{.token = token};
+    for (std::size_t index = 0; index < kAliasCount; ++index) {
+      inventory.routers.push_back(
+          {fmt::format("r{}", index), fmt::format("http://127.0.0.1:{}", settings.port)});
+    }
+    client = ApiClient::create(io, inventory, options).value();
+  }
+
+  Reply submit_command(const Command& command) {
+    return client->call_router("r0", make_command_call(command));
+  }
+
+  void send_command(const Command& command) {
+    client->submit_command("r0", command, [this](Reply reply) { replies.push_back(std::move(reply)); });
+  }
+
+  void wait_for_replies(std::size_t count) {
+    client->run_until([&] { return replies.size() == count; });
+  }
+
+  void wait_for_commands(std::size_t count) {
+    client->run_until([&] { return backend.commands.size() == count; });
+  }
+
+  boost::asio::io_context io;
+  FakeBackend backend;
+  HttpSettings settings{.tokens = {"admin"}, .read_only_tokens = {"reader"}};
+  std::unique_ptr<HttpServer> server;
+  std::unique_ptr<ApiClient> client;
+  std::vector<Reply> replies;
+};
+
+std::vector<PutTunnel> make_tunnels(std::size_t count) {
+  std::vector<PutTunnel> tunnels;
+  tunnels.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    tunnels.push_back({fmt::format("t{}", index), {.tail_end = "b", .bandwidth_mbps = 10}});
+  }
+  return tunnels;
+}
+
+TEST_F(Client, CommandsArriveUnchanged) {
+  start();
+  const TunnelSpec spec{
+      "b", 10, 0, {Duration(0), 4, {"gold"}, {}, {"duct"}, {{"c", false}}, "u"}, "\x1b[2J \"é\""};
+  EXPECT_TRUE(std::get<TunnelResult>(submit_command(PutTunnel{"t", spec, 3}).value()).is_created);
+  EXPECT_EQ(std::get<PutTunnel>(backend.commands.back()).spec, spec);
+  EXPECT_EQ(std::get<PutTunnel>(backend.commands.back()).expected_revision, 3);
+
+  ASSERT_TRUE(submit_command(SetLoads{{{"ab", 5}}, milliseconds(20)}));
+  EXPECT_EQ(std::get<SetLoads>(backend.commands.back()).expiry, milliseconds(20));
+  ASSERT_TRUE(submit_command(SetDrain{{DrainKind::kSrlg, "duct"}, false}));
+  EXPECT_EQ(std::get<SetDrain>(backend.commands.back()).drain, (Drain{DrainKind::kSrlg, "duct"}));
+  EXPECT_FALSE(std::get<SetDrain>(backend.commands.back()).is_drained);
+  ASSERT_TRUE(submit_command(RecoverRequestLog{}));
+  ASSERT_TRUE(client->call_router("r0", make_emulation_call({{"ab", EmulationState::kSilent}})));
+  EXPECT_EQ(backend.emulation.at(0).state, EmulationState::kSilent);
+}
+
+TEST_F(Client, ErrorsKeepTheirCodeAndDetails) {
+  start();
+  EXPECT_EQ(client->call_router("r0", make_tunnels_call()).error().code, ErrorCode::kNotReady);
+  EXPECT_EQ(client->call_router("r0", make_tunnel_call("t")).error().code, ErrorCode::kNotFound);
+  EXPECT_THAT(client->call_router("r0", make_reload_call()).error().blocking_tunnels,
+              ElementsAre(TunnelName{"a", "t"}));
+  EXPECT_THAT(client->call_router("other", make_status_call()).error().message, HasSubstr("no router"));
+}
+
+TEST_F(Client, ANameCannotChangeTheRequest) {
+  start();
+  EXPECT_EQ(submit_command(DeleteTunnel{"../drains/link/x HTTP/1.1\r\n"}).error().code,
+            ErrorCode::kInvalidRequest);
+  EXPECT_TRUE(backend.commands.empty());
+}
+
+TEST_F(Client, AReadOnlyTokenChangesNothing) {
+  start({}, "reader");
+  EXPECT_TRUE(client->call_router("r0", make_status_call()));
+  EXPECT_THAT(submit_command(DeleteTunnel{"t"}).error().message, HasSubstr("read-only"));
+  EXPECT_TRUE(backend.commands.empty());
+}
+
+TEST_F(Client, ReceivesALargeDatabaseCompletely) {
+  backend.database.links.resize(5000, {.name = "ab", .from = "a"});
+  backend.database.links.back().from = "z";
+  start();
+  EXPECT_EQ(client->call_router("r0", make_database_call()).value().links.size(), 5000);
+  EXPECT_EQ(client->call_router("r0", make_database_call("z")).value().links.size(), 1);
+}
+
+TEST_F(Client, ALargeBatchAnswersEachTunnelOnce) {
+  start();
+  const std::vector<PutTunnel> tunnels = make_tunnels(21'000);
+  std::vector<int> match_counts(tunnels.size());
+  std::size_t reply_count = 0;
+  client->submit_batch("r0", tunnels, [&](std::size_t index, const Reply& reply) {
+    match_counts.at(index) +=
+        std::get<TunnelResult>(reply.value()).tunnel.name == tunnels[index].name ? 1 : 0;
+    ++reply_count;
+  });
+  client->run_until([&] { return reply_count == tunnels.size(); });
+  EXPECT_THAT(match_counts, Each(1));
+}
+
+TEST_F(Client, ABatchStreamsItsRepliesAndFailsTheRestWhenTheRouterStops) {
+  backend.holds_replies = true;
+  start();
+  client->submit_batch("r0", make_tunnels(3),
+                       [&](std::size_t /*index*/, Reply reply) { replies.push_back(std::move(reply)); });
+  wait_for_commands(3);
+  backend.held_handlers[1](TunnelResult{.tunnel = {.name = "t1"}});
+  wait_for_replies(1);
+  EXPECT_EQ(std::get<TunnelResult>(replies[0].value()).tunnel.name, "t1");
+  server.reset();
+  wait_for_replies(3);
+  EXPECT_EQ(replies[2].error().code, ErrorCode::kUnavailable);
+  backend.held_handlers[0](Done{});  // A late reply finds no connection, and is dropped.
+}
+
+TEST_F(Client, TimesOutAndNeverRepeatsTheRequest) {
+  backend.holds_replies = true;
+  start({.timeout = milliseconds(500)});
+  const CommandError error = submit_command(DeleteTunnel{"t"}).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(error.message, HasSubstr("timeout"));
+  wait_for_commands(1);
+  io.poll();
+  EXPECT_EQ(backend.commands.size(), 1);
+}
+
+TEST_F(Client, ReplacesAnIdleConnectionAfterARestart) {
+  start();
+  ASSERT_TRUE(client->call_router("r0", make_status_call()));
+  server.reset();
+  server = HttpServer::listen(io, settings, backend, /*boot_id=*/2).value();
+  EXPECT_TRUE(client->call_router("r0", make_status_call()));
+}
+
+TEST_F(Client, QueuesCallsBeyondItsConnectionLimits) {
+  backend.holds_replies = true;
+  start({.max_connections_per_router = 2, .max_connections = 3});
+  for (int count = 0; count < 3; ++count) {
+    send_command(ReoptimizeTunnels{});
+  }
+  wait_for_commands(2);
+  // One connection remains, and serves all other routers in turn.
+  const std::vector<std::string> others(client->get_router_names().begin() + 1,
+                                        client->get_router_names().end());
+  EXPECT_THAT(client->call_routers(others, make_status_call()), Each(testing::IsTrue()));
+  EXPECT_EQ(backend.commands.size(), 2);
+  backend.held_handlers[0](Done{});
+  wait_for_commands(3);
+}
+
+TEST_F(Client, AFullServerRefusesAtOnce) {
+  backend.holds_replies = true;
+  settings.max_connections = 1;
+  start();
+  send_command(ReoptimizeTunnels{});
+  wait_for_commands(1);
+  EXPECT_THAT(submit_command(ReoptimizeTunnels{}).error().message, HasSubstr("limit of 1 connections"));
+  EXPECT_EQ(backend.commands.size(), 1);
+}
+
+TEST_F(Client, FollowsEventsUntilItsTokenIsRevoked) {
+  start();
+  std::vector<ApiResult<EventPage>> pages;
+  client->follow_events("r0", {}, milliseconds(1),
+                        [&](ApiResult<EventPage> page) { pages.push_back(std::move(page)); });
+  client->run_until([&] { return pages.size() == 1; });
+  server->publish_events({AlarmEvent{"code", "message"}}, {});
+  client->run_until([&] { return pages.size() == 2; });
+  EXPECT_EQ(std::get<AlarmEvent>(pages[1].value().events.at(0).event).code, "code");
+
+  settings.tokens = {"next"};
+  ASSERT_TRUE(server->apply_settings(settings));
+  client->run_until([&] { return pages.size() == 3; });
+  EXPECT_FALSE(pages[2]);
+  EXPECT_THAT(client->call_router("r0", make_status_call()).error().message, HasSubstr("token"));
+}
+
+TEST_F(Client, CallsNoHandlerAfterItsDestruction) {
+  backend.holds_replies = true;
+  start();
+  send_command(ReoptimizeTunnels{});
+  wait_for_commands(1);
+  backend.held_handlers[0](Done{});
+  client.reset();
+  server.reset();
+  io.run();
+  EXPECT_TRUE(replies.empty());
+}
+
+TEST(ClientCreation, RefusesUnsafeOrMalformedAddresses) {
+  const auto get_error = [](const std::string& url, const std::string& token = "token") {
+    const auto client = ApiClient::create({.token = token, .routers = {{"a", url}}});
+    return client ? "" : client.error();
+  };
+  EXPECT_EQ(get_error("http://[::1]:80/"), "");
+  EXPECT_EQ(get_error("https://router.invalid"), "");
+  EXPECT_THAT(get_error("http://router.invalid:80"), HasSubstr("must use https"));
+  EXPECT_THAT(get_error("127.0.0.1:80"), HasSubstr("http://HOST:PORT"));
+  EXPECT_THAT(get_error("http://127.0.0.1:70000"), HasSubstr("http://HOST:PORT"));
+  EXPECT_THAT(get_error("http://127.0.0.1:80", "a\r\nb"), HasSubstr("token"));
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,49 @@
+// A backend that records commands, and replies at once unless a test holds the replies back.
+#pragma once
+
+#include "daemon/http/backend.h"
+
+namespace pomona {
+
+struct FakeBackend : ApiBackend {
+  void submit_command(Command command, ReplyHandler handle_reply) override {
+    commands.push_back(command);
+    if (holds_replies) {
+      held_handlers.push_back(std::move(handle_reply));
+    } else if (const auto* put = std::get_if<PutTunnel>(&command)) {
+      handle_reply(TunnelResult{.tunnel = {.name = put->name, .spec = put->spec}, .is_created = true});
+    } else {
+      handle_reply(Done{});
+    }
+  }
+
+  void reload_configuration(ReplyHandler handle_reply) override {
+    handle_reply(tl::unexpected(CommandError{ErrorCode::kRefused, "in use", std::nullopt, {{"a", "t"}}}));
+  }
+
+  Reply set_emulation(const std::vector<LinkEmulation>& changes) override {
+    emulation = changes;
+    return Done{};
+  }
+
+  tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() override {
+    return make_error(ErrorCode::kNotReady, "waiting for b");
+  }
+
+  tl::expected<TunnelView, CommandError> get_tunnel(std::string_view /*name*/) override {
+    return make_error(ErrorCode::kNotFound, "no such tunnel");
+  }
+
+  std::vector<LinkView> get_links() override { return {}; }
+  DatabaseView get_database() override { return database; }
+  std::vector<RouteView> get_routes() override { return {}; }
+  StatusView get_status() override { return {.name = "a"}; }
+
+  std::vector<Command> commands;
+  bool holds_replies = false;
+  std::vector<ReplyHandler> held_handlers;
+  std::vector<LinkEmulation> emulation;
+  DatabaseView database;
+};
+
+}  // namespace pomona
