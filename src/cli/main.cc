@@ -2,10 +2,12 @@
 #include "cli/common/application.h"
 #include "cli/lab/lab_commands.h"
 #include "cli/operations/operations_commands.h"
+#include "cli/replicas/replica_commands.h"
 
 int main(int argument_count, char** arguments) {
   pomona::Application application;
   pomona::add_operations_commands(application);
   pomona::add_lab_commands(application);
+  pomona::add_replica_commands(application);
   return application.run(argument_count, arguments);
 }

@@ -78,7 +78,8 @@ bool DrainTable::finish_commands() {
     if (command.deadline <= context_.now.monotonic) {
       command.deadline = kNever;
       context_.send_reply(command.request,
-                          make_error(ErrorCode::kTimeout, "the request log has not committed the drain"));
+                          tl::unexpected(log_.find_write_error().value_or(CommandError{
+                              ErrorCode::kTimeout, "the request log has not committed the drain"})));
     }
   }
   if (has_commit) {

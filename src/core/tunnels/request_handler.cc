@@ -212,7 +212,8 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
       break;
     case Phase::kSaving:  // An appended entry cannot be withdrawn, so the operation goes on without its
                           // client.
-      send_reply(*operation, make_timeout("the request log has not committed the write"));
+      send_reply(*operation, tl::unexpected(log_.find_write_error().value_or(
+                                 make_timeout("the request log has not committed the write").value())));
       break;
   }
 }
