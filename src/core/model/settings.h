@@ -34,10 +34,9 @@ struct Timers {
   bool operator==(const Timers&) const = default;
 };
 
-// The links that carry bandwidth records; all routers of a network need the same policy. kBiconnected and
-// kAllLinks keep records moving while the tree is recomputed after a failure. They are not the default
-// because they cost two and five times the copies; use them where links fail all the time. See
-// journal/flooding.md.
+// The links that carry bandwidth records. kBiconnected and kAllLinks keep records moving while the tree is
+// recomputed after a failure. They are not the default because they cost two and five times the copies; use
+// them where links fail all the time. See journal/flooding.md.
 enum class FloodingPolicy : std::uint8_t { kTree, kBiconnected, kAllLinks };
 
 constexpr auto get_enum_names(FloodingPolicy /*tag*/) {

@@ -242,6 +242,29 @@ TEST(DuplicateNameTest, RaisesAlarmAndLimitsOrigination) {
   EXPECT_LT(network.sum_counter("records_originated"), 40);
 }
 
+TEST(CorruptionTest, NetworkRecoversFromDamagedFrames) {
+  const TestTopology topology = TestTopology::make_ring(6);
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    TestNetwork network(topology);
+    network.frame_hook = [&random](int /*router*/, LinkId /*link*/, wire::Frame& frame) {
+      std::string bytes = frame.SerializeAsString();
+      bytes[random() % bytes.size()] = static_cast<char>(random());
+      if (wire::Frame damaged; random() % 8 == 0 && damaged.ParseFromString(bytes)) {
+        frame = damaged;
+      }
+    };
+    for (int step = 0; step < 100; ++step) {
+      network.set_free_bandwidth(step % 6, get_test_link(step % 6), static_cast<Mbps>(random() % 30'000));
+      network.run_for(100ms);
+    }
+    network.frame_hook = nullptr;
+    network.run_for(10s);
+    ASSERT_TRUE(network.is_converged()) << "seed " << seed;
+    EXPECT_EQ(network.get_link_state(0).get_database().links.size(), 12) << "seed " << seed;
+  }
+}
+
 class RandomFaultTest : public testing::TestWithParam<FloodingPolicy> {
  protected:
   static constexpr int kRouterCount = 30;

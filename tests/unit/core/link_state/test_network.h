@@ -52,9 +52,9 @@ class TestNetwork {
   // Calls `input` in a slice of the router, now.
   void call_router(int router, std::function<void(LinkState&)> input);
 
-  void start_router(int router);
+  void start_router(int index);
   // Its neighbors see the connections close only if `is_signaled`.
-  void stop_router(int router, bool is_signaled = true);
+  void stop_router(int index, bool is_signaled = true);
   void set_paused(int router, bool is_paused);
   void set_free_bandwidth(int router, LinkId link, Mbps free_mbps);
 
