@@ -3,11 +3,13 @@
 #include "cli/lab/lab_commands.h"
 #include "cli/operations/operations_commands.h"
 #include "cli/replicas/replica_commands.h"
+#include "cli/sim/sim_commands.h"
 
 int main(int argument_count, char** arguments) {
   pomona::Application application;
   pomona::add_operations_commands(application);
   pomona::add_lab_commands(application);
   pomona::add_replica_commands(application);
+  pomona::add_sim_commands(application);
   return application.run(argument_count, arguments);
 }

@@ -181,7 +181,11 @@ void NetworkView::expire_feedback() {
     is_diagnosis_current_ = false;
     has_feedback_expired_ = true;
   }
-  next_expiry_ = observation_expiries_.empty() && failures_.empty() ? kNever : now + kExpirySweepInterval;
+  // An expiry wakes blocked setups. Without jitter, two that blocked each other would collide again each
+  // time.
+  next_expiry_ = observation_expiries_.empty() && failures_.empty()
+                     ? kNever
+                     : now + kExpirySweepInterval / 2 + context_.draw_jitter(kExpirySweepInterval);
 }
 
 void NetworkView::prepare_if_due() {

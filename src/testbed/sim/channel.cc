@@ -8,7 +8,11 @@
 namespace pomona {
 namespace {
 
-constexpr Duration kRetryInterval = std::chrono::milliseconds(250);
+using namespace std::chrono_literals;
+
+constexpr Duration kRetryInterval = 250ms;
+// TCP keepalive, which only replica sessions use: the times of the probes, the last of which is the timeout.
+constexpr std::array<Duration, 4> kKeepaliveProbeTimes{5s, 7s, 9s, 11s};
 constexpr Duration kHandshakeCpuTime{600};
 constexpr int kHandshakeTraversalCount = 4;  // One round trip each for TCP and TLS 1.3.
 
@@ -70,6 +74,9 @@ void Channel::handle_host_killed(const SimulatedHost& host, bool is_power_loss) 
   const std::size_t end_index = get_end_index(host);
   for (const Connection& connection : list_connections()) {
     Direction& direction = (*connection)[end_index];
+    if (is_power_loss && std::holds_alternative<SessionId>(identity_)) {
+      schedule_keepalive_probes(connection, end_index);
+    }
     if (is_power_loss || direction.is_closed) {
       continue;
     }
@@ -223,6 +230,18 @@ void Channel::close_end(Connection connection, std::size_t end_index) {
     ends_[end_index].connection = nullptr;
   }
   schedule_handshake(kRetryInterval);
+}
+
+// A machine that has restarted answers a probe with a TCP reset.
+void Channel::schedule_keepalive_probes(const Connection& connection, std::size_t lost_index) {
+  for (const Duration delay : kKeepaliveProbeTimes) {
+    environment_.scheduler.schedule_after(delay, [this, connection, lost_index, delay] {
+      if (delay == kKeepaliveProbeTimes.back() ||
+          ends_[lost_index].host->get_state() != ProcessState::kDead) {
+        post_closed(connection, 1 - lost_index, "connection reset");
+      }
+    });
+  }
 }
 
 void Channel::schedule_delivery(const Connection& connection, std::size_t sender_index) {

@@ -66,6 +66,7 @@ class Channel {
   void post_closed(const Connection& connection, std::size_t end_index, std::string_view cause);
   void set_writable(const Connection& connection, std::size_t end_index, bool is_writable);
   void close_end(Connection connection, std::size_t end_index);
+  void schedule_keepalive_probes(const Connection& connection, std::size_t lost_index);
   void schedule_delivery(const Connection& connection, std::size_t sender_index);
   void deliver_segments(const Connection& connection, std::size_t sender_index);
   [[nodiscard]] std::vector<Connection> list_connections();

@@ -16,6 +16,10 @@ enum class DiskHealth : std::uint8_t {
   kFailing,  // Every transaction fails, and is retried.
 };
 
+constexpr auto get_enum_names(DiskHealth /*tag*/) {
+  return std::to_array<std::string_view>({"healthy", "stalled", "failing"});
+}
+
 class SimulatedDisk {
  public:
   struct Callbacks {

@@ -16,6 +16,9 @@ class SimulatedHost {
  public:
   using Input = std::function<void(Router&)>;
 
+  static constexpr std::uint64_t kApiSource = 0;
+  static constexpr std::uint64_t kDiskSource = 1;
+
   struct Callbacks {
     std::function<void(Output&)> send_frames;  // Also performs the closes.
     std::function<void()> on_reconfigured;     // The router's links or replicas may have changed.
@@ -36,7 +39,7 @@ class SimulatedHost {
 
   // Passes the result of `read`, evaluated in the router's next slice, to `handler`.
   template <typename View, typename Read>
-  void submit_query(Read read, QueryHandler<View> handler) {
+  void submit_query(const Read& read, QueryHandler<View> handler) {
     auto result = std::make_shared<QueryResult<View>>();
     const RequestId request = open_call([result, handler = std::move(handler)](const Reply& reply) {
       handler(reply ? std::move(*result) : tl::unexpected(reply.error()));
@@ -57,9 +60,6 @@ class SimulatedHost {
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
 
  private:
-  static constexpr std::uint64_t kApiSource = 0;
-  static constexpr std::uint64_t kDiskSource = 1;
-
   struct PostedInput {
     std::uint64_t source = 0;
     Input input;

@@ -126,6 +126,10 @@ void Simulator::schedule_handler(Duration delay, Scheduler::Task handler) {
   });
 }
 
+void Simulator::post_input(const std::string& router, SimulatedHost::Input input) {
+  get_host(router).post_input(SimulatedHost::kApiSource, std::move(input));
+}
+
 const RouterSettings& Simulator::get_settings(const std::string& router) const {
   return get_host(router).get_settings();
 }

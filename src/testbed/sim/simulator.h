@@ -45,6 +45,8 @@ class Simulator final : public Testbed {
 
   // Runs `handler` inside run_until, after `delay` of virtual time.
   void schedule_handler(Duration delay, Scheduler::Task handler);
+  // Runs `input` inside the router's next slice, where it sees the state between two other inputs.
+  void post_input(const std::string& router, SimulatedHost::Input input);
   void set_observer(SimulatorObserver observer) { environment_.observer = std::move(observer); }
 
   [[nodiscard]] const Topology& get_topology() const { return topology_; }

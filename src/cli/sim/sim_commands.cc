@@ -1,0 +1,62 @@
+#include "cli/sim/sim_commands.h"
+
+#include <fmt/core.h>
+
+#include "cli/common/output.h"
+#include "cli/policy/policy_options.h"
+#include "cli/sim/explore_command.h"
+#include "formats/files/files.h"
+#include "formats/placement/router_settings.h"
+#include "testbed/driver/driver.h"
+#include "testbed/sim/simulator.h"
+
+namespace pomona {
+namespace {
+
+struct RunOptions {
+  std::string workload_directory;
+  std::string report_file;
+  RouterSettings router_defaults;
+  SimulatorOptions simulator;
+};
+
+ExitStatus run_simulation(const RunOptions& options, bool is_json) {
+  const Workload workload = require_value(read_workload(options.workload_directory));
+  for (const std::string& warning : workload.warnings) {
+    print_error_line("warning: " + warning);
+  }
+  Simulator simulator(workload.topology, make_router_settings(workload.topology, options.router_defaults),
+                      options.simulator);
+  const Report report = require_value(
+      run_workload(simulator, workload, {.report_progress = print_error_line}), ExitStatus::kFailed);
+  const std::string report_json = format_report_json(report);
+  fmt::print("{}", is_json ? report_json : format_report_summary(report));
+  if (!options.report_file.empty()) {
+    require_value(write_file(options.report_file, report_json));
+  }
+  return report.violations.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
+}
+
+void add_run_command(Application& application, CLI::App& group) {
+  auto options = std::make_shared<RunOptions>();
+  CLI::App& command = application.add_command(
+      group, "run", "Run a workload in virtual time",
+      [&application, options] { return run_simulation(*options, application.get_options().is_json); });
+  command.add_option("WORKLOAD", options->workload_directory, "The workload's directory")->required();
+  command.add_option("--seed", options->simulator.seed, "Determines every random choice of the run")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_option("--report", options->report_file, "Write the report to this file, as JSON");
+  command.add_flag("!--no-delay", options->simulator.has_link_delay, "Ignore the links' propagation delay");
+  add_policy_options(command, options->router_defaults);
+}
+
+}  // namespace
+
+void add_sim_commands(Application& application) {
+  CLI::App& group = application.add_group("sim", "Run networks in virtual time");
+  add_run_command(application, group);
+  add_explore_command(application, group);
+}
+
+}  // namespace pomona

@@ -1,0 +1,3 @@
+pomona_add_module(testbed_checked_sim
+  DEPENDS testbed_sim testbed_verify
+  PRIVATE_DEPENDS api absl::strings)

@@ -1,0 +1,179 @@
+#include "testbed/checked_sim/checked_simulator.h"
+
+#include "core/model/invariant.h"
+
+namespace pomona {
+namespace {
+
+// After this time since a fault or a repair, every head-end knows the resulting topology.
+constexpr Duration kTopologyPropagationTime = std::chrono::seconds(5);
+
+}  // namespace
+
+CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<RouterSettings>& settings,
+                                   const SimulatorOptions& options, const TraceOptions& trace)
+    : simulator_(topology, settings, options),
+      trace_(simulator_, trace),
+      graph_(topology),
+      checker_(graph_, {.timers = settings.front().timers}, log_) {
+  simulator_.set_observer(
+      {.on_event = [this](const std::string& router,
+                          const RecordedEvent& entry) { handle_event(router, entry.event); },
+       .on_output = [this](const std::string& router,
+                           const Output& output) { trace_.write_frames(router, output); }});
+  trace_.write_note(fmt::format(
+      "wakeup {} us, slice {} us, sync {} us, management delay {} us, send buffer {} bytes, power loss {}",
+      options.wakeup_latency.count(), options.slice_time.count(), options.sync_latency.count(),
+      options.management_delay.count(), options.send_buffer_bytes, options.power_loss_probability));
+  trace_.write_network();
+}
+
+void CheckedSimulator::submit_command(const std::string& router, Command command, ReplyHandler handler) {
+  const std::uint64_t number = ++last_call_number_;
+  ++open_call_count_;
+  trace_.write_call(router, number, command);
+  ReplyHandler record_reply = record_call(router, number, command);
+  simulator_.submit_command(router, std::move(command),
+                            [this, router, number, record_reply = std::move(record_reply),
+                             handler = std::move(handler)](Reply reply) {
+                              --open_call_count_;
+                              trace_.write_reply(router, number, reply);
+                              record_reply(reply);
+                              if (handler) {
+                                handler(std::move(reply));
+                              }
+                            });
+}
+
+void CheckedSimulator::submit_listing(const std::string& router) {
+  simulator_.post_input(router, [this, index = graph_.find_router(router).value()](Router& core) {
+    if (auto tunnels = core.get_tunnels()) {
+      process_item(verify::TunnelsSnapshot{index, simulator_.get_time(), std::move(*tunnels)});
+    }
+  });
+}
+
+void CheckedSimulator::apply_action(const WorkloadAction& action) {
+  trace_.write_action(action);
+  if (verify::changes_topology(action)) {
+    last_fault_time_ = simulator_.get_time();
+  }
+  process_item(verify::InjectedActions{.actions = {action}});
+  simulator_.apply_action(action, [](const tl::expected<void, std::string>& result) {
+    POMONA_CHECK(result.has_value(), "{}", result.error());
+  });
+}
+
+void CheckedSimulator::run_for(Duration duration) {
+  pomona::run_for(simulator_, duration);
+  checker_.advance_time(simulator_.get_time());
+  collect_violations();
+}
+
+void CheckedSimulator::wait_for_replies() {
+  run_until_done(simulator_, [this] { return open_call_count_ == 0; });
+}
+
+void CheckedSimulator::process_item(const verify::HistoryItem& item) {
+  checker_.process_item(simulator_.get_time(), item);
+  collect_violations();
+}
+
+void CheckedSimulator::collect_violations() {
+  for (; collected_count_ < log_.get_violations().size(); ++collected_count_) {
+    const Violation& violation = log_.get_violations()[collected_count_];
+    // While links have other groups than the topology gives them, the checker cannot judge constraints. The
+    // next audit does.
+    if (!has_changed_groups_ || violation.promise != verify::kConstraints) {
+      trace_.write_note(fmt::format("VIOLATION {}: {}", violation.promise, violation.message));
+      violations_.push_back(violation);
+    }
+  }
+}
+
+void CheckedSimulator::add_violation(std::string_view promise, std::string message) {
+  log_.add_violation(promise, std::move(message), simulator_.get_time());
+  collect_violations();
+}
+
+void CheckedSimulator::handle_event(const std::string& router, const Event& event) {
+  trace_.write_event(router, event);
+  const std::vector<std::string>& losses = checker_.get_findings().unexpected_adjacency_losses;
+  const std::size_t loss_count = losses.size();
+  process_item(verify::RouterEvent{graph_.find_router(router).value(), event});
+  if (losses.size() > loss_count && !has_operator_changes_) {
+    add_violation(verify::kLiveness, "no fault explains the loss of " + losses.back());
+  }
+  // The checker's limit is the topology's, which a reconfiguration may have lowered.
+  if (const auto* ledger = std::get_if<LedgerEvent>(&event);
+      ledger != nullptr && ledger->reserved_mbps > ledger->reservable_mbps) {
+    add_violation(verify::kNoOverbooking, fmt::format("{} reserves {} of {} Mbit/s on a link", router,
+                                                      ledger->reserved_mbps, ledger->reservable_mbps));
+  }
+  if (event_listener_) {
+    event_listener_(router, event);
+  }
+}
+
+ReplyHandler CheckedSimulator::record_call(const std::string& router, std::uint64_t number,
+                                           const Command& command) {
+  if (auto call = verify::make_client_call(number, graph_.find_router(router).value(), command)) {
+    return record_tunnel_call(std::move(*call));
+  }
+  if (const auto* drain = std::get_if<SetDrain>(&command)) {
+    return record_drain(router, number, *drain);
+  }
+  if (const auto* reconfigure = std::get_if<Reconfigure>(&command)) {
+    return record_reconfiguration(reconfigure->settings);
+  }
+  return [](const Reply& /*reply*/) {};
+}
+
+ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
+  const std::uint64_t number = call.number;
+  process_item(std::move(call));
+  return [this, number, sent = simulator_.get_time()](const Reply& reply) {
+    const std::vector<std::string>& refusals = checker_.get_requests().get_needless_refusals();
+    const std::size_t refusal_count = refusals.size();
+    process_item(verify::make_client_reply(number, reply));
+    if (refusals.size() > refusal_count && !has_operator_changes_ &&
+        last_fault_time_ + kTopologyPropagationTime < sent) {
+      add_violation(verify::kSavedRequests, "a path had room throughout for " + refusals.back());
+    }
+  };
+}
+
+ReplyHandler CheckedSimulator::record_drain(const std::string& router, std::uint64_t number,
+                                            const SetDrain& command) {
+  has_operator_changes_ = true;
+  DrainCall& latest = drain_calls_[router][command.drain];
+  latest = {.number = number};
+  return [&latest, number, is_drained = command.is_drained](const Reply& reply) {
+    if (reply && latest.number == number) {
+      latest.is_drained = is_drained;
+    }
+  };
+}
+
+ReplyHandler CheckedSimulator::record_reconfiguration(const RouterSettings& settings) {
+  has_operator_changes_ = true;
+  const verify::RouterIndex router = graph_.find_router(settings.name).value();
+  for (const LinkSettings& link : settings.links) {
+    const TopologyLink& original = graph_.get_link(graph_.find_direction(router, link.name).value());
+    has_changed_groups_ =
+        has_changed_groups_ || link.srlgs != original.srlgs || link.admin_groups != original.admin_groups;
+  }
+  return [this, router](const Reply& /*reply*/) {
+    for (const LinkSettings& link : simulator_.get_settings(graph_.get_router_name(router)).links) {
+      const verify::DirectionIndex direction = graph_.find_direction(router, link.name).value();
+      if (const Mbps reserved_mbps = checker_.get_mirror().get_direction(direction).reserved_mbps;
+          reserved_mbps > link.reservable_mbps) {
+        add_violation(verify::kNoOverbooking,
+                      fmt::format("{} reserves {} Mbit/s after a reconfiguration to {} Mbit/s",
+                                  graph_.format_direction(direction), reserved_mbps, link.reservable_mbps));
+      }
+    }
+  };
+}
+
+}  // namespace pomona

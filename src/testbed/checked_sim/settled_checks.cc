@@ -1,0 +1,123 @@
+// The checks of CheckedSimulator that need a quiet network.
+#include <fmt/core.h>
+
+#include "testbed/checked_sim/checked_simulator.h"
+#include "testbed/interface/fan_out.h"
+#include "testbed/verify/audit.h"
+
+namespace pomona {
+namespace {
+
+// Longer than every periodic timer of a router, so that an oscillation shows.
+constexpr Duration kStabilityWindow = std::chrono::seconds(4);
+
+}  // namespace
+
+void CheckedSimulator::check_convergence() {
+  wait_for_replies();
+  trace_.write_note("waiting for convergence");
+  run_for(verify::kConvergenceDeadline);
+  has_changed_groups_ = false;
+  const UnixTime deadline = simulator_.get_time();
+  audit_network();
+
+  run_for(kStabilityWindow);
+  if (const UnixTime last_change = checker_.get_findings().last_state_change; last_change > deadline) {
+    add_violation(verify::kOneMap, "reservations or adjacencies still change after the convergence deadline");
+  }
+  for (const TopologyRouter& router : get_topology().routers) {
+    if (const auto status =
+            query_routers(simulator_, &RouterAccess::fetch_status, {&router.name, 1}).front()) {
+      check_status(*status);
+    }
+  }
+}
+
+void CheckedSimulator::check_release_of_all_tunnels() {
+  for (const TopologyRouter& router : get_topology().routers) {
+    const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router.name, 1}).front();
+    for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
+      submit_command(router.name, DeleteTunnel{.name = tunnel.name});
+    }
+  }
+  check_convergence();
+  for (verify::DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
+    if (const Mbps reserved_mbps = checker_.get_mirror().get_direction(direction).reserved_mbps;
+        reserved_mbps != 0) {
+      add_violation(verify::kNoLeaks, fmt::format("{} reserves {} Mbit/s after the deletion of every tunnel",
+                                                  graph_.format_direction(direction), reserved_mbps));
+    }
+  }
+}
+
+std::vector<bool> CheckedSimulator::list_running_routers() const {
+  std::vector<bool> is_running(graph_.get_router_count());
+  for (std::size_t index = 0; index < is_running.size(); ++index) {
+    is_running[index] = simulator_.get_faults().get_process_state(index) == ProcessState::kRunning;
+  }
+  return is_running;
+}
+
+void CheckedSimulator::audit_network() {
+  const verify::AuditOptions options{.is_router_expected = list_running_routers(),
+                                     .is_link_expected = checker_.get_mirror().get_usage().is_live};
+  verify::NetworkSnapshot snapshot = verify::collect_snapshot(simulator_, graph_, options.is_router_expected);
+  // A write that waits for a lost quorum keeps its reservations, but is in no list until it commits.
+  for (verify::RouterSnapshot& router : snapshot) {
+    if (router.status && !router.status->is_ready && router.status->has_pending_work) {
+      router.tunnels.reset();
+    }
+  }
+  verify::audit_snapshot(graph_, snapshot, options, log_);
+  collect_violations();
+
+  for (verify::RouterIndex router = 0; router < snapshot.size(); ++router) {
+    submit_listing(graph_.get_router_name(router));
+    for (const TunnelView& tunnel : snapshot[router].tunnels.value_or(std::vector<TunnelView>())) {
+      if (tunnel.is_up) {
+        check_trace(tunnel);
+      }
+    }
+  }
+  wait_for_replies();
+}
+
+void CheckedSimulator::check_status(const StatusView& status) {
+  if (!status.is_ready) {
+    return;  // The audit judges whether it should be.
+  }
+  if (status.has_pending_work || status.has_unadvertised_changes) {
+    add_violation(verify::kLiveness,
+                  fmt::format("{} has pending work or unadvertised changes in a quiet network", status.name));
+  }
+  const std::vector<bool> is_running = list_running_routers();
+  for (const ReplicaView& replica : status.replicas) {
+    if (is_running[graph_.find_router(replica.name).value()] && !replica.is_caught_up) {
+      add_violation(verify::kLiveness,
+                    fmt::format("replica {} of {} has not caught up", replica.name, status.name));
+    }
+  }
+  for (const auto& [drain, call] : drain_calls_[status.name]) {
+    if (call.is_drained && *call.is_drained != (std::ranges::count(status.drains, drain) > 0)) {
+      add_violation(verify::kSavedRequests, fmt::format("{} has lost the acknowledged {} of {}", status.name,
+                                                        *call.is_drained ? "drain" : "undrain", drain.name));
+    }
+  }
+}
+
+void CheckedSimulator::check_trace(const TunnelView& tunnel) {
+  submit_command(tunnel.head_end, TraceTunnel{tunnel.name}, [this, tunnel](const Reply& reply) {
+    std::vector<std::string> links;
+    if (const auto* trace = reply ? std::get_if<TraceResult>(&*reply) : nullptr;
+        trace != nullptr && trace->is_complete) {
+      std::ranges::transform(trace->hops, std::back_inserter(links), &TraceHop::out_link);
+      links.pop_back();
+    }
+    if (links != tunnel.path) {
+      add_violation(verify::kUpMeansUp, fmt::format("the label tables do not follow the path of {}/{}",
+                                                    tunnel.head_end, tunnel.name));
+    }
+  });
+}
+
+}  // namespace pomona

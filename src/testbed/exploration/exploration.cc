@@ -1,0 +1,118 @@
+#include "testbed/exploration/exploration.h"
+
+#include "formats/placement/router_settings.h"
+#include "testbed/exploration/fault_injector.h"
+#include "testbed/exploration/random_network.h"
+#include "testbed/exploration/reconfigurer.h"
+#include "testbed/exploration/request_generator.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Exploration {
+ public:
+  Exploration(CheckedSimulator& network, Random& random)
+      : network_(network),
+        random_(random),
+        loss_budget_(network.get_simulator()),
+        requests_(network, random),
+        faults_(network, loss_budget_, random),
+        reconfigurer_(network, loss_budget_, random) {}
+
+  void run() {
+    select_disturbances();
+    // Some seeds begin while the routers are still starting.
+    network_.run_for(random_.draw_chance(0.8) ? 2s : random_.draw_log_duration(100us, 1s));
+    requests_.submit_burst();
+    for (int count = random_.draw_integer(1, 3); count > 0 && network_.get_violations().empty(); --count) {
+      run_disturbances();
+      settle(/*keeps_outages=*/count > 1);
+    }
+    if (network_.get_violations().empty()) {
+      reconfigurer_.clear_drains();
+      network_.check_release_of_all_tunnels();
+    }
+  }
+
+ private:
+  // Each seed uses a random subset of the disturbances. Two kinds then meet far more often than in a mix of
+  // all kinds, and no kind masks the effects of another in every seed.
+  void select_disturbances() {
+    const std::vector<std::function<void()>> candidates{
+        [this] { faults_.cut_link(); },
+        [this] { faults_.cut_srlg(); },
+        [this] { faults_.flap_link(); },
+        [this] { faults_.partition_links(); },
+        [this] { faults_.set_load(); },
+        [this] { faults_.kill_router(); },
+        [this] { faults_.kill_many_routers(); },
+        [this] { faults_.pause_router(); },
+        [this] { faults_.snapshot_disk(); },
+        [this] { faults_.degrade_disk(); },
+        [this] { faults_.jump_clock(); },
+        [this] { faults_.partition_management_network(); },
+        [this] { faults_.reset_sessions(); },
+        [this] { reconfigurer_.change_link(); },
+        [this] { reconfigurer_.replace_replica(); },
+        [this] { reconfigurer_.toggle_drain(); },
+        [this] { requests_.submit_burst(); },
+    };
+    const double probability = random_.draw_element(std::array{0.15, 0.4, 0.8});
+    for (const auto& candidate : candidates) {
+      if (random_.draw_chance(probability)) {
+        disturbances_.push_back(candidate);
+      }
+    }
+  }
+
+  void run_disturbances() {
+    const double disturbance_probability =
+        disturbances_.empty() ? 0 : random_.draw_element(std::array{0.1, 0.3, 0.6});
+    const Duration max_gap = random_.draw_element(std::array<Duration, 3>{20ms, 500ms, 3s});
+    for (int count = random_.draw_integer(5, 80); count > 0; --count) {
+      network_.run_for(random_.draw_log_duration(10us, max_gap));
+      if (random_.draw_chance(disturbance_probability)) {
+        random_.draw_element(disturbances_)();
+      } else {
+        requests_.submit_request();
+      }
+    }
+    network_.run_for(random_.draw_log_duration(10us, max_gap));
+  }
+
+  void settle(bool keeps_outages) {
+    faults_.end_faults(keeps_outages);
+    // A reconfiguration waits for an earlier one, so the links are restored once every call has returned.
+    if (reconfigurer_.has_changed_links()) {
+      faults_.end_faults(/*keeps_outages=*/false);
+      network_.wait_for_replies();
+      reconfigurer_.restore_links();
+    }
+    network_.check_convergence();
+    loss_budget_.refresh();
+  }
+
+  CheckedSimulator& network_;
+  Random& random_;
+  LossBudget loss_budget_;
+  RequestGenerator requests_;
+  FaultInjector faults_;
+  Reconfigurer reconfigurer_;
+  std::vector<std::function<void()>> disturbances_;
+};
+
+}  // namespace
+
+std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trace) {
+  Random random(seed);
+  const Topology topology = generate_topology(random);
+  const RouterSettings defaults = generate_router_defaults(random);
+  const SimulatorOptions options = generate_simulator_options(random);
+  CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
+  Exploration(network, random).run();
+  return network.get_violations();
+}
+
+}  // namespace pomona

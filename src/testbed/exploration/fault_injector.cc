@@ -1,0 +1,213 @@
+#include "testbed/exploration/fault_injector.h"
+
+#include <fmt/format.h>
+
+#include "testbed/exploration/random_network.h"
+
+namespace pomona {
+
+using namespace std::chrono_literals;
+
+void FaultInjector::cut_link() {
+  const CutTarget target{CutTargetKind::kLink, random_.draw_element(network_.get_topology().links).name};
+  const CutMode mode = draw_cut_mode();
+  begin_cut(target, mode, draw_fault_duration());
+}
+
+void FaultInjector::cut_srlg() {
+  const TopologyLink link = random_.draw_element(network_.get_topology().links);
+  if (!link.srlgs.empty()) {
+    const CutTarget target{CutTargetKind::kSrlg, random_.draw_element(link.srlgs)};
+    const CutMode mode = draw_cut_mode();
+    begin_cut(target, mode, draw_fault_duration());
+  }
+}
+
+void FaultInjector::flap_link() {
+  const CutTarget target{CutTargetKind::kLink, random_.draw_element(network_.get_topology().links).name};
+  const Duration period = random_.draw_log_duration(2ms, 700ms);
+  for (int count = random_.draw_integer(2, 8); count > 0; --count) {
+    schedule_end(count * period,
+                 {.end = [this, target, period] { begin_cut(target, CutMode::kSignal, period / 4); }});
+  }
+}
+
+void FaultInjector::partition_links() {
+  const std::set<std::string> side = draw_side();
+  const CutMode mode = draw_cut_mode();
+  const Duration duration = draw_fault_duration();
+  for (const TopologyLink& link : network_.get_topology().links) {
+    if (side.contains(link.a) != side.contains(link.b)) {
+      begin_cut({CutTargetKind::kLink, link.name}, mode, duration);
+    }
+  }
+}
+
+void FaultInjector::set_load() {
+  const TopologyLink link = random_.draw_element(network_.get_topology().links);
+  const std::string& from = random_.draw_chance(0.5) ? link.a : link.b;
+  const Mbps load_mbps =
+      random_.draw_chance(0.3) ? 0 : random_.draw_integer<Mbps>(1, link.capacity_mbps * 11 / 10);
+  network_.apply_action(SetLoadAction{link.name, from, load_mbps});
+}
+
+void FaultInjector::kill_router() {
+  // A kill may be a power loss, which no neighbor sees.
+  if (try_begin_silent_failure()) {
+    begin_outage(draw_router());
+  }
+}
+
+void FaultInjector::kill_many_routers() {
+  if (!try_begin_silent_failure()) {
+    return;
+  }
+  const double probability = random_.draw_element(std::array{0.5, 1.0});
+  for (const TopologyRouter& router : network_.get_topology().routers) {
+    if (random_.draw_chance(probability)) {
+      begin_outage(router.name);
+    }
+  }
+}
+
+void FaultInjector::pause_router() {
+  const std::string router = draw_router();
+  if (get_process_state(router) == ProcessState::kRunning && try_begin_silent_failure()) {
+    network_.apply_action(PauseRouterAction{router});
+    schedule_end(draw_fault_duration(),
+                 {.end = [this, router] { network_.apply_action(ResumeRouterAction{router}); }});
+  }
+}
+
+void FaultInjector::snapshot_disk() {
+  const std::string router = draw_router();
+  network_.apply_action(SnapshotDiskAction{router});
+  routers_with_snapshot_.insert(router);
+}
+
+void FaultInjector::degrade_disk() {
+  const auto set_health = [this, router = draw_router()](DiskHealth health) {
+    network_.write_trace(fmt::format("disk of {} is {}", router, get_enum_name(health)));
+    network_.get_simulator().set_disk_health(router, health);
+  };
+  set_health(random_.draw_chance(0.5) ? DiskHealth::kFailing : DiskHealth::kStalled);
+  schedule_end(draw_fault_duration(), {.end = [set_health] { set_health(DiskHealth::kHealthy); }});
+}
+
+void FaultInjector::jump_clock() {
+  const std::string router = draw_router();
+  const Duration magnitude = random_.draw_log_duration(1ms, 1000h);
+  const Duration amount = random_.draw_chance(0.5) ? magnitude : -magnitude;
+  network_.write_trace(fmt::format("wall clock of {} jumps by {} us", router, amount.count()));
+  network_.get_simulator().jump_wall_clock(router, amount);
+}
+
+void FaultInjector::partition_management_network() {
+  const auto set_partition = [this](const std::set<std::string>& side) {
+    network_.write_trace(fmt::format("management network isolates [{}]", fmt::join(side, ", ")));
+    network_.get_simulator().partition_management_network(side);
+  };
+  set_partition(draw_side());
+  schedule_end(draw_fault_duration(), {.end = [set_partition] { set_partition({}); }});
+}
+
+void FaultInjector::reset_sessions() {
+  const std::string router = draw_router();
+  network_.write_trace(fmt::format("sessions of {} are reset", router));
+  network_.get_simulator().reset_sessions(router);
+}
+
+void FaultInjector::end_faults(bool keeps_outages) {
+  // Ending a fault may begin another, which this loop then reaches too.
+  std::map<std::uint64_t, Fault> kept_faults;
+  while (!faults_.empty()) {
+    Fault fault = std::move(faults_.extract(faults_.begin()).mapped());
+    if (fault.is_outage && keeps_outages) {
+      // The new number cancels the scheduled end.
+      kept_faults.emplace(++last_fault_number_, std::move(fault));
+    } else {
+      fault.end();
+    }
+  }
+  faults_ = std::move(kept_faults);
+}
+
+std::string FaultInjector::draw_router() {
+  return random_.draw_element(network_.get_topology().routers).name;
+}
+
+std::set<std::string> FaultInjector::draw_side() {
+  std::set<std::string> side{draw_router()};
+  const double probability = random_.draw_element(std::array{0.0, 0.4});
+  for (const TopologyRouter& router : network_.get_topology().routers) {
+    if (random_.draw_chance(probability)) {
+      side.insert(router.name);
+    }
+  }
+  return side;
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  // Durations near the hold time make the two ends of a link disagree about whether it failed.
+  return random_.draw_chance(0.25) ? random_.draw_duration(500ms, 1200ms)
+                                   : random_.draw_log_duration(1ms, 20s);
+}
+
+CutMode FaultInjector::draw_cut_mode() {
+  const CutMode mode = random_.draw_element(
+      std::array{CutMode::kSignal, CutMode::kSignal, CutMode::kSilent, CutMode::kOneWay});
+  return mode == CutMode::kSignal || try_begin_silent_failure() ? mode : CutMode::kSignal;
+}
+
+// P3's deadline covers two detections in a row, so its documented limit excludes a third silent failure that
+// begins before the notice of the first has arrived.
+bool FaultInjector::try_begin_silent_failure() {
+  constexpr std::size_t kMaxSilentFailureCount = 2;
+  const UnixTime now = network_.get_simulator().get_time();
+  while (!silent_failure_times_.empty() && silent_failure_times_.front() + 2s < now) {
+    silent_failure_times_.pop_front();
+  }
+  if (silent_failure_times_.size() == kMaxSilentFailureCount) {
+    return false;
+  }
+  silent_failure_times_.push_back(now);
+  return true;
+}
+
+ProcessState FaultInjector::get_process_state(const std::string& router) const {
+  const FaultState& faults = network_.get_simulator().get_faults();
+  return faults.get_process_state(faults.get_index().find_router(router).value());
+}
+
+void FaultInjector::begin_cut(const CutTarget& target, CutMode mode, Duration duration) {
+  network_.apply_action(CutAction{target, mode});
+  schedule_end(duration,
+               {.end = [this, target] { network_.apply_action(RepairAction{target}); }, .is_outage = true});
+}
+
+void FaultInjector::begin_outage(const std::string& router) {
+  if (get_process_state(router) != ProcessState::kDead) {
+    network_.apply_action(KillRouterAction{router});
+    schedule_end(draw_fault_duration(), {.end = [this, router] { start_router(router); }, .is_outage = true});
+  }
+}
+
+void FaultInjector::start_router(const std::string& router) {
+  DiskChoice disk = DiskChoice::kKept;
+  if (random_.draw_chance(0.5) && loss_budget_.try_lose_disk(router)) {
+    disk = routers_with_snapshot_.contains(router) && random_.draw_chance(0.7) ? DiskChoice::kSnapshot
+                                                                               : DiskChoice::kEmpty;
+  }
+  network_.apply_action(StartRouterAction{router, disk});
+}
+
+void FaultInjector::schedule_end(Duration duration, Fault fault) {
+  faults_.emplace(++last_fault_number_, std::move(fault));
+  network_.get_simulator().schedule_handler(duration, [this, number = last_fault_number_] {
+    if (auto node = faults_.extract(number)) {
+      node.mapped().end();
+    }
+  });
+}
+
+}  // namespace pomona

@@ -1,0 +1,63 @@
+// Random failures of links, processes, disks, clocks and the management network. Each one ends by itself
+// after a random time, from well below a round trip to well above the hold time.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "testbed/checked_sim/checked_simulator.h"
+#include "testbed/exploration/loss_budget.h"
+
+namespace pomona {
+
+class FaultInjector {
+ public:
+  FaultInjector(CheckedSimulator& network, LossBudget& loss_budget, Random& random)
+      : network_(network), loss_budget_(loss_budget), random_(random) {}
+
+  void cut_link();
+  void cut_srlg();
+  void flap_link();
+  void partition_links();
+  void set_load();
+  void kill_router();
+  void kill_many_routers();
+  void pause_router();
+  void snapshot_disk();
+  void degrade_disk();
+  void jump_clock();
+  void partition_management_network();
+  void reset_sessions();
+
+  // Ends every fault now. With `keeps_outages`, cuts and dead routers stay, until the next call without it.
+  void end_faults(bool keeps_outages);
+
+ private:
+  struct Fault {
+    std::function<void()> end;
+    bool is_outage = false;
+  };
+
+  [[nodiscard]] std::string draw_router();
+  [[nodiscard]] std::set<std::string> draw_side();
+  [[nodiscard]] Duration draw_fault_duration();
+  [[nodiscard]] CutMode draw_cut_mode();
+  [[nodiscard]] bool try_begin_silent_failure();
+  [[nodiscard]] ProcessState get_process_state(const std::string& router) const;
+
+  void begin_cut(const CutTarget& target, CutMode mode, Duration duration);
+  void begin_outage(const std::string& router);
+  void start_router(const std::string& router);
+  void schedule_end(Duration duration, Fault fault);
+
+  CheckedSimulator& network_;
+  LossBudget& loss_budget_;
+  Random& random_;
+  std::map<std::uint64_t, Fault> faults_;
+  std::uint64_t last_fault_number_ = 0;
+  std::set<std::string> routers_with_snapshot_;
+  std::deque<UnixTime> silent_failure_times_;
+};
+
+}  // namespace pomona

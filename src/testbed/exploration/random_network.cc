@@ -1,0 +1,87 @@
+#include "testbed/exploration/random_network.h"
+
+#include <fmt/core.h>
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The distributions from which all links of one topology are drawn.
+struct LinkProfile {
+  Duration max_delay;
+  std::uint32_t max_metric;  // A small value yields many equal-cost paths.
+  Mbps min_capacity_mbps;
+  double srlg_probability;
+};
+
+void add_link(Topology& topology, std::size_t a, std::size_t b, const LinkProfile& profile, Random& random) {
+  constexpr Mbps kCapacityStepMbps = 1000;
+  TopologyLink link{.a = topology.routers[a].name, .b = topology.routers[b].name};
+  link.name = fmt::format("{}_{}_{}", link.a, link.b, topology.links.size());
+  link.capacity_mbps = random.draw_integer(profile.min_capacity_mbps, kMaxRandomCapacityMbps) /
+                       kCapacityStepMbps * kCapacityStepMbps;
+  link.reservable_mbps = link.capacity_mbps * random.draw_element(std::array{80, 90, 100}) / 100;
+  link.metric = random.draw_integer(1U, profile.max_metric);
+  link.delay = random.draw_duration(0us, profile.max_delay);
+  link.srlgs = draw_subset(random, kRandomSrlgs, profile.srlg_probability);
+  link.admin_groups = draw_subset(random, kRandomAdminGroups, 0.4);
+  topology.links.push_back(std::move(link));
+}
+
+}  // namespace
+
+Topology generate_topology(Random& random) {
+  const LinkProfile profile{.max_delay = random.draw_element(std::array<Duration, 4>{0us, 500us, 5ms, 20ms}),
+                            .max_metric = random.draw_element(std::array{1U, 3U, 100U}),
+                            .min_capacity_mbps = random.draw_element(std::array<Mbps, 3>{1000, 4000, 10'000}),
+                            .srlg_probability = random.draw_element(std::array{0.05, 0.15, 0.3})};
+  const auto router_count = random.draw_integer<std::size_t>(2, random.draw_chance(0.8) ? 8 : 14);
+  const bool is_ring = random.draw_chance(0.6);
+
+  Topology topology{.name = "random"};
+  for (std::size_t index = 0; index < router_count; ++index) {
+    topology.routers.push_back({.name = fmt::format("r{}", index)});
+    if (index > 0) {
+      add_link(topology, is_ring ? index - 1 : random.draw_index(index), index, profile, random);
+    }
+  }
+  if (is_ring) {
+    add_link(topology, router_count - 1, 0, profile, random);
+  }
+  for (std::size_t count = random.draw_index(router_count * 3 / 2 + 1); count > 0; --count) {
+    const std::size_t a = random.draw_index(router_count);
+    const std::size_t b = (a + 1 + random.draw_index(router_count - 1)) % router_count;
+    add_link(topology, a, b, profile, random);
+  }
+  return topology;
+}
+
+RouterSettings generate_router_defaults(Random& random) {
+  RouterSettings defaults;
+  // Half of the seeds run the default policies, which matter most.
+  if (random.draw_chance(0.5)) {
+    defaults.flooding =
+        static_cast<FloodingPolicy>(random.draw_index(get_enum_names(FloodingPolicy{}).size()));
+    defaults.restoration = {.feedback = random.draw_chance(0.6),
+                            .detours = random.draw_chance(0.6),
+                            .plans = random.draw_chance(0.6)};
+  }
+  if (random.draw_chance(0.2)) {
+    defaults.timers.record_max_age = 15s;
+  }
+  return defaults;
+}
+
+SimulatorOptions generate_simulator_options(Random& random) {
+  return {.seed = random.draw_bits(),
+          .wakeup_latency = random.draw_log_duration(10us, 3ms),
+          .slice_time = random.draw_log_duration(5us, 1ms),
+          .sync_latency = random.draw_log_duration(100us, 50ms),
+          .management_delay = random.draw_log_duration(20us, 20ms),
+          .max_wall_clock_offset = random.draw_element(std::array<Duration, 3>{0s, 1s, 24h}),
+          .send_buffer_bytes = random.draw_chance(0.25) ? 100 : SimulatorOptions{}.send_buffer_bytes,
+          .power_loss_probability = random.draw_element(std::array{0.0, 0.5})};
+}
+
+}  // namespace pomona

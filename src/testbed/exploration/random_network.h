@@ -1,0 +1,36 @@
+// The network of one exploration seed: small, so that faults interact, and different in shape, timing and
+// policy from seed to seed.
+#pragma once
+
+#include "formats/workload/topology.h"
+#include "testbed/sim/environment.h"
+
+namespace pomona {
+
+// Every SRLG and administrative group that a random topology or a random constraint may name.
+inline constexpr auto kRandomSrlgs = std::to_array<std::string_view>({"s0", "s1", "s2", "s3", "s4"});
+inline constexpr auto kRandomAdminGroups = std::to_array<std::string_view>({"red", "green", "blue"});
+
+inline constexpr Mbps kMaxRandomCapacityMbps = 10'000;
+
+// Returns a connected topology of 2 to 14 routers: a ring or a tree, with random further links.
+Topology generate_topology(Random& random);
+
+// Returns the timers and policies that all routers of the network share.
+RouterSettings generate_router_defaults(Random& random);
+
+SimulatorOptions generate_simulator_options(Random& random);
+
+// Returns each of `names` with the given probability.
+template <typename Names>
+std::vector<std::string> draw_subset(Random& random, const Names& names, double probability) {
+  std::vector<std::string> subset;
+  for (const auto& name : names) {
+    if (random.draw_chance(probability)) {
+      subset.emplace_back(name);
+    }
+  }
+  return subset;
+}
+
+}  // namespace pomona

@@ -1,0 +1,43 @@
+#include "testbed/exploration/exploration.h"
+
+#include <gmock/gmock.h>
+
+namespace pomona {
+namespace {
+
+constexpr std::uint64_t kSeedsPerTest = 25;
+
+class ExplorationSeeds : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ExplorationSeeds, BreakNoPromise) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    for (const Violation& violation : explore_seed(seed)) {
+      ADD_FAILURE() << violation.promise << ": " << violation.message
+                    << "\nReproduce with: pomona sim explore --first-seed " << seed << " --trace";
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Exploration, ExplorationSeeds, testing::Range<std::uint64_t>(1, 201, kSeedsPerTest),
+                         testing::PrintToStringParamName());
+
+std::string record_trace(std::uint64_t seed) {
+  std::string trace;
+  explore_seed(seed, {.write_line = [&trace](std::string_view line) { trace.append(line).push_back('\n'); },
+                      .includes_frames = true});
+  return trace;
+}
+
+// The order of an absl hash container depends on its address, so a second run exposes any dependence on it.
+TEST(Exploration, SeedDeterminesEveryFrameAndEvent) {
+  std::string previous_trace;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const std::string trace = record_trace(seed);
+    EXPECT_TRUE(trace == record_trace(seed)) << "two runs of seed " << seed << " differ";
+    EXPECT_TRUE(trace != previous_trace) << "seed " << seed << " repeats the previous seed";
+    previous_trace = trace;
+  }
+}
+
+}  // namespace
+}  // namespace pomona

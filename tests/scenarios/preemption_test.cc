@@ -1,0 +1,90 @@
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+using Preemption = Scenario;
+
+TEST_F(Preemption, IsNotUsedWhileALongerPathHasRoom) {
+  start_network(make_diamond());
+  add_tunnel("a/low", {.tail_end = "d", .bandwidth_mbps = 1000});
+
+  const TunnelResult result =
+      get_tunnel_result(put_tunnel("a/high", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 0}));
+
+  EXPECT_THAT(result.tunnel.path, ElementsAre("ac", "cd"));
+  EXPECT_THAT(result.victims, IsEmpty());
+}
+
+TEST_F(Preemption, TakesTheFewestVictimsOfTheLowestPriority) {
+  start_network({{.name = "ab"}, {.name = "bc"}, {.name = "db"}});
+  add_tunnel("d/medium", {.tail_end = "c", .bandwidth_mbps = 400, .priority = 4});
+  add_tunnel("d/small1", {.tail_end = "c", .bandwidth_mbps = 150});
+  add_tunnel("d/small2", {.tail_end = "c", .bandwidth_mbps = 150});
+  add_tunnel("d/large", {.tail_end = "c", .bandwidth_mbps = 300});
+
+  const TunnelResult result =
+      get_tunnel_result(put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 300, .priority = 0}));
+
+  EXPECT_THAT(result.victims, ElementsAre(TunnelName{"d", "large"}));
+  for (const char* tunnel : {"d/medium", "d/small1", "d/small2"}) {
+    EXPECT_EQ(get_down_count(tunnel), 0) << tunnel;
+  }
+}
+
+TEST_F(Preemption, VictimStaysSavedAndItsHistoryNamesThePreemptor) {
+  start_network({{.name = "ab"}, {.name = "bc"}, {.name = "db"}});
+  add_tunnel("d/low", {.tail_end = "c", .bandwidth_mbps = 1000});
+  add_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 1000, .priority = 0});
+  wait_for_convergence();
+
+  const TunnelView victim = get_tunnel("d/low");
+  EXPECT_FALSE(victim.is_up);
+  EXPECT_THAT(victim.history, testing::Contains(testing::AllOf(
+                                  testing::Field(&HistoryEntry::cause, ChangeCause::kPreemption),
+                                  testing::Field(&HistoryEntry::message, testing::HasSubstr("a/high")))));
+
+  ASSERT_EQ(get_outcome(delete_tunnel("a/high")), "ok");
+  run_for(2s);
+  EXPECT_TRUE(get_tunnel("d/low").is_up);
+}
+
+TEST_F(Preemption, NeverTakesAnEqualPriority) {
+  start_network({{.name = "ab"}});
+  add_tunnel("a/first", {.tail_end = "b", .bandwidth_mbps = 1000, .priority = 3});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/second", {.tail_end = "b", .bandwidth_mbps = 1, .priority = 3})),
+            "refused: insufficient_bandwidth");
+}
+
+TEST_F(Preemption, RequestThatFailsDownstreamHarmsNoVictim) {
+  start_network({{.name = "ab"}, {.name = "bc"}, {.name = "cd", .delay = 10us}});
+  add_tunnel("b/low", {.tail_end = "c", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+
+  // The rival fills the last link after the head-end has chosen its path.
+  const PendingReply reply = submit_put("a/high", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 1});
+  add_tunnel("c/rival", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 0});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: insufficient_bandwidth");
+  EXPECT_EQ(get_down_count("b/low"), 0);
+}
+
+TEST_F(Preemption, RestoresAHigherPriorityAtTheCostOfALowerOne) {
+  start_network(make_diamond());
+  add_tunnel("a/high", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 0});
+  add_tunnel("c/low", {.tail_end = "d", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+
+  cut_link("bd");
+  run_for(500ms);
+
+  EXPECT_THAT(get_path("a/high"), ElementsAre("ac", "cd"));
+  EXPECT_FALSE(get_tunnel("c/low").is_up);
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,116 @@
+// What a client sees: verdicts and their timing, revisions, traces, and requests that outlive disks.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+
+class Requests : public Scenario {
+ protected:
+  void SetUp() override { start_network(make_diamond()); }
+
+  const TunnelSpec spec{.tail_end = "d", .bandwidth_mbps = 600};
+};
+
+TEST_F(Requests, RepeatOfASavedRequestChangesNothing) {
+  const TunnelResult first = get_tunnel_result(put_tunnel("a/t", spec));
+  const TunnelResult repeat = get_tunnel_result(put_tunnel("a/t", spec));
+
+  EXPECT_TRUE(first.is_created);
+  EXPECT_FALSE(repeat.is_created);
+  EXPECT_EQ(repeat.tunnel.revision, first.tunnel.revision);
+}
+
+TEST_F(Requests, EveryWriteHonorsTheExpectedRevision) {
+  const std::uint64_t old_revision = get_tunnel_result(put_tunnel("a/t", spec)).tunnel.revision;
+  const TunnelPatch patch{.bandwidth_mbps = 700};
+  const std::uint64_t revision =
+      get_tunnel_result(run_command("a", PatchTunnel{"t", patch, old_revision})).tunnel.revision;
+
+  EXPECT_EQ(get_outcome(run_command("a", PutTunnel{"t", spec, old_revision})), "revision_mismatch");
+  EXPECT_EQ(get_outcome(run_command("a", PatchTunnel{"t", patch, old_revision})), "revision_mismatch");
+  EXPECT_EQ(get_outcome(run_command("a", DeleteTunnel{"t", old_revision})), "revision_mismatch");
+  EXPECT_EQ(get_outcome(run_command("a", DeleteTunnel{"t", revision})), "ok");
+}
+
+TEST_F(Requests, RequestThatNoEmptyPathCouldHoldIsRefusedAtOnce) {
+  const UnixTime start = get_simulator().get_time();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1001})),
+            "refused: exceeds_capacity");
+  EXPECT_LT(get_simulator().get_time() - start, 1ms);
+}
+
+TEST_F(Requests, RequestWithoutRoomIsRefusedAfterTwoPacingIntervalsWithItsBlockingLinks) {
+  add_tunnel("b/first", spec);
+  add_tunnel("c/second", spec);
+  const UnixTime start = get_simulator().get_time();
+
+  const Reply reply = put_tunnel("a/t", spec);
+
+  ASSERT_EQ(get_outcome(reply), "refused: insufficient_bandwidth");
+  EXPECT_THAT(get_simulator().get_time() - start, testing::AllOf(testing::Ge(2s), testing::Lt(2500ms)));
+  EXPECT_THAT(reply.error().reason->blocking_links,
+              testing::Contains(
+                  BlockingLink{.link = "bd", .from = "b", .requested_mbps = 600, .available_mbps = 400}));
+  EXPECT_EQ(find_tunnel("a/t").error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(Requests, DecreaseKeepsThePath) {
+  add_tunnel("b/other", spec);
+  add_tunnel("a/t", spec);
+  ASSERT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
+
+  EXPECT_THAT(get_tunnel_result(resize_tunnel("a/t", 100)).tunnel.path, ElementsAre("ac", "cd"));
+}
+
+TEST_F(Requests, TraceFollowsTheLabelTablesToTheTailEnd) {
+  add_tunnel("a/t", spec);
+
+  const auto trace = std::get<TraceResult>(run_command("a", TraceTunnel{"t"}).value());
+
+  EXPECT_TRUE(trace.is_complete);
+  ASSERT_THAT(trace.hops, ElementsAre(Field(&TraceHop::router, "a"), Field(&TraceHop::router, "b"),
+                                      Field(&TraceHop::router, "d")));
+  EXPECT_EQ(trace.hops[0].out_label, trace.hops[1].in_label);
+  EXPECT_EQ(trace.hops[1].out_label, trace.hops[2].in_label);
+}
+
+TEST_F(Requests, SurviveTheLossOfTheHeadEndsDiskAndAReplicasDisk) {
+  add_tunnel("a/t", spec);
+
+  restart_router("a", DiskChoice::kEmpty);
+  restart_router("b", DiskChoice::kEmpty);
+  wait_for_convergence();
+
+  EXPECT_EQ(get_tunnel("a/t").spec, spec);
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+}
+
+TEST_F(Requests, HeadEndWithoutItsReplicasSignalsItsDiskButAnswersNotReady) {
+  add_tunnel("a/t", spec);
+  get_simulator().partition_management_network({"a"});
+
+  restart_router("a");
+  run_for(4s);
+
+  EXPECT_EQ(get_outcome(delete_tunnel("a/t")), "not_ready");
+  EXPECT_EQ(get_link("ab").reserved_mbps, 600);
+  get_simulator().partition_management_network({});
+}
+
+TEST_F(Requests, FailingDiskGivesAnErrorAndNoAcknowledgment) {
+  get_simulator().set_disk_health("a", DiskHealth::kFailing);
+
+  EXPECT_THAT(get_outcome(put_tunnel("a/first", spec)), testing::AnyOf("storage_failure", "timeout"));
+  EXPECT_EQ(get_outcome(put_tunnel("a/second", spec)), "storage_failure");
+
+  get_simulator().set_disk_health("a", DiskHealth::kHealthy);
+  run_for(1s);
+  EXPECT_EQ(get_outcome(put_tunnel("a/first", spec)), "ok");
+}
+
+}  // namespace
+}  // namespace pomona

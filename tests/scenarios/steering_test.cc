@@ -1,0 +1,168 @@
+// The moves that take no tunnel down: drains, capacity changes, congestion relief and reoptimization.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+
+class Steering : public Scenario {
+ protected:
+  void SetUp() override {
+    std::vector<ScenarioLink> links = make_diamond();
+    std::ranges::find(links, "bd", &ScenarioLink::name)->srlgs = {"conduit"};
+    start_network(links);
+    add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 400, .priority = 3});
+  }
+
+  Reply set_capacity(const std::string& link, Mbps capacity_mbps) {
+    return reconfigure_link(link, [capacity_mbps](LinkSettings& settings) {
+      settings.capacity_mbps = capacity_mbps;
+      settings.reservable_mbps = capacity_mbps;
+    });
+  }
+
+  const Path short_path{"ab", "bd"};
+  const Path long_path{"ac", "cd"};
+};
+
+class Draining : public Steering, public testing::WithParamInterface<Drain> {};
+
+TEST_P(Draining, MovesTheTunnelAwayAndBackWithoutTakingItDown) {
+  set_drain(GetParam(), true);
+  run_for(1s);
+  EXPECT_EQ(get_path("a/t"), long_path);
+  EXPECT_EQ(get_events("a/t").back().cause, ChangeCause::kDrain);
+
+  set_drain(GetParam(), false);
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/t"), short_path);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steering, Draining,
+                         testing::Values(Drain{DrainKind::kLink, "bd"}, Drain{DrainKind::kRouter, "b"},
+                                         Drain{DrainKind::kSrlg, "conduit"}),
+                         [](const auto& instance) {
+                           return std::string(get_enum_name(instance.param.kind));
+                         });
+
+TEST_F(Steering, OverlappingDrainsClearIndependently) {
+  set_drain({DrainKind::kLink, "bd"}, true);
+  set_drain({DrainKind::kSrlg, "conduit"}, true);
+
+  set_drain({DrainKind::kLink, "bd"}, false);
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/t"), long_path);
+
+  set_drain({DrainKind::kSrlg, "conduit"}, false);
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/t"), short_path);
+}
+
+TEST_F(Steering, DrainSurvivesARestartOnEmptyDisks) {
+  set_drain({DrainKind::kLink, "bd"}, true);
+
+  restart_router("b", DiskChoice::kEmpty);
+  restart_router("d", DiskChoice::kEmpty);
+  wait_for_convergence();
+
+  EXPECT_TRUE(get_link("bd").is_drained);
+  EXPECT_EQ(get_path("a/t"), long_path);
+}
+
+TEST_F(Steering, DrainedLinkIsALastResortForRestoration) {
+  set_drain({DrainKind::kLink, "bd"}, true);
+  wait_for_convergence();
+
+  cut_link("cd");
+  run_for(500ms);
+  EXPECT_EQ(get_path("a/t"), short_path);
+
+  repair_link("cd");
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/t"), long_path);
+}
+
+TEST_F(Steering, TunnelWithoutAnAlternativeStaysUpOnADrainedLink) {
+  cut_link("cd");
+
+  set_drain({DrainKind::kLink, "bd"}, true);
+  wait_for_convergence();
+
+  EXPECT_EQ(get_path("a/t"), short_path);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+TEST_F(Steering, LoweringACapacityFirstMovesTunnelsAway) {
+  EXPECT_EQ(get_outcome(set_capacity("bd", 300)), "ok");
+
+  EXPECT_EQ(get_link("bd").reservable_mbps, 300);
+  EXPECT_EQ(get_path("a/t"), long_path);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+  EXPECT_EQ(get_outcome(set_capacity("bd", 1000)), "ok");
+}
+
+TEST_F(Steering, LoweringACapacityIsRefusedWithTheTunnelsThatCannotMove) {
+  cut_link("cd");
+
+  const Reply reply = set_capacity("bd", 300);
+
+  ASSERT_FALSE(reply.has_value());
+  EXPECT_EQ(reply.error().code, ErrorCode::kRefused);
+  EXPECT_THAT(reply.error().blocking_tunnels, ElementsAre(TunnelName{"a", "t"}));
+  EXPECT_EQ(get_link("bd").reservable_mbps, 1000);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+TEST_F(Steering, NewTunnelAvoidsALinkThatItWouldCongest) {
+  set_load("bd", 500);
+  run_for(2s);
+
+  add_tunnel("a/new", {.tail_end = "d", .bandwidth_mbps = 200});
+
+  EXPECT_EQ(get_path("a/new"), long_path);
+  EXPECT_EQ(get_path("a/t"), short_path);
+}
+
+TEST_F(Steering, CongestionMovesJustEnoughOfTheLowestPriorityAndTheyReturn) {
+  add_tunnel("a/low", {.tail_end = "d", .bandwidth_mbps = 400});
+
+  set_load("bd", 500);
+  run_for(1s);
+  EXPECT_EQ(get_path("a/low"), long_path);
+  EXPECT_EQ(get_events("a/low").back().cause, ChangeCause::kCongestion);
+  EXPECT_FALSE(get_link("bd").is_congested);
+
+  set_load("bd", 0);
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/low"), short_path);
+  EXPECT_EQ(get_down_count("a/low"), 0);
+  EXPECT_EQ(get_events("a/t").size(), 1);
+}
+
+TEST_F(Steering, NextTunnelMovesIfTheLowestPriorityCannot) {
+  add_tunnel("a/pinned", {.tail_end = "d", .bandwidth_mbps = 400, .constraints = {.explicit_hops = {{"b"}}}});
+
+  set_load("bd", 500);
+  run_for(1s);
+
+  EXPECT_EQ(get_path("a/pinned"), short_path);
+  EXPECT_EQ(get_path("a/t"), long_path);
+}
+
+TEST_F(Steering, TunnelMovesBackAfterARepair) {
+  cut_link("bd");
+  run_for(100ms);
+  ASSERT_EQ(get_path("a/t"), long_path);
+  const std::size_t down_count = get_down_count("a/t");
+
+  repair_link("bd");
+  wait_for_convergence();
+
+  EXPECT_EQ(get_path("a/t"), short_path);
+  EXPECT_EQ(get_down_count("a/t"), down_count);
+}
+
+}  // namespace
+}  // namespace pomona
