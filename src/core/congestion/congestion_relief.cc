@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/congestion/load_feed.h"
+#include "core/model/congestion_threshold.h"
 
 namespace pomona {
 namespace {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "core/model/congestion_threshold.h"
 #include "core/model/field_checks.h"
 
 namespace pomona {

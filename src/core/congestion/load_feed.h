@@ -10,12 +10,6 @@
 
 namespace pomona {
 
-// Returns whether two loads are as close as two samples of one level with up to 8% noise.
-constexpr bool is_within_noise(Mbps first_mbps, Mbps second_mbps) {
-  constexpr Mbps kLowToHighPercent = 85;
-  return std::min(first_mbps, second_mbps) * 100 >= std::max(first_mbps, second_mbps) * kLowToHighPercent;
-}
-
 class LoadFeed {
  public:
   LoadFeed(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}

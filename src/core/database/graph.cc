@@ -110,10 +110,12 @@ void Graph::set_bandwidth(EdgeIndex edge, const LinkBandwidth& bandwidth) {
     changes_.has_bandwidth_increase |= unreserved_mbps > details.unreserved_mbps[priority];
     details.unreserved_mbps[priority] = unreserved_mbps;
   }
-  if (bandwidth.load_mbps < details.load_mbps) {
+  details.load_mbps = narrow_mbps(bandwidth.load_mbps);
+  details.peak_load_mbps = std::max(details.peak_load_mbps, details.load_mbps);
+  if (!is_within_noise(details.load_mbps, details.peak_load_mbps)) {
+    details.peak_load_mbps = details.load_mbps;
     changes_.relieved_edges.push_back(edge);
   }
-  details.load_mbps = narrow_mbps(bandwidth.load_mbps);
   edges_[edge].free_mbps = details.unreserved_mbps[kLowestPriority];
   edges_[edge].congestion_offset_mbps = compute_congestion_offset(details);
 }

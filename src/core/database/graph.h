@@ -47,6 +47,7 @@ struct EdgeDetails {
   std::int32_t capacity_mbps = 0;
   std::int32_t reservable_mbps = 0;
   std::int32_t load_mbps = 0;
+  std::int32_t peak_load_mbps = 0;  // Since the edge was last reported as relieved.
   std::array<std::int32_t, kPriorityCount> unreserved_mbps{};
   bool is_drained_by_owner = false;
 };
@@ -80,7 +81,7 @@ struct LinkBandwidth {
 struct GraphChanges {
   std::vector<EdgeIndex> lost_edges;      // Stopped being usable, or changed their adjacency ID.
   std::vector<EdgeIndex> gained_edges;    // Became usable.
-  std::vector<EdgeIndex> relieved_edges;  // Their load fell.
+  std::vector<EdgeIndex> relieved_edges;  // Their load fell by more than noise.
   bool has_bandwidth_increase = false;
   bool has_set_drain = false;
   bool has_cleared_drain = false;

@@ -31,16 +31,12 @@ void Router::Modules::execute(RequestId request, Command command) {
           [&](TraceTunnel& trace) { head_end.trace_tunnel(request, trace.name); },
           [&](ReoptimizeTunnels&) {
             head_end.reoptimize_tunnels();
+            congestion.handle_external_trigger();
             context.send_reply(request, Done{});
           },
-          [&](SetLoads& loads) {
-            for (const LinkLoad& load : loads.loads) {
-              ledger.set_load(make_link_id(load.link), load.load_mbps, load.load_mbps);
-            }
-            context.send_reply(request, Done{});
-          },
+          [&](SetLoads& loads) { context.send_reply(request, congestion.set_loads(loads)); },
           [&](SetDrain& drain) { drains.submit(request, drain); },
-          [&](Reconfigure& change) { reconfigure(request, std::move(change.settings)); },
+          [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
           [&](RecoverRequestLog&) {
             log.recover_accepting_data_loss();
             propagate_log_changes();
@@ -50,13 +46,29 @@ void Router::Modules::execute(RequestId request, Command command) {
       command);
 }
 
-void Router::Modules::reconfigure(RequestId request, RouterSettings new_settings) {
+void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings new_settings) {
+  if (pending_reconfiguration) {
+    context.send_reply(request,
+                       make_error(ErrorCode::kNotReady, "an earlier reload is still moving tunnels"));
+    return;
+  }
   if (auto error = log.find_reconfigure_error(new_settings.replicas)) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
+  congestion.begin_capacity_change(settings.links, new_settings.links);
+  pending_reconfiguration.emplace(request, std::move(new_settings));
+}
+
+void Router::Modules::finish_reconfiguration(CapacityChangeResult result) {
+  auto [request, new_settings] = *std::exchange(pending_reconfiguration, std::nullopt);
+  if (!result) {
+    context.send_reply(request, tl::unexpected(std::move(result.error())));
+    return;
+  }
   settings = std::move(new_settings);
   ledger.configure(settings.links);
+  congestion.handle_external_trigger();
   link_state.reconfigure(settings);
   log.reconfigure(settings.replicas);
   apply_drains();

@@ -36,6 +36,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       drains(context, settings, log),
       planning(context, settings, network, signaling.get_hops()),
       head_end(context, settings, network, signaling, log, planning.get_hints(), boot_id),
+      congestion(context, ledger),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
   apply_drains();
   propagate_log_changes();
@@ -47,6 +48,10 @@ void Router::Modules::propagate_changes() {
   network.handle_graph_changes(changes);
   head_end.handle_graph_changes(changes);
   planning.handle_graph_changes(changes);
+  if (!changes.gained_edges.empty() || !changes.relieved_edges.empty() || changes.has_cleared_drain ||
+      changes.has_attribute_change) {
+    congestion.handle_external_trigger();
+  }
   head_end.handle_messages();
 }
 
@@ -63,7 +68,14 @@ void Router::Modules::propagate_adjacency_changes() {
 }
 
 void Router::Modules::propagate_ledger_changes() {
-  if (!ledger.take_changed_links().empty()) {
+  for (const MoveDecline& decline : signaling.take_move_declines()) {
+    congestion.handle_move_declined(decline.link, decline.tunnel);
+  }
+  const std::vector<LinkId> changed_links = ledger.take_changed_links();
+  for (const LinkId link : changed_links) {
+    congestion.handle_link_changed(link);
+  }
+  if (!changed_links.empty()) {
     link_state.handle_bandwidth_changed();
     head_end.handle_own_bandwidth_changed();
     planning.handle_reservations_changed();
@@ -88,6 +100,18 @@ void Router::Modules::apply_drains() {
   link_state.set_drain_state(drains.is_router_drained(), drains.get_drained_links());
 }
 
+void Router::Modules::run_congestion_control() {
+  propagate_ledger_changes();
+  for (const LinkMoveRequest& request : congestion.run_timers()) {
+    signaling.request_move(request.link, request.tunnel,
+                           request.is_optional ? MoveCause::kCongestion : MoveCause::kCapacityChange);
+  }
+  if (auto result = congestion.take_capacity_result()) {
+    finish_reconfiguration(std::move(*result));
+  }
+  head_end.handle_messages();
+}
+
 void Router::Modules::run_deferred_work() {
   if (disk_fallback_time <= context.now.monotonic) {
     disk_fallback_time = kNever;
@@ -99,6 +123,7 @@ void Router::Modules::run_deferred_work() {
 
   head_end.run();
   head_end.handle_messages();
+  run_congestion_control();
   network.prepare_if_due();
   planning.run();
 
@@ -113,7 +138,7 @@ TimePoint Router::Modules::get_next_deadline() const {
   TimePoint deadline =
       std::min({link_state.get_next_deadline(), network.get_next_deadline(), log.get_next_deadline(),
                 drains.get_next_deadline(), planning.get_next_deadline(), head_end.get_next_deadline(),
-                disk_fallback_time});
+                congestion.get_next_deadline(), disk_fallback_time});
   for (const LinkLedger& link : ledger.get_links()) {
     deadline = std::min(deadline, get_payload_time(link.get_id()));
   }

@@ -1,6 +1,7 @@
 // The modules of one router, and the order in which changes pass between them. Private to this module.
 #pragma once
 
+#include "core/congestion/congestion_control.h"
 #include "core/drains/drain_table.h"
 #include "core/link_state/link_state.h"
 #include "core/restoration/srlg_planning.h"
@@ -20,6 +21,7 @@ struct Router::Modules {
   // Call after each input of the request log.
   void propagate_log_changes();
   void apply_drains();
+  void run_congestion_control();
   void run_deferred_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
@@ -31,7 +33,8 @@ struct Router::Modules {
 
   // In router_commands.cc.
   void execute(RequestId request, Command command);
-  void reconfigure(RequestId request, RouterSettings new_settings);
+  void begin_reconfiguration(RequestId request, RouterSettings new_settings);
+  void finish_reconfiguration(CapacityChangeResult result);
   [[nodiscard]] std::optional<CommandError> find_not_ready_error() const;
 
   RouterSettings settings;
@@ -46,7 +49,10 @@ struct Router::Modules {
   DrainTable drains;
   SrlgPlanning planning;
   HeadEnd head_end;
+  CongestionControl congestion;
 
+  // The settings that wait until the reservations fit them.
+  std::optional<std::pair<RequestId, RouterSettings>> pending_reconfiguration;
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the own disk's tunnels, if catch-up has not finished.
 };

@@ -141,6 +141,7 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
   }
   if (is_optional(setup)) {
     fields.level = AdmissionLevel::kUncongested;
+    fields.leaves_congested_links = setup.cause == ChangeCause::kCongestion;
   }
   if (setup.cause == ChangeCause::kReoptimization) {
     const std::uint64_t metric = network_.measure(active.edges).metric;

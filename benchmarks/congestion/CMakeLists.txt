@@ -1,0 +1,3 @@
+add_executable(hot_spot_benchmark hot_spot_benchmark.cc)
+set_target_properties(hot_spot_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmark-bin)
+target_link_libraries(hot_spot_benchmark PRIVATE load_patterns placement testbed_driver testbed_sim CLI11::CLI11)
