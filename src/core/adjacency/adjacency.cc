@@ -54,10 +54,17 @@ tl::expected<void, std::string> Adjacency::handle_frame(const wire::Frame& frame
   if (auto result = connection.lease.handle_message(frame.lease(), now, timers_); !result) {
     return result;
   }
-  if (frame.lease().is_ready() && frame.lease().echo_timestamp_us() == 0) {
+  if (frame.lease().adjacency_id() == 0) {
+    return {};  // The peer is not ready.
+  }
+  if (frame.lease().echo_timestamp_us() == 0) {
     return tl::unexpected<std::string>("the peer is ready, but echoes no timestamp");
   }
-  if (!connection.is_up && frame.lease().is_ready() && is_ready(now)) {
+  if (frame.lease().adjacency_id() != compute_id()) {
+    return tl::unexpected(
+        fmt::format("adjacency_id is {:x}; expected {:x}", frame.lease().adjacency_id(), compute_id()));
+  }
+  if (!connection.is_up && is_ready(now)) {
     connection.is_up = true;
     // A peer that was damped longer than this end comes up on this reply.
     connection.is_handshake_reply_due = true;
@@ -98,14 +105,14 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
   }
   connection.lease.fill_message(*frame.mutable_lease(), now);
   connection.has_sent_ready = is_ready(now);
-  frame.mutable_lease()->set_is_ready(connection.has_sent_ready);
+  frame.mutable_lease()->set_adjacency_id(connection.has_sent_ready ? compute_id() : 0);
   connection.is_handshake_reply_due = false;
   connection.is_keepalive_due = false;
   return is_keepalive;
 }
 
 std::uint64_t Adjacency::get_id() const {
-  return is_up() ? (connection_->nonce + *connection_->peer_nonce) | 1U : 0;
+  return is_up() ? compute_id() : 0;
 }
 
 TimePoint Adjacency::get_next_deadline() const {
@@ -127,6 +134,11 @@ tl::expected<void, std::string> Adjacency::check_hello(const wire::Hello& hello)
                     get_printable_name(hello.link()), neighbor_, router_, link_name_));
   }
   return {};
+}
+
+// Never 0, and the same at both ends.
+std::uint64_t Adjacency::compute_id() const {
+  return (connection_->nonce + *connection_->peer_nonce) | 1U;
 }
 
 bool Adjacency::is_ready(TimePoint now) const {

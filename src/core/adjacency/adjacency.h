@@ -1,8 +1,8 @@
 // The state machine of one link: hello, lease and readiness.
 //
-// An end reports `is_ready` once it has accepted the hello and its damping has ended, and it comes up when it
-// is ready and receives a frame of a ready peer. So an end that is up has a ready peer, which comes up on its
-// next frame at the latest: no payload reaches a connected end that is not up.
+// An end reports that it is ready once it has accepted the hello and its damping has ended, and it comes up
+// when it is ready and receives a frame of a ready peer. So an end that is up has a ready peer, which comes
+// up on its next frame at the latest: no payload reaches a connected end that is not up.
 #pragma once
 
 #include <optional>
@@ -61,6 +61,7 @@ class Adjacency {
   };
 
   [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
+  [[nodiscard]] std::uint64_t compute_id() const;
   [[nodiscard]] bool is_ready(TimePoint now) const;
   [[nodiscard]] bool has_handshake_message(TimePoint now) const;
 

@@ -110,8 +110,14 @@ TEST_F(AdjacencyTest, RefusesEchoOfUnsentTimestamp) {
               HasSubstr("echo_timestamp_us"));
 }
 
+TEST_F(AdjacencyTest, RefusesDifferentAdjacencyId) {
+  exchange_frames();
+  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.mutable_lease()->set_adjacency_id(7); }),
+              HasSubstr("adjacency_id is 7; expected 1f"));
+}
+
 TEST_F(AdjacencyTest, RefusesReadinessWithoutEcho) {
-  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.mutable_lease()->set_is_ready(true); }),
+  EXPECT_THAT(get_error([](wire::Frame& frame) { frame.mutable_lease()->set_adjacency_id(31); }),
               HasSubstr("echoes no timestamp"));
 }
 
