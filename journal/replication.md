@@ -53,7 +53,11 @@ Each rule was removed in turn. The seed is the first of 20,000 at which `fault_e
 
 Random schedules reach the last five rarely or never, which is why each has a scripted test. The first schedule, one
 frame or sync per step, committed only 4 entries per seed; adding whole round trips as a step raised that to 11.
-The unchanged code passed 200,000 seeds of 5,000 steps (`POMONA_LOG_SEED_COUNT=200000`).
+
+A long run found one fault, at seed 175,714. The status showed a new replica as caught up before the owner's own disk
+had the new set. After a second replacement and a lost disk, the owner then saw two replicas missing from its stored
+set and waited for an operator. Nothing was lost. The status now waits for that write, and the code passes 200,000
+seeds of 5,000 steps (`POMONA_LOG_SEED_COUNT=200000`).
 
 ## SQLite
 

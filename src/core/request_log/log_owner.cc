@@ -171,9 +171,11 @@ void LogOwner::fill_status(StatusView& status) const {
   for (const ReplicaSession& session : sessions_) {
     const LogPosition position =
         session.find_status() != nullptr ? session.find_status()->position : LogPosition();
+    // Operators take this as the end of a replacement, which includes the write of the own copy.
+    const bool is_caught_up = catch_up_.is_established() && session.find_synced_index(catch_up_.get_epoch());
     status.replicas.push_back({.name = session.get_name(),
                                .is_connected = session.is_connected(),
-                               .is_caught_up = session.find_synced_index(catch_up_.get_epoch()).has_value(),
+                               .is_caught_up = is_caught_up,
                                .epoch = position.epoch,
                                .index = position.index});
   }

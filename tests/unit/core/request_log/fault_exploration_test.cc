@@ -1,5 +1,5 @@
 // Seeded random schedules of frames, syncs and faults, checked against a model of the committed state.
-// POMONA_LOG_SEED_COUNT sets the number of seeds.
+// POMONA_LOG_FIRST_SEED and POMONA_LOG_SEED_COUNT select the seeds.
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
@@ -250,12 +250,16 @@ class FaultExploration {
   std::deque<LogUpdate> uncommitted_updates_;
 };
 
+std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
 TEST(RequestLogExplorationTest, NoCommittedEntryIsEverUndone) {
-  const char* seed_count_text = std::getenv("POMONA_LOG_SEED_COUNT");
-  const std::uint64_t seed_count =
-      seed_count_text == nullptr ? kDefaultSeedCount : std::stoull(seed_count_text);
+  const std::uint64_t first_seed = read_environment_number("POMONA_LOG_FIRST_SEED", 0);
+  const std::uint64_t seed_count = read_environment_number("POMONA_LOG_SEED_COUNT", kDefaultSeedCount);
   std::uint64_t commit_count = 0;
-  for (std::uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     FaultExploration exploration(seed);
     exploration.run_steps();
@@ -265,7 +269,9 @@ TEST(RequestLogExplorationTest, NoCommittedEntryIsEverUndone) {
     }
   }
   // Schedules that rarely commit would check nothing.
-  EXPECT_GE(commit_count, 5 * seed_count);
+  if (seed_count >= kDefaultSeedCount) {
+    EXPECT_GE(commit_count, 5 * seed_count);
+  }
   RecordProperty("commit_count", std::to_string(commit_count));
 }
 

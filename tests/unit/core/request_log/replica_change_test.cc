@@ -16,6 +16,22 @@ TEST_F(RequestLogTest, ReplacementReceivesTheState) {
   expect_committed_keys({"t1", "t2"});
 }
 
+TEST_F(RequestLogTest, ReplacementIsCaughtUpOnlyOnceTheOwnDiskHasTheNewSet) {
+  ASSERT_FALSE(reconfigure_owner({"a", "b", "d"}));
+  get_node(kOwner).is_disk_stalled = true;
+  run_until_idle();
+  get_node(kOwner).is_disk_stalled = false;
+  ASSERT_TRUE(sync_oldest_write(kOwner));  // The promise.
+  get_node(kOwner).is_disk_stalled = true;
+  run_until_idle();
+  EXPECT_EQ(load_stored_copy("d").header.replicas, get_replicas());
+  EXPECT_FALSE(get_owner_status().replicas[2].is_caught_up);
+
+  get_node(kOwner).is_disk_stalled = false;
+  run_until_idle();
+  EXPECT_TRUE(get_owner_status().replicas[2].is_caught_up);
+}
+
 TEST_F(RequestLogTest, NewReplicaSetWaitsForEveryMember) {
   get_node("b").is_paused = true;
   EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
