@@ -87,10 +87,14 @@ void Transport::queue_frame(const StreamId& stream, std::string_view frame, bool
 }
 
 void Transport::flush_frames() {
+  if (unflushed_connections_.empty()) {
+    return;
+  }
   const TimePoint now = read_monotonic_clock();
   for (Connection* connection : unflushed_connections_) {
     if (connection->is_active()) {
       connection->flush_frames(now);
+      schedule_connection(*connection);
     }
   }
   unflushed_connections_.clear();
@@ -103,14 +107,30 @@ void Transport::close_stream(const StreamId& stream) {
   }
 }
 
-void Transport::run_timers(TimePoint now) {
-  flush_frames();
-  for (const auto& connection : connections_) {
+void Transport::schedule_connection(Connection& connection) {
+  if (std::ranges::find(scheduled_connections_, &connection) == scheduled_connections_.end()) {
+    scheduled_connections_.push_back(&connection);
+  }
+}
+
+void Transport::run_connection_timers(TimePoint now) {
+  // A failure schedules its own connection, which is already listed, so the list does not change.
+  for (Connection* connection : scheduled_connections_) {
     connection->run_timers(now);
   }
-  std::erase_if(connections_, [](const auto& connection) {
+  const auto is_finished = [](const auto& connection) {
     return connection->get_phase() == Connection::Phase::kFinished;
-  });
+  };
+  const bool has_finished = std::erase_if(scheduled_connections_, is_finished) > 0;
+  std::erase_if(scheduled_connections_, std::not_fn(&Connection::has_timers));
+  if (has_finished) {
+    std::erase_if(connections_, is_finished);
+  }
+}
+
+void Transport::run_timers(TimePoint now) {
+  flush_frames();
+  run_connection_timers(now);
   if (now >= next_dial_time_) {
     run_dialers(now);
   }
@@ -123,7 +143,7 @@ void Transport::run_timers(TimePoint now) {
 TimePoint Transport::get_next_deadline() const {
   TimePoint deadline = std::min(next_dial_time_, accept_resume_time_);
   TimePoint delivery_deadline = kNever;
-  for (const auto& connection : connections_) {
+  for (Connection* connection : scheduled_connections_) {
     deadline = std::min(deadline, connection->get_timeout_time());
     delivery_deadline = std::min(delivery_deadline, connection->get_delay_line().get_delivery_deadline());
   }
@@ -132,7 +152,7 @@ TimePoint Transport::get_next_deadline() const {
   }
   // One wake-up delivers every segment that is due before the first slack ends, and waits for no other.
   TimePoint delivery_time = TimePoint::min();
-  for (const auto& connection : connections_) {
+  for (Connection* connection : scheduled_connections_) {
     delivery_time =
         std::max(delivery_time, connection->get_delay_line().get_last_due_time(delivery_deadline));
   }
@@ -153,6 +173,7 @@ void Transport::close_connection(Connection& connection, std::string_view cause)
   // By then the peer's lease has expired, so the end of the socket tells it nothing new.
   const Duration linger_time = 3 * settings_.hold_time;
   connection.close(read_monotonic_clock(), linger_time);
+  schedule_connection(connection);
 }
 
 void Transport::release_stream(Connection& connection, std::string_view cause) {
@@ -206,6 +227,7 @@ void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std
 
 void Transport::handle_failure(Connection& connection, std::string_view cause) {
   release_stream(connection, cause);
+  schedule_connection(connection);
   const Connection::Peer& peer = connection.get_peer();
   if (connection.get_phase() == Connection::Phase::kEstablished) {
     report_failure_("connection_lost",

@@ -74,6 +74,8 @@ class Transport : private Connection::Listener {
   // transport.cc
   void configure_stream(const StreamId& id, const std::string& peer,
                         const std::optional<Endpoint>& dial_address);
+  void schedule_connection(Connection& connection);
+  void run_connection_timers(TimePoint now);
   void close_connections(const StreamId& id, std::string_view cause);
   void close_connection(Connection& connection, std::string_view cause);
   // Detaches `connection` from its stream, and reports the close if it was established.
@@ -102,6 +104,8 @@ class Transport : private Connection::Listener {
   TimePoint next_dial_time_{};  // At most the next attempt time of every dialer that has no connection.
   std::map<StreamId, Stream> streams_;
   std::vector<std::unique_ptr<Connection>> connections_;  // Oldest first.
+  // Those with a timeout or a delayed segment, and those to destroy. A wake-up touches no other's memory.
+  std::vector<Connection*> scheduled_connections_;
   std::vector<Connection*> unflushed_connections_;
   EventQueue events_;
   TransportCounters counters_;

@@ -8,8 +8,10 @@ namespace pomona {
 
 Connection& Transport::add_connection(FileDescriptor socket, Connection::Peer peer) {
   const Connection::Environment environment{.poller = poller_, .listener = *this, .counters = counters_};
-  return *connections_.emplace_back(std::make_unique<Connection>(
+  Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(
       environment, std::move(socket), std::move(peer), read_monotonic_clock() + settings_.hold_time));
+  schedule_connection(connection);
+  return connection;
 }
 
 void Transport::run_dialers(TimePoint now) {
