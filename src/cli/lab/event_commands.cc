@@ -77,7 +77,8 @@ ExitStatus run_event(const Application& application, const EventOptions& options
   }
   require_effect(lab, action);
   LabTestbed testbed(lab);
-  testbed.prepare_actions({&action, 1});
+  testbed.prepare_action(action);
+  testbed.open_connections();
   const UnixTime start = testbed.get_time();
   if (const auto commands = make_action_commands(action, lab.topology, index); !commands.empty()) {
     submit_commands(testbed, commands);

@@ -13,6 +13,7 @@ namespace pomona {
 void add_lab_commands(Application& application) {
   CLI::App& group = application.add_group("lab", "Run a network of real router processes");
   add_lifecycle_commands(application, group);
+  add_run_command(application, group);
   add_event_commands(application, group);
   add_feed_command(application, group);
   add_status_command(application, group);

@@ -11,7 +11,9 @@ namespace pomona {
 namespace {
 
 struct RecordState {
+  csv_parser& parser;
   const CsvRecordHandler& handle_record;
+  const std::function<bool()>& is_strict;
   std::vector<std::string> fields;
   std::size_t row_number = 1;
   int previous_terminator = 0;
@@ -37,21 +39,25 @@ void handle_record_end(int terminator, void* context) {
     state.row_number += state.result ? 1 : 0;
   }
   state.fields.clear();
+  // Without the strict options, an unclosed quote would silently absorb the rows after it.
+  if (state.is_strict()) {
+    csv_set_opts(&state.parser, CSV_REPALL_NL | CSV_STRICT | CSV_STRICT_FINI);
+  }
 }
 
 }  // namespace
 
 tl::expected<void, std::string> parse_csv_records(std::string_view text, char delimiter,
-                                                  const CsvRecordHandler& handle_record) {
-  // Without the strict options, an unclosed quote would silently absorb all later rows.
+                                                  const CsvRecordHandler& handle_record,
+                                                  const std::function<bool()>& is_strict) {
   csv_parser parser{};
-  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
+  csv_init(&parser, CSV_REPALL_NL);
   const std::unique_ptr<csv_parser, decltype(&csv_free)> parser_owner(&parser, &csv_free);
   csv_set_delim(&parser, static_cast<unsigned char>(delimiter));
   constexpr std::size_t kChunkBytes = 1U << 16U;
   csv_set_blk_size(&parser, kChunkBytes);
 
-  RecordState state{.handle_record = handle_record};
+  RecordState state{parser, handle_record, is_strict};
   bool is_well_formed = true;
   while (!text.empty() && is_well_formed && state.result) {
     const std::size_t size = std::min(text.size(), kChunkBytes);

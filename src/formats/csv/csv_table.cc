@@ -156,7 +156,8 @@ tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
   for (const char delimiter : {',', ';', '\t', '|'}) {
     TableBuilder builder(columns);
     const Status status =
-        parse_csv_records(text, delimiter, std::bind_front(&TableBuilder::add_record, &builder));
+        parse_csv_records(text, delimiter, std::bind_front(&TableBuilder::add_record, &builder),
+                          std::bind_front(&TableBuilder::has_header, &builder));
     if (builder.has_header()) {
       return status.map([&] { return builder.take_table(); });
     }

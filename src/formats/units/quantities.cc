@@ -16,7 +16,9 @@ namespace {
 tl::expected<std::int64_t, std::string> parse_scaled_number(std::string_view text, std::string number,
                                                             double scale) {
   static const std::regex ambiguous_pattern(R"(-?[1-9]\d{0,2}[.,]\d{3})");
-  if (std::regex_match(number, ambiguous_pattern)) {
+  // Before the unit G or T, a point marks decimals: format_bandwidth writes 1234 Mbit/s as "1.234G".
+  const bool has_decimal_point = scale > 1 && number.find('.') != std::string::npos;
+  if (!has_decimal_point && std::regex_match(number, ambiguous_pattern)) {
     return tl::unexpected(fmt::format(
         "\"{:.80}\" is ambiguous: its separator may mark decimals or thousands; write it without one", text));
   }

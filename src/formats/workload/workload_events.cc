@@ -150,6 +150,16 @@ EventType get_event_type(const WorkloadAction& action) {
 
 }  // namespace
 
+std::optional<std::string> get_action_router(const WorkloadAction& action) {
+  const auto get_router = [](const auto& alternative) -> std::optional<std::string> {
+    if constexpr (requires { alternative.router; }) {
+      return alternative.router;
+    }
+    return std::nullopt;
+  };
+  return std::visit(get_router, action);
+}
+
 tl::expected<WorkloadEvent, std::string> parse_workload_event(std::string_view text) {
   return parse_event(text, true);
 }

@@ -136,6 +136,9 @@ struct WorkloadEvent {
   bool operator==(const WorkloadEvent&) const = default;
 };
 
+// Returns the router whose process or disk `action` acts on, or nullopt for any other action.
+std::optional<std::string> get_action_router(const WorkloadAction& action);
+
 // Parses one line of events.jsonl.
 tl::expected<WorkloadEvent, std::string> parse_workload_event(std::string_view text);
 

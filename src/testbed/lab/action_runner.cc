@@ -4,8 +4,6 @@
 
 #include <csignal>
 
-#include "core/model/invariant.h"
-#include "core/model/overloaded.h"
 #include "testbed/lab/lab_error.h"
 
 namespace pomona {
@@ -66,34 +64,40 @@ ActionRunner::ActionRunner(boost::asio::io_context& io, const Lab& lab)
   }
 }
 
-void ActionRunner::prepare_actions(std::span<const WorkloadAction> actions) {
-  for (const WorkloadAction& action : actions) {
-    if (const auto* cut = std::get_if<CutAction>(&action)) {
-      for (const std::size_t link : faults_.get_index().get_target_links(cut->target)) {
-        connected_routers_.insert({lab_->topology.links[link].a, lab_->topology.links[link].b});
-      }
+void ActionRunner::prepare_action(const WorkloadAction& action) {
+  if (const auto* cut = std::get_if<CutAction>(&action)) {
+    for (const std::size_t link : faults_.get_index().get_target_links(cut->target)) {
+      connected_routers_.insert({lab_->topology.links[link].a, lab_->topology.links[link].b});
     }
   }
-  open_connections();
+}
+
+void ActionRunner::record_remote_action(const WorkloadAction& action) {
+  const std::string router = get_action_router(action).value();
+  if (std::holds_alternative<KillRouterAction>(action)) {
+    dead_remote_routers_.insert(router);
+    return;
+  }
+  dead_remote_routers_.erase(router);
+  const LinkChanges changes = remote_changes_[router];
+  if (!changes.states.empty()) {
+    queue_link_changes(router, {.states = changes.states}, track_background_step());
+  }
+  if (!changes.loads_mbps.empty()) {
+    queue_link_changes(router, {.loads_mbps = changes.loads_mbps}, track_background_step());
+  }
 }
 
 void ActionRunner::apply_action(const WorkloadAction& action, ActionHandler handler) {
-  std::visit(Overloaded{
-                 [&](const CutAction&) { apply_cut_or_repair(action, std::move(handler)); },
-                 [&](const RepairAction&) { apply_cut_or_repair(action, std::move(handler)); },
-                 [&](const SetLoadAction& load) {
-                   queue_link_changes(load.from, {.loads_mbps = {{load.link, load.load_mbps}}},
-                                      std::move(handler));
-                 },
-                 [&](const auto& other) {
-                   if constexpr (requires { other.router; }) {
-                     apply_process_action(other.router, action, std::move(handler));
-                   } else {
-                     POMONA_CHECK(false, "action {} is a command", action.index());
-                   }
-                 },
-             },
-             action);
+  if (const auto* load = std::get_if<SetLoadAction>(&action)) {
+    queue_link_changes(load->from, {.loads_mbps = {{load->link, load->load_mbps}}}, std::move(handler));
+  } else if (const auto error = find_locality_error(*lab_, action)) {
+    post(*io_, std::bind_front(std::move(handler), tl::unexpected(*error)));
+  } else if (const auto router = get_action_router(action)) {
+    apply_process_action(*router, action, std::move(handler));
+  } else {
+    apply_cut_or_repair(action, std::move(handler));
+  }
 }
 
 void ActionRunner::apply_cut_or_repair(const WorkloadAction& action, ActionHandler handler) {
@@ -113,12 +117,6 @@ void ActionRunner::apply_cut_or_repair(const WorkloadAction& action, ActionHandl
 
 void ActionRunner::apply_process_action(const std::string& router, const WorkloadAction& action,
                                         ActionHandler handler) {
-  if (!is_local_router(*lab_, router)) {
-    const std::string message = fmt::format("the router {} runs on the host {}; apply process faults there",
-                                            router, lab_->plan.routers.at(router).host);
-    post(*io_, [handler = std::move(handler), message] { handler(tl::unexpected(message)); });
-    return;
-  }
   const auto step = [this, router, action](const ActionHandler& finish) {
     if (std::holds_alternative<KillRouterAction>(action)) {
       processes_.kill_router(router, finish);
@@ -146,9 +144,8 @@ void ActionRunner::apply_process_action(const std::string& router, const Workloa
 
 void ActionRunner::queue_link_changes(const std::string& router, LinkChanges changes, ActionHandler handler) {
   const auto step = [this, router, changes = std::move(changes)](const ActionHandler& finish) {
-    if (is_local_router(*lab_, router)) {
-      merge_link_changes(unsaved_changes_[router], changes);
-    }
+    merge_link_changes((is_local_router(*lab_, router) ? unsaved_changes_ : remote_changes_)[router],
+                       changes);
     send_link_changes(router, changes, read_clock() + kRetryTimeout, finish);
   };
   queue_step(router, step, std::move(handler));
@@ -182,7 +179,11 @@ void ActionRunner::run_first_step(const std::string& router) {
 void ActionRunner::send_link_changes(const std::string& router, const LinkChanges& changes,
                                      TimePoint deadline, const ActionHandler& handler) {
   const bool is_local = is_local_router(*lab_, router);
-  if (is_local && processes_.get_state(router) != ProcessState::kRunning) {
+  if (!is_local && !is_running(router)) {
+    post(*io_, [handler] { handler({}); });
+    return;
+  }
+  if (!is_running(router)) {
     // A paused router finds the signal pending when it resumes, whoever resumes it.
     save_router_changes(router, true, handler);
     return;
@@ -222,22 +223,13 @@ void ActionRunner::save_router_changes(const std::string& router, bool requests_
 }
 
 void ActionRunner::save_changes() {
-  const auto track_write = [this] {
-    ++pending_count_;
-    return [this](const Status& result) {
-      --pending_count_;
-      if (!result && !save_error_) {
-        save_error_ = result.error();
-      }
-    };
-  };
   if (std::exchange(has_unsaved_cuts_, false)) {
     worker_.submit_job(
         [directory = lab_->directory, cuts = faults_.list_link_actions()] { write_cuts(directory, cuts); },
-        track_write());
+        track_background_step());
   }
   while (!unsaved_changes_.empty()) {
-    save_router_changes(std::string(unsaved_changes_.begin()->first), false, track_write());
+    save_router_changes(std::string(unsaved_changes_.begin()->first), false, track_background_step());
   }
 }
 
@@ -252,16 +244,28 @@ void ActionRunner::schedule_save(Duration delay) {
   });
 }
 
+ActionHandler ActionRunner::track_background_step() {
+  ++pending_count_;
+  return [this](const Status& result) {
+    --pending_count_;
+    if (!result && !background_error_) {
+      background_error_ = result.error();
+    }
+  };
+}
+
+bool ActionRunner::is_running(const std::string& router) {
+  return is_local_router(*lab_, router) ? processes_.get_state(router) == ProcessState::kRunning
+                                        : !dead_remote_routers_.contains(router);
+}
+
 void ActionRunner::open_connections() {
   for (const std::string& router : connected_routers_) {
-    const bool is_busy = queues_.contains(router);
-    if (!is_busy &&
-        (!is_local_router(*lab_, router) || processes_.get_state(router) == ProcessState::kRunning)) {
+    if (!queues_.contains(router) && is_running(router)) {
       ++pending_count_;
       client_->open_connection(router, [this](const ApiResult<Done>& /*result*/) { --pending_count_; });
     }
   }
-  // A restart closes a connection, and so does a long silence.
   connection_timer_.expires_after(kConnectionInterval);
   connection_timer_.async_wait([this](const boost::system::error_code& error) {
     if (!error) {

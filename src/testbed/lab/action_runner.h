@@ -18,8 +18,14 @@ class ActionRunner {
   // `lab` must outlive the runner.
   ActionRunner(boost::asio::io_context& io, const Lab& lab);
 
-  // Opens a connection to each router that one of `actions` will cut, and keeps it open.
-  void prepare_actions(std::span<const WorkloadAction> actions);
+  // If `action` is a cut, adds its routers to those that open_connections connects to.
+  void prepare_action(const WorkloadAction& action);
+  // Repeats itself from then on, since a restart or a long silence closes a connection.
+  void open_connections();
+
+  // Notes the kill or the start of a router on another host. That host's files know nothing of this runner's
+  // cuts and loads, so a router that has started gets them again.
+  void record_remote_action(const WorkloadAction& action);
 
   // As Testbed::apply_action.
   void apply_action(const WorkloadAction& action, ActionHandler handler);
@@ -29,8 +35,8 @@ class ActionRunner {
 
   // Returns whether no connection is being opened, and no action or write is unfinished.
   [[nodiscard]] bool is_idle() const { return queues_.empty() && pending_count_ == 0; }
-  // Returns the first error of a write that no handler was waiting for.
-  [[nodiscard]] const std::optional<std::string>& get_save_error() const { return save_error_; }
+  // Returns the first error of a step that no handler was waiting for.
+  [[nodiscard]] const std::optional<std::string>& get_background_error() const { return background_error_; }
   [[nodiscard]] const ProcessControl& get_processes() const { return processes_; }
 
  private:
@@ -48,7 +54,8 @@ class ActionRunner {
                          const ActionHandler& handler);
   void save_router_changes(const std::string& router, bool requests_reload, ActionHandler handler);
   void schedule_save(Duration delay);
-  void open_connections();
+  ActionHandler track_background_step();
+  bool is_running(const std::string& router);
 
   boost::asio::io_context* io_;
   const Lab* lab_;
@@ -58,8 +65,10 @@ class ActionRunner {
   std::map<std::string, LinkChanges> unsaved_changes_;
   bool has_unsaved_cuts_ = false;
   bool is_save_scheduled_ = false;
-  std::optional<std::string> save_error_;
+  std::optional<std::string> background_error_;
   std::set<std::string> connected_routers_;
+  std::set<std::string> dead_remote_routers_;
+  std::map<std::string, LinkChanges> remote_changes_;
   std::size_t pending_count_ = 0;
   boost::asio::steady_timer save_timer_;
   boost::asio::steady_timer connection_timer_;

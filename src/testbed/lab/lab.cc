@@ -68,6 +68,15 @@ std::vector<std::string> list_local_routers(const Lab& lab) {
   return routers;
 }
 
+std::optional<std::string> find_locality_error(const Lab& lab, const WorkloadAction& action) {
+  const std::optional<std::string> router = get_action_router(action);
+  if (!router || is_local_router(lab, *router)) {
+    return std::nullopt;
+  }
+  return fmt::format("the router {} runs on the host {}; a process fault can be applied only there", *router,
+                     lab.plan.routers.at(*router).host);
+}
+
 ProcessState probe_process_state(const Lab& lab, const std::string& router) {
   const auto process = RouterProcess::find(lab.directory.get_router_files(router));
   if (!process) {

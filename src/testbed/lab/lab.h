@@ -32,6 +32,9 @@ void save_lab(Lab& lab);
 bool is_local_router(const Lab& lab, const std::string& router);
 std::vector<std::string> list_local_routers(const Lab& lab);
 
+// Returns a message if `action` is a process fault of a router on another host, or nullopt.
+std::optional<std::string> find_locality_error(const Lab& lab, const WorkloadAction& action);
+
 // Asks the kernel. A router of another host counts as dead.
 ProcessState probe_process_state(const Lab& lab, const std::string& router);
 

@@ -41,16 +41,24 @@ LabTestbed::LabTestbed(const Lab& lab, Duration max_clock_skew)
 
 LabTestbed::~LabTestbed() = default;
 
-void LabTestbed::prepare_actions(std::span<const WorkloadAction> actions) {
-  state_->actions.prepare_actions(actions);
+void LabTestbed::prepare_action(const WorkloadAction& action) {
+  state_->actions.prepare_action(action);
+}
+
+void LabTestbed::open_connections() {
+  state_->actions.open_connections();
   wait_until_idle();
+}
+
+void LabTestbed::record_remote_action(const WorkloadAction& action) {
+  state_->actions.record_remote_action(action);
 }
 
 void LabTestbed::finish_actions() {
   wait_until_idle();
   state_->actions.save_changes();
   wait_until_idle();
-  if (const auto& error = state_->actions.get_save_error()) {
+  if (const auto& error = state_->actions.get_background_error()) {
     throw LabError(*error);
   }
 }

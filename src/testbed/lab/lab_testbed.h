@@ -12,8 +12,11 @@ class LabTestbed final : public Testbed {
   explicit LabTestbed(const Lab& lab, Duration max_clock_skew = {});
   ~LabTestbed() override;
 
-  // Opens the connections on which the cuts among `actions` will leave.
-  void prepare_actions(std::span<const WorkloadAction> actions);
+  // A cut leaves without a handshake if it was prepared before open_connections.
+  void prepare_action(const WorkloadAction& action);
+  void open_connections();
+  // Notes the kill or the start of a router on another host.
+  void record_remote_action(const WorkloadAction& action);
   // Waits for the unfinished actions, and writes the cuts and loads to the lab's files.
   void finish_actions();
   // Returns a message, with the end of its log, for each router that ended although the lab did not kill it.

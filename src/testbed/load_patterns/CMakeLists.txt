@@ -1,1 +1,1 @@
-pomona_add_module(load_patterns DEPENDS workload)
+pomona_add_module(load_patterns DEPENDS workload TEST_DEPENDS test_support)

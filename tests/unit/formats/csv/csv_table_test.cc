@@ -1,0 +1,83 @@
+#include "formats/csv/csv_table.h"
+
+#include <gmock/gmock.h>
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr std::array kColumns{CsvColumn{"name", true}, CsvColumn{"head_end", true}, CsvColumn{"note"}};
+
+tl::expected<CsvTable, std::string> parse_table(std::string_view text) {
+  return parse_csv_table(text, kColumns);
+}
+
+TEST(CsvTable, ReadsTheFormsThatSpreadsheetsSave) {
+  for (const char* text : {
+           "name,head_end\nt1,a\n",
+           "name,head_end\nt1,a",
+           "\xEF\xBB\xBFname,head_end\r\nt1,a\r\n",
+           "name,head_end\rt1,a\r",
+           "name;head_end\nt1;a\n",
+           "sep=;\nname;head_end\nt1;a\n",
+           "name\tnote\thead_end\nt1\t\ta\n",
+           " Head End , NAME \n a , t1 \n",
+           "\"name\",\"head-end\"\n\"t1\",\"a\"\n",
+           "Tunnels, March\n,,\nname,head_end,,\n\n,,\nt1,a,,\n,,\n",
+           "Orders for \"Pomona\"\nname,head_end\nt1,a\n",
+           ",name,head_end\n,t1,a\n",
+           "name,head_end\nname,head_end\nt1,a\n",
+       }) {
+    const auto table = parse_table(text);
+    ASSERT_TRUE(table) << text << table.error();
+    ASSERT_EQ(table->rows.size(), 1) << text;
+    EXPECT_THAT(table->rows[0].cells, ElementsAre("t1", "a", "")) << text;
+    EXPECT_THAT(table->ignored_columns, ElementsAre()) << text;
+  }
+}
+
+TEST(CsvTable, NumbersRowsAsASpreadsheetDoes) {
+  const auto table = parse_table("Title\r\n\r\nname,head_end,note\r\nt1,a,\"two\r\nlines\"\r\n\r\nt2,b\r\n");
+  ASSERT_EQ(table.value().rows.size(), 2);
+  EXPECT_EQ(table->rows[0].number, 4);
+  EXPECT_EQ(table->rows[1].number, 6);
+}
+
+TEST(CsvTable, ListsTheColumnsThatItIgnores) {
+  EXPECT_THAT(parse_table("name,head_end,ntoe\nt1,a,x\n").value().ignored_columns, ElementsAre("ntoe"));
+}
+
+TEST(CsvTable, NamesTheRowAndTheCauseOfAnError) {
+  for (const auto& [text, expected_error] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"", "no header row with the columns name, head_end"},
+           {"name;tail\nt1;a\n", "no header row with the column head_end"},
+           {"name,head_end,Name\n", "row 1: the header has the column name twice"},
+           {"name,head_end\nt1,a\nt2\n", "row 3: head_end is empty"},
+           {"name,head_end\nt1,a,500\n", "row 2: the row has 3 cells and the header 2"},
+           {"name,head_end\nt1,\"a\nt2,b\n", "row 2: a quote is misplaced or not closed"},
+           {"name,head_end,note\nt1,a,Z\xFCrich\n", "row 2: note is not UTF-8"},
+       }) {
+    const auto table = parse_table(text);
+    ASSERT_FALSE(table) << text;
+    EXPECT_THAT(table.error(), HasSubstr(expected_error));
+  }
+}
+
+TEST(CsvTable, RefusesARowPastTheColumnLimit) {
+  EXPECT_THAT(parse_table("name,head_end\n" + std::string(kMaxCsvColumns + 1, ',')).error(),
+              HasSubstr("row 2: the row exceeds"));
+}
+
+TEST(CsvTable, WritesTextThatStaysTextAndReadsItBack) {
+  EXPECT_EQ(format_csv_row(std::vector<std::string>{"a", "=1+1"}), "a,'=1+1\n");
+  for (const char* note :
+       {"=1+1", "'=1+1", "'quoted'", "@x", "-1", "a,b;c", "say \"hi\"", "two\nlines", "Zürich"}) {
+    const std::vector<std::string> cells{"t1", "a", note};
+    EXPECT_EQ(parse_table("name,head_end,note\n" + format_csv_row(cells)).value().rows.at(0).cells, cells);
+  }
+}
+
+}  // namespace
+}  // namespace pomona

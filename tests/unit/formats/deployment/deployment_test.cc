@@ -1,0 +1,104 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "formats/deployment/certificate.h"
+#include "formats/deployment/secrets_directory.h"
+#include "formats/files/files.h"
+#include "tests/support/bundled_workload.h"
+#include "tests/support/temporary_directory.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Deployment : public testing::Test {
+ protected:
+  DeploymentPlan make_plan(std::string_view hosts_text) {
+    return update_plan({.hosts = parse_hosts(hosts_text).value()}, topology).value();
+  }
+
+  Topology topology = read_bundled_workload().topology;
+  TemporaryDirectory directory;
+};
+
+TEST(ParseHosts, NamesTheRowOfAnError) {
+  EXPECT_THAT(parse_hosts("host,address\n").error(), HasSubstr("no host"));
+  EXPECT_THAT(parse_hosts("host,address\nh,10.0.0.1:80\n").error(), HasSubstr("row 2: address"));
+  EXPECT_THAT(parse_hosts("host,address\nh,\"x,DNS:y\"\n").error(), HasSubstr("row 2: address"));
+  EXPECT_THAT(parse_hosts("host,address\nh,x\ng,x\n").error(), HasSubstr("row 3: an earlier row"));
+  EXPECT_THAT(parse_hosts("host,address,weight\nh,x,0\n").error(), HasSubstr("row 2: weight is 0"));
+}
+
+TEST_F(Deployment, SharesRoutersByWeightAndKeepsMostLinksOnOneHost) {
+  const DeploymentPlan plan = make_plan("host,address,weight\nh1,x1,1\nh2,x2,2\nh3,x3,\n");
+  std::map<std::string, std::size_t> router_counts;
+  for (const auto& [router, placement] : plan.routers) {
+    ++router_counts[placement.host];
+  }
+  EXPECT_THAT(router_counts, ElementsAre(std::pair("h1", 15), std::pair("h2", 30), std::pair("h3", 15)));
+  const auto is_local = [&](const TopologyLink& link) {
+    return plan.routers.at(link.a).host == plan.routers.at(link.b).host;
+  };
+  // A random assignment would keep 3 links in 8 local.
+  EXPECT_GT(std::ranges::count_if(topology.links, is_local), std::ssize(topology.links) * 2 / 3);
+}
+
+TEST_F(Deployment, PutsListedRoutersAndSitesOnTheirHost) {
+  const DeploymentPlan plan = make_plan("host,address,routers\nh1,x1,s001-2\nh2,x2,s001\n");
+  EXPECT_EQ(plan.routers.at("s001-2").host, "h1");
+  EXPECT_EQ(plan.routers.at("s001-1").host, "h2");
+  EXPECT_THAT(update_plan({.hosts = {{"h", "x", 1, {"typo"}}}}, topology).error(), HasSubstr("\"typo\""));
+}
+
+TEST_F(Deployment, ChangesOnlyWhatANewTopologyRequires) {
+  const DeploymentPlan before = make_plan("host,address\nh1,x1\nh2,x2\nh3,x3\nh4,x4\n");
+  const std::string removed = topology.routers.front().name;
+  topology.routers.front().name = "new";
+  std::erase_if(topology.links,
+                [&](const TopologyLink& link) { return link.a == removed || link.b == removed; });
+  const DeploymentPlan after = update_plan(before, topology).value();
+
+  std::set<std::string> endpoints{format_endpoint(get_api_endpoint(before, removed))};
+  for (const auto& [router, placement] : after.routers) {
+    EXPECT_TRUE(endpoints.insert(format_endpoint(get_api_endpoint(after, router))).second) << router;
+    EXPECT_THAT(placement.replicas, testing::AllOf(testing::SizeIs(3), testing::Each(testing::Ne(removed))));
+    if (router != "new") {
+      std::vector<std::string> kept_replicas = before.routers.at(router).replicas;
+      std::erase(kept_replicas, removed);
+      EXPECT_THAT(placement.replicas, testing::IsSupersetOf(kept_replicas));
+      EXPECT_EQ(get_api_endpoint(after, router), get_api_endpoint(before, router));
+    }
+  }
+}
+
+TEST_F(Deployment, RefusesPortsPastTheLast) {
+  EXPECT_TRUE(update_plan({.base_port = 65'416}, topology));
+  EXPECT_THAT(update_plan({.base_port = 65'417}, topology).error(), HasSubstr("leaves no ports"));
+}
+
+TEST_F(Deployment, ReadsThePlanThatItWrote) {
+  const auto path = directory.get_path() / "plan.json";
+  EXPECT_EQ(read_plan(path), DeploymentPlan{});
+  const DeploymentPlan plan = make_plan("host,address,routers\nh1,x1,s001\nh2,x2,\n");
+  ASSERT_TRUE(write_plan(path, plan));
+  EXPECT_EQ(read_plan(path), plan);
+}
+
+TEST_F(Deployment, KeepsSecretsAndRenewsOnlyTheCertificateOfAMovedHost) {
+  const auto read_secrets = [&](const DeploymentPlan& plan) {
+    EXPECT_TRUE(create_missing_secrets(directory.get_path(), plan));
+    return std::array{make_inventory(topology, plan, directory.get_path()).value().token,
+                      read_file(directory.get_path() / "api-h1.crt").value(),
+                      read_file(directory.get_path() / "api-h2.crt").value()};
+  };
+  const auto before = read_secrets(make_plan("host,address\nh1,one.example\nh2,192.0.2.2\n"));
+  const auto after = read_secrets(make_plan("host,address\nh1,one.example\nh2,2001:db8::2\n"));
+  EXPECT_THAT(after, ElementsAre(before[0], before[1], testing::Ne(before[2])));
+  EXPECT_TRUE(is_valid_certificate(after[2], {.address = "2001:db8::2"}));
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,59 @@
+#include "formats/files/files.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/support/temporary_directory.h"
+
+namespace pomona {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::HasSubstr;
+
+class Files : public testing::Test {
+ protected:
+  TemporaryDirectory directory;
+  fs::path plain_path = directory.get_path() / "file.txt";
+  fs::path compressed_path = directory.get_path() / "file.txt.gz";
+};
+
+TEST_F(Files, CompressesOnlyAPathThatEndsInGz) {
+  const std::string content(200'000, 'x');
+  ASSERT_TRUE(write_file(plain_path, content));
+  ASSERT_TRUE(write_file(compressed_path, content));
+  EXPECT_EQ(file_size(plain_path), content.size());
+  EXPECT_LT(file_size(compressed_path), content.size() / 10);
+  EXPECT_EQ(read_file(plain_path), content);
+  EXPECT_EQ(read_file(compressed_path), content);
+}
+
+TEST_F(Files, RefusesATruncatedGzipFile) {
+  ASSERT_TRUE(write_file(compressed_path, std::string(200'000, 'x')));
+  resize_file(compressed_path, file_size(compressed_path) / 2);
+  EXPECT_THAT(read_file(compressed_path).error(),
+              AllOf(HasSubstr("file.txt.gz"), HasSubstr("unexpected end")));
+}
+
+TEST_F(Files, RefusesContentPastTheLimit) {
+  ASSERT_TRUE(write_file(plain_path, ""));
+  resize_file(plain_path, kMaxInputFileBytes + 1);
+  EXPECT_THAT(read_file(plain_path).error(), HasSubstr("limit of 256 MiB"));
+}
+
+TEST_F(Files, NamesThePathAndTheCause) {
+  EXPECT_THAT(read_file(plain_path).error(), HasSubstr("file.txt: No such file"));
+  EXPECT_THAT(read_file(directory.get_path()).error(), HasSubstr("Is a directory"));
+  EXPECT_THAT(write_file(plain_path / "child", "").error(), HasSubstr("child: No such file"));
+}
+
+TEST_F(Files, ReplacesAFileWithAnOwnerOnlyOneAndLeavesNoOther) {
+  ASSERT_TRUE(write_file(plain_path, "old"));
+  ASSERT_TRUE(write_file(plain_path, "new", FileAccess::kOwnerOnly));
+  EXPECT_EQ(read_file(plain_path).value(), "new");
+  EXPECT_EQ(status(plain_path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(std::distance(fs::directory_iterator(directory.get_path()), {}), 1);
+}
+
+}  // namespace
+}  // namespace pomona
