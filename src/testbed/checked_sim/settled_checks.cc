@@ -62,6 +62,7 @@ void CheckedSimulator::audit_network() {
   const verify::AuditOptions options{.is_router_expected = list_running_routers(),
                                      .is_link_expected = checker_.get_mirror().get_usage().is_live};
   verify::NetworkSnapshot snapshot = verify::collect_snapshot(simulator_, graph_, options.is_router_expected);
+  verify::audit_mirror(checker_.get_mirror(), snapshot, log_);
   // A write that waits for a lost quorum keeps its reservations, but is in no list until it commits.
   for (verify::RouterSnapshot& router : snapshot) {
     if (router.status && !router.status->is_ready && router.status->has_pending_work) {
