@@ -27,6 +27,9 @@ budgets, and a burst that spans a tick needs two rounds, which only the tree aff
 frames, which is why ordinary changes wait for the 1 s tick and only a link that fills or empties goes out on the
 200 ms tick. The slots cost a lone record some time: 175 ms against 135 ms.
 
+With whole routers in the simulator, the 5,000-tunnel burst of `pomona-600` and its churn originated 728 records,
+in 3,829 frames and 436,072 copies. That burst fell between two ticks.
+
 The tree's weakness is a cut: records stop at the break until the tree is recomputed, 50 to 250 ms later. They are
 hints, restoration has its own feedback, and bandwidth flooding pauses after a cut anyway, so the biconnected
 topology's doubled copies buy little. It and `all_links` remain as the `flooding` setting.
