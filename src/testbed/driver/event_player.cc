@@ -44,11 +44,10 @@ void EventPlayer::play_events() {
     }
     if (std::holds_alternative<AddTunnelAction>(event.action)) {
       index += issue_tunnel_adds(index);
-    } else if (auto request = make_tunnel_command(event.action)) {
-      client_.send_command(request->first, std::move(request->second),
-                           [this, index](std::size_t /*single*/, const RequestSample& sample) {
-                             record_sample(index, sample);
-                           });
+    } else if (is_tunnel_request(event.action)) {
+      RouterCommand request = std::move(make_commands(event.action).front());
+      client_.send_command(request.router, std::move(request.command),
+                           [this, index](std::size_t /*single*/, const RequestSample& sample) { record_sample(index, sample); });
       ++index;
     } else {
       index += issue_actions(index);
@@ -103,8 +102,8 @@ std::size_t EventPlayer::issue_actions(std::size_t first_index) {
 }
 
 void EventPlayer::issue_action(const WorkloadAction& action) {
-  if (const auto* drain = std::get_if<DrainAction>(&action)) {
-    issue_drain(*drain);
+  if (std::holds_alternative<DrainAction>(action)) {
+    issue_drain(action);
     return;
   }
   ++pending_action_count_;
@@ -116,13 +115,15 @@ void EventPlayer::issue_action(const WorkloadAction& action) {
   });
 }
 
-void EventPlayer::issue_drain(const DrainAction& action) {
-  for (const std::string& router :
-       find_drain_routers(action.drain, workload_.topology, observer_.get_faults().get_index())) {
+std::vector<RouterCommand> EventPlayer::make_commands(const WorkloadAction& action) const {
+  return make_action_commands(action, workload_.topology, observer_.get_faults().get_index());
+}
+
+void EventPlayer::issue_drain(const WorkloadAction& action) {
+  for (const RouterCommand& drain : make_commands(action)) {
     ++pending_action_count_;
-    testbed_.submit_command(
-        router, SetDrain{action.drain, action.is_drained}, [this, router](const Reply& reply) {
-          --pending_action_count_;
+    testbed_.submit_command(drain.router, drain.command, [this, router = drain.router](const Reply& reply) {
+--pending_action_count_;
           if (!reply && options_.report_progress) {
             options_.report_progress(
                 fmt::format("{} did not confirm the drain state: {}", router, reply.error().message));

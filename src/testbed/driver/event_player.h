@@ -3,6 +3,7 @@
 
 #include "testbed/driver/observer.h"
 #include "testbed/driver/request_client.h"
+#include "testbed/interface/action_commands.h"
 
 namespace pomona {
 
@@ -32,7 +33,8 @@ class EventPlayer {
   std::size_t issue_actions(std::size_t first_index);
 
   void issue_action(const WorkloadAction& action);
-  void issue_drain(const DrainAction& action);
+  void issue_drain(const WorkloadAction& action);
+  [[nodiscard]] std::vector<RouterCommand> make_commands(const WorkloadAction& action) const;
   void record_sample(std::size_t event_index, const RequestSample& sample);
   void report_progress(Duration at, std::size_t issued_count);
   void sample_resources(Duration at);

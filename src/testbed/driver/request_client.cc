@@ -2,20 +2,6 @@
 
 namespace pomona {
 
-std::optional<std::pair<std::string, Command>> make_tunnel_command(const WorkloadAction& action) {
-  if (const auto* add = std::get_if<AddTunnelAction>(&action)) {
-    return {{add->request.head_end, PutTunnel{.name = add->request.name, .spec = add->request.spec}}};
-  }
-  if (const auto* resize = std::get_if<ResizeTunnelAction>(&action)) {
-    return {{resize->head_end,
-             PatchTunnel{.name = resize->name, .patch = {.bandwidth_mbps = resize->bandwidth_mbps}}}};
-  }
-  if (const auto* deletion = std::get_if<DeleteTunnelAction>(&action)) {
-    return {{deletion->head_end, DeleteTunnel{.name = deletion->name}}};
-  }
-  return std::nullopt;
-}
-
 RequestReport summarize_requests(std::span<const RequestSample> samples) {
   RequestReport report{.sent = samples.size()};
   std::vector<Duration> latencies;

@@ -6,9 +6,6 @@
 
 namespace pomona {
 
-// Returns the head-end and the command of an add, a resize or a deletion, or nullopt for any other action.
-std::optional<std::pair<std::string, Command>> make_tunnel_command(const WorkloadAction& action);
-
 struct RequestSample {
   UnixTime sent;
   Duration latency{};

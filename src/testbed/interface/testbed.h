@@ -30,7 +30,7 @@ struct ResourceUsage {
   std::uint64_t disk_bytes = 0;
 };
 
-class Testbed : public RouterAccess {
+class Testbed : public virtual RouterAccess {
  public:
   [[nodiscard]] virtual TestbedProperties get_properties() const = 0;
 

@@ -22,22 +22,19 @@ std::size_t count_usable_cores() {
 }  // namespace
 
 struct LabTestbed::State {
-  State(const Lab& lab, Duration max_clock_skew)
+  State(const Lab& lab, Duration max_clock_skew, boost::asio::io_context& io)
       : properties{.has_link_delay = lab.settings.has_link_delay,
                    .core_count = count_usable_cores(),
                    .max_clock_skew = max_clock_skew},
-        client(get_or_throw(ApiClient::create(io, lab.inventory, kClientOptions))),
         actions(io, lab) {}
 
   TestbedProperties properties;
-  boost::asio::io_context io;
-  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work{io.get_executor()};
-  std::unique_ptr<ApiClient> client;
   ActionRunner actions;
 };
 
 LabTestbed::LabTestbed(const Lab& lab, Duration max_clock_skew)
-    : state_(std::make_unique<State>(lab, max_clock_skew)) {}
+    : ApiRouterAccess(get_or_throw(create_api_session(lab.inventory, kClientOptions))),
+      state_(std::make_unique<State>(lab, max_clock_skew, *get_session().io)) {}
 
 LabTestbed::~LabTestbed() = default;
 
@@ -68,57 +65,17 @@ std::vector<std::string> LabTestbed::list_unexpected_exits() {
   return state_->actions.get_processes().list_unexpected_exits();
 }
 
-UnixTime LabTestbed::get_time() const {
-  return std::chrono::floor<Duration>(std::chrono::system_clock::now());
-}
-
-bool LabTestbed::run_until(UnixTime deadline, const std::function<bool()>& is_done) {
-  while (!is_done()) {
-    const Duration remaining = deadline - get_time();
-    if (remaining <= Duration::zero()) {
-      return false;
-    }
-    state_->io.run_one_for(std::min<Duration>(remaining, 100ms));  // `is_done` may depend on a signal.
-  }
-  return true;
-}
-
-void LabTestbed::fetch_status(const std::string& router, QueryHandler<StatusView> handler) {
-  state_->client->send_call(router, make_status_call(), std::move(handler));
-}
-
-void LabTestbed::fetch_links(const std::string& router, QueryHandler<std::vector<LinkView>> handler) {
-  state_->client->send_call(router, make_links_call(), std::move(handler));
-}
-
-void LabTestbed::fetch_tunnels(const std::string& router, QueryHandler<std::vector<TunnelView>> handler) {
-  state_->client->send_call(router, make_tunnels_call(), std::move(handler));
-}
-
-void LabTestbed::fetch_database(const std::string& router, QueryHandler<DatabaseView> handler) {
-  state_->client->send_call(router, make_database_call(), std::move(handler));
-}
-
-void LabTestbed::fetch_routes(const std::string& router, QueryHandler<std::vector<RouteView>> handler) {
-  state_->client->send_call(router, make_routes_call(), std::move(handler));
-}
-
-void LabTestbed::fetch_events(const std::string& router, std::uint64_t after_number,
-                              QueryHandler<EventPage> handler) {
-  state_->client->send_call(router, make_events_call({.after = after_number}), std::move(handler));
-}
-
 TestbedProperties LabTestbed::get_properties() const {
   return state_->properties;
 }
 
 void LabTestbed::submit_command(const std::string& router, Command command, ReplyHandler handler) {
-  state_->client->submit_command(router, command, std::move(handler));
+  get_session().client->submit_command(router, command, std::move(handler));
 }
 
 void LabTestbed::submit_batch(const std::string& router, std::vector<PutTunnel> requests,
                               BatchReplyHandler handler) {
-  state_->client->submit_batch(router, requests, std::move(handler));
+  get_session().client->submit_batch(router, requests, std::move(handler));
 }
 
 void LabTestbed::apply_action(const WorkloadAction& action, ActionHandler handler) {

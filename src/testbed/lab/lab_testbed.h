@@ -1,12 +1,13 @@
 // A lab of real processes as a Testbed: queries and commands go over the routers' HTTP APIs.
 #pragma once
 
+#include "testbed/api_access/api_router_access.h"
 #include "testbed/interface/testbed.h"
 #include "testbed/lab/lab.h"
 
 namespace pomona {
 
-class LabTestbed final : public Testbed {
+class LabTestbed final : public Testbed, public ApiRouterAccess {
  public:
   // `lab` must be running, and outlive the testbed.
   explicit LabTestbed(const Lab& lab, Duration max_clock_skew = {});
@@ -21,16 +22,6 @@ class LabTestbed final : public Testbed {
   void finish_actions();
   // Returns a message, with the end of its log, for each router that ended although the lab did not kill it.
   std::vector<std::string> list_unexpected_exits();
-
-  [[nodiscard]] UnixTime get_time() const override;
-  bool run_until(UnixTime deadline, const std::function<bool()>& is_done) override;
-  void fetch_status(const std::string& router, QueryHandler<StatusView> handler) override;
-  void fetch_links(const std::string& router, QueryHandler<std::vector<LinkView>> handler) override;
-  void fetch_tunnels(const std::string& router, QueryHandler<std::vector<TunnelView>> handler) override;
-  void fetch_database(const std::string& router, QueryHandler<DatabaseView> handler) override;
-  void fetch_routes(const std::string& router, QueryHandler<std::vector<RouteView>> handler) override;
-  void fetch_events(const std::string& router, std::uint64_t after_number,
-                    QueryHandler<EventPage> handler) override;
 
   [[nodiscard]] TestbedProperties get_properties() const override;
   void submit_command(const std::string& router, Command command, ReplyHandler handler) override;

@@ -1,0 +1,1 @@
+pomona_add_module(cli_check DEPENDS cli_common PRIVATE_DEPENDS testbed_api_access testbed_verify)
