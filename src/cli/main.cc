@@ -1,4 +1,5 @@
 // The `pomona` command.
+#include "cli/check/check_command.h"
 #include "cli/common/application.h"
 #include "cli/lab/lab_commands.h"
 #include "cli/operations/operations_commands.h"
@@ -11,5 +12,6 @@ int main(int argument_count, char** arguments) {
   pomona::add_lab_commands(application);
   pomona::add_replica_commands(application);
   pomona::add_sim_commands(application);
+  pomona::add_check_command(application);
   return application.run(argument_count, arguments);
 }

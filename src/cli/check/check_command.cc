@@ -23,8 +23,8 @@ Json encode_result(const verify::LiveAudit& audit) {
   for (const verify::Violation& violation : audit.violations) {
     violations.push_back({{"promise", violation.promise}, {"message", violation.message}});
   }
-  return {{"routers", audit.router_count},        {"unanswered", audit.unanswered_routers},
-          {"down_links", audit.down_link_count},  {"up_tunnels", audit.up_tunnel_count},
+  return {{"routers", audit.router_count},           {"unanswered", audit.unanswered_routers},
+          {"down_links", audit.down_link_count},     {"up_tunnels", audit.up_tunnel_count},
           {"down_tunnels", audit.down_tunnel_count}, {"violations", violations}};
 }
 
@@ -51,7 +51,8 @@ ExitStatus run_check(Application& application, const CheckOptions& options) {
   const verify::LiveAudit audit =
       options.waits ? verify::audit_when_at_rest(access, routers, convert_seconds(options.wait_timeout_s))
                     : verify::audit_under_load(access, routers);
-  print_document(application.get_options().is_json, encode_result(audit), [&](const Json&) { print_result(audit); });
+  print_document(application.get_options().is_json, encode_result(audit),
+                 [&](const Json&) { print_result(audit); });
   return audit.violations.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
 }
 
@@ -59,11 +60,14 @@ ExitStatus run_check(Application& application, const CheckOptions& options) {
 
 void add_check_command(Application& application) {
   auto options = std::make_shared<CheckOptions>();
-  CLI::App& command = application.add_command(application.get_root(), "check", "Audit the promises of a running network",
-                                              [&application, options] { return run_check(application, *options); });
-  CLI::Option* wait =
-      command.add_flag("--wait", options->waits, "Wait until the network is at rest, and require exact databases");
-  command.add_option("--wait-timeout", options->wait_timeout_s, "Seconds after which --wait reports what it finds")
+  CLI::App& command =
+      application.add_command(application.get_root(), "check", "Audit the promises of a running network",
+                              [&application, options] { return run_check(application, *options); });
+  CLI::Option* wait = command.add_flag("--wait", options->waits,
+                                       "Wait until the network is at rest, and require exact databases");
+  command
+      .add_option("--wait-timeout", options->wait_timeout_s,
+                  "Seconds after which --wait reports what it finds")
       ->check(CLI::Range(0.0, 86'400.0))
       ->capture_default_str()
       ->needs(wait);

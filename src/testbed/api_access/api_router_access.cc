@@ -7,7 +7,8 @@
 
 namespace pomona {
 
-tl::expected<ApiSession, std::string> create_api_session(const Inventory& inventory, const ClientOptions& options) {
+tl::expected<ApiSession, std::string> create_api_session(const Inventory& inventory,
+                                                         const ClientOptions& options) {
   auto io = std::make_shared<boost::asio::io_context>();
   return ApiClient::create(*io, inventory, options).map([&](std::unique_ptr<ApiClient> client) {
     return ApiSession{io, std::move(client)};
@@ -28,7 +29,7 @@ bool ApiRouterAccess::run_until(UnixTime deadline, const std::function<bool()>& 
       return false;
     }
     // `is_done` may depend on a signal.
- session_.io->run_one_for(std::min<Duration>(remaining, std::chrono::milliseconds(100)));
+    session_.io->run_one_for(std::min<Duration>(remaining, std::chrono::milliseconds(100)));
   }
   return true;
 }
@@ -41,7 +42,8 @@ void ApiRouterAccess::fetch_links(const std::string& router, QueryHandler<std::v
   session_.client->send_call(router, make_links_call(), std::move(handler));
 }
 
-void ApiRouterAccess::fetch_tunnels(const std::string& router, QueryHandler<std::vector<TunnelView>> handler) {
+void ApiRouterAccess::fetch_tunnels(const std::string& router,
+                                    QueryHandler<std::vector<TunnelView>> handler) {
   session_.client->send_call(router, make_tunnels_call(), std::move(handler));
 }
 
@@ -54,7 +56,7 @@ void ApiRouterAccess::fetch_routes(const std::string& router, QueryHandler<std::
 }
 
 void ApiRouterAccess::fetch_events(const std::string& router, std::uint64_t after_number,
-                              QueryHandler<EventPage> handler) {
+                                   QueryHandler<EventPage> handler) {
   session_.client->send_call(router, make_events_call({.after = after_number}), std::move(handler));
 }
 

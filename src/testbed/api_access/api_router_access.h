@@ -12,7 +12,8 @@ struct ApiSession {
   std::unique_ptr<ApiClient> client;
 };
 
-tl::expected<ApiSession, std::string> create_api_session(const Inventory& inventory, const ClientOptions& options);
+tl::expected<ApiSession, std::string> create_api_session(const Inventory& inventory,
+                                                         const ClientOptions& options);
 
 class ApiRouterAccess : public virtual RouterAccess {
  public:

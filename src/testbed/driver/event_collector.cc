@@ -133,8 +133,9 @@ void EventCollector::handle_page(const SharedSource& source, UnixTime requested,
     }
     return;
   }
+  const bool precedes_history = source->is_baseline && !source->boot_id;
   source->boot_id = page.boot_id;
-  if (page.missed_count > 0 && !source->is_baseline) {
+  if (page.missed_count > 0 && !precedes_history) {
     ++gap_count_;
     missed_event_count_ += page.missed_count;
     add_gap(*source);
@@ -142,7 +143,7 @@ void EventCollector::handle_page(const SharedSource& source, UnixTime requested,
   source->last_number += page.missed_count;
   for (RecordedEvent& recorded : page.events) {
     source->last_number = recorded.number;
-    if (!source->is_baseline) {
+    if (!precedes_history) {
       add_item(*source, recorded.time, verify::RouterEvent{source->router, std::move(recorded.event)});
     }
   }

@@ -46,7 +46,7 @@ class EventCollector {
     UnixTime complete_through;
     UnixTime last_entry_time;  // Keeps the source's entries in their order if its clock steps back.
     std::size_t query_count = 0;
-    bool is_baseline = false;   // Its events so far precede the history.
+    bool is_baseline = false;  // It was running before the history began, and has not listed its tunnels yet.
     bool is_abandoned = false;  // It has been silent for so long that the watermark ignores it.
     bool needs_links = false;
     bool needs_tunnels = false;

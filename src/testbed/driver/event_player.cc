@@ -47,7 +47,9 @@ void EventPlayer::play_events() {
     } else if (is_tunnel_request(event.action)) {
       RouterCommand request = std::move(make_commands(event.action).front());
       client_.send_command(request.router, std::move(request.command),
-                           [this, index](std::size_t /*single*/, const RequestSample& sample) { record_sample(index, sample); });
+                           [this, index](std::size_t /*single*/, const RequestSample& sample) {
+                             record_sample(index, sample);
+                           });
       ++index;
     } else {
       index += issue_actions(index);
@@ -123,12 +125,12 @@ void EventPlayer::issue_drain(const WorkloadAction& action) {
   for (const RouterCommand& drain : make_commands(action)) {
     ++pending_action_count_;
     testbed_.submit_command(drain.router, drain.command, [this, router = drain.router](const Reply& reply) {
---pending_action_count_;
-          if (!reply && options_.report_progress) {
-            options_.report_progress(
-                fmt::format("{} did not confirm the drain state: {}", router, reply.error().message));
-          }
-        });
+      --pending_action_count_;
+      if (!reply && options_.report_progress) {
+        options_.report_progress(
+            fmt::format("{} did not confirm the drain state: {}", router, reply.error().message));
+      }
+    });
   }
 }
 

@@ -15,7 +15,8 @@ Statuses query_statuses(RouterAccess& access, std::span<const std::string> route
   return query_routers<StatusView>(access, &RouterAccess::fetch_status, routers);
 }
 
-// `statuses` are those of `routers`. A router without one is not asked again, since each query would time out.
+// `statuses` are those of `routers`. A router without one is not asked again, since each query would time
+// out.
 LiveAudit run_audit(RouterAccess& access, std::span<const std::string> routers, const Statuses& statuses,
                     bool requires_exact_databases) {
   LiveAudit audit{.router_count = routers.size()};
@@ -41,7 +42,9 @@ LiveAudit run_audit(RouterAccess& access, std::span<const std::string> routers, 
   audit.violations = log.get_violations();
 
   const ReportedLinks links(graph, snapshot);
-  const auto is_down = [&](DirectionIndex direction) { return links.find_view(direction) != nullptr && !links.is_up(direction); };
+  const auto is_down = [&](DirectionIndex direction) {
+    return links.find_view(direction) != nullptr && !links.is_up(direction);
+  };
   for (LinkIndex link = 0; link < graph.get_link_count(); ++link) {
     audit.down_link_count += is_down(2 * link) || is_down((2 * link) + 1) ? 1 : 0;
   }
@@ -61,12 +64,14 @@ LiveAudit audit_under_load(RouterAccess& access, std::span<const std::string> ro
     return first;
   }
   std::set<std::string> first_messages;
-  std::ranges::transform(first.violations, std::inserter(first_messages, first_messages.end()), &Violation::message);
+  std::ranges::transform(first.violations, std::inserter(first_messages, first_messages.end()),
+                         &Violation::message);
   run_for(access, kRerouteDeadline);
   LiveAudit second = run_audit(access, routers, query_statuses(access, routers), false);
   // The totals in a P1 message change under load, but one answer is consistent in itself.
   std::erase_if(second.violations, [&](const Violation& violation) {
-    return violation.promise != kNoOverbooking && violation.promise != kLiveness && !first_messages.contains(violation.message);
+    return violation.promise != kNoOverbooking && violation.promise != kLiveness &&
+           !first_messages.contains(violation.message);
   });
   return second;
 }
@@ -76,8 +81,9 @@ LiveAudit audit_when_at_rest(RouterAccess& access, std::span<const std::string> 
   while (true) {
     const Duration elapsed = access.get_time() - start;
     const Statuses statuses = query_statuses(access, routers);
-    if (elapsed >= timeout ||
-        std::ranges::all_of(statuses, [&](const auto& status) { return is_at_rest(status, elapsed >= kMaxLinkUpDelay); })) {
+    if (elapsed >= timeout || std::ranges::all_of(statuses, [&](const auto& status) {
+          return is_at_rest(status, elapsed >= kMaxLinkUpDelay);
+        })) {
       LiveAudit audit = run_audit(access, routers, statuses, true);
       // A router that has been silent since P4's deadline is not merely starting.
       const std::size_t final_count = elapsed >= kConvergenceDeadline ? audit.unanswered_routers.size() : 0;

@@ -14,11 +14,12 @@ struct LiveAudit {
   std::vector<Violation> violations;
 };
 
-// Requests and faults may continue. A change between two queries looks like a violation, so only what a second
-// audit finds again after P3's deadline is reported. Bandwidth records may be stale.
+// Requests and faults may continue. A change between two queries looks like a violation, so only what a
+// second audit finds again after P3's deadline is reported. Bandwidth records may be stale.
 LiveAudit audit_under_load(RouterAccess& access, std::span<const std::string> routers);
 
-// Repeats the audit, with exact databases, until the network is at rest without a violation or `timeout` passes.
+// Repeats the audit, with exact databases, until the network is at rest without a violation or `timeout`
+// passes.
 LiveAudit audit_when_at_rest(RouterAccess& access, std::span<const std::string> routers, Duration timeout);
 
 }  // namespace pomona::verify
