@@ -24,7 +24,8 @@ EventPlayer::EventPlayer(Testbed& testbed, const Workload& workload, const Drive
       observer_(observer),
       client_(client),
       bursts_(observer.get_schedule().get_burst_count()),
-      next_progress_at_(kProgressInterval) {
+      next_progress_at_(kProgressInterval),
+      next_sample_at_(kResourceSampleInterval) {
   for (std::size_t index = 0; index < workload.events.size(); ++index) {
     if (const auto burst = observer.get_schedule().find_burst(index)) {
       ++bursts_[*burst].unanswered_count;
@@ -38,9 +39,7 @@ void EventPlayer::play_events() {
   for (std::size_t index = 0; index < workload_.events.size();) {
     const WorkloadEvent& event = workload_.events[index];
     if (index == 0 || workload_.events[index - 1].at != event.at) {
-      sample_resources(event.at);
-      observer_.run_until_time(origin + event.at);
-      max_issue_lag_ = std::max(max_issue_lag_, testbed_.get_time() - origin - event.at);
+      wait_for_event(event.at);
     }
     if (std::holds_alternative<AddTunnelAction>(event.action)) {
       index += issue_tunnel_adds(index);
@@ -61,6 +60,16 @@ void EventPlayer::play_events() {
   while (const auto sweep_time = observer_.get_sampler().get_next_sweep_time()) {
     observer_.run_until_time(std::max(*sweep_time, testbed_.get_time()) + std::chrono::milliseconds(1));
   }
+}
+
+void EventPlayer::wait_for_event(Duration at) {
+  const UnixTime origin = observer_.get_origin();
+  while (next_sample_at_ < at) {
+    observer_.run_until_time(origin + next_sample_at_);
+    sample_resources();
+  }
+  observer_.run_until_time(origin + at);
+  max_issue_lag_ = std::max(max_issue_lag_, testbed_.get_time() - origin - at);
 }
 
 std::size_t EventPlayer::issue_tunnel_adds(std::size_t first_index) {
@@ -163,14 +172,15 @@ void EventPlayer::report_progress(Duration at, std::size_t issued_count) {
 
 // Measuring blocks the event loop. So it waits for outstanding replies first, and keeps clear of
 // measurements.
-void EventPlayer::sample_resources(Duration at) {
+void EventPlayer::sample_resources() {
   const UnixTime now = testbed_.get_time();
   const Duration elapsed = now - observer_.get_origin();
-  const Duration previous_at = time_series_.empty() ? Duration() : time_series_.back().at;
-  if (elapsed < previous_at + kResourceSampleInterval || pending_burst_request_count_ > 0 ||
-      observer_.get_schedule().is_measuring(elapsed, std::max(at, elapsed) + std::chrono::seconds(2))) {
+  if (pending_burst_request_count_ > 0 ||
+      observer_.get_schedule().is_measuring(elapsed, elapsed + std::chrono::seconds(2))) {
+    next_sample_at_ = elapsed + std::chrono::milliseconds(100);
     return;
   }
+  next_sample_at_ = elapsed + kResourceSampleInterval;
   if (!testbed_.get_properties().is_simulated) {
     observer_.run_until(now + std::chrono::milliseconds(100),
                         [&] { return client_.get_pending_count() == 0; });

@@ -28,6 +28,8 @@ class EventPlayer {
     UnixTime last_acknowledged;
   };
 
+  void wait_for_event(Duration at);
+
   // These take the events of one time, and return how many they issued.
   std::size_t issue_tunnel_adds(std::size_t first_index);
   std::size_t issue_actions(std::size_t first_index);
@@ -37,7 +39,7 @@ class EventPlayer {
   [[nodiscard]] std::vector<RouterCommand> make_commands(const WorkloadAction& action) const;
   void record_sample(std::size_t event_index, const RequestSample& sample);
   void report_progress(Duration at, std::size_t issued_count);
-  void sample_resources(Duration at);
+  void sample_resources();
   [[nodiscard]] ChurnReport summarize_churn() const;
 
   Testbed& testbed_;
@@ -50,7 +52,8 @@ class EventPlayer {
   std::size_t pending_burst_request_count_ = 0;
   std::size_t pending_action_count_ = 0;
   Duration max_issue_lag_{};
-  Duration next_progress_at_{};
+  Duration next_progress_at_;
+  Duration next_sample_at_;
   std::vector<ResourceSample> time_series_;
   std::size_t sampled_churn_count_ = 0;
 };

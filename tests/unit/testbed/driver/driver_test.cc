@@ -1,0 +1,225 @@
+#include "testbed/driver/driver.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "formats/placement/router_settings.h"
+#include "testbed/sim/simulator.h"
+#include "tests/support/diamond_topology.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::Contains;
+using testing::Field;
+using testing::Ge;
+using testing::Le;
+
+// A simulator that is observed as real processes are: a dead router answers nothing, and buffers are bounded.
+class ImperfectTestbed final : public Testbed {
+ public:
+  explicit ImperfectTestbed(const Topology& topology)
+      : simulator_(topology, make_router_settings(topology)) {}
+
+  void set_buffer_size(std::size_t event_count) { buffer_size_ = event_count; }
+  void set_falsifies_deletions() { falsifies_deletions_ = true; }
+  Simulator& get_simulator() { return simulator_; }
+  [[nodiscard]] const std::vector<UnixTime>& get_fetch_times() const { return fetch_times_; }
+
+  [[nodiscard]] UnixTime get_time() const override { return simulator_.get_time(); }
+  bool run_until(UnixTime deadline, const std::function<bool()>& is_done) override {
+    return simulator_.run_until(deadline, is_done);
+  }
+  void fetch_status(const std::string& router, QueryHandler<StatusView> handler) override {
+    simulator_.fetch_status(router, handler);
+  }
+  void fetch_links(const std::string& router, QueryHandler<std::vector<LinkView>> handler) override {
+    simulator_.fetch_links(router, handler);
+  }
+  void fetch_tunnels(const std::string& router, QueryHandler<std::vector<TunnelView>> handler) override {
+    simulator_.fetch_tunnels(router, handler);
+  }
+  void fetch_database(const std::string& router, QueryHandler<DatabaseView> handler) override {
+    simulator_.fetch_database(router, handler);
+  }
+  void fetch_routes(const std::string& router, QueryHandler<std::vector<RouteView>> handler) override {
+    simulator_.fetch_routes(router, handler);
+  }
+  void fetch_events(const std::string& router, std::uint64_t after_number,
+                    QueryHandler<EventPage> handler) override {
+    fetch_times_.push_back(get_time());
+    const FaultState& faults = simulator_.get_faults();
+    const bool is_running =
+        faults.get_process_state(*faults.get_index().find_router(router)) == ProcessState::kRunning;
+    simulator_.fetch_events(router, after_number, [this, is_running, handler](QueryResult<EventPage> page) {
+      page->missed_count = page->events.size() - std::min(page->events.size(), buffer_size_);
+      page->events.erase(page->events.begin(),
+                         page->events.begin() + static_cast<std::ptrdiff_t>(page->missed_count));
+      handler(is_running ? page : make_error(ErrorCode::kUnavailable, "no answer"));
+    });
+  }
+
+  [[nodiscard]] TestbedProperties get_properties() const override { return {.max_clock_skew = 1ms}; }
+  void submit_command(const std::string& router, Command command, ReplyHandler handler) override {
+    if (falsifies_deletions_ && std::holds_alternative<DeleteTunnel>(command)) {
+      simulator_.schedule_handler(1ms, [handler] { handler(Done{}); });
+    } else {
+      simulator_.submit_command(router, std::move(command), std::move(handler));
+    }
+  }
+  void submit_batch(const std::string& router, std::vector<PutTunnel> requests,
+                    BatchReplyHandler handler) override {
+    simulator_.submit_batch(router, std::move(requests), std::move(handler));
+  }
+  void apply_action(const WorkloadAction& action, ActionHandler handler) override {
+    action_times_.push_back(get_time());
+    simulator_.apply_action(action, std::move(handler));
+  }
+  [[nodiscard]] ResourceUsage measure_resources() override {
+    return {.process_count = 4, .pss_bytes = 20'000'000};
+  }
+  [[nodiscard]] const std::vector<UnixTime>& get_action_times() const { return action_times_; }
+
+ private:
+  Simulator simulator_;
+  std::size_t buffer_size_ = std::numeric_limits<std::size_t>::max();
+  bool falsifies_deletions_ = false;
+  std::vector<UnixTime> fetch_times_;
+  std::vector<UnixTime> action_times_;
+};
+
+// Eight tunnels of 100 Mbit/s from a to d start on the upper path.
+class DriverTest : public testing::Test {
+ protected:
+  DriverTest() {
+    for (int index = 0; index < 8; ++index) {
+      workload.tunnels.push_back(make_request("t" + std::to_string(index), 100));
+    }
+  }
+
+  static TunnelRequest make_request(const std::string& name, Mbps bandwidth_mbps) {
+    return {name, "a", {.tail_end = "d", .bandwidth_mbps = bandwidth_mbps}};
+  }
+
+  Report run_events(std::vector<WorkloadEvent> events) {
+    workload.events = std::move(events);
+    return run_workload(testbed, workload, options).value();
+  }
+
+  Report run_without_violation(std::vector<WorkloadEvent> events) {
+    Report report = run_events(std::move(events));
+    EXPECT_EQ(report.violation_count, 0) << format_report_summary(report);
+    EXPECT_THAT(report.unexpected_adjacency_losses, testing::IsEmpty());
+    return report;
+  }
+
+  const CutTarget target{CutTargetKind::kLink, "bd"};
+  Workload workload{.topology = make_diamond_topology()};
+  ImperfectTestbed testbed{workload.topology};
+  DriverOptions options;
+};
+
+TEST_F(DriverTest, MeasuresACutAndFetchesNoEventsMeanwhile) {
+  const Report report = run_without_violation({{1s, CutAction{target}}, {4s, RepairAction{target}}});
+  const CutReport& cut = report.cuts.at(0);
+  EXPECT_EQ(cut.affected_mbps, 800);
+  EXPECT_EQ(cut.restored_mbps, 800);
+  EXPECT_EQ(cut.planner_mbps, 800);
+  EXPECT_EQ(cut.floor.p99, 6ms);
+  EXPECT_THAT(cut.restore.p50, AllOf(Ge(6ms), Le(20ms)));
+  EXPECT_THAT(cut.routes_converged, AllOf(Ge(2ms), Le(100ms)));
+  EXPECT_EQ(cut.cost.counters.at("adjacency_losses"), 2);
+  EXPECT_EQ(report.up_tunnels, 8);
+  const UnixTime cut_time = testbed.get_action_times().at(0);
+  EXPECT_THAT(testbed.get_fetch_times(), testing::Not(Contains(AllOf(Ge(cut_time), Le(cut_time + 450ms)))));
+}
+
+TEST_F(DriverTest, MeasuresKillsAndPausesLikeCuts) {
+  const Report report = run_without_violation({{1s, KillRouterAction{"b"}},
+                                               {4s, StartRouterAction{"b", DiskChoice::kEmpty}},
+                                               {15s, PauseRouterAction{"b"}},
+                                               {55s, ResumeRouterAction{"b"}},
+                                               {65s, KillRouterAction{"a"}},
+                                               {65s, StartRouterAction{"a", DiskChoice::kEmpty}}});
+  ASSERT_EQ(report.cuts.size(), 3);
+  EXPECT_EQ(report.cuts[0].mode, "kill");
+  EXPECT_EQ(report.cuts[0].restored_tunnels, 8);
+  EXPECT_EQ(report.cuts[1].mode, "pause");
+  EXPECT_THAT(report.cuts[1].restore.max, AllOf(Ge(500ms), Le(1100ms)));
+  EXPECT_EQ(report.cuts[2].planner_tunnels, 0);
+  EXPECT_EQ(report.up_tunnels, 8);
+  EXPECT_EQ(report.time_series.at(0).pss_mb_per_router, 5);
+}
+
+TEST_F(DriverTest, SeparatesBurstsFromChurnAndRefusalsFromFailures) {
+  std::vector<WorkloadEvent> events{{0s, AddTunnelAction{make_request("large", 5000)}},
+                                    {1s, DeleteTunnelAction{"large", "a"}},
+                                    {1s, ResizeTunnelAction{"t0", "a", 50}}};
+  for (int index = 0; index < 100; ++index) {
+    events.push_back({2s + (index * 1ms), AddTunnelAction{make_request("burst" + std::to_string(index), 1)}});
+  }
+  const auto document = nlohmann::json::parse(format_report_json(run_without_violation(events)));
+  for (const char* outcome : {"acknowledged", "refused", "failed"}) {
+    EXPECT_EQ(document["churn"][outcome], 1) << outcome;
+  }
+  const auto& burst = document["bursts"].at(0);
+  EXPECT_EQ(burst["at_ms"], 2000);
+  EXPECT_EQ(burst["acknowledged"], 100);
+  EXPECT_THAT(burst["duration_ms"].get<double>(), AllOf(Ge(12), Le(20)));
+  EXPECT_GT(burst["record_copies"], 0);
+  EXPECT_EQ(document["violations"], nlohmann::json::array());
+}
+
+TEST_F(DriverTest, ComparesCongestionReliefWithThePlanner) {
+  const Report report =
+      run_without_violation({{1s, SetLoadAction{"ab", "a", 300}}, {1010ms, SetLoadAction{"bd", "b", 500}}});
+  ASSERT_EQ(report.congestion.episodes.size(), 1);
+  const CongestionEpisode& episode = report.congestion.episodes[0];
+  EXPECT_EQ(episode.excess_mbps, 400);
+  EXPECT_EQ(episode.planner_moved_mbps, 300);
+  EXPECT_GE(episode.moved_mbps, 300);
+  EXPECT_THAT(episode.relief, AllOf(Ge(10ms), Le(1s)));
+  EXPECT_EQ(episode.remaining_excess_mbps, 0);
+}
+
+TEST_F(DriverTest, ReportsLostEventsAndStillMeasures) {
+  testbed.set_buffer_size(3);
+  const Report report = run_without_violation({{1s, CutAction{target}}});
+  EXPECT_GT(report.observation.missed_event_count, 0);
+  EXPECT_TRUE(report.cuts.at(0).has_event_gaps);
+  EXPECT_EQ(report.cuts.at(0).restored_tunnels, 8);
+}
+
+TEST_F(DriverTest, ReportsAnAcknowledgmentWithoutEffect) {
+  testbed.set_falsifies_deletions();
+  EXPECT_THAT(run_events({{1s, DeleteTunnelAction{"t0", "a"}}}).violations,
+              testing::ElementsAre(Field(&ReportedViolation::promise, "P2")));
+}
+
+TEST_F(DriverTest, AcceptsAnExternalKillOnlyIfItIsReported) {
+  std::vector<ExternalFault> faults;
+  options.report_progress = [&](std::string_view line) {
+    if (line.find("repair") != std::string_view::npos) {
+      Simulator& simulator = testbed.get_simulator();
+      simulator.apply_action(KillRouterAction{"b"}, [](const auto&) {});
+      simulator.schedule_handler(
+          1s, [&, time = simulator.get_time()] { faults.push_back({time, KillRouterAction{"b"}}); });
+    }
+  };
+  options.take_external_faults = [&] { return std::exchange(faults, {}); };
+  const std::vector<WorkloadEvent> events{{1s, RepairAction{target}}, {5s, DeleteTunnelAction{"t0", "a"}}};
+  EXPECT_EQ(run_without_violation(events).cuts.at(0).restored_tunnels, 8);
+  options = {};
+  EXPECT_THAT(run_workload(testbed, workload, options).error(), testing::HasSubstr("not ready"));
+}
+
+TEST_F(DriverTest, StopsWhenInterrupted) {
+  options.is_interrupted = [] { return true; };
+  EXPECT_EQ(run_workload(testbed, workload, options).error(), "the run was interrupted");
+}
+
+}  // namespace
+}  // namespace pomona

@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include "testbed/driver/history_replay.h"
+#include "testbed/driver/schedule.h"
+#include "tests/support/diamond_topology.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(PercentilesTest, UsesTheNearestRank) {
+  std::vector<Duration> samples;
+  for (int value = 200; value > 0; --value) {
+    samples.emplace_back(value);
+  }
+  EXPECT_EQ(compute_percentiles(samples), (Percentiles{100us, 198us, 200us}));
+  EXPECT_EQ(compute_percentiles({7us}), (Percentiles{7us, 7us, 7us}));
+  EXPECT_EQ(compute_weighted_p99({{1ms, 990}, {9ms, 10}}), 1ms);
+  EXPECT_EQ(compute_weighted_p99({{1ms, 989}, {9ms, 11}}), 9ms);
+}
+
+TEST(ScheduleTest, BurstIsAHundredAddsAtMostFiveMillisecondsApart) {
+  std::vector<WorkloadEvent> events;
+  for (const auto& [count, gap] : {std::pair(99, 0ms), std::pair(100, 6ms), std::pair(100, 5ms)}) {
+    Duration at = events.empty() ? 0s : events.back().at + 1s;
+    for (int index = 0; index < count; ++index, at += gap) {
+      events.insert(events.end(), {{at, AddTunnelAction{}}, {at, DeleteTunnelAction{}}});
+    }
+  }
+  const Schedule schedule(events, {}, 100ms);
+  EXPECT_EQ(schedule.get_burst_count(), 1);
+  EXPECT_EQ(schedule.find_burst(396), std::nullopt);
+  EXPECT_EQ(schedule.find_burst(398), 0);
+  EXPECT_EQ(schedule.find_burst(399), std::nullopt);
+}
+
+TEST(ScheduleTest, SilentCutIsMeasuredBeyondTheHoldTime) {
+  const std::vector<WorkloadEvent> events{{1s, CutAction{}}, {5s, CutAction{.mode = CutMode::kSilent}}};
+  const Schedule schedule(events, {}, 100ms);
+  EXPECT_TRUE(schedule.is_restoring(1400ms));
+  EXPECT_FALSE(schedule.is_restoring(2s));
+  EXPECT_TRUE(schedule.is_restoring(6s));
+  EXPECT_TRUE(schedule.is_measuring(4s, 4990ms));
+  EXPECT_FALSE(schedule.is_measuring(2s, 4s));
+}
+
+// The tunnels t0, t1 and t2 of 100 Mbit/s are up on the upper path when the link bd is cut.
+class CutMeasurementTest : public testing::Test {
+ protected:
+  CutMeasurementTest() {
+    for (const char* name : {"t0", "t1", "t2"}) {
+      report_tunnel(-1s, name, {"ab", "bd"});
+    }
+    replay.add_item(cut_time, verify::InjectedActions{.actions = {CutAction{target}}});
+  }
+
+  // An empty path reports the tunnel down.
+  void report_tunnel(Duration after_cut, const std::string& name, const std::vector<std::string>& path,
+                     ChangeCause cause = ChangeCause::kRestoration) {
+    const TunnelState state = path.empty() ? TunnelState::kDown : TunnelState::kUp;
+    replay.add_item(
+        cut_time + after_cut,
+        verify::RouterEvent{
+            0,
+            TunnelEvent{.name = name, .state = state, .cause = cause, .bandwidth_mbps = 100, .path = path}});
+  }
+
+  CutReport measure_cut() {
+    replay.finish_history(cut_time + 10s);
+    return evaluate_cut(graph, replay.get_cuts().get_records().at(0), true);
+  }
+
+  const verify::NetworkGraph graph{make_diamond_topology()};
+  const CutTarget target{CutTargetKind::kLink, "bd"};
+  const std::vector<std::string> lower_path{"ac", "cd"};
+  const UnixTime cut_time{1000s};
+  verify::ViolationLog log;
+  HistoryReplay replay{graph, {}, {}, log};
+};
+
+TEST_F(CutMeasurementTest, TunnelThatOnlyThePlannerRestoresInTimeCountsAsTwoSeconds) {
+  report_tunnel(2001ms, "t2", lower_path);
+  report_tunnel(30ms, "t1", lower_path);
+  report_tunnel(10ms, "t0", lower_path);
+  report_tunnel(5ms, "t1", {"ab", "bd"});
+  const CutReport cut = measure_cut();
+  EXPECT_EQ(cut.affected_tunnels, 3);
+  EXPECT_EQ(cut.restored_mbps, 200);
+  EXPECT_EQ(cut.planner_mbps, 300);
+  EXPECT_EQ(cut.restore, (Percentiles{30ms, 2s, 2s}));
+  EXPECT_EQ(cut.weighted_p99, 30ms);
+  EXPECT_EQ(cut.floor.p99, 6ms);
+  EXPECT_EQ(cut.metric_ratio, 1.0);
+}
+
+TEST_F(CutMeasurementTest, RestoredBandwidthIsNetOfVictimsThatStayDown) {
+  for (const char* name : {"t0", "t1", "t2"}) {
+    report_tunnel(10ms, name, lower_path);
+  }
+  for (const char* name : {"t2", "victim", "rerouted"}) {
+    report_tunnel(20ms, name, {}, ChangeCause::kPreemption);
+  }
+  report_tunnel(50ms, "rerouted", lower_path);
+  const CutReport cut = measure_cut();
+  EXPECT_EQ(cut.restored_tunnels, 2);
+  EXPECT_EQ(cut.preempted_tunnels, 3);
+  EXPECT_EQ(cut.restored_mbps, 100);
+}
+
+TEST_F(CutMeasurementTest, EarlyRepairRestoresOnlyTunnelsThatStayUp) {
+  replay.add_item(cut_time + 100ms, verify::InjectedActions{.actions = {RepairAction{target}}});
+  report_tunnel(800ms, "t2", {});
+  const CutReport cut = measure_cut();
+  EXPECT_EQ(cut.restored_tunnels, 2);
+  EXPECT_EQ(cut.restore, (Percentiles{100ms, 2s, 2s}));
+}
+
+}  // namespace
+}  // namespace pomona
