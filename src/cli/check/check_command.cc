@@ -44,8 +44,8 @@ Duration convert_seconds(double seconds) {
 }
 
 ExitStatus run_check(Application& application, const CheckOptions& options) {
-  ApiSession session = require_value(create_api_session(
-      application.get_inventory(), {.timeout = convert_seconds(application.get_options().timeout_s)}));
+  ApiSession session =
+      require_value(create_api_session(application.get_inventory(), application.get_client_options()));
   const std::vector<std::string> routers = session.client->get_router_names();
   ApiRouterAccess access(std::move(session));
   const verify::LiveAudit audit =

@@ -108,9 +108,12 @@ ApiClient& Application::get_client() {
   return *client_;
 }
 
+ClientOptions Application::get_client_options() const {
+  return {.timeout = std::chrono::ceil<Duration>(std::chrono::duration<double>(options_.timeout_s))};
+}
+
 std::unique_ptr<ApiClient> Application::create_client(const Inventory& inventory) const {
-  const auto timeout = std::chrono::ceil<Duration>(std::chrono::duration<double>(options_.timeout_s));
-  return require_value(ApiClient::create(inventory, {.timeout = timeout}));
+  return require_value(ApiClient::create(inventory, get_client_options()));
 }
 
 Inventory Application::load_inventory() const {

@@ -50,6 +50,7 @@ class Application {
   [[nodiscard]] std::filesystem::path get_lab_directory() const;
   // From --lab, --inventory or --api, with --token-file, POMONA_TOKEN and --ca-file applied.
   const Inventory& get_inventory();
+  [[nodiscard]] ClientOptions get_client_options() const;
   // For blocking calls, on an io_context of its own.
   ApiClient& get_client();
 

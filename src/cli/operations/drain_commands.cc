@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/common/router_query.h"
+#include "cli/operations/drain_prediction.h"
 #include "cli/operations/link_selection.h"
 #include "cli/operations/operations_commands.h"
 
@@ -129,7 +130,41 @@ void print_scope(const Json& document, std::string_view verb) {
                {{"Routers", "/routers"}, {"Links", "/links"}, {"Tunnels before", "/initial_tunnel_count"}});
 }
 
+Json encode_tunnels(const TunnelBandwidths& tunnels) {
+  Json rows = Json::array();
+  for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
+    rows.emplace_back(encode_json(tunnel))["bandwidth_mbps"] = bandwidth_mbps;
+  }
+  return rows;
+}
+
+ExitStatus preview_drain(Application& application, const DrainOptions& options) {
+  RouterErrors unanswered;
+  const DrainScope scope = find_scope(application, options.command, unanswered);
+  const TunnelBandwidths tunnels = find_tunnels(application, options.command.drain, scope, unanswered);
+  const std::set<TunnelName> leaving = predict_leaving_tunnels(application, scope.links, tunnels, unanswered);
+  Json document = describe_scope(options, scope);
+  document["initial_tunnel_count"] = tunnels.size();
+  for (Json& row : document["tunnels"] = encode_tunnels(tunnels)) {
+    row["can_leave"] = leaving.contains({row["head_end"], row["name"]});
+  }
+  const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
+    print_scope(document, "Dry run for");
+    print_line("");
+    print_table(document["tunnels"], {{"HEAD-END", "/head_end"},
+                                      {"NAME", "/name"},
+                                      {"BANDWIDTH", "/bandwidth_mbps"},
+                                      {"CAN LEAVE", "/can_leave"}});
+    print_line(
+        fmt::format("\n{} of {} tunnels could not leave", tunnels.size() - leaving.size(), tunnels.size()));
+  });
+  return leaving.size() < tunnels.size() ? ExitStatus::kFailed : status;
+}
+
 ExitStatus drain_element(Application& application, const DrainOptions& options) {
+  if (options.is_dry_run) {
+    return preview_drain(application, options);
+  }
   const Clock::time_point deadline = Clock::now() + std::chrono::seconds(options.timeout_s);
   const Drain& drain = options.command.drain;
   RouterErrors unanswered;
@@ -138,26 +173,22 @@ ExitStatus drain_element(Application& application, const DrainOptions& options) 
   Json document = describe_scope(options, scope);
   document["initial_tunnel_count"] = tunnels.size();
   const bool is_saved =
-      !options.is_dry_run &&
       !query_routers(application, scope.routers, make_command_call(options.command), unanswered).empty();
   if (is_saved && options.waits) {
     tunnels = wait_until_drained(application, drain, scope, deadline, unanswered);
   }
-  Json& rows = document["tunnels"] = Json::array();
-  for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
-    rows.push_back(
-        {{"head_end", tunnel.head_end}, {"name", tunnel.name}, {"bandwidth_mbps", bandwidth_mbps}});
-  }
+  document["tunnels"] = encode_tunnels(tunnels);
+  const bool has_failed_wait = options.waits && !tunnels.empty();
   const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
-    const bool is_empty = options.waits && tunnels.empty() && unanswered.empty();
-    const std::string_view progress = is_empty ? "Drained" : "Draining";
+    const std::string_view progress = tunnels.empty() && unanswered.empty() ? "Drained" : "Draining";
     print_scope(document, is_saved ? progress : "Did not drain");
-    if (!tunnels.empty() && (options.waits || options.is_dry_run)) {
-      print_line(options.waits ? "\nThese tunnels could not leave:" : "\nThese tunnels would have to move:");
-      print_table(rows, {{"HEAD-END", "/head_end"}, {"NAME", "/name"}, {"BANDWIDTH", "/bandwidth_mbps"}});
+    if (has_failed_wait) {
+      print_line("\nThese tunnels could not leave:");
+      print_table(document["tunnels"],
+                  {{"HEAD-END", "/head_end"}, {"NAME", "/name"}, {"BANDWIDTH", "/bandwidth_mbps"}});
     }
   });
-  return options.waits && !tunnels.empty() ? ExitStatus::kFailed : status;
+  return has_failed_wait ? ExitStatus::kFailed : status;
 }
 
 ExitStatus undrain_element(Application& application, const DrainOptions& options) {

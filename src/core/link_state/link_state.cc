@@ -213,7 +213,7 @@ void LinkState::fill_status(StatusView& status) {
       {"topology_copies", flooding.copy_counts.topology},
       {"bandwidth_copies", flooding.copy_counts.bandwidth},
       {"record_announcements", flooding.announcement_count},
-      {"summary_exchanges", flooding.summary_exchange_count},
+      {"resynchronizations", flooding.summary_exchange_count},
   });
 }
 

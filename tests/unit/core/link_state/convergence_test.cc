@@ -104,7 +104,7 @@ TEST_F(RingTest, DatabasesAgreeWhetherOrNotUnreachableRecordsHaveAgedOut) {
   EXPECT_NE(network.find_edge(1, 4, get_test_link(4)), kNoEdge);
   EXPECT_EQ(network.get_status(0).database_digest, network.get_status(1).database_digest);
   EXPECT_EQ(network.get_link_state(1).get_database().records.size(), 3);
-  EXPECT_EQ(network.sum_counter("summary_exchanges"), 0);
+  EXPECT_EQ(network.sum_counter("resynchronizations"), 0);
 }
 
 // Router 2 still holds the record of router 4, so it has no reason to flood it when the partition heals.
@@ -116,7 +116,7 @@ TEST_F(RingTest, SummaryExchangeRestoresRecordThatAgedOutOnSomeRouters) {
   network.repair_link(get_test_link(2));
   ASSERT_TRUE(network.run_until_converged(3s));
   EXPECT_EQ(network.get_status(0).reachable_router_count, 6);
-  EXPECT_GT(network.sum_counter("summary_exchanges"), 0);
+  EXPECT_GT(network.sum_counter("resynchronizations"), 0);
 }
 
 // Pitfall: a rejoining router reinstalls what has been withdrawn.
@@ -172,7 +172,7 @@ TEST_F(RingTest, UpdateDuringSynchronizationArrives) {
     apply_settings(2);
     ASSERT_TRUE(network.run_until_converged(200ms)) << "offset_us " << offset_us;
   }
-  EXPECT_EQ(network.sum_counter("summary_exchanges"), 0);
+  EXPECT_EQ(network.sum_counter("resynchronizations"), 0);
 }
 
 // Pitfall: updates merged from two neighbors are not sent to one of them.

@@ -57,7 +57,7 @@ TEST(FloodingCostTest, TreeCarriesBurstInOneRoundAndCutInFewFrames) {
     }
   });
   EXPECT_LT(cut.frame_count, 8000);
-  EXPECT_EQ(network.sum_counter("summary_exchanges"), 0);
+  EXPECT_EQ(network.sum_counter("resynchronizations"), 0);
 }
 
 // Returns the record copies of a burst under `policy`, as a multiple of those on a tree.

@@ -1,0 +1,849 @@
+openapi: 3.1.0
+info:
+  title: Pomona router API
+  version: "1"
+  description: >-
+    The API of one pomonad process. Requests refuse unknown fields and parameters. Responses may gain fields in
+    later versions. api.md explains authentication, limits and retries.
+servers:
+  - url: http://127.0.0.1:10000
+security:
+  - token: []
+
+paths:
+  /v1/tunnels:
+    get:
+      operationId: listTunnels
+      summary: The saved tunnels of this head-end, without their histories
+      responses:
+        "200":
+          description: Every tunnel.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tunnels]
+                properties:
+                  tunnels: {type: array, items: {$ref: "#/components/schemas/Tunnel"}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tunnels/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: getTunnel
+      summary: One tunnel, with its history
+      responses:
+        "200": {$ref: "#/components/responses/Tunnel"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putTunnel
+      summary: Create or replace a tunnel
+      description: >-
+        201 (created) and 200 (replaced) mean that the tunnel is up and saved. A repeat of what is saved gets
+        200, even while the tunnel is down.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      requestBody: {$ref: "#/components/requestBodies/TunnelRequest"}
+      responses:
+        "200": {$ref: "#/components/responses/Tunnel"}
+        "201": {$ref: "#/components/responses/Tunnel"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "412": {$ref: "#/components/responses/RevisionMismatch"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: patchTunnel
+      summary: Change the given fields of a tunnel, make-before-break
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TunnelFields", unevaluatedProperties: false}
+      responses:
+        "200": {$ref: "#/components/responses/Tunnel"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "412": {$ref: "#/components/responses/RevisionMismatch"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteTunnel
+      summary: Delete a tunnel
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      responses:
+        "204": {description: The deletion is saved.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/RevisionMismatch"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tunnels/{name}/preview:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: previewTunnel
+      summary: Compute the path that a PUT would try first, and reserve nothing
+      requestBody: {$ref: "#/components/requestBodies/TunnelRequest"}
+      responses:
+        "200":
+          description: The path in this router's current view.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [path, metric, path_delay_us, needs_preemption]
+                properties:
+                  path: {$ref: "#/components/schemas/Names"}
+                  metric: {type: integer}
+                  path_delay_us: {type: integer}
+                  needs_preemption: {type: boolean}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tunnels/{name}/trace:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: traceTunnel
+      summary: Send a probe through the tunnel's label tables
+      responses:
+        "200":
+          description: The routers that the probe passed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [hops, complete]
+                properties:
+                  complete: {type: boolean, description: The probe reached the tail-end.}
+                  hops:
+                    type: array
+                    items:
+                      type: object
+                      required: [router, in_label, out_link, out_label]
+                      properties:
+                        router: {$ref: "#/components/schemas/Name"}
+                        in_label: {type: integer, description: 0 at the head-end.}
+                        out_link: {type: string, description: Empty at the last router.}
+                        out_label: {type: integer, description: 0 at the last router.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tunnel-batches:
+    post:
+      operationId: submitBatch
+      summary: Create or replace many tunnels, each independently
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tunnels]
+              additionalProperties: false
+              properties:
+                tunnels:
+                  type: array
+                  maxItems: 20000
+                  items:
+                    $ref: "#/components/schemas/TunnelFields"
+                    required: [name, tail_end, bandwidth_mbps]
+                    unevaluatedProperties: false
+                    properties:
+                      name: {$ref: "#/components/schemas/Name"}
+                      expected_revision: {type: integer, description: Acts as If-Match.}
+      responses:
+        "200":
+          description: One line for each tunnel, sent as it finishes.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [index, name, status]
+                properties:
+                  index: {type: integer, description: "The position in the request, from 0."}
+                  name: {type: string}
+                  status: {type: integer, description: The status that a PUT would return.}
+                  tunnel: {$ref: "#/components/schemas/Tunnel"}
+                  error: {$ref: "#/components/schemas/Error"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/reoptimize:
+    post:
+      operationId: reoptimizeTunnels
+      summary: Start one pass that moves this head-end's tunnels to better paths
+      responses:
+        "204": {description: The pass has started.}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/links:
+    get:
+      operationId: listLinks
+      summary: The link directions that this router owns, read from its ledger
+      parameters:
+        - name: reservations
+          in: query
+          description: With false, each list of reservations is empty.
+          schema: {type: boolean, default: true}
+      responses:
+        "200":
+          description: Every configured link.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [links]
+                properties:
+                  links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/links/{name}/load:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: setLoad
+      summary: Set the background load (traffic outside the tunnels) of this router's direction
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [load_mbps]
+              additionalProperties: false
+              properties:
+                load_mbps: {$ref: "#/components/schemas/Load"}
+                expiry_ms: {$ref: "#/components/schemas/Expiry"}
+      responses:
+        "204": {description: The load is set.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/loads:
+    put:
+      operationId: setLoads
+      summary: Set the background load of several directions, all or none
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [loads]
+              additionalProperties: false
+              properties:
+                expiry_ms: {$ref: "#/components/schemas/Expiry"}
+                loads:
+                  type: array
+                  items:
+                    type: object
+                    required: [link, load_mbps]
+                    additionalProperties: false
+                    properties:
+                      link: {$ref: "#/components/schemas/Name"}
+                      load_mbps: {$ref: "#/components/schemas/Load"}
+      responses:
+        "204": {description: The loads are set. Other links keep theirs.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/links/{name}/emulation:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: setEmulation
+      summary: Set this end of an emulated link, where the configuration enables emulation
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              additionalProperties: false
+              properties:
+                state: {$ref: "#/components/schemas/EmulationState"}
+      responses:
+        "204": {description: The state is set.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/emulation:
+    put:
+      operationId: setEmulations
+      summary: Set this end of several emulated links in one step, all or none
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [links]
+              additionalProperties: false
+              properties:
+                links:
+                  type: array
+                  items:
+                    type: object
+                    required: [link, state]
+                    additionalProperties: false
+                    properties:
+                      link: {$ref: "#/components/schemas/Name"}
+                      state: {$ref: "#/components/schemas/EmulationState"}
+      responses:
+        "204": {description: The states are set.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/drains:
+    get:
+      operationId: listDrains
+      summary: The drains that this router has saved
+      responses:
+        "200":
+          description: Every drain.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [drains]
+                properties:
+                  drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/drains/{kind}/{name}:
+    parameters:
+      - {name: kind, in: path, required: true, schema: {$ref: "#/components/schemas/DrainKind"}}
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: setDrain
+      summary: Drain this router, one of its links, or its links in an SRLG
+      responses:
+        "204": {description: The drain is saved. Tunnels move afterwards.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: clearDrain
+      summary: Clear one drain; others that cover the same links stay
+      responses:
+        "204": {description: The drain is no longer saved.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/database:
+    get:
+      operationId: getDatabase
+      summary: The records of reachable routers, and the usable link directions among them
+      parameters:
+        - name: origin
+          in: query
+          description: Only what this router advertises. The digest still covers the whole database.
+          schema: {$ref: "#/components/schemas/Name"}
+      responses:
+        "200":
+          description: One consistent snapshot.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Database"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/routes:
+    get:
+      operationId: listRoutes
+      summary: Equal-cost shortest-path routes to every reachable router
+      responses:
+        "200":
+          description: Every route.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [routes]
+                properties:
+                  routes: {type: array, items: {$ref: "#/components/schemas/Route"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Readiness, digests, replicas and counters
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/ping:
+    get:
+      operationId: ping
+      summary: Check the connection and the token
+      responses:
+        "204": {description: The token is valid.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: Numbered state changes from a bounded buffer
+      parameters:
+        - name: after
+          in: query
+          description: Only events with a larger number. A number beyond the newest event means "from now on".
+          schema: {type: integer, minimum: 0, default: 0}
+        - name: kind
+          in: query
+          explode: false
+          schema: {type: array, items: {$ref: "#/components/schemas/EventKind"}}
+        - name: follow
+          in: query
+          description: Keep the response open, and send one page on each line.
+          schema: {type: boolean, default: false}
+        - name: batch_ms
+          in: query
+          description: With follow, how long the router collects events before it sends a page.
+          schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
+      responses:
+        "200":
+          description: One page, or with follow an endless stream of pages.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/EventPage"}
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/EventPage"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/reload:
+    post:
+      operationId: reloadConfiguration
+      summary: Read the configuration file again, as on SIGHUP, and return the verdict
+      description: An invalid file gets 400, and changes nothing.
+      responses:
+        "204": {description: The configuration is applied.}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/recover:
+    post:
+      operationId: recoverRequestLog
+      summary: Become ready without the replica quorum, from the newest state within reach
+      description: Acknowledged requests that only the missing replicas hold are lost.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accept_data_loss]
+              additionalProperties: false
+              properties:
+                accept_data_loss: {const: true}
+      responses:
+        "204": {description: "The recovery has started, or the router was ready."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      responses:
+        "200":
+          description: The text format, version 0.0.4.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The revision that the tunnel must have, with or without the quotes of its ETag.
+      schema: {type: string, pattern: '^("[0-9]+"|[0-9]+)$'}
+
+  requestBodies:
+    TunnelRequest:
+      required: true
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/TunnelFields"
+            required: [tail_end, bandwidth_mbps]
+            unevaluatedProperties: false
+
+  responses:
+    Tunnel:
+      description: The tunnel.
+      headers:
+        ETag: {description: "The revision, in quotes.", schema: {type: string}}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Tunnel"}
+    Error:
+      description: An invalid request (400), a missing token (401), a read-only token (403), or a limit.
+      content: &error-content
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+    NotFound:
+      description: This router has no such tunnel, link or SRLG.
+      content: *error-content
+    Refused:
+      description: The request cannot be met, and changed nothing.
+      content: *error-content
+    RevisionMismatch:
+      description: The tunnel does not have the revision of If-Match, and is unchanged.
+      content: *error-content
+    Unavailable:
+      description: The outcome is unknown. The request is safe to repeat.
+      content: *error-content
+
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
+    Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
+    NameList: {$ref: "#/components/schemas/Names", maxItems: 64}
+    Hex: {type: string, pattern: "^[0-9a-f]{16}$"}
+    UnixTime: {type: integer, description: Wall-clock microseconds.}
+    State: {enum: [up, down]}
+    Priority: {type: integer, minimum: 0, maximum: 7, default: 7, description: 0 is the highest.}
+    Load: {type: integer, minimum: 0, maximum: 1000000000}
+    Expiry:
+      type: [integer, "null"]
+      minimum: 1
+      maximum: 31536000000
+      description: After this time the loads return to 0. Without it they stay until the next call.
+    EmulationState:
+      enum: [up, signal, silent]
+      description: signal is a loss of signal. silent drops everything that this end sends.
+    DrainKind: {enum: [link, router, srlg]}
+    EventKind: {enum: [tunnel, ledger, adjacency, congestion, alarm]}
+    ReasonCode:
+      enum: [unreachable, exceeds_capacity, insufficient_bandwidth, admin_group, excluded_srlg, max_delay,
+             max_hops, explicit_hop, diversity, drained, congested, link_down, preempted, setup_timeout, starting]
+    Cause:
+      enum: [request, start, link_failure, preemption, restoration, congestion, drain, capacity_change,
+             reoptimization, diversity, constraint_violation]
+
+    TunnelFields:
+      type: object
+      properties:
+        tail_end: {$ref: "#/components/schemas/Name"}
+        bandwidth_mbps: {type: integer, minimum: 1, maximum: 1000000000}
+        priority: {$ref: "#/components/schemas/Priority"}
+        max_delay_us: {type: [integer, "null"], minimum: 0, maximum: 3600000000}
+        max_hops: {type: [integer, "null"], minimum: 1, maximum: 255}
+        include_admin_groups:
+          $ref: "#/components/schemas/NameList"
+          description: Every link has at least one of these groups.
+        exclude_admin_groups: {$ref: "#/components/schemas/NameList"}
+        exclude_srlgs: {$ref: "#/components/schemas/NameList"}
+        explicit_hops:
+          type: array
+          maxItems: 64
+          description: Routers to visit in order.
+          items:
+            type: object
+            required: [router]
+            additionalProperties: false
+            properties:
+              router: {$ref: "#/components/schemas/Name"}
+              strict: {type: boolean, default: true, description: The router is a neighbor of the previous hop.}
+        diverse_from:
+          type: string
+          description: A tunnel of the same head-end with which to share no link and no SRLG, or empty.
+        description: {type: string, description: Free text of at most 1024 bytes.}
+
+    Tunnel:
+      $ref: "#/components/schemas/TunnelFields"
+      required: [name, head_end, tail_end, bandwidth_mbps, priority, revision, state, path, last_path,
+                 path_delay_us, path_changed_unix_us, reason, history]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        head_end: {$ref: "#/components/schemas/Name"}
+        revision: {type: integer}
+        state: {$ref: "#/components/schemas/State"}
+        path: {$ref: "#/components/schemas/Names", description: Link names; empty while the tunnel is down.}
+        last_path: {$ref: "#/components/schemas/Names", description: "While down, the path that it had last."}
+        path_delay_us: {type: integer}
+        path_changed_unix_us: {$ref: "#/components/schemas/UnixTime"}
+        reason:
+          type: [object, "null"]
+          description: Why the tunnel is down.
+          required: [code, message, blocking_links]
+          properties:
+            code: {$ref: "#/components/schemas/ReasonCode"}
+            message: {type: string}
+            blocking_links: {$ref: "#/components/schemas/BlockingLinks"}
+        history:
+          type: array
+          description: Oldest first, and bounded. Lists leave it empty.
+          items:
+            type: object
+            required: [time_unix_us, state, cause, message]
+            properties:
+              time_unix_us: {$ref: "#/components/schemas/UnixTime"}
+              state: {$ref: "#/components/schemas/State"}
+              cause: {$ref: "#/components/schemas/Cause"}
+              message: {type: string}
+        victims:
+          $ref: "#/components/schemas/TunnelNames"
+          description: In the response to a write, the tunnels that it preempted.
+
+    TunnelNames:
+      type: array
+      items:
+        type: object
+        required: [head_end, name]
+        properties:
+          head_end: {$ref: "#/components/schemas/Name"}
+          name: {$ref: "#/components/schemas/Name"}
+
+    BlockingLinks:
+      type: array
+      description: Link directions that a path would need, each with the constraint that excludes it.
+      items:
+        type: object
+        required: [link, from, constraint, requested_mbps, available_mbps]
+        properties:
+          link: {$ref: "#/components/schemas/Name"}
+          from: {$ref: "#/components/schemas/Name"}
+          constraint: {$ref: "#/components/schemas/ReasonCode"}
+          requested_mbps: {type: integer}
+          available_mbps: {type: integer}
+
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          anyOf:
+            - $ref: "#/components/schemas/ReasonCode"
+            - enum: [invalid_request, unauthorized, forbidden, not_found, unknown_endpoint, method_not_allowed,
+                     refused, limit_exceeded, revision_mismatch, body_too_large, header_too_large,
+                     too_many_connections, not_ready, timeout, storage_failure]
+        message: {type: string}
+        blocking_links: {$ref: "#/components/schemas/BlockingLinks"}
+        blocking_tunnels:
+          $ref: "#/components/schemas/TunnelNames"
+          description: After a reload that lowers a capacity, the tunnels that could not move.
+
+    Link:
+      type: object
+      required: [name, neighbor, state, capacity_mbps, reservable_mbps, reserved_mbps, peak_reserved_mbps,
+                 load_mbps, congested, drained, srlgs, reservations]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        neighbor: {$ref: "#/components/schemas/Name"}
+        state: {$ref: "#/components/schemas/State"}
+        capacity_mbps: {type: integer}
+        reservable_mbps: {type: integer}
+        reserved_mbps: {type: integer}
+        peak_reserved_mbps: {type: integer}
+        load_mbps: {type: integer}
+        congested: {type: boolean}
+        drained: {type: boolean}
+        srlgs: {$ref: "#/components/schemas/Names"}
+        reservations:
+          type: array
+          items:
+            type: object
+            required: [head_end, tunnel, bandwidth_mbps, priority]
+            properties:
+              head_end: {$ref: "#/components/schemas/Name"}
+              tunnel: {$ref: "#/components/schemas/Name"}
+              bandwidth_mbps: {type: integer}
+              priority: {$ref: "#/components/schemas/Priority"}
+
+    Drain:
+      type: object
+      required: [kind, name]
+      properties:
+        kind: {$ref: "#/components/schemas/DrainKind"}
+        name: {$ref: "#/components/schemas/Name"}
+
+    Database:
+      type: object
+      required: [digest, records, links]
+      properties:
+        digest: {$ref: "#/components/schemas/Hex"}
+        records:
+          type: array
+          items:
+            type: object
+            required: [origin, kind, incarnation, sequence, content_hash]
+            properties:
+              origin: {$ref: "#/components/schemas/Name"}
+              kind: {enum: [topology, bandwidth]}
+              incarnation: {type: integer}
+              sequence: {type: integer}
+              content_hash: {$ref: "#/components/schemas/Hex"}
+        links:
+          type: array
+          items:
+            type: object
+            required: [name, from, to, metric, delay_us, capacity_mbps, reservable_mbps, unreserved_mbps,
+                       load_mbps, drained, srlgs, admin_groups]
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              from: {$ref: "#/components/schemas/Name"}
+              to: {$ref: "#/components/schemas/Name"}
+              metric: {type: integer}
+              delay_us: {type: integer}
+              capacity_mbps: {type: integer}
+              reservable_mbps: {type: integer}
+              unreserved_mbps:
+                type: array
+                description: What a tunnel of each priority could reserve, with preemption.
+                minItems: 8
+                maxItems: 8
+                items: {type: integer}
+              load_mbps: {type: integer}
+              drained: {type: boolean}
+              srlgs: {$ref: "#/components/schemas/Names"}
+              admin_groups: {$ref: "#/components/schemas/Names"}
+
+    Route:
+      type: object
+      required: [destination, metric, next_hops]
+      properties:
+        destination: {$ref: "#/components/schemas/Name"}
+        metric: {type: integer}
+        next_hops:
+          type: array
+          items:
+            type: object
+            required: [link, router]
+            properties:
+              link: {$ref: "#/components/schemas/Name"}
+              router: {$ref: "#/components/schemas/Name"}
+
+    Status:
+      type: object
+      required: [name, version, boot_id, ready, not_ready_reason, database_digest, topology_digest,
+                 routes_changed_unix_us, database_changed_unix_us, link_count, up_link_count,
+                 reachable_router_count, up_tunnel_count, down_tunnel_count, has_unadvertised_changes,
+                 has_pending_work, replicas, drains, counters]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        version: {type: string}
+        boot_id: {$ref: "#/components/schemas/Hex"}
+        ready: {type: boolean, description: The router accepts tunnel writes.}
+        not_ready_reason: {type: string}
+        database_digest: {$ref: "#/components/schemas/Hex"}
+        topology_digest: {$ref: "#/components/schemas/Hex"}
+        routes_changed_unix_us: {$ref: "#/components/schemas/UnixTime"}
+        database_changed_unix_us: {$ref: "#/components/schemas/UnixTime"}
+        link_count: {type: integer}
+        up_link_count: {type: integer}
+        reachable_router_count: {type: integer}
+        up_tunnel_count: {type: integer}
+        down_tunnel_count: {type: integer}
+        has_unadvertised_changes: {type: boolean, description: An own record waits for its pacing timer.}
+        has_pending_work: {type: boolean, description: "A request, a setup or a scheduled move is unfinished."}
+        replicas:
+          type: array
+          items:
+            type: object
+            required: [name, connected, caught_up, epoch, index]
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              connected: {type: boolean}
+              caught_up: {type: boolean}
+              epoch: {type: integer}
+              index: {type: integer}
+        drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}
+        counters:
+          type: object
+          description: Totals since the router's start.
+          additionalProperties: {type: integer}
+
+    EventPage:
+      type: object
+      required: [boot_id, events, missed_count, last_number]
+      properties:
+        boot_id: {$ref: "#/components/schemas/Hex", description: Numbers start again at 1 when it changes.}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        missed_count: {type: integer, description: Events of any kind that the buffer had already dropped.}
+        last_number: {type: integer, description: The value of `after` for the next call.}
+
+    Event:
+      type: object
+      required: [number, time_unix_us, kind]
+      properties:
+        number: {type: integer}
+        time_unix_us: {$ref: "#/components/schemas/UnixTime"}
+        kind: {$ref: "#/components/schemas/EventKind"}
+      oneOf:
+        - description: The state, path, bandwidth or revision of a tunnel of this head-end changed.
+          required: [name, state, cause, bandwidth_mbps, priority, revision, path, setup]
+          properties:
+            kind: {const: tunnel}
+            name: {$ref: "#/components/schemas/Name"}
+            state: {enum: [up, down, deleted]}
+            cause: {$ref: "#/components/schemas/Cause"}
+            bandwidth_mbps: {type: integer}
+            priority: {$ref: "#/components/schemas/Priority"}
+            revision: {type: integer}
+            path: {$ref: "#/components/schemas/Names"}
+            setup:
+              type: object
+              description: How the setup that brought the tunnel up spent its time.
+              properties:
+                queueing_us: {type: integer}
+                retrying_us: {type: integer}
+                signaling_us: {type: integer}
+                attempt_count: {type: integer}
+                search_count: {type: integer}
+                detour_count: {type: integer}
+                used_plan: {type: boolean}
+        - description: A reservation on an own link direction changed. The identifiers are hashes of the names.
+          required: [link_id, tunnel_id, bandwidth_mbps, reserved_mbps, reservable_mbps]
+          properties:
+            kind: {const: ledger}
+            link_id: {$ref: "#/components/schemas/Hex"}
+            tunnel_id: {$ref: "#/components/schemas/Hex"}
+            bandwidth_mbps: {type: integer, description: The reservation after the change; 0 once released.}
+            reserved_mbps: {type: integer}
+            reservable_mbps: {type: integer}
+        - required: [link, state, message]
+          properties:
+            kind: {const: adjacency}
+            link: {$ref: "#/components/schemas/Name"}
+            state: {$ref: "#/components/schemas/State"}
+            message: {type: string}
+        - required: [link, excess_mbps]
+          properties:
+            kind: {const: congestion}
+            link: {$ref: "#/components/schemas/Name"}
+            excess_mbps: {type: integer, description: 0 once the direction is no longer congested.}
+        - required: [code, message]
+          properties:
+            kind: {const: alarm}
+            code: {type: string}
+            message: {type: string}
