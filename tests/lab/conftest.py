@@ -1,9 +1,18 @@
 """Fixtures for tests on real processes. POMONA_BIN names the directory of the executables."""
 import contextlib
+import re
 
 import pytest
 
 from lab_harness import Lab, make_ring, reserve_port_block
+
+
+def stop_lab(lab):
+    """Also fails the test if a router has logged a broken invariant or a sanitizer's finding."""
+    lab.run("lab", "down")
+    for path in lab.directory.glob("routers/*/pomonad.log"):
+        log = path.read_text(errors="replace")
+        assert not re.search("broken invariant|Sanitizer|runtime error:", log), f"{path}:\n{log[-8000:]}"
 
 
 @pytest.fixture
@@ -27,7 +36,7 @@ def create_lab(tmp_path, reserve_ports):
             lab = Lab(tmp_path / f"lab{len(labs)}", reserve_ports())
             labs.append(lab)
             lab.directory.mkdir()
-            cleanup.callback(lab.run, "lab", "down")
+            cleanup.callback(stop_lab, lab)
             if topology:
                 lab.start(topology, *arguments)
             return lab

@@ -57,7 +57,8 @@ def test_up_writes_the_policies_and_the_delay_to_the_configuration(create_lab):
         lab = create_lab(make_ring(delay_us=700), *arguments)
         config = tomllib.loads(lab.get_config_path("r0").read_text())
         link = config["links"][0]
-        return config["flooding"], config["restoration"]["plans"], link["delay_us"], link.get("emulated_delay_us", 0)
+        return (config["flooding"], config["restoration"]["plans"], link["delay_us"],
+                link.get("emulated_delay_us", 0))
 
     assert read_choices() == ("tree", True, 700, 700)
     assert read_choices("--no-delay", "--no-plans", "--flooding", "all_links") == ("all_links", False, 700, 0)

@@ -21,7 +21,8 @@ def test_apply_adds_a_router_and_changes_a_metric_without_losing_an_adjacency(ri
     links[0]["metric"] = 50
     assert apply_topology(ring, make_topology(links)) == {"added": 1, "changed": 2, "removed": 0}
     ring.wait_until_ready("r4")
-    wait_until(lambda: list_advertised_links(ring, "r4") == {(link["name"], link.get("metric", 10)) for link in links})
+    expected_links = {(link["name"], link.get("metric", 10)) for link in links}
+    wait_until(lambda: list_advertised_links(ring, "r4") == expected_links)
     assert ring.fetch("r0", "status")["counters"]["adjacency_losses"] == 0
     assert ring.fetch_link("r0", "r0_r1")["load_mbps"] == 500
     assert apply_topology(ring, make_topology(links)) == {"added": 0, "changed": 0, "removed": 0}

@@ -66,7 +66,8 @@ def test_changes_during_a_pause_take_effect_at_the_resumption(ring):
     assert ring.fetch_link("r0", "r3_r0")["load_mbps"] == 700
 
 
-@pytest.mark.parametrize("disk, expected_names", [("kept", ["new", "old"]), ("snapshot", ["old"]), ("empty", [])])
+@pytest.mark.parametrize("disk, expected_names",
+                         [("kept", ["new", "old"]), ("snapshot", ["old"]), ("empty", [])])
 def test_start_uses_the_chosen_data_directory(ring, disk, expected_names):
     """All copies get the same disk, so that no replica can supply what the head-end lacks."""
     routers = [f"r{index}" for index in range(4)]

@@ -83,11 +83,12 @@ ExitStatus run_event(const Application& application, const EventOptions& options
   if (const auto commands = make_action_commands(action, lab.topology, index); !commands.empty()) {
     submit_commands(testbed, commands);
   } else {
-    tl::expected<void, std::string> result;
+    std::optional<tl::expected<void, std::string>> result;
     testbed.apply_action(action,
                          [&](tl::expected<void, std::string> outcome) { result = std::move(outcome); });
+    run_until_done(testbed, [&] { return result.has_value(); });
     testbed.finish_actions();
-    require_value(result, ExitStatus::kFailed);
+    require_value(*result, ExitStatus::kFailed);
   }
   return print_result(application, {{"started_unix_us", start.time_since_epoch().count()}},
                       "Applied at {started_unix_us}.");

@@ -46,7 +46,8 @@ ExitStatus run_generate(const Application& application, const GenerateOptions& o
                     .and_then([&] { return make_inventory(topology, plan, root / "secrets"); })
                     .and_then([&](const Inventory& inventory) {
                       return write_inventory(root / "inventory.json", inventory);
-                    }),
+                    })
+                    .and_then([&] { return sync_directory(root); }),
                 ExitStatus::kFailed);
   for (const auto& [router, placement] : previous.routers) {
     if (!plan.routers.contains(router) || plan.routers.at(router).host != placement.host) {

@@ -58,7 +58,10 @@ Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& p
       status = write_secret_file({generate_secret()}, directory / name);
     }
   }
-  return status && uses_api_tls(plan) ? create_missing_certificates(directory, plan) : status;
+  if (status && uses_api_tls(plan)) {
+    status = create_missing_certificates(directory, plan);
+  }
+  return status.and_then([&] { return sync_directory(directory); });
 }
 
 std::vector<fs::path> set_secret_paths(RouterConfig& config, const fs::path& directory,

@@ -32,6 +32,16 @@ bool write_and_close(int descriptor, std::string_view content, bool is_compresse
   return gzclose(file) == Z_OK && is_written;
 }
 
+// On failure errno holds the cause.
+bool sync_path(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) {
+    return false;
+  }
+  const bool is_synced = fsync(descriptor) == 0;
+  return close(descriptor) == 0 && is_synced;
+}
+
 }  // namespace
 
 tl::expected<std::string, std::string> read_file(const std::filesystem::path& path) {
@@ -84,6 +94,21 @@ tl::expected<void, std::string> write_file(const std::filesystem::path& path, st
     const std::string cause = describe_errno();
     unlink(temporary_path.c_str());
     return make_file_error(path, cause);
+  }
+  return {};
+}
+
+tl::expected<void, std::string> sync_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    // Another process may rename its temporary file meanwhile.
+    if (std::error_code ignored;
+        entry.is_regular_file(ignored) && !sync_path(entry.path()) && errno != ENOENT) {
+      return make_file_error(entry.path(), describe_errno());
+    }
+  }
+  if (error || !sync_path(directory)) {
+    return make_file_error(directory, error ? error.message() : describe_errno());
   }
   return {};
 }

@@ -35,4 +35,7 @@ enum class FileAccess : std::uint8_t {
 tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
                                            FileAccess access = FileAccess::kShared);
 
+// Syncs `directory` and the files directly in it to the disk.
+tl::expected<void, std::string> sync_directory(const std::filesystem::path& directory);
+
 }  // namespace pomona

@@ -1,0 +1,98 @@
+"""Labs that span machines, and `config generate`. Each machine is a loopback address."""
+import json
+import shutil
+import stat
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lab_harness import POMONA, POMONAD, Lab, make_ring, run_pomona, wait_until, write_workload
+
+HOSTS = ["h0", "h1", "h2", "h3"]
+TOPOLOGY = make_ring(8)
+
+
+@pytest.fixture
+def hosts_file(tmp_path):
+    """Puts r0 and r1 on h0, r2 and r3 on h1, and so on."""
+    path = tmp_path / "hosts.csv"
+    rows = [f"{host};127.0.0.{index + 1};r{2 * index} r{2 * index + 1}" for index, host in enumerate(HOSTS)]
+    path.write_text("\n".join(["Host;Address;Routers", *rows]))
+    return path
+
+
+def start_share(lab, host, *arguments):
+    lab.run("lab", "up", lab.directory / "topology.json", "--host", host, *arguments)
+
+
+@pytest.fixture
+def shares(create_lab, hosts_file):
+    """The running lab of each host, by the host's name."""
+    prepared = create_lab()
+    prepared.run("lab", "prepare", prepared.write_topology(TOPOLOGY), "--hosts", hosts_file,
+                 "--base-port", prepared.base_port)
+    labs = {host: create_lab() for host in HOSTS}
+    for lab in labs.values():
+        shutil.copytree(prepared.directory, lab.directory, dirs_exist_ok=True)
+    with ThreadPoolExecutor(len(HOSTS)) as pool:
+        list(pool.map(start_share, labs.values(), labs))
+    return labs
+
+
+def test_each_host_runs_its_share_and_reaches_every_router(shares):
+    lab = shares["h0"]
+    assert [router["name"] for router in lab.read_inventory()["routers"] if router.get("pid")] == ["r0", "r1"]
+    assert lab.get_router("r7")["api"].startswith("https://127.0.0.4:")
+    replicas = [replica["name"] for replica in lab.fetch("r0", "status")["replicas"]]
+    assert sorted(int(name[1:]) // 2 for name in replicas) == [1, 2, 3]
+
+    lab.add_tunnel("r4", "t", "r5", 100)
+    lab.run("lab", "cut", "r4_r5")
+    wait_until(lambda: len(lab.fetch("r4", "tunnels/t")["path"]) == 7)
+    assert "runs on the host h2" in lab.run("lab", "kill", "r4", expected_status=1).stderr
+    lab.run("lab", "down")
+    assert [len(share.list_process_ids()) for share in shares.values()] == [0, 2, 2, 2]
+
+
+def test_run_expects_the_loss_and_the_replacement_of_a_host(shares, tmp_path):
+    tunnels = [(f"t{index}", f"r{index}", f"r{(index + 3) % 8}", 100) for index in range(8)]
+    events = [{"at_ms": 0, "type": "drain", "link": "r0_r1"},
+              {"at_ms": 100, "type": "undrain", "link": "r0_r1"},
+              {"at_ms": 10_000, "type": "cut", "link": "r4_r5"}]
+    workload = write_workload(tmp_path / "workload", TOPOLOGY, tunnels, events)
+    command = [POMONA, "--lab", shares["h0"].directory, "--json", "lab", "run", workload, "--attach",
+               "--may-fail", "h2"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert any("issuing" in line for line in process.stderr)
+        shares["h2"].run("lab", "down")
+        wait_until(lambda: shares["h0"].fetch("r1", "tunnels/t1")["state"] == "down")
+        start_share(shares["h2"], "h2", "--fresh", "--timeout", 0)
+        output, progress = process.communicate(timeout=180)
+    assert (process.returncode, json.loads(output)["violations"]) == (0, []), progress
+    assert shares["h0"].fetch("r4", "tunnels/t4")["state"] == "up"
+
+
+def test_generated_files_run_a_network_and_stay_the_same(tmp_path, hosts_file, reserve_ports):
+    network = Lab(tmp_path / "generated", reserve_ports())
+
+    def generate_files():
+        run_pomona("config", "generate", network.write_topology(TOPOLOGY), "--hosts", hosts_file, "--output",
+                   network.directory, "--data-root", tmp_path / "data", "--base-port", network.base_port)
+        return {path: path.read_bytes() for path in network.directory.rglob("*") if path.is_file()}
+
+    assert generate_files() == generate_files()
+    installed = tmp_path / "installed"
+    shutil.move(network.directory / "hosts", installed)
+    assert [path.name for path in (installed / "h1" / "secrets").glob("api-*.key")] == ["api-h1.key"]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in installed.glob("*/secrets/*")} == {0o600}
+
+    daemons = [subprocess.Popen([POMONAD, "--config", path]) for path in installed.glob("*/*.toml")]
+    try:
+        network.wait_until_ready("r0")
+        wait_until(lambda: len(network.fetch("r0", "routes")["routes"]) >= 7)
+        assert network.add_tunnel("r0", "t", "r3", 100)["path"] == ["r0_r1", "r1_r2", "r2_r3"]
+    finally:
+        for daemon in daemons:
+            daemon.kill()
+            daemon.wait()
