@@ -50,10 +50,6 @@ MUTATIONS = {
         Edit("adjacency/lease.cc", "earliest_send_time + timers.hold_time",
              "earliest_send_time + 3 * timers.hold_time"),
     ],
-    "buffered_frames_renew_the_lease": [
-        Edit("adjacency/lease.cc", "std::min(now, epoch_ + Duration(message.echo_timestamp_us()) + credit)",
-             "std::max(now, epoch_ + credit)"),
-    ],
     "adjacency_loss_keeps_downstream_state": [
         Edit("signaling/signaling.cc", "} else if (hop.in_link == link) {", "} else if (false) {"),
     ],

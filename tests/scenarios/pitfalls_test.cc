@@ -24,6 +24,21 @@ TEST_F(Pitfalls, RestartWithinTheHoldTimeIsDetectedAndReconciled) {
   EXPECT_EQ(get_link("bc").reserved_mbps, 1000);
 }
 
+TEST_F(Pitfalls, FramesBufferedDuringAPauseDoNotRenewTheLease) {
+  start_network({{.name = "ab"}});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
+
+  // The pause is too short to expire the lease, and at least one keepalive arrives during it.
+  apply_action(PauseRouterAction{"a"});
+  run_for(210ms);
+  cut_link("ab", CutMode::kSilent);
+  run_for(300ms);
+  apply_action(ResumeRouterAction{"a"});
+  run_for(Timers{}.hold_time - 300ms);
+
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+}
+
 class ParallelLinks : public Scenario, public testing::WithParamInterface<CutMode> {};
 
 TEST_P(ParallelLinks, FailureMovesOnlyTheTunnelsOfThatLink) {

@@ -86,5 +86,17 @@ TEST_F(Preemption, RestoresAHigherPriorityAtTheCostOfALowerOne) {
   EXPECT_FALSE(get_tunnel("c/low").is_up);
 }
 
+TEST_F(Preemption, RestorationPreemptsATunnelThatWasNotYetAdvertisedAtTheCut) {
+  start_network(make_diamond());
+  add_tunnel("a/high", {.tail_end = "d", .bandwidth_mbps = 700, .priority = 0});
+  wait_for_convergence();
+
+  add_tunnel("a/low", {.tail_end = "c", .bandwidth_mbps = 400});
+  cut_link("bd");
+  run_for(2s);
+
+  EXPECT_THAT(get_path("a/high"), ElementsAre("ac", "cd"));
+}
+
 }  // namespace
 }  // namespace pomona

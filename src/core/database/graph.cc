@@ -105,9 +105,13 @@ void Graph::remove_router(NodeIndex node) {
 
 void Graph::set_bandwidth(EdgeIndex edge, const LinkBandwidth& bandwidth) {
   EdgeDetails& details = details_[edge];
+  // More preemptible bandwidth is an increase too: a router that knows the free bandwidth from feedback, or
+  // from its own ledger, learns only from this record that part of the rest is preemptible.
+  const Mbps free_loss_mbps =
+      std::max<Mbps>(details.unreserved_mbps.back() - bandwidth.unreserved_mbps.back(), 0);
   for (std::size_t priority = 0; priority < kPriorityCount; ++priority) {
     const std::int32_t unreserved_mbps = narrow_mbps(bandwidth.unreserved_mbps[priority]);
-    changes_.has_bandwidth_increase |= unreserved_mbps > details.unreserved_mbps[priority];
+    changes_.has_bandwidth_increase |= unreserved_mbps + free_loss_mbps > details.unreserved_mbps[priority];
     details.unreserved_mbps[priority] = unreserved_mbps;
   }
   details.load_mbps = narrow_mbps(bandwidth.load_mbps);

@@ -84,10 +84,10 @@ class Exploration {
 
   void settle(bool keeps_outages) {
     faults_.end_faults(keeps_outages);
-    // A reconfiguration waits for an earlier one, so the links are restored once every call has returned.
+    // A router refuses a reconfiguration during another, which may outlast its client's call.
     if (reconfigurer_.has_changed_links()) {
       faults_.end_faults(/*keeps_outages=*/false);
-      network_.wait_for_replies();
+      network_.run_for(Timers{}.request_timeout);
       reconfigurer_.restore_links();
     }
     network_.check_convergence();

@@ -126,20 +126,32 @@ class TunnelAudit {
     }
   }
 
+  [[nodiscard]] Mbps compute_obtainable_bandwidth(DirectionIndex direction, Priority priority) const {
+    if (!links_.is_up_at_both_ends(direction)) {
+      return 0;
+    }
+    Mbps obtainable_mbps = links_.get_free_bandwidth(direction);
+    for (const ReservationView& reservation : links_.find_view(direction)->reservations) {
+      obtainable_mbps += reservation.priority > priority ? reservation.bandwidth_mbps : 0;
+    }
+    return obtainable_mbps;
+  }
+
   void check_down_tunnels(const TunnelSet& set) {
     std::vector<std::uint8_t> has_path(tunnels_.size());
     run_in_parallel(tunnels_.size(), graph_.get_router_count(), [&](std::size_t index) {
       const RoutedTunnel& tunnel = tunnels_[index];
       const auto has_room = [&](DirectionIndex direction) {
-        return links_.get_free_bandwidth(direction) >= tunnel.bandwidth_mbps;
+        return compute_obtainable_bandwidth(direction, tunnel.priority) >= tunnel.bandwidth_mbps;
       };
       has_path[index] =
           tunnel.path.empty() && !has_loose_hops(tunnel.constraints) && set.find_path(index, has_room);
     });
     for (std::size_t index = 0; index < tunnels_.size(); ++index) {
       if (has_path[index] != 0) {
-        log_.add_violation(kSavedRequests, fmt::format("{}: down although a path has {} Mbit/s free",
-                                                       format_tunnel(index), tunnels_[index].bandwidth_mbps));
+        log_.add_violation(kSavedRequests,
+                           fmt::format("{}: down although a path has {} Mbit/s free or preemptible",
+                                       format_tunnel(index), tunnels_[index].bandwidth_mbps));
       }
     }
   }

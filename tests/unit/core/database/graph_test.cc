@@ -81,13 +81,18 @@ TEST_F(GraphTest, RemovedIndexIsReusedOnlyAfterChangesAreTaken) {
 }
 
 TEST_F(GraphTest, ReportsFreedBandwidthAndFallingLoad) {
-  graph.set_bandwidth(edge, {.unreserved_mbps = {900, 900, 900, 900, 900, 900, 900, 100}, .load_mbps = 300});
+  graph.set_bandwidth(edge, {.unreserved_mbps = {100, 100, 100, 100, 100, 100, 100, 100}, .load_mbps = 300});
   EXPECT_FALSE(graph.take_changes().has_bandwidth_increase);
   EXPECT_EQ(graph.get_edge(edge).free_mbps, 100);
   EXPECT_EQ(graph.get_edge(edge).congestion_offset_mbps, 950 - 300 - 900);
-  graph.set_bandwidth(edge, {.unreserved_mbps = {900, 900, 900, 900, 900, 900, 900, 101}, .load_mbps = 0});
+  graph.set_bandwidth(edge, {.unreserved_mbps = {101, 101, 101, 101, 101, 101, 101, 101}, .load_mbps = 0});
   EXPECT_TRUE(graph.get_changes().has_bandwidth_increase);
   EXPECT_THAT(graph.get_changes().relieved_edges, ElementsAre(edge));
+}
+
+TEST_F(GraphTest, ReportsNewlyPreemptibleBandwidthAsAnIncrease) {
+  graph.set_bandwidth(edge, {.unreserved_mbps = {900, 900, 900, 900, 900, 900, 900, 100}});
+  EXPECT_TRUE(graph.take_changes().has_bandwidth_increase);
 }
 
 TEST(RoutesTest, ListsEveryEqualCostFirstHopOfReachableRouters) {
