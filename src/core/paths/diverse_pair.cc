@@ -8,7 +8,7 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kMaxBranchCount = 128;
-constexpr std::uint64_t kMaxExpansionCount = 500'000;
+constexpr std::uint64_t kMaxExpansionCount = 150'000;
 
 // The risks that each of the two paths must avoid.
 using Branch = std::array<Risks, 2>;
@@ -17,18 +17,6 @@ template <typename Id>
 std::optional<Id> find_common(std::span<const Id> first, std::span<const Id> second) {
   const auto common = std::ranges::find_first_of(first, second);
   return common == first.end() ? std::nullopt : std::optional(*common);
-}
-
-std::vector<EdgeIndex> list_edges_at_risk(const Graph& graph, const Risks& risks) {
-  std::vector<EdgeIndex> edges;
-  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
-    if (graph.get_edge(edge).is_usable &&
-        (std::ranges::count(risks.links, graph.get_details(edge).link) > 0 ||
-         find_common<GroupId>(graph.get_srlgs(edge), risks.srlgs))) {
-      edges.push_back(edge);
-    }
-  }
-  return edges;
 }
 
 Risks copy_risks(const PathQuery& query) {
@@ -75,7 +63,7 @@ std::optional<std::pair<Path, Path>> find_diverse_pair(PathFinder& finder, const
     }
     const Risks first_risks = collect_risks(graph, first_path->edges);
     auto second_path =
-        finder.find_path(view, avoid_risks(second, branch[1]), list_edges_at_risk(graph, first_risks));
+        finder.find_path(view, avoid_risks(second, branch[1]), &first_risks);
     if (!second_path) {
       continue;
     }

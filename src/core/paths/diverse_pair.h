@@ -8,12 +8,6 @@
 
 namespace pomona {
 
-// The links and SRLGs whose failure breaks a path: the values for PathQuery::diverse_links and diverse_srlgs.
-struct Risks {
-  std::vector<LinkId> links;
-  std::vector<GroupId> srlgs;
-};
-
 Risks collect_risks(const Graph& graph, std::span<const EdgeIndex> edges);
 
 // Returns a path for each query such that the two share no link and no SRLG, also where the best path of one

@@ -9,6 +9,11 @@ bool intersects(std::span<const GroupId> first, std::span<const GroupId> second)
 
 }  // namespace
 
+bool has_risk(const Graph& graph, EdgeIndex edge, std::span<const LinkId> links, std::span<const GroupId> srlgs) {
+  return (!links.empty() && std::ranges::count(links, graph.get_details(edge).link) > 0) ||
+         (!srlgs.empty() && intersects(graph.get_srlgs(edge), srlgs));
+}
+
 const ResolvedConstraints& get_constraints(const PathQuery& query) {
   static const ResolvedConstraints no_constraints;
   return query.constraints == nullptr ? no_constraints : *query.constraints;
@@ -63,9 +68,7 @@ std::optional<ReasonCode> EdgeFilter::find_restriction(EdgeIndex index) const {
       return ReasonCode::kExcludedSrlg;
     }
   }
-  if ((!query_.diverse_links.empty() &&
-       std::ranges::count(query_.diverse_links, graph_.get_details(index).link) > 0) ||
-      (!query_.diverse_srlgs.empty() && intersects(graph_.get_srlgs(index), query_.diverse_srlgs))) {
+  if (has_risk(graph_, index, query_.diverse_links, query_.diverse_srlgs)) {
     return ReasonCode::kDiversity;
   }
   return std::nullopt;

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMaxBestFirstBranchCount = 64;
 constexpr std::size_t kMaxBranchCount = 256;
 constexpr std::uint64_t kMaxBestFirstExpansionCount = 20'000;
-constexpr std::uint64_t kMaxExpansionCount = 500'000;
+constexpr std::uint64_t kMaxExpansionCount = 150'000;
 
 struct Branch {
   std::vector<SegmentBan> bans;

@@ -158,7 +158,8 @@ void LabelSearch::begin_pass(Pass& pass) {
     if (verdict.rejection) {
       continue;
     }
-    const bool is_discouraged = std::ranges::count(pass.request.discouraged_edges, label.edge) > 0;
+    const Risks* risks = pass.request.discouraged;
+    const bool is_discouraged = risks != nullptr && has_risk(graph_, label.edge, risks->links, risks->srlgs);
     const std::uint64_t penalty = pass.minimizes_delay ? 0 : compute_penalty(verdict, is_discouraged);
     label.cost += penalty;
     if (penalty == 0 || !is_dominated(pass, label)) {

@@ -32,7 +32,7 @@ struct SearchRequest {
   const PathQuery& query;
   std::span<const Waypoint> waypoints;
   std::span<const SegmentBan> bans;
-  std::span<const EdgeIndex> discouraged_edges;
+  const Risks* discouraged = nullptr;
 };
 
 struct SearchResult {

@@ -17,7 +17,7 @@ void PathFinder::prepare() {
 }
 
 std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQuery& query,
-                                          std::span<const EdgeIndex> discouraged_edges) {
+                                          const Risks* discouraged) {
   const auto waypoints = resolve_waypoints(view.get_graph(), query);
   if (query.source == kNoNode || !waypoints) {
     return std::nullopt;
@@ -26,7 +26,7 @@ std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQ
   const std::uint64_t first_expansion = search_->get_expansion_count();
   bounds_->select_source(query.source);
   const SearchRequest request{
-      .view = view, .query = query, .waypoints = *waypoints, .discouraged_edges = discouraged_edges};
+      .view = view, .query = query, .waypoints = *waypoints, .discouraged = discouraged};
   const auto result =
       waypoints->size() == 1 ? search_->run_search(request) : find_explicit_route(*search_, request);
   bounds_->record_search(search_->get_expansion_count() - first_expansion);

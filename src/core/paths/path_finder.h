@@ -25,9 +25,9 @@ class PathFinder {
   void prepare();
 
   // Returns the best simple path that meets `query`, in the order that AdmissionLevel states. An unknown
-  // source or destination (kNoNode) has no path. Each of `discouraged_edges` costs as much as a preemption.
+  // source or destination (kNoNode) has no path. Each edge with a `discouraged` risk costs as much as a preemption.
   [[nodiscard]] std::optional<Path> find_path(const BandwidthView& view, const PathQuery& query,
-                                              std::span<const EdgeIndex> discouraged_edges = {});
+                                              const Risks* discouraged = nullptr);
 
   [[nodiscard]] std::uint64_t get_search_count() const { return search_count_; }
   // The number of labels that all searches have expanded: their cost, independent of the machine.

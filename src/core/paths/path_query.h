@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "core/database/graph.h"
 #include "core/paths/constraints.h"
@@ -28,6 +29,12 @@ enum class AdmissionLevel : std::uint8_t {
 struct Credit {
   EdgeIndex edge = kNoEdge;
   Mbps bandwidth_mbps = 0;
+};
+
+// The links and SRLGs whose failure breaks a path: the values for PathQuery::diverse_links and diverse_srlgs.
+struct Risks {
+  std::vector<LinkId> links;
+  std::vector<GroupId> srlgs;
 };
 
 // A query owns nothing: what it points to must outlive the call that takes it.
