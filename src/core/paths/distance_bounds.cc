@@ -44,28 +44,27 @@ void DistanceBounds::prepare_home_distances() {
   home_table_ = {.structure_version = graph_.get_structure_version()};
 }
 
-void DistanceBounds::select_source(NodeIndex source) {
+void DistanceBounds::select_source(NodeIndex source, bool has_waypoints) {
   const std::size_t node_count = graph_.get_nodes().size();
-  is_source_home_ = graph_.get_node(source).id == home_;
-  if (is_source_home_) {
-    if (home_table_.unguided_expansion_count >= node_count) {
-      prepare_home_distances();
-    }
-    method_ = is_current(home_table_) ? Method::kHome : Method::kNone;
-    return;
+  source_ = source;
+  needs_home_distances_ = graph_.get_node(source).id == home_;
+  needs_landmarks_ = !needs_home_distances_ || has_waypoints;
+  if (needs_home_distances_ && home_table_.unguided_expansion_count >= node_count) {
+    prepare_home_distances();
   }
-  if (landmark_table_.unguided_expansion_count >= kLandmarkCount * node_count) {
+  if (needs_landmarks_ && landmark_table_.unguided_expansion_count >= kLandmarkCount * node_count) {
     prepare_landmarks(source);
   }
-  method_ = is_current(landmark_table_) ? Method::kLandmarks : Method::kNone;
-  if (method_ == Method::kLandmarks) {
-    source_row_ = landmark_rows_[source];
-  }
+  uses_home_distances_ = needs_home_distances_ && is_current(home_table_);
+  uses_landmarks_ = needs_landmarks_ && is_current(landmark_table_);
 }
 
 void DistanceBounds::record_search(std::uint64_t expansion_count) {
-  if (method_ == Method::kNone) {
-    (is_source_home_ ? home_table_ : landmark_table_).unguided_expansion_count += expansion_count;
+  if (needs_home_distances_ && !uses_home_distances_) {
+    home_table_.unguided_expansion_count += expansion_count;
+  }
+  if (needs_landmarks_ && !uses_landmarks_) {
+    landmark_table_.unguided_expansion_count += expansion_count;
   }
 }
 

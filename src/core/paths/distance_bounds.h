@@ -1,8 +1,8 @@
 // Lower bounds on the metric from a search's source to any node, which make the search goal-directed (A*).
 //
-// Restorations and detours start at the router itself, so its exact distances are kept. Other sources, which
-// only planners have, use landmarks and the triangle inequality (ALT). Both count every configured link, so a
-// cut or a repair invalidates nothing. See journal/path-search.md.
+// Restorations and detours start at the router itself, so its exact distances are kept. Planners and explicit
+// hops have other sources, and use landmarks and the triangle inequality (ALT). Both count every configured
+// link, so a cut or a repair invalidates nothing. See journal/path-search.md.
 //
 // A table that is out of date gives the bound 0. It is rebuilt once searches without it have cost as much as
 // a rebuild, so a graph that keeps changing at most doubles the cost of unguided searches.
@@ -23,22 +23,24 @@ class DistanceBounds {
 
   void prepare_home_distances();
 
-  // Makes get_bound() refer to `source`.
-  void select_source(NodeIndex source);
+  // Makes get_bound() refer to `source`. A search with waypoints also needs get_bound_between().
+  void select_source(NodeIndex source, bool has_waypoints);
   // Reports the cost of a search from the selected source.
   void record_search(std::uint64_t expansion_count);
 
   [[nodiscard]] std::uint64_t get_bound(NodeIndex node) const {
-    if (method_ == Method::kHome) {
-      return home_distances_[node];
-    }
-    if (method_ == Method::kNone) {
+    return uses_home_distances_ ? home_distances_[node] : get_bound_between(source_, node);
+  }
+
+  [[nodiscard]] std::uint64_t get_bound_between(NodeIndex first, NodeIndex second) const {
+    if (!uses_landmarks_) {
       return 0;
     }
+    const LandmarkRow& first_row = landmark_rows_[first];
+    const LandmarkRow& second_row = landmark_rows_[second];
     std::int16_t largest = 0;
     for (std::size_t landmark = 0; landmark < kLandmarkCount; ++landmark) {
-      const auto difference =
-          static_cast<std::int16_t>(landmark_rows_[node][landmark] - source_row_[landmark]);
+      const auto difference = static_cast<std::int16_t>(first_row[landmark] - second_row[landmark]);
       largest = std::max({largest, difference, static_cast<std::int16_t>(-difference)});
     }
     // Rounding both distances down to a unit may have added up to a unit, less 1, to their difference.
@@ -49,8 +51,6 @@ class DistanceBounds {
   static constexpr std::size_t kLandmarkCount = 16;
   // Undirected distances in multiples of `landmark_unit_`. 16 bits let one row fit two vector registers.
   using LandmarkRow = std::array<std::int16_t, kLandmarkCount>;
-
-  enum class Method : std::uint8_t { kNone, kHome, kLandmarks };
 
   struct TableState {
     std::optional<std::uint64_t> structure_version;
@@ -64,15 +64,18 @@ class DistanceBounds {
 
   const Graph& graph_;
   RouterId home_;
-  Method method_ = Method::kNone;
-  bool is_source_home_ = false;
+
+  NodeIndex source_ = kNoNode;
+  bool needs_home_distances_ = false;
+  bool needs_landmarks_ = false;
+  bool uses_home_distances_ = false;
+  bool uses_landmarks_ = false;
 
   TableState home_table_;
   std::vector<std::uint32_t> home_distances_;
 
   TableState landmark_table_;
   std::vector<LandmarkRow> landmark_rows_;
-  LandmarkRow source_row_{};
   std::uint64_t landmark_unit_ = 1;
 };
 

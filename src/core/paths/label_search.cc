@@ -56,6 +56,14 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
         constraints.max_delay->count(), 0, std::numeric_limits<std::uint32_t>::max()));
   }
 
+  const std::uint64_t first_expansion = expansion_count_;
+  bounds_.select_source(request.query.source, request.waypoints.size() > 1);
+  waypoint_bounds_.clear();
+  for (std::size_t segment = 0; segment + 1 < request.waypoints.size(); ++segment) {
+    waypoint_bounds_.push_back(get_remaining_bound(
+        pass, {.node = request.waypoints[segment].node, .segment = static_cast<std::uint8_t>(segment)}));
+  }
+
   std::optional<SearchResult> result = run_pass(pass);
   if (pass.has_reached_hop_limit && !pass.compares_hops) {
     // The protocol's own hop limit pruned a label that may have displaced one with fewer hops.
@@ -69,6 +77,7 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
     pass.compares_metric = false;
     result = run_pass(pass);
   }
+  bounds_.record_search(expansion_count_ - first_expansion);
   if (labels_.capacity() > kInitialLabelCapacity + (kRetainedLabelsPerNode * node_states_.size())) {
     labels_ = std::vector<Label>();
     queue_ = std::vector<QueueEntry>();
@@ -209,8 +218,18 @@ bool LabelSearch::is_dominated(const Pass& pass, const Label& label) const {
   return false;
 }
 
+std::uint64_t LabelSearch::get_remaining_bound(const Pass& pass, const Label& label) const {
+  if (label.segment == 0) {
+    return bounds_.get_bound(label.node);
+  }
+  const std::size_t start = label.segment - 1;
+  return std::min<std::uint64_t>(
+      waypoint_bounds_[start] + bounds_.get_bound_between(pass.request.waypoints[start].node, label.node),
+      std::numeric_limits<std::uint32_t>::max());
+}
+
 void LabelSearch::add_label(const Pass& pass, Label label) {
-  const std::uint64_t estimate = label.cost + (pass.minimizes_delay ? 0 : bounds_.get_bound(label.node));
+  const std::uint64_t estimate = label.cost + (pass.minimizes_delay ? 0 : get_remaining_bound(pass, label));
   if (pass.compares_metric && label.parent != kNoLabel &&
       get_metric(estimate) > *pass.request.query.max_metric) {
     return;

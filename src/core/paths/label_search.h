@@ -42,7 +42,7 @@ struct SearchResult {
 
 class LabelSearch {
  public:
-  LabelSearch(const Graph& graph, const DistanceBounds& bounds) : graph_(graph), bounds_(bounds) {}
+  LabelSearch(const Graph& graph, DistanceBounds& bounds) : graph_(graph), bounds_(bounds) {}
 
   void allocate_memory();
   [[nodiscard]] std::optional<SearchResult> run_search(const SearchRequest& request);
@@ -97,17 +97,19 @@ class LabelSearch {
   [[nodiscard]] static bool assign_segment(const Pass& pass, Label& label);
   [[nodiscard]] static bool dominates(const Pass& pass, const Label& first, const Label& second);
   [[nodiscard]] bool is_dominated(const Pass& pass, const Label& label) const;
+  [[nodiscard]] std::uint64_t get_remaining_bound(const Pass& pass, const Label& label) const;
   void add_label(const Pass& pass, Label label);
   [[nodiscard]] bool advance_probe(Pass& pass);
   [[nodiscard]] SearchResult trace_path(LabelIndex index) const;
 
   const Graph& graph_;
-  const DistanceBounds& bounds_;
+  DistanceBounds& bounds_;
   std::uint32_t stamp_ = 0;
   std::vector<NodeState> node_states_;
   std::vector<Label> labels_;
   std::vector<QueueEntry> queue_;
   std::vector<NodeIndex> probe_nodes_;
+  std::vector<std::uint64_t> waypoint_bounds_;  // From the source through the waypoints before each one.
   std::uint64_t expansion_count_ = 0;
 };
 

@@ -23,13 +23,10 @@ std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQ
     return std::nullopt;
   }
   ++search_count_;
-  const std::uint64_t first_expansion = search_->get_expansion_count();
-  bounds_->select_source(query.source);
   const SearchRequest request{
       .view = view, .query = query, .waypoints = *waypoints, .discouraged = discouraged};
   const auto result =
       waypoints->size() == 1 ? search_->run_search(request) : find_explicit_route(*search_, request);
-  bounds_->record_search(search_->get_expansion_count() - first_expansion);
   if (!result) {
     return std::nullopt;
   }
