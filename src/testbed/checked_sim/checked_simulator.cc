@@ -1,6 +1,7 @@
 #include "testbed/checked_sim/checked_simulator.h"
 
 #include "core/model/invariant.h"
+#include "testbed/verify/path_search.h"
 
 namespace pomona {
 namespace {
@@ -48,6 +49,7 @@ void CheckedSimulator::submit_command(const std::string& router, Command command
 void CheckedSimulator::submit_listing(const std::string& router) {
   simulator_.post_input(router, [this, index = graph_.find_router(router).value()](Router& core) {
     if (auto tunnels = core.get_tunnels()) {
+      check_diversity(index, *tunnels);
       process_item(verify::TunnelsSnapshot{index, simulator_.get_time(), std::move(*tunnels)});
     }
   });
@@ -98,6 +100,17 @@ void CheckedSimulator::add_violation(std::string_view promise, std::string messa
 
 void CheckedSimulator::handle_event(const std::string& router, const Event& event) {
   trace_.write_event(router, event);
+  if (const auto* tunnel = std::get_if<TunnelEvent>(&event)) {
+    check_loss_of_path(router, *tunnel);
+    if (tunnel->state == TunnelState::kUp && !checker_.get_requests().get_diverse_pairs().empty()) {
+      submit_listing(router);
+    }
+  } else if (const auto* alarm = std::get_if<AlarmEvent>(&event);
+             alarm != nullptr && alarm->code != "replica_unresponsive") {
+    // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
+    add_violation(verify::kLiveness,
+                  fmt::format("{} raised the alarm {}: {}", router, alarm->code, alarm->message));
+  }
   const std::vector<std::string>& losses = checker_.get_findings().unexpected_adjacency_losses;
   const std::size_t loss_count = losses.size();
   process_item(verify::RouterEvent{graph_.find_router(router).value(), event});
@@ -112,6 +125,42 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
   }
   if (event_listener_) {
     event_listener_(router, event);
+  }
+}
+
+// Call it before the checker sees `event`, while the mirror still has the old path.
+void CheckedSimulator::check_loss_of_path(const std::string& router, const TunnelEvent& event) {
+  const verify::NetworkMirror& mirror = checker_.get_mirror();
+  const verify::MirroredTunnel* tunnel =
+      mirror.find_tunnel(make_tunnel_id(make_router_id(router), event.name));
+  if (event.cause != ChangeCause::kLinkFailure || tunnel == nullptr || tunnel->path.empty()) {
+    return;
+  }
+  const bool has_failed_link = std::ranges::any_of(tunnel->path, [&](verify::DirectionIndex direction) {
+    const verify::MirroredLink& link = mirror.get_link(verify::get_link_index(direction));
+    return !link.is_live ||
+           std::max(link.last_failure, link.live_changed) + verify::kRerouteDeadline >= simulator_.get_time();
+  });
+  if (!has_failed_link) {
+    add_violation(verify::kLiveness,
+                  fmt::format("{}/{} lost a path on which no link has failed", router, event.name));
+  }
+}
+
+void CheckedSimulator::check_diversity(verify::RouterIndex head_end, const std::vector<TunnelView>& tunnels) {
+  for (const TunnelView& tunnel : tunnels) {
+    const auto partner = std::ranges::find(tunnels, tunnel.spec.constraints.diverse_from, &TunnelView::name);
+    if (partner == tunnels.end()) {
+      continue;
+    }
+    const verify::Path partner_path = graph_.resolve_path(head_end, partner->path).value();
+    if (std::ranges::any_of(graph_.resolve_path(head_end, tunnel.path).value(),
+                            [&](verify::DirectionIndex direction) {
+                              return verify::shares_risk(graph_, direction, partner_path);
+                            })) {
+      add_violation(verify::kConstraints, fmt::format("{}/{} shares a link or an SRLG with {}",
+                                                      tunnel.head_end, tunnel.name, partner->name));
+    }
   }
 }
 

@@ -49,6 +49,8 @@ class CheckedSimulator {
   void collect_violations();
   void add_violation(std::string_view promise, std::string message);
   void handle_event(const std::string& router, const Event& event);
+  void check_loss_of_path(const std::string& router, const TunnelEvent& event);
+  void check_diversity(verify::RouterIndex head_end, const std::vector<TunnelView>& tunnels);
   ReplyHandler record_call(const std::string& router, std::uint64_t number, const Command& command);
   ReplyHandler record_tunnel_call(verify::ClientCall call);
   ReplyHandler record_drain(const std::string& router, std::uint64_t number, const SetDrain& command);
@@ -56,6 +58,7 @@ class CheckedSimulator {
 
   [[nodiscard]] std::vector<bool> list_running_routers() const;
   void audit_network();
+  void check_drained_links(const verify::NetworkSnapshot& snapshot);
   void check_status(const StatusView& status);
   void check_trace(const TunnelView& tunnel);
 

@@ -4,6 +4,7 @@
 #include "testbed/checked_sim/checked_simulator.h"
 #include "testbed/interface/fan_out.h"
 #include "testbed/verify/audit.h"
+#include "testbed/verify/path_search.h"
 
 namespace pomona {
 namespace {
@@ -71,6 +72,7 @@ void CheckedSimulator::audit_network() {
   }
   verify::audit_snapshot(graph_, snapshot, options, log_);
   collect_violations();
+  check_drained_links(snapshot);
 
   for (verify::RouterIndex router = 0; router < snapshot.size(); ++router) {
     submit_listing(graph_.get_router_name(router));
@@ -81,6 +83,44 @@ void CheckedSimulator::audit_network() {
     }
   }
   wait_for_replies();
+}
+
+// A tunnel may stay on a drained link only if it has no other path. Those with a diverse partner or loose
+// hops are left out, because the reference search does not decide their case.
+void CheckedSimulator::check_drained_links(const verify::NetworkSnapshot& snapshot) {
+  const verify::ReportedLinks links(graph_, snapshot);
+  const auto is_drained = [&](verify::DirectionIndex direction) {
+    return links.is_up_at_both_ends(direction) &&
+           (links.find_view(direction)->is_drained ||
+            links.find_view(verify::get_reverse_direction(direction))->is_drained);
+  };
+  const auto touches_drain = [&](verify::DirectionIndex direction) {
+    const std::vector<Drain>& drains = snapshot[graph_.get_direction(direction).to].status->drains;
+    return is_drained(direction) || std::ranges::count(drains, DrainKind::kRouter, &Drain::kind) > 0;
+  };
+  for (const verify::RoutedTunnel& tunnel :
+       checker_.collect_tunnels([](const auto& /*tunnel*/) { return true; })) {
+    const TunnelId id = graph_.get_tunnel_id(tunnel.head_end, tunnel.name);
+    const auto is_in_pair = [id](const auto& pair) { return pair.first == id || pair.second == id; };
+    if (!snapshot[tunnel.head_end].tunnels || std::ranges::none_of(tunnel.path, is_drained) ||
+        std::ranges::any_of(checker_.get_requests().get_diverse_pairs(), is_in_pair)) {
+      continue;
+    }
+    const Constraints& constraints =
+        std::ranges::find(*snapshot[tunnel.head_end].tunnels, tunnel.name, &TunnelView::name)
+            ->spec.constraints;
+    const auto is_usable = [&](verify::DirectionIndex direction) {
+      return (links.get_free_bandwidth(direction) >= tunnel.bandwidth_mbps ||
+              std::ranges::count(tunnel.path, direction) > 0) &&
+             !touches_drain(direction);
+    };
+    if (!verify::has_loose_hops(constraints) &&
+        verify::find_path(graph_, tunnel.head_end, tunnel.tail_end, constraints, is_usable)) {
+      add_violation(verify::kLiveness,
+                    fmt::format("{} stays on a drained link although another path has room",
+                                graph_.format_tunnel(tunnel.head_end, tunnel.name)));
+    }
+  }
 }
 
 void CheckedSimulator::check_status(const StatusView& status) {

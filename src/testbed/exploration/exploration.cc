@@ -55,6 +55,7 @@ class Exploration {
         [this] { faults_.partition_management_network(); },
         [this] { faults_.reset_sessions(); },
         [this] { reconfigurer_.change_link(); },
+        [this] { reconfigurer_.change_policies(); },
         [this] { reconfigurer_.replace_replica(); },
         [this] { reconfigurer_.toggle_drain(); },
         [this] { requests_.submit_burst(); },

@@ -36,7 +36,8 @@ Topology generate_topology(Random& random) {
                             .max_metric = random.draw_element(std::array{1U, 3U, 100U}),
                             .min_capacity_mbps = random.draw_element(std::array<Mbps, 3>{1000, 4000, 10'000}),
                             .srlg_probability = random.draw_element(std::array{0.05, 0.15, 0.3})};
-  const auto router_count = random.draw_integer<std::size_t>(2, random.draw_chance(0.8) ? 8 : 14);
+  const auto router_count = random.draw_integer<std::size_t>(
+      2, random.draw_element(std::array<std::size_t, 8>{4, 6, 6, 8, 8, 8, 12, 20}));
   const bool is_ring = random.draw_chance(0.6);
 
   Topology topology{.name = "random"};
@@ -69,6 +70,9 @@ RouterSettings generate_router_defaults(Random& random) {
   }
   if (random.draw_chance(0.2)) {
     defaults.timers.record_max_age = 15s;
+  }
+  if (random.draw_chance(0.05)) {
+    defaults.max_tunnels = 2;
   }
   return defaults;
 }

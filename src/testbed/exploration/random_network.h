@@ -13,7 +13,7 @@ inline constexpr auto kRandomAdminGroups = std::to_array<std::string_view>({"red
 
 inline constexpr Mbps kMaxRandomCapacityMbps = 10'000;
 
-// Returns a connected topology of 2 to 14 routers: a ring or a tree, with random further links.
+// Returns a connected topology of 2 to 20 routers: a ring or a tree, with random further links.
 Topology generate_topology(Random& random);
 
 // Returns the timers and policies that all routers of the network share.

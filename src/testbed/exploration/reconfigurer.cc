@@ -65,6 +65,15 @@ void Reconfigurer::change_link() {
   }
 }
 
+void Reconfigurer::change_policies() {
+  RouterSettings settings =
+      network_.get_simulator().get_settings(random_.draw_element(network_.get_topology().routers).name);
+  const RouterSettings drawn = generate_router_defaults(random_);
+  settings.flooding = drawn.flooding;
+  settings.restoration = drawn.restoration;
+  submit_settings(std::move(settings));
+}
+
 void Reconfigurer::replace_replica() {
   const std::vector<TopologyRouter>& routers = network_.get_topology().routers;
   RouterSettings settings = network_.get_simulator().get_settings(random_.draw_element(routers).name);

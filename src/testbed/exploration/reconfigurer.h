@@ -14,6 +14,8 @@ class Reconfigurer {
 
   // Changes the metric, capacity or groups of one link, or removes it or adds it again, at one or both ends.
   void change_link();
+  // Gives one router other flooding and restoration policies than its neighbors have.
+  void change_policies();
   void replace_replica();
   void toggle_drain();
 

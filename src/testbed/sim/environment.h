@@ -23,7 +23,7 @@ struct SimulatorOptions {
   double power_loss_probability = 0;  // That a kill closes no connection, so that peers learn nothing.
 };
 
-// Each callback may be empty. It runs inside a slice, and must not call the simulator.
+// Each callback may be empty. It runs inside a slice, so of the simulator it may call only post_input.
 struct SimulatorObserver {
   // While this is set, events are not buffered for fetch_events.
   std::function<void(const std::string& router, const RecordedEvent&)> on_event;
