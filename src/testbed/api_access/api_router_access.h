@@ -1,8 +1,15 @@
 // RouterAccess over the routers' HTTP APIs, on the wall clock.
+//
+// Decoding a large answer takes milliseconds. On the event loop that time would be added to the measured
+// latency of any reply that arrives meanwhile, so worker threads do it.
 #pragma once
 
 #include "client/api_client.h"
 #include "testbed/interface/router_access.h"
+
+namespace boost::asio {
+class thread_pool;
+}
 
 namespace pomona {
 
@@ -17,7 +24,8 @@ tl::expected<ApiSession, std::string> create_api_session(const Inventory& invent
 
 class ApiRouterAccess : public virtual RouterAccess {
  public:
-  explicit ApiRouterAccess(ApiSession session) : session_(std::move(session)) {}
+  explicit ApiRouterAccess(ApiSession session);
+  ~ApiRouterAccess() override;
 
   [[nodiscard]] UnixTime get_time() const override;
   bool run_until(UnixTime deadline, const std::function<bool()>& is_done) override;
@@ -33,7 +41,11 @@ class ApiRouterAccess : public virtual RouterAccess {
   [[nodiscard]] const ApiSession& get_session() const { return session_; }
 
  private:
+  template <typename View>
+  void fetch_view(const std::string& router, ApiCall<View> call, QueryHandler<View> handler);
+
   ApiSession session_;
+  std::unique_ptr<boost::asio::thread_pool> decoders_;
 };
 
 }  // namespace pomona

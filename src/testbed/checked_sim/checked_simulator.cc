@@ -111,11 +111,11 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
     add_violation(verify::kLiveness,
                   fmt::format("{} raised the alarm {}: {}", router, alarm->code, alarm->message));
   }
-  const std::vector<std::string>& losses = checker_.get_findings().unexpected_adjacency_losses;
+  const auto& losses = checker_.get_findings().unexpected_adjacency_losses;
   const std::size_t loss_count = losses.size();
   process_item(verify::RouterEvent{graph_.find_router(router).value(), event});
   if (losses.size() > loss_count && !has_operator_changes_) {
-    add_violation(verify::kLiveness, "no fault explains the loss of " + losses.back());
+    add_violation(verify::kLiveness, "no fault explains the loss of " + losses.back().message);
   }
   // The checker's limit is the topology's, which a reconfiguration may have lowered.
   if (const auto* ledger = std::get_if<LedgerEvent>(&event);
@@ -182,12 +182,12 @@ ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
   const std::uint64_t number = call.number;
   process_item(std::move(call));
   return [this, number, sent = simulator_.get_time()](const Reply& reply) {
-    const std::vector<std::string>& refusals = checker_.get_requests().get_needless_refusals();
+    const auto& refusals = checker_.get_requests().get_needless_refusals();
     const std::size_t refusal_count = refusals.size();
     process_item(verify::make_client_reply(number, reply));
     if (refusals.size() > refusal_count && !has_operator_changes_ &&
         last_fault_time_ + kTopologyPropagationTime < sent) {
-      add_violation(verify::kSavedRequests, "a path had room throughout for " + refusals.back());
+      add_violation(verify::kSavedRequests, "a path had room throughout for " + refusals.back().message);
     }
   };
 }

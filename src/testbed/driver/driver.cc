@@ -193,6 +193,14 @@ class Driver {
     return cut;
   }
 
+  [[nodiscard]] std::vector<std::string> format_findings(std::span<const verify::Finding> findings) const {
+    std::vector<std::string> lines;
+    for (const auto& [time, message] : findings) {
+      lines.push_back(fmt::format("at {:.3f} s: {}", to_seconds(time - observer_.get_origin()), message));
+    }
+    return lines;
+  }
+
   void fill_report() {
     const TestbedProperties properties = testbed_.get_properties();
     report_.workload = workload_.topology.name;
@@ -213,8 +221,8 @@ class Driver {
     report_.counters = sampler.get_totals();
 
     const verify::HistoryFindings& findings = replay.get_checker().get_findings();
-    report_.unexpected_adjacency_losses = findings.unexpected_adjacency_losses;
-    report_.needless_refusals = replay.get_checker().get_requests().get_needless_refusals();
+    report_.unexpected_adjacency_losses = format_findings(findings.unexpected_adjacency_losses);
+    report_.needless_refusals = format_findings(replay.get_checker().get_requests().get_needless_refusals());
     report_.alarms = findings.alarm_counts;
     report_.observation.event_count = findings.event_count;
     report_.observation.missed_event_count = observer_.get_collector().get_missed_event_count();

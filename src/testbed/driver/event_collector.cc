@@ -17,7 +17,12 @@ std::size_t compute_max_busy_routers(std::size_t router_count) {
 
 EventCollector::EventCollector(Testbed& testbed, const verify::NetworkGraph& graph, HistoryReplay& replay,
                                verify::ViolationLog& log)
-    : testbed_(testbed), graph_(graph), replay_(replay), log_(log), properties_(testbed.get_properties()) {
+    : testbed_(testbed),
+      graph_(graph),
+      replay_(replay),
+      log_(log),
+      properties_(testbed.get_properties()),
+      last_turns_(graph.get_router_count()) {
   const UnixTime now = testbed.get_time();
   for (verify::RouterIndex router = 0; router < graph.get_router_count(); ++router) {
     sources_.push_back(
@@ -39,13 +44,11 @@ void EventCollector::poll_router(verify::RouterIndex router) {
 }
 
 void EventCollector::drain_routers() {
-  const auto is_idle = [&] { return busy_routers_.empty(); };
+  const auto is_idle = [&] { return query_count_ == 0; };
   // A query that is under way may have been answered already, so it must end before the last round starts.
   due_before_ = UnixTime::min();
   run_until_done(testbed_, is_idle);
-  for (const SharedSource& source : sources_) {
-    source->last_attempt = UnixTime::min();
-  }
+  std::ranges::fill(last_turns_, UnixTime::min());
   start_due_fetches();
   run_until_done(testbed_, is_idle);
 }
@@ -97,19 +100,19 @@ UnixTime EventCollector::compute_watermark() {
 void EventCollector::start_due_fetches() {
   const std::size_t limit =
       properties_.is_simulated ? sources_.size() : compute_max_busy_routers(sources_.size());
-  for (std::size_t count = 0; count < sources_.size() && busy_routers_.size() < limit; ++count) {
-    const SharedSource& source = sources_[next_router_];
-    next_router_ = (next_router_ + 1) % sources_.size();
-    if (source->state != ProcessState::kDead && source->last_attempt <= due_before_) {
-      poll_router(source->router);
+  while (busy_routers_.size() < limit && last_turns_[next_router_] <= due_before_) {
+    const verify::RouterIndex router = std::exchange(next_router_, (next_router_ + 1) % sources_.size());
+    last_turns_[router] = testbed_.get_time();
+    if (sources_[router]->state != ProcessState::kDead) {
+      poll_router(router);
     }
   }
 }
 
 void EventCollector::fetch_events(const SharedSource& source) {
   const UnixTime requested = testbed_.get_time();
-  source->last_attempt = requested;
-  ++source->query_count;
+
+  start_query(*source);
   busy_routers_.insert(source->router);
   testbed_.fetch_events(graph_.get_router_name(source->router), source->last_number,
                         [this, source, requested](QueryResult<EventPage> page) {
@@ -160,7 +163,7 @@ void EventCollector::fetch_snapshots(const SharedSource& source, UnixTime reques
   const UnixTime entry_time = requested - properties_.max_clock_skew;
   const auto get_answer_time = [this] { return testbed_.get_time() + properties_.max_clock_skew; };
   if (source->needs_links) {
-    ++source->query_count;
+    start_query(*source);
     testbed_.fetch_links(name, [=, this](QueryResult<std::vector<LinkView>> links) {
       if (links && source->state != ProcessState::kDead) {
         source->needs_links = false;
@@ -171,7 +174,7 @@ void EventCollector::fetch_snapshots(const SharedSource& source, UnixTime reques
     });
   }
   if (source->needs_tunnels) {
-    ++source->query_count;
+    start_query(*source);
     testbed_.fetch_tunnels(name, [=, this](QueryResult<std::vector<TunnelView>> tunnels) {
       if (tunnels && source->state != ProcessState::kDead) {
         source->needs_tunnels = false;
@@ -184,7 +187,13 @@ void EventCollector::fetch_snapshots(const SharedSource& source, UnixTime reques
   }
 }
 
+void EventCollector::start_query(Source& source) {
+  ++query_count_;
+  ++source.query_count;
+}
+
 void EventCollector::finish_query(Source& source) {
+  --query_count_;
   if (--source.query_count == 0 && sources_[source.router].get() == &source) {
     busy_routers_.erase(source.router);
     if (!properties_.is_simulated) {

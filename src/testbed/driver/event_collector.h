@@ -21,7 +21,7 @@ class EventCollector {
   // Fetches from the router now, because it is about to be killed or paused.
   void poll_router(verify::RouterIndex router);
 
-  // Runs the event loop until every running router has been asked once more.
+  // Runs the event loop until every running router has been asked once more, and no query is under way.
   void drain_routers();
 
   // Call it when a router's process changes state at `time`.
@@ -42,7 +42,6 @@ class EventCollector {
     std::optional<std::uint64_t> boot_id;
     std::optional<std::uint64_t> previous_boot_id;
     std::uint64_t last_number = 0;
-    UnixTime last_attempt;
     UnixTime complete_through;
     UnixTime last_entry_time;  // Keeps the source's entries in their order if its clock steps back.
     std::size_t query_count = 0;
@@ -57,6 +56,7 @@ class EventCollector {
   void fetch_events(const SharedSource& source);
   void handle_page(const SharedSource& source, UnixTime requested, EventPage page);
   void fetch_snapshots(const SharedSource& source, UnixTime requested);
+  void start_query(Source& source);
   void finish_query(Source& source);
   void add_item(Source& source, UnixTime time, verify::HistoryItem item);
   void add_gap(Source& source);
@@ -66,10 +66,12 @@ class EventCollector {
   HistoryReplay& replay_;
   verify::ViolationLog& log_;
   TestbedProperties properties_;
-  std::vector<SharedSource> sources_;         // By router: its latest boot.
-  std::vector<SharedSource> killed_sources_;  // Until their last query has ended.
-  std::set<verify::RouterIndex> busy_routers_;
-  std::size_t next_router_ = 0;
+  std::vector<SharedSource> sources_;           // By router: its latest boot.
+  std::vector<SharedSource> killed_sources_;    // Until their last query has ended.
+  std::set<verify::RouterIndex> busy_routers_;  // Running, with a query under way.
+  std::size_t query_count_ = 0;
+  std::vector<UnixTime> last_turns_;  // By router. Turns go round-robin, so the next router's is the oldest.
+  verify::RouterIndex next_router_ = 0;
   UnixTime due_before_;
   std::size_t gap_count_ = 0;
   std::uint64_t missed_event_count_ = 0;

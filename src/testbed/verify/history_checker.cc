@@ -178,7 +178,7 @@ void HistoryChecker::handle_adjacency_event(UnixTime time, RouterIndex router, c
       mirror_.get_direction(get_reverse_direction(*direction)).adjacency_up_since != kEndOfTime;
   if (!event.is_up && was_up && link.is_live && time > link.live_changed + aftermath) {
     findings_.unexpected_adjacency_losses.push_back(
-        fmt::format("{}: {}", graph_.format_direction(*direction), event.message));
+        {time, fmt::format("{}: {}", graph_.format_direction(*direction), event.message)});
     last_topology_input_ = last_input_ = time;
   }
   mirror_.set_adjacency(time, *direction, event.is_up);

@@ -9,8 +9,8 @@ namespace pomona::verify {
 
 // What the checker saw that breaks no promise.
 struct HistoryFindings {
-  std::vector<std::string> unexpected_adjacency_losses;  // One for each loss that no injected fault explains.
-  std::map<std::string, std::size_t> alarm_counts;       // By code.
+  std::vector<Finding> unexpected_adjacency_losses;  // One for each loss that no injected fault explains.
+  std::map<std::string, std::size_t> alarm_counts;   // By code.
   std::uint64_t event_count = 0;
   UnixTime last_state_change;  // Of a reservation, an adjacency or a load, or the last injected fault.
 };

@@ -228,8 +228,8 @@ void RequestChecker::check_refusal(UnixTime time, const PendingCall& pending, co
                        time);
   }
   if (has_fit_throughout(pending)) {
-    needless_refusals_.push_back(fmt::format("{}, refused after {} ms", format_call(call),
-                                             (time - pending.sent) / std::chrono::milliseconds(1)));
+    needless_refusals_.push_back({time, fmt::format("{}, refused after {} ms", format_call(call),
+                                                    (time - pending.sent) / std::chrono::milliseconds(1))});
   }
 }
 

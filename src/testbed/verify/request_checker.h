@@ -37,7 +37,7 @@ class RequestChecker {
   }
 
   // Describes the refused requests for which one path had room throughout their wait.
-  [[nodiscard]] const std::vector<std::string>& get_needless_refusals() const { return needless_refusals_; }
+  [[nodiscard]] const std::vector<Finding>& get_needless_refusals() const { return needless_refusals_; }
 
  private:
   using SharedSpec = std::shared_ptr<const TunnelSpec>;
@@ -93,7 +93,7 @@ class RequestChecker {
   std::map<std::uint64_t, PendingCall> pending_calls_;
   std::multimap<UnixTime, PendingSnapshot> pending_snapshots_;  // By the time of the answer.
   std::set<std::pair<TunnelId, TunnelId>> diverse_pairs_;
-  std::vector<std::string> needless_refusals_;
+  std::vector<Finding> needless_refusals_;
 };
 
 }  // namespace pomona::verify

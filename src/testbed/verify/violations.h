@@ -28,6 +28,12 @@ struct Violation {
   bool operator==(const Violation&) const = default;
 };
 
+// Something that misses a target but breaks no promise.
+struct Finding {
+  UnixTime time;
+  std::string message;
+};
+
 // One fault can break a promise for thousands of tunnels, so the log keeps the first few of each promise and
 // counts the rest.
 class ViolationLog {

@@ -368,7 +368,8 @@ TEST_F(HistoryTest, CountsEachAdjacencyLossWithoutAFaultOnce) {
   add_event(kRouterA, AdjacencyEvent{"ac", false, "loss of signal"});
   add_event(kRouterA, AdjacencyEvent{"ab", false, "lease expired"});
   add_event(kRouterB, AdjacencyEvent{"ab", false, "closed"});
-  EXPECT_THAT(checker.get_findings().unexpected_adjacency_losses, ElementsAre("ab from a: lease expired"));
+  EXPECT_THAT(checker.get_findings().unexpected_adjacency_losses,
+              ElementsAre(testing::Field(&Finding::message, "ab from a: lease expired")));
 }
 
 }  // namespace
