@@ -12,7 +12,7 @@
 #include "formats/api/inventory.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming): declared by Asio.
 }
 
 namespace pomona {

@@ -55,7 +55,7 @@ void ClientConnection::close() {
   is_closed_ = true;
   keeps_alive_ = false;
   error_code ignored;
-  connecting_socket_.close(ignored);
+  std::ignore = connecting_socket_.close(ignored);
   if (resolver_) {
     resolver_->cancel();
   }

@@ -23,7 +23,7 @@ std::string escape_controls(std::string_view text, bool keeps_newlines) {
     if (byte == 0xc2 && next_byte >= 0x80 && next_byte <= 0x9f) {
       escaped += fmt::format("\\u{:04x}", next_byte);
       ++index;
-    } else if ((byte < 0x20 || byte == 0x7f) && !(keeps_newlines && byte == '\n')) {
+    } else if ((byte < 0x20 || byte == 0x7f) && (!keeps_newlines || byte != '\n')) {
       escaped += fmt::format("\\u{:04x}", byte);
     } else {
       escaped += text[index];

@@ -46,6 +46,7 @@ TunnelName resolve_tunnel(Application& application, const std::string& reference
   const auto matches = query_routers(application, routers, make_tunnel_call(tunnel.name), errors);
   std::erase_if(errors, [](const auto& entry) { return entry.second.code == ErrorCode::kNotFound; });
   std::vector<std::string> candidates;
+  candidates.reserve(matches.size());
   for (const auto& [head_end, view] : matches) {
     candidates.push_back(head_end + "/" + tunnel.name);
   }

@@ -23,7 +23,7 @@ struct SocketStream::TlsLayer : asio::ssl::stream<asio::ip::tcp::socket&> {
 
 SocketStream::SocketStream(asio::ip::tcp::socket socket) : socket_(std::move(socket)) {
   error_code ignored;
-  socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
   // Asio does not set this flag. A child process that inherited the socket would keep the connection open.
   ::fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
 }
@@ -80,12 +80,12 @@ bool SocketStream::is_quiet() {
 
 void SocketStream::shut_down_sending() {
   error_code ignored;
-  socket_.shutdown(asio::socket_base::shutdown_send, ignored);
+  std::ignore = socket_.shutdown(asio::socket_base::shutdown_send, ignored);
 }
 
 void SocketStream::close() {
   error_code ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
 }
 
 }  // namespace pomona
