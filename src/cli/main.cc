@@ -1,6 +1,7 @@
 // The `pomona` command.
 #include "cli/check/check_command.h"
 #include "cli/common/application.h"
+#include "cli/generate/generate_commands.h"
 #include "cli/lab/lab_commands.h"
 #include "cli/operations/operations_commands.h"
 #include "cli/replicas/replica_commands.h"
@@ -13,5 +14,6 @@ int main(int argument_count, char** arguments) {
   pomona::add_replica_commands(application);
   pomona::add_sim_commands(application);
   pomona::add_check_command(application);
+  pomona::add_generate_commands(application);
   return application.run(argument_count, arguments);
 }

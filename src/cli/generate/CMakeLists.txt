@@ -1,0 +1,1 @@
+pomona_add_module(cli_generate DEPENDS cli_common PRIVATE_DEPENDS files units workload_generator)

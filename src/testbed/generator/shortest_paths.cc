@@ -1,0 +1,54 @@
+#include "testbed/generator/shortest_paths.h"
+
+#include <map>
+
+#include "testbed/verify/path_search.h"
+
+namespace pomona {
+namespace {
+
+verify::Path follow_distances(const verify::NetworkGraph& graph, const std::vector<std::int64_t>& distances,
+                              verify::RouterIndex router, Random& random) {
+  verify::Path path;
+  std::vector<verify::DirectionIndex> candidates;
+  while (distances[router] != 0 && distances[router] != verify::kUnreachable) {
+    candidates.clear();
+    std::ranges::copy_if(graph.get_outgoing(router), std::back_inserter(candidates), [&](auto index) {
+      const verify::Direction& direction = graph.get_direction(index);
+      return distances[direction.to] == distances[router] - direction.metric;
+    });
+    router = graph.get_direction(path.emplace_back(random.draw_element(candidates))).to;
+  }
+  return path;
+}
+
+}  // namespace
+
+std::vector<verify::Path> compute_shortest_paths(const verify::NetworkGraph& graph,
+                                                 std::span<const TunnelRequest> tunnels, Random& random) {
+  std::map<verify::RouterIndex, std::vector<std::size_t>> by_tail_end;
+  for (std::size_t index = 0; index < tunnels.size(); ++index) {
+    by_tail_end[graph.find_router(tunnels[index].spec.tail_end).value()].push_back(index);
+  }
+  std::vector<verify::Path> paths(tunnels.size());
+  for (const auto& [tail_end, indices] : by_tail_end) {
+    // Both directions of a link have one metric, so these are also the distances to the tail-end.
+    const auto distances = verify::compute_distances(graph, {&tail_end, 1}, verify::Weight::kMetric,
+                                                     [](verify::DirectionIndex) { return true; });
+    for (const std::size_t index : indices) {
+      paths[index] =
+          follow_distances(graph, distances, graph.find_router(tunnels[index].head_end).value(), random);
+    }
+  }
+  return paths;
+}
+
+std::vector<Mbps> compute_router_bandwidths(const verify::NetworkGraph& graph) {
+  std::vector<Mbps> bandwidths_mbps(graph.get_router_count());
+  for (verify::DirectionIndex index = 0; index < graph.get_direction_count(); ++index) {
+    bandwidths_mbps[graph.get_direction(index).from] += graph.get_direction(index).reservable_mbps;
+  }
+  return bandwidths_mbps;
+}
+
+}  // namespace pomona
