@@ -28,6 +28,13 @@ def test_cut_reroutes_a_tunnel_and_repair_restores_the_link(ring, mode):
     wait_for_link_state(ring, "r1", "r0_r1", "up")
 
 
+def test_repair_undoes_a_cut_that_the_lab_has_not_recorded(ring):
+    assert ring.call_api("r0", "PUT", "/v1/links/r0_r1/emulation", {"state": "signal"})[0] < 300
+    assert ring.fetch_link("r0", "r0_r1")["state"] == "down"
+    ring.run("lab", "repair", "r0_r1")
+    wait_for_link_state(ring, "r0", "r0_r1", "up")
+
+
 def test_link_stays_down_until_all_its_cuts_are_repaired(create_lab):
     topology = make_ring()
     for link in topology["links"][:2]:

@@ -43,7 +43,7 @@ void require_local_process_faults(const Lab& lab, const Workload& workload) {
 
 // Finds out now, and not after the run, that the report cannot be written.
 void require_writable_report(const std::filesystem::path& file) {
-  if (is_directory(file) || access(absolute(file).parent_path().c_str(), W_OK) != 0) {
+  if (is_directory(file) || access((exists(file) ? file : absolute(file).parent_path()).c_str(), W_OK) != 0) {
     throw CliError(ExitStatus::kUsage, fmt::format("cannot write the report {}", file.string()));
   }
 }

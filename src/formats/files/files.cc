@@ -82,13 +82,21 @@ tl::expected<void, std::string> create_directory_tree(const std::filesystem::pat
 
 tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
                                            FileAccess access) {
+  const bool is_compressed = path.extension() == ".gz";
+  if (struct stat status{}; lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
+    const int descriptor = open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC);
+    if (descriptor < 0 || !write_and_close(descriptor, content, is_compressed)) {
+      return make_file_error(path, describe_errno());
+    }
+    return {};
+  }
   std::string temporary_path = path.string() + ".XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);  // The mode is 0600.
   if (descriptor < 0) {
     return make_file_error(path, describe_errno());
   }
   constexpr mode_t kSharedMode = 0644;
-  if (!write_and_close(descriptor, content, path.extension() == ".gz") ||
+  if (!write_and_close(descriptor, content, is_compressed) ||
       (access == FileAccess::kShared && chmod(temporary_path.c_str(), kSharedMode) != 0) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     const std::string cause = describe_errno();

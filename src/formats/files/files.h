@@ -31,7 +31,8 @@ enum class FileAccess : std::uint8_t {
 };
 
 // Replaces `path` atomically: a reader sees the old content or the new one. The content is compressed if
-// `path` ends in ".gz". It is not synced to the disk.
+// `path` ends in ".gz". It is not synced to the disk. A symbolic link, a device or a pipe is written through,
+// not replaced.
 tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
                                            FileAccess access = FileAccess::kShared);
 

@@ -101,16 +101,21 @@ void ActionRunner::apply_action(const WorkloadAction& action, ActionHandler hand
 }
 
 void ActionRunner::apply_cut_or_repair(const WorkloadAction& action, ActionHandler handler) {
+  faults_.apply_action(action);
+  const auto* cut = std::get_if<CutAction>(&action);
+  const CutTarget& target = cut != nullptr ? cut->target : std::get<RepairAction>(action).target;
+  // Ends that seem unchanged get their state too, so repeating an action that failed halfway completes it.
   std::map<std::string, LinkChanges> changes;
-  for (const LinkEndChange& change : faults_.apply_action(action)) {
-    changes[change.router].states[change.link] = change.state;
+  for (const std::size_t index : faults_.get_index().get_target_links(target)) {
+    const TopologyLink& link = lab_->topology.links[index];
+    for (const std::string& router : {link.a, link.b}) {
+      changes[router].states[link.name] = faults_.get_link_end_state(index, router);
+    }
   }
-  // One result more than there are routers, in case there is none.
-  const ActionHandler joined = join_results(changes.size() + 1, std::move(handler));
+  const ActionHandler joined = join_results(changes.size(), std::move(handler));
   for (auto& [router, router_changes] : changes) {
     queue_link_changes(router, std::move(router_changes), joined);
   }
-  post(*io_, [joined] { joined({}); });
   has_unsaved_cuts_ = true;
   schedule_save(kSaveDelayAfterCut);
 }

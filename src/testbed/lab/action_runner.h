@@ -27,7 +27,7 @@ class ActionRunner {
   // cuts and loads, so a router that has started gets them again.
   void record_remote_action(const WorkloadAction& action);
 
-  // As Testbed::apply_action.
+  // As Testbed::apply_action. The topology has what `action` names.
   void apply_action(const WorkloadAction& action, ActionHandler handler);
 
   // Writes the changes that are still waiting to the lab's files.

@@ -36,7 +36,10 @@ LabTestbed::LabTestbed(const Lab& lab, Duration max_clock_skew)
     : ApiRouterAccess(get_or_throw(create_api_session(lab.inventory, kClientOptions))),
       state_(std::make_unique<State>(lab, max_clock_skew, *get_session().io)) {}
 
-LabTestbed::~LabTestbed() = default;
+// The worker thread finishes these writes without the event loop, which must not run after an interrupt.
+LabTestbed::~LabTestbed() {
+  state_->actions.save_changes();
+}
 
 void LabTestbed::prepare_action(const WorkloadAction& action) {
   state_->actions.prepare_action(action);

@@ -55,5 +55,14 @@ TEST_F(Files, ReplacesAFileWithAnOwnerOnlyOneAndLeavesNoOther) {
   EXPECT_EQ(std::distance(fs::directory_iterator(directory.get_path()), {}), 1);
 }
 
+TEST_F(Files, WritesThroughASymbolicLink) {
+  const fs::path link_path = directory.get_path() / "link";
+  ASSERT_TRUE(write_file(plain_path, "old content"));
+  create_symlink(plain_path, link_path);
+  ASSERT_TRUE(write_file(link_path, "new"));
+  EXPECT_TRUE(is_symlink(link_path));
+  EXPECT_EQ(read_file(plain_path).value(), "new");
+}
+
 }  // namespace
 }  // namespace pomona
