@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "testbed/interface/fan_out.h"
+
 namespace pomona {
 namespace {
 
@@ -9,9 +11,8 @@ namespace {
 constexpr Duration kMaxSilence = std::chrono::seconds(30);
 
 // Few queries at a time keep each turn of the event loop short, so that replies are timed accurately.
-std::size_t compute_max_busy_routers(std::size_t router_count) {
-  return std::max<std::size_t>(4, router_count / 100);
-}
+// Overloaded routers answer slowly, so a round that is this late uses more.
+constexpr Duration kMaxRoundDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -48,7 +49,8 @@ void EventCollector::drain_routers() {
   // A query that is under way may have been answered already, so it must end before the last round starts.
   due_before_ = UnixTime::min();
   run_until_done(testbed_, is_idle);
-  std::ranges::fill(last_turns_, UnixTime::min());
+  due_before_ = testbed_.get_time() - Duration(1);
+  std::ranges::fill(last_turns_, UnixTime());
   start_due_fetches();
   run_until_done(testbed_, is_idle);
 }
@@ -89,7 +91,7 @@ UnixTime EventCollector::compute_watermark() {
       continue;
     }
     watermark = std::min(watermark, source->complete_through);
-    if (now - source->complete_through > kMaxSilence) {
+    if (source->silent_since < now - kMaxSilence) {
       source->is_abandoned = true;
       add_gap(*source);
     }
@@ -97,12 +99,19 @@ UnixTime EventCollector::compute_watermark() {
   return watermark - properties_.max_clock_skew;
 }
 
+std::size_t EventCollector::compute_max_busy_routers() const {
+  if (properties_.is_simulated) {
+    return sources_.size();
+  }
+  const bool is_late = last_turns_[next_router_] + kMaxRoundDelay < due_before_;
+  return std::max(is_late ? kMaxConcurrentQueries : 4, sources_.size() / (is_late ? 20 : 100));
+}
+
 void EventCollector::start_due_fetches() {
-  const std::size_t limit =
-      properties_.is_simulated ? sources_.size() : compute_max_busy_routers(sources_.size());
-  while (busy_routers_.size() < limit && last_turns_[next_router_] <= due_before_) {
+  while (busy_routers_.size() < compute_max_busy_routers() && last_turns_[next_router_] <= due_before_) {
     const verify::RouterIndex router = std::exchange(next_router_, (next_router_ + 1) % sources_.size());
     last_turns_[router] = testbed_.get_time();
+    sources_[router]->silent_since = std::min(sources_[router]->silent_since, last_turns_[router]);
     if (sources_[router]->state != ProcessState::kDead) {
       poll_router(router);
     }
@@ -138,6 +147,10 @@ void EventCollector::handle_page(const SharedSource& source, UnixTime requested,
   }
   const bool precedes_history = source->is_baseline && !source->boot_id;
   source->boot_id = page.boot_id;
+  if (source->is_abandoned) {
+    // The replay has passed these events' times.
+    page.missed_count += std::exchange(page.events, {}).size();
+  }
   if (page.missed_count > 0 && !precedes_history) {
     ++gap_count_;
     missed_event_count_ += page.missed_count;
@@ -151,6 +164,7 @@ void EventCollector::handle_page(const SharedSource& source, UnixTime requested,
     }
   }
   source->complete_through = requested;
+  source->silent_since = verify::kEndOfTime;
   source->is_abandoned = false;
   if (source->state == ProcessState::kRunning) {
     fetch_snapshots(source, requested);

@@ -43,6 +43,7 @@ class EventCollector {
     std::optional<std::uint64_t> previous_boot_id;
     std::uint64_t last_number = 0;
     UnixTime complete_through;
+    UnixTime silent_since = verify::kEndOfTime;  // Its first turn since its last answer.
     UnixTime last_entry_time;  // Keeps the source's entries in their order if its clock steps back.
     std::size_t query_count = 0;
     bool is_baseline = false;  // It was running before the history began, and has not listed its tunnels yet.
@@ -52,6 +53,7 @@ class EventCollector {
   };
   using SharedSource = std::shared_ptr<Source>;
 
+  [[nodiscard]] std::size_t compute_max_busy_routers() const;
   void start_due_fetches();
   void fetch_events(const SharedSource& source);
   void handle_page(const SharedSource& source, UnixTime requested, EventPage page);

@@ -8,7 +8,7 @@ bool HistoryReplay::replay_items(UnixTime watermark, std::size_t max_count) {
       return false;
     }
     const auto entry = buffer_.extract(buffer_.begin());
-    // Only a router that the watermark has stopped waiting for delivers entries from the past.
+    // An entry from the past needs a wall clock that stepped back, or more skew than was configured.
     replayed_time_ = std::max(replayed_time_, entry.key());
     cuts_.process_item(replayed_time_, entry.mapped());
     congestion_.process_item(replayed_time_, entry.mapped());
