@@ -56,6 +56,10 @@ bool ApiRouterAccess::run_until(UnixTime deadline, const std::function<bool()>& 
   // Without outstanding work the loop would return at once, instead of waiting for the deadline.
   const auto work = boost::asio::make_work_guard(*session_.io);
   session_.io->restart();
+  // A caller that has fallen behind passes only deadlines in the past, and must not starve the handlers.
+  if (deadline <= get_time()) {
+    session_.io->poll();
+  }
   while (!is_done()) {
     const Duration remaining = deadline - get_time();
     if (remaining <= Duration::zero()) {

@@ -118,7 +118,11 @@ void EventPlayer::issue_action(const WorkloadAction& action) {
     return;
   }
   ++pending_action_count_;
-  testbed_.apply_action(action, [this](const tl::expected<void, std::string>& result) {
+  const bool changes_cuts =
+      std::holds_alternative<CutAction>(action) || std::holds_alternative<RepairAction>(action);
+  testbed_.apply_action(action, [this, changes_cuts,
+                                 sent = testbed_.get_time()](const tl::expected<void, std::string>& result) {
+    max_cut_time_ = std::max(max_cut_time_, changes_cuts ? testbed_.get_time() - sent : Duration());
     --pending_action_count_;
     if (!result) {
       observer_.get_log().add_violation(verify::kAppliedEvents, result.error(), testbed_.get_time());
@@ -204,6 +208,7 @@ void EventPlayer::fill_report(Report& report) {
   }
   report.time_series = time_series_;
   report.observation.max_issue_lag = max_issue_lag_;
+  report.observation.max_cut_time = max_cut_time_;
 }
 
 ChurnReport EventPlayer::summarize_churn() const {

@@ -52,6 +52,7 @@ class EventPlayer {
   std::size_t pending_burst_request_count_ = 0;
   std::size_t pending_action_count_ = 0;
   Duration max_issue_lag_{};
+  Duration max_cut_time_{};
   Duration next_progress_at_;
   Duration next_sample_at_;
   std::vector<ResourceSample> time_series_;

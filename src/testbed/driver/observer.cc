@@ -14,6 +14,7 @@ constexpr Duration kMaxPostponement = milliseconds(3000);
 constexpr Duration kPrefetchLead = 2 * kTick;
 // About a millisecond of work, so that the replay does not delay the timing of replies.
 constexpr std::size_t kReplaySliceSize = 1000;
+constexpr Duration kReplayPause = milliseconds(1);
 
 Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t router_count) {
   return properties.is_simulated ? milliseconds(2) : milliseconds(100 + (router_count / 4));
@@ -137,7 +138,7 @@ UnixTime Observer::run_background_work() {
     if (replay_.replay_items(collector_.compute_watermark(), slice_size)) {
       last_replay_time_ = now;
     } else {
-      next_time = testbed_.get_time() + Duration(200);
+      next_time = testbed_.get_time() + kReplayPause;
     }
   }
   const UnixTime sweep_time = sampler_.get_next_sweep_time().value_or(next_time);

@@ -124,6 +124,7 @@ struct ObservationReport {
   std::uint64_t missed_event_count = 0;
   std::size_t gap_count = 0;
   Duration max_issue_lag{};  // The most by which the driver issued an event late.
+  Duration max_cut_time{};   // The longest that a cut or a repair took to reach all its link ends.
 };
 
 struct Report {

@@ -162,7 +162,8 @@ Document encode_observation(const ObservationReport& observation) {
   return {{"events", observation.event_count},
           {"missed_events", observation.missed_event_count},
           {"gaps", observation.gap_count},
-          {"max_issue_lag_ms", encode_time(observation.max_issue_lag)}};
+          {"max_issue_lag_ms", encode_time(observation.max_issue_lag)},
+          {"max_cut_ms", encode_time(observation.max_cut_time)}};
 }
 
 Document encode_violation(const ReportedViolation& violation) {
