@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kDecoderThreadCount = 4;
 // A smaller answer decodes in about the time that two thread switches take.
 constexpr std::size_t kMaxInlineDecodeBytes = 2048;
+constexpr Duration kMaxOverrun = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -57,8 +58,9 @@ bool ApiRouterAccess::run_until(UnixTime deadline, const std::function<bool()>& 
   const auto work = boost::asio::make_work_guard(*session_.io);
   session_.io->restart();
   // A caller that has fallen behind passes only deadlines in the past, and must not starve the handlers.
-  if (deadline <= get_time()) {
-    session_.io->poll();
+  if (const UnixTime start = get_time(); deadline <= start) {
+    while (session_.io->poll_one() > 0 && get_time() < start + kMaxOverrun) {
+    }
   }
   while (!is_done()) {
     const Duration remaining = deadline - get_time();

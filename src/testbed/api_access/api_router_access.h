@@ -8,7 +8,7 @@
 #include "testbed/interface/router_access.h"
 
 namespace boost::asio {
-class thread_pool;
+class thread_pool;  // NOLINT(readability-identifier-naming)
 }
 
 namespace pomona {
