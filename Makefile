@@ -3,13 +3,12 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell scripts/count-jobs)
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
-DEMO_WORKLOAD ?= workloads/pomona-60
 DEMO_BASE_PORT ?= 10000
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 compile = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 
-.PHONY: build demo install test build-tests run-tests lint test-packages clean
+.PHONY: build demo install package test build-tests run-tests lint test-packages clean
 .NOTPARALLEL:
 
 build:
@@ -18,11 +17,14 @@ build:
 	$(compile) --target pomona pomonad
 
 demo: build
-	@directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && trap 'exit 1' INT TERM && \
-	$(BUILD_DIRECTORY)/bin/pomona --lab "$$directory" lab run $(DEMO_WORKLOAD) --base-port $(DEMO_BASE_PORT)
+	$(BUILD_DIRECTORY)/bin/pomona demo --base-port $(DEMO_BASE_PORT)
 
 install: build
 	cmake --install $(BUILD_DIRECTORY) --prefix "$(abspath $(PREFIX))"
+
+package: build
+	@scripts/install-packages scripts/packaging-packages.txt
+	cd $(BUILD_DIRECTORY) && cpack
 
 test: build-tests run-tests
 
@@ -41,7 +43,7 @@ lint: test-packages
 	scripts/lint $(BUILD_DIRECTORY) $(JOBS)
 
 test-packages:
-	@scripts/install-packages scripts/packages.txt scripts/test-packages.txt
+	@scripts/install-packages scripts/packages.txt scripts/packaging-packages.txt scripts/test-packages.txt
 
 clean:
 	rm -rf build build-*/

@@ -1,8 +1,10 @@
 // The `pomona` command.
 #include "cli/check/check_command.h"
 #include "cli/common/application.h"
+#include "cli/dashboard/dashboard_command.h"
 #include "cli/generate/generate_commands.h"
 #include "cli/lab/lab_commands.h"
+#include "cli/manual/manual_commands.h"
 #include "cli/operations/operations_commands.h"
 #include "cli/replicas/replica_commands.h"
 #include "cli/sim/sim_commands.h"
@@ -15,5 +17,8 @@ int main(int argument_count, char** arguments) {
   pomona::add_sim_commands(application);
   pomona::add_check_command(application);
   pomona::add_generate_commands(application);
+  pomona::add_dashboard_command(application);
+  pomona::add_man_pages_command(application);
+  pomona::add_complete_command(application);
   return application.run(argument_count, arguments);
 }

@@ -12,6 +12,7 @@ void add_event_commands(Application& application, CLI::App& group);
 void add_feed_command(Application& application, CLI::App& group);
 void add_status_command(Application& application, CLI::App& group);
 void add_generate_command(Application& application);
+void add_demo_command(Application& application);
 
 // Like Application::add_command, and turns the exceptions of the lab into exit statuses.
 CLI::App& add_lab_command(Application& application, CLI::App& group, const std::string& name,

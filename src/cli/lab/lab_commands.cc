@@ -18,6 +18,7 @@ void add_lab_commands(Application& application) {
   add_feed_command(application, group);
   add_status_command(application, group);
   add_generate_command(application);
+  add_demo_command(application);
 }
 
 CLI::App& add_lab_command(Application& application, CLI::App& group, const std::string& name,

@@ -5,12 +5,16 @@
 
 namespace pomona {
 
-void add_plan_options(CLI::App& command, PlanOptions& options) {
+void add_base_port_option(CLI::App& command, PlanOptions& options) {
   constexpr std::uint32_t kMaxBasePort = 65'534;
   command
       .add_option("--base-port", options.base_port,
                   "The first port on each host; a router takes two (default: 10000)")
       ->check(CLI::Range(1U, kMaxBasePort));
+}
+
+void add_plan_options(CLI::App& command, PlanOptions& options) {
+  add_base_port_option(command, options);
   const auto store_hosts = [&options](const std::string& path) {
     auto hosts = read_hosts(path);
     if (!hosts) {

@@ -15,8 +15,13 @@ struct LaunchOptions {
 };
 
 // `options` must outlive `command`.
+void add_base_port_option(CLI::App& command, PlanOptions& options);
 void add_plan_options(CLI::App& command, PlanOptions& options);
 void add_launch_options(CLI::App& command, LaunchOptions& options);
+
+// `lab run` without a report file: starts the lab, runs the workload, prints the result, and stops the lab.
+ExitStatus run_workload_once(const Application& application, const LabDirectory& directory,
+                             const std::filesystem::path& workload_directory, const LaunchOptions& options);
 
 // Starts a lab and waits for its convergence. The lab stops with this object, unless keep_running is called.
 class LabLaunch {

@@ -84,8 +84,8 @@ Report measure_workload(const Lab& lab, const Workload& workload, const RunOptio
   return std::move(*report);
 }
 
-ExitStatus run_lab_workload(const Application& application, const RunOptions& options) {
-  const LabDirectory directory(application.get_lab_directory());
+ExitStatus run_lab_workload(const Application& application, const LabDirectory& directory,
+                            const RunOptions& options) {
   const Workload workload = require_value(read_workload(options.workload_directory));
   std::ranges::for_each(workload.warnings, print_error_line);
   create_directories(directory.get_root());  // The report may be in it.
@@ -118,11 +118,18 @@ ExitStatus run_lab_workload(const Application& application, const RunOptions& op
 
 }  // namespace
 
+ExitStatus run_workload_once(const Application& application, const LabDirectory& directory,
+                             const std::filesystem::path& workload_directory, const LaunchOptions& options) {
+  return run_lab_workload(application, directory,
+                          {.workload_directory = workload_directory, .launch = options});
+}
+
 void add_run_command(Application& application, CLI::App& group) {
   const auto options = std::make_shared<RunOptions>();
-  CLI::App& command =
-      add_lab_command(application, group, "run", "Run a workload, check the promises, and measure",
-                      [&application, options] { return run_lab_workload(application, *options); });
+  CLI::App& command = add_lab_command(
+      application, group, "run", "Run a workload, check the promises, and measure", [&application, options] {
+        return run_lab_workload(application, LabDirectory(application.get_lab_directory()), *options);
+      });
   command.add_option("WORKLOAD", options->workload_directory, "A workload directory")->required();
   add_launch_options(command, options->launch);
   const std::vector<CLI::Option*> launch_options = command.get_options(

@@ -1,4 +1,4 @@
 pomona_add_module(http
-  DEPENDS model
-  PRIVATE_DEPENDS api http_stream absl::strings prometheus-cpp::core
+  DEPENDS http_server model
+  PRIVATE_DEPENDS api absl::strings prometheus-cpp::core
   TEST_DEPENDS api)

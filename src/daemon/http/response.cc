@@ -19,10 +19,6 @@ void add_entity_tag(HttpResponse& response, const TunnelView& tunnel) {
 
 }  // namespace
 
-HttpResponse make_error_response(unsigned status, std::string_view code, std::string_view message) {
-  return make_json_response(status, {{"error", {{"code", code}, {"message", message}}}});
-}
-
 HttpResponse make_reply_response(const Reply& reply) {
   HttpResponse response = make_json_response(get_http_status(reply), encode_reply(reply));
   if (reply && std::holds_alternative<TunnelResult>(*reply)) {

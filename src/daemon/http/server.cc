@@ -1,189 +1,89 @@
 #include "daemon/http/server.h"
 
-#include "daemon/http/connection.h"
+#include <algorithm>
 
-#include <fmt/core.h>
-
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ssl/context.hpp>
+#include "daemon/http/endpoints.h"
 
 namespace pomona {
 namespace {
 
-namespace asio = boost::asio;
-using asio::ip::tcp;
-using boost::system::error_code;
-using TlsContext = std::unique_ptr<asio::ssl::context>;
-
-// Refused connections stay open until their client has read the refusal. Beyond this count the oldest closes.
-constexpr std::size_t kMaxRefusedConnections = 32;
-// An accept error, such as a lack of descriptors, would repeat at once.
-constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
-
-tl::expected<TlsContext, std::string> load_tls_context(const HttpSettings& settings) {
-  auto context = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  SSL_CTX_set_num_tickets(context->native_handle(), 0);
-  // Without a callback, OpenSSL would ask the terminal for the passphrase of an encrypted key.
-  context->set_password_callback([](auto&&...) { return std::string(); });
-  error_code error;
-  if (context->use_certificate_chain_file(settings.certificate_file, error)) {
-    return tl::unexpected(
-        fmt::format("cannot load the certificate {}: {}", settings.certificate_file, error.message()));
-  }
-  if (context->use_private_key_file(settings.private_key_file, asio::ssl::context::pem, error) ||
-      SSL_CTX_check_private_key(context->native_handle()) != 1) {
-    return tl::unexpected(fmt::format("cannot load {} as the unencrypted private key of the certificate {}",
-                                      settings.private_key_file, settings.certificate_file));
-  }
-  return context;
-}
-
-// Returns the TLS context of valid settings, which is null without TLS.
-tl::expected<TlsContext, std::string> check_settings(const HttpSettings& settings) {
-  error_code error;
-  const asio::ip::address address = asio::ip::make_address(settings.address, error);
-  if (error) {
-    return tl::unexpected(fmt::format("the API address \"{}\" is not an IP address", settings.address));
-  }
+tl::expected<void, std::string> check_tokens(const HttpSettings& settings) {
   if (settings.tokens.empty() ||
       std::ranges::find_first_of(settings.tokens, settings.read_only_tokens) != settings.tokens.end()) {
     return tl::unexpected<std::string>("the API has no admin token, or one that is also a read-only token");
   }
-  if (!settings.certificate_file.empty() || !settings.private_key_file.empty()) {
-    return load_tls_context(settings);
-  }
-  if (!address.is_loopback()) {
-    return tl::unexpected(fmt::format(
-        "the API address {} is not a loopback address, so it needs a certificate and a private key",
-        settings.address));
-  }
-  return nullptr;
+  return {};
 }
 
 }  // namespace
 
-class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
+class HttpServer::Service : public HttpService {
  public:
-  Listener(asio::io_context& io, std::shared_ptr<ServerState> state)
-      : state_(std::move(state)), acceptor_(io), retry_timer_(io) {}
+  Service(HttpSettings settings, ApiBackend& backend, std::uint64_t boot_id)
+      : settings_(std::move(settings)),
+        services_{backend, EventBuffer(boot_id, settings_.max_event_bytes),
+                  std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now())} {}
 
-  tl::expected<void, std::string> start() {
-    const HttpSettings& settings = state_->settings;
-    if (auto applied = apply_settings(settings); !applied) {
-      return applied;
+  [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override {
+    const auto matches = [&](const std::string& token) { return is_same_token(credentials.token, token); };
+    if (std::ranges::any_of(settings_.tokens, matches)) {
+      return Access::kAdmin;
     }
-    const tcp::endpoint endpoint(asio::ip::make_address(settings.address), settings.port);
-    error_code error;
-    if (acceptor_.open(endpoint.protocol(), error) ||
-        acceptor_.set_option(tcp::acceptor::reuse_address(true), error) || acceptor_.bind(endpoint, error) ||
-        acceptor_.listen(SOMAXCONN, error)) {
-      return tl::unexpected(fmt::format("the API cannot listen on {} port {}: {}", settings.address,
-                                        settings.port, error.message()));
+    if (std::ranges::any_of(settings_.read_only_tokens, matches)) {
+      return Access::kReadOnly;
     }
-    accept_connection();
-    return {};
+    return tl::unexpected(make_unauthorized_response());
   }
 
-  void stop() {
-    error_code ignored;
-    acceptor_.close(ignored);
-    retry_timer_.cancel();
-    while (!state_->connections.empty()) {
-      state_->connections.front()->close();
-    }
+  void handle_request(const HttpRequest& request, const ResponseHandler& respond) override {
+    dispatch_request(services_, request, respond);
   }
 
-  tl::expected<void, std::string> apply_settings(HttpSettings settings) {
-    settings.address = state_->settings.address;
-    return check_settings(settings).map([&](TlsContext context) {
-      tls_context_ = std::move(context);
-      state_->services.events.set_max_bytes(settings.max_event_bytes);
-      state_->settings = std::move(settings);
-      for (const auto& connection : std::vector(state_->connections.begin(), state_->connections.end())) {
-        connection->recheck_token();
-      }
-    });
+  void apply_settings(const HttpSettings& settings) {
+    settings_ = settings;
+    services_.events.set_max_bytes(settings.max_event_bytes);
   }
 
-  EventBuffer& get_events() { return state_->services.events; }
-  [[nodiscard]] std::uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
+  EventBuffer& get_events() { return services_.events; }
 
  private:
-  void accept_connection() {
-    if (!acceptor_.is_open()) {
-      return;
-    }
-    acceptor_.async_accept([self = shared_from_this()](error_code error, tcp::socket socket) {
-      if (!self->acceptor_.is_open()) {
-        return;
-      }
-      if (error) {
-        self->retry_timer_.expires_after(kAcceptRetryInterval);
-        self->retry_timer_.async_wait([self](error_code /*error*/) { self->accept_connection(); });
-        return;
-      }
-      std::make_shared<HttpConnection>(std::move(socket), self->state_)->start(self->tls_context_.get());
-      self->enforce_connection_limit();
-      self->accept_connection();
-    });
-  }
-
-  // Refuses the oldest connection that has shown no token. That is the new one if all others have, and
-  // otherwise clients without a token cannot lock the operator out.
-  void enforce_connection_limit() {
-    const auto& connections = state_->connections;
-    if (connections.size() <= state_->settings.max_connections) {
-      return;
-    }
-    const auto refused_count =
-        static_cast<std::size_t>(std::ranges::count_if(connections, &HttpConnection::is_refused));
-    if (connections.size() - refused_count <= state_->settings.max_connections) {
-      return;
-    }
-    if (refused_count >= kMaxRefusedConnections) {
-      (*std::ranges::find_if(connections, &HttpConnection::is_refused))->close();
-    }
-    const auto is_candidate = [](const auto& other) {
-      return !other->has_authenticated() && !other->is_refused();
-    };
-    (*std::ranges::find_if(connections, is_candidate))->refuse();
-  }
-
-  std::shared_ptr<ServerState> state_;
-  tcp::acceptor acceptor_;
-  asio::steady_timer retry_timer_;
-  TlsContext tls_context_;  // OpenSSL counts references, so connections outlive a replaced context.
+  HttpSettings settings_;
+  ApiServices services_;
 };
 
 std::optional<std::string> find_http_settings_error(const HttpSettings& settings) {
-  const auto checked = check_settings(settings);
-  return checked ? std::nullopt : std::optional(checked.error());
+  const auto checked = check_tokens(settings);
+  return checked ? find_listener_settings_error(settings.listener) : checked.error();
 }
 
-tl::expected<std::unique_ptr<HttpServer>, std::string> HttpServer::listen(asio::io_context& io,
+tl::expected<std::unique_ptr<HttpServer>, std::string> HttpServer::listen(boost::asio::io_context& io,
                                                                           const HttpSettings& settings,
                                                                           ApiBackend& backend,
                                                                           std::uint64_t boot_id) {
-  const auto start_time = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
-  auto listener = std::make_shared<Listener>(
-      io, std::make_shared<ServerState>(
-              ServerState{settings, {backend, EventBuffer(boot_id, settings.max_event_bytes), start_time}}));
-  return listener->start().map([&] { return std::unique_ptr<HttpServer>(new HttpServer(listener)); });
+  const auto service = std::make_shared<Service>(settings, backend, boot_id);
+  return check_tokens(settings)
+      .and_then([&] { return HttpListener::listen(io, settings.listener, service); })
+      .map([&](std::unique_ptr<HttpListener> listener) {
+        return std::unique_ptr<HttpServer>(new HttpServer(service, std::move(listener)));
+      });
 }
 
-HttpServer::HttpServer(std::shared_ptr<Listener> listener) : listener_(std::move(listener)) {}
+HttpServer::HttpServer(std::shared_ptr<Service> service, std::unique_ptr<HttpListener> listener)
+    : service_(std::move(service)), listener_(std::move(listener)) {}
 
-HttpServer::~HttpServer() {
-  listener_->stop();
-}
+HttpServer::~HttpServer() = default;
 
 tl::expected<void, std::string> HttpServer::apply_settings(const HttpSettings& settings) {
-  return listener_->apply_settings(settings);
+  return check_tokens(settings)
+      .and_then([&] { return listener_->apply_settings(settings.listener); })
+      .map([&] {
+        service_->apply_settings(settings);
+        listener_->recheck_credentials();
+      });
 }
 
 void HttpServer::publish_events(const std::vector<Event>& events, UnixTime time) {
-  listener_->get_events().append_events(events, time);
+  service_->get_events().append_events(events, time);
 }
 
 std::uint16_t HttpServer::get_port() const {

@@ -5,27 +5,16 @@
 
 #include "core/model/events.h"
 #include "daemon/http/backend.h"
-
-namespace boost::asio {
-class io_context;
-}
+#include "daemon/http_server/listener.h"
 
 namespace pomona {
 
 struct HttpSettings {
-  std::string address = "127.0.0.1";  // An IP address. Any but loopback requires TLS.
-  std::uint16_t port = 0;             // 0 selects a free port.
+  ListenerSettings listener;
   // Several tokens are valid at once while one replaces another.
   std::vector<std::string> tokens;
-  std::vector<std::string> read_only_tokens;  // They permit the calls that change nothing.
-  // PEM files. Setting both enables TLS.
-  std::string certificate_file;
-  std::string private_key_file;
-  std::size_t max_connections = 256;
-  std::size_t max_body_bytes = std::size_t{4} << 20U;
-  std::size_t max_event_bytes = std::size_t{2} << 20U;   // The event buffer grows on demand up to this size.
-  Duration idle_timeout = std::chrono::seconds(120);     // Between the requests of a connection.
-  Duration transfer_timeout = std::chrono::seconds(10);  // For a handshake, a request, or a response slice.
+  std::vector<std::string> read_only_tokens;            // They permit the calls that change nothing.
+  std::size_t max_event_bytes = std::size_t{2} << 20U;  // The event buffer grows on demand up to this size.
 };
 
 // Returns why a server would refuse `settings`, or nullopt. It reads the TLS files and opens no socket.
@@ -52,10 +41,11 @@ class HttpServer {
   [[nodiscard]] std::uint16_t get_port() const;
 
  private:
-  class Listener;
-  explicit HttpServer(std::shared_ptr<Listener> listener);
+  class Service;
+  HttpServer(std::shared_ptr<Service> service, std::unique_ptr<HttpListener> listener);
 
-  std::shared_ptr<Listener> listener_;
+  std::shared_ptr<Service> service_;
+  std::unique_ptr<HttpListener> listener_;
 };
 
 }  // namespace pomona

@@ -8,11 +8,12 @@ namespace pomona {
 namespace {
 
 TransportSettings make_transport_settings(const RouterConfig& config, TlsContext tls) {
-  TransportSettings settings{.name = config.settings.name,
-                             .tls = std::move(tls),
-                             .replicas = config.replica_addresses,
-                             .hold_time = config.settings.timers.hold_time,
-                             .max_unauthenticated_connections = config.limits.max_unauthenticated_connections};
+  TransportSettings settings{
+      .name = config.settings.name,
+      .tls = std::move(tls),
+      .replicas = config.replica_addresses,
+      .hold_time = config.settings.timers.hold_time,
+      .max_unauthenticated_connections = config.limits.max_unauthenticated_connections};
   for (const LinkSettings& link : config.settings.links) {
     const LinkConfig& host = config.links.at(link.name);
     settings.links.push_back(
@@ -27,14 +28,14 @@ TransportSettings make_transport_settings(const RouterConfig& config, TlsContext
 
 HttpSettings make_http_settings(const RouterConfig& config, const Secrets& secrets) {
   const ApiConfig& api = config.api;
-  return {.address = api.listen.host == "localhost" ? "127.0.0.1" : api.listen.host,
-          .port = api.listen.port,
+  return {.listener = {.address = api.listen.host == "localhost" ? "127.0.0.1" : api.listen.host,
+                       .port = api.listen.port,
+                       .certificate_file = api.certificate_file,
+                       .private_key_file = api.private_key_file,
+                       .max_connections = config.limits.max_api_connections,
+                       .max_body_bytes = config.limits.max_body_bytes},
           .tokens = secrets.admin_tokens,
           .read_only_tokens = secrets.read_only_tokens,
-          .certificate_file = api.certificate_file,
-          .private_key_file = api.private_key_file,
-          .max_connections = config.limits.max_api_connections,
-          .max_body_bytes = config.limits.max_body_bytes,
           .max_event_bytes = config.limits.max_event_bytes};
 }
 

@@ -26,11 +26,11 @@ class Client : public testing::Test {
   // The routers r0, r1, ... are all the one server.
   void start(const ClientOptions& options = {}, const std::string& token = "admin") {
     server = HttpServer::listen(io, settings, backend, /*boot_id=*/1).value();
-    settings.port = server->get_port();
+    settings.listener.port = server->get_port();
     Inventory inventory{.token = token};
     for (std::size_t index = 0; index < kAliasCount; ++index) {
       inventory.routers.push_back(
-          {fmt::format("r{}", index), fmt::format("http://127.0.0.1:{}", settings.port)});
+          {fmt::format("r{}", index), fmt::format("http://127.0.0.1:{}", settings.listener.port)});
     }
     client = ApiClient::create(io, inventory, options).value();
   }
@@ -183,7 +183,7 @@ TEST_F(Client, QueuesCallsBeyondItsConnectionLimits) {
 
 TEST_F(Client, AFullServerRefusesAtOnce) {
   backend.holds_replies = true;
-  settings.max_connections = 1;
+  settings.listener.max_connections = 1;
   start();
   send_command(ReoptimizeTunnels{});
   wait_for_commands(1);

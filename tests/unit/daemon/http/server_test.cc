@@ -9,10 +9,10 @@ using testing::HasSubstr;
 using testing::Optional;
 
 TEST(HttpSettings, AnyAddressButLoopbackNeedsTls) {
-  EXPECT_EQ(find_http_settings_error({.address = "::1", .tokens = {"a"}}), std::nullopt);
-  EXPECT_THAT(find_http_settings_error({.address = "0.0.0.0", .tokens = {"a"}}),
+  EXPECT_EQ(find_http_settings_error({.listener = {.address = "::1"}, .tokens = {"a"}}), std::nullopt);
+  EXPECT_THAT(find_http_settings_error({.listener = {.address = "0.0.0.0"}, .tokens = {"a"}}),
               Optional(HasSubstr("certificate")));
-  EXPECT_THAT(find_http_settings_error({.tokens = {"a"}, .certificate_file = "missing.pem"}),
+  EXPECT_THAT(find_http_settings_error({.listener = {.certificate_file = "missing.pem"}, .tokens = {"a"}}),
               Optional(HasSubstr("missing.pem")));
 }
 

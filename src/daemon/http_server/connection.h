@@ -1,4 +1,4 @@
-// One client of the HTTP server: it reads a request, checks the token, and sends the response, in a loop.
+// One client of the HTTP server: it reads a request, has it authorized, and sends the response, in a loop.
 // Every step that depends on the client has a timeout.
 #pragma once
 
@@ -7,8 +7,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 
-#include "daemon/http/endpoints.h"
-#include "daemon/http/server.h"
+#include "daemon/http_server/listener.h"
 
 namespace pomona {
 
@@ -16,8 +15,8 @@ class HttpConnection;
 
 // What the connections of one server share.
 struct ServerState {
-  HttpSettings settings;
-  ApiServices services;
+  ListenerSettings settings;
+  std::shared_ptr<HttpService> service;
   std::list<std::shared_ptr<HttpConnection>> connections;  // The open ones, oldest first.
 };
 
@@ -29,8 +28,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void start(boost::asio::ssl::context* tls_context);
   // Tells a connection that has not authenticated that the server is full, and closes it.
   void refuse();
-  // Ends an event stream whose token the current settings no longer accept.
-  void recheck_token();
+  // Ends an endless response whose credentials the service no longer accepts.
+  void recheck_credentials();
   void close();
 
   [[nodiscard]] bool has_authenticated() const { return has_authenticated_; }
@@ -75,7 +74,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   // The current request and its response.
   std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
-  std::string token_;
+  Credentials credentials_;
   bool keeps_alive_ = false;
   bool is_chunked_ = false;
   bool is_head_request_ = false;

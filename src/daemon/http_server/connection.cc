@@ -1,8 +1,7 @@
-#include "daemon/http/connection.h"
+#include "daemon/http_server/connection.h"
 
 #include <fmt/core.h>
 #include <malloc.h>
-#include <openssl/crypto.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/beast/http/chunk_encode.hpp>
@@ -22,20 +21,6 @@ constexpr Duration kLingerTime = std::chrono::seconds(2);
 // After a request or a response of this size, freed memory is returned to the system.
 constexpr std::size_t kLargeTransferBytes = std::size_t{256} << 10U;
 
-// The time depends on the lengths only.
-bool is_same_token(std::string_view presented, std::string_view expected) {
-  return !expected.empty() && presented.size() == expected.size() &&
-         CRYPTO_memcmp(presented.data(), expected.data(), expected.size()) == 0;
-}
-
-Access get_access(const HttpSettings& settings, std::string_view token) {
-  const auto matches = [&](const std::string& expected) { return is_same_token(token, expected); };
-  if (std::ranges::any_of(settings.tokens, matches)) {
-    return Access::kAdmin;
-  }
-  return std::ranges::any_of(settings.read_only_tokens, matches) ? Access::kReadOnly : Access::kNone;
-}
-
 std::string get_bearer_token(boost::beast::string_view authorization) {
   const boost::beast::string_view scheme = "Bearer ";
   return boost::beast::iequals(authorization.substr(0, scheme.size()), scheme)
@@ -43,7 +28,7 @@ std::string get_bearer_token(boost::beast::string_view authorization) {
              : "";
 }
 
-HttpResponse describe_parser_error(error_code error, const HttpSettings& settings) {
+HttpResponse describe_parser_error(error_code error, const ListenerSettings& settings) {
   if (error == http::error::body_limit) {
     return make_error_response(
         413, "body_too_large",
@@ -112,11 +97,11 @@ void HttpConnection::refuse() {
   }
   reject_request(make_error_response(
       503, "too_many_connections",
-      fmt::format("the router has reached its limit of {} connections", server_->settings.max_connections)));
+      fmt::format("the server has reached its limit of {} connections", server_->settings.max_connections)));
 }
 
-void HttpConnection::recheck_token() {
-  if (source_ && source_->is_endless() && get_access(server_->settings, token_) == Access::kNone) {
+void HttpConnection::recheck_credentials() {
+  if (source_ && source_->is_endless() && !server_->service->authorize(credentials_)) {
     close();
   }
 }
@@ -190,15 +175,14 @@ void HttpConnection::parse_input() {
 bool HttpConnection::accept_header() {
   const auto& message = parser_->get();
   is_head_request_ = message.method() == http::verb::head;
-  token_ = get_bearer_token(message[http::field::authorization]);
-  if (get_access(server_->settings, token_) == Access::kNone) {
-    HttpResponse response =
-        make_error_response(401, "unauthorized", "the Authorization header has no valid Bearer token");
-    response.headers.emplace_back("WWW-Authenticate", "Bearer");
-    reject_request(std::move(response));
+  credentials_ = {.host = std::string(message[http::field::host]),
+                  .token = get_bearer_token(message[http::field::authorization])};
+  auto access = server_->service->authorize(credentials_);
+  if (!access) {
+    reject_request(std::move(access.error()));
     return false;
   }
-  has_authenticated_ = true;
+  has_authenticated_ = has_authenticated_ || *access != Access::kNone;
   if (!parser_->is_done() && boost::beast::iequals(message[http::field::expect], "100-continue")) {
     write_output("HTTP/1.1 100 Continue\r\n\r\n");
   }
@@ -210,7 +194,7 @@ void HttpConnection::dispatch_parsed_request() {
   HttpRequest request{.method = std::string(message.method_string()),
                       .target = std::string(message.target()),
                       .body = std::move(message.body()),
-                      .access = get_access(server_->settings, token_)};
+                      .access = server_->service->authorize(credentials_).value_or(Access::kNone)};
   if (message.count(http::field::if_match) > 0) {
     request.if_match = std::string(message[http::field::if_match]);
   }
@@ -220,7 +204,7 @@ void HttpConnection::dispatch_parsed_request() {
   parser_.reset();
   phase_ = Phase::kResponding;
   set_timeout(std::nullopt);  // The router replies to every command within its own timeout.
-  dispatch_request(server_->services, request, [connection = weak_from_this()](HttpResponse response) {
+  server_->service->handle_request(request, [connection = weak_from_this()](HttpResponse response) {
     if (const auto self = connection.lock(); self && self->phase_ == Phase::kResponding) {
       self->send_response(std::move(response));
     }

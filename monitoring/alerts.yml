@@ -1,0 +1,76 @@
+# Each scrape job is one network, and its name starts with "pomona". The label `instance` names the router.
+groups:
+  - name: pomona
+    rules:
+      - alert: PomonaRouterDown
+        expr: up{job=~"pomona.*"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: PomonaRouterNotReady
+        expr: pomona_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses tunnel writes"
+
+      - alert: PomonaTunnelsDown
+        expr: pomona_tunnels{state="down"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Down tunnels of {{ $labels.instance }}: {{ $value }}"
+
+      - alert: PomonaAdjacencyDown
+        expr: pomona_link_up == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost {{ $labels.neighbor }} on {{ $labels.link }}"
+
+      # The counter also sees the losses that begin and end between two scrapes.
+      - alert: PomonaAdjacencyFlapping
+        expr: increase(pomona_adjacency_losses_total[15m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost more than 10 adjacencies in 15 minutes"
+
+      - alert: PomonaReplicaQuorumLost
+        expr: 2 * sum without (replica) (pomona_replica_connected * pomona_replica_caught_up) <= pomona_replicas
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no majority of its replicas"
+
+      - alert: PomonaReplicaUnavailable
+        expr: pomona_replica_connected * pomona_replica_caught_up == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.replica }} holds no current copy of the requests of {{ $labels.instance }}"
+
+      - alert: PomonaLinkCongested
+        expr: pomona_link_congested == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.link }} stays congested from {{ $labels.instance }}"
+
+      - alert: PomonaTopologyDisagreement
+        expr: count by (job) (count_values by (job) ("digest", pomona_topology_digest)) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The routers hold {{ $value }} different topologies"
+
+      # Bandwidth records differ for as long as reservations keep changing, so this needs a quiet minute.
+      - alert: PomonaDatabaseDisagreement
+        expr: >
+          count by (job) (count_values by (job) ("digest", pomona_database_digest)) > 1
+          and time() - max by (job) (pomona_database_changed_timestamp_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The routers hold {{ $value }} different databases, and none is changing"

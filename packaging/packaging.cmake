@@ -1,0 +1,42 @@
+# What `make install` installs, and the Debian package that `make package` makes of it.
+set(packaging_directory ${CMAKE_CURRENT_LIST_DIR})
+
+# `pomona demo` finds its workload relative to the executable, in the build directory as under a prefix.
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/pomona)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/workloads ${PROJECT_BINARY_DIR}/share/pomona/workloads SYMBOLIC)
+
+install(TARGETS pomona pomonad)
+install(DIRECTORY workloads DESTINATION share/pomona)
+install(FILES monitoring/alerts.yml monitoring/prometheus.yml DESTINATION share/pomona/monitoring)
+install(DIRECTORY docs DESTINATION share/doc/pomona)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/pomona OPTIONAL)
+install(FILES LICENSE DESTINATION share/doc/pomona RENAME copyright)
+install(FILES ${packaging_directory}/pomonad@.service DESTINATION lib/systemd/system)
+install(FILES ${packaging_directory}/sysusers.conf DESTINATION lib/sysusers.d RENAME pomona.conf)
+install(FILES ${packaging_directory}/pomona.bash DESTINATION share/bash-completion/completions RENAME pomona)
+
+set(man_directory ${PROJECT_BINARY_DIR}/man)
+file(MAKE_DIRECTORY ${man_directory}/man8)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${packaging_directory}/pomonad.8)
+file(ARCHIVE_CREATE OUTPUT ${man_directory}/man8/pomonad.8.gz PATHS ${packaging_directory}/pomonad.8
+  FORMAT raw COMPRESSION GZip)
+install(CODE "
+  file(REMOVE_RECURSE \"${man_directory}/man1\")
+  execute_process(COMMAND \"$<TARGET_FILE:pomona>\" man-pages \"${man_directory}/man1\" COMMAND_ERROR_IS_FATAL ANY)")
+install(DIRECTORY ${man_directory} DESTINATION share)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME pomona)
+set(CPACK_PACKAGE_CONTACT "The Pomona project <pomona@example.org>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "routing daemon for tunnels with reserved bandwidth")
+set(CPACK_PACKAGE_DESCRIPTION "Pomona routes tunnels through a backbone, reserves their bandwidth, steers them
+around congestion, and restores them after a fiber cut. This package has the
+daemon pomonad and the operator's command pomona.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "procps, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging_directory}/debian/postinst ${packaging_directory}/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

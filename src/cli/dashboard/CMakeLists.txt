@@ -1,0 +1,1 @@
+pomona_add_module(cli_dashboard DEPENDS cli_common PRIVATE_DEPENDS config dashboard)

@@ -1,0 +1,66 @@
+// Requests and responses as a service sees them, free of sockets and of Beast.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/model/units.h"
+
+namespace pomona {
+
+enum class Access : std::uint8_t { kNone, kReadOnly, kAdmin };
+
+struct HttpRequest {
+  std::string method;
+  std::string target;
+  std::optional<std::string> if_match;
+  std::string body;
+  Access access = Access::kNone;
+};
+
+// A response body that is produced in slices. The connection asks for a slice only once the previous one is
+// sent, so a large body neither blocks the event loop nor exists in memory as a whole.
+class BodySource {
+ public:
+  static constexpr std::size_t kSliceBytes = 32768;
+
+  enum class Progress : std::uint8_t {
+    kMore,
+    kWaiting,  // The source calls request_slice once it has more.
+    kFinished,
+  };
+
+  virtual ~BodySource() = default;
+
+  // Appends about kSliceBytes at most, and possibly nothing.
+  virtual Progress produce_slice(std::string& slice) = 0;
+  // An endless body ends only with its connection.
+  [[nodiscard]] virtual bool is_endless() const { return false; }
+
+  void set_slice_requester(std::function<void(Duration)> requester) { requester_ = std::move(requester); }
+
+ protected:
+  // Makes the connection call produce_slice after `delay`, and never from inside this call.
+  void request_slice(Duration delay = {}) const { requester_(delay); }
+
+ private:
+  std::function<void(Duration)> requester_;
+};
+
+struct HttpResponse {
+  unsigned status = 200;
+  std::string_view content_type = "application/json";
+  std::vector<std::pair<std::string_view, std::string>> headers;
+  std::string body;
+  std::shared_ptr<BodySource> source;  // Replaces `body`.
+};
+
+using ResponseHandler = std::function<void(HttpResponse)>;
+
+// For the errors of the HTTP layer, which have no ErrorCode.
+HttpResponse make_error_response(unsigned status, std::string_view code, std::string_view message);
+
+}  // namespace pomona

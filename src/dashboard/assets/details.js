@@ -1,0 +1,144 @@
+// The panel of the selected router, link, SRLG or tunnel. Each loader returns {elements, highlight}.
+import { fetchView } from "./api.js";
+import {
+  createElement, createMeter, createSection, createSelectionLink, createStateText, createTable, createText,
+  formatBandwidth, formatTime,
+} from "./elements.js";
+import { formatSelectionUrl } from "./location.js";
+import { MEASURES } from "./network.js";
+
+export const NO_HIGHLIGHT = { routers: [], links: [], isDashed: false };
+
+function getEntry(entries, kind, name) {
+  if (!entries.has(name)) {
+    throw new Error(`The network has no ${kind} of this name.`);
+  }
+  return entries.get(name);
+}
+
+function createLinkSection(title, names, network) {
+  return createSection(title, names, (name) => {
+    const { state = "unknown", directions = [] } = network.links.get(name) ?? {};
+    const ratio = Math.max(...directions.map(MEASURES.reserved));
+    return [createSelectionLink("link", name), state === "up" ? createMeter(ratio) : createStateText(state)];
+  });
+}
+
+function createReasonElements({ code, message, blocking_links: blockingLinks }) {
+  return [
+    createElement("h3", {}, "Reason"),
+    createElement("p", {}, createText("down", code), ` ${message}`),
+    ...createSection("Blocking links", blockingLinks, (link) => [
+      createSelectionLink("link", link.link),
+      `${link.constraint}: ${formatBandwidth(link.requested_mbps)} requested, ${formatBandwidth(link.available_mbps)} available`,
+    ]),
+  ];
+}
+
+function createHistory(history) {
+  const createEntry = (entry) =>
+    createElement("li", {},
+      createElement("p", {}, createStateText(entry.state), ` ${entry.cause} `, createText("muted", formatTime(entry.time_unix_us))),
+      createElement("p", { className: "muted" }, entry.message));
+  return createElement("ol", { className: "history" }, ...history.map(createEntry).reverse());
+}
+
+async function loadTunnel(reference, network) {
+  const [headEnd, name] = reference.split("/");
+  const tunnel = await fetchView("routers", headEnd, "tunnels", name);
+  const isUp = tunnel.state === "up";
+  const path = isUp ? tunnel.path : tunnel.last_path;
+  return {
+    highlight: { routers: [headEnd, tunnel.tail_end], links: path, isDashed: !isUp },
+    elements: [
+      createElement("p", { id: "description" }, tunnel.description ?? ""),
+      createTable([
+        ["State", createStateText(tunnel.state)],
+        ["Tail-end", createSelectionLink("router", tunnel.tail_end)],
+        ["Bandwidth", `${formatBandwidth(tunnel.bandwidth_mbps)} at priority ${tunnel.priority}`],
+        ...(isUp ? [["Delay", `${(tunnel.path_delay_us / 1000).toFixed(2)} ms`]] : []),
+        ...(tunnel.diverse_from ? [["Diverse from", createSelectionLink("tunnel", `${headEnd}/${tunnel.diverse_from}`)]] : []),
+      ]),
+      ...(tunnel.reason ? createReasonElements(tunnel.reason) : []),
+      ...createLinkSection(isUp ? "Path" : "Last path", path, network),
+      createElement("h3", {}, "History"),
+      createHistory(tunnel.history),
+    ],
+  };
+}
+
+async function loadRouter(name, network) {
+  const { status, error, links } = getEntry(network.routers, "router", name);
+  const highlight = { ...NO_HIGHLIGHT, routers: [name] };
+  if (!status) {
+    return { highlight, elements: [createElement("p", { className: "down" }, error)] };
+  }
+  const { tunnels } = status.ready ? await fetchView("routers", name, "tunnels") : { tunnels: [] };
+  tunnels.sort((first, second) => first.state.localeCompare(second.state) || first.name.localeCompare(second.name));
+  return {
+    highlight,
+    elements: [
+      createTable([
+        ["State", status.ready ? createText("up", "ready") : createText("warning", status.not_ready_reason)],
+        ["Topology", status.topology_digest],
+        ["Database", status.database_digest],
+      ]),
+      ...createSection("Replicas", status.replicas, (replica) => [
+        createSelectionLink("router", replica.name),
+        replica.connected ? createStateText(replica.caught_up ? "up" : "catching up") : createStateText("down"),
+      ]),
+      ...createLinkSection("Links", links.map((link) => link.name), network),
+      ...createSection("Tunnels", tunnels, (tunnel) => [
+        createSelectionLink("tunnel", `${name}/${tunnel.name}`, tunnel.name),
+        tunnel.tail_end,
+        formatBandwidth(tunnel.bandwidth_mbps),
+        createStateText(tunnel.state),
+      ]),
+    ],
+  };
+}
+
+async function loadDirection({ name, from }) {
+  const { links } = await fetchView("routers", from, "links");
+  const view = getEntry(new Map(links.map((link) => [link.name, link])), "link", name);
+  const reservations = view.reservations.sort((first, second) => second.bandwidth_mbps - first.bandwidth_mbps);
+  return [
+    createElement("h3", {}, "From ", createSelectionLink("router", from)),
+    createTable([
+      [`${formatBandwidth(view.reserved_mbps)} of ${formatBandwidth(view.reservable_mbps)} reserved`, createMeter(MEASURES.reserved(view))],
+      [`${formatBandwidth(view.load_mbps)} of load`, createMeter(MEASURES.load(view))],
+    ]),
+    createTable(reservations, (reservation) => [
+      createSelectionLink("tunnel", `${reservation.head_end}/${reservation.tunnel}`),
+      formatBandwidth(reservation.bandwidth_mbps),
+    ], 15),
+  ];
+}
+
+async function loadLink(name, network) {
+  const { a, b, state, srlgs, directions } = getEntry(network.links, "link", name);
+  return {
+    highlight: { routers: [a, b], links: [name], isDashed: state === "down" },
+    elements: [
+      createTable([["State", createStateText(state)], ...srlgs.map((srlg) => ["SRLG", createSelectionLink("srlg", srlg)])]),
+      ...(await Promise.all(directions.map(loadDirection))).flat(),
+    ],
+  };
+}
+
+async function loadSrlg(name, network) {
+  const links = getEntry(network.srlgs, "SRLG", name).map((link) => link.name);
+  return { highlight: { ...NO_HIGHLIGHT, links }, elements: createLinkSection("Links", links, network) };
+}
+
+const LOADERS = { tunnel: loadTunnel, router: loadRouter, link: loadLink, srlg: loadSrlg };
+
+/** A failure becomes a message in the panel. */
+export async function loadDetails({ kind, name }, network) {
+  const { elements, highlight } = await LOADERS[kind](name, network).catch((error) => ({
+    elements: [createElement("p", { className: "down" }, error.message)],
+    highlight: NO_HIGHLIGHT,
+  }));
+  const closeLink = createElement("a", { href: formatSelectionUrl(null), ariaLabel: "Close" }, "×");
+  return { elements: [createElement("h2", {}, name, closeLink), ...elements], highlight };
+}

@@ -1,0 +1,32 @@
+// The server side of the dashboard: the page's files, and read-only views of the routers' APIs.
+//
+// The API token stays in this process. The page presents a key of its own, which permits only these views and
+// expires with the process, so that the machine's other users cannot read the network through loopback.
+#pragma once
+
+#include "daemon/http_server/service.h"
+#include "dashboard/network_poller.h"
+#include "formats/workload/topology.h"
+
+namespace pomona {
+
+class DashboardService : public HttpService {
+ public:
+  // `topology` supplies the title, the coordinates, and the links of routers that never answer. It may be
+  // empty.
+  DashboardService(boost::asio::io_context& io, ApiClient& client, const Topology& topology, std::string key);
+
+  [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override;
+  void handle_request(const HttpRequest& request, const ResponseHandler& respond) override;
+
+ private:
+  void route_request(const HttpRequest& request, const ResponseHandler& respond);
+  void serve_view(const std::vector<std::string>& path, const ResponseHandler& respond);
+
+  ApiClient* client_;
+  NetworkPoller poller_;
+  std::string topology_json_;
+  std::string key_;
+};
+
+}  // namespace pomona

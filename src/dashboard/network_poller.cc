@@ -1,0 +1,119 @@
+#include "dashboard/network_poller.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <nlohmann/json.hpp>
+
+namespace pomona {
+namespace {
+
+// The interval grows with the network, which bounds the calls a second.
+constexpr Duration kMinInterval = std::chrono::seconds(1);
+constexpr Duration kIntervalPerRouter = std::chrono::milliseconds(3);
+
+std::string format_error_field(const std::string& message) {
+  return "\"error\":" + format_json(message);
+}
+
+// The body becomes a part of the document as it is, so it must be one JSON value.
+ApiResult<std::string> get_json_body(const ApiResponse& response) {
+  if (response.status != 200 || !Json::accept(response.body)) {
+    return tl::unexpected(decode_stream_error(response));
+  }
+  return response.body;
+}
+
+ApiCall<std::string> make_undecoded_call(ApiRequest request) {
+  return {std::move(request), get_json_body};
+}
+
+}  // namespace
+
+NetworkPoller::NetworkPoller(boost::asio::io_context& io, ApiClient& client)
+    : client_(&client),
+      interval_(std::max<Duration>(kMinInterval, kIntervalPerRouter * std::ssize(client.get_router_names()))),
+      start_timer_(io),
+      deadline_timer_(io) {
+  for (const std::string& name : client.get_router_names()) {
+    routers_.push_back({.name = name});
+  }
+}
+
+void NetworkPoller::request_document(DocumentHandler handle_document) {
+  handlers_.push_back(std::move(handle_document));
+  if (handlers_.size() == 1) {
+    start_timer_.expires_at(round_start_ + interval_);
+    start_timer_.async_wait([this](boost::system::error_code error) {
+      if (!error) {
+        start_round();
+      }
+    });
+  }
+}
+
+// A router that is still pending from an earlier round gets no second request.
+void NetworkPoller::start_round() {
+  is_round_running_ = true;
+  round_start_ = std::chrono::steady_clock::now();
+  for (RouterState& router : routers_) {
+    if (!router.is_pending) {
+      poll_router(router);
+    }
+  }
+  deadline_timer_.expires_after(interval_);
+  deadline_timer_.async_wait([this](boost::system::error_code error) {
+    if (!error) {
+      finish_round();
+    }
+  });
+}
+
+// The calls follow each other, so the router keeps one connection.
+void NetworkPoller::poll_router(RouterState& router) {
+  router.is_pending = true;
+  ++pending_count_;
+  const auto request_links = [this, &router](const ApiResult<std::string>& status) {
+    if (!status) {
+      finish_router(router, format_error_field(status.error().message));
+      return;
+    }
+    client_->send_call(router.name, make_undecoded_call(make_links_call(false).request),
+                       [this, &router, status](const ApiResult<std::string>& links) {
+                         finish_router(router, links
+                                                   ? fmt::format(R"("status":{},"links":{})", *status, *links)
+                                                   : format_error_field(links.error().message));
+                       });
+  };
+  client_->send_call(router.name, make_undecoded_call(make_status_call().request), request_links);
+}
+
+void NetworkPoller::finish_router(RouterState& router, std::string fields) {
+  router.is_pending = false;
+  router.fields = std::move(fields);
+  if (--pending_count_ == 0) {
+    finish_round();
+  }
+}
+
+void NetworkPoller::finish_round() {
+  if (!std::exchange(is_round_running_, false)) {
+    return;
+  }
+  deadline_timer_.cancel();
+  const auto interval_ms = std::chrono::ceil<std::chrono::milliseconds>(interval_).count();
+  const std::string timeout_field = format_error_field(fmt::format("no answer within {} ms", interval_ms));
+  std::vector<std::string> objects;
+  objects.reserve(routers_.size());
+  for (const RouterState& router : routers_) {
+    objects.push_back(fmt::format(R"({{"name":{},{}}})", format_json(router.name),
+                                  router.is_pending ? timeout_field : router.fields));
+  }
+  const std::string document =
+      fmt::format(R"({{"interval_ms":{},"routers":[{}]}})", interval_ms, fmt::join(objects, ","));
+  for (const DocumentHandler& handle_document : std::exchange(handlers_, {})) {
+    handle_document(document);
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,48 @@
+// Collects every router's status and links into one JSON document. It polls only when a browser asks, and at
+// most once an interval however many ask, so a closed page costs the routers nothing.
+#pragma once
+
+#include <utility>  // Asio 1.74 uses std::exchange without including its header.
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "client/api_client.h"
+
+namespace pomona {
+
+class NetworkPoller {
+ public:
+  // Receives {"interval_ms", "routers": [{"name", "status", "links"} or {"name", "error"}]}. "status" and
+  // "links" are the router's own responses.
+  using DocumentHandler = std::function<void(const std::string&)>;
+
+  // `client` runs on `io`, and must be destroyed before `io` runs without this object.
+  NetworkPoller(boost::asio::io_context& io, ApiClient& client);
+
+  // Calls `handle_document` with the result of the running round, or else of the next one.
+  void request_document(DocumentHandler handle_document);
+
+ private:
+  struct RouterState {
+    std::string name;
+    bool is_pending = false;
+    std::string fields;  // The members of its JSON object, other than the name.
+  };
+
+  void start_round();
+  void poll_router(RouterState& router);
+  void finish_router(RouterState& router, std::string fields);
+  void finish_round();
+
+  ApiClient* client_;
+  Duration interval_;
+  boost::asio::steady_timer start_timer_;
+  boost::asio::steady_timer deadline_timer_;
+  std::chrono::steady_clock::time_point round_start_;
+  bool is_round_running_ = false;
+  std::vector<RouterState> routers_;
+  std::size_t pending_count_ = 0;
+  std::vector<DocumentHandler> handlers_;
+};
+
+}  // namespace pomona

@@ -1,0 +1,61 @@
+"""Runs `pomona dashboard`, and a headless Chromium that shows it."""
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from lab_harness import POMONA, wait_until
+
+CHROMIUM_FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+                  "--disable-background-networking", "--disable-component-update", "--no-proxy-server",
+                  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--window-size=1600,1000"]
+
+# Counts the pixels of the map that have exactly the color arguments[0].
+COUNT_PIXELS_SCRIPT = """
+    const canvas = document.getElementById("map");
+    const { buffer } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data;
+    const [color] = new Uint32Array(new Uint8Array([...arguments[0], 255]).buffer);
+    return new Uint32Array(buffer).filter((pixel) => pixel === color).length;"""
+
+
+@contextlib.contextmanager
+def serve_dashboard(*arguments):
+    """Yield the URL that the command prints. `arguments` select the network and the port."""
+    with subprocess.Popen([POMONA, "dashboard", *map(str, arguments)], stdout=subprocess.PIPE, text=True) as server:
+        try:
+            yield server.stdout.readline().strip()
+        finally:
+            server.terminate()
+    assert server.returncode == 0
+
+
+class Browser(webdriver.Chrome):
+    """Resolves no host name, so a page that needs more than the dashboard fails."""
+
+    def __init__(self):
+        options = webdriver.ChromeOptions()
+        options.binary_location = shutil.which("chromium")
+        for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+            options.add_argument(flag)
+        super().__init__(options=options, service=Service(shutil.which("chromedriver")))
+
+    def get_text(self, selector):
+        """Read in one step, because the page may replace the element at any time."""
+        return self.execute_script(f"return document.querySelector({json.dumps(selector)})?.textContent ?? ''")
+
+    def wait_for_text(self, selector, text):
+        wait_until(lambda: text in self.get_text(selector), description=f"{selector} shows {text!r}")
+
+    def follow_link(self, selector, text):
+        script = """const link = [...document.querySelectorAll(arguments[0] + " a")]
+                        .find((candidate) => candidate.textContent === arguments[1]);
+                    link?.click();
+                    return Boolean(link);"""
+        wait_until(lambda: self.execute_script(script, selector, text), description=f"{selector} links {text}")
+
+    def count_pixels(self, color):
+        return self.execute_script(COUNT_PIXELS_SCRIPT, list(bytes.fromhex(color)))

@@ -1,0 +1,121 @@
+# For `promtool test rules`. In each test, r1 has the fault, and r2 is healthy or has it only briefly.
+rule_files: [../../monitoring/alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a router that does not answer, or is not ready
+    interval: 15s
+    input_series:
+      - {series: 'up{job="pomona", instance="r1"}', values: 0x8}
+      - {series: 'up{job="pomona", instance="r2"}', values: 1 1 0 0 1x4}
+      - {series: 'up{job="node", instance="r2"}', values: 0x8}
+      - {series: 'pomona_ready{instance="r1"}', values: 0x8}
+      - {series: 'pomona_ready{instance="r2"}', values: 1 1 1 0 0 1x3}
+    alert_rule_test:
+      - alertname: PomonaRouterDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: pomona, instance: r1}
+            exp_annotations: {summary: r1 does not answer}
+      - alertname: PomonaRouterNotReady
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: r1}
+            exp_annotations: {summary: r1 refuses tunnel writes}
+
+  - name: tunnels that stay down
+    interval: 15s
+    input_series:
+      - {series: 'pomona_tunnels{instance="r1", state="down"}', values: 3x4}
+      - {series: 'pomona_tunnels{instance="r2", state="down"}', values: 0 0 40 0 0}
+      - {series: 'pomona_tunnels{instance="r2", state="up"}', values: 60x4}
+    alert_rule_test:
+      - alertname: PomonaTunnelsDown
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: r1, state: down}
+            exp_annotations: {summary: "Down tunnels of r1: 3"}
+
+  - name: an adjacency that stays down, and one that flaps between scrapes
+    interval: 15s
+    input_series:
+      - {series: 'pomona_link_up{instance="r1", link="r1_r3", neighbor="r3"}', values: 0x60}
+      - {series: 'pomona_link_up{instance="r2", link="r2_r3", neighbor="r3"}', values: 1 1 0 1x57}
+      - {series: 'pomona_adjacency_losses_total{instance="r1"}', values: 0+1x60}
+      - {series: 'pomona_adjacency_losses_total{instance="r2"}', values: 0 0 4x58}
+    alert_rule_test:
+      - alertname: PomonaAdjacencyDown
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1, link: r1_r3, neighbor: r3}
+            exp_annotations: {summary: r1 has lost r3 on r1_r3}
+      - alertname: PomonaAdjacencyFlapping
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: r1 has lost more than 10 adjacencies in 15 minutes}
+
+  - name: two of three replicas are a quorum, and a router without replicas needs none
+    interval: 1m
+    input_series:
+      - {series: 'pomona_replicas{instance="r1"}', values: 3x10}
+      - {series: 'pomona_replica_connected{instance="r1", replica="a"}', values: 1x10}
+      - {series: 'pomona_replica_connected{instance="r1", replica="b"}', values: 1x10}
+      - {series: 'pomona_replica_connected{instance="r1", replica="c"}', values: 0x10}
+      - {series: 'pomona_replica_caught_up{instance="r1", replica="a"}', values: 1x10}
+      - {series: 'pomona_replica_caught_up{instance="r1", replica="b"}', values: 1 1 1 0 0 0 1x4}
+      - {series: 'pomona_replica_caught_up{instance="r1", replica="c"}', values: 1x10}
+      - {series: 'pomona_replicas{instance="r2"}', values: 0x10}
+    alert_rule_test:
+      - {alertname: PomonaReplicaQuorumLost, eval_time: 2m, exp_alerts: []}
+      - alertname: PomonaReplicaQuorumLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: r1}
+            exp_annotations: {summary: r1 has no majority of its replicas}
+      - alertname: PomonaReplicaUnavailable
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1, replica: c}
+            exp_annotations: {summary: c holds no current copy of the requests of r1}
+
+  - name: congestion that steering does not relieve
+    interval: 1m
+    input_series:
+      - {series: 'pomona_link_congested{instance="r1", link="r1_r2"}', values: 1 1 1}
+      - {series: 'pomona_link_congested{instance="r2", link="r1_r2"}', values: 0 0 1}
+    alert_rule_test:
+      - alertname: PomonaLinkCongested
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1, link: r1_r2}
+            exp_annotations: {summary: r1_r2 stays congested from r1}
+
+  - name: topologies are compared within one network
+    interval: 1m
+    input_series:
+      - {series: 'pomona_topology_digest{job="pomona", instance="r1"}', values: 281474976710654x3}
+      - {series: 'pomona_topology_digest{job="pomona", instance="r2"}', values: 281474976710655x3}
+      - {series: 'pomona_topology_digest{job="pomona-lab", instance="r1"}', values: 7x3}
+      - {series: 'pomona_topology_digest{job="pomona-lab", instance="r2"}', values: 7x3}
+    alert_rule_test:
+      - alertname: PomonaTopologyDisagreement
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: pomona}
+            exp_annotations: {summary: The routers hold 2 different topologies}
+
+  - name: databases may differ while they change
+    interval: 1m
+    input_series:
+      - {series: 'pomona_database_digest{job="pomona", instance="r1"}', values: 1x10}
+      - {series: 'pomona_database_digest{job="pomona", instance="r2"}', values: 2x10}
+      - {series: 'pomona_database_changed_timestamp_seconds{job="pomona", instance="r1"}', values: 0x10}
+      - {series: 'pomona_database_changed_timestamp_seconds{job="pomona", instance="r2"}', values: 0+60x5 300x4}
+    alert_rule_test:
+      - {alertname: PomonaDatabaseDisagreement, eval_time: 5m, exp_alerts: []}
+      - alertname: PomonaDatabaseDisagreement
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: pomona}
+            exp_annotations: {summary: "The routers hold 2 different databases, and none is changing"}
