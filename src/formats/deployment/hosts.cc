@@ -24,7 +24,7 @@ tl::expected<Host, std::string> parse_host(const std::vector<std::string>& cells
   if (!weight) {
     return tl::unexpected("weight " + weight.error());
   }
-  const Host host{cells[0], cells[1], *weight, split_csv_list(cells[3])};
+  Host host{cells[0], cells[1], *weight, split_csv_list(cells[3])};
   const auto is_address_character = [](char character) {
     return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == ':';
   };

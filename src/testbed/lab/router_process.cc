@@ -94,7 +94,7 @@ pid_t RouterProcess::spawn(const std::filesystem::path& daemon, const RouterFile
   }
   const std::array<const char*, 4> arguments{daemon.c_str(), "--config", files.config.c_str(), nullptr};
   // posix_spawn cannot take a lock in the child, and fork would copy the page tables of a large workload.
-  const pid_t id = vfork();
+  const pid_t id = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (id == 0) {
     execute_daemon(arguments.data(), null_device.get(), log.get(), files.process_lock.c_str());
   }
