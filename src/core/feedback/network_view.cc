@@ -114,6 +114,17 @@ void NetworkView::record_samples(std::span<const EdgeIndex> edges, const Bandwid
   }
 }
 
+bool NetworkView::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
+  const NodeIndex node = graph_.find_node(owner);
+  const EdgeIndex edge = node == kNoNode ? kNoEdge : graph_.find_edge(node, link);
+  if (edge == kNoEdge) {
+    return false;
+  }
+  const Mbps assumed_mbps = bandwidth_.get_free_mbps(edge);
+  observe(edge, free_mbps);
+  return bandwidth_.get_free_mbps(edge) > assumed_mbps;
+}
+
 EdgeIndex NetworkView::record_path_error(RouterId head_end, const Route& route, const PathErrMessage& error) {
   const EdgeList edges = resolve_route(head_end, error.detoured_route.empty() ? route : error.detoured_route);
   if (error.hop_index >= edges.size()) {

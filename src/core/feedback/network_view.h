@@ -43,6 +43,8 @@ class NetworkView {
   void assume_reserved(std::span<const EdgeIndex> edges, Mbps bandwidth_mbps);
   // `samples` belong to `edges` from the last one backwards.
   void record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples);
+  // Returns whether `free_mbps` is more than this router had assumed.
+  bool record_report(RouterId owner, LinkId link, Mbps free_mbps);
   // Learns from a PathErr for `route`. Returns the edge that it names, or kNoEdge if that is unknown.
   EdgeIndex record_path_error(RouterId head_end, const Route& route, const PathErrMessage& error);
   void handle_graph_changes(const GraphChanges& changes);

@@ -18,10 +18,10 @@ constexpr Duration kMinLinkUpDelay = 250ms;
 constexpr Duration kMaxLinkUpDelay = 1s;
 constexpr Duration kLinkUpQuietInterval = 3s;
 
-// Percentages of the reservable bandwidth. The distance between them keeps a link that hovers around one
-// threshold from originating in every round.
-constexpr Mbps kNearlyFullPercent = 5;
-constexpr Mbps kSpareRoomPercent = 25;
+// A nearly full link is urgent when its free bandwidth halves or doubles, by more than a minimal step. A
+// relative change keeps a link that hovers around one threshold from originating in every round.
+constexpr Mbps kNearlyFullPercent = 10;
+constexpr Mbps kMinStepPermille = 2;
 constexpr Mbps kLoadStepPercent = 20;
 
 // Returns whether head-ends that still see `advertised` would choose paths badly.
@@ -30,7 +30,7 @@ bool is_urgent_change(const EdgeDetails& advertised, const LocalLinkState& curre
       {advertised.unreserved_mbps[kLowestPriority], current.unreserved_mbps[kLowestPriority]});
   const Mbps load_step_mbps = std::abs(current.load_mbps - advertised.load_mbps);
   return (100 * min_free_mbps < kNearlyFullPercent * current.reservable_mbps &&
-          100 * max_free_mbps > kSpareRoomPercent * current.reservable_mbps) ||
+          1000 * (max_free_mbps - 2 * min_free_mbps) > kMinStepPermille * current.reservable_mbps) ||
          100 * load_step_mbps > kLoadStepPercent * advertised.capacity_mbps;
 }
 

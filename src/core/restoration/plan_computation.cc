@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kSearchesPerStep = 24;
 // Room for the requests that arrive between the plan and the cut.
-constexpr Mbps kMarginPercent = 1;
+constexpr Mbps kMarginPercent = 3;
 
 }  // namespace
 

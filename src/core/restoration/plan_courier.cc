@@ -37,20 +37,25 @@ void PlanCourier::forward(wire::PlanMessage message) {
     deliveries_.push_back(std::move(*message.mutable_payload()));
     return;
   }
-  const auto outbox = outboxes_.find(LinkId{*route.rbegin()});
+  const LinkId link{*route.rbegin()};
   route.RemoveLast();
   const std::size_t byte_count = message.ByteSizeLong();
-  if (outbox != outboxes_.end() && outbox->second.byte_count < kMaxBacklogBytes &&
-      byte_count <= kMaxPlanPayloadBytes + kFrameBudgetBytes) {
-    outbox->second.byte_count += byte_count;
-    outbox->second.messages.push_back(std::move(message));
+  if (!next_send_times_.contains(link) || byte_count > kMaxPlanPayloadBytes + kFrameBudgetBytes) {
+    return;
+  }
+  if (Outbox& outbox = outboxes_[link]; outbox.byte_count < kMaxBacklogBytes) {
+    outbox.byte_count += byte_count;
+    outbox.messages.push_back(std::move(message));
   }
 }
 
+void PlanCourier::handle_adjacency_down(LinkId link) {
+  next_send_times_.erase(link);
+  outboxes_.erase(link);
+}
+
 TimePoint PlanCourier::get_send_time(LinkId link) const {
-  const auto outbox = outboxes_.find(link);
-  return outbox == outboxes_.end() || outbox->second.messages.empty() ? kNever
-                                                                      : outbox->second.next_send_time;
+  return outboxes_.contains(link) ? next_send_times_.at(link) : kNever;
 }
 
 void PlanCourier::fill_frame(LinkId link, wire::Frame& frame) {
@@ -65,7 +70,8 @@ void PlanCourier::fill_frame(LinkId link, wire::Frame& frame) {
   outbox.byte_count -= byte_count;
   sent_byte_count_ += byte_count;
   if (outbox.messages.empty()) {
-    outbox = {.next_send_time = context_.now.monotonic + kSendGap};
+    outboxes_.erase(link);
+    next_send_times_[link] = context_.now.monotonic + kSendGap;
   }
 }
 

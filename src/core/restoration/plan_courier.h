@@ -2,7 +2,6 @@
 // so a message that meets a failed or backlogged link is dropped.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "core/feedback/network_view.h"
@@ -23,8 +22,8 @@ class PlanCourier {
   // Returns the payloads that have arrived for this router.
   [[nodiscard]] std::vector<std::string> take_deliveries() { return std::exchange(deliveries_, {}); }
 
-  void handle_adjacency_up(LinkId link) { outboxes_.try_emplace(link); }
-  void handle_adjacency_down(LinkId link) { outboxes_.erase(link); }
+  void handle_adjacency_up(LinkId link) { next_send_times_.try_emplace(link); }
+  void handle_adjacency_down(LinkId link);
 
   // When `link` next wants to send, or kNever.
   [[nodiscard]] TimePoint get_send_time(LinkId link) const;
@@ -35,12 +34,12 @@ class PlanCourier {
   struct Outbox {
     std::vector<wire::PlanMessage> messages;
     std::size_t byte_count = 0;
-    TimePoint next_send_time;
   };
 
   Context& context_;
   NetworkView& network_;
-  std::map<LinkId, Outbox> outboxes_;
+  std::map<LinkId, TimePoint> next_send_times_;  // One for each adjacency that is up.
+  std::map<LinkId, Outbox> outboxes_;            // None is empty.
   std::vector<std::string> deliveries_;
   std::uint64_t sent_byte_count_ = 0;
 };

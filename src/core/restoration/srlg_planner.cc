@@ -11,11 +11,14 @@ namespace {
 using std::chrono::milliseconds;
 
 // Lets the other inventories and the bandwidth records of the same changes arrive.
-constexpr Duration kGatherTime = milliseconds(700);
+constexpr Duration kGatherTime = milliseconds(600);
 constexpr Duration kGatherJitter = milliseconds(200);
 constexpr Duration kDriftCheckInterval = milliseconds(500);
-constexpr Mbps kDriftThresholdPercent = 2;
-constexpr std::size_t kMaxWatchedEdgeCount = 256;
+constexpr int kMaxPostponementCount = 8;
+constexpr Mbps kDriftTolerancePercent = 2;
+// A link that can no longer hold its share makes planned setups fail, which is worse than an unplanned
+// tunnel.
+constexpr Mbps kShortfallWeight = 4;
 
 }  // namespace
 
@@ -30,29 +33,23 @@ void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inve
     return;
   }
   Plan& plan = plans_[srlg];
-  const bool is_new = plan.inventories.insert_or_assign(key, std::move(payload)).second;
-  plan.changed_mbps +=
-      is_new ? kMaxMbps : static_cast<Mbps>(std::min<std::uint64_t>(inventory.changed_mbps(), kMaxMbps));
+  if (plan.inventories.insert_or_assign(key, std::move(payload)).second) {
+    plan.structure_version.reset();
+  }
+  plan.changed_mbps += static_cast<Mbps>(std::min<std::uint64_t>(inventory.changed_mbps(), kMaxMbps));
   schedule_if_drifted(plan);
 }
 
 void SrlgPlanner::run() {
   const TimePoint now = context_.now.monotonic;
   // Keepalives start slices often enough, so this check has no deadline of its own.
-  if (next_drift_check_ <= now) {
+  if (!computation_ && next_drift_check_ <= now) {
     next_drift_check_ = now + kDriftCheckInterval;
-    std::erase_if(plans_, [&](const auto& entry) {
-      const Graph& graph = network_.get_graph();
-      return !computation_ &&
-             elect_planner(network_, entry.first) != graph.get_node(network_.get_own_node()).id;
-    });
-    for (auto& [srlg, plan] : plans_) {
-      schedule_if_drifted(plan);
-    }
+    check_plans();
   }
   for (auto& [srlg, plan] : plans_) {
     if (!computation_ && plan.due_time <= now) {
-      start_computation(srlg, plan);
+      handle_due_plan(srlg, plan);
     }
   }
   if (!computation_) {
@@ -75,30 +72,57 @@ TimePoint SrlgPlanner::get_next_deadline() const {
   return deadline;
 }
 
-void SrlgPlanner::schedule_if_drifted(Plan& plan) {
-  if (plan.due_time == kNever && has_drifted(plan)) {
-    plan.due_time = context_.now.monotonic + kGatherTime + context_.draw_jitter(kGatherJitter);
+void SrlgPlanner::check_plans() {
+  const RouterId own_id = network_.get_graph().get_node(network_.get_own_node()).id;
+  std::erase_if(plans_, [&](const auto& entry) { return elect_planner(network_, entry.first) != own_id; });
+  for (auto& [srlg, plan] : plans_) {
+    schedule_if_drifted(plan);
   }
 }
 
-bool SrlgPlanner::has_drifted(const Plan& plan) const {
-  const Graph& graph = network_.get_graph();
-  const auto is_usable = [&](EdgeIndex edge) { return graph.get_edge(edge).is_usable; };
-  if (plan.structure_version != graph.get_structure_version() ||
-      std::ranges::any_of(plan.unusable_edges, is_usable)) {
-    return true;
+void SrlgPlanner::schedule_if_drifted(Plan& plan) {
+  if (plan.due_time != kNever) {
+    return;
   }
+  const Mbps drift_mbps = measure_drift(plan);
+  if (drift_mbps > plan.drift_tolerance_mbps ||
+      plan.structure_version != network_.get_graph().get_structure_version()) {
+    plan.postponement_count = 0;
+    schedule(plan, drift_mbps);
+  }
+}
+
+void SrlgPlanner::schedule(Plan& plan, Mbps drift_mbps) {
+  plan.scheduled_drift_mbps = drift_mbps;
+  plan.due_time = context_.now.monotonic + kGatherTime + context_.draw_jitter(kGatherJitter);
+}
+
+Mbps SrlgPlanner::measure_drift(const Plan& plan) const {
+  const Graph& graph = network_.get_graph();
   Mbps drift_mbps = plan.changed_mbps;
   for (const EdgeAssumption& assumption : plan.assumptions) {
-    const Mbps free_mbps = is_usable(assumption.edge) ? graph.get_edge(assumption.edge).free_mbps : 0;
+    const Edge& edge = graph.get_edge(assumption.edge);
+    const Mbps free_mbps = edge.is_usable ? edge.free_mbps : 0;
     const Mbps expected_mbps = std::min(assumption.added_mbps, assumption.free_mbps);
-    drift_mbps += std::max<Mbps>(0, expected_mbps - free_mbps);
+    drift_mbps += kShortfallWeight * std::max<Mbps>(0, expected_mbps - free_mbps);
     // New room matters only where the plan left tunnels out, on a link that it filled.
     if (plan.is_short_of_room && Mbps{assumption.added_mbps} * 10 > Mbps{assumption.free_mbps} * 9) {
       drift_mbps += std::max<Mbps>(0, free_mbps - assumption.free_mbps);
     }
   }
-  return drift_mbps * 100 > plan.total_mbps * kDriftThresholdPercent;
+  return drift_mbps;
+}
+
+// While tunnels are still moving, a plan would be out of date before it arrived.
+void SrlgPlanner::handle_due_plan(GroupId srlg, Plan& plan) {
+  const Mbps drift_mbps = measure_drift(plan);
+  const Mbps recent_drift_mbps = std::abs(drift_mbps - plan.scheduled_drift_mbps);
+  if (recent_drift_mbps > std::max(plan.drift_tolerance_mbps, drift_mbps / 10) &&
+      ++plan.postponement_count <= kMaxPostponementCount) {
+    schedule(plan, drift_mbps);
+  } else {
+    start_computation(srlg, plan);
+  }
 }
 
 void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
@@ -115,12 +139,6 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
   plan.structure_version = graph.get_structure_version();
   plan.changed_mbps = 0;
   plan.assumptions.clear();
-  plan.unusable_edges.clear();
-  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
-    if (!graph.get_edge(edge).is_usable && plan.unusable_edges.size() < kMaxWatchedEdgeCount) {
-      plan.unusable_edges.push_back(edge);
-    }
-  }
   computation_.emplace(network_, srlg, std::move(tunnels));
 }
 
@@ -147,19 +165,22 @@ void SrlgPlanner::append_tunnels(const std::string& payload, std::vector<Planned
 void SrlgPlanner::finish_computation(Plan& plan) {
   ++plan_count_;
   plan.assumptions = computation_->list_assumptions();
-  plan.total_mbps = 0;
   plan.is_short_of_room = false;
+  Mbps total_mbps = 0;
   Mbps largest_mbps = 0;
   for (const PlannedTunnel& tunnel : computation_->get_tunnels()) {
-    plan.total_mbps += tunnel.bandwidth_mbps;
     plan.is_short_of_room |= tunnel.planned_edges.empty() && !tunnel.is_head_end_routed;
+    total_mbps += tunnel.bandwidth_mbps;
     largest_mbps = std::max(largest_mbps, tunnel.bandwidth_mbps);
   }
+  Mbps least_room_mbps = total_mbps + largest_mbps;
+  for (const EdgeAssumption& assumption : plan.assumptions) {
+    least_room_mbps = std::min<Mbps>(least_room_mbps, assumption.free_mbps - assumption.added_mbps);
+  }
+  plan.drift_tolerance_mbps =
+      std::max({total_mbps * kDriftTolerancePercent / 100, largest_mbps, least_room_mbps});
   // If no link fills up, each head-end's own search succeeds at once, and hints would gain nothing.
-  const bool is_contended = std::ranges::any_of(plan.assumptions, [&](const EdgeAssumption& assumption) {
-    return assumption.free_mbps - assumption.added_mbps < largest_mbps;
-  });
-  send_hints(plan, is_contended);
+  send_hints(plan, least_room_mbps < 2 * largest_mbps);
 }
 
 void SrlgPlanner::send_hints(Plan& plan, bool is_contended) {

@@ -22,21 +22,26 @@ class SrlgPlanner {
   struct Plan {
     // Kept encoded, which takes a third of the memory.
     std::map<std::pair<RouterId, LinkId>, std::string> inventories;
-    TimePoint due_time = kNever;
+    Mbps changed_mbps = 0;  // Of the tunnels that came or went since the last computation.
 
-    // What the last computation assumed.
-    std::uint64_t structure_version = 0;
-    Mbps total_mbps = 0;
-    Mbps changed_mbps = 0;
+    // When to compute, unless the drift has kept growing since `scheduled_drift_mbps`.
+    TimePoint due_time = kNever;
+    Mbps scheduled_drift_mbps = 0;
+    int postponement_count = 0;
+
+    // The results of the last computation.
+    std::optional<std::uint64_t> structure_version;
+    Mbps drift_tolerance_mbps = 0;
     bool is_short_of_room = false;
     std::vector<EdgeAssumption> assumptions;
-    std::vector<EdgeIndex> unusable_edges;
-
     std::map<RouterId, std::size_t> sent_hint_hashes;
   };
 
+  void check_plans();
   void schedule_if_drifted(Plan& plan);
-  [[nodiscard]] bool has_drifted(const Plan& plan) const;
+  void schedule(Plan& plan, Mbps drift_mbps);
+  [[nodiscard]] Mbps measure_drift(const Plan& plan) const;
+  void handle_due_plan(GroupId srlg, Plan& plan);
   void start_computation(GroupId srlg, Plan& plan);
   void append_tunnels(const std::string& payload, std::vector<PlannedTunnel>& tunnels) const;
   void finish_computation(Plan& plan);

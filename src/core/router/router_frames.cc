@@ -35,6 +35,9 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
     link_state.close_link(link, *error);
   } else if (link_state.handle_frame(link, *frame)) {
     propagate_changes();  // A detour must know the failures that this frame reports.
+    if (frame->has_scarcity_reports() && gossip.handle_reports(frame->scarcity_reports())) {
+      head_end.handle_bandwidth_improved();
+    }
     signaling.handle_batch(link, frame->signaling());
     for (wire::PlanMessage& message : *frame->mutable_plan_messages()) {
       planning.get_courier().forward(std::move(message));
@@ -62,6 +65,9 @@ void Router::Modules::send_frames() {
     const bool is_keepalive = link_state.fill_frame(link, *frame) && !has_payload;
     if (has_payload && signaling.has_messages_for(link)) {
       signaling.fill_batch(link, *frame->mutable_signaling());
+      if (gossip.has_reports_for(link)) {
+        gossip.fill_reports(link, *frame->mutable_scarcity_reports());
+      }
     } else if (has_payload) {
       planning.get_courier().fill_frame(link, *frame);
     }

@@ -30,6 +30,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       ledger(make_ledger(context, settings)),
       link_state(context, settings, stored_state, make_link_source(ledger)),
       network(context, settings, link_state.get_graph(), ledger),
+      gossip(context, settings, network),
       detours(network),
       signaling(settings, ledger, detours),
       log(context, settings, stored_state),
@@ -74,10 +75,11 @@ void Router::Modules::propagate_ledger_changes() {
   const std::vector<LinkId> changed_links = ledger.take_changed_links();
   for (const LinkId link : changed_links) {
     congestion.handle_link_changed(link);
+    gossip.handle_link_changed(ledger.get_link(link));
   }
   if (!changed_links.empty()) {
     link_state.handle_bandwidth_changed();
-    head_end.handle_own_bandwidth_changed();
+    head_end.handle_bandwidth_improved();
     planning.handle_reservations_changed();
   }
 }

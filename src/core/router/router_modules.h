@@ -3,6 +3,7 @@
 
 #include "core/congestion/congestion_control.h"
 #include "core/drains/drain_table.h"
+#include "core/feedback/scarcity_gossip.h"
 #include "core/link_state/link_state.h"
 #include "core/restoration/srlg_planning.h"
 #include "core/restoration/transit_detours.h"
@@ -43,6 +44,7 @@ struct Router::Modules {
   Ledger ledger;
   LinkState link_state;
   NetworkView network;
+  ScarcityGossip gossip;
   TransitDetours detours;
   Signaling signaling;
   RequestLog log;

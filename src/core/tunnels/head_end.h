@@ -25,7 +25,7 @@ class HeadEnd : private SetupListener {
 
   void reoptimize_tunnels() { moves_.schedule_reoptimization(); }
   void handle_graph_changes(const GraphChanges& changes);
-  void handle_own_bandwidth_changed() { engine_.handle_bandwidth_improved(); }
+  void handle_bandwidth_improved() { engine_.handle_bandwidth_improved(); }
   // Reacts to what signaling has delivered, and to commits. This alone changes what tunnels report.
   void handle_messages();
 
