@@ -8,6 +8,7 @@ export const SCALE_COLORS = [
 ];
 const ROUTER_COLOR = "#a9bad3";
 const UNKNOWN_COLOR = "#4a5568";
+const HALO_ALPHA = "38";
 const LABEL_SPACING_PX = 110;
 const HIT_DISTANCE_PX = 6;
 
@@ -131,7 +132,8 @@ export class NetworkMap {
     levels.forEach((level, index) => this.#strokeSegments(level, SCALE_COLORS[index], width));
     this.#strokeSegments(segments.drained, getThemeColor("drained"), 1.5 * width, [7, 4]);
     this.#strokeSegments(segments.congested, getThemeColor("congested"), 2 * width);
-    this.#strokeSegments(segments.down, getThemeColor("down"), 1.5 * width, [3, 3]);
+    this.#strokeSegments(segments.down, getThemeColor("down") + HALO_ALPHA, 10 * width);
+    this.#strokeSegments(segments.down, getThemeColor("down"), 2 * width, [3, 3]);
   }
 
   // Symbols are larger where the routers have more room.
@@ -182,15 +184,19 @@ export class NetworkMap {
     const hasRoom = (clientWidth * this.#viewport.zoom) / Math.sqrt(this.#points.size) > LABEL_SPACING_PX;
     const boxes = [];
     for (const name of new Set([...this.#scene.highlight.routers, ...(hasRoom ? this.#points.keys() : [])])) {
-      const { x, y } = this.#points.get(name) ?? {};
-      if (!(x > 0 && x < clientWidth && y > 0 && y < clientHeight)) {
+      const point = this.#points.get(name);
+      if (!(point?.x > 0 && point.x < clientWidth && point.y > 0 && point.y < clientHeight)) {
         continue;
       }
+      // The label of a site's router points away from the site.
+      const { offsetX, offsetY } = this.#positions.get(name);
       const width = context.measureText(name).width;
+      const x = point.x + (Math.sign(offsetX) * width) / 2;
+      const y = point.y + (offsetY > 0 ? 20 : -12);
       if (boxes.every((box) => Math.abs(box.x - x) > (box.width + width) / 2 + 4 || Math.abs(box.y - y) > 14)) {
         boxes.push({ x, y, width });
-        context.strokeText(name, x, y - 12);
-        context.fillText(name, x, y - 12);
+        context.strokeText(name, x, y);
+        context.fillText(name, x, y);
       }
     }
   }

@@ -28,11 +28,12 @@ function getLinkState(directions) {
 function mergeLinks(routers, knownLinks) {
   const links = new Map();
   for (const router of routers.values()) {
+    const isDrained = router.status?.drains.some((drain) => drain.kind === "router");
     for (const view of router.links) {
       if (!links.has(view.name)) {
         links.set(view.name, { name: view.name, a: router.name, b: view.neighbor, srlgs: view.srlgs, directions: [] });
       }
-      links.get(view.name).directions.push({ ...view, from: router.name });
+      links.get(view.name).directions.push({ ...view, from: router.name, drained: view.drained || isDrained });
     }
   }
   const isUnanswered = (name) => routers.get(name)?.status === null;
