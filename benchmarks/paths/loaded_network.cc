@@ -67,7 +67,8 @@ LoadedNetwork::LoadedNetwork(const Workload& workload) {
     if (index % ((tunnels.size() / kSampleCount) + 1) == 0) {
       sampled_tunnels.push_back(tunnels[index]);
       PathQuery query = tunnels[index].query;
-      const auto widths = compute_widest_paths(BandwidthView(graph), query.source, query.priority, query.level);
+      const auto widths =
+          compute_widest_paths(BandwidthView(graph), query.source, query.priority, query.level);
       query.bandwidth_mbps = widths[query.destination] + 1;
       oversized_tunnels.push_back({query});
     }

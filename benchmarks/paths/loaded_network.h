@@ -15,8 +15,8 @@ struct LoadedNetwork {
   explicit LoadedNetwork(const Workload& workload);
 
   Graph graph;
-  std::vector<PlacedTunnel> affected_tunnels;  // In the order of their head-ends. Nothing is released yet.
-  std::vector<PlacedTunnel> sampled_tunnels;   // Some of all tunnels, in the same order.
+  std::vector<PlacedTunnel> affected_tunnels;   // In the order of their head-ends. Nothing is released yet.
+  std::vector<PlacedTunnel> sampled_tunnels;    // Some of all tunnels, in the same order.
   std::vector<PlacedTunnel> oversized_tunnels;  // The sampled ones, each 1 Mbit/s too large to fit.
 };
 

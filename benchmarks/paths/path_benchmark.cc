@@ -63,7 +63,8 @@ void run_scenario(benchmark::State& state, const Graph& graph, const Scenario& s
     state.SetIterationTime(elapsed.count());
     total_time += elapsed;
   }
-  const double call_count = static_cast<double>(state.iterations()) * static_cast<double>(scenario.tunnels->size());
+  const double call_count =
+      static_cast<double>(state.iterations()) * static_cast<double>(scenario.tunnels->size());
   state.counters["call_us"] = std::chrono::duration<double, std::micro>(total_time).count() / call_count;
   state.counters["expansions"] = expansion_count / call_count;
   state.counters["found"] = found_count / call_count;
@@ -73,7 +74,8 @@ bool find_path(PathFinder& finder, const BandwidthView& view, const PathQuery& q
   return finder.find_path(view, query).has_value();
 }
 
-Operation make_constrained_search(const std::function<ResolvedConstraints(const PathQuery&)>& make_constraints) {
+Operation make_constrained_search(
+    const std::function<ResolvedConstraints(const PathQuery&)>& make_constraints) {
   return [make_constraints](PathFinder& finder, const BandwidthView& view, PathQuery query) {
     const ResolvedConstraints constraints = make_constraints(query);
     query.constraints = &constraints;
@@ -138,9 +140,13 @@ int main(int argc, char** argv) {
   }
   const pomona::LoadedNetwork network(*workload);
   for (const pomona::Scenario& scenario : pomona::list_scenarios(network)) {
-    benchmark::RegisterBenchmark(scenario.name.c_str(), [&network, scenario](benchmark::State& state) {
-      pomona::run_scenario(state, network.graph, scenario);
-    })->UseManualTime()->Iterations(3)->Unit(benchmark::kMillisecond);
+    benchmark::RegisterBenchmark(scenario.name.c_str(),
+                                 [&network, scenario](benchmark::State& state) {
+                                   pomona::run_scenario(state, network.graph, scenario);
+                                 })
+        ->UseManualTime()
+        ->Iterations(3)
+        ->Unit(benchmark::kMillisecond);
   }
   benchmark::RunSpecifiedBenchmarks();
 }

@@ -16,7 +16,8 @@ using testing::Key;
 class StoredFormatTest : public StorageFixture {
  protected:
   StoredState load_fixture(const std::string& name) {
-    EXPECT_TRUE(save_snapshot(std::filesystem::path(POMONA_SOURCE_DIRECTORY) / "tests/fixtures" / name, data_directory));
+    EXPECT_TRUE(save_snapshot(std::filesystem::path(POMONA_SOURCE_DIRECTORY) / "tests/fixtures" / name,
+                              data_directory));
     return load_directory(data_directory).value();
   }
 

@@ -62,8 +62,7 @@ std::optional<std::pair<Path, Path>> find_diverse_pair(PathFinder& finder, const
       continue;
     }
     const Risks first_risks = collect_risks(graph, first_path->edges);
-    auto second_path =
-        finder.find_path(view, avoid_risks(second, branch[1]), &first_risks);
+    auto second_path = finder.find_path(view, avoid_risks(second, branch[1]), &first_risks);
     if (!second_path) {
       continue;
     }

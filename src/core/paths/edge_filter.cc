@@ -9,7 +9,8 @@ bool intersects(std::span<const GroupId> first, std::span<const GroupId> second)
 
 }  // namespace
 
-bool has_risk(const Graph& graph, EdgeIndex edge, std::span<const LinkId> links, std::span<const GroupId> srlgs) {
+bool has_risk(const Graph& graph, EdgeIndex edge, std::span<const LinkId> links,
+              std::span<const GroupId> srlgs) {
   return (!links.empty() && std::ranges::count(links, graph.get_details(edge).link) > 0) ||
          (!srlgs.empty() && intersects(graph.get_srlgs(edge), srlgs));
 }

@@ -94,7 +94,8 @@ class EdgeFilter {
 };
 
 // Returns whether `edge` is a direction of one of `links`, or lies in one of `srlgs`.
-bool has_risk(const Graph& graph, EdgeIndex edge, std::span<const LinkId> links, std::span<const GroupId> srlgs);
+bool has_risk(const Graph& graph, EdgeIndex edge, std::span<const LinkId> links,
+              std::span<const GroupId> srlgs);
 
 // The constraints of `query`, which are empty if it has none.
 const ResolvedConstraints& get_constraints(const PathQuery& query);

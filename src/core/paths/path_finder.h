@@ -25,7 +25,8 @@ class PathFinder {
   void prepare();
 
   // Returns the best simple path that meets `query`, in the order that AdmissionLevel states. An unknown
-  // source or destination (kNoNode) has no path. Each edge with a `discouraged` risk costs as much as a preemption.
+  // source or destination (kNoNode) has no path. Each edge with a `discouraged` risk costs as much as a
+  // preemption.
   [[nodiscard]] std::optional<Path> find_path(const BandwidthView& view, const PathQuery& query,
                                               const Risks* discouraged = nullptr);
 

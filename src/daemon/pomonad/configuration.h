@@ -1,5 +1,5 @@
-// A router's file, its secrets and its certificate, read and checked together. `--check`, a start and a reload
-// all use this, so they accept the same files.
+// A router's file, its secrets and its certificate, read and checked together. `--check`, a start and a
+// reload all use this, so they accept the same files.
 #pragma once
 
 #include "daemon/http/server.h"

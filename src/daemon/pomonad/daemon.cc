@@ -6,14 +6,16 @@
 
 namespace pomona {
 
-tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_file, Configuration configuration,
-                                            const SignalReceiver& signals, Log& log) {
+tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_file,
+                                            Configuration configuration, const SignalReceiver& signals,
+                                            Log& log) {
   auto resources = open_resources(configuration.router);
   if (!resources) {
     return tl::unexpected(resources.error());
   }
   Daemon daemon(config_file, configuration, std::move(*resources), signals, log);
-  auto http = HttpServer::listen(daemon.loop_.get_io_context(), configuration.http, daemon, daemon.host_.get_boot_id());
+  auto http = HttpServer::listen(daemon.loop_.get_io_context(), configuration.http, daemon,
+                                 daemon.host_.get_boot_id());
   if (!http) {
     return tl::unexpected(http.error());
   }
@@ -41,13 +43,15 @@ Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, 
     : config_file_(std::move(config_file)),
       config_(std::move(configuration.router)),
       log_(log),
-      signal_watch_(loop_.get_poller(), signals.get_descriptor(),
-                    [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal().value_or(0)); }),
+      signal_watch_(
+          loop_.get_poller(), signals.get_descriptor(),
+          [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal().value_or(0)); }),
       transport_(loop_.get_poller(), std::move(resources.listener), std::move(configuration.transport),
                  [&log](std::string_view code, std::string_view message) {
                    log.write_entry(LogLevel::kWarning, code, message);
                  }),
-      host_(loop_.get_poller(), transport_, config_.settings, std::move(resources.store), resources.stored_state,
+      host_(loop_.get_poller(), transport_, config_.settings, std::move(resources.store),
+            resources.stored_state,
             {.post_task = std::bind_front(&EventLoop::post_task, &loop_),
              .publish_events = std::bind_front(&Daemon::publish_events, this)}) {
   log_.set_level(config_.log_level);
@@ -56,9 +60,10 @@ Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, 
 }
 
 void Daemon::serve_until_stopped() {
-  log_.write_entry(LogLevel::kInfo, "started",
-                   fmt::format("router {}, version {}, links on {}, API on {}", config_.settings.name, POMONA_VERSION,
-                               format_endpoint(config_.listen), format_endpoint(config_.api.listen)));
+  log_.write_entry(
+      LogLevel::kInfo, "started",
+      fmt::format("router {}, version {}, links on {}, API on {}", config_.settings.name, POMONA_VERSION,
+                  format_endpoint(config_.listen), format_endpoint(config_.api.listen)));
   notify_service_manager("READY=1");
   while (!is_stopping_) {
     host_.run_ready_work();
@@ -124,7 +129,8 @@ Reply Daemon::apply_host_configuration(Configuration configuration) {
   submit_configured_loads();
   // load_configuration has checked these settings, so this fails only if a TLS file has changed since.
   if (const auto result = http_->apply_settings(configuration.http); !result) {
-    return make_error(ErrorCode::kInvalidRequest, "all but the API's settings were applied: " + result.error());
+    return make_error(ErrorCode::kInvalidRequest,
+                      "all but the API's settings were applied: " + result.error());
   }
   return Done{};
 }

@@ -12,8 +12,9 @@ namespace pomona {
 class Daemon : private ApiBackend {
  public:
   // Opens the data directory and the listeners, and serves until SIGTERM or SIGINT.
-  static tl::expected<void, std::string> run(const std::filesystem::path& config_file, Configuration configuration,
-                                             const SignalReceiver& signals, Log& log);
+  static tl::expected<void, std::string> run(const std::filesystem::path& config_file,
+                                             Configuration configuration, const SignalReceiver& signals,
+                                             Log& log);
 
  private:
   struct Resources {

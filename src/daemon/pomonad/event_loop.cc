@@ -29,8 +29,9 @@ EventLoop::~EventLoop() = default;
 void EventLoop::wait_until(TimePoint deadline) {
   boost::asio::io_context& io = reactor_->io;
   if (!std::exchange(is_poller_awaited_, true)) {
-    reactor_->poller.async_wait(boost::asio::posix::descriptor_base::wait_read,
-                                [this](const boost::system::error_code& /*error*/) { is_poller_awaited_ = false; });
+    reactor_->poller.async_wait(
+        boost::asio::posix::descriptor_base::wait_read,
+        [this](const boost::system::error_code& /*error*/) { is_poller_awaited_ = false; });
   }
   if (deadline > read_monotonic_clock()) {
     poller_.set_wakeup_time(deadline);

@@ -1,5 +1,5 @@
-// The daemon's one loop. It alternates between the router's work and the handlers of the API, and gives the API
-// a time budget, so that no number of requests delays a keepalive by more than one handler.
+// The daemon's one loop. It alternates between the router's work and the handlers of the API, and gives the
+// API a time budget, so that no number of requests delays a keepalive by more than one handler.
 #pragma once
 
 #include <functional>
@@ -20,7 +20,8 @@ class EventLoop {
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
 
-  // Runs API handlers and posted tasks. If there are none, it waits for one, for the poller, or for `deadline`.
+  // Runs API handlers and posted tasks. If there are none, it waits for one, for the poller, or for
+  // `deadline`.
   void wait_until(TimePoint deadline);
 
   // Any thread may call it.

@@ -30,8 +30,9 @@ StorageCallbacks RouterHost::make_storage_callbacks() {
   const auto post_result = [this](StorageResult result) {
     callbacks_.post_task([this, result = std::move(result)] { storage_results_.push_back(result); });
   };
-  return {.on_synced = post_result,
-          .on_failed = [post_result](std::string message) { post_result(tl::unexpected(std::move(message))); }};
+  return {.on_synced = post_result, .on_failed = [post_result](std::string message) {
+            post_result(tl::unexpected(std::move(message)));
+          }};
 }
 
 void RouterHost::submit_command(Command command, ReplyHandler handle_reply) {

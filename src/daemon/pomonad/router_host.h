@@ -43,7 +43,8 @@ class RouterHost {
     return result;
   }
 
-  // When run_ready_work must be called, unless a link becomes ready earlier. It is in the past if work remains.
+  // When run_ready_work must be called, unless a link becomes ready earlier. It is in the past if work
+  // remains.
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] std::uint64_t get_boot_id() const { return router_.get_boot_id(); }

@@ -53,7 +53,9 @@ class Connection {
 
   // Delivers the segments that are due, and applies the timeout of the current phase.
   void run_timers(TimePoint now);
-  [[nodiscard]] bool has_timers() const { return std::min(timeout_time_, delay_line_.get_next_due_time()) != kNever; }
+  [[nodiscard]] bool has_timers() const {
+    return std::min(timeout_time_, delay_line_.get_next_due_time()) != kNever;
+  }
   [[nodiscard]] TimePoint get_timeout_time() const { return timeout_time_; }
 
   // If a cut drops the close, the socket stays open for `linger_time`, so that the peer learns nothing from

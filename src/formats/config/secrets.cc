@@ -56,9 +56,10 @@ tl::expected<Values, std::string> parse_secrets(const std::string& text, const s
 
 tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config) {
   Secrets secrets;
-  for (const auto& [file, values] : {std::pair(&config.network_key_file, &secrets.network_keys),
-                                     std::pair(&config.api.admin_token_file, &secrets.admin_tokens),
-                                     std::pair(&config.api.read_only_token_file, &secrets.read_only_tokens)}) {
+  for (const auto& [file, values] :
+       {std::pair(&config.network_key_file, &secrets.network_keys),
+        std::pair(&config.api.admin_token_file, &secrets.admin_tokens),
+        std::pair(&config.api.read_only_token_file, &secrets.read_only_tokens)}) {
     auto content = file->empty() ? Values() : read_secret_file(*file);
     if (!content) {
       return tl::unexpected(content.error());

@@ -68,8 +68,9 @@ template <Enumeration Value>
 DecodeResult decode_value(const toml::node& node, Value& value) {
   const std::optional<Value> parsed = parse_enum<Value>(node.value_or(std::string_view()));
   value = parsed.value_or(value);
-  return parsed ? DecodeResult()
-                : make_mismatch(fmt::format("one of \"{}\"", fmt::join(get_enum_names(value), "\", \"")), node);
+  return parsed
+             ? DecodeResult()
+             : make_mismatch(fmt::format("one of \"{}\"", fmt::join(get_enum_names(value), "\", \"")), node);
 }
 
 template <typename Unit>

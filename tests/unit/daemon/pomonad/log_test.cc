@@ -19,7 +19,8 @@ class LogOutput : public testing::Test {
 TEST_F(LogOutput, EscapesTheMessageAndHonorsTheLevel) {
   log.write_event(AlarmEvent{"hello_refused", "a \"b\"\nlevel=error"});
   log.write_entry(LogLevel::kDebug, "detail", "hidden");
-  EXPECT_THAT(output.str(), EndsWith(R"( level=warning event=hello_refused message="a \"b\"\nlevel=error")" "\n"));
+  EXPECT_THAT(output.str(), EndsWith(R"( level=warning event=hello_refused message="a \"b\"\nlevel=error")"
+                                     "\n"));
 }
 
 TEST_F(LogOutput, LimitsEachEventNameSeparatelyAndCountsWhatItDrops) {

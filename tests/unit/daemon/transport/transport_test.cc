@@ -25,11 +25,13 @@ TlsContext make_tls(const std::vector<std::string>& secrets) {
 
 // Records the events of one transport as text.
 struct TestHost {
-  explicit TestHost(std::string name) : settings{.name = std::move(name), .tls = make_tls({"key"}), .hold_time = 5s} {
+  explicit TestHost(std::string name)
+      : settings{.name = std::move(name), .tls = make_tls({"key"}), .hold_time = 5s} {
     FileDescriptor listener = open_listener({"127.0.0.1", 0}).value();
     getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
-    transport.emplace(poller, std::move(listener), settings,
-                      [this](std::string_view /*code*/, std::string_view message) { failures.emplace_back(message); });
+    transport.emplace(
+        poller, std::move(listener), settings,
+        [this](std::string_view /*code*/, std::string_view message) { failures.emplace_back(message); });
   }
 
   void run_once() {
@@ -85,7 +87,9 @@ class TransportPair : public testing::Test {
   }
 
   void wait_until_connected() {
-    const auto is_connected = [](const TestHost& host) { return !host.events.empty() && host.events.back() == "connected"; };
+    const auto is_connected = [](const TestHost& host) {
+      return !host.events.empty() && host.events.back() == "connected";
+    };
     ASSERT_TRUE(run_until([&] { return is_connected(a) && is_connected(b); }));
     a.events.clear();
     b.events.clear();

@@ -68,15 +68,18 @@ TEST(RouterConfig, ReadsBackEveryFieldThatItWrites) {
 }
 
 TEST(RouterConfig, NamesTheFileTheLineAndTheKey) {
-  EXPECT_EQ(get_error_after_edit("100_000", "\"100G\""),
-            "/etc/pomona/lax-1.toml:12: links[0].capacity_mbps: expected a non-negative integer, found \"100G\"");
+  EXPECT_EQ(
+      get_error_after_edit("100_000", "\"100G\""),
+      "/etc/pomona/lax-1.toml:12: links[0].capacity_mbps: expected a non-negative integer, found \"100G\"");
   EXPECT_THAT(get_error_after_edit("100_000", "-1"), HasSubstr(":12: links[0].capacity_mbps: expected"));
   EXPECT_THAT(get_error_after_edit("100_000", "1.5"), HasSubstr(":12: links[0].capacity_mbps: expected"));
   EXPECT_THAT(get_error_after_edit("100_000", "1\nmetric = 4294967296"), HasSubstr("expected at most"));
-  EXPECT_THAT(get_error_after_edit("neighbor =", "neighbour ="), HasSubstr(":10: links[0].neighbour: unknown key"));
+  EXPECT_THAT(get_error_after_edit("neighbor =", "neighbour ="),
+              HasSubstr(":10: links[0].neighbour: unknown key"));
   EXPECT_THAT(get_error_after_edit("neighbor =", "#"), HasSubstr(":8: links[0].neighbor: this required key"));
   EXPECT_THAT(get_error_after_edit(":7470", ""), HasSubstr(":11: links[0].address: expected HOST:PORT"));
-  EXPECT_THAT(get_error_after_edit("[[links]]", "[links]"), HasSubstr(":8: links: expected [[links]] tables"));
+  EXPECT_THAT(get_error_after_edit("[[links]]", "[links]"),
+              HasSubstr(":8: links: expected [[links]] tables"));
   EXPECT_THAT(get_error_after_edit("[api]", "log_level = 'loud'\n[api]"), HasSubstr("one of \"debug\""));
   EXPECT_THAT(get_error_after_edit("[api]", "[api"), HasSubstr("lax-1.toml:5: "));
 }
@@ -84,8 +87,10 @@ TEST(RouterConfig, NamesTheFileTheLineAndTheKey) {
 TEST(RouterConfig, RefusesInconsistentValues) {
   EXPECT_THAT(get_error_after_edit("100_000", "10\nreservable_mbps = -1"), HasSubstr("reservable_mbps"));
   EXPECT_THAT(get_error_after_edit("100_000", "10\nmetric = 0"), HasSubstr("metric"));
-  EXPECT_THAT(get_error_after_edit("100_000", "10\nemulated_delay_us = 5"), HasSubstr("need emulation = true"));
-  EXPECT_THAT(get_error_after_edit("[api]", "[api]\nlisten = '0.0.0.0:80'"), HasSubstr("not a loopback address"));
+  EXPECT_THAT(get_error_after_edit("100_000", "10\nemulated_delay_us = 5"),
+              HasSubstr("need emulation = true"));
+  EXPECT_THAT(get_error_after_edit("[api]", "[api]\nlisten = '0.0.0.0:80'"),
+              HasSubstr("not a loopback address"));
   EXPECT_THAT(get_error_after_edit("[api]", "[api]\ncertificate_file = 'a'"), HasSubstr("set together"));
   EXPECT_THAT(get_error_after_edit("[api]", "[limits]\nmax_body_bytes = 0\n[api]"), HasSubstr("at least 1"));
 }
@@ -96,7 +101,8 @@ TEST(Endpoint, ParsesNamesAndBothAddressFamilies) {
     EXPECT_TRUE(is_loopback(parse_endpoint(text).value())) << text;
   }
   EXPECT_FALSE(is_loopback({"127.example", 80}));
-  for (const char* text : {"", "host", ":80", "host:", "host:0", "host:65536", "host:8x", "::1:80", "a b:80"}) {
+  for (const char* text :
+       {"", "host", ":80", "host:", "host:0", "host:65536", "host:8x", "::1:80", "a b:80"}) {
     EXPECT_FALSE(parse_endpoint(text)) << text;
   }
 }
