@@ -241,9 +241,11 @@ void add_element_commands(Application& application, CLI::App& group, bool is_dra
         [&application, options] {
           return (options->command.is_drained ? drain_element : undrain_element)(application, *options);
         });
-    command.add_option("NAME", options->command.drain.name)->required()->check([](const std::string& name) {
-      return is_valid_name(name) ? "" : fmt::format("\"{}\" does not match {}", name, kNamePattern);
-    });
+    command.add_option("NAME", options->command.drain.name, "Its name in the topology")
+        ->required()
+        ->check([](const std::string& name) {
+          return is_valid_name(name) ? "" : fmt::format("\"{}\" does not match {}", name, kNamePattern);
+        });
     CLI::Option* wait = command.add_flag("--wait", options->waits, "Return once the tunnels have moved");
     command.add_option("--timeout", options->timeout_s, "The longest wait in seconds")
         ->needs(wait)

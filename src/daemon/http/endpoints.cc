@@ -48,6 +48,7 @@ void list_links(const Call& call) {
 
 void get_database(const Call& call) {
   DatabaseView database = call.services.backend.get_database();
+  const std::size_t snapshot_bytes = database.links.size() * sizeof(DatabaseLinkView);
   if (const std::optional<std::string> origin = call.find_parameter("origin")) {
     std::erase_if(database.records, [&](const RecordView& record) { return record.origin != *origin; });
     std::erase_if(database.links, [&](const DatabaseLinkView& link) { return link.from != *origin; });
@@ -55,7 +56,7 @@ void get_database(const Call& call) {
   auto source = std::make_shared<ListSource>(Json{{"digest", format_hex(database.digest)}});
   source->add_list("records", std::move(database.records));
   source->add_list("links", std::move(database.links));
-  call.respond({.source = std::move(source)});
+  call.respond({.source = std::move(source), .snapshot_bytes = snapshot_bytes});
 }
 
 void list_routes(const Call& call) {

@@ -200,7 +200,7 @@ void HttpConnection::dispatch_parsed_request() {
   }
   is_chunked_ = message.version() >= kHttp11;
   keeps_alive_ = is_chunked_ && message.keep_alive();
-  transferred_bytes_ = request.body.size();
+  handled_bytes_ = request.body.size();
   parser_.reset();
   phase_ = Phase::kResponding;
   set_timeout(std::nullopt);  // The router replies to every command within its own timeout.
@@ -222,6 +222,7 @@ void HttpConnection::reject_request(HttpResponse response) {
 
 void HttpConnection::send_response(HttpResponse response) {
   has_response_started_ = true;
+  handled_bytes_ += response.snapshot_bytes;
   progress_ = Progress::kFinished;
   source_ = std::move(response.source);
   if (source_) {
@@ -286,9 +287,10 @@ void HttpConnection::schedule_slice(Duration delay) {
 void HttpConnection::write_output(std::string bytes) {
   if (std::exchange(is_writing_, true)) {
     queued_output_ += bytes;  // A response can be ready before "100 Continue" is sent.
+    set_timeout(server_->settings.transfer_timeout);
     return;
   }
-  transferred_bytes_ += bytes.size();
+  handled_bytes_ += bytes.size();
   stream_.write_all(std::move(bytes), [self = shared_from_this()](error_code error) {
     self->is_writing_ = false;
     if (error || self->phase_ == Phase::kClosed) {
@@ -336,7 +338,7 @@ void HttpConnection::finish_response() {
 void HttpConnection::release_request_memory() {
   source_.reset();
   parser_.reset();
-  if (std::exchange(transferred_bytes_, 0) >= kLargeTransferBytes) {
+  if (std::exchange(handled_bytes_, 0) >= kLargeTransferBytes) {
     ::malloc_trim(0);
   }
 }

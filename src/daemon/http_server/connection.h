@@ -82,7 +82,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   std::shared_ptr<BodySource> source_;
   BodySource::Progress progress_ = BodySource::Progress::kFinished;
   std::string queued_output_;
-  std::size_t transferred_bytes_ = 0;
+  std::size_t handled_bytes_ = 0;
 };
 
 }  // namespace pomona

@@ -83,7 +83,7 @@ class HttpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
 
   void stop() {
     error_code ignored;
-    acceptor_.close(ignored);
+    std::ignore = acceptor_.close(ignored);
     retry_timer_.cancel();
     while (!state_->connections.empty()) {
       state_->connections.front()->close();

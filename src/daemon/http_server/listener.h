@@ -5,7 +5,7 @@
 #include "daemon/http_server/service.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming): declared by Asio.
 }
 
 namespace pomona {

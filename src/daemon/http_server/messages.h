@@ -56,6 +56,8 @@ struct HttpResponse {
   std::vector<std::pair<std::string_view, std::string>> headers;
   std::string body;
   std::shared_ptr<BodySource> source;  // Replaces `body`.
+  // The size of a large snapshot behind the response, even if little of it is sent.
+  std::size_t snapshot_bytes = 0;
 };
 
 using ResponseHandler = std::function<void(HttpResponse)>;
