@@ -167,6 +167,7 @@ tl::expected<std::unique_ptr<HttpListener>, std::string> HttpListener::listen(
 
 HttpListener::HttpListener(std::shared_ptr<Acceptor> acceptor) : acceptor_(std::move(acceptor)) {}
 
+// NOLINTNEXTLINE(bugprone-exception-escape): cancelling a timer fails only if the io_context is broken.
 HttpListener::~HttpListener() {
   acceptor_->stop();
 }
