@@ -9,9 +9,13 @@ namespace pomona {
 void DelayLine::set_state(EmulationState state) {
   is_cut_ = state != EmulationState::kUp;
   if (is_cut_ && !entries_.empty()) {
-    entries_.clear();
-    has_dropped_ = true;
+    drop_segments_after(TimePoint::min());
   }
+}
+
+void DelayLine::drop_segments_after(TimePoint cut_time) {
+  entries_.erase(std::ranges::upper_bound(entries_, cut_time, {}, &Entry::due_time), entries_.end());
+  has_dropped_ = true;
 }
 
 void DelayLine::push_bytes(TimePoint now, std::string bytes, Duration slack) {

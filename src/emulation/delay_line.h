@@ -31,6 +31,8 @@ class DelayLine {
   // Applies to later segments.
   void set_delay(Duration delay) { delay_ = delay; }
   void set_state(EmulationState state);
+  // Applies a cut that began at `cut_time` and dropped something. What was due by then is still delivered.
+  void drop_segments_after(TimePoint cut_time);
 
   // A host that batches wake-ups may deliver the segment up to `slack` after it is due.
   void push_bytes(TimePoint now, std::string bytes, Duration slack = {});
@@ -46,6 +48,9 @@ class DelayLine {
   // The latest time, up to `limit`, at which a segment is due. TimePoint::min() if there is none.
   [[nodiscard]] TimePoint get_last_due_time(TimePoint limit) const;
 
+  [[nodiscard]] Duration get_delay() const { return delay_; }
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] bool is_passing() const { return !is_cut_ && !has_dropped_; }
   [[nodiscard]] bool has_dropped() const { return has_dropped_; }
 
  private:

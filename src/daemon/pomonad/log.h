@@ -2,18 +2,13 @@
 // triggers one kind of entry can neither fill the disk nor hide the other kinds.
 #pragma once
 
+#include <spdlog/fwd.h>
+
 #include <map>
 #include <memory>
 
 #include "core/model/events.h"
 #include "formats/config/router_config.h"
-
-namespace spdlog {
-class logger;
-namespace sinks {
-class sink;
-}
-}  // namespace spdlog
 
 namespace pomona {
 

@@ -38,17 +38,19 @@ StorageCallbacks RouterHost::make_storage_callbacks() {
 void RouterHost::submit_command(Command command, ReplyHandler handle_reply) {
   const RequestId request{++last_request_number_};
   commands_.emplace_back(request, std::move(command));
-  reply_handlers_.emplace(request, std::move(handle_reply));
+  reply_handlers_[request] = std::move(handle_reply);
+}
+
+void RouterHost::read_links() {
+  poller_.run_ready_handlers();
+  transport_.run_timers(read_monotonic_clock());
 }
 
 void RouterHost::run_ready_work() {
-  poller_.run_ready_handlers();
-  const TimePoint now = read_monotonic_clock();
-  transport_.run_timers(now);
-  if (has_inputs() || now >= router_deadline_) {
+  read_links();
+  if (has_inputs() || read_monotonic_clock() >= router_deadline_) {
     begin_slice();
     finish_slice();
-    transport_.run_timers(read_monotonic_clock());
   }
 }
 

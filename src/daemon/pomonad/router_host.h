@@ -36,7 +36,7 @@ class RouterHost {
   // Returns the result of `query(router)`, from a slice of its own.
   template <typename Query>
   auto run_query(const Query& query) {
-    poller_.run_ready_handlers();
+    read_links();
     begin_slice();
     auto result = query(router_);
     finish_slice();
@@ -56,6 +56,7 @@ class RouterHost {
 
   [[nodiscard]] bool has_inputs() const;
   StorageCallbacks make_storage_callbacks();
+  void read_links();
   void begin_slice();
   void deliver_link_event(LinkId link, const StreamEvent& event);
   void deliver_session_event(const SessionId& session, const StreamEvent& event);

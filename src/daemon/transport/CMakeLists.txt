@@ -1,2 +1,2 @@
 pomona_add_module(transport DEPENDS config emulation model OpenSSL::SSL
-                  PRIVATE_DEPENDS absl::strings Threads::Threads)
+                  PRIVATE_DEPENDS absl::strings Boost::headers Threads::Threads)

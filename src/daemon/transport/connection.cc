@@ -4,7 +4,7 @@
 #include <sys/socket.h>
 
 #include "daemon/transport/clock.h"
-#include "daemon/transport/framing.h"
+#include "daemon/transport/sockets.h"
 
 namespace pomona {
 namespace {
@@ -18,6 +18,21 @@ constexpr std::size_t kMaxIdleBufferBytes = 1024;
 // How late a delayed segment may leave, in order to share a wake-up. See journal/event-loop.md.
 constexpr Duration kFrameSlack = std::chrono::microseconds(50);
 constexpr Duration kKeepaliveSlack = std::chrono::milliseconds(10);
+
+// Above every delay that a configuration permits.
+constexpr Duration kMaxMarkedDelay = std::chrono::seconds(1);
+
+Duration get_slack(Marker::Kind kind) {
+  return kind == Marker::Kind::kKeepalivesDue ? kKeepaliveSlack : kFrameSlack;
+}
+
+void append_buffer(std::string& buffer, std::string suffix) {
+  if (buffer.empty()) {
+    buffer = std::move(suffix);
+  } else {
+    buffer += suffix;
+  }
+}
 
 void erase_prefix(std::string& buffer, std::size_t size) {
   buffer.erase(0, size);
@@ -56,37 +71,62 @@ void Connection::queue_frame(std::string_view frame, bool is_keepalive) {
 }
 
 void Connection::flush_frames(TimePoint now) {
-  Duration slack = kFrameSlack;
-  if (!queued_plaintext_.empty()) {
-    slack = std::exchange(has_urgent_frame_, false) ? kFrameSlack : kKeepaliveSlack;
-    if (const auto result = tls_->encrypt(queued_plaintext_); !result) {
-      fail(result.error());
-      return;
-    }
-    erase_prefix(queued_plaintext_, queued_plaintext_.size());
-  }
-  if (std::string ciphertext = tls_->take_ciphertext(); !ciphertext.empty()) {
-    delay_line_.push_bytes(now, std::move(ciphertext), slack);
+  const bool has_frames = !queued_plaintext_.empty();
+  const bool is_urgent = std::exchange(has_urgent_frame_, false) || !has_frames;
+  const Marker::Kind kind = is_urgent ? Marker::Kind::kFramesDue : Marker::Kind::kKeepalivesDue;
+  const bool is_held_by_peer = has_frames && has_common_clock_ && outgoing_.get_delay() > Duration::zero() &&
+                               outgoing_.is_empty() && outgoing_.is_passing();
+  if (is_held_by_peer) {
+    last_marked_due_time_ = std::max(last_marked_due_time_, now + outgoing_.get_delay());
+    prepend_marker(queued_plaintext_, {kind, last_marked_due_time_});
+    send_ciphertext(encrypt_queued_plaintext());
+  } else if (std::string ciphertext = encrypt_queued_plaintext(); !ciphertext.empty()) {
+    outgoing_.push_bytes(now, std::move(ciphertext), get_slack(kind));
     run_timers(now);
   }
 }
 
-void Connection::run_timers(TimePoint now) {
-  const bool was_waiting_for_socket = !unsent_ciphertext_.empty();
-  bool is_close_due = false;
-  while (auto segment = delay_line_.pop_due_segment(now)) {
-    is_close_due = segment->is_close;
-    if (unsent_ciphertext_.empty()) {
-      unsent_ciphertext_ = std::move(segment->bytes);
-    } else {
-      unsent_ciphertext_ += segment->bytes;
+std::string Connection::encrypt_queued_plaintext() {
+  if (!queued_plaintext_.empty()) {
+    const auto result = tls_->encrypt(queued_plaintext_);
+    erase_prefix(queued_plaintext_, queued_plaintext_.size());
+    if (!result) {
+      fail(result.error());
+      return {};
     }
   }
-  if (unsent_ciphertext_.size() > kMaxUnsentBytes) {
-    fail(fmt::format("the peer has not read {} bytes", unsent_ciphertext_.size()));
-  } else if (!was_waiting_for_socket && !unsent_ciphertext_.empty()) {
-    write_socket();
+  return tls_->take_ciphertext();
+}
+
+void Connection::set_emulation(Duration delay, EmulationState state) {
+  const TimePoint now = read_monotonic_clock();
+  const bool was_passing = outgoing_.is_passing();
+  outgoing_.set_delay(delay);
+  outgoing_.set_state(state);
+  if (state != EmulationState::kUp && was_passing && last_marked_due_time_ > now && phase_ != Phase::kFinished) {
+    outgoing_.drop_segments_after(TimePoint::min());
+    prepend_marker(queued_plaintext_, {Marker::Kind::kCut, now});
+    send_ciphertext(encrypt_queued_plaintext());
   }
+}
+
+TimePoint Connection::get_delivery_deadline() const {
+  return std::min(outgoing_.get_delivery_deadline(), incoming_.get_delivery_deadline());
+}
+
+TimePoint Connection::get_last_due_time(TimePoint limit) const {
+  return std::max(outgoing_.get_last_due_time(limit), incoming_.get_last_due_time(limit));
+}
+
+void Connection::run_timers(TimePoint now) {
+  report_due_frames(now);
+  std::string ciphertext;
+  bool is_close_due = false;
+  while (auto segment = outgoing_.pop_due_segment(now)) {
+    is_close_due = segment->is_close;
+    append_buffer(ciphertext, std::move(segment->bytes));
+  }
+  send_ciphertext(std::move(ciphertext));
   if (phase_ == Phase::kHandshaking && now >= timeout_time_) {
     fail("the handshake timed out");
   } else if (is_close_due || now >= timeout_time_) {
@@ -101,7 +141,8 @@ void Connection::close(TimePoint now, Duration linger_time) {
   phase_ = Phase::kClosing;
   timeout_time_ = now + linger_time;
   watch_.set_events(0);
-  delay_line_.push_close(now);
+  incoming_.drop_segments_after(TimePoint::min());
+  outgoing_.push_close(now);
 }
 
 void Connection::fail(std::string_view cause) {
@@ -115,7 +156,8 @@ void Connection::finish() {
   phase_ = Phase::kFinished;
   watch_.set_events(0);
   socket_ = FileDescriptor();
-  delay_line_ = DelayLine();
+  incoming_.drop_segments_after(TimePoint::min());
+  outgoing_.drop_segments_after(TimePoint::min());
   unsent_ciphertext_.clear();
 }
 
@@ -134,7 +176,9 @@ void Connection::read_socket() {
   ++environment_.counters.read_calls;
   if (size <= 0) {
     if (size == 0 || errno != EAGAIN) {
-      fail(size == 0 ? "the peer closed the connection" : format_system_error());
+      const std::string cause = size == 0 ? "the peer closed the connection" : format_system_error();
+      report_due_frames(read_monotonic_clock());
+      fail(cause);
     }
     return;
   }
@@ -148,27 +192,69 @@ void Connection::read_socket() {
     if (tls_->is_established()) {
       phase_ = Phase::kEstablished;
       timeout_time_ = kNever;
+      has_common_clock_ = is_peer_on_this_machine(socket_);
       environment_.listener.handle_established(*this);
     }
     flush_frames(read_monotonic_clock());
   }
-  report_frames();
+  consume_plaintext();
 }
 
-void Connection::report_frames() {
+void Connection::consume_plaintext() {
+  const TimePoint now = read_monotonic_clock();
   std::string_view remainder = received_plaintext_;
   while (phase_ == Phase::kEstablished) {
-    const auto frame = consume_frame(remainder);
-    if (!frame) {
-      fail(frame.error());
-    } else if (frame->has_value()) {
-      ++environment_.counters.frames_received;
-      environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, **frame);
-    } else {
+    const auto item = consume_item(remainder);
+    if (!item) {
+      fail(item.error());
+    } else if (!item->has_value()) {
       break;
+    } else if (const auto* marker = std::get_if<Marker>(&**item)) {
+      handle_marker(*marker, now);
+    } else {
+      handle_frame(std::get<std::string_view>(**item), now);
     }
   }
   erase_prefix(received_plaintext_, received_plaintext_.size() - remainder.size());
+}
+
+void Connection::handle_marker(const Marker& marker, TimePoint now) {
+  if (marker.time > now + kMaxMarkedDelay) {
+    fail("an emulation marker is too far in the future");
+  } else if (marker.kind == Marker::Kind::kCut) {
+    incoming_.drop_segments_after(marker.time);
+  } else {
+    incoming_marker_ = marker;
+  }
+}
+
+void Connection::handle_frame(std::string_view frame, TimePoint now) {
+  ++environment_.counters.frames_received;
+  if (incoming_marker_.time <= now && incoming_.is_empty()) {
+    environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, std::string(frame));
+  } else {
+    incoming_.push_bytes(incoming_marker_.time, std::string(frame), get_slack(incoming_marker_.kind));
+    environment_.listener.schedule_connection(*this);
+  }
+}
+
+void Connection::report_due_frames(TimePoint now) {
+  while (auto segment = incoming_.pop_due_segment(now)) {
+    environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, std::move(segment->bytes));
+  }
+}
+
+void Connection::send_ciphertext(std::string ciphertext) {
+  if (ciphertext.empty()) {
+    return;
+  }
+  const bool is_waiting_for_socket = !unsent_ciphertext_.empty();
+  append_buffer(unsent_ciphertext_, std::move(ciphertext));
+  if (unsent_ciphertext_.size() > kMaxUnsentBytes) {
+    fail(fmt::format("the peer has not read {} bytes", unsent_ciphertext_.size()));
+  } else if (!is_waiting_for_socket) {
+    write_socket();
+  }
 }
 
 void Connection::write_socket() {

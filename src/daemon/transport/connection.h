@@ -1,7 +1,11 @@
-// One TCP connection. Outgoing frames pass the length prefix, TLS, the emulated delay and the socket, in that
-// order, so a delayed segment needs only one system call when it is due.
+// One TCP connection: framing, TLS, link emulation and the socket.
+//
+// The emulated delay is served at one of two places. By default the sender holds the ciphertext. If both ends
+// read the same clock, the sender writes at once with a marker, and the receiver holds the frames. Then a frame
+// in flight does not need the sender's CPU again, as on a fiber. See journal/event-loop.md.
 #pragma once
 
+#include "daemon/transport/framing.h"
 #include "daemon/transport/poller.h"
 #include "daemon/transport/stream.h"
 #include "daemon/transport/tls_channel.h"
@@ -24,7 +28,9 @@ class Connection {
     virtual ~Listener() = default;
     virtual void handle_established(Connection& connection) = 0;
     // Reports kFrame, kBlocked and kWritable.
-    virtual void handle_event(Connection& connection, StreamEvent::Kind kind, std::string_view data) = 0;
+    virtual void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) = 0;
+    // A read has made has_timers() true.
+    virtual void schedule_connection(Connection& connection) = 0;
     // The connection is still in the phase in which it failed, and finishes afterwards.
     virtual void handle_failure(Connection& connection, std::string_view cause) = 0;
   };
@@ -53,10 +59,14 @@ class Connection {
 
   // Delivers the segments that are due, and applies the timeout of the current phase.
   void run_timers(TimePoint now);
-  [[nodiscard]] bool has_timers() const {
-    return std::min(timeout_time_, delay_line_.get_next_due_time()) != kNever;
-  }
+  [[nodiscard]] bool has_timers() const { return timeout_time_ != kNever || !outgoing_.is_empty() || !incoming_.is_empty(); }
   [[nodiscard]] TimePoint get_timeout_time() const { return timeout_time_; }
+  // The functions of DelayLine, over both directions.
+  [[nodiscard]] TimePoint get_delivery_deadline() const;
+  [[nodiscard]] TimePoint get_last_due_time(TimePoint limit) const;
+
+  // Applies to what this end sends.
+  void set_emulation(Duration delay, EmulationState state);
 
   // If a cut drops the close, the socket stays open for `linger_time`, so that the peer learns nothing from
   // it.
@@ -69,12 +79,16 @@ class Connection {
     return phase_ == Phase::kHandshaking || phase_ == Phase::kEstablished;
   }
   [[nodiscard]] Peer& get_peer() { return peer_; }
-  [[nodiscard]] DelayLine& get_delay_line() { return delay_line_; }
 
  private:
   void handle_socket_events(std::uint32_t events);
   void read_socket();
-  void report_frames();
+  void consume_plaintext();
+  void handle_frame(std::string_view frame, TimePoint now);
+  void handle_marker(const Marker& marker, TimePoint now);
+  void report_due_frames(TimePoint now);
+  std::string encrypt_queued_plaintext();
+  void send_ciphertext(std::string ciphertext);
   void write_socket();
   void finish();
 
@@ -83,7 +97,11 @@ class Connection {
   bool has_urgent_frame_ = false;
   bool is_blocked_ = false;
   TimePoint timeout_time_;
-  DelayLine delay_line_;
+  bool has_common_clock_ = false;
+  TimePoint last_marked_due_time_;  // Of the frames that the peer holds for this end.
+  Marker incoming_marker_;          // The latest due time that the peer has sent.
+  DelayLine outgoing_;              // Ciphertext.
+  DelayLine incoming_;              // Frames.
   std::string queued_plaintext_;
   std::string unsent_ciphertext_;     // Due, but the socket has not taken it.
   std::size_t sent_prefix_size_ = 0;  // The bytes at its start that are sent and not yet erased.

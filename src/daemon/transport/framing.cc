@@ -1,24 +1,61 @@
 #include "daemon/transport/framing.h"
 
-#include <arpa/inet.h>
+#include <boost/endian/buffers.hpp>
 
 #include "core/model/invariant.h"
 #include "core/model/settings.h"
 
 namespace pomona {
+namespace {
+
+using Prefix = boost::endian::big_uint32_buf_t;
+
+struct EncodedMarker {
+  Prefix kind;
+  boost::endian::big_int64_buf_t time_us;
+};
+
+std::string_view get_bytes(const auto& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+// Returns whether `stream` has enough bytes to fill `value`.
+bool peek_value(std::string_view stream, auto& value) {
+  return stream.copy(reinterpret_cast<char*>(&value), sizeof(value)) == sizeof(value);
+}
+
+std::optional<StreamItem> consume_marker(std::string_view& stream) {
+  EncodedMarker marker{};
+  if (!peek_value(stream, marker)) {
+    return std::nullopt;
+  }
+  stream.remove_prefix(sizeof(marker));
+  return Marker{static_cast<Marker::Kind>(marker.kind.value()), TimePoint(Duration(marker.time_us.value()))};
+}
+
+}  // namespace
 
 void append_frame(std::string& stream, std::string_view frame) {
   POMONA_CHECK(frame.size() <= kMaxFrameBytes, "a frame has {} bytes", frame.size());
-  const std::uint32_t prefix = htonl(static_cast<std::uint32_t>(frame.size()));
-  stream.append(reinterpret_cast<const char*>(&prefix), sizeof(prefix)).append(frame);
+  stream.append(get_bytes(Prefix(frame.size()))).append(frame);
 }
 
-tl::expected<std::optional<std::string_view>, std::string> consume_frame(std::string_view& stream) {
-  std::uint32_t prefix = 0;
-  if (stream.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix)) < sizeof(prefix)) {
+void prepend_marker(std::string& stream, const Marker& marker) {
+  EncodedMarker encoded{};
+  encoded.kind = static_cast<std::uint32_t>(marker.kind);
+  encoded.time_us = marker.time.time_since_epoch().count();
+  stream.insert(0, get_bytes(encoded));
+}
+
+tl::expected<std::optional<StreamItem>, std::string> consume_item(std::string_view& stream) {
+  Prefix prefix{};
+  if (!peek_value(stream, prefix)) {
     return std::nullopt;
   }
-  const std::size_t size = ntohl(prefix);
+  const std::size_t size = prefix.value();
+  if (size >= static_cast<std::size_t>(Marker::Kind::kFramesDue)) {
+    return consume_marker(stream);
+  }
   if (size > kMaxFrameBytes) {
     return tl::unexpected(fmt::format("a frame has {} bytes, and the limit is {}", size, kMaxFrameBytes));
   }

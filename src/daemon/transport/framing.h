@@ -1,17 +1,38 @@
-// A frame in a stream: its length as 4 bytes in network order, then its bytes.
+// The plaintext of a connection is a sequence of items, each with a 4-byte prefix in network order. The prefix of
+// a frame is its length. The few largest values introduce a marker of link emulation and its 8-byte time.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
+#include <variant>
+
+#include "core/model/units.h"
 
 namespace pomona {
 
-void append_frame(std::string& stream, std::string_view frame);
+// Sent only between processes of one machine, because `time` is a reading of its monotonic clock.
+struct Marker {
+  enum class Kind : std::uint32_t {
+    kFramesDue = 0xFFFF'FFFD,  // The following frames arrive at `time`.
+    kKeepalivesDue,            // The same, and they are not urgent.
+    kCut,                      // The link was cut at `time`, so frames due later never arrive.
+  };
 
-// Removes the first frame from `stream` and returns it, or returns nullopt if it is incomplete. A length
-// above kMaxFrameBytes is an error as soon as it is read.
-tl::expected<std::optional<std::string_view>, std::string> consume_frame(std::string_view& stream);
+  Kind kind = Kind::kFramesDue;
+  TimePoint time;
+
+  bool operator==(const Marker&) const = default;
+};
+
+using StreamItem = std::variant<std::string_view, Marker>;
+
+void append_frame(std::string& stream, std::string_view frame);
+void prepend_marker(std::string& stream, const Marker& marker);
+
+// Removes the first item from `stream` and returns it, or returns nullopt if it is incomplete. A length above
+// kMaxFrameBytes is an error as soon as it is read.
+tl::expected<std::optional<StreamItem>, std::string> consume_item(std::string_view& stream);
 
 }  // namespace pomona

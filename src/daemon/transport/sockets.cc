@@ -96,6 +96,16 @@ tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint
   return listener;
 }
 
+bool is_peer_on_this_machine(const FileDescriptor& socket) {
+  SocketAddress own_address;
+  SocketAddress peer_address;
+  if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own_address.storage), &own_address.length) != 0 ||
+      getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer_address.storage), &peer_address.length) != 0) {
+    return false;
+  }
+  return convert_to_endpoint(peer_address).host == convert_to_endpoint(own_address).host;
+}
+
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address) {
   FileDescriptor result = open_socket(address);
   if (!result.is_open() ||

@@ -25,6 +25,9 @@ Endpoint convert_to_endpoint(const SocketAddress& address);
 
 tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint);
 
+// Returns whether both ends of a connected socket have the same IP address.
+bool is_peer_on_this_machine(const FileDescriptor& socket);
+
 // The socket becomes writable once it is connected. A failure appears on its first read or write.
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address);
 

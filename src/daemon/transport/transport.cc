@@ -70,8 +70,7 @@ void Transport::set_emulation_state(LinkId link, EmulationState state) {
   }
   for (const auto& connection : connections_) {
     if (connection->get_peer().stream == id) {
-      connection->get_delay_line().set_delay(stream.emulated_delay);
-      connection->get_delay_line().set_state(state);
+      connection->set_emulation(stream.emulated_delay, state);
     }
   }
   if (state == EmulationState::kSignal) {
@@ -94,7 +93,9 @@ void Transport::flush_frames() {
   for (Connection* connection : unflushed_connections_) {
     if (connection->is_active()) {
       connection->flush_frames(now);
-      schedule_connection(*connection);
+      if (connection->has_timers()) {
+        schedule_connection(*connection);
+      }
     }
   }
   unflushed_connections_.clear();
@@ -145,7 +146,7 @@ TimePoint Transport::get_next_deadline() const {
   TimePoint delivery_deadline = kNever;
   for (Connection* connection : scheduled_connections_) {
     deadline = std::min(deadline, connection->get_timeout_time());
-    delivery_deadline = std::min(delivery_deadline, connection->get_delay_line().get_delivery_deadline());
+    delivery_deadline = std::min(delivery_deadline, connection->get_delivery_deadline());
   }
   if (delivery_deadline == kNever) {
     return deadline;
@@ -154,7 +155,7 @@ TimePoint Transport::get_next_deadline() const {
   TimePoint delivery_time = TimePoint::min();
   for (Connection* connection : scheduled_connections_) {
     delivery_time =
-        std::max(delivery_time, connection->get_delay_line().get_last_due_time(delivery_deadline));
+        std::max(delivery_time, connection->get_last_due_time(delivery_deadline));
   }
   return std::min(deadline, delivery_time);
 }
@@ -185,7 +186,7 @@ void Transport::release_stream(Connection& connection, std::string_view cause) {
   entry->second.connection = nullptr;
   next_dial_time_ = {};
   if (connection.get_phase() == Connection::Phase::kEstablished) {
-    handle_event(connection, StreamEvent::Kind::kClosed, cause);
+    handle_event(connection, StreamEvent::Kind::kClosed, std::string(cause));
   }
 }
 
@@ -221,8 +222,8 @@ void Transport::handle_established(Connection& connection) {
   handle_event(connection, StreamEvent::Kind::kConnected, {});
 }
 
-void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std::string_view data) {
-  events_.push_event({*connection.get_peer().stream, kind, std::string(data)});
+void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) {
+  events_.push_event({*connection.get_peer().stream, kind, std::move(data)});
 }
 
 void Transport::handle_failure(Connection& connection, std::string_view cause) {

@@ -74,7 +74,7 @@ class Transport : private Connection::Listener {
   // transport.cc
   void configure_stream(const StreamId& id, const std::string& peer,
                         const std::optional<Endpoint>& dial_address);
-  void schedule_connection(Connection& connection);
+  void schedule_connection(Connection& connection) override;
   void run_connection_timers(TimePoint now);
   void close_connections(const StreamId& id, std::string_view cause);
   void close_connection(Connection& connection, std::string_view cause);
@@ -83,7 +83,7 @@ class Transport : private Connection::Listener {
   Connection* find_announced_connection(const StreamId& id);
   static std::string describe_stream(const Stream& stream);
   void handle_established(Connection& connection) override;
-  void handle_event(Connection& connection, StreamEvent::Kind kind, std::string_view data) override;
+  void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) override;
   void handle_failure(Connection& connection, std::string_view cause) override;
 
   // transport_handshakes.cc

@@ -15,13 +15,13 @@ Connection& Transport::add_connection(FileDescriptor socket, Connection::Peer pe
 }
 
 void Transport::run_dialers(TimePoint now) {
+  const auto is_waiting = [](const Stream& stream) { return stream.dialer && stream.connection == nullptr; };
   TimePoint next_dial_time = kNever;
   for (auto& [id, stream] : streams_) {
-    const auto is_waiting = [&stream = stream] { return stream.dialer && stream.connection == nullptr; };
-    if (is_waiting() && now >= stream.dialer->get_next_attempt_time()) {
+    if (is_waiting(stream) && now >= stream.dialer->get_next_attempt_time()) {
       dial_stream(id, stream, now);
     }
-    if (is_waiting() && stream.emulated_state != EmulationState::kSignal) {
+    if (is_waiting(stream) && stream.emulated_state != EmulationState::kSignal) {
       next_dial_time = std::min(next_dial_time, stream.dialer->get_next_attempt_time());
     }
   }
@@ -43,7 +43,7 @@ void Transport::dial_stream(const StreamId& id, Stream& stream, TimePoint now) {
   }
   Connection& connection = add_connection(std::move(*socket), {.stream = id, .is_dialed = true});
   stream.connection = &connection;
-  connection.get_delay_line().set_delay(stream.emulated_delay);
+  connection.set_emulation(stream.emulated_delay, EmulationState::kUp);
   const std::vector<NetworkKey>& keys = settings_.tls.get_keys();
   const NetworkKey& key = keys[stream.key_index % keys.size()];
   connection.start_dialing(
@@ -117,7 +117,7 @@ tl::expected<NetworkKey, std::string> Transport::admit_dialer(Connection& connec
     return refuse(fmt::format("dialed link {}, which is cut", preamble.link));
   }
   connection.get_peer().stream = entry->first;
-  connection.get_delay_line().set_delay(entry->second.emulated_delay);
+  connection.set_emulation(entry->second.emulated_delay, EmulationState::kUp);
   return *key;
 }
 

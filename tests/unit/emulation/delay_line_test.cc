@@ -5,7 +5,7 @@
 namespace pomona {
 namespace {
 
-using std::chrono_literals::operator""us;
+using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 

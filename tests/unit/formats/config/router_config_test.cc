@@ -6,7 +6,7 @@
 namespace pomona {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 constexpr const char* kFile = "/etc/pomona/lax-1.toml";
