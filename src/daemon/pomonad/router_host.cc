@@ -116,13 +116,15 @@ void RouterHost::deliver_session_event(const SessionId& session, const StreamEve
 void RouterHost::finish_slice() {
   Output output = router_.finish_slice();
   router_deadline_ = output.next_deadline;
+  // Read before any frame leaves, so that no event of a neighbor precedes the event that caused it.
+  const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.
   send_frames(output);
   if (!output.storage_writes.empty()) {
     storage_.submit_writes(std::move(output.storage_writes));
   }
   if (!output.events.empty()) {
-    callbacks_.publish_events(output.events, read_wall_clock());
+    callbacks_.publish_events(output.events, end_time);
   }
   for (auto& [request, reply] : output.replies) {
     const auto entry = reply_handlers_.extract(request);
