@@ -25,6 +25,7 @@ add_compile_options(-ffunction-sections -fdata-sections)
 add_link_options(-Wl,--gc-sections -Wl,--as-needed)
 
 include(cmake/dependencies.cmake)
+include(cmake/static_libraries.cmake)
 include(cmake/modules.cmake)
 
 if(POMONA_TESTS)

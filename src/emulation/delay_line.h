@@ -1,4 +1,4 @@
-// One direction of one connection over an emulated link. The sending host owns it, below the protocol.
+// One direction of one connection over an emulated link. A host owns it, below the protocol.
 //
 // It holds each segment for the link's delay, counted from the hand-over, and keeps their order. A cut drops
 // what is in flight. A stream cannot have a gap, so after the first drop the line delivers nothing more, not

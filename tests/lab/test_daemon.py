@@ -14,6 +14,8 @@ import pytest
 from lab_harness import wait_until
 from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter
 
+pytestmark = pytest.mark.sanitized
+
 NEW_SECRET = "new-secret-0123456789"
 HOLD_TIME_S = 0.8
 

@@ -103,7 +103,8 @@ void Connection::set_emulation(Duration delay, EmulationState state) {
   const bool was_passing = outgoing_.is_passing();
   outgoing_.set_delay(delay);
   outgoing_.set_state(state);
-  if (state != EmulationState::kUp && was_passing && last_marked_due_time_ > now && phase_ != Phase::kFinished) {
+  if (state != EmulationState::kUp && was_passing && last_marked_due_time_ > now &&
+      phase_ != Phase::kFinished) {
     outgoing_.drop_segments_after(TimePoint::min());
     prepend_marker(queued_plaintext_, {Marker::Kind::kCut, now});
     send_ciphertext(encrypt_queued_plaintext());

@@ -1,8 +1,8 @@
 // One TCP connection: framing, TLS, link emulation and the socket.
 //
 // The emulated delay is served at one of two places. By default the sender holds the ciphertext. If both ends
-// read the same clock, the sender writes at once with a marker, and the receiver holds the frames. Then a frame
-// in flight does not need the sender's CPU again, as on a fiber. See journal/event-loop.md.
+// read the same clock, the sender writes at once with a marker, and the receiver holds the frames. Then a
+// frame in flight does not need the sender's CPU again, as on a fiber. See journal/event-loop.md.
 #pragma once
 
 #include "daemon/transport/framing.h"
@@ -59,7 +59,9 @@ class Connection {
 
   // Delivers the segments that are due, and applies the timeout of the current phase.
   void run_timers(TimePoint now);
-  [[nodiscard]] bool has_timers() const { return timeout_time_ != kNever || !outgoing_.is_empty() || !incoming_.is_empty(); }
+  [[nodiscard]] bool has_timers() const {
+    return timeout_time_ != kNever || !outgoing_.is_empty() || !incoming_.is_empty();
+  }
   [[nodiscard]] TimePoint get_timeout_time() const { return timeout_time_; }
   // The functions of DelayLine, over both directions.
   [[nodiscard]] TimePoint get_delivery_deadline() const;

@@ -1,5 +1,6 @@
-// The plaintext of a connection is a sequence of items, each with a 4-byte prefix in network order. The prefix of
-// a frame is its length. The few largest values introduce a marker of link emulation and its 8-byte time.
+// The plaintext of a connection is a sequence of items, each with a 4-byte prefix in network order. The
+// prefix of a frame is its length. The few largest values introduce a marker of link emulation and its 8-byte
+// time.
 #pragma once
 
 #include <optional>

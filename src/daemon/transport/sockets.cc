@@ -99,8 +99,10 @@ tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint
 bool is_peer_on_this_machine(const FileDescriptor& socket) {
   SocketAddress own_address;
   SocketAddress peer_address;
-  if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own_address.storage), &own_address.length) != 0 ||
-      getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer_address.storage), &peer_address.length) != 0) {
+  if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own_address.storage), &own_address.length) !=
+          0 ||
+      getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer_address.storage), &peer_address.length) !=
+          0) {
     return false;
   }
   return convert_to_endpoint(peer_address).host == convert_to_endpoint(own_address).host;

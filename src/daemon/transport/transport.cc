@@ -154,8 +154,7 @@ TimePoint Transport::get_next_deadline() const {
   // One wake-up delivers every segment that is due before the first slack ends, and waits for no other.
   TimePoint delivery_time = TimePoint::min();
   for (Connection* connection : scheduled_connections_) {
-    delivery_time =
-        std::max(delivery_time, connection->get_last_due_time(delivery_deadline));
+    delivery_time = std::max(delivery_time, connection->get_last_due_time(delivery_deadline));
   }
   return std::min(deadline, delivery_time);
 }

@@ -61,6 +61,14 @@ TEST(DelayLine, StaysSilentAfterASegmentIsSentDuringACut) {
   EXPECT_THAT(pop_all(line, kStart), IsEmpty());
 }
 
+TEST(DelayLine, DeliversWhatWasDueBeforeAPastCut) {
+  DelayLine line;
+  line.push_bytes(kStart, "due");
+  line.push_bytes(kStart + 1us, "in flight");
+  line.drop_segments_after(kStart);
+  EXPECT_THAT(pop_all(line, kStart + 100us), ElementsAre("due"));
+}
+
 TEST(DelayLine, SurvivesACutThatDropsNothing) {
   DelayLine line;
   line.set_state(EmulationState::kSilent);

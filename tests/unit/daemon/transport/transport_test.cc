@@ -24,9 +24,9 @@ TlsContext make_tls(const std::vector<std::string>& secrets) {
 
 // Records the events of one transport as text.
 struct TestHost {
-  explicit TestHost(std::string name)
+  TestHost(std::string name, const std::string& host)
       : settings{.name = std::move(name), .tls = make_tls({"key"}), .hold_time = 5s} {
-    FileDescriptor listener = open_listener({"127.0.0.1", 0}).value();
+    FileDescriptor listener = open_listener({host, 0}).value();
     getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length);
     transport.emplace(
         poller, std::move(listener), settings,
@@ -58,7 +58,7 @@ struct TestHost {
 
 class TransportPair : public testing::Test {
  protected:
-  TransportPair() {
+  explicit TransportPair(const std::string& acceptor_host = "127.0.0.1") : b("b", acceptor_host) {
     a.settings.links = {{.name = kLinkName, .neighbor = "b", .address = convert_to_endpoint(b.address)}};
     b.settings.links = {{.name = kLinkName, .neighbor = "a", .address = convert_to_endpoint(a.address)}};
   }
@@ -107,8 +107,8 @@ class TransportPair : public testing::Test {
     EXPECT_THAT(b.events, IsEmpty());
   }
 
-  TestHost a{"a"};
-  TestHost b{"b"};
+  TestHost a{"a", "127.0.0.1"};
+  TestHost b;
   LinkId link = make_link_id(kLinkName);
 };
 
@@ -156,7 +156,39 @@ TEST_F(TransportPair, FindsTheSharedKeyAndKeepsTheConnectionThroughARotation) {
   EXPECT_THAT(b.events, ElementsAre("frame"));
 }
 
-TEST_F(TransportPair, DelaysFramesAndTheClose) {
+// A dialer's own address is 127.0.0.1. With another address at the acceptor, the sender holds the frames.
+class EmulatedLink : public TransportPair, public testing::WithParamInterface<const char*> {
+ protected:
+  EmulatedLink() : TransportPair(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(AcceptorAddress, EmulatedLink, testing::Values("127.0.0.1", "127.0.0.2"));
+
+TEST_P(EmulatedLink, DropsFramesInFlightOnlyInTheDirectionOfASilentEnd) {
+  a.settings.links[0].emulated_delay = b.settings.links[0].emulated_delay = 300ms;
+  connect_hosts();
+  a.send_frame(link, "in flight");
+  b.send_frame(link, "other direction");
+  b.run_once();
+  a.transport->set_emulation_state(link, EmulationState::kSilent);
+  a.transport->set_emulation_state(link, EmulationState::kUp);
+  a.send_frame(link, "after the repair");
+  run_until([&] { return !a.events.empty(); });
+  run_for(100ms);
+  EXPECT_THAT(a.events, ElementsAre("other direction"));
+  EXPECT_THAT(b.events, IsEmpty());
+}
+
+TEST_F(TransportPair, DeliversADelayedFrameWithoutItsSenderOnOneMachine) {
+  a.settings.links[0].emulated_delay = 30ms;
+  connect_hosts();
+  a.send_frame(link, "frame");
+  a.is_stalled = true;
+  run_until([&] { return !b.events.empty(); });
+  EXPECT_THAT(b.events, ElementsAre("frame"));
+}
+
+TEST_P(EmulatedLink, DelaysFramesAndTheClose) {
   a.settings.links[0].emulated_delay = 30ms;
   connect_hosts();
   const TimePoint start = read_monotonic_clock();
@@ -169,7 +201,7 @@ TEST_F(TransportPair, DelaysFramesAndTheClose) {
   EXPECT_THAT(a.events, ElementsAre("connected"));
 }
 
-TEST_F(TransportPair, ReportsALossOfSignalOnlyAtItsOwnEnd) {
+TEST_P(EmulatedLink, ReportsALossOfSignalOnlyAtItsOwnEnd) {
   b.settings.links[0].emulated_delay = 30ms;
   connect_hosts();
   b.send_frame(link, "in flight");
