@@ -98,11 +98,11 @@ def main() -> int:
     arguments = parser.parse_args()
 
     source_directory = arguments.work_directory.resolve() / "source"
-    for name in ("src", "cmake"):
-        # shutil.copy renews each timestamp, so no object of an earlier mutation is reused.
-        shutil.copytree(REPOSITORY / name, source_directory / name, copy_function=shutil.copy,
-                        dirs_exist_ok=True)
-    shutil.copy(REPOSITORY / "CMakeLists.txt", source_directory)
+    if source_directory.is_relative_to(REPOSITORY):
+        parser.error(f"WORK_DIRECTORY must be outside {REPOSITORY}")
+    # shutil.copy renews each timestamp, so no object of an earlier mutation is reused.
+    shutil.copytree(REPOSITORY, source_directory, ignore=shutil.ignore_patterns(".git", "build", "build-*"),
+                    copy_function=shutil.copy, dirs_exist_ok=True)
     subprocess.run(["cmake", "-S", source_directory, "-B", source_directory / "build", "-G", "Ninja",
                     "-DPOMONA_TESTS=OFF"], check=True, stdout=subprocess.DEVNULL)
 

@@ -101,6 +101,23 @@ TEST_F(Requests, HeadEndWithoutItsReplicasSignalsItsDiskButAnswersNotReady) {
   get_simulator().partition_management_network({});
 }
 
+TEST_F(Requests, HeadEndWithAnEmptyDiskWaitsForAMajorityThatHasCaughtUp) {
+  apply_action(KillRouterAction{"d"});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
+  apply_action(KillRouterAction{"c"});
+
+  // Of the three copies that hold the tunnel, two are now lost and the third is out of reach.
+  restart_router("a", DiskChoice::kEmpty);
+  restart_router("b", DiskChoice::kEmpty);
+  apply_action(StartRouterAction{"d"});
+  run_for(5s);
+  EXPECT_EQ(find_tunnel("a/t").error().code, ErrorCode::kNotReady);
+
+  apply_action(StartRouterAction{"c"});
+  wait_for_convergence();
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+}
+
 TEST_F(Requests, FailingDiskGivesAnErrorAndNoAcknowledgment) {
   get_simulator().set_disk_health("a", DiskHealth::kFailing);
 

@@ -141,6 +141,15 @@ TEST_F(Steering, CongestionMovesJustEnoughOfTheLowestPriorityAndTheyReturn) {
   EXPECT_EQ(get_events("a/t").size(), 1);
 }
 
+TEST_F(Steering, TunnelReturnsWhenTheLoadExpires) {
+  ASSERT_EQ(get_outcome(run_command("b", SetLoads{.loads = {{"bd", 900}}, .expiry = 2s})), "ok");
+  run_for(1s);
+  EXPECT_EQ(get_path("a/t"), long_path);
+
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/t"), short_path);
+}
+
 TEST_F(Steering, NextTunnelMovesIfTheLowestPriorityCannot) {
   add_tunnel("a/pinned", {.tail_end = "d", .bandwidth_mbps = 400, .constraints = {.explicit_hops = {{"b"}}}});
 

@@ -1,1 +1,1 @@
-pomona_add_module(cli_lab DEPENDS cli_common PRIVATE_DEPENDS cli_policy files lab load_patterns testbed_verify units)
+pomona_add_module(cli_lab DEPENDS cli_common PRIVATE_DEPENDS cli_policy cli_report_output files lab load_patterns testbed_verify units)

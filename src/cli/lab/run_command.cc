@@ -4,7 +4,7 @@
 #include "cli/common/output.h"
 #include "cli/lab/command_groups.h"
 #include "cli/lab/lab_launch.h"
-#include "formats/files/files.h"
+#include "cli/report_output/report_output.h"
 #include "testbed/lab/host_monitor.h"
 #include "testbed/lab/lab_testbed.h"
 #include "testbed/verify/violations.h"
@@ -38,13 +38,6 @@ void require_local_process_faults(const Lab& lab, const Workload& workload) {
     if (const auto error = find_locality_error(lab, event.action)) {
       throw CliError(ExitStatus::kUsage, *error);
     }
-  }
-}
-
-// Finds out now, and not after the run, that the report cannot be written.
-void require_writable_report(const std::filesystem::path& file) {
-  if (is_directory(file) || access((exists(file) ? file : absolute(file).parent_path()).c_str(), W_OK) != 0) {
-    throw CliError(ExitStatus::kUsage, fmt::format("cannot write the report {}", file.string()));
   }
 }
 
@@ -89,9 +82,7 @@ ExitStatus run_lab_workload(const Application& application, const LabDirectory& 
   const Workload workload = require_value(read_workload(options.workload_directory));
   std::ranges::for_each(workload.warnings, print_error_line);
   create_directories(directory.get_root());  // The report may be in it.
-  if (!options.report_file.empty()) {
-    require_writable_report(options.report_file);
-  }
+  require_writable_report(options.report_file);
   std::optional<LabLaunch> launch;
   if (options.attaches) {
     catch_interrupts();
@@ -106,14 +97,7 @@ ExitStatus run_lab_workload(const Application& application, const LabDirectory& 
   if (launch && options.keeps_lab) {
     launch->keep_running();
   }
-  const std::string report_json = format_report_json(report);
-  std::string output = application.get_options().is_json ? report_json : format_report_summary(report);
-  output.erase(output.find_last_not_of('\n') + 1);
-  print_line(output);
-  if (!options.report_file.empty()) {
-    require_value(write_file(options.report_file, report_json), ExitStatus::kFailed);
-  }
-  return report.violations.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
+  return deliver_report(report, options.report_file, application.get_options().is_json);
 }
 
 }  // namespace

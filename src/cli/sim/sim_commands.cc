@@ -4,8 +4,8 @@
 
 #include "cli/common/output.h"
 #include "cli/policy/policy_options.h"
+#include "cli/report_output/report_output.h"
 #include "cli/sim/explore_command.h"
-#include "formats/files/files.h"
 #include "formats/placement/router_settings.h"
 #include "testbed/driver/driver.h"
 #include "testbed/sim/simulator.h"
@@ -22,19 +22,18 @@ struct RunOptions {
 
 ExitStatus run_simulation(const RunOptions& options, bool is_json) {
   const Workload workload = require_value(read_workload(options.workload_directory));
-  for (const std::string& warning : workload.warnings) {
-    print_error_line("warning: " + warning);
+  std::ranges::for_each(workload.warnings, print_error_line);
+  require_writable_report(options.report_file);
+  std::vector<RouterSettings> settings = make_router_settings(workload.topology, options.router_defaults);
+  for (const RouterSettings& router : settings) {
+    if (const auto error = find_settings_error(router)) {
+      throw CliError(ExitStatus::kUsage, fmt::format("router {}: {}", router.name, *error));
+    }
   }
-  Simulator simulator(workload.topology, make_router_settings(workload.topology, options.router_defaults),
-                      options.simulator);
+  Simulator simulator(workload.topology, std::move(settings), options.simulator);
   const Report report = require_value(
       run_workload(simulator, workload, {.report_progress = print_error_line}), ExitStatus::kFailed);
-  const std::string report_json = format_report_json(report);
-  fmt::print("{}", is_json ? report_json : format_report_summary(report));
-  if (!options.report_file.empty()) {
-    require_value(write_file(options.report_file, report_json));
-  }
-  return report.violations.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
+  return deliver_report(report, options.report_file, is_json);
 }
 
 void add_run_command(Application& application, CLI::App& group) {

@@ -15,7 +15,10 @@ constexpr Duration kPassStepInterval = milliseconds(40);
 constexpr std::size_t kPassStepCount = 25;
 constexpr std::size_t kMinTunnelsPerStep = 32;
 constexpr Duration kMoveTimeout = milliseconds(1200);
-constexpr Duration kDrainRetryInterval = milliseconds(250);
+// A tunnel that could not leave a drain tries again soon after the map improves, and also without that: what
+// blocked it may have been a reservation too brief to be advertised.
+constexpr Duration kMinDrainRetryInterval = milliseconds(250);
+constexpr Duration kMaxDrainRetryInterval = milliseconds(2000);
 
 bool is_idle(const Tunnel& tunnel) {
   return tunnel.active && !tunnel.reroute && !tunnel.change;
@@ -87,9 +90,9 @@ void MoveScheduler::run() {
   const TimePoint now = context_.now.monotonic;
   if (undrained_tunnels_.empty()) {
     has_map_improved_ = false;
-  } else if (has_map_improved_ && next_drain_retry_ <= now) {
+  } else if (get_drain_retry_time() <= now) {
     has_map_improved_ = false;
-    next_drain_retry_ = now + kDrainRetryInterval;
+    last_drain_retry_ = now;
     due_reviews_.merge(std::exchange(undrained_tunnels_, {}));
   }
   const auto review_each = [this](const auto& ids) {
@@ -110,8 +113,14 @@ TimePoint MoveScheduler::get_next_deadline() const {
   if (!due_reviews_.empty() || lifecycle_.has_settled_tunnels()) {
     return context_.now.monotonic;
   }
-  return std::min(unvisited_count_ > 0 ? next_pass_step_ : kNever,
-                  has_map_improved_ && !undrained_tunnels_.empty() ? next_drain_retry_ : kNever);
+  return std::min(unvisited_count_ > 0 ? next_pass_step_ : kNever, get_drain_retry_time());
+}
+
+TimePoint MoveScheduler::get_drain_retry_time() const {
+  if (undrained_tunnels_.empty()) {
+    return kNever;
+  }
+  return last_drain_retry_ + (has_map_improved_ ? kMinDrainRetryInterval : kMaxDrainRetryInterval);
 }
 
 void MoveScheduler::review(Tunnel& tunnel) {

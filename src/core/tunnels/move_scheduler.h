@@ -26,6 +26,7 @@ class MoveScheduler {
   [[nodiscard]] bool has_pending_work() const { return !due_reviews_.empty() || unvisited_count_ > 0; }
 
  private:
+  [[nodiscard]] TimePoint get_drain_retry_time() const;
   // Starts the move that `tunnel` needs most, if it is up and has no setup.
   void review(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
@@ -45,7 +46,7 @@ class MoveScheduler {
 
   std::set<TunnelId> undrained_tunnels_;  // They found no way off a drained element.
   bool has_map_improved_ = false;
-  TimePoint next_drain_retry_;
+  TimePoint last_drain_retry_;
 
   std::size_t unvisited_count_ = 0;  // The tunnels that the reoptimization pass has yet to visit.
   TunnelId last_visited_{};

@@ -48,7 +48,12 @@ void FaultInjector::set_load() {
   const std::string& from = random_.draw_chance(0.5) ? link.a : link.b;
   const Mbps load_mbps =
       random_.draw_chance(0.3) ? 0 : random_.draw_integer<Mbps>(1, link.capacity_mbps * 11 / 10);
-  network_.apply_action(SetLoadAction{link.name, from, load_mbps});
+  if (random_.draw_chance(0.8)) {
+    network_.apply_action(SetLoadAction{link.name, from, load_mbps});
+    return;
+  }
+  // An expiry is a change too, so it must come early enough for the network to converge before the audit.
+  network_.submit_command(from, SetLoads{{{link.name, load_mbps}}, random_.draw_log_duration(1ms, 2s)});
 }
 
 void FaultInjector::kill_router() {

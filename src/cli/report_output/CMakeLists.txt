@@ -1,0 +1,1 @@
+pomona_add_module(cli_report_output DEPENDS cli_common testbed_driver PRIVATE_DEPENDS files)
