@@ -250,7 +250,7 @@ void Channel::schedule_delivery(const Connection& connection, std::size_t sender
 }
 
 void Channel::deliver_segments(const Connection& connection, std::size_t sender_index) {
-  // The daemon's delay line is in the sending process, so a pause stops it.
+  // A delay line in the sending process stops with a pause, which makes its frames arrive late.
   if (is_partitioned_ || ends_[sender_index].host->get_state() == ProcessState::kPaused) {
     return;
   }

@@ -1,0 +1,81 @@
+# Fault exploration
+
+## Problem
+
+The promises have to hold under any interleaving of faults and requests. A lab of real processes runs one
+interleaving a minute and cannot repeat it. `docs/simulator.md` describes what was built instead; this entry has
+the decisions and the bugs.
+
+## Decisions
+
+**The checkers are the lab's.** `CheckedSimulator` feeds `testbed/verify` directly, at the moment of each event.
+Generating a workload for the driver would have needed no new code, but a workload cannot express a patch,
+`If-Match`, a reconfiguration, a failing disk or a fault that depends on the state of the run, such as the limit
+on lost copies.
+
+**A random subset of disturbances for each seed**, not a fixed mix. Gaps between steps and fault durations are
+drawn on a logarithmic scale from microseconds to seconds, with extra weight near the hold time, so that a fault
+lands inside a setup or a commit as often as between them.
+
+**One process for each seed.** A broken invariant aborts, and must fail only its seed. A seed takes about 35 ms
+of CPU, of which about 5 ms is system time, mostly for the new process.
+
+**Processing time is charged after a slice, as time during which the router is busy.** Inputs that arrive
+meanwhile share the next slice, which gives realistic batches without a queue of delayed outputs.
+
+## Bugs found in the router
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Two requests that each reserved the other's last link were both refused, although either fits alone | Both blocked, and both woke when their feedback expired: after the same 300 ms, on the same 50 ms sweep. They collided every 350 ms until they gave up | The sweep interval has jitter |
+| A priority 4 tunnel stayed down for 12 s beside a priority 7 tunnel that it could preempt | Feedback said that the link was full while the database still showed nothing preemptible. The record that then showed it lowered every value, so it was no "increase" and woke nobody | More preemptible bandwidth counts as an increase. The audit now counts preemptible bandwidth too, which turned 1 failure in 25,000 seeds into 4 in 3,000 |
+| A tunnel stayed on a drained link although another path had room (3 in 25,000 seeds) | Its move failed on a reservation so brief that no record showed it, so no record showed its release either, and only an improved map started a retry | Such a tunnel also retries every 2 s |
+
+All three are lost or synchronized wake-ups, and none broke P1 or P3. The second surfaced by chance, as a change
+after the convergence deadline. Each check that states what must eventually happen (a path exists, so the tunnel is
+up; another path exists, so it leaves the drain) then found its bug within thousands of seeds.
+
+## Failures that were the harness's
+
+- A restarted machine never answered an idle replica session, so owners lacked a quorum for 10 s. A real TCP
+  keepalive probe gets a reset after 5 s, and the model now does the same.
+- A write that waits for a lost quorum keeps its reservations, and the audit called them a leak. An appended
+  entry cannot be withdrawn, so the audit leaves out the tunnel list of a head-end in that state.
+- A reconfiguration sent to a paused router took effect after its call had timed out and after the links had
+  been restored.
+
+## Can it fail?
+
+`tests/mutations/check_mutations.py` breaks one mechanism at a time and reports the first seed that notices.
+
+| Mutation | First failing seed | Finding |
+| --- | --- | --- |
+| The ledger admits 100 Mbit/s too much, and does not abort | 6 | P1 |
+| A replica acknowledges before its sync | 2,805 | P2 |
+| A commit needs no replica | 5 | P2 |
+| Catch-up ignores a replica's newer state | 1 | P2 |
+| Catch-up trusts replicas that have restarted | 1,103 | P2: a lost drain |
+| No version jump | 276 | A tunnel is down although it has a path |
+| The lease is three times as long | 6 | P3 |
+| An adjacency loss keeps the downstream state | 3 | An abort |
+
+The two subtle durability mutations need over a thousand seeds, so CI's 200 do not replace a long run after a
+change to the request log.
+
+One mutation was not detected in 4,000 seeds: letting a frame renew the lease from its arrival and not from its
+echoed timestamp. It adds at most one short pause to a detection, so it breaks P3's 2 s only in a chain of a silent
+cut, a pause and a second silent failure, each at its worst moment. The scenario
+`Pitfalls.FramesBufferedDuringAPauseDoNotRenewTheLease` checks the lease's own bound instead.
+
+## Coverage
+
+2,500 seeds under ASan, UBSan and `_GLIBCXX_ASSERTIONS` found nothing, and ran 95% of the lines of `src/core`
+(5,963 of 6,257, by gcov). Most of the rest rejects malformed input, which routers do not send each other. These
+parts are not reached, and rely on other tests: a setup's timeout, frames that exceed their size budget, the path
+search's label limit, forced recovery of a request log, and duplicate router names.
+
+## Speed
+
+`sim run` on `pomona-600` took 175 s of CPU and 1.4 GB, and 97 s with `--no-plans`, on a machine with several times
+more runnable threads than cores. The profile is flat and about nine tenths of it is in the routers, whose 600
+databases do not fit in a cache, so tuning the simulator would gain little.
