@@ -76,7 +76,11 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
 
   void handle_response(ApiResponse response) override { finish(std::move(response)); }
 
+  // A machine that loses power closes no connection, so each idle one would fail a request after its restart.
   void handle_failure(const std::string& cause) override {
+    while (!destination_.idle.empty()) {
+      pool_.discard_oldest_idle_connection(destination_);
+    }
     finish(make_error(ErrorCode::kUnavailable, fmt::format("{} at {} did not answer: {}", router_,
                                                            destination_.url.authority, cause)));
   }
@@ -223,10 +227,7 @@ std::shared_ptr<ClientConnection> ConnectionPool::create_connection(Destination&
       }
       return nullptr;
     }
-    const IdleConnection& oldest = idle_connections_.front();
-    discard_connection(*oldest.destination, *oldest.connection);
-    oldest.destination->idle.pop_front();
-    idle_connections_.pop_front();
+    discard_oldest_idle_connection(*idle_connections_.front().destination);
   }
   ++destination.connection_count;
   ++connection_count_;
@@ -248,6 +249,12 @@ void ConnectionPool::release_connection(Destination& destination,
     starved.is_starved = false;
     start_waiting_exchanges(starved);
   }
+}
+
+void ConnectionPool::discard_oldest_idle_connection(Destination& destination) {
+  discard_connection(destination, *destination.idle.front()->connection);
+  idle_connections_.erase(destination.idle.front());
+  destination.idle.pop_front();
 }
 
 void ConnectionPool::discard_connection(Destination& destination, ClientConnection& connection) {

@@ -54,6 +54,7 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   std::shared_ptr<ClientConnection> take_idle_connection(Destination& destination);
   std::shared_ptr<ClientConnection> create_connection(Destination& destination);
   void release_connection(Destination& destination, std::shared_ptr<ClientConnection> connection);
+  void discard_oldest_idle_connection(Destination& destination);
   void discard_connection(Destination& destination, ClientConnection& connection);
 
   boost::asio::io_context& io_;

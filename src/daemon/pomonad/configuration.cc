@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "daemon/transport/sockets.h"
 #include "formats/config/secrets.h"
 
 namespace pomona {
@@ -26,9 +27,20 @@ TransportSettings make_transport_settings(const RouterConfig& config, TlsContext
   return settings;
 }
 
-HttpSettings make_http_settings(const RouterConfig& config, const Secrets& secrets) {
+// "localhost" may resolve to ::1 first, where a client that tries only 127.0.0.1 finds no listener.
+tl::expected<std::string, std::string> resolve_listen_address(const Endpoint& endpoint) {
+  if (endpoint.host == "localhost") {
+    return "127.0.0.1";
+  }
+  return resolve_addresses(endpoint).map([](const std::vector<SocketAddress>& addresses) {
+    return convert_to_endpoint(addresses.front()).host;
+  });
+}
+
+HttpSettings make_http_settings(const RouterConfig& config, const std::string& address,
+                                const Secrets& secrets) {
   const ApiConfig& api = config.api;
-  return {.listener = {.address = api.listen.host == "localhost" ? "127.0.0.1" : api.listen.host,
+  return {.listener = {.address = address,
                        .port = api.listen.port,
                        .certificate_file = api.certificate_file,
                        .private_key_file = api.private_key_file,
@@ -54,7 +66,11 @@ tl::expected<Configuration, std::string> load_configuration(const std::filesyste
   if (!tls) {
     return tl::unexpected(fmt::format("{}: {}", file.string(), tls.error()));
   }
-  HttpSettings http = make_http_settings(*config, *secrets);
+  const auto api_address = resolve_listen_address(config->api.listen);
+  if (!api_address) {
+    return tl::unexpected(fmt::format("{}: api.listen: {}", file.string(), api_address.error()));
+  }
+  HttpSettings http = make_http_settings(*config, *api_address, *secrets);
   if (const auto error = find_http_settings_error(http)) {
     return tl::unexpected(fmt::format("{}: api: {}", file.string(), *error));
   }

@@ -54,6 +54,7 @@ class EventPlayer {
   Duration max_issue_lag_{};
   Duration max_cut_time_{};
   Duration next_progress_at_;
+  std::size_t shown_violation_count_ = 0;
   Duration next_sample_at_;
   std::vector<ResourceSample> time_series_;
   std::size_t sampled_churn_count_ = 0;

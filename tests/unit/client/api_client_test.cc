@@ -165,6 +165,30 @@ TEST_F(Client, ReplacesAnIdleConnectionAfterARestart) {
   EXPECT_TRUE(client->call_router("r0", make_status_call()));
 }
 
+TEST_F(Client, DiscardsTheIdleConnectionsOfARouterThatFailed) {
+  backend.holds_replies = true;
+  settings.listener.max_connections = 2;
+  start({.timeout = milliseconds(500)});
+  for (int count = 0; count < 2; ++count) {
+    send_command(ReoptimizeTunnels{});
+  }
+  wait_for_commands(2);
+  backend.held_handlers[0](Done{});
+  wait_for_replies(2);  // One connection has become idle, and the other has timed out.
+  ASSERT_TRUE(replies[0]);
+  ASSERT_FALSE(replies[1]);
+
+  // The server has room for two more connections only if the client has closed both.
+  const Inventory inventory{.token = "admin",
+                            .routers = {{"r0", fmt::format("http://127.0.0.1:{}", settings.listener.port)}}};
+  backend.held_handlers[1](Done{});
+  while (io.poll() > 0) {
+  }
+  const auto other_client = ApiClient::create(io, inventory, {}).value();
+  const std::vector<std::string> routers(2, "r0");
+  EXPECT_THAT(other_client->call_routers(routers, make_status_call()), Each(testing::IsTrue()));
+}
+
 TEST_F(Client, QueuesCallsBeyondItsConnectionLimits) {
   backend.holds_replies = true;
   start({.max_connections_per_router = 2, .max_connections = 3});
