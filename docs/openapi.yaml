@@ -656,7 +656,7 @@ components:
     Link:
       type: object
       required: [name, neighbor, state, capacity_mbps, reservable_mbps, reserved_mbps, peak_reserved_mbps,
-                 load_mbps, congested, drained, srlgs, reservations]
+                 load_mbps, congested, drained, srlgs, admin_groups, metric, delay_us, reservations]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         neighbor: {$ref: "#/components/schemas/Name"}
@@ -669,6 +669,9 @@ components:
         congested: {type: boolean}
         drained: {type: boolean}
         srlgs: {$ref: "#/components/schemas/Names"}
+        admin_groups: {$ref: "#/components/schemas/Names"}
+        metric: {type: integer}
+        delay_us: {type: integer}
         reservations:
           type: array
           items:

@@ -1,11 +1,15 @@
 // The `pomona` command.
+#include "cli/apply/apply_command.h"
 #include "cli/check/check_command.h"
 #include "cli/common/application.h"
 #include "cli/dashboard/dashboard_command.h"
+#include "cli/export/export_command.h"
 #include "cli/generate/generate_commands.h"
+#include "cli/import/import_command.h"
 #include "cli/lab/lab_commands.h"
 #include "cli/manual/manual_commands.h"
 #include "cli/operations/operations_commands.h"
+#include "cli/plan/plan_command.h"
 #include "cli/replicas/replica_commands.h"
 #include "cli/sim/sim_commands.h"
 
@@ -17,6 +21,10 @@ int main(int argument_count, char** arguments) {
   pomona::add_sim_commands(application);
   pomona::add_check_command(application);
   pomona::add_generate_commands(application);
+  pomona::add_import_command(application);
+  pomona::add_apply_commands(application);
+  pomona::add_export_command(application);
+  pomona::add_plan_command(application);
   pomona::add_dashboard_command(application);
   pomona::add_man_pages_command(application);
   pomona::add_complete_command(application);

@@ -18,6 +18,7 @@ constexpr double kMaxDurationS = 86'400;
 struct WorkloadOptions {
   std::string topology_path;
   std::string output_directory;
+  std::string tunnel_path;
   bool keeps_tunnels = false;
   bool is_compressed = false;
   GeneratorOptions generator;
@@ -46,8 +47,11 @@ ExitStatus run_generate(const Application& application, const WorkloadOptions& o
   Workload source = options.keeps_tunnels
                         ? require_value(read_workload(options.topology_path))
                         : Workload{.topology = require_value(read_topology(options.topology_path))};
-  if (options.keeps_tunnels && source.tunnels.empty()) {
-    throw CliError(ExitStatus::kUsage, fmt::format("{} has no tunnels to keep", options.topology_path));
+  if (!options.tunnel_path.empty()) {
+    require_value(add_workload_tunnels(source, options.tunnel_path));
+  }
+  if ((options.keeps_tunnels || !options.tunnel_path.empty()) && source.tunnels.empty()) {
+    throw CliError(ExitStatus::kUsage, "the table of initial tunnels has no rows");
   }
   std::ranges::for_each(source.warnings, print_error_line);
   const Workload workload = require_value(
@@ -119,14 +123,17 @@ void add_workload_command(Application& application) {
   command.add_option("--seed", generator.seed, "Selects tunnels, requests and faults")->capture_default_str();
   CLI::Option* keep = command.add_flag("--keep-tunnels", options->keeps_tunnels,
                                        "Use the initial tunnels of the workload directory TOPOLOGY");
+  CLI::Option* file =
+      command.add_option("--tunnel-file", options->tunnel_path, "Use the initial tunnels of a CSV file");
+  file->type_name("FILE")->excludes(keep);
   command
       .add_option("--tunnels", generator.tunnel_count, "Initial tunnels (default: 200 for every 3 routers)")
       ->check(CLI::Range(1, 1'000'000).description(""))
-      ->excludes(keep);
+      ->excludes(keep, file);
   command.add_option("--fill", generator.fill_percent, "Percent that the tunnels reserve on busy links")
       ->check(CLI::Range(0.1, 1000.0).description(""))
       ->capture_default_str()
-      ->excludes(keep);
+      ->excludes(keep, file);
   command
       .add_option("--churn", generator.churn_per_s, "Requests a second (default: 1 for every 2,000 tunnels)")
       ->check(CLI::Range(0.0, 100'000.0).description(""));

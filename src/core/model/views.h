@@ -74,6 +74,9 @@ struct LinkView {
   bool is_drained = false;
   std::vector<ReservationView> reservations;
   std::vector<std::string> srlgs;
+  std::vector<std::string> admin_groups;
+  std::uint32_t metric = 0;
+  Duration delay{};
 };
 
 enum class RecordKind : std::uint8_t { kTopology, kBandwidth };

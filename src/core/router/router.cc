@@ -95,6 +95,9 @@ std::vector<LinkView> Router::get_links() const {
     LinkView& view = views.emplace_back(modules_->ledger.get_link(id).get_view());
     view.neighbor = link.neighbor;
     view.srlgs = link.srlgs;
+    view.admin_groups = link.admin_groups;
+    view.metric = link.metric;
+    view.delay = link.delay;
     view.is_up = modules_->link_state.is_adjacency_up(id);
     view.is_drained = drained_links.contains(id);
   }

@@ -181,6 +181,9 @@ void visit_fields(auto& fields, Is<LinkView> auto& link) {
   fields.add("congested", link.is_congested);
   fields.add("drained", link.is_drained);
   fields.add("srlgs", link.srlgs);
+  fields.add("admin_groups", link.admin_groups);
+  fields.add("metric", link.metric);
+  fields.add("delay_us", link.delay);
   fields.add("reservations", link.reservations);
 }
 

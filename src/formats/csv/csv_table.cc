@@ -18,16 +18,10 @@ using Status = tl::expected<void, std::string>;
 
 constexpr std::size_t kMaxTitleRows = 100;
 
-std::string normalize_column_name(std::string_view name) {
-  std::string normalized = absl::AsciiStrToLower(std::string(name));
-  std::erase_if(normalized, [](char character) { return !absl::ascii_isalnum(character); });
-  return normalized;
-}
-
 bool is_column_name(const CsvColumn& column, std::string_view field) {
-  const std::string normalized = normalize_column_name(field);
-  return !normalized.empty() && (normalized == normalize_column_name(column.name) ||
-                                 normalized == normalize_column_name(column.alias));
+  std::vector<std::string> names = split_csv_list(column.aliases);
+  names.emplace_back(column.name);
+  return std::ranges::count(names, normalize_column_name(field), normalize_column_name) > 0;
 }
 
 // Returns whether `cell` starts like a formula, after any apostrophes.
@@ -35,6 +29,28 @@ bool is_formula(std::string_view cell) {
   const std::size_t start = cell.find_first_not_of('\'');
   return start != std::string_view::npos &&
          std::string_view("=+-@").find(cell[start]) != std::string_view::npos;
+}
+
+// Returns whether `cell` starts or ends with white space, inside any apostrophes.
+bool has_outer_space(std::string_view cell) {
+  const std::size_t start = cell.find_first_not_of('\'');
+  return start != std::string_view::npos &&
+         (absl::ascii_isspace(cell[start]) || absl::ascii_isspace(cell[cell.find_last_not_of('\'')]));
+}
+
+std::string escape_cell(const std::string& cell) {
+  if (has_outer_space(cell)) {
+    return "'" + cell + "'";
+  }
+  return is_formula(cell) ? "'" + cell : cell;
+}
+
+void unescape_cell(std::string& cell) {
+  if (cell.starts_with('\'') && cell.ends_with('\'') && has_outer_space(cell)) {
+    cell = cell.substr(1, cell.size() - 2);
+  } else if (cell.starts_with('\'') && is_formula(cell)) {
+    cell.erase(0, 1);
+  }
 }
 
 // Builds a table from the records that one delimiter yields.
@@ -120,9 +136,7 @@ class TableBuilder {
         return tl::unexpected(
             fmt::format("{} is not UTF-8; save the file as CSV UTF-8", columns_[column].name));
       }
-      if (cell.starts_with('\'') && is_formula(cell)) {
-        cell.erase(0, 1);
-      }
+      unescape_cell(cell);
     }
     return {};
   }
@@ -135,7 +149,7 @@ class TableBuilder {
 };
 
 std::string format_csv_cell(const std::string& cell) {
-  std::string text = is_formula(cell) ? "'" + cell : cell;
+  std::string text = escape_cell(cell);
   if (text.find_first_of(",;\t\"\r\n") == std::string::npos) {
     return text;
   }
@@ -145,6 +159,12 @@ std::string format_csv_cell(const std::string& cell) {
 }
 
 }  // namespace
+
+std::string normalize_column_name(std::string_view name) {
+  std::string normalized = absl::AsciiStrToLower(std::string(name));
+  std::erase_if(normalized, [](char character) { return !absl::ascii_isalnum(character); });
+  return normalized;
+}
 
 tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
                                                     std::span<const CsvColumn> columns) {

@@ -14,7 +14,7 @@ namespace pomona {
 struct CsvColumn {
   std::string_view name;
   bool is_required = false;  // The header must have the column, and each row a value in it.
-  std::string_view alias;    // Another accepted name, or empty.
+  std::string_view aliases;  // Other accepted names, separated by spaces.
 };
 
 struct CsvRow {
@@ -31,6 +31,9 @@ struct CsvTable {
 inline constexpr std::size_t kMaxCsvRows = 2'000'000;
 inline constexpr std::size_t kMaxCsvColumns = 16'384;
 
+// Returns the letters and digits of `name`, in lower case.
+std::string normalize_column_name(std::string_view name);
+
 // The header is the first row that names every required column. An error names the row.
 tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
                                                     std::span<const CsvColumn> columns);
@@ -39,7 +42,8 @@ tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
 std::vector<std::string> split_csv_list(std::string_view cell);
 
 // Returns one line with its line feed. A cell that a spreadsheet would evaluate as a formula gets a leading
-// apostrophe, which parse_csv_table removes.
+// apostrophe, and one that starts or ends with white space is enclosed in apostrophes. parse_csv_table
+// removes them.
 std::string format_csv_row(std::span<const std::string> cells);
 
 }  // namespace pomona

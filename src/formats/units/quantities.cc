@@ -12,21 +12,22 @@
 namespace pomona {
 namespace {
 
+// std::regex recurses once for each character, so longer text must not reach it.
+constexpr std::size_t kMaxQuantityLength = 64;
+
 // Parses `number`, which may have a decimal point or comma, and requires `number * scale` to be whole.
-tl::expected<std::int64_t, std::string> parse_scaled_number(std::string_view text, std::string number,
+tl::expected<std::int64_t, std::string> parse_scaled_number(std::string_view text, const std::string& number,
                                                             double scale) {
-  static const std::regex ambiguous_pattern(R"(-?[1-9]\d{0,2}[.,]\d{3})");
   // Before the unit G or T, a point marks decimals: format_bandwidth writes 1234 Mbit/s as "1.234G".
   const bool has_decimal_point = scale > 1 && number.find('.') != std::string::npos;
-  if (!has_decimal_point && std::regex_match(number, ambiguous_pattern)) {
-    return tl::unexpected(fmt::format(
-        "\"{:.80}\" is ambiguous: its separator may mark decimals or thousands; write it without one", text));
+  const auto parsed = parse_decimal_number(number, has_decimal_point ? std::optional('.') : std::nullopt);
+  if (!parsed) {
+    return tl::unexpected(parsed.error());
   }
-  std::ranges::replace(number, ',', '.');
   constexpr double kMaxExactValue = 1e15;
   constexpr double kTolerance = 1e-6;
-  double value = 0;
-  if (!absl::SimpleAtod(number, &value) || !(std::abs(value * scale) <= kMaxExactValue)) {
+  const double value = *parsed;
+  if (std::abs(value * scale) > kMaxExactValue) {
     return tl::unexpected(fmt::format("\"{:.80}\" is not a number of at most 15 digits", text));
   }
   if (std::abs(value * scale - std::round(value * scale)) > kTolerance) {
@@ -39,9 +40,6 @@ std::optional<std::int64_t> parse_plain_integer(std::string_view text) {
   std::int64_t value = 0;
   return absl::SimpleAtoi(std::string(text), &value) ? std::optional(value) : std::nullopt;
 }
-
-// std::regex recurses once for each character, so longer text must not reach it.
-constexpr std::size_t kMaxQuantityLength = 64;
 
 tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text) {
   // "B" would mean bytes, so the unit's "b" is case-sensitive.
@@ -61,12 +59,34 @@ tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text)
 
 }  // namespace
 
+tl::expected<double, std::string> parse_decimal_number(std::string_view text,
+                                                       std::optional<char> decimal_mark) {
+  static const std::regex ambiguous_pattern(R"(-?[1-9]\d{0,2}[.,]\d{3})");
+  static const std::regex grouped_pattern(R"(-?[1-9]\d{0,2}(,\d{3})+(\.\d+)?)");
+  std::string number(text.size() > kMaxQuantityLength ? "" : text);
+  if (!decimal_mark && std::regex_match(number, ambiguous_pattern)) {
+    return tl::unexpected(fmt::format(
+        "\"{}\" is ambiguous: its separator may mark decimals or thousands; write it without one", text));
+  }
+  // From here on, a point marks decimals and a comma thousands.
+  for (char& character : number) {
+    if (character == '.' || character == ',') {
+      character = character == decimal_mark.value_or(character) ? '.' : ',';
+    }
+  }
+  if (std::regex_match(number, grouped_pattern)) {
+    std::erase(number, ',');
+  }
+  double value = 0;
+  if (!absl::SimpleAtod(number, &value) || !std::isfinite(value)) {
+    return tl::unexpected(fmt::format("\"{:.80}\" is not a number", text));
+  }
+  return value;
+}
+
 tl::expected<std::int64_t, std::string> parse_whole_number(std::string_view text) {
   if (const auto value = parse_plain_integer(text)) {
     return *value;
-  }
-  if (text.size() > kMaxQuantityLength) {
-    return tl::unexpected(fmt::format("\"{:.80}\" is not a number", text));
   }
   return parse_scaled_number(text, std::string(text), 1);
 }

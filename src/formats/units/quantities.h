@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
@@ -13,6 +14,11 @@ namespace pomona {
 // Parses a whole number such as "2500" or "2500.0". A number such as "2,500" or "2.500" is refused, because
 // its separator may mark decimals or thousands.
 tl::expected<std::int64_t, std::string> parse_whole_number(std::string_view text);
+
+// Parses a finite number with a decimal point or comma. If `decimal_mark` says which, the other may separate
+// thousands. Otherwise a number such as "2,500" is refused, as above.
+tl::expected<double, std::string> parse_decimal_number(std::string_view text,
+                                                       std::optional<char> decimal_mark);
 
 // Parses a bandwidth from 0 to kMaxMbps, such as "500", "500M", "2.5G" or "10 Gbit/s". Without a unit the
 // number is in Mbit/s. The result must be a whole number of Mbit/s.

@@ -104,9 +104,9 @@ constexpr TunnelColumn make_constraint_column(std::string_view name) {
 }
 
 constexpr std::array kTunnelColumns{
-    make_column<&TunnelRequest::name>({"name", true, "tunnel"}),
-    make_column<&TunnelRequest::head_end>({"head_end", true}),
-    make_column<&TunnelRequest::spec, &TunnelSpec::tail_end>({"tail_end", true}),
+    make_column<&TunnelRequest::name>({"name", true, "tunnel tunnel_name"}),
+    make_column<&TunnelRequest::head_end>({"head_end", true, "from"}),
+    make_column<&TunnelRequest::spec, &TunnelSpec::tail_end>({"tail_end", true, "to"}),
     make_column<&TunnelRequest::spec, &TunnelSpec::bandwidth_mbps>({"bandwidth_mbps", true, "bandwidth"}),
     make_column<&TunnelRequest::spec, &TunnelSpec::priority>({"priority"}),
     make_constraint_column<&Constraints::max_delay>("max_delay_us"),
@@ -141,18 +141,23 @@ tl::expected<TunnelTable, std::string> convert_table(CsvTable cells) {
   TunnelTable table{.ignored_columns = std::move(cells.ignored_columns)};
   table.rows.reserve(cells.rows.size());
   std::map<TunnelName, std::size_t> row_numbers;
+  std::vector<std::string> errors;
   for (const CsvRow& row : cells.rows) {
     auto request = parse_tunnel_request(row.cells);
     if (!request) {
-      return tl::unexpected(fmt::format("row {}: {}", row.number, request.error()));
+      errors.push_back(fmt::format("row {}: {}", row.number, request.error()));
+      continue;
     }
     const auto [first, is_new] =
         row_numbers.emplace(TunnelName{request->head_end, request->name}, row.number);
     if (!is_new) {
-      return tl::unexpected(fmt::format("row {}: the tunnel {}/{} is already in row {}", row.number,
-                                        request->head_end, request->name, first->second));
+      errors.push_back(fmt::format("row {}: the tunnel {}/{} is already in row {}", row.number,
+                                   request->head_end, request->name, first->second));
     }
     table.rows.push_back({row.number, std::move(*request)});
+  }
+  if (!errors.empty()) {
+    return tl::unexpected(join_row_errors(errors));
   }
   return table;
 }
@@ -174,22 +179,36 @@ tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::
   return parse_file(path, parse_tunnel_table);
 }
 
-std::string format_tunnel_requests(std::span<const TunnelRequest> requests) {
+std::string format_tunnel_requests(std::span<const TunnelRequest> requests,
+                                   std::span<const ExtraColumn> extra_columns) {
   std::vector<TunnelColumn> columns;
   std::ranges::copy_if(kTunnelColumns, std::back_inserter(columns), [&](const TunnelColumn& column) {
     const auto has_value = [&](const TunnelRequest& request) { return !column.format_cell(request).empty(); };
     return column.column.is_required || std::ranges::any_of(requests, has_value);
   });
-  std::vector<std::string> cells(columns.size());
-  std::ranges::transform(columns, cells.begin(),
-                         [](const TunnelColumn& column) { return column.column.name; });
+  std::vector<std::string> cells(columns.size() + extra_columns.size());
+  const auto first_extra_cell =
+      std::ranges::transform(columns, cells.begin(), [](const TunnelColumn& column) {
+        return column.column.name;
+      }).out;
+  std::ranges::transform(extra_columns, first_extra_cell, &ExtraColumn::name);
   std::string text = format_csv_row(cells);
-  for (const TunnelRequest& request : requests) {
+  for (std::size_t index = 0; index < requests.size(); ++index) {
     std::ranges::transform(columns, cells.begin(),
-                           [&](const TunnelColumn& column) { return column.format_cell(request); });
+                           [&](const TunnelColumn& column) { return column.format_cell(requests[index]); });
+    std::ranges::transform(extra_columns, first_extra_cell,
+                           [&](const ExtraColumn& column) { return column.cells.at(index); });
     text += format_csv_row(cells);
   }
   return text;
+}
+
+std::string join_row_errors(std::span<const std::string> errors) {
+  constexpr std::size_t kMaxShownCount = 50;
+  const auto shown = errors.first(std::min(errors.size(), kMaxShownCount));
+  return fmt::format(
+      "{}{}", fmt::join(shown, "\n"),
+      shown.size() < errors.size() ? fmt::format("\nand {} more", errors.size() - shown.size()) : "");
 }
 
 }  // namespace pomona

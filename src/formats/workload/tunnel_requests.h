@@ -35,12 +35,22 @@ struct TunnelTable {
 ExplicitHop parse_explicit_hop(const std::string& text);
 
 // Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
+// The error lists the invalid rows.
 tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text);
 
 // `path` may be gzip-compressed. An error names the file and the row.
 tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path);
 
+struct ExtraColumn {
+  std::string name;
+  std::vector<std::string> cells;  // One for each request.
+};
+
 // Returns the text of tunnels.csv. An optional column appears only if a request uses it.
-std::string format_tunnel_requests(std::span<const TunnelRequest> requests);
+std::string format_tunnel_requests(std::span<const TunnelRequest> requests,
+                                   std::span<const ExtraColumn> extra_columns = {});
+
+// Returns the first of `errors`, one a line, and the number of the others.
+std::string join_row_errors(std::span<const std::string> errors);
 
 }  // namespace pomona

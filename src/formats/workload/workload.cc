@@ -165,6 +165,11 @@ tl::expected<Workload, std::string> read_workload(const std::filesystem::path& d
       .map([&] { return std::move(workload); });
 }
 
+tl::expected<void, std::string> add_workload_tunnels(Workload& workload, const std::filesystem::path& path) {
+  WorkloadBuilder builder(workload);
+  return parse_file(path, std::bind_front(&WorkloadBuilder::add_tunnels, &builder));
+}
+
 tl::expected<void, std::string> write_workload(const Workload& workload,
                                                const std::filesystem::path& directory, bool is_compressed) {
   std::error_code ignored;

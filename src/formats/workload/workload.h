@@ -24,6 +24,10 @@ std::optional<std::string> find_reference_error(const WorkloadAction& action, co
 // Reads and validates the three files of a workload directory. An error names the file and the line.
 tl::expected<Workload, std::string> read_workload(const std::filesystem::path& directory);
 
+// Adds the tunnels of the table `path` to a workload that has its topology. An error names the file and the
+// row.
+tl::expected<void, std::string> add_workload_tunnels(Workload& workload, const std::filesystem::path& path);
+
 // Creates `directory` and writes the three files, gzip-compressed if `is_compressed`.
 tl::expected<void, std::string> write_workload(const Workload& workload,
                                                const std::filesystem::path& directory, bool is_compressed);

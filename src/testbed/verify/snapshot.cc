@@ -76,7 +76,11 @@ Topology build_topology(std::span<const std::string> routers,
   for (std::size_t index = 0; index < routers.size(); ++index) {
     for (const LinkView& link : links[index].value_or(std::vector<LinkView>())) {
       router_names.insert(link.neighbor);
-      links_by_name.try_emplace(link.name, link.name, routers[index], link.neighbor);
+      links_by_name.try_emplace(link.name, TopologyLink{.name = link.name,
+                                                        .a = routers[index],
+                                                        .b = link.neighbor,
+                                                        .srlgs = link.srlgs,
+                                                        .admin_groups = link.admin_groups});
     }
   }
   for (const DatabaseLinkView& view : database_links) {

@@ -1,0 +1,49 @@
+// Compares a table of tunnels with a network, and orders the requests that make the network match it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/model/views.h"
+#include "formats/workload/tunnel_requests.h"
+
+namespace pomona {
+
+struct NetworkState {
+  std::set<std::string> routers;
+  std::set<std::string> srlgs;
+  std::set<std::string> admin_groups;
+  std::map<TunnelName, TunnelView> tunnels;
+};
+
+struct ChangeOptions {
+  bool prunes = false;
+  // A backup holds what routers had accepted, which may name an SRLG, a group or a partner that has since
+  // gone. In a table that a person wrote, such a name is a misspelling.
+  bool is_backup = false;
+};
+
+struct Submission {
+  std::size_t row_index = 0;
+  // diverse_from must name an existing tunnel. So one tunnel of each cycle is first submitted without it.
+  bool omits_partner = false;
+
+  bool operator==(const Submission&) const = default;
+};
+
+struct ChangePlan {
+  std::vector<TunnelName> deletions;
+  // A wave starts when the one before it has been answered.
+  std::vector<std::vector<Submission>> waves;
+  std::vector<std::string> warnings;
+};
+
+// A wave is small enough for a head-end to answer within its request timeout.
+inline constexpr std::size_t kMaxWaveSize = 2000;
+
+// Orders the rows that differ from `network`: by priority, then largest first. The target of a diverse_from
+// goes before the tunnel that names it, whatever its priority. The error lists the invalid rows.
+tl::expected<ChangePlan, std::string> plan_changes(std::span<const TunnelRow> rows,
+                                                   const NetworkState& network, const ChangeOptions& options);
+
+}  // namespace pomona

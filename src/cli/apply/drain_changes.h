@@ -1,0 +1,25 @@
+// Makes the drains of a network match those of a backup.
+#pragma once
+
+#include "cli/common/router_query.h"
+#include "cli/operations/link_selection.h"
+
+namespace pomona {
+
+// The routers at which each drain is to be saved, or to be cleared.
+using DrainChanges = std::map<Drain, std::vector<std::string>>;
+
+struct DrainPlan {
+  DrainChanges additions;
+  DrainChanges removals;
+  std::vector<std::string> warnings;
+};
+
+// `links` has an entry for each router that answers. Only `prunes` clears drains that `drains` lacks.
+DrainPlan plan_drain_changes(Application& application, const std::set<Drain>& drains,
+                             const LinksByRouter& links, bool prunes, RouterErrors& unanswered);
+
+void submit_drain_changes(Application& application, const DrainChanges& changes, bool is_drained,
+                          RouterErrors& unanswered);
+
+}  // namespace pomona

@@ -1,0 +1,10 @@
+// `export` (docs/import-export.md).
+#pragma once
+
+#include "cli/common/application.h"
+
+namespace pomona {
+
+void add_export_command(Application& application);
+
+}  // namespace pomona

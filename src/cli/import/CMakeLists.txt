@@ -1,0 +1,1 @@
+pomona_add_module(cli_import DEPENDS cli_common PRIVATE_DEPENDS files topology_import units)

@@ -1,0 +1,1 @@
+pomona_add_module(backup DEPENDS workload PRIVATE_DEPENDS csv_table files TEST_DEPENDS files test_support)

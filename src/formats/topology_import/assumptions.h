@@ -1,0 +1,27 @@
+// Collects what an import assumed, so that a thousand links without a capacity make one sentence.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace pomona {
+
+class Assumptions {
+ public:
+  // Counts one more `example` to which `statement` applies.
+  void add_case(const std::string& statement, std::string example);
+
+  // Returns "STATEMENT (COUNT: EXAMPLES)" for each statement, in the order of their first cases.
+  [[nodiscard]] std::vector<std::string> format_sentences() const;
+
+ private:
+  struct Entry {
+    std::string statement;
+    std::size_t count = 0;
+    std::vector<std::string> examples;
+  };
+
+  std::vector<Entry> entries_;
+};
+
+}  // namespace pomona

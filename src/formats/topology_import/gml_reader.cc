@@ -1,0 +1,110 @@
+// GML is a tree of keys and values. The grammar is written with Boost.Spirit, because the packaged graph
+// libraries that read GML are under the GPL and load BLAS and LAPACK.
+#include <fmt/core.h>
+
+#include <boost/spirit/home/x3.hpp>
+#include <pugixml.hpp>
+
+#include "formats/topology_import/source_graph.h"
+
+namespace pomona {
+namespace {
+
+// GML writes characters outside ASCII, and quotes, as XML character references.
+std::string decode_references(const std::string& text) {
+  pugi::xml_document fragment;
+  const bool is_markup = text.find('<') != std::string::npos;
+  return !is_markup && fragment.load_string(text.c_str(), pugi::parse_escapes | pugi::parse_fragment)
+             ? fragment.text().get()
+             : text;
+}
+
+// Keeps the open lists on a stack of its own, so that deep nesting cannot overflow the call stack.
+class GraphBuilder {
+ public:
+  void set_key(std::string key) { key_ = std::move(key); }
+
+  // These two return false if the list has no place in a file of one graph.
+  bool open_list() {
+    open_lists_.push_back(key_);
+    if (std::vector<SourceElement>* elements = find_open_elements()) {
+      elements->emplace_back(fmt::format("{} {}", key_, elements->size() + 1));
+    }
+    return !is_in_graph(1) || !std::exchange(has_graph_, true);
+  }
+
+  bool close_list() {
+    if (open_lists_.empty()) {
+      return false;
+    }
+    open_lists_.pop_back();
+    return true;
+  }
+
+  void set_value(const std::string& value) {
+    if (std::vector<SourceElement>* elements = find_open_elements()) {
+      // A key that occurs several times is a list.
+      const std::string& earlier = elements->back().get_attribute(key_);
+      elements->back().set_attribute(key_, fmt::format("{} {}", earlier, value));
+    } else if (is_in_graph(1) && key_ == "directed") {
+      graph_.is_directed = value != "0";
+    } else if (is_in_graph(1) && key_ == "label") {
+      graph_.name = value;
+    }
+  }
+
+  ParsedGraph take_graph() {
+    if (!has_graph_ || !open_lists_.empty()) {
+      return tl::make_unexpected(has_graph_ ? "the file ends before its last \"]\"" : "expected \"graph [\"");
+    }
+    return std::move(graph_);
+  }
+
+ private:
+  [[nodiscard]] bool is_in_graph(std::size_t depth) const {
+    return open_lists_.size() == depth && open_lists_.front() == "graph";
+  }
+
+  std::vector<SourceElement>* find_open_elements() {
+    if (is_in_graph(2) && open_lists_.back() == "node") {
+      return &graph_.nodes;
+    }
+    return is_in_graph(2) && open_lists_.back() == "edge" ? &graph_.edges : nullptr;
+  }
+
+  std::string key_;
+  std::vector<std::string> open_lists_;
+  bool has_graph_ = false;
+  SourceGraph graph_;
+};
+
+}  // namespace
+
+ParsedGraph parse_gml(std::string_view text) {
+  namespace x3 = boost::spirit::x3;
+  GraphBuilder builder;
+  const auto get_text = [](auto& context) {
+    return std::string(_attr(context).begin(), _attr(context).end());
+  };
+  const auto handle_key = [&](auto& context) { builder.set_key(get_text(context)); };
+  const auto handle_value = [&](auto& context) { builder.set_value(decode_references(get_text(context))); };
+  const auto handle_open = [&](auto& context) { _pass(context) = builder.open_list(); };
+  const auto handle_close = [&](auto& context) { _pass(context) = builder.close_list(); };
+
+  const auto skipper = x3::char_(" \t\r\n") | x3::lit("\xEF\xBB\xBF") | ('#' >> *~x3::char_("\r\n"));
+  const auto key = x3::lexeme[x3::raw[x3::char_("a-zA-Z_") >> *x3::char_("a-zA-Z0-9_")][handle_key]];
+  const auto number = x3::lexeme[x3::raw[x3::double_][handle_value] >> !x3::char_("a-zA-Z0-9_.,")];
+  const auto string = x3::lexeme['"' >> x3::raw[*~x3::char_('"')][handle_value] >> '"'];
+  const auto entry = (key >> (x3::lit('[')[handle_open] | string | number)) | x3::lit(']')[handle_close];
+
+  std::string_view::const_iterator position = text.begin();
+  x3::phrase_parse(position, text.end(), *entry, skipper);
+  if (position != text.end()) {
+    return tl::unexpected(fmt::format(
+        "line {}: expected a key with a number, a quoted string or a list, inside one \"graph [ ]\"",
+        1 + std::count(text.begin(), position, '\n')));
+  }
+  return builder.take_graph();
+}
+
+}  // namespace pomona

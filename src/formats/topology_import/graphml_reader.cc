@@ -1,0 +1,75 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <pugixml.hpp>
+#include <set>
+
+#include "formats/topology_import/source_graph.h"
+
+namespace pomona {
+namespace {
+
+// The <key> elements, by ID. IDs differ between files, so an attribute is known by its attr.name.
+using Keys = std::map<std::string_view, pugi::xml_node>;
+
+SourceElement read_element(const pugi::xml_node& node, const Keys& keys, std::string location) {
+  SourceElement element(std::move(location));
+  for (const auto& [id, key] : keys) {
+    const std::string_view domain = key.attribute("for").as_string("all");
+    if (domain == "all" || domain == node.name()) {
+      element.set_attribute(key.attribute("attr.name").value(), key.child("default").text().get());
+    }
+  }
+  for (const pugi::xml_node& data : node.children("data")) {
+    const char* id = data.attribute("key").value();
+    const auto key = keys.find(id);
+    element.set_attribute(key == keys.end() ? id : key->second.attribute("attr.name").as_string(id),
+                          data.text().get());
+  }
+  // These come last, since a file may also have <data> of the same name.
+  for (const char* name : {"id", "source", "target"}) {
+    element.set_attribute(name, node.attribute(name).value());
+  }
+  return element;
+}
+
+}  // namespace
+
+ParsedGraph parse_graphml(std::string_view text) {
+  pugi::xml_document document;
+  if (const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size()); !result) {
+    return tl::unexpected(fmt::format(
+        "line {}: {}", 1 + std::ranges::count(text.substr(0, result.offset), '\n'), result.description()));
+  }
+  const pugi::xml_node root = document.child("graphml");
+  const pugi::xml_node graph_node = root.child("graph");
+  if (graph_node.empty() || !graph_node.next_sibling("graph").empty() ||
+      !graph_node.child("hyperedge").empty()) {
+    return tl::make_unexpected("expected <graphml> with exactly one <graph>, without <hyperedge>");
+  }
+  Keys keys;
+  for (const pugi::xml_node& key : root.children("key")) {
+    keys.emplace(key.attribute("id").value(), key);
+  }
+  SourceGraph graph{.name = read_element(graph_node, keys, "").get_attribute("label")};
+  for (const pugi::xml_node& node : graph_node.children("node")) {
+    graph.nodes.push_back(read_element(node, keys, fmt::format("node {}", graph.nodes.size() + 1)));
+    if (!node.child("graph").empty()) {
+      return tl::unexpected(fmt::format("node {}: a nested <graph> is not supported", graph.nodes.size()));
+    }
+  }
+  const bool is_directed_by_default =
+      std::string_view(graph_node.attribute("edgedefault").value()) == "directed";
+  std::set<bool> edge_kinds;
+  for (const pugi::xml_node& edge : graph_node.children("edge")) {
+    graph.edges.push_back(read_element(edge, keys, fmt::format("edge {}", graph.edges.size() + 1)));
+    edge_kinds.insert(edge.attribute("directed").as_bool(is_directed_by_default));
+  }
+  if (edge_kinds.size() > 1) {
+    return tl::make_unexpected("the graph mixes directed and undirected edges");
+  }
+  graph.is_directed = edge_kinds.contains(true);
+  return graph;
+}
+
+}  // namespace pomona

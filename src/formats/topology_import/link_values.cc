@@ -1,0 +1,157 @@
+#include "formats/topology_import/link_values.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <cmath>
+#include <regex>
+
+#include "formats/units/quantities.h"
+
+namespace pomona {
+namespace {
+
+using Number = tl::expected<double, std::string>;
+
+enum class Dimension : std::uint8_t { kNone, kBandwidth, kTime, kLength };
+
+struct NumericKey {
+  std::string_view name;
+  std::optional<double> LinkValues::* member;
+  Dimension dimension = Dimension::kNone;
+  std::string_view unit;  // Empty if the name does not say.
+};
+
+constexpr auto kNumericKeys = std::to_array<NumericKey>({
+    {"capacity_mbps", &LinkValues::capacity_mbps, Dimension::kBandwidth, "M"},
+    {"capacity_gbps", &LinkValues::capacity_mbps, Dimension::kBandwidth, "G"},
+    {"capacity_kbps", &LinkValues::capacity_mbps, Dimension::kBandwidth, "k"},
+    {"bandwidth_mbps", &LinkValues::capacity_mbps, Dimension::kBandwidth, "M"},
+    {"bandwidth_gbps", &LinkValues::capacity_mbps, Dimension::kBandwidth, "G"},
+    {"LinkSpeedRaw", &LinkValues::capacity_mbps, Dimension::kBandwidth, "bps"},
+    {"capacity", &LinkValues::capacity_mbps, Dimension::kBandwidth},
+    {"bandwidth", &LinkValues::capacity_mbps, Dimension::kBandwidth},
+    {"speed", &LinkValues::capacity_mbps, Dimension::kBandwidth},
+    {"reservable_mbps", &LinkValues::reservable_mbps, Dimension::kBandwidth, "M"},
+    {"reservable_gbps", &LinkValues::reservable_mbps, Dimension::kBandwidth, "G"},
+    {"reservable", &LinkValues::reservable_mbps, Dimension::kBandwidth},
+    {"metric", &LinkValues::metric},
+    {"cost", &LinkValues::metric},
+    {"delay_us", &LinkValues::delay_us, Dimension::kTime, "us"},
+    {"delay_ms", &LinkValues::delay_us, Dimension::kTime, "ms"},
+    {"latency_us", &LinkValues::delay_us, Dimension::kTime, "us"},
+    {"latency_ms", &LinkValues::delay_us, Dimension::kTime, "ms"},
+    {"delay", &LinkValues::delay_us, Dimension::kTime},
+    {"latency", &LinkValues::delay_us, Dimension::kTime},
+    {"length_km", &LinkValues::length_km, Dimension::kLength, "km"},
+    {"distance_km", &LinkValues::length_km, Dimension::kLength, "km"},
+});
+
+// Returns the number of Mbit/s, microseconds or kilometers in `unit`.
+std::optional<double> find_unit_scale(Dimension dimension, const std::string& unit) {
+  static const std::map<std::pair<Dimension, std::string>, double> scales{
+      {{Dimension::kNone, ""}, 1},          {{Dimension::kBandwidth, ""}, 1e-6},
+      {{Dimension::kBandwidth, "k"}, 1e-3}, {{Dimension::kBandwidth, "m"}, 1},
+      {{Dimension::kBandwidth, "g"}, 1e3},  {{Dimension::kBandwidth, "t"}, 1e6},
+      {{Dimension::kTime, "us"}, 1},        {{Dimension::kTime, "µs"}, 1},
+      {{Dimension::kTime, "ms"}, 1e3},      {{Dimension::kTime, "s"}, 1e6},
+      {{Dimension::kLength, "km"}, 1}};
+  // "B" would mean bytes.
+  static const std::regex bit_suffix("(bit/s|b/s|bps|bit|b)$");
+  const std::string prefix =
+      dimension == Dimension::kBandwidth ? std::regex_replace(unit, bit_suffix, "") : unit;
+  const auto scale = scales.find({dimension, absl::AsciiStrToLower(prefix)});
+  return scale == scales.end() ? std::nullopt : std::optional(scale->second);
+}
+
+Number parse_quantity(const std::string& text, const NumericKey& key, const ImportOptions& options) {
+  constexpr std::size_t kMaxTextLength = 64;  // std::regex recurses once for each character.
+  static const std::regex pattern(R"(([-+]?[\d.,]+(?:[eE][-+]?\d+)?) *(\D*))");
+  std::smatch match;
+  if (text.size() > kMaxTextLength || !std::regex_match(text, match, pattern)) {
+    return tl::unexpected(fmt::format("\"{:.80}\" is not a number", text));
+  }
+  std::string unit = match.length(2) > 0 ? match.str(2) : std::string(key.unit);
+  if (unit.empty() && key.dimension != Dimension::kNone) {
+    const bool is_time = key.dimension == Dimension::kTime;
+    unit = is_time ? options.delay_unit : options.capacity_unit;
+    if (unit.empty()) {
+      return tl::unexpected(
+          fmt::format("\"{}\" has no unit; pass {}", text,
+                      is_time ? "--delay-unit us, ms or s" : "--capacity-unit bps, k, M or G"));
+    }
+  }
+  const std::optional<double> scale = find_unit_scale(key.dimension, unit);
+  if (!scale) {
+    return tl::unexpected(fmt::format("\"{}\" has the unknown unit \"{}\"", text, unit));
+  }
+  return parse_decimal_number(match.str(1), options.decimal_mark)
+      .map_error([&](const std::string& error) {
+        return options.decimal_mark ? error : error + ", or pass --decimal-mark";
+      })
+      .and_then([&](double value) -> Number {
+        if (value < 0 || value * *scale > static_cast<double>(kMaxMbps)) {
+          return tl::unexpected(fmt::format("\"{}\" is negative or too large", text));
+        }
+        return value * *scale;
+      });
+}
+
+// `keys` are the names of one coordinate.
+tl::expected<std::optional<double>, std::string> read_degrees(const SourceElement& node,
+                                                              std::initializer_list<std::string_view> keys,
+                                                              double maximum) {
+  for (const std::string_view key : keys) {
+    if (const std::string& text = node.get_attribute(key); !text.empty()) {
+      const Number degrees = parse_decimal_number(text, '.');
+      if (!degrees || std::abs(*degrees) > maximum) {
+        return tl::unexpected(fmt::format("{}: {} is \"{:.80}\"; expected -{} to {}", node.get_location(),
+                                          key, text, maximum, maximum));
+      }
+      return *degrees;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<std::string_view> list_numeric_link_keys() {
+  std::vector<std::string_view> names(kNumericKeys.size());
+  std::ranges::transform(kNumericKeys, names.begin(), &NumericKey::name);
+  return names;
+}
+
+tl::expected<LinkValues, std::string> read_link_values(const SourceElement& edge,
+                                                       const ImportOptions& options) {
+  constexpr double kRelativeTolerance = 1e-9;
+  LinkValues values;
+  for (const NumericKey& key : kNumericKeys) {
+    const std::string& text = edge.get_attribute(key.name);
+    if (text.empty()) {
+      continue;
+    }
+    const Number value = parse_quantity(text, key, options);
+    if (!value) {
+      return tl::unexpected(fmt::format("{}: {} {}", edge.get_location(), key.name, value.error()));
+    }
+    std::optional<double>& stored = values.*key.member;
+    if (stored && std::abs(*stored - *value) > *value * kRelativeTolerance) {
+      return tl::unexpected(fmt::format("{}: {} \"{}\" contradicts another value for the same quantity",
+                                        edge.get_location(), key.name, text));
+    }
+    stored = *value;
+  }
+  return values;
+}
+
+tl::expected<TopologyRouter, std::string> read_router_values(const SourceElement& node) {
+  const auto latitude = read_degrees(node, {"latitude", "lat"}, 90);
+  const auto longitude = read_degrees(node, {"longitude", "lon", "lng", "long"}, 360);
+  if (!latitude || !longitude) {
+    return tl::unexpected(latitude ? longitude.error() : latitude.error());
+  }
+  return TopologyRouter{.site = node.get_attribute("site"), .latitude = *latitude, .longitude = *longitude};
+}
+
+}  // namespace pomona

@@ -1,0 +1,125 @@
+// REPETITA files are sections of columns: a line "NAME COUNT", a line of column names, and COUNT rows.
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <span>
+
+#include "formats/topology_import/source_graph.h"
+
+namespace pomona {
+namespace {
+
+using Status = tl::expected<void, std::string>;
+
+struct SectionColumn {
+  std::string_view name;
+  std::string_view attribute;
+};
+
+class SectionReader {
+ public:
+  explicit SectionReader(std::string_view text)
+      : lines_(absl::StrSplit(absl::StrReplaceAll(std::string(text), {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}}),
+                              absl::ByAnyChar("\r\n"))) {}
+
+  Status read_section(const std::string& name, const std::vector<SectionColumn>& columns,
+                      std::vector<SourceElement>& rows) {
+    std::size_t row_count = 0;
+    if (const Fields title = read_fields(); title.size() != 2 || !absl::EqualsIgnoreCase(title[0], name) ||
+                                            !absl::SimpleAtoi(title[1], &row_count)) {
+      return make_error(fmt::format("expected \"{} COUNT\"", name));
+    }
+    std::vector<std::string> names;
+    std::ranges::transform(columns, std::back_inserter(names),
+                           [](const SectionColumn& column) { return std::string(column.name); });
+    if (!std::ranges::equal(read_fields(), names, absl::EqualsIgnoreCase)) {
+      return make_error(fmt::format("expected the columns \"{}\"", fmt::join(names, " ")));
+    }
+    while (rows.size() < row_count) {
+      const Fields fields = read_fields();
+      if (fields.size() != columns.size()) {
+        return make_error(fmt::format("expected {} values, for row {} of \"{} {}\"", columns.size(),
+                                      rows.size() + 1, name, row_count));
+      }
+      SourceElement& row = rows.emplace_back(fmt::format("line {}", line_number_));
+      for (std::size_t index = 0; index < fields.size(); ++index) {
+        row.set_attribute(columns[index].attribute, fields[index]);
+      }
+    }
+    return {};
+  }
+
+  Status read_end() {
+    return read_fields().empty() ? Status() : make_error("the section has more rows than its count");
+  }
+
+ private:
+  using Fields = std::vector<std::string>;
+
+  // Returns the next line that is not empty, or nothing at the end of the file.
+  Fields read_fields() {
+    Fields fields;
+    while (fields.empty() && line_number_ < lines_.size()) {
+      fields = absl::StrSplit(lines_[line_number_++], absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    }
+    return fields;
+  }
+
+  [[nodiscard]] Status make_error(std::string_view message) const {
+    return tl::unexpected(fmt::format("line {}: {}", line_number_, message));
+  }
+
+  std::vector<std::string> lines_;
+  std::size_t line_number_ = 0;
+};
+
+// A node's ID is its index, and the position 0 0 stands for unknown.
+void complete_nodes(std::vector<SourceElement>& nodes) {
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    SourceElement& node = nodes[index];
+    node.set_attribute("id", std::to_string(index));
+    if ((node.get_attribute("x") + node.get_attribute("y")).find_first_not_of("0.") != std::string::npos) {
+      node.set_attribute("longitude", node.get_attribute("x"));
+      node.set_attribute("latitude", node.get_attribute("y"));
+    }
+  }
+}
+
+}  // namespace
+
+ParsedGraph parse_repetita_graph(std::string_view text) {
+  SectionReader reader(text);
+  SourceGraph graph{.is_directed = true};
+  return reader.read_section("NODES", {{"label", "label"}, {"x", "x"}, {"y", "y"}}, graph.nodes)
+      .and_then([&] {
+        return reader.read_section("EDGES",
+                                   {{"label", "label"},
+                                    {"src", "source"},
+                                    {"dest", "target"},
+                                    {"weight", "metric"},
+                                    {"bw", "capacity_kbps"},
+                                    {"delay", "delay"}},
+                                   graph.edges);
+      })
+      .and_then([&] { return reader.read_end(); })
+      .map([&] {
+        complete_nodes(graph.nodes);
+        return std::move(graph);
+      });
+}
+
+ParsedGraph parse_repetita_demands(std::string_view text) {
+  SectionReader reader(text);
+  SourceGraph graph{.is_directed = true};
+  return reader
+      .read_section("DEMANDS",
+                    {{"label", "label"}, {"src", "source"}, {"dest", "target"}, {"bw", "capacity_kbps"}},
+                    graph.edges)
+      .and_then([&] { return reader.read_end(); })
+      .map([&] { return std::move(graph); });
+}
+
+}  // namespace pomona

@@ -1,0 +1,173 @@
+#include "formats/topology_import/topology_import.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "formats/topology_import/link_completion.h"
+#include "formats/topology_import/names.h"
+
+namespace pomona {
+namespace {
+
+using Status = tl::expected<void, std::string>;
+using SourceLinks = tl::expected<std::vector<SourceLink>, std::string>;
+
+// In the order of ImportFormat.
+constexpr std::array kParsers{parse_graphml, parse_gml, parse_repetita_graph, parse_link_table};
+
+std::string get_node_label(const SourceElement& node) {
+  // The Internet Topology Zoo labels every junction of fibers "None".
+  if (node.get_attribute("hyperedge") == "1") {
+    return "junction-" + node.get_attribute("id");
+  }
+  const std::string& label =
+      node.get_attribute("label").empty() ? node.get_attribute("name") : node.get_attribute("label");
+  return label.empty() ? node.get_attribute("id") : label;
+}
+
+Status add_routers(const SourceGraph& graph, ImportedNetwork& network, Assumptions& assumptions) {
+  if (graph.nodes.empty() || graph.nodes.size() > kMaxTopologyRouters ||
+      graph.edges.size() > 2 * kMaxTopologyLinks) {
+    return tl::unexpected(
+        fmt::format("the file has {} nodes and {} edges; expected 1 to {} routers and up to {} links",
+                    graph.nodes.size(), graph.edges.size(), kMaxTopologyRouters, kMaxTopologyLinks));
+  }
+  std::vector<std::string> labels(graph.nodes.size());
+  std::ranges::transform(graph.nodes, labels.begin(), get_node_label);
+  const std::vector<std::string> names = make_distinct_names(labels);
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const SourceElement& node = graph.nodes[index];
+    const std::string& id = node.get_attribute("id");
+    if (id.empty() || !network.router_names.emplace(id, names[index]).second) {
+      return tl::unexpected(
+          fmt::format("{}: the ID \"{:.80}\" is empty or occurs twice", node.get_location(), id));
+    }
+    auto router = read_router_values(node);
+    if (!router) {
+      return tl::unexpected(router.error());
+    }
+    network.topology.routers.emplace_back(std::move(*router)).name = names[index];
+    if (names[index] != labels[index]) {
+      assumptions.add_case(names[index] == make_valid_name(labels[index])
+                               ? "Routers whose label is not a valid name are renamed"
+                               : "Nodes with the same name are separate routers, and get a suffix",
+                           fmt::format("\"{:.80}\" to {}", labels[index], names[index]));
+    }
+    if (node.get_attribute("hyperedge") == "1" || node.get_attribute("internal") == "0") {
+      assumptions.add_case("Junctions and nodes of other networks become routers", names[index]);
+    }
+  }
+  return {};
+}
+
+SourceLinks make_duplex_links(std::vector<SourceLink> edges, const SourceGraph& graph,
+                              const ImportOptions& options, Assumptions& assumptions) {
+  if (options.format == ImportFormat::kCsv && !options.is_directed && has_reverse_of_every_edge(edges)) {
+    return tl::make_unexpected(
+        "every row has a row in the reverse direction; pass --directed if the two are one link, or "
+        "--undirected "
+        "if they are parallel links");
+  }
+  return options.is_directed.value_or(graph.is_directed) ? join_directions(std::move(edges), assumptions)
+                                                         : edges;
+}
+
+// The format specifies microseconds, but some published files hold milliseconds.
+std::string describe_repetita_delays(const Topology& topology) {
+  constexpr Duration kDelayOf20Km = std::chrono::microseconds(100);
+  const bool is_local = std::ranges::all_of(
+      topology.links, [&](const TopologyLink& link) { return link.delay < kDelayOf20Km; });
+  return fmt::format("Delays are read as microseconds, as REPETITA specifies{}",
+                     is_local ? ". That makes every link shorter than 20 km: if the file holds milliseconds, "
+                                "pass --delay-unit ms"
+                              : "");
+}
+
+tl::expected<ImportedNetwork, std::string> convert_graph(const SourceGraph& graph,
+                                                         const ImportOptions& options) {
+  ImportedNetwork network{.topology = {.name = graph.name}};
+  Assumptions assumptions;
+  for (const std::string& column : graph.ignored_columns) {
+    assumptions.add_case("Unknown columns are ignored", fmt::format("\"{:.80}\"", column));
+  }
+  auto links = add_routers(graph, network, assumptions)
+                   .and_then([&] { return read_edges(graph, network.router_names, options, assumptions); })
+                   .and_then([&](std::vector<SourceLink> edges) {
+                     return make_duplex_links(std::move(edges), graph, options, assumptions);
+                   })
+                   .and_then([&](const std::vector<SourceLink>& sources) {
+                     return complete_links(sources, network.topology.routers, options, assumptions);
+                   });
+  if (!links) {
+    return tl::unexpected(links.error());
+  }
+  network.topology.links = std::move(*links);
+  if (const auto error = find_topology_error(network.topology)) {
+    return tl::unexpected(*error);
+  }
+  network.assumptions = assumptions.format_sentences();
+  return network;
+}
+
+void add_tunnels(std::span<const SourceLink> demands, std::vector<TunnelRequest>& tunnels,
+                 Assumptions& assumptions) {
+  constexpr double kRoundingTolerance = 1e-9;
+  for (const SourceLink& demand : demands) {
+    const double exact_mbps = demand.values.capacity_mbps.value_or(0);
+    const Mbps bandwidth_mbps = std::llround(std::ceil(exact_mbps - kRoundingTolerance));
+    if (bandwidth_mbps == 0) {
+      assumptions.add_case("Demands of 0 are left out", demand.location);
+      continue;
+    }
+    if (static_cast<double>(bandwidth_mbps) > exact_mbps + kRoundingTolerance) {
+      assumptions.add_case("Demands are rounded up to whole Mbit/s", demand.location);
+    }
+    tunnels.push_back({.name = fmt::format("t{:06}", tunnels.size()),
+                       .head_end = demand.a,
+                       .spec = {.tail_end = demand.b, .bandwidth_mbps = bandwidth_mbps}});
+  }
+}
+
+}  // namespace
+
+std::optional<ImportFormat> find_import_format(const std::filesystem::path& path) {
+  static const std::map<std::string, ImportFormat> formats{
+      {".graphml", ImportFormat::kGraphml}, {".xml", ImportFormat::kGraphml}, {".gml", ImportFormat::kGml},
+      {".graph", ImportFormat::kRepetita},  {".csv", ImportFormat::kCsv},     {".tsv", ImportFormat::kCsv},
+      {".txt", ImportFormat::kCsv}};
+  const std::filesystem::path name = absl::AsciiStrToLower(path.filename().string());
+  const auto format = formats.find((name.extension() == ".gz" ? name.stem() : name).extension());
+  return format == formats.end() ? std::nullopt : std::optional(format->second);
+}
+
+tl::expected<ImportedNetwork, std::string> import_topology(std::string_view text, ImportOptions options) {
+  if (options.format != ImportFormat::kCsv) {
+    options.decimal_mark = options.decimal_mark.value_or('.');
+  }
+  const bool assumes_microseconds = options.format == ImportFormat::kRepetita && options.delay_unit.empty();
+  if (assumes_microseconds) {
+    options.delay_unit = "us";
+  }
+  auto network = kParsers.at(static_cast<std::size_t>(options.format))(text).and_then(
+      [&](const SourceGraph& graph) { return convert_graph(graph, options); });
+  if (network && assumes_microseconds) {
+    network->assumptions.push_back(describe_repetita_delays(network->topology));
+  }
+  return network;
+}
+
+Status import_demands(std::string_view text, ImportedNetwork& network) {
+  Assumptions assumptions;
+  return parse_repetita_demands(text)
+      .and_then([&](const SourceGraph& graph) {
+        return read_edges(graph, network.router_names, {.decimal_mark = '.'}, assumptions);
+      })
+      .map([&](const std::vector<SourceLink>& demands) {
+        add_tunnels(demands, network.tunnels, assumptions);
+        std::ranges::move(assumptions.format_sentences(), std::back_inserter(network.assumptions));
+      });
+}
+
+}  // namespace pomona

@@ -1,0 +1,157 @@
+"""`topology import`, `workload generate`, `tunnel apply`, `export` and `plan`, as an operator uses them."""
+import csv
+import json
+
+from lab_harness import make_link, make_ring, make_topology, run_pomona, wait_until
+
+HEADER = "name,head_end,tail_end,bandwidth_mbps,priority,diverse_from,description\n"
+
+
+def write_table(tmp_path, rows):
+    path = tmp_path / "table.csv"
+    path.write_text(HEADER + rows)
+    return path
+
+
+def list_tunnels(lab):
+    tunnels = lab.run_json("tunnel", "list")["tunnels"]
+    return {f"{tunnel['head_end']}/{tunnel['name']}": tunnel for tunnel in tunnels}
+
+
+def list_requests(lab):
+    state_fields = {"revision", "path", "last_path", "path_delay_us", "path_changed_unix_us"}
+    return {name: {key: value for key, value in tunnel.items() if key not in state_fields}
+            for name, tunnel in list_tunnels(lab).items()}
+
+
+def make_diamond():
+    return make_topology([make_link("a", "b", srlgs=["north"], metric=3, delay_us=700, admin_groups=["gold"]),
+                          make_link("b", "d", srlgs=["north"]),
+                          make_link("a", "c", srlgs=["south"], capacity_mbps=4000),
+                          make_link("c", "d", srlgs=["south"])])
+
+
+def test_imported_links_run_a_generated_workload(tmp_path):
+    links = tmp_path / "links.csv"
+    links.write_text("From;To;Capacity\na;b;10G\nb;c;10G\nc;d;10G\nd;e;10G\ne;a;10G\n")
+    topology = tmp_path / "topology.json"
+    assert "without a delay" in run_pomona("topology", "import", links, "--output", topology).stdout
+    run_pomona("topology", "import", links, "--output", links, expected_status=2)
+    run_pomona("workload", "generate", topology, "--output", tmp_path / "workload",
+               "--phases", "cut,faults", "--faults", 8)
+    run_pomona("sim", "run", tmp_path / "workload", "--report", tmp_path / "report.json")
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["initial"]["acknowledged"] == 333
+    assert report["cuts"][0]["restored_tunnels"] > 0
+
+
+def test_demands_find_their_graph_and_seed_a_workload(tmp_path):
+    (tmp_path / "net.graph").write_text("NODES 2\nlabel x y\na 0 0\nb 0 0\n\n"
+                                        "EDGES 2\nlabel src dest weight bw delay\n"
+                                        "e0 0 1 1 9000 500\ne1 1 0 1 9000 500\n")
+    (tmp_path / "net.0000.demands").write_text("DEMANDS 1\nlabel src dest bw\nd0 1 0 2000\n")
+    run_pomona("topology", "import", tmp_path / "net.0000.demands", "--output", tmp_path / "net.json")
+    run_pomona("workload", "generate", tmp_path / "net.json", "--tunnel-file", tmp_path / "net.tunnels.csv",
+               "--output", tmp_path / "workload")
+    assert (tmp_path / "workload" / "tunnels.csv").read_text().splitlines()[1:] == ["t000000,b,a,2,7"]
+
+
+def test_apply_lists_invalid_rows_and_changes_nothing(ring, tmp_path):
+    table = write_table(tmp_path, "good,r0,r1,1\nx,r0,r1,fast\ny,r0,r1,1,9\n")
+    error = ring.run("tunnel", "apply", table, expected_status=2).stderr
+    assert "row 3" in error and "row 4" in error
+    table = write_table(tmp_path, "good,r0,r1,1\nx,r0,r9,1\ny,r0,r1,1,7,nobody\n")
+    error = ring.run("tunnel", "apply", table, expected_status=2).stderr
+    assert "row 3" in error and "row 4" in error
+    assert not list_tunnels(ring)
+
+
+def test_apply_places_priorities_first_and_saves_refused_rows_as_text(ring, tmp_path):
+    table = write_table(tmp_path, "low,r0,r2,8G,7,,=1+1\nsecond,r0,r2,8G,0,first\nfirst,r0,r2,8G,1\n")
+    refused = tmp_path / "refused.csv"
+    result = ring.run_json("tunnel", "apply", table, "--refused", refused, expected_status=1)
+    assert (result["created"], result["refused"], result["preempted"]) == (2, 1, [])
+    assert set(list_tunnels(ring)) == {"r0/first", "r0/second"}
+    [row] = csv.DictReader(refused.read_text().splitlines())
+    assert (row["name"], row["description"], row["original_row"]) == ("low", "'=1+1", "2")
+    assert row["refusal"].startswith("insufficient_bandwidth")
+
+    ring.run("tunnel", "delete", "r0/second")
+    wait_until(lambda: ring.run("tunnel", "apply", refused, expected_status=None).returncode == 0)
+    assert list_tunnels(ring)["r0/low"]["description"] == "=1+1"
+
+
+def test_dry_run_and_prune(ring, tmp_path):
+    for name in ("same", "resized", "extra"):
+        ring.add_tunnel("r0", name, "r1", 10)
+    before = list_tunnels(ring)
+    table = write_table(tmp_path, "same,r0,r1,10\nresized,r0,r1,20\nnew,r1,r0,30\nhuge,r1,r0,1T\n")
+    expected_counts = dict.fromkeys(("created", "changed", "unchanged", "deleted", "refused"), 1)
+    result = ring.run_json("tunnel", "apply", table, "--prune", "--dry-run", expected_status=1)
+    assert expected_counts.items() <= result.items()
+    assert list_tunnels(ring) == before
+
+    result = ring.run_json("tunnel", "apply", table, "--prune", expected_status=1)
+    assert expected_counts.items() <= result.items()
+    assert {name: tunnel["bandwidth_mbps"] for name, tunnel in list_tunnels(ring).items()} == {
+        "r0/same": 10, "r0/resized": 20, "r1/new": 30}
+    ring.run("tunnel", "apply", write_table(tmp_path, ""), "--prune", expected_status=2)
+
+
+def test_backup_restores_a_network_completely(create_lab, tmp_path):
+    lab = create_lab(make_diamond())
+    lab.add_tunnel("a", "main", "d", 100, priority=2, max_delay_us=9000, max_hops=4,
+                   description=' @a,"b"\nü ')
+    lab.add_tunnel("a", "spare", "d", 100, diverse_from="main")
+    lab.run("tunnel", "set", "a/main", "--diverse-from", "spare")
+    lab.add_tunnel("b", "gold", "a", 5, include_admin_groups=["gold"], exclude_srlgs=["south"])
+    lab.add_tunnel("d", "hops", "a", 5, explicit_hops=[{"router": "c", "strict": False}],
+                   exclude_admin_groups=["gold"])
+    for kind, name in (("srlg", "north"), ("link", "a_b"), ("router", "c")):
+        lab.run("drain", kind, name)
+    requests, drains = list_requests(lab), lab.run_json("drain", "list")
+    lab.run("lab", "cut", "a_b")
+    backup = tmp_path / "backup"
+    lab.run("export", backup)
+    lab.run("export", backup, expected_status=2)
+
+    def read_links(directory):
+        links = json.loads((directory / "topology.json").read_text())["links"]
+        return {link["name"]: link for link in links}
+    assert read_links(backup) == read_links(lab.directory)
+
+    restored = create_lab(json.loads((backup / "topology.json").read_text()))
+    restored.add_tunnel("c", "stray", "d", 1)
+    restored.run("drain", "link", "c_d")
+    restored.run("apply", backup, "--prune")
+    assert list_requests(restored) == requests
+    assert restored.run_json("drain", "list") == drains
+    assert restored.run_json("apply", backup)["unchanged"] == 4
+
+
+def test_router_that_does_not_answer_makes_export_and_apply_incomplete(create_lab, tmp_path):
+    lab = create_lab(make_ring(5))
+    lab.run("lab", "kill", "r3")
+    table = write_table(tmp_path, "x,r0,r1,1\ny,r3,r1,1\n")
+    result = lab.run_json("tunnel", "apply", table, expected_status=1)
+    assert [change["outcome"] for change in result["changes"]] == ["created", "refused"]
+    backup = tmp_path / "backup"
+    assert "r3" in lab.run("export", backup, expected_status=1).stderr
+    assert not backup.exists()
+    lab.run("export", backup, "--partial", expected_status=1)
+    assert "complete backup" in lab.run("apply", backup, "--prune", expected_status=2).stderr
+
+
+def test_plan_predicts_what_a_cut_leaves_down(create_lab):
+    lab = create_lab(make_diamond())
+    lab.add_tunnel("a", "large", "d", 5000)
+    lab.add_tunnel("a", "small", "d", 3000)
+    [cut] = lab.run_json("plan", "--cut", "north")["cuts"]
+    assert [tunnel["name"] for tunnel in cut["down"]] == ["large"]
+    assert (cut["fullest_links"][0]["link"], cut["fullest_links"][0]["reserved_percent"]) == ("a_c", 75)
+    assert "1 of 2 cuts would leave tunnels down" in lab.run("plan", "--all-srlgs").stdout
+    lab.run("plan", "--cut", "east", expected_status=2)
+
+    lab.run("lab", "cut", "north")
+    wait_until(lambda: list_tunnels(lab)["a/small"]["path"] == ["a_c", "c_d"])
+    assert list_tunnels(lab)["a/large"]["state"] == "down"
