@@ -35,6 +35,15 @@ All three are lost or synchronized wake-ups, and none broke P1 or P3. The second
 after the convergence deadline. Each check that states what must eventually happen (a path exists, so the tunnel is
 up; another path exists, so it leaves the drain) then found its bug within thousands of seeds.
 
+## A cost that stays
+
+A router restarts on an empty disk with its clock set back, during a partition. When the partition heals, its
+record from the earlier boot outranks the current one until the router jumps past it. For that round trip its
+links are missing from the databases, so head-ends reroute healthy tunnels (1 in 50,000 seeds). No promise is broken.
+Avoiding it would mean keeping a tunnel up although the database lacks its link, which is the evidence that P3 relies
+on when a `PathErr` is lost. So the check that no path is lost without a fault exempts paths through a router that
+has restarted after its clock was set back.
+
 ## Failures that were the harness's
 
 - A restarted machine never answered an idle replica session, so owners lacked a quorum for 10 s. A real TCP

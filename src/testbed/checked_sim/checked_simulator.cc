@@ -60,10 +60,22 @@ void CheckedSimulator::apply_action(const WorkloadAction& action) {
   if (verify::changes_topology(action)) {
     last_fault_time_ = simulator_.get_time();
   }
+  if (const auto* start = std::get_if<StartRouterAction>(&action);
+      start != nullptr && routers_with_rewound_clock_.contains(start->router)) {
+    routers_with_old_incarnation_.insert(graph_.find_router(start->router).value());
+  }
   process_item(verify::InjectedActions{.actions = {action}});
   simulator_.apply_action(action, [](const tl::expected<void, std::string>& result) {
     POMONA_CHECK(result.has_value(), "{}", result.error());
   });
+}
+
+void CheckedSimulator::jump_wall_clock(const std::string& router, Duration amount) {
+  trace_.write_note(fmt::format("wall clock of {} jumps by {} us", router, amount.count()));
+  simulator_.jump_wall_clock(router, amount);
+  if (amount < Duration::zero()) {
+    routers_with_rewound_clock_.insert(router);
+  }
 }
 
 void CheckedSimulator::run_for(Duration duration) {
@@ -141,7 +153,11 @@ void CheckedSimulator::check_loss_of_path(const std::string& router, const Tunne
     return !link.is_live ||
            std::max(link.last_failure, link.live_changed) + verify::kRerouteDeadline >= simulator_.get_time();
   });
-  if (!has_failed_link) {
+  // A record of an earlier boot hides the router's links until the router has jumped past its version.
+  const bool may_be_hidden = std::ranges::any_of(tunnel->path, [&](verify::DirectionIndex direction) {
+    return routers_with_old_incarnation_.contains(graph_.get_direction(direction).to);
+  });
+  if (!has_failed_link && !may_be_hidden) {
     add_violation(verify::kLiveness,
                   fmt::format("{}/{} lost a path on which no link has failed", router, event.name));
   }

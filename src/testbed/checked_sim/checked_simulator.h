@@ -21,6 +21,7 @@ class CheckedSimulator {
   // Lists the router's tunnels in its next slice, and checks them against the client history.
   void submit_listing(const std::string& router);
   void apply_action(const WorkloadAction& action);
+  void jump_wall_clock(const std::string& router, Duration amount);
 
   void run_for(Duration duration);
   void wait_for_replies();
@@ -74,6 +75,9 @@ class CheckedSimulator {
   std::uint64_t last_call_number_ = 0;
   std::size_t open_call_count_ = 0;
   std::map<std::string, std::map<Drain, DrainCall>> drain_calls_;  // By router.
+  std::set<std::string> routers_with_rewound_clock_;
+  // Those that have started since. One whose disk lacks its incarnation restarts below its old records.
+  std::set<verify::RouterIndex> routers_with_old_incarnation_;
   // The checker knows only the topology's links, and no drain. These record how the network departs from
   // that.
   bool has_changed_groups_ = false;

@@ -103,8 +103,7 @@ void FaultInjector::jump_clock() {
   const std::string router = draw_router();
   const Duration magnitude = random_.draw_log_duration(1ms, 1000h);
   const Duration amount = random_.draw_chance(0.5) ? magnitude : -magnitude;
-  network_.write_trace(fmt::format("wall clock of {} jumps by {} us", router, amount.count()));
-  network_.get_simulator().jump_wall_clock(router, amount);
+  network_.jump_wall_clock(router, amount);
 }
 
 void FaultInjector::partition_management_network() {
