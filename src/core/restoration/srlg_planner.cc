@@ -15,6 +15,10 @@ constexpr Duration kGatherTime = milliseconds(600);
 constexpr Duration kGatherJitter = milliseconds(200);
 constexpr Duration kDriftCheckInterval = milliseconds(500);
 constexpr int kMaxPostponementCount = 8;
+// A token bucket: a cut and its repair are followed closely, and heavy churn costs a bounded share of the
+// CPU.
+constexpr int kComputationBudget = 5;
+constexpr Duration kBudgetRefillInterval = std::chrono::seconds(15);
 constexpr Mbps kDriftTolerancePercent = 2;
 // A link that can no longer hold its share makes planned setups fail, which is worse than an unplanned
 // tunnel.
@@ -94,7 +98,9 @@ void SrlgPlanner::schedule_if_drifted(Plan& plan) {
 
 void SrlgPlanner::schedule(Plan& plan, Mbps drift_mbps) {
   plan.scheduled_drift_mbps = drift_mbps;
-  plan.due_time = context_.now.monotonic + kGatherTime + context_.draw_jitter(kGatherJitter);
+  const TimePoint budget_time = plan.budget_refill_time - (kComputationBudget - 1) * kBudgetRefillInterval;
+  plan.due_time =
+      std::max(context_.now.monotonic + kGatherTime, budget_time) + context_.draw_jitter(kGatherJitter);
 }
 
 Mbps SrlgPlanner::measure_drift(const Plan& plan) const {
@@ -136,6 +142,7 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
     append_tunnels(payload, tunnels);
   }
   plan.due_time = kNever;
+  plan.budget_refill_time = std::max(plan.budget_refill_time, context_.now.monotonic) + kBudgetRefillInterval;
   plan.structure_version = graph.get_structure_version();
   plan.changed_mbps = 0;
   plan.assumptions.clear();

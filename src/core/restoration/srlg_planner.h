@@ -28,6 +28,7 @@ class SrlgPlanner {
     TimePoint due_time = kNever;
     Mbps scheduled_drift_mbps = 0;
     int postponement_count = 0;
+    TimePoint budget_refill_time;  // When the budget of computations is full again.
 
     // The results of the last computation.
     std::optional<std::uint64_t> structure_version;
