@@ -6,7 +6,7 @@ file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/share/pomona)
 file(CREATE_LINK ${PROJECT_SOURCE_DIR}/workloads ${PROJECT_BINARY_DIR}/share/pomona/workloads SYMBOLIC)
 
 install(TARGETS pomona pomonad)
-install(DIRECTORY workloads DESTINATION share/pomona)
+install(DIRECTORY examples workloads DESTINATION share/pomona)
 install(FILES monitoring/alerts.yml monitoring/prometheus.yml DESTINATION share/pomona/monitoring)
 install(DIRECTORY docs DESTINATION share/doc/pomona)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/pomona OPTIONAL)
