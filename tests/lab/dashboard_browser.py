@@ -1,6 +1,5 @@
 """Runs `pomona dashboard`, and a headless Chromium that shows it."""
 import contextlib
-import json
 import os
 import shutil
 import subprocess
@@ -25,7 +24,8 @@ COUNT_PIXELS_SCRIPT = """
 @contextlib.contextmanager
 def serve_dashboard(*arguments):
     """Yield the URL that the command prints. `arguments` select the network and the port."""
-    with subprocess.Popen([POMONA, "dashboard", *map(str, arguments)], stdout=subprocess.PIPE, text=True) as server:
+    command = [POMONA, "dashboard", *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
         try:
             yield server.stdout.readline().strip()
         finally:
@@ -45,7 +45,7 @@ class Browser(webdriver.Chrome):
 
     def get_text(self, selector):
         """Read in one step, because the page may replace the element at any time."""
-        return self.execute_script(f"return document.querySelector({json.dumps(selector)})?.textContent ?? ''")
+        return self.execute_script("return document.querySelector(arguments[0])?.textContent ?? ''", selector)
 
     def wait_for_text(self, selector, text):
         wait_until(lambda: text in self.get_text(selector), description=f"{selector} shows {text!r}")
@@ -55,7 +55,7 @@ class Browser(webdriver.Chrome):
                         .find((candidate) => candidate.textContent === arguments[1]);
                     link?.click();
                     return Boolean(link);"""
-        wait_until(lambda: self.execute_script(script, selector, text), description=f"{selector} links {text}")
+        wait_until(lambda: self.execute_script(script, selector, text), description=f"a link to {text}")
 
     def count_pixels(self, color):
         return self.execute_script(COUNT_PIXELS_SCRIPT, list(bytes.fromhex(color)))

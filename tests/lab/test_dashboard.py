@@ -41,7 +41,8 @@ def page(browser, url):
     browser.get(url)
     browser.wait_for_text("#routers", "4 / 4")
     yield browser
-    assert [entry for entry in browser.get_log("browser") if entry["source"] not in ("network", "rendering")] == []
+    messages = browser.get_log("browser")
+    assert [entry for entry in messages if entry["source"] not in ("network", "rendering")] == []
 
 
 def search_for(page, query):
@@ -54,8 +55,8 @@ def send_request(url, path, method="GET", **headers):
     """Return the response and its body. The request has the page's key unless `headers` replace it."""
     parts = urllib.parse.urlsplit(url)
     connection = http.client.HTTPConnection(parts.netloc, timeout=30)
-    connection.request(method, path, headers={"Authorization": "Bearer " + parts.fragment.removeprefix("key="),
-                                              **headers})
+    key = parts.fragment.removeprefix("key=")
+    connection.request(method, path, headers={"Authorization": f"Bearer {key}", **headers})
     response = connection.getresponse()
     body = response.read().decode()
     connection.close()

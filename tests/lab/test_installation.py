@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from lab_harness import BIN_DIRECTORY, SOURCE_DIRECTORY, make_ring, run_pomona, write_workload
+from lab_harness import BIN_DIRECTORY, POMONA, SOURCE_DIRECTORY, make_ring, run_pomona, write_workload
 
 BUILD_DIRECTORY = BIN_DIRECTORY.parent
 COMPLETION_FILE = SOURCE_DIRECTORY / "packaging" / "pomona.bash"
@@ -85,4 +85,4 @@ def test_man_pages_render_and_cover_the_options(root):
 def test_bash_completes_commands_options_and_values(line, expected):
     script = f"""source "$1"; COMP_WORDS=(pomona {line}); COMP_CWORD=$((${{#COMP_WORDS[@]}} - 1))
                  _complete_pomona "$2"; echo "${{COMPREPLY[@]}}" """
-    assert run_tool("bash", "-c", script, "bash", COMPLETION_FILE, BIN_DIRECTORY / "pomona").split() == expected
+    assert run_tool("bash", "-c", script, "bash", COMPLETION_FILE, POMONA).split() == expected

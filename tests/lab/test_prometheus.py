@@ -44,8 +44,9 @@ def query_prometheus(lab, tmp_path, reserve_ports):
         except OSError:
             return None
 
-    with subprocess.Popen(["prometheus", "--log.level=warn", f"--config.file={directory}/prometheus.yml",
-                           f"--storage.tsdb.path={directory}/data", f"--web.listen-address={address}"]) as server:
+    command = ["prometheus", "--log.level=warn", f"--config.file={directory}/prometheus.yml",
+               f"--storage.tsdb.path={directory}/data", f"--web.listen-address={address}"]
+    with subprocess.Popen(command) as server:
         yield run_query
         server.terminate()
 

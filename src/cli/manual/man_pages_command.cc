@@ -8,9 +8,9 @@
 namespace pomona {
 namespace {
 
-// The prefix \& keeps a leading dot or apostrophe from being a request.
+// The prefix \& keeps a leading dot or apostrophe from being a request, and \: lets a list wrap.
 std::string escape_roff(const std::string& text) {
-  return "\\&" + absl::StrReplaceAll(text, {{"\\", "\\e"}, {"-", "\\-"}, {"\n", " "}});
+  return "\\&" + absl::StrReplaceAll(text, {{"\\", "\\e"}, {"-", "\\-"}, {",", ",\\:"}, {"\n", " "}});
 }
 
 std::string get_full_name(const CLI::App& command, char separator) {
@@ -56,7 +56,7 @@ std::string format_section(std::string_view title, const std::string& text) {
 
 std::string format_page_start(const CLI::App& command) {
   const std::string name = get_full_name(command, '-');
-  return fmt::format(".TH {} 1 \"\" \"Pomona " POMONA_VERSION "\"\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n{}",
+  return fmt::format(".TH {} 1 \"\" \"Pomona " POMONA_VERSION "\"\n.nh\n.ad l\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n{}",
                      absl::AsciiStrToUpper(name), name, escape_roff(command.get_description()),
                      format_synopsis(command), format_section("OPTIONS", format_options(command)));
 }

@@ -30,16 +30,17 @@ function createReasonElements({ code, message, blocking_links: blockingLinks }) 
     createElement("p", {}, createText("down", code), ` ${message}`),
     ...createSection("Blocking links", blockingLinks, (link) => [
       createSelectionLink("link", link.link),
-      `${link.constraint}: ${formatBandwidth(link.requested_mbps)} requested, ${formatBandwidth(link.available_mbps)} available`,
+      `${link.constraint}: ${formatBandwidth(link.requested_mbps)} requested, ` +
+        `${formatBandwidth(link.available_mbps)} available`,
     ]),
   ];
 }
 
 function createHistory(history) {
-  const createEntry = (entry) =>
-    createElement("li", {},
-      createElement("p", {}, createStateText(entry.state), ` ${entry.cause} `, createText("muted", formatTime(entry.time_unix_us))),
-      createElement("p", { className: "muted" }, entry.message));
+  const createEntry = ({ state, cause, message, time_unix_us: time }) => {
+    const title = createElement("p", {}, createStateText(state), ` ${cause} `, createText("muted", formatTime(time)));
+    return createElement("li", {}, title, createElement("p", { className: "muted" }, message));
+  };
   return createElement("ol", { className: "history" }, ...history.map(createEntry).reverse());
 }
 
@@ -48,6 +49,7 @@ async function loadTunnel(reference, network) {
   const tunnel = await fetchView("routers", headEnd, "tunnels", name);
   const isUp = tunnel.state === "up";
   const path = isUp ? tunnel.path : tunnel.last_path;
+  const partner = tunnel.diverse_from && `${headEnd}/${tunnel.diverse_from}`;
   return {
     highlight: { routers: [headEnd, tunnel.tail_end], links: path, isDashed: !isUp },
     elements: [
@@ -57,7 +59,7 @@ async function loadTunnel(reference, network) {
         ["Tail-end", createSelectionLink("router", tunnel.tail_end)],
         ["Bandwidth", `${formatBandwidth(tunnel.bandwidth_mbps)} at priority ${tunnel.priority}`],
         ...(isUp ? [["Delay", `${(tunnel.path_delay_us / 1000).toFixed(2)} ms`]] : []),
-        ...(tunnel.diverse_from ? [["Diverse from", createSelectionLink("tunnel", `${headEnd}/${tunnel.diverse_from}`)]] : []),
+        ...(partner ? [["Diverse from", createSelectionLink("tunnel", partner)]] : []),
       ]),
       ...(tunnel.reason ? createReasonElements(tunnel.reason) : []),
       ...createLinkSection(isUp ? "Path" : "Last path", path, network),
@@ -105,7 +107,10 @@ async function loadDirection({ name, from }) {
   return [
     createElement("h3", {}, "From ", createSelectionLink("router", from)),
     createTable([
-      [`${formatBandwidth(view.reserved_mbps)} of ${formatBandwidth(view.reservable_mbps)} reserved`, createMeter(MEASURES.reserved(view))],
+      [
+        `${formatBandwidth(view.reserved_mbps)} of ${formatBandwidth(view.reservable_mbps)} reserved`,
+        createMeter(MEASURES.reserved(view)),
+      ],
       [`${formatBandwidth(view.load_mbps)} of load`, createMeter(MEASURES.load(view))],
     ]),
     createTable(reservations, (reservation) => [
@@ -120,7 +125,10 @@ async function loadLink(name, network) {
   return {
     highlight: { routers: [a, b], links: [name], isDashed: state === "down" },
     elements: [
-      createTable([["State", createStateText(state)], ...srlgs.map((srlg) => ["SRLG", createSelectionLink("srlg", srlg)])]),
+      createTable([
+        ["State", createStateText(state)],
+        ...srlgs.map((srlg) => ["SRLG", createSelectionLink("srlg", srlg)]),
+      ]),
       ...(await Promise.all(directions.map(loadDirection))).flat(),
     ],
   };

@@ -79,7 +79,8 @@ function showTooltip(event) {
     const directions = element.kind === "link" ? scene.network.links.get(element.name).directions : [];
     const lines = directions.map((direction) => `from ${direction.from}: ${formatPercent(scene.measure(direction))}`);
     tooltip.textContent = [element.name, ...lines].join("\n");
-    tooltip.style.left = `${Math.min(event.offsetX + TOOLTIP_OFFSET_PX, event.target.clientWidth - tooltip.offsetWidth)}px`;
+    const maxLeft = event.target.clientWidth - tooltip.offsetWidth;
+    tooltip.style.left = `${Math.min(event.offsetX + TOOLTIP_OFFSET_PX, maxLeft)}px`;
     tooltip.style.top = `${event.offsetY + TOOLTIP_OFFSET_PX}px`;
   }
 }

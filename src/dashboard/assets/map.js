@@ -4,7 +4,8 @@ import { Viewport } from "./viewport.js";
 
 /** From an empty to a full direction. Lightness rises throughout, so the order needs no color vision. */
 export const SCALE_COLORS = [
-  "#23395d", "#264a73", "#275c85", "#276f92", "#2a8399", "#35979a", "#4dab95", "#72bd8a", "#a2cc7b", "#d3d86c", "#ffe066",
+  "#23395d", "#264a73", "#275c85", "#276f92", "#2a8399", "#35979a",
+  "#4dab95", "#72bd8a", "#a2cc7b", "#d3d86c", "#ffe066",
 ];
 const ROUTER_COLOR = "#a9bad3";
 const UNKNOWN_COLOR = "#4a5568";
@@ -177,8 +178,14 @@ export class NetworkMap {
 
   // Labels appear once the routers have room for them, and a label that would overlap another is left out.
   #drawLabels() {
-    const context = Object.assign(this.#context, { font: "12px system-ui, sans-serif", textAlign: "center", lineWidth: 4 });
-    Object.assign(context, { strokeStyle: getThemeColor("background"), fillStyle: getThemeColor("text"), lineJoin: "round" });
+    const context = Object.assign(this.#context, {
+      font: "12px system-ui, sans-serif",
+      textAlign: "center",
+      fillStyle: getThemeColor("text"),
+      strokeStyle: getThemeColor("background"),
+      lineWidth: 4,
+      lineJoin: "round",
+    });
     context.setLineDash([]);
     const { clientWidth, clientHeight } = context.canvas;
     const hasRoom = (clientWidth * this.#viewport.zoom) / Math.sqrt(this.#points.size) > LABEL_SPACING_PX;

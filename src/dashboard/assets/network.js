@@ -50,9 +50,10 @@ function mergeLinks(routers, knownLinks) {
 
 /** Returns {routers, links, srlgs}, three maps by name. `snapshot` is the document of /api/network. */
 export function buildNetwork(snapshot, knownLinks) {
-  const routers = new Map(
-    snapshot.routers.map(({ name, status = null, links, error }) => [name, { name, status, error, links: links?.links ?? [] }]),
-  );
+  const routers = new Map();
+  for (const { name, status = null, links, error } of snapshot.routers) {
+    routers.set(name, { name, status, error, links: links?.links ?? [] });
+  }
   const links = mergeLinks(routers, knownLinks);
   const srlgs = new Map();
   for (const link of links.values()) {

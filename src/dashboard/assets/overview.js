@@ -27,7 +27,7 @@ export function createSummary(network) {
   // Bandwidth records differ for as long as reservations keep changing, which is no fault.
   const areDatabasesEqual = countAgreeing("database_digest") === statuses.length;
   return [
-    createRatioTotal("routers", "Routers ready", statuses.filter((status) => status.ready).length, network.routers.size),
+    createRatioTotal("routers", "Routers ready", sumField("ready"), network.routers.size),
     createRatioTotal("links", "Links up", upLinks.length, network.links.size),
     createRatioTotal("tunnels", "Tunnels up", upTunnelCount, upTunnelCount + sumField("down_tunnel_count")),
     createTotal("congested", "Congested", congestedCount > 0 ? "warning" : "up", formatCount(congestedCount)),
@@ -40,6 +40,8 @@ export function createOverview(network, measure) {
   const createList = (title, kind, items, describeItem) =>
     createSection(title, items, (item) => [createSelectionLink(kind, item.name), describeItem(item)], MAX_ROW_COUNT);
   const routers = [...network.routers.values()];
+  const failingHeadEnds = routers.filter((router) => router.status?.down_tunnel_count > 0);
+  const drainedLinks = [...network.links.values()].filter((link) => link.state === "drained");
   const cuts = findCuts(network);
   const directions = listDirections(network).sort((first, second) => measure(second) - measure(first));
   return [
@@ -48,7 +50,7 @@ export function createOverview(network, measure) {
     ),
     ...createList("Cut SRLGs", "srlg", cuts.srlgs, (srlg) => createText("down", `${srlg.links.length} down`)),
     ...createList("Down links", "link", cuts.links, () => createText("down", "down")),
-    ...createList("Head-ends with down tunnels", "router", routers.filter((router) => router.status?.down_tunnel_count), (router) =>
+    ...createList("Head-ends with down tunnels", "router", failingHeadEnds, (router) =>
       createText("down", `${formatCount(router.status.down_tunnel_count)} down`),
     ),
     ...createList("Different topology", "router", groupByDigest(network, "topology_digest").slice(1).flat(), (router) =>
@@ -57,7 +59,7 @@ export function createOverview(network, measure) {
     ...createList("Congested directions", "link", directions.filter((direction) => direction.congested), (direction) =>
       createText("warning", `from ${direction.from}`),
     ),
-    ...createList("Drained links", "link", [...network.links.values()].filter((link) => link.state === "drained"), () => ""),
+    ...createList("Drained links", "link", drainedLinks, () => ""),
     ...createList("Fullest directions", "link", directions.slice(0, FULLEST_DIRECTION_COUNT), (direction) =>
       createMeter(measure(direction)),
     ),
