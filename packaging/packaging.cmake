@@ -15,15 +15,13 @@ install(FILES ${packaging_directory}/pomonad@.service DESTINATION lib/systemd/sy
 install(FILES ${packaging_directory}/sysusers.conf DESTINATION lib/sysusers.d RENAME pomona.conf)
 install(FILES ${packaging_directory}/pomona.bash DESTINATION share/bash-completion/completions RENAME pomona)
 
-set(man_directory ${PROJECT_BINARY_DIR}/man)
-file(MAKE_DIRECTORY ${man_directory}/man8)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${packaging_directory}/pomonad.8)
-file(ARCHIVE_CREATE OUTPUT ${man_directory}/man8/pomonad.8.gz PATHS ${packaging_directory}/pomonad.8
+file(ARCHIVE_CREATE OUTPUT ${PROJECT_BINARY_DIR}/pomonad.8.gz PATHS ${packaging_directory}/pomonad.8
   FORMAT raw COMPRESSION GZip)
-install(CODE "
-  file(REMOVE_RECURSE \"${man_directory}/man1\")
-  execute_process(COMMAND \"$<TARGET_FILE:pomona>\" man-pages \"${man_directory}/man1\" COMMAND_ERROR_IS_FATAL ANY)")
-install(DIRECTORY ${man_directory} DESTINATION share)
+install(FILES ${PROJECT_BINARY_DIR}/pomonad.8.gz DESTINATION share/man/man8)
+install(CODE [[execute_process(
+  COMMAND "$<TARGET_FILE:pomona>" man-pages "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/man/man1"
+  COMMAND_ERROR_IS_FATAL ANY)]])
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME pomona)

@@ -11,11 +11,6 @@ def list_blocks(language):
     return re.findall(rf"^```{language}\n(.*?)^```", TUTORIAL, re.MULTILINE | re.DOTALL)
 
 
-def normalize_output(text):
-    """Remove what differs between runs: the times, and with them the widths of columns."""
-    return " ".join(re.sub(r"\d{4}-\d\d-\d\dT[\d:.]+Z", "TIME", text).split())
-
-
 def test_commands_succeed_and_print_what_the_page_shows(create_lab, tmp_path):
     lab = create_lab()
     script = "".join(list_blocks("sh"))
@@ -26,10 +21,9 @@ def test_commands_succeed_and_print_what_the_page_shows(create_lab, tmp_path):
     script = re.sub(r"(.*)# Status 1", r"\1 && exit 9; test $? = 1", script)
     result = subprocess.run(["bash", "-exc", script], cwd=SOURCE_DIRECTORY, stdout=subprocess.PIPE,
                             stderr=subprocess.STDOUT, text=True, timeout=300)
-    print(result.stdout)
-    assert result.returncode == 0
-    for block in list_blocks("text"):
-        assert normalize_output(block) in normalize_output(result.stdout)
+    assert result.returncode == 0, result.stdout
+    for excerpt in "...\n".join(list_blocks("text")).split("...\n"):
+        assert excerpt in result.stdout
 
 
 def test_quoted_tables_are_those_of_the_examples():
