@@ -76,6 +76,12 @@ echoed timestamp. It adds at most one short pause to a detection, so it breaks P
 cut, a pause and a second silent failure, each at its worst moment. The scenario
 `Pitfalls.FramesBufferedDuringAPauseDoNotRenewTheLease` checks the lease's own bound instead.
 
+## Long run
+
+`pomona sim explore --first-seed 2000001 --seed-count 100000 --jobs 8` at commit 85dda97 took 8 min 20 s and broke
+no promise. Seeds 2025311 and 2087530 showed the reroute after a clock was set back, described above. After that
+exemption, both pass, as do 15,000 fresh seeds at baff192.
+
 ## Coverage
 
 2,500 seeds under ASan, UBSan and `_GLIBCXX_ASSERTIONS` found nothing, and ran 95% of the lines of `src/core`
