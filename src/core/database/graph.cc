@@ -220,10 +220,11 @@ void Graph::update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabe
   std::ranges::transform(settings.admin_groups, std::back_inserter(new_labels.groups), make_group_id);
 
   const auto groups = std::span(new_labels.groups).subspan(labels.group_offset);
+  const bool has_new_srlgs = !std::ranges::equal(get_srlgs(edge), groups.first(labels.srlg_count));
+  structure_version_ += has_new_srlgs ? 1 : 0;
   changes_.has_attribute_change |=
       edges_[edge].is_usable &&
-      !(std::ranges::equal(get_srlgs(edge), groups.first(labels.srlg_count)) &&
-        std::ranges::equal(get_admin_groups(edge), groups.subspan(labels.srlg_count)));
+      (has_new_srlgs || !std::ranges::equal(get_admin_groups(edge), groups.subspan(labels.srlg_count)));
   edge_labels_[edge] = labels;
 }
 

@@ -106,7 +106,7 @@ class Graph {
   [[nodiscard]] std::span<const GroupId> get_srlgs(EdgeIndex edge) const;
   [[nodiscard]] std::span<const GroupId> get_admin_groups(EdgeIndex edge) const;
 
-  // Changes when a node or an edge is added or removed, or a metric or a delay changes.
+  // Changes when a node or an edge is added or removed, or its metric, delay or SRLGs change.
   [[nodiscard]] std::uint64_t get_structure_version() const { return structure_version_; }
 
   // Changes when an edge becomes or stops being usable, or the metric of a usable edge changes.

@@ -143,10 +143,9 @@ void NetworkView::handle_graph_changes(const GraphChanges& changes) {
   }
   const bool is_structure_changed =
       std::exchange(structure_version_, graph_.get_structure_version()) != graph_.get_structure_version();
-  if (is_structure_changed || !changes.gained_edges.empty() || changes.has_attribute_change) {
-    srlg_index_.invalidate();
+  if (is_structure_changed) {
     prepare_time_ = context_.now.monotonic + kPrepareDelay;
-  } else if (changes.lost_edges.empty()) {
+  } else if (changes.lost_edges.empty() && changes.gained_edges.empty()) {
     return;
   }
   is_diagnosis_current_ = false;

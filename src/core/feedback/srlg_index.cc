@@ -5,10 +5,9 @@
 namespace pomona {
 
 void SrlgIndex::prepare() {
-  if (is_valid_ && structure_version_ == graph_.get_structure_version()) {
+  if (structure_version_ == graph_.get_structure_version()) {
     return;
   }
-  is_valid_ = true;
   structure_version_ = graph_.get_structure_version();
   std::vector<std::pair<GroupId, EdgeIndex>> members;
   for (const Node& node : graph_.get_nodes()) {

@@ -1,4 +1,5 @@
-// The link directions of each SRLG. It is rebuilt on the first use after the graph changed.
+// The link directions of each SRLG. It is rebuilt on the first use after the graph's structure changed, which
+// a cut or a repair does not do.
 #pragma once
 
 #include <span>
@@ -12,8 +13,6 @@ class SrlgIndex {
  public:
   explicit SrlgIndex(const Graph& graph) : graph_(graph) {}
 
-  // A link may have new SRLGs. A change of the graph's structure needs no call.
-  void invalidate() { is_valid_ = false; }
   void prepare();
 
   // Includes edges that are not usable. The result stays valid until the graph changes.
@@ -24,7 +23,6 @@ class SrlgIndex {
   std::vector<GroupId> srlgs_;    // Sorted, with one entry for each member.
   std::vector<EdgeIndex> edges_;  // Parallel to srlgs_.
   std::uint64_t structure_version_ = 0;
-  bool is_valid_ = false;
 };
 
 }  // namespace pomona

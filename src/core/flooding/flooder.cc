@@ -15,8 +15,13 @@ constexpr std::ptrdiff_t kFrameBudgetBytes = std::ptrdiff_t{32} * 1024;
 // the record of a failed link's second end, which changes no route.
 constexpr Duration kRestorationTime = std::chrono::milliseconds(50);
 
+bool can_send_records(const FloodingNeighbor& neighbor) {
+  return neighbor.is_writable && neighbor.flow_control.is_window_open();
+}
+
 bool has_due_frame(const FloodingNeighbor& neighbor) {
-  return neighbor.is_writable && (neighbor.is_flush_due.topology || neighbor.is_flush_due.bandwidth);
+  return (neighbor.is_writable && neighbor.flow_control.is_credit_due()) ||
+         (can_send_records(neighbor) && (neighbor.is_flush_due.topology || neighbor.is_flush_due.bandwidth));
 }
 
 bool has_bandwidth_work(const FloodingNeighbor& neighbor) {
@@ -41,6 +46,7 @@ void Flooder::reconfigure(const RouterSettings& settings) {
 
 tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire::FloodingBatch& message) {
   FloodingNeighbor& neighbor = *synchronizer_.find_neighbor(link);
+  neighbor.flow_control.handle_message(message);
   if (message.has_digests()) {
     neighbor.digest_monitors.topology.record_peer_digest(message.digests().topology());
     neighbor.digest_monitors.bandwidth.record_peer_digest(message.digests().bandwidth());
@@ -103,28 +109,13 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
     digests.set_topology(digests_.topology);
     digests.set_bandwidth(digests_.bandwidth);
   }
-  std::ptrdiff_t remaining_bytes = kFrameBudgetBytes;
-  // Topology records join any frame, whether or not they are due.
-  SendQueue& topology_queue = neighbor->queues.topology;
-  const bool has_topology = topology_queue.has_work();
-  if (has_topology) {
-    if (topology_queue.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
-      topology_queue.start_announcing();
-    }
-    fill_batch(*neighbor, RecordKind::kTopology, *frame.mutable_flooding()->mutable_topology(),
-               remaining_bytes);
+  const bool is_urgent = (can_send_records(*neighbor) && fill_records(*neighbor, frame)) ||
+                         neighbor->flow_control.is_credit_due();
+  if (is_urgent || frame.has_flooding()) {
+    neighbor->flow_control.finish_message(*frame.mutable_flooding());
   }
-  const bool has_bandwidth = neighbor->is_flush_due.bandwidth && remaining_bytes > 0;
-  if (has_bandwidth) {
-    if (neighbor->role == FloodingRole::kNone) {
-      neighbor->queues.bandwidth.start_announcing();
-    }
-    fill_batch(*neighbor, RecordKind::kBandwidth, *frame.mutable_flooding()->mutable_bandwidth(),
-               remaining_bytes);
-    neighbor->bandwidth_flush_at = neighbor->is_flush_due.bandwidth ? context_.now.monotonic : kNever;
-  }
-  counters_.frame_count += has_topology || has_bandwidth ? 1 : 0;
-  return has_topology || has_bandwidth;
+  counters_.frame_count += is_urgent ? 1 : 0;
+  return is_urgent;
 }
 
 TimePoint Flooder::get_next_deadline() const {
@@ -133,7 +124,9 @@ TimePoint Flooder::get_next_deadline() const {
     if (has_due_frame(neighbor)) {
       return context_.now.monotonic;
     }
-    deadline = std::min({deadline, get_topology_flush_time(neighbor), get_bandwidth_flush_time(neighbor)});
+    if (can_send_records(neighbor)) {
+      deadline = std::min({deadline, get_topology_flush_time(neighbor), get_bandwidth_flush_time(neighbor)});
+    }
   }
   if (flooding_topology_update_at_ != kNever && has_pending_bandwidth()) {
     deadline = std::min(deadline, flooding_topology_update_at_);
@@ -204,7 +197,7 @@ void Flooder::update_flooding_topology() {
 
 TimePoint Flooder::get_topology_flush_time(const FloodingNeighbor& neighbor) const {
   const SendQueue& queue = neighbor.queues.topology;
-  if (!neighbor.is_writable || !queue.has_work()) {
+  if (!can_send_records(neighbor) || !queue.has_work()) {
     return kNever;
   }
   const TimePoint flush_time =
@@ -220,6 +213,31 @@ bool Flooder::has_pending_bandwidth() const {
   return std::ranges::any_of(synchronizer_.get_neighbors(), [](const FloodingNeighbor& neighbor) {
     return neighbor.queues.bandwidth.get_pending_count() != 0;
   });
+}
+
+// Returns whether it added any.
+bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame) {
+  std::ptrdiff_t remaining_bytes = kFrameBudgetBytes;
+  // Topology records join any frame, whether or not they are due.
+  SendQueue& topology_queue = neighbor.queues.topology;
+  const bool has_topology = topology_queue.has_work();
+  if (has_topology) {
+    if (topology_queue.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
+      topology_queue.start_announcing();
+    }
+    fill_batch(neighbor, RecordKind::kTopology, *frame.mutable_flooding()->mutable_topology(),
+               remaining_bytes);
+  }
+  const bool has_bandwidth = neighbor.is_flush_due.bandwidth && remaining_bytes > 0;
+  if (has_bandwidth) {
+    if (neighbor.role == FloodingRole::kNone) {
+      neighbor.queues.bandwidth.start_announcing();
+    }
+    fill_batch(neighbor, RecordKind::kBandwidth, *frame.mutable_flooding()->mutable_bandwidth(),
+               remaining_bytes);
+    neighbor.bandwidth_flush_at = neighbor.is_flush_due.bandwidth ? context_.now.monotonic : kNever;
+  }
+  return has_topology || has_bandwidth;
 }
 
 void Flooder::fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,

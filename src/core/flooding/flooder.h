@@ -44,6 +44,7 @@ class Flooder {
   [[nodiscard]] TimePoint get_topology_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] TimePoint get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] bool has_pending_bandwidth() const;
+  bool fill_records(FloodingNeighbor& neighbor, wire::Frame& frame);
   void fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
                   std::ptrdiff_t& remaining_bytes);
 

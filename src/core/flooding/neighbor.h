@@ -2,6 +2,7 @@
 
 #include "core/flooding/digest_monitor.h"
 #include "core/flooding/flooding_topology.h"
+#include "core/flooding/flow_control.h"
 #include "core/flooding/send_queue.h"
 
 namespace pomona {
@@ -18,6 +19,7 @@ struct FloodingNeighbor {
   // synchronized exactly.
   PerKind<SendQueue> queues;
   PerKind<DigestMonitor> digest_monitors;
+  FlowControl flow_control;
 };
 
 }  // namespace pomona

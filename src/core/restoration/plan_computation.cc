@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/paths/search_budget.h"
+
 namespace pomona {
 namespace {
 
@@ -37,7 +39,8 @@ PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector
 }
 
 bool PlanComputation::run_step() {
-  for (int count = 0; count < kSearchesPerStep; ++count) {
+  SearchBudget budget(network_.get_finder(), kSearchesPerStep);
+  while (budget.take_step()) {
     if (pass_indexes_.empty()) {
       if (!has_margins_ && next_priority_start_ == tunnels_.size()) {
         return true;

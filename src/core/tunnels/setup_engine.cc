@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/model/overloaded.h"
+#include "core/paths/search_budget.h"
 
 namespace pomona {
 namespace {
@@ -18,7 +19,9 @@ constexpr std::uint32_t kMaxImmediateRetries = 6;
 constexpr Duration kFirstBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(200);
 constexpr Duration kPartnerMoveWait = milliseconds(50);
-constexpr Duration kWakeInterval = milliseconds(20);
+// Waking blocked setups searches the whole graph, so it is rarer in a large network.
+constexpr Duration kMinWakeInterval = milliseconds(20);
+constexpr Duration kWakeIntervalPerRouter = std::chrono::microseconds(33);
 // Explaining a failure costs several searches, so it waits until a restoration has passed.
 constexpr Duration kExplanationDelay = milliseconds(250);
 
@@ -112,8 +115,8 @@ void SetupEngine::wake_partners(const Tunnel& tunnel) {
 
 void SetupEngine::run() {
   const TimePoint now = context_.now.monotonic;
-  for (int count = 0; count < kMaxTimersPerSlice && !timers_.empty() && timers_.begin()->first <= now;
-       ++count) {
+  SearchBudget timer_budget(network_.get_finder(), kMaxTimersPerSlice);
+  while (!timers_.empty() && timers_.begin()->first <= now && timer_budget.take_step()) {
     const SetupKey key = timers_.begin()->second;
     Tunnel& tunnel = *table_.find(key.tunnel);
     handle_timer(tunnel, *tunnel.get_setup(key.purpose));
@@ -124,7 +127,8 @@ void SetupEngine::run() {
   } else if (get_wake_time() <= now) {
     wake_blocked_setups();
   }
-  for (int count = 0; count < kMaxSearchesPerSlice && get_search_time() <= now; ++count) {
+  SearchBudget search_budget(network_.get_finder(), kMaxSearchesPerSlice);
+  while (get_search_time() <= now && search_budget.take_step()) {
     const SetupKey key = *queue_.begin();
     Tunnel& tunnel = *table_.find(key.tunnel);
     attempt(tunnel, *tunnel.get_setup(key.purpose));
@@ -328,7 +332,9 @@ TimePoint SetupEngine::get_wake_time() const {
 void SetupEngine::wake_blocked_setups() {
   const bool wakes_all = std::exchange(is_topology_changed_, false);
   is_bandwidth_improved_ = false;
-  next_wake_time_ = context_.now.monotonic + kWakeInterval;
+  next_wake_time_ =
+      context_.now.monotonic +
+      std::max(kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(network_.get_graph().get_nodes()));
   FitFilter filter(network_);
   for (const SetupKey& key : std::vector(blocked_.begin(), blocked_.end())) {
     Tunnel& tunnel = *table_.find(key.tunnel);
