@@ -32,10 +32,10 @@ void resolve_prerequisites(std::vector<Change>& changes) {
       changes[chain.back()].prerequisite = changes.size();
       changes.push_back(first_step);
     }
-    for (auto index = chain.rbegin(); index != chain.rend(); ++index) {
-      Change& change = changes[*index];
+    for (; !chain.empty(); chain.pop_back()) {
+      Change& change = changes[chain.back()];
       change.depth = change.prerequisite ? changes[*change.prerequisite].depth + 1 : 0;
-      visits[*index] = Visit::kDone;
+      visits[chain.back()] = Visit::kDone;
     }
   }
 }

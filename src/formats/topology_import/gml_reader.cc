@@ -24,7 +24,7 @@ class GraphBuilder {
  public:
   void set_key(std::string key) { key_ = std::move(key); }
 
-  // These two return false if the list has no place in a file of one graph.
+  // These two return false if the bracket is not valid in a file of one graph.
   bool open_list() {
     open_lists_.push_back(key_);
     if (std::vector<SourceElement>* elements = find_open_elements()) {

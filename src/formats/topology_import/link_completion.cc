@@ -122,7 +122,7 @@ class LinkCompleter {
     }
   }
 
-  // An edge of a map is a fiber route. A table has a column for SRLGs, so it is taken at its word.
+  // An edge of a map is a fiber route. A table has a column for SRLGs, so none are added to it.
   void set_conduits() {
     if (options_.format == ImportFormat::kCsv ||
         std::ranges::any_of(links_, [](const TopologyLink& link) { return !link.srlgs.empty(); })) {

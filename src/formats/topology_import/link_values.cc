@@ -67,8 +67,9 @@ std::optional<double> find_unit_scale(Dimension dimension, const std::string& un
 Number parse_quantity(const std::string& text, const NumericKey& key, const ImportOptions& options) {
   constexpr std::size_t kMaxTextLength = 64;  // std::regex recurses once for each character.
   static const std::regex pattern(R"(([-+]?[\d.,]+(?:[eE][-+]?\d+)?) *(\D*))");
+  const std::string input = join_digit_groups(text);
   std::smatch match;
-  if (text.size() > kMaxTextLength || !std::regex_match(text, match, pattern)) {
+  if (text.size() > kMaxTextLength || !std::regex_match(input, match, pattern)) {
     return tl::unexpected(fmt::format("\"{:.80}\" is not a number", text));
   }
   std::string unit = match.length(2) > 0 ? match.str(2) : std::string(key.unit);

@@ -31,7 +31,7 @@ Status add_routers(const SourceGraph& graph, ImportedNetwork& network, Assumptio
   if (graph.nodes.empty() || graph.nodes.size() > kMaxTopologyRouters ||
       graph.edges.size() > 2 * kMaxTopologyLinks) {
     return tl::unexpected(
-        fmt::format("the file has {} nodes and {} edges; expected 1 to {} routers and up to {} links",
+        fmt::format("the file has {} routers and {} edges; expected 1 to {} routers and up to {} links",
                     graph.nodes.size(), graph.edges.size(), kMaxTopologyRouters, kMaxTopologyLinks));
   }
   std::vector<std::string> labels(graph.nodes.size());

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -45,7 +46,7 @@ tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text)
   // "B" would mean bytes, so the unit's "b" is case-sensitive.
   static const std::regex pattern(
       R"(\s*(-?[\d.,]+(?:[eE]\+?\d+)?)\s*(?:([MGTmgt])(?:b|bit|bps|b/s|bit/s)?)?\s*)");
-  const std::string input(text);
+  const std::string input = join_digit_groups(text);
   std::smatch match;
   if (text.size() > kMaxQuantityLength || !std::regex_match(input, match, pattern)) {
     return tl::unexpected(fmt::format(
@@ -57,21 +58,38 @@ tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text)
   return parse_scaled_number(text, match.str(1), scale);
 }
 
+// The last separator marks decimals, unless it occurs twice.
+char infer_decimal_mark(std::string_view number) {
+  const std::size_t last = number.find_last_of(".,");
+  if (last == std::string_view::npos) {
+    return '.';
+  }
+  const char other_mark = number[last] == '.' ? ',' : '.';
+  return number.find(number[last]) == last ? number[last] : other_mark;
+}
+
 }  // namespace
+
+std::string join_digit_groups(std::string_view text) {
+  static const std::regex separator_pattern(R"((\d)[ '](?=\d{3}(?!\d)))");
+  const std::string spaced = absl::StrReplaceAll(std::string(text), {{"\u00a0", " "}, {"\u202f", " "}});
+  return text.size() > kMaxQuantityLength ? spaced : std::regex_replace(spaced, separator_pattern, "$1");
+}
 
 tl::expected<double, std::string> parse_decimal_number(std::string_view text,
                                                        std::optional<char> decimal_mark) {
   static const std::regex ambiguous_pattern(R"(-?[1-9]\d{0,2}[.,]\d{3})");
   static const std::regex grouped_pattern(R"(-?[1-9]\d{0,2}(,\d{3})+(\.\d+)?)");
-  std::string number(text.size() > kMaxQuantityLength ? "" : text);
+  std::string number = text.size() > kMaxQuantityLength ? "" : join_digit_groups(text);
   if (!decimal_mark && std::regex_match(number, ambiguous_pattern)) {
     return tl::unexpected(fmt::format(
         "\"{}\" is ambiguous: its separator may mark decimals or thousands; write it without one", text));
   }
+  const char mark = decimal_mark.value_or(infer_decimal_mark(number));
   // From here on, a point marks decimals and a comma thousands.
   for (char& character : number) {
     if (character == '.' || character == ',') {
-      character = character == decimal_mark.value_or(character) ? '.' : ',';
+      character = character == mark ? '.' : ',';
     }
   }
   if (std::regex_match(number, grouped_pattern)) {

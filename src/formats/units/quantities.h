@@ -15,6 +15,9 @@ namespace pomona {
 // its separator may mark decimals or thousands.
 tl::expected<std::int64_t, std::string> parse_whole_number(std::string_view text);
 
+// Removes the spaces and apostrophes that separate thousands, and turns other no-break spaces into spaces.
+std::string join_digit_groups(std::string_view text);
+
 // Parses a finite number with a decimal point or comma. If `decimal_mark` says which, the other may separate
 // thousands. Otherwise a number such as "2,500" is refused, as above.
 tl::expected<double, std::string> parse_decimal_number(std::string_view text,

@@ -35,7 +35,7 @@ constexpr std::string_view kGraphml = R"(<?xml version="1.0"?>
 constexpr std::string_view kGml = R"(# A comment
 Creator "a test"
 graph [
-  label "two [cities]"
+  label "two [cités]"
   node [ id 1 label "R&amp;D" graphics [ label "ignored" x 1.5 ] ]
   node [ id 2 label "None" hyperedge 1 ]
   edge [ source 1 target 2 capacity_mbps 4.0e4 delay_ms 1.250 srlgs "x" srlgs "y" ]
@@ -90,7 +90,7 @@ TEST(TopologyImport, ReadsGraphmlAndNamesItsAssumptions) {
 
 TEST(TopologyImport, ReadsGml) {
   const Topology topology = import_text(kGml, {.format = ImportFormat::kGml}).topology;
-  EXPECT_EQ(topology.name, "two [cities]");
+  EXPECT_EQ(topology.name, "two [cités]");
   EXPECT_THAT(topology.routers, ElementsAre(has_name("R-D"), has_name("junction-2")));
   ASSERT_THAT(topology.links, SizeIs(1));
   EXPECT_EQ(topology.links[0].capacity_mbps, 40'000);
@@ -150,6 +150,12 @@ TEST(TopologyImport, AssumesNothingAboutACompleteTable) {
   EXPECT_THAT(network.assumptions, IsEmpty());
   EXPECT_THAT(network.topology.links,
               ElementsAre(TopologyLink{"l1", "x", "y", 100'000, 92'500, 7, 2900us, {"c1", "c2"}, {"gold"}}));
+}
+
+TEST(TopologyImport, ReadsNoBreakSpacesAsSpaces) {
+  const Topology topology = import_text("a,b,capacity_mbps\nx,y,400\u00a0000\ny\u00a0,z,1\n").topology;
+  EXPECT_THAT(topology.routers, SizeIs(3));
+  EXPECT_EQ(topology.links[0].capacity_mbps, 400'000);
 }
 
 TEST(TopologyImport, RefusesAnAmbiguousTableUntilAnOptionDecides) {

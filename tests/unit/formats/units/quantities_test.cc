@@ -41,5 +41,16 @@ TEST(ParseWholeNumber, AcceptsAZeroFractionAndNoOther) {
   EXPECT_THAT(parse_whole_number("high").error(), HasSubstr("not a number"));
 }
 
+TEST(Quantities, ReadsThousandsSeparatorsThatAreNotAmbiguous) {
+  for (const char* text :
+       {"1 250 000", "1\u202f250\u00a0000", "1'250'000", "1,250,000", "1.250.000", "1.250.000,00"}) {
+    EXPECT_EQ(parse_whole_number(text), 1'250'000) << text;
+    EXPECT_EQ(parse_bandwidth(text), 1'250'000) << text;
+  }
+  for (const char* text : {"1 25", "1,25,000", "1.2.3", "1,2.5"}) {
+    EXPECT_FALSE(parse_decimal_number(text, std::nullopt)) << text;
+  }
+}
+
 }  // namespace
 }  // namespace pomona
