@@ -4,11 +4,18 @@ JOBS ?= $(shell scripts/count-jobs)
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?=
 DEMO_BASE_PORT ?= 10000
+PYTEST_OPTIONS ?=
+FUZZ_OPTIONS ?= -max_total_time=60
 
 configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 compile = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+run_pytest = POMONA_BIN=$(abspath $(1))/bin /usr/bin/python3 -m pytest \
+  -n $$(( ($(JOBS) + 3) / 4 )) --junit-xml=$(1)/pytest-results.xml $(PYTEST_OPTIONS)
+# Sanitizers provoke false warnings in library headers, so warnings are left to the optimized build.
+sanitized_options = -DCMAKE_BUILD_TYPE=Sanitized -DCMAKE_CXX_FLAGS_SANITIZED="-O1 -g1 -w"
 
-.PHONY: build demo install package test build-tests run-tests lint test-packages clean
+.PHONY: build demo install package test build-tests run-tests configure-asan build-asan test-asan build-tsan \
+  test-tsan fuzz test-mutations lint test-packages clean
 .NOTPARALLEL:
 
 build:
@@ -32,9 +39,41 @@ build-tests: test-packages
 	@$(configure) -DPOMONA_TESTS=ON
 	$(compile)
 
+# Runs the second suite also if the first one fails.
 run-tests:
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --progress --no-tests=error
-	POMONA_BIN=$(abspath $(BUILD_DIRECTORY))/bin /usr/bin/python3 -m pytest -n $$(( ($(JOBS) + 3) / 4 ))
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --progress --no-tests=error \
+	  --timeout 900 --output-junit ctest-results.xml; status=$$?; $(call run_pytest,$(BUILD_DIRECTORY)) && exit $$status
+
+# One Clang build with ASan, UBSan and coverage counters serves the tests and the fuzzers.
+configure-asan: test-packages
+	@scripts/install-packages scripts/sanitizer-packages.txt
+	@cmake -S . -B build-asan -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) $(sanitized_options) \
+	  -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 -DPOMONA_SANITIZERS=address,undefined \
+	  -DPOMONA_FUZZERS=ON -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link
+
+build-asan: configure-asan
+	cmake --build build-asan --parallel $(JOBS)
+
+test-asan: build-asan
+	$(MAKE) run-tests BUILD_DIRECTORY=build-asan PYTEST_OPTIONS="-m sanitized"
+
+# FUZZERS="link_frame config" selects fuzzers.
+fuzz: configure-asan
+	cmake --build build-asan --parallel $(JOBS) --target fuzzers
+	scripts/fuzz build-asan $(JOBS) $(FUZZ_OPTIONS)
+
+build-tsan: test-packages
+	@cmake -S . -B build-tsan -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) $(sanitized_options) \
+	  -DPOMONA_SANITIZERS=thread -DPOMONA_TESTS=OFF
+	cmake --build build-tsan --parallel $(JOBS) --target pomonad
+
+# Only the daemon is instrumented. `pomona` starts the pomonad that lies beside it.
+test-tsan: build build-tsan
+	cp $(BUILD_DIRECTORY)/bin/pomona build-tsan/bin/
+	TSAN_OPTIONS=halt_on_error=1 $(call run_pytest,build-tsan) -m sanitized
+
+test-mutations: test-packages
+	tests/mutations/check_mutations.py build-mutations --jobs $(JOBS)
 
 lint: test-packages
 	@scripts/install-packages scripts/lint-packages.txt

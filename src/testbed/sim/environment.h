@@ -27,7 +27,8 @@ struct SimulatorOptions {
 struct SimulatorObserver {
   // While this is set, events are not buffered for fetch_events.
   std::function<void(const std::string& router, const RecordedEvent&)> on_event;
-  std::function<void(const std::string& router, const Output&)> on_output;
+  // Runs before the host performs the output, so it may corrupt frames in transit.
+  std::function<void(const std::string& router, Output&)> on_output;
 };
 
 struct Environment {

@@ -1,0 +1,57 @@
+#include "fuzz_network.h"
+
+#include "core/model/invariant.h"
+#include "formats/placement/router_settings.h"
+#include "tests/support/diamond_topology.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+void read_views(Router& router) {
+  std::ignore = router.get_tunnels();
+  std::ignore = router.get_database();
+  std::ignore = router.get_routes();
+  std::ignore = router.get_status();
+  for (const LinkView& link : router.get_links()) {
+    POMONA_CHECK(link.reserved_mbps <= link.reservable_mbps, "link {} has reserved {} of {} Mbit/s",
+                 link.name, link.reserved_mbps, link.reservable_mbps);
+  }
+}
+
+}  // namespace
+
+FuzzNetwork::FuzzNetwork(SimulatorObserver observer)
+    : simulator_(make_diamond_topology(), make_router_settings(make_diamond_topology())) {
+  simulator_.set_observer(std::move(observer));
+  run_for(500ms);
+  submit_command("a", PutTunnel{"large", {.tail_end = "d", .bandwidth_mbps = 600}});
+  submit_command("a", PutTunnel{"small",
+                                {.tail_end = "d",
+                                 .bandwidth_mbps = 370,
+                                 .priority = 5,
+                                 .constraints = {.max_delay = 20ms, .exclude_srlgs = {"east"}}}});
+  run_for(100ms);
+}
+
+void FuzzNetwork::run_for(Duration duration) {
+  simulator_.run_until(simulator_.get_time() + duration, [] { return false; });
+}
+
+void FuzzNetwork::submit_command(const std::string& router, Command command) {
+  simulator_.submit_command(router, std::move(command), [](const Reply& /*reply*/) {});
+}
+
+void FuzzNetwork::apply_action(const WorkloadAction& action) {
+  simulator_.apply_action(action, [](const auto& /*result*/) {});
+}
+
+void FuzzNetwork::query_routers() {
+  for (const TopologyRouter& router : simulator_.get_topology().routers) {
+    simulator_.post_input(router.name, read_views);
+  }
+  run_for(1ms);
+}
+
+}  // namespace pomona

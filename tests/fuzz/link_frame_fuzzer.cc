@@ -1,0 +1,40 @@
+// Link frames, with real routers behind the decoder: adjacencies, flooding, signaling, plans and gossip.
+#include "frame_corruption.h"
+#include "fuzz_input.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+void run_script(FuzzNetwork& network) {
+  // Both want the rest of the link bd, so one of them is refused or takes a detour.
+  network.submit_command("a", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 20}});
+  network.submit_command("b", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 20}});
+  network.submit_command("d", PutTunnel{"reverse", {.tail_end = "a", .bandwidth_mbps = 100}});
+  network.submit_command("a", TraceTunnel{"large"});
+  network.run_for(1500ms);  // The planners send their hints.
+
+  network.apply_action(CutAction{{CutTargetKind::kLink, "bd"}});
+  network.run_for(100ms);
+  network.submit_command("c",
+                         PutTunnel{"preemptor", {.tail_end = "d", .bandwidth_mbps = 700, .priority = 0}});
+  network.run_for(100ms);
+  network.apply_action(RepairAction{{CutTargetKind::kLink, "bd"}});
+  network.submit_command("c", SetLoads{{{"cd", 500}}});
+  network.run_for(900ms);
+
+  network.submit_command("a", PatchTunnel{"small", {.bandwidth_mbps = 200}});
+  network.submit_command("a", DeleteTunnel{"large"});
+  network.apply_action(KillRouterAction{"b"});
+  network.apply_action(StartRouterAction{"b", DiskChoice::kEmpty});
+  network.run_for(600ms);
+}
+
+}  // namespace
+
+void run_input(std::string_view input) {
+  run_with_corrupt_frames(FrameKind::kLink, run_script, input);
+}
+
+}  // namespace pomona

@@ -1,0 +1,37 @@
+// Replica session frames in both directions, with real routers behind the decoder. Restarts make routers
+// fetch, adopt and load what a corrupt frame has left on a disk.
+#include "frame_corruption.h"
+#include "fuzz_input.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+void restart_router(FuzzNetwork& network, const std::string& router, DiskChoice disk) {
+  network.apply_action(KillRouterAction{router});
+  network.apply_action(StartRouterAction{router, disk});
+  network.run_for(400ms);
+}
+
+void run_script(FuzzNetwork& network) {
+  network.submit_command("a", SetDrain{{DrainKind::kLink, "ac"}});
+  network.submit_command(
+      "a", PutTunnel{"explicit",
+                     {.tail_end = "d", .bandwidth_mbps = 10, .constraints = {.explicit_hops = {{"b"}}}}});
+  network.run_for(50ms);
+  restart_router(network, "a", DiskChoice::kEmpty);
+  network.submit_command("a", DeleteTunnel{"large"});
+  restart_router(network, "b", DiskChoice::kKept);
+  restart_router(network, "a", DiskChoice::kKept);
+  network.submit_command("a", PatchTunnel{"small", {.bandwidth_mbps = 200}});
+  network.run_for(50ms);
+}
+
+}  // namespace
+
+void run_input(std::string_view input) {
+  run_with_corrupt_frames(FrameKind::kSession, run_script, input);
+}
+
+}  // namespace pomona
