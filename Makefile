@@ -12,7 +12,7 @@ compile = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 run_pytest = POMONA_BIN=$(abspath $(1))/bin /usr/bin/python3 -m pytest \
   -n $$(( ($(JOBS) + 3) / 4 )) --junit-xml=$(1)/pytest-results.xml $(PYTEST_OPTIONS)
 # Sanitizers provoke false warnings in library headers, so warnings are left to the optimized build.
-sanitized_options = -DCMAKE_BUILD_TYPE=Sanitized -DCMAKE_CXX_FLAGS_SANITIZED="-O1 -g1 -w"
+sanitized_options = -DCMAKE_BUILD_TYPE=Sanitized -DCMAKE_CXX_FLAGS_SANITIZED="-O1 -g1 -w -D_GLIBCXX_ASSERTIONS"
 
 .PHONY: build demo install package test build-tests run-tests configure-asan build-asan test-asan build-tsan \
   test-tsan fuzz test-mutations lint test-packages clean

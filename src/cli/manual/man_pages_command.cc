@@ -56,7 +56,8 @@ std::string format_section(std::string_view title, const std::string& text) {
 
 std::string format_page_start(const CLI::App& command) {
   const std::string name = get_full_name(command, '-');
-  return fmt::format(".TH {} 1 \"\" \"Pomona " POMONA_VERSION "\"\n.nh\n.ad l\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n{}",
+  return fmt::format(".TH {} 1 \"\" \"Pomona " POMONA_VERSION
+                     "\"\n.nh\n.ad l\n.SH NAME\n{} \\- {}\n.SH SYNOPSIS\n{}\n{}",
                      absl::AsciiStrToUpper(name), name, escape_roff(command.get_description()),
                      format_synopsis(command), format_section("OPTIONS", format_options(command)));
 }
