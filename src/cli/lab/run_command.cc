@@ -19,6 +19,7 @@ struct RunOptions {
   bool attaches = false;
   std::vector<std::string> failing_hosts;
   double clock_skew_ms = 20;
+  std::string other_client_prefix;
   LaunchOptions launch;
 };
 
@@ -60,7 +61,7 @@ Report measure_workload(const Lab& lab, const Workload& workload, const RunOptio
                              {.timers = lab.settings.router_defaults.timers,
                               .report_progress = print_error_line,
                               .is_interrupted = is_interrupted,
-                              .take_external_faults = take_host_faults});
+                              .take_external_faults = take_host_faults, .other_client_prefix = options.other_client_prefix});
   if (is_interrupted()) {
     throw CliError(ExitStatus::kFailed, "interrupted");
   }
@@ -128,6 +129,10 @@ void add_run_command(Application& application, CLI::App& group) {
                   "Another host whose loss and return the checkers are to expect")
       ->type_name("HOST")
       ->allow_extra_args(false);
+  command
+      .add_option("--other-client", options->other_client_prefix,
+                  "Another client writes the tunnels whose names start with this")
+      ->type_name("PREFIX");
   command
       .add_option("--clock-skew", options->clock_skew_ms,
                   "The most milliseconds by which the hosts' clocks differ")

@@ -20,8 +20,8 @@ Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t ro
   return properties.is_simulated ? milliseconds(2) : milliseconds(100 + (router_count / 4));
 }
 
-verify::CheckerOptions make_checker_options(const TestbedProperties& properties, const Timers& timers) {
-  verify::CheckerOptions options{.timers = timers, .timestamp_tolerance = 2 * properties.max_clock_skew};
+verify::CheckerOptions make_checker_options(const TestbedProperties& properties, const DriverOptions& driver) {
+  verify::CheckerOptions options{.timers = driver.timers, .timestamp_tolerance = 2 * properties.max_clock_skew, .other_client_prefix = driver.other_client_prefix};
   if (!properties.is_simulated) {
     options.resume_delay = milliseconds(500);
   }
@@ -55,7 +55,7 @@ Observer::Observer(Testbed& testbed, const Workload& workload, const DriverOptio
       graph_(workload.topology),
       faults_(graph_.get_topology()),
       schedule_(workload.events, options.timers, estimate_sweep_lead(properties_, graph_.get_router_count())),
-      replay_(graph_, workload.events, make_checker_options(properties_, options.timers), log_),
+      replay_(graph_, workload.events, make_checker_options(properties_, options), log_),
       collector_(testbed, graph_, replay_, log_),
       sampler_(testbed, graph_, faults_, replay_) {}
 

@@ -14,6 +14,9 @@ struct CheckerOptions {
   // Link settings may differ from the graph's. Limits then come from the events, and constraints are left to
   // the audit.
   bool allows_reconfiguration = false;
+  // If not empty, another client writes the tunnels whose names start with this. The history lacks its calls,
+  // so it cannot explain which of them are saved. Every other check covers them.
+  std::string other_client_prefix;
 };
 
 }  // namespace pomona::verify

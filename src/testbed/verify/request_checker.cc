@@ -241,6 +241,9 @@ void RequestChecker::check_snapshot(const PendingSnapshot& pending) {
     get_register(router, view.name);
   }
   for (const auto& [id, saved] : head_ends_[router].registers) {
+    if (!options_.other_client_prefix.empty() && saved.name.starts_with(options_.other_client_prefix)) {
+      continue;
+    }
     const auto match = listed.find(saved.name);
     const TunnelSpec* actual = match == listed.end() ? nullptr : match->second;
     const auto explains_listing = [&](const Write& write) {
