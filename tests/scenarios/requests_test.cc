@@ -58,6 +58,42 @@ TEST_F(Requests, RequestWithoutRoomIsRefusedAfterTwoPacingIntervalsWithItsBlocki
   EXPECT_EQ(find_tunnel("a/t").error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(Requests, RequestWaitsForATailEndThatHasJustRestarted) {
+  apply_action(KillRouterAction{"d"});
+  run_for(20s);
+  apply_action(StartRouterAction{"d"});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+TEST_F(Requests, RequestWaitsForTheLinksOfAHeadEndThatHasJustResumed) {
+  run_for(20s);
+  apply_action(PauseRouterAction{"a"});
+  run_for(3s);
+  apply_action(ResumeRouterAction{"a"});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+TEST_F(Requests, RequestToADeadTailEndIsRefusedAfterTwoPacingIntervals) {
+  apply_action(KillRouterAction{"d"});
+  run_for(20s);
+  const UnixTime start = get_simulator().get_time();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "refused: unreachable");
+  EXPECT_LT(get_simulator().get_time() - start, 2500ms);
+}
+
+TEST_F(Requests, LinkThatStaysDownDelaysNoRefusal) {
+  cut_link("bd");
+  run_for(20s);
+  const UnixTime start = get_simulator().get_time();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1001})),
+            "refused: exceeds_capacity");
+  EXPECT_LT(get_simulator().get_time() - start, 1ms);
+}
+
 TEST_F(Requests, DecreaseKeepsThePath) {
   add_tunnel("b/other", spec);
   add_tunnel("a/t", spec);

@@ -138,6 +138,9 @@ EdgeIndex NetworkView::record_path_error(RouterId head_end, const Route& route, 
 }
 
 void NetworkView::handle_graph_changes(const GraphChanges& changes) {
+  if (!changes.lost_edges.empty() || !changes.gained_edges.empty()) {
+    last_link_change_time_ = context_.now.monotonic;
+  }
   for (const EdgeIndex edge : changes.lost_edges) {
     record_failure(edge);
   }

@@ -55,6 +55,8 @@ class NetworkView {
   // Whether PathQuery::honors_avoided prunes any usable edge.
   [[nodiscard]] bool has_avoided_edges();
   [[nodiscard]] TimePoint get_last_failure_time() const { return last_failure_time_; }
+  // When an edge last became or stopped being usable, or else when the router started.
+  [[nodiscard]] TimePoint get_last_link_change_time() const { return last_link_change_time_; }
 
   // Call at the start of each slice. Expiry needs no wake-up of its own unless a setup waits for it.
   void expire_feedback();
@@ -83,6 +85,7 @@ class NetworkView {
   absl::flat_hash_map<EdgeIndex, TimePoint> observation_expiries_;
   std::vector<LinkFailure> failures_;
   TimePoint last_failure_time_ = TimePoint::min();
+  TimePoint last_link_change_time_ = context_.now.monotonic;
   TimePoint next_expiry_ = kNever;
   bool has_feedback_expired_ = false;
 

@@ -17,10 +17,10 @@ constexpr std::uint32_t kDetourBudget = 3;
 constexpr std::uint32_t kMaxPartnerMoves = 2;
 // An optional move must shorten the path by more than this, so equal paths never trade tunnels.
 constexpr std::uint64_t kHysteresisPercent = 1;
-// A starting head-end waits this long for its links, so that it neither routes nor refuses from part of the
-// map.
+// A starting head-end waits this long for its links, so that it does not route from part of the map.
 constexpr Duration kMaxSignalingWait = std::chrono::seconds(1);
-constexpr Duration kMaxRefusalWait = std::chrono::seconds(4);
+// This long after a link went down or came up, others may still be coming up: link-up is damped by up to 3 s.
+constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
 constexpr Duration kSynchronizationPollInterval = milliseconds(25);
 // A tunnel that the plan has no room for lets the planned ones reserve first.
 constexpr Duration kUnplannedWait = milliseconds(25);
@@ -51,7 +51,7 @@ PathSelector::PathSelector(Context& context, const RouterSettings& settings, Net
       start_time_(context.now.monotonic) {}
 
 Selection PathSelector::select(const Tunnel& tunnel, Setup& setup) {
-  if (setup.cause == ChangeCause::kStart && is_synchronizing(kMaxSignalingWait)) {
+  if (setup.cause == ChangeCause::kStart && is_synchronizing()) {
     return Postponement{context_.now.monotonic + kSynchronizationPollInterval};
   }
   TunnelQuery query(network_, tunnel, *setup.demand);
@@ -99,8 +99,24 @@ bool PathSelector::is_permitted(const Tunnel& tunnel, const Instance& instance) 
 bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) {
   TunnelQuery query(network_, tunnel, *setup.demand);
   query.get().excluded_edges = {};
-  return !is_synchronizing(kMaxRefusalWait) &&
-         !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get());
+  return !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get()) &&
+         !may_gain_path(query.get());
+}
+
+// A link that the database shows as down may already be up again. That is likely while the topology settles.
+// A router that was cut off may return at any time, and no record announces it in advance.
+bool PathSelector::may_gain_path(const PathQuery& query) {
+  const Graph& graph = network_.get_graph();
+  const auto has_down_link = [&](const Node& node) {
+    return std::ranges::any_of(node.out_edges,
+                               [&](EdgeIndex edge) { return !graph.get_edge(edge).is_usable; });
+  };
+  if (std::ranges::none_of(graph.get_nodes(), has_down_link)) {
+    return false;
+  }
+  return context_.now.monotonic < network_.get_last_link_change_time() + kTopologySettlingTime ||
+         !can_ever_fit(network_.get_finder(), network_.get_bandwidth(),
+                       {.source = query.source, .destination = query.destination});
 }
 
 Reason PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup) {
@@ -231,8 +247,8 @@ bool PathSelector::may_preempt(const Setup& setup) const {
          table_.is_publishing();
 }
 
-bool PathSelector::is_synchronizing(Duration max_uptime) const {
-  return context_.now.monotonic < start_time_ + max_uptime && !network_.has_all_own_links();
+bool PathSelector::is_synchronizing() const {
+  return context_.now.monotonic < start_time_ + kMaxSignalingWait && !network_.has_all_own_links();
 }
 
 }  // namespace pomona

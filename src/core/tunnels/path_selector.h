@@ -54,7 +54,7 @@ class PathSelector {
 
   // Whether `instance` runs over usable links and meets its constraints.
   [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Instance& instance);
-  // Whether no path could hold the request even when empty, so that waiting is pointless.
+  // Whether no path could hold the request even when empty, and no returning link is likely to change that.
   [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup);
   [[nodiscard]] Reason explain_failure(const Tunnel& tunnel, const Setup& setup);
 
@@ -68,7 +68,8 @@ class PathSelector {
   [[nodiscard]] SelectedPath make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
                                            ReserveMode admission);
   [[nodiscard]] bool may_preempt(const Setup& setup) const;
-  [[nodiscard]] bool is_synchronizing(Duration max_uptime) const;
+  [[nodiscard]] bool may_gain_path(const PathQuery& query);
+  [[nodiscard]] bool is_synchronizing() const;
 
   Context& context_;
   const RouterSettings& settings_;
