@@ -22,6 +22,12 @@ class Steering : public Scenario {
     });
   }
 
+  Reply remove_link(const std::string& router, const std::string& link) {
+    RouterSettings settings = get_simulator().get_settings(router);
+    std::erase_if(settings.links, [&](const LinkSettings& entry) { return entry.name == link; });
+    return run_command(router, Reconfigure{std::move(settings)});
+  }
+
   const Path short_path{"ab", "bd"};
   const Path long_path{"ac", "cd"};
 };
@@ -123,6 +129,27 @@ TEST_F(Steering, NewTunnelAvoidsALinkThatItWouldCongest) {
 
   EXPECT_EQ(get_path("a/new"), long_path);
   EXPECT_EQ(get_path("a/t"), short_path);
+}
+
+TEST_F(Steering, RemovingALinkFirstMovesTheTunnelsThatArriveOnIt) {
+  const RouterSettings original = get_simulator().get_settings("d");
+
+  EXPECT_EQ(get_outcome(remove_link("d", "bd")), "ok");
+
+  run_for(1s);
+  EXPECT_EQ(get_path("a/t"), long_path);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+  EXPECT_EQ(get_outcome(run_command("d", Reconfigure{original})), "ok");
+}
+
+TEST_F(Steering, RemovingALinkIsRefusedIfAnArrivingTunnelCannotMove) {
+  add_tunnel("a/pinned", {.tail_end = "d", .bandwidth_mbps = 400, .constraints = {.explicit_hops = {{"b"}}}});
+
+  const Reply reply = remove_link("d", "bd");
+
+  ASSERT_EQ(get_outcome(reply), "refused");
+  EXPECT_THAT(reply.error().blocking_tunnels, ElementsAre(TunnelName{"a", "pinned"}));
+  EXPECT_EQ(get_down_count("a/pinned"), 0);
 }
 
 TEST_F(Steering, CongestionMovesJustEnoughOfTheLowestPriorityAndTheyReturn) {

@@ -61,7 +61,8 @@ Report measure_workload(const Lab& lab, const Workload& workload, const RunOptio
                              {.timers = lab.settings.router_defaults.timers,
                               .report_progress = print_error_line,
                               .is_interrupted = is_interrupted,
-                              .take_external_faults = take_host_faults, .other_client_prefix = options.other_client_prefix});
+                              .take_external_faults = take_host_faults,
+                              .other_client_prefix = options.other_client_prefix});
   if (is_interrupted()) {
     throw CliError(ExitStatus::kFailed, "interrupted");
   }

@@ -16,20 +16,22 @@ constexpr std::size_t kMaxRetryCount = 2;
 }  // namespace
 
 CapacityChange::CapacityChange(Context& context, Ledger& ledger, std::span<const LinkSettings> old_links,
-                               std::span<const LinkSettings> new_links)
+                               std::span<const LinkSettings> new_links, IncomingTunnels incoming)
     : context_(context),
       ledger_(ledger),
+      incoming_(std::move(incoming)),
       timeout_(context.now.monotonic + kChangeTimeout),
       next_deadline_(context.now.monotonic) {
   for (const LinkSettings& old_link : old_links) {
     const auto new_link = std::ranges::find(new_links, old_link.name, &LinkSettings::name);
     const bool is_kept = new_link != new_links.end() && new_link->neighbor == old_link.neighbor;
     const Mbps limit_mbps = is_kept ? new_link->reservable_mbps : 0;
-    if (limit_mbps < old_link.reservable_mbps) {
-      links_.push_back({make_link_id(old_link.name), limit_mbps, MoveRound(context.now.monotonic)});
+    if (!is_kept || limit_mbps < old_link.reservable_mbps) {
+      links_.push_back({make_link_id(old_link.name), limit_mbps, !is_kept, MoveRound(context.now.monotonic)});
       ledger_.set_admission_limit(links_.back().link, limit_mbps);
     }
   }
+  request_incoming_moves();
 }
 
 void CapacityChange::handle_decline(LinkId link, TunnelId tunnel) {
@@ -42,7 +44,11 @@ void CapacityChange::handle_decline(LinkId link, TunnelId tunnel) {
 
 std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkMoveRequest>& requests) {
   const TimePoint now = context_.now.monotonic;
-  if (std::ranges::none_of(links_, [&](const ShrinkingLink& shrinking) { return has_excess(shrinking); })) {
+  const bool has_any_excess =
+      std::ranges::any_of(links_, [&](const ShrinkingLink& shrinking) { return has_excess(shrinking); });
+  if (!has_any_excess && std::ranges::all_of(links_, [&](const ShrinkingLink& shrinking) {
+        return list_incoming_tunnels(shrinking).empty();
+      })) {
     return CapacityChangeResult{};
   }
   if (now >= timeout_) {
@@ -53,10 +59,12 @@ std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkM
     for (ShrinkingLink& shrinking : links_) {
       shrinking.round.restart(now, true);
     }
+    request_incoming_moves();
   }
   const TimePoint request_timeout = advance_rounds(requests);
   if (request_timeout == kNever && !retry_time_) {
-    if (retry_count_++ == kMaxRetryCount) {
+    // An incoming tunnel declines to the neighbor, so only the timeout ends the wait for it.
+    if (has_any_excess && retry_count_++ == kMaxRetryCount) {
       return cancel_change();
     }
     retry_time_ = now + kRetryDelay;
@@ -67,6 +75,18 @@ std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkM
 
 bool CapacityChange::has_excess(const ShrinkingLink& shrinking) const {
   return !ledger_.get_link(shrinking.link).can_shrink_to(shrinking.limit_mbps);
+}
+
+std::vector<TunnelName> CapacityChange::list_incoming_tunnels(const ShrinkingLink& shrinking) const {
+  return shrinking.is_removed ? incoming_.list_names(shrinking.link) : std::vector<TunnelName>{};
+}
+
+void CapacityChange::request_incoming_moves() const {
+  for (const ShrinkingLink& shrinking : links_) {
+    if (shrinking.is_removed) {
+      incoming_.request_moves(shrinking.link);
+    }
+  }
 }
 
 TimePoint CapacityChange::advance_rounds(std::vector<LinkMoveRequest>& requests) {
@@ -96,6 +116,10 @@ CapacityChangeResult CapacityChange::cancel_change() {
       for (const TunnelShare& share : link.get_shares()) {
         tunnels.insert(link.get_tunnel_name(share.tunnel));
       }
+    }
+    if (const std::vector<TunnelName> incoming = list_incoming_tunnels(shrinking); !incoming.empty()) {
+      details.push_back(fmt::format("link {} still carries tunnels toward this router", link.get_name()));
+      tunnels.insert(incoming.begin(), incoming.end());
     }
     ledger_.set_admission_limit(shrinking.link, link.get_reservable_mbps());
   }

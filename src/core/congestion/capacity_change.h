@@ -2,8 +2,10 @@
 //
 // Each link that shrinks admits growth only up to its new limit, and asks tunnels to leave. If some cannot,
 // the old limits return; the tunnels that have moved meanwhile stay up on their new paths.
+// Removing a link ends its other direction too, so the tunnels that arrive on it must also leave.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "core/congestion/link_move_request.h"
@@ -14,11 +16,17 @@ namespace pomona {
 
 using CapacityChangeResult = tl::expected<void, CommandError>;
 
+// The tunnels that arrive on a link. The neighbor's ledger holds them, so only hop state shows them here.
+struct IncomingTunnels {
+  std::function<std::vector<TunnelName>(LinkId)> list_names;
+  std::function<void(LinkId)> request_moves;
+};
+
 class CapacityChange {
  public:
   // A link that is missing from `new_links`, or leads to another neighbor there, must become empty.
   CapacityChange(Context& context, Ledger& ledger, std::span<const LinkSettings> old_links,
-                 std::span<const LinkSettings> new_links);
+                 std::span<const LinkSettings> new_links, IncomingTunnels incoming);
 
   void handle_decline(LinkId link, TunnelId tunnel);
   // Returns the result once there is one. After a success the lowered limits stay until Ledger::configure.
@@ -29,16 +37,20 @@ class CapacityChange {
   struct ShrinkingLink {
     LinkId link{};
     Mbps limit_mbps = 0;
+    bool is_removed = false;
     MoveRound round;
   };
 
   [[nodiscard]] bool has_excess(const ShrinkingLink& shrinking) const;
+  [[nodiscard]] std::vector<TunnelName> list_incoming_tunnels(const ShrinkingLink& shrinking) const;
+  void request_incoming_moves() const;
   // Returns the first timeout of the open requests, or kNever if there are none.
   TimePoint advance_rounds(std::vector<LinkMoveRequest>& requests);
   CapacityChangeResult cancel_change();
 
   Context& context_;
   Ledger& ledger_;
+  IncomingTunnels incoming_;
   std::vector<ShrinkingLink> links_;
   TimePoint timeout_;
   TimePoint next_deadline_;

@@ -31,9 +31,10 @@ void CongestionControl::handle_external_trigger() {
 }
 
 void CongestionControl::begin_capacity_change(std::span<const LinkSettings> old_links,
-                                              std::span<const LinkSettings> new_links) {
+                                              std::span<const LinkSettings> new_links,
+                                              IncomingTunnels incoming) {
   POMONA_CHECK(!is_changing_capacity(), "a capacity change is already running");
-  capacity_change_.emplace(context_, ledger_, old_links, new_links);
+  capacity_change_.emplace(context_, ledger_, old_links, new_links, std::move(incoming));
 }
 
 std::optional<CapacityChangeResult> CongestionControl::take_capacity_result() {

@@ -26,8 +26,8 @@ class CongestionControl {
 
   // Requires that no change is running. Once take_capacity_result() gives a success, `new_links` fit the
   // ledger.
-  void begin_capacity_change(std::span<const LinkSettings> old_links,
-                             std::span<const LinkSettings> new_links);
+  void begin_capacity_change(std::span<const LinkSettings> old_links, std::span<const LinkSettings> new_links,
+                             IncomingTunnels incoming);
   [[nodiscard]] bool is_changing_capacity() const { return capacity_change_ || capacity_result_; }
   // run_timers() produces the result, at its first call if the reservations already fit.
   [[nodiscard]] std::optional<CapacityChangeResult> take_capacity_result();

@@ -56,7 +56,10 @@ void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings ne
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
-  congestion.begin_capacity_change(settings.links, new_settings.links);
+  congestion.begin_capacity_change(
+      settings.links, new_settings.links,
+      {.list_names = [this](LinkId link) { return signaling.list_incoming_tunnels(link); },
+       .request_moves = [this](LinkId link) { signaling.request_incoming_moves(link); }});
   pending_reconfiguration.emplace(request, std::move(new_settings));
 }
 

@@ -37,6 +37,9 @@ class Signaling {
 
   // Link owner calls.
   void request_move(LinkId link, TunnelId tunnel, MoveCause cause);
+  // For the removal of `link`: the tunnels that arrive on it, and a request that they all leave it.
+  [[nodiscard]] std::vector<TunnelName> list_incoming_tunnels(LinkId link) const;
+  void request_incoming_moves(LinkId link);
   [[nodiscard]] std::vector<MoveDecline> take_move_declines();
 
   void handle_adjacency_up(LinkId link);

@@ -11,6 +11,24 @@ void Signaling::request_move(LinkId link, TunnelId tunnel, MoveCause cause) {
   }
 }
 
+std::vector<TunnelName> Signaling::list_incoming_tunnels(LinkId link) const {
+  std::vector<TunnelName> names;
+  for (const Hop& hop : hops_.get_slots()) {
+    if (hop.in_link == link) {
+      names.push_back(hop.path.name);
+    }
+  }
+  return names;
+}
+
+void Signaling::request_incoming_moves(LinkId link) {
+  for (const Hop& hop : hops_.get_slots()) {
+    if (hop.in_link == link) {
+      send_upstream(link, NoticeMessage{hop.path.instance, NoticeKind::kCapacityChangeMove, link, {}});
+    }
+  }
+}
+
 void Signaling::decline_move(InstanceId instance, LinkId link) {
   if (const Hop* hop = find_hop_by_in_link(instance, kNoLink)) {
     forward_decline(*hop, {instance, NoticeKind::kMoveDeclined, link, {}});

@@ -20,8 +20,11 @@ Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t ro
   return properties.is_simulated ? milliseconds(2) : milliseconds(100 + (router_count / 4));
 }
 
-verify::CheckerOptions make_checker_options(const TestbedProperties& properties, const DriverOptions& driver) {
-  verify::CheckerOptions options{.timers = driver.timers, .timestamp_tolerance = 2 * properties.max_clock_skew, .other_client_prefix = driver.other_client_prefix};
+verify::CheckerOptions make_checker_options(const TestbedProperties& properties,
+                                            const DriverOptions& driver) {
+  verify::CheckerOptions options{.timers = driver.timers,
+                                 .timestamp_tolerance = 2 * properties.max_clock_skew,
+                                 .other_client_prefix = driver.other_client_prefix};
   if (!properties.is_simulated) {
     options.resume_delay = milliseconds(500);
   }

@@ -14,6 +14,10 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
+IncomingTunnels make_no_incoming_tunnels() {
+  return {.list_names = [](LinkId) { return std::vector<TunnelName>{}; }, .request_moves = [](LinkId) {}};
+}
+
 // A router with the links "a" and "b". The test plays the head-ends; tunnel N has the ID N and the name "tN".
 class CongestionControlTest : public ::testing::Test {
  protected:
@@ -59,7 +63,7 @@ class CongestionControlTest : public ::testing::Test {
   void begin_shrinking(Mbps limit_mbps) {
     std::vector<LinkSettings> new_links = links;
     new_links.front().reservable_mbps = limit_mbps;
-    control.begin_capacity_change(links, new_links);
+    control.begin_capacity_change(links, new_links, make_no_incoming_tunnels());
   }
 
   const std::vector<LinkSettings> links{{"a", "x", 10'000, 10'000}, {"b", "y", 10'000, 10'000}};
@@ -200,7 +204,7 @@ TEST_F(CongestionControlTest, ACapacityDecreaseSucceedsOnceTheTunnelsFit) {
 
 TEST_F(CongestionControlTest, ARemovalIsRefusedWithTheTunnelsThatCannotMove) {
   ASSERT_TRUE(reserve(1, 3000) && reserve(2, 3000));
-  control.begin_capacity_change(links, std::span(links).subspan(1));
+  control.begin_capacity_change(links, std::span(links).subspan(1), make_no_incoming_tunnels());
   std::optional<CapacityChangeResult> result;
   while (!result) {
     for (const std::uint64_t tunnel :
