@@ -22,7 +22,7 @@ struct ClientOptions {
   Duration timeout = std::chrono::seconds(10);
   // Calls beyond these limits wait for a connection, in order. Streams of follow_events count too.
   std::size_t max_connections_per_router = 64;
-  std::size_t max_connections = 16'384;  // At most half of the descriptor limit, which is raised.
+  std::size_t max_connections = 16'384;  // At most 3/4 of the descriptor limit, which is raised.
   std::size_t fan_out = 64;              // The routers that call_routers asks at once.
 };
 

@@ -17,12 +17,12 @@ using Clock = std::chrono::steady_clock;
 // Below the routers' idle timeout, so that no request is sent on a connection that its router is closing.
 constexpr Duration kMaxIdleTime = std::chrono::seconds(90);
 
-// Raises the soft descriptor limit to the hard one, and leaves half of it to the rest of the process.
+// Raises the soft descriptor limit to the hard one, and leaves a quarter of it to the rest of the process.
 std::size_t get_descriptor_budget() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised{limit.rlim_max, limit.rlim_max};
-  return (::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised : limit).rlim_cur / 2;
+  return (::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised : limit).rlim_cur / 4 * 3;
 }
 
 }  // namespace
@@ -152,6 +152,9 @@ Decoded<void> ConnectionPool::add_destination(const InventoryRouter& router, con
   if (url->uses_tls && !tls_context_) {
     tls_context_ = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
     SSL_CTX_set_min_proto_version(tls_context_->native_handle(), TLS1_2_VERSION);
+    // A system may prefer P-384, whose key exchange takes 25 times as long. That adds up over thousands of
+    // routers.
+    SSL_CTX_set1_groups_list(tls_context_->native_handle(), "X25519:P-256:P-384:P-521");
     error_code error;
     if (ca_file.empty() ? tls_context_->set_default_verify_paths(error)
                         : tls_context_->load_verify_file(ca_file, error)) {

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "core/database/index_allocation.h"
-#include "core/model/invariant.h"
 
 namespace pomona {
 namespace {
@@ -24,6 +23,7 @@ tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind k
                                                                     const std::string& body, UnixTime now) {
   const std::uint64_t routing_version = graph_.get_routing_version();
   const std::size_t lost_edge_count = graph_.get_changes().lost_edges.size();
+  const std::size_t gained_edge_count = graph_.get_changes().gained_edges.size();
   const auto origin =
       kind == RecordKind::kTopology ? apply_topology(router, body) : apply_bandwidth(router, body);
   if (!origin) {
@@ -38,6 +38,9 @@ tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind k
   if (graph_.get_routing_version() != routing_version) {
     routing_changed_at_ = now;
     has_unchecked_origins_ = true;
+    reachability_.handle_changed_edges(std::span(graph_.get_changes().lost_edges).subspan(lost_edge_count));
+    reachability_.handle_changed_edges(
+        std::span(graph_.get_changes().gained_edges).subspan(gained_edge_count));
   }
   return InstalledRecord{.origin = *origin,
                          .is_withdrawal = graph_.get_changes().lost_edges.size() > lost_edge_count};
@@ -75,16 +78,6 @@ OriginIndex Database::find_origin(RouterId router) const {
 const Record& Database::get_record(RecordKind kind, OriginIndex origin) const {
   static const Record absent_record;
   return origin == kNoOrigin ? absent_record : origins_[origin].records[kind];
-}
-
-bool Database::is_reachable(NodeIndex node) {
-  update_reachability();
-  return node < reachable_nodes_.size() && reachable_nodes_[node];
-}
-
-std::size_t Database::get_reachable_count() {
-  update_reachability();
-  return reachable_count_;
 }
 
 const PerKind<std::uint64_t>& Database::get_digests() {
@@ -191,27 +184,6 @@ void Database::remove_origin(OriginIndex index) {
   }
   origin_indexes_.erase(origin.router);
   free_origins_.push_back(index);
-}
-
-void Database::update_reachability() {
-  if (reachability_version_ == graph_.get_routing_version()) {
-    return;
-  }
-  const NodeIndex own_node = graph_.find_node(own_router_);
-  POMONA_CHECK(own_node != kNoNode, "the database lacks the own topology record");
-  reachability_version_ = graph_.get_routing_version();
-  reachable_nodes_.assign(graph_.get_nodes().size(), false);
-  reachable_nodes_[own_node] = true;
-  std::vector<NodeIndex> queue{own_node};
-  for (std::size_t head = 0; head < queue.size(); ++head) {
-    for (const EdgeIndex index : graph_.get_node(queue[head]).out_edges) {
-      if (const Edge& edge = graph_.get_edge(index); edge.is_usable && !reachable_nodes_[edge.to]) {
-        reachable_nodes_[edge.to] = true;
-        queue.push_back(edge.to);
-      }
-    }
-  }
-  reachable_count_ = queue.size();
 }
 
 // The graph holds only the IDs of groups, so their names come from the record.

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "core/database/graph.h"
+#include "core/database/reachability.h"
 #include "core/database/record.h"
 #include "core/database/record_codec.h"
 
@@ -29,7 +30,9 @@ struct InstalledRecord {
 
 class Database {
  public:
-  explicit Database(RouterId own_router) : own_router_(own_router) {}
+  explicit Database(RouterId own_router) : own_router_(own_router), reachability_(graph_, own_router) {}
+  Database(const Database&) = delete;
+  Database& operator=(const Database&) = delete;
 
   // Replaces the record of `router`. The caller has compared versions. An invalid body changes nothing.
   tl::expected<InstalledRecord, std::string> install_record(RecordKind kind, RouterId router,
@@ -47,8 +50,8 @@ class Database {
   [[nodiscard]] const Graph& get_graph() const { return graph_; }
   GraphChanges take_graph_changes() { return graph_.take_changes(); }
 
-  bool is_reachable(NodeIndex node);
-  std::size_t get_reachable_count();
+  bool is_reachable(NodeIndex node) { return reachability_.is_reachable(node); }
+  std::size_t get_reachable_count() { return reachability_.get_reachable_count(); }
   // Each is a sum over the records of one kind from reachable routers.
   const PerKind<std::uint64_t>& get_digests();
   std::uint64_t get_combined_digest();
@@ -63,7 +66,6 @@ class Database {
   void set_usage(NodeIndex node, const BandwidthContent& content);
   OriginIndex find_or_add_origin(RouterId router);
   void remove_origin(OriginIndex index);
-  void update_reachability();
   void add_link_views(const Origin& origin, std::vector<DatabaseLinkView>& views);
 
   RouterId own_router_;
@@ -75,9 +77,7 @@ class Database {
   UnixTime changed_at_;
   UnixTime routing_changed_at_;
 
-  std::vector<bool> reachable_nodes_;
-  std::size_t reachable_count_ = 0;
-  std::optional<std::uint64_t> reachability_version_;  // The graph's routing version at the last search.
+  Reachability reachability_;
   std::optional<PerKind<std::uint64_t>> digests_;
   bool has_unchecked_origins_ = false;  // Reachability may have changed since the last age_records.
   TimePoint oldest_unreachable_since_ = kNever;

@@ -15,6 +15,9 @@ constexpr std::ptrdiff_t kFrameBudgetBytes = std::ptrdiff_t{32} * 1024;
 // the record of a failed link's second end, which changes no route.
 constexpr Duration kRestorationTime = std::chrono::milliseconds(50);
 
+// Keeps the search for the flooding topology to a fixed share of the CPU time while links keep changing.
+constexpr Duration kFloodingTopologyHoldPerRouter = std::chrono::microseconds(150);
+
 bool can_send_records(const FloodingNeighbor& neighbor) {
   return neighbor.is_writable && neighbor.flow_control.is_window_open();
 }
@@ -176,8 +179,8 @@ void Flooder::update_flooding_topology() {
   }
   const Instant now = context_.now;
   if (flooding_topology_update_at_ == kNever) {
-    flooding_topology_update_at_ =
-        get_next_tick({now.monotonic + kRestorationTime, now.wall + kRestorationTime}, round_interval_);
+    const Duration delay = std::max(kRestorationTime, flooding_topology_held_until_ - now.monotonic);
+    flooding_topology_update_at_ = get_next_tick({now.monotonic + delay, now.wall + delay}, round_interval_);
   }
   if (now.monotonic < flooding_topology_update_at_ || !has_pending_bandwidth()) {
     return;
@@ -185,6 +188,8 @@ void Flooder::update_flooding_topology() {
   flooding_topology_ = compute_flooding_topology(graph, graph.find_node(database_.get_own_router()), policy_);
   flooding_topology_version_ = graph.get_routing_version();
   flooding_topology_update_at_ = kNever;
+  flooding_topology_held_until_ =
+      now.monotonic + kFloodingTopologyHoldPerRouter * std::ssize(graph.get_nodes());
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
     const FloodingRole old_role = std::exchange(neighbor.role, flooding_topology_.get_role(neighbor.link));
     // The neighbor has received most of this link's backlog on other links.

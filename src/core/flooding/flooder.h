@@ -60,6 +60,7 @@ class Flooder {
   FloodingTopology flooding_topology_;
   std::optional<std::uint64_t> flooding_topology_version_;  // The graph's routing version that it describes.
   TimePoint flooding_topology_update_at_ = kNever;
+  TimePoint flooding_topology_held_until_;
 
   PerKind<std::uint64_t> digests_;  // As of the last keepalive tick.
   FloodingCounters counters_;

@@ -94,10 +94,17 @@ FloodingTopology compute_flooding_topology(const Graph& graph, NodeIndex own_nod
   const auto get_rank = [&graph](NodeIndex node) {
     return std::tuple(-std::ssize(graph.get_node(node).out_edges), graph.get_node(node).id);
   };
-  std::vector<NodeIndex> nodes = Forest(graph).add_tree(own_node);
+  // The best node of the whole graph is the root, unless it is in another partition.
+  NodeIndex best_node = own_node;
+  for (NodeIndex node = 0; node < graph.get_nodes().size(); ++node) {
+    best_node = std::ranges::min(best_node, node, {}, get_rank);
+  }
   Forest tree(graph);
-  const NodeIndex deepest_node = tree.add_tree(std::ranges::min(nodes, {}, get_rank)).back();
-  FloodingTopology topology{.own_depth = tree.get_depth(own_node), .max_depth = tree.get_depth(deepest_node)};
+  std::vector<NodeIndex> nodes = tree.add_tree(best_node);
+  if (std::ranges::count(nodes, own_node) == 0) {
+    nodes = tree.add_tree(std::ranges::min(Forest(graph).add_tree(own_node), {}, get_rank));
+  }
+  FloodingTopology topology{.own_depth = tree.get_depth(own_node), .max_depth = tree.get_depth(nodes.back())};
 
   Forest second_forest(graph, &tree);
   if (policy == FloodingPolicy::kBiconnected) {
