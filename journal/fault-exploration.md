@@ -55,26 +55,7 @@ has restarted after its clock was set back.
 
 ## Can it fail?
 
-`tests/mutations/check_mutations.py` breaks one mechanism at a time and reports the first seed that notices.
-
-| Mutation | First failing seed | Finding |
-| --- | --- | --- |
-| The ledger admits 100 Mbit/s too much, and does not abort | 6 | P1 |
-| A replica acknowledges before its sync | 2,805 | P2 |
-| A commit needs no replica | 5 | P2 |
-| Catch-up ignores a replica's newer state | 1 | P2 |
-| Catch-up trusts replicas that have restarted | 1,103 | P2: a lost drain |
-| No version jump | 276 | A tunnel is down although it has a path |
-| The lease is three times as long | 6 | P3 |
-| An adjacency loss keeps the downstream state | 3 | An abort |
-
-The two subtle durability mutations need over a thousand seeds, so CI's 200 do not replace a long run after a
-change to the request log.
-
-One mutation was not detected in 4,000 seeds: letting a frame renew the lease from its arrival and not from its
-echoed timestamp. It adds at most one short pause to a detection, so it breaks P3's 2 s only in a chain of a silent
-cut, a pause and a second silent failure, each at its worst moment. The scenario
-`Pitfalls.FramesBufferedDuringAPauseDoNotRenewTheLease` checks the lease's own bound instead.
+Yes: see [checker-mutations.md](checker-mutations.md).
 
 ## Long run
 

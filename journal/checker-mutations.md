@@ -1,0 +1,49 @@
+# Can the checkers fail?
+
+## Problem
+
+100,000 clean seeds mean nothing if the checkers cannot see a broken promise, or if the faults never reach the
+mechanism that keeps it. So each safety mechanism is broken on purpose, and exploration must notice.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Switches in the product that disable a mechanism | Rejected: a production binary would contain a way to lose data |
+| Text replacements listed inside the script | The first version. It worked, but a mutation could not be read or applied by itself |
+| One patch for each mutation, applied to a copy | Chosen. One line of context, so that most refactorings leave a patch valid |
+
+The first script had no control: a seed that failed for an unrelated reason would have counted as a detection for
+every mutation. It now runs the unchanged source last, up to the largest seed that detected anything.
+
+## Results
+
+`make test-mutations` at commit edf02fb. It took 8 minutes with 4 jobs on a busy machine. The unchanged source passed
+seeds 1 to 2,805.
+
+| Mechanism | Patch | First seed | Finding |
+| --- | --- | --- | --- |
+| Ledger check | `ledger_admits_too_much` | 6 | P1: reservations sum to 9,064 Mbit/s on a link with 9,000 reservable |
+| fsync order | `replica_acknowledges_before_sync` | 2,805 | P2: a tunnel is saved with 400 Mbit/s, and 900 were acknowledged |
+| Quorum | `commit_needs_no_replica` | 5 | P2: a tunnel is saved with 900 Mbit/s, and 800 were acknowledged |
+| Catch-up | `catch_up_ignores_newer_state` | 1 | P2: an acknowledged tunnel is absent |
+| Catch-up | `catch_up_trusts_restarted_replicas` | 1,103 | P2: an acknowledged drain is lost |
+| Version jump | `no_version_jump` | 276 | P2: a tunnel is down although a path has room |
+| Lease | `lease_outlasts_the_deadline` | 6 | P3: a tunnel is reported up 2 s after its link failed |
+| Lease | `adjacency_loss_keeps_downstream_state` | 3 | The router aborts before any checker sees the leak |
+
+The ledger patch also disables the ledger's own invariant. Otherwise the router would abort first, and the run would
+say nothing about the checker.
+
+The two subtle durability mutations need over a thousand seeds, so the 200 of `make test` do not replace a long run
+after a change to the request log.
+
+## What this does not show
+
+- One mutation was not detected in 4,000 seeds: letting a frame renew the lease from its arrival and not from its
+  echoed timestamp. It adds at most one short pause to a detection, so it breaks P3's 2 s only in a chain of a silent
+  cut, a pause and a second silent failure, each at its worst moment. The scenario
+  `Pitfalls.FramesBufferedDuringAPauseDoNotRenewTheLease` checks the lease's own bound instead.
+- The simulator replaces SQLite, so the fsync mutation is in the protocol. A lab cannot detect a missing fsync either,
+  because SIGKILL keeps the page cache. `SyncFailureTest` intercepts `fsync` to check the real store.
+- The mutations ran in the simulator only. `lab run` uses the same checkers, from `testbed/verify`.
