@@ -1,1 +1,1 @@
-pomona_add_module(storage DEPENDS model Threads::Threads PRIVATE_DEPENDS SQLite::SQLite3 PkgConfig::xxhash)
+pomona_add_module(storage DEPENDS model Threads::Threads PRIVATE_DEPENDS files SQLite::SQLite3 PkgConfig::xxhash)

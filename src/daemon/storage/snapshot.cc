@@ -14,10 +14,6 @@ namespace fs = std::filesystem;
 constexpr std::size_t kWalHeaderBytes = 32;
 constexpr int kMaxCopyAttempts = 100;
 
-fs::path get_wal_path(const fs::path& database_path) {
-  return fs::path(database_path) += "-wal";
-}
-
 // Returns a value that changes whenever the write-ahead log (WAL) starts over. Until then, every page that a
 // checkpoint writes to the database file is also in the WAL, so recovery repairs a copy of the database file
 // that was taken during a checkpoint. Without a WAL header, any write to the database file changes the value.

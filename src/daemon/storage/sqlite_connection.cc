@@ -48,6 +48,7 @@ void SqliteStatement::execute_with(std::initializer_list<Parameter> parameters) 
   }
   while (read_next_row()) {
   }
+  sqlite3_clear_bindings(statement);  // SQLITE_STATIC requires the bytes to outlive their binding.
 }
 
 bool SqliteStatement::read_next_row() {
@@ -82,6 +83,11 @@ void SqliteConnection::execute_script(const std::string& sql) {
 std::string SqliteConnection::query_value(const char* sql) {
   SqliteStatement statement = prepare_statement(sql);
   return std::string(statement.read_next_row() ? statement.get_bytes(0) : "");
+}
+
+void SqliteConnection::set_checkpoint_on_close(bool is_enabled) {
+  check_result(connection_.get(), sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE,
+                                                    is_enabled ? 0 : 1, static_cast<int*>(nullptr)));
 }
 
 void SqliteConnection::roll_back_transaction() {

@@ -50,6 +50,8 @@ class SqliteConnection {
   [[nodiscard]] SqliteStatement prepare_statement(const char* sql) { return {connection_.get(), sql}; }
   // Returns the first column of the first row as text.
   std::string query_value(const char* sql);
+  // By default, closing the connection moves the write-ahead log into the database file, and deletes it.
+  void set_checkpoint_on_close(bool is_enabled);
   // Ends the open transaction, if SQLite has not done so after an error.
   void roll_back_transaction();
 

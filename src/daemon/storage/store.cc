@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "daemon/storage/sqlite_connection.h"
+#include "formats/files/file_descriptor.h"
 
 namespace pomona {
 namespace {
@@ -35,41 +36,30 @@ constexpr const char* kSchema = R"(
     PRIMARY KEY (table_name, key)) WITHOUT ROWID;
 )";
 
-class FileDescriptor {
- public:
-  FileDescriptor(const fs::path& path, int flags)
-      : descriptor_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {
-    if (descriptor_ < 0) {
-      throw std::system_error(errno, std::generic_category(), "open " + path.string());
-    }
+FileDescriptor open_file(const fs::path& path, int flags) {
+  FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC, 0600));
+  if (!file.is_open()) {
+    throw std::system_error(errno, std::generic_category(), "open " + path.string());
   }
-  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
-  ~FileDescriptor() {
-    if (descriptor_ >= 0) {
-      ::close(descriptor_);
-    }
-  }
+  return file;
+}
 
-  void sync_file() const {
-    if (::fsync(descriptor_) != 0) {
-      throw std::system_error(errno, std::generic_category(), "fsync");
-    }
+void sync_file(const FileDescriptor& file) {
+  if (::fsync(file.get()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "fsync");
   }
+}
 
-  // The kernel releases the lock when the process ends.
-  void lock_exclusively() const {
-    if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) {
-      return;
-    }
-    if (errno == EWOULDBLOCK) {
-      throw std::runtime_error("another process is using this data directory");
-    }
-    throw std::system_error(errno, std::generic_category(), "flock");
+// The kernel releases the lock when the process ends.
+void lock_directory(const FileDescriptor& directory) {
+  if (::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) {
+    return;
   }
-
- private:
-  int descriptor_;
-};
+  if (errno == EWOULDBLOCK) {
+    throw std::runtime_error("another process is using this data directory");
+  }
+  throw std::system_error(errno, std::generic_category(), "flock");
+}
 
 // Syncs the parent of each new directory, because a power loss would otherwise take the database with it.
 void create_durable_directory(const fs::path& directory) {
@@ -78,18 +68,18 @@ void create_durable_directory(const fs::path& directory) {
   }
   create_durable_directory(directory.parent_path());
   if (fs::create_directory(directory)) {
-    FileDescriptor(directory.parent_path(), O_DIRECTORY).sync_file();
+    sync_file(open_file(directory.parent_path(), O_DIRECTORY));
   }
 }
 
 // Returns the locked directory, with a database file of mode 0600 in it. SQLite gives the WAL the same mode.
 FileDescriptor prepare_data_directory(const fs::path& database_path) {
   create_durable_directory(database_path.parent_path());
-  FileDescriptor directory(database_path.parent_path(), O_DIRECTORY);
-  directory.lock_exclusively();
+  FileDescriptor directory = open_file(database_path.parent_path(), O_DIRECTORY);
+  lock_directory(directory);
   if (!fs::exists(database_path)) {
-    const FileDescriptor database_file(database_path, O_WRONLY | O_CREAT);
-    directory.sync_file();
+    open_file(database_path, O_WRONLY | O_CREAT);
+    sync_file(directory);
   }
   return directory;
 }
@@ -107,6 +97,7 @@ void create_schema(SqliteConnection& connection) {
 // Changes nothing in a database that it refuses.
 SqliteConnection open_database(const fs::path& database_path) {
   SqliteConnection connection(database_path);
+  connection.set_checkpoint_on_close(false);
   connection.execute_script(kConnectionSettings);
   const bool is_new = connection.query_value("SELECT count(*) FROM sqlite_schema") == "0";
   const int version = std::stoi(connection.query_value("PRAGMA user_version"));
@@ -124,6 +115,7 @@ SqliteConnection open_database(const fs::path& database_path) {
   if (is_new) {
     create_schema(connection);
   }
+  connection.set_checkpoint_on_close(true);
   return connection;
 }
 
@@ -170,6 +162,7 @@ class Store::Implementation {
   explicit Implementation(fs::path database_path)
       : database_path_(std::move(database_path)),
         locked_directory_(prepare_data_directory(database_path_)),
+        has_recovered_frames_(fs::exists(get_wal_path(database_path_))),
         connection_(open_database(database_path_)) {}
 
   [[nodiscard]] const fs::path& get_path() const { return database_path_; }
@@ -194,6 +187,7 @@ class Store::Implementation {
   // the end of the WAL only after a successful sync, and a failed checkpoint leaves the WAL in force.
   void commit_writes(std::span<const StorageWrite> writes) {
     connection_.roll_back_transaction();
+    checkpoint_recovered_frames();
     begin_.execute_with({});
     for (const StorageWrite& write : writes) {
       for (const StorageMutation& mutation : write.mutations) {
@@ -204,6 +198,16 @@ class Store::Implementation {
   }
 
  private:
+  // Recovery accepts every valid frame in the page cache, also one whose fsync failed or never ran in the
+  // previous process. A power loss could drop that frame, and with it every later commit in the same WAL. The
+  // checkpoint syncs its content to the database file, and the next commit starts a new WAL.
+  void checkpoint_recovered_frames() {
+    if (has_recovered_frames_) {
+      connection_.execute_script("PRAGMA wal_checkpoint(RESTART)");
+      has_recovered_frames_ = false;
+    }
+  }
+
   void apply_mutation(const StorageMutation& mutation) {
     const auto& [table, key, value] = mutation;
     if (!key) {
@@ -217,6 +221,7 @@ class Store::Implementation {
 
   fs::path database_path_;
   FileDescriptor locked_directory_;
+  bool has_recovered_frames_;
   SqliteConnection connection_;
   SqliteStatement begin_ = connection_.prepare_statement("BEGIN IMMEDIATE");
   SqliteStatement commit_ = connection_.prepare_statement("COMMIT");

@@ -13,6 +13,11 @@ namespace pomona {
 inline constexpr int kStoredFormatVersion = 1;
 inline constexpr std::string_view kDatabaseFileName = "state.db";
 
+// Returns the path of the write-ahead log (WAL) that SQLite keeps beside a database.
+inline std::filesystem::path get_wal_path(std::filesystem::path database_path) {
+  return database_path += "-wal";
+}
+
 // One thread at a time may use a Store. Error messages name the file, the cause and the remedy.
 class Store {
  public:

@@ -9,7 +9,7 @@
 #include <functional>
 
 #include "core/model/units.h"
-#include "daemon/transport/file_descriptor.h"
+#include "formats/files/file_descriptor.h"
 
 namespace pomona {
 

@@ -7,8 +7,8 @@
 #include <tl/expected.hpp>
 #include <vector>
 
-#include "daemon/transport/file_descriptor.h"
 #include "formats/config/endpoint.h"
+#include "formats/files/file_descriptor.h"
 
 namespace pomona {
 

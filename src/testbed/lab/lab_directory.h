@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "daemon/transport/file_descriptor.h"
+#include "formats/files/file_descriptor.h"
 
 namespace pomona {
 

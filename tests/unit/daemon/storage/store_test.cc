@@ -86,6 +86,19 @@ TEST_F(StoreTest, NewerFormatIsRefusedAndLeftUnchanged) {
   EXPECT_TRUE(read_database() == content);
 }
 
+TEST_F(StoreTest, NewerFormatInTheWriteAheadLogIsRefusedAndLeftUnchanged) {
+  create_database();
+  {
+    SqliteConnection crashed_program(database_path);
+    crashed_program.set_checkpoint_on_close(false);
+    crashed_program.execute_script("PRAGMA user_version = 2");
+  }
+  const std::string content = read_database();
+  EXPECT_THAT(get_load_error(), HasSubstr("format version is 2"));
+  EXPECT_TRUE(read_database() == content);
+  EXPECT_TRUE(fs::exists(get_wal_path(database_path)));
+}
+
 TEST_F(StoreTest, DatabaseOfAnotherProgramIsRefused) {
   fs::create_directories(data_directory);
   std::ofstream(database_path).flush();

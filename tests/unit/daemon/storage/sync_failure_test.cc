@@ -39,7 +39,7 @@ namespace fs = std::filesystem;
 using SyncFailureTest = StorageFixture;
 
 TEST_F(SyncFailureTest, CommitFailsAndItsRetryWritesTheDataAgain) {
-  const fs::path wal_path = data_directory / "state.db-wal";
+  const fs::path wal_path = get_wal_path(database_path);
   const std::vector<StorageMutation> mutations = {{"table", "second", std::string(20'000, 'x')}};
   Store store = open_store(data_directory);
   ASSERT_TRUE(commit_mutations(store, {{"table", "first", "value"}}));
@@ -59,6 +59,26 @@ TEST_F(SyncFailureTest, CommitFailsAndItsRetryWritesTheDataAgain) {
   ASSERT_TRUE(save_snapshot(data_directory, root_directory / "copy"));
   EXPECT_TRUE(load_directory(root_directory / "copy") ==
               (StoredState{{"table", {{"first", "value"}, {"second", *mutations[0].value}}}}));
+}
+
+TEST_F(SyncFailureTest, ACommitAfterARestartDoesNotDependOnUnsyncedFrames) {
+  const fs::path restarted_directory = root_directory / "restarted";
+  const fs::path restarted_database = restarted_directory / kDatabaseFileName;
+  Store crashed_store = open_store(data_directory);
+  is_sync_failing = true;
+  ASSERT_FALSE(commit_mutations(crashed_store, {{"table", "unsynced", "value"}}));
+  is_sync_failing = false;
+  ASSERT_TRUE(save_snapshot(data_directory, restarted_directory));
+
+  Store store = open_store(restarted_directory);
+  const StoredState recovered_state{{"table", {{"unsynced", "value"}}}};
+  ASSERT_TRUE(store.load_state() == recovered_state);
+  ASSERT_TRUE(commit_mutations(store, {{"table", "acknowledged", "value"}}));
+
+  // The database file alone holds what was recovered, so no frame of the old WAL is needed.
+  fs::create_directory(root_directory / "copy");
+  fs::copy_file(restarted_database, root_directory / "copy" / kDatabaseFileName);
+  EXPECT_TRUE(load_directory(root_directory / "copy") == recovered_state);
 }
 
 TEST_F(SyncFailureTest, NewDataDirectoryMustBeDurable) {
