@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <boost/locale/encoding_utf.hpp>
+#include <numeric>
 #include <optional>
 
 #include "formats/csv/csv_records.h"
@@ -22,6 +23,26 @@ bool is_column_name(const CsvColumn& column, std::string_view field) {
   std::vector<std::string> names = split_csv_list(column.aliases);
   names.emplace_back(column.name);
   return std::ranges::count(names, normalize_column_name(field), normalize_column_name) > 0;
+}
+
+// Returns the Levenshtein distance.
+std::size_t compute_edit_distance(std::string_view first, std::string_view second) {
+  std::vector<std::size_t> row(second.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char character : first) {
+    std::size_t diagonal = row[0]++;
+    for (std::size_t index = 1; index < row.size(); ++index) {
+      const std::size_t substitution = diagonal + (character == second[index - 1] ? 0 : 1);
+      diagonal = std::exchange(row[index], std::min({substitution, row[index] + 1, row[index - 1] + 1}));
+    }
+  }
+  return row.back();
+}
+
+// Returns whether `field` differs from the name of `column` in at most a quarter of its characters.
+bool is_similar_name(const CsvColumn& column, std::string_view field) {
+  const std::string name = normalize_column_name(column.name);
+  return compute_edit_distance(normalize_column_name(field), name) <= name.size() / 4;
 }
 
 // Returns whether `cell` starts like a formula, after any apostrophes.
@@ -113,6 +134,20 @@ class TableBuilder {
       }
     }
     std::erase(table_.ignored_columns, "");
+    return check_ignored_columns();
+  }
+
+  // Skipping a misspelled column would replace its values, such as a constraint, with the default.
+  [[nodiscard]] Status check_ignored_columns() const {
+    for (std::size_t index = 0; index < columns_.size(); ++index) {
+      for (const std::string& field : table_.ignored_columns) {
+        if (!field_indices_[index] && is_similar_name(columns_[index], field)) {
+          return tl::unexpected(fmt::format(
+              "the column \"{:.80}\" resembles {}; give it that name, or an unrelated one to skip it", field,
+              columns_[index].name));
+        }
+      }
+    }
     return {};
   }
 

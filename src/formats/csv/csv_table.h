@@ -34,7 +34,8 @@ inline constexpr std::size_t kMaxCsvColumns = 16'384;
 // Returns the letters and digits of `name`, in lower case.
 std::string normalize_column_name(std::string_view name);
 
-// The header is the first row that names every required column. An error names the row.
+// The header is the first row that names every required column. An unknown column whose name resembles that
+// of a missing one is an error. An error names the row.
 tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
                                                     std::span<const CsvColumn> columns);
 

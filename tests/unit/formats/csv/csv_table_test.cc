@@ -79,5 +79,15 @@ TEST(CsvTable, WritesTextThatStaysTextAndReadsItBack) {
   }
 }
 
+TEST(CsvTable, RefusesAColumnThatResemblesAMissingOne) {
+  const std::vector<CsvColumn> columns{{"name", true}, {"max_delay_us"}, {"priority"}};
+  for (const std::string header : {"Max delay (ms)", "max_delay", "priorty"}) {
+    const auto table = parse_csv_table("name," + header + "\nt,5\n", columns);
+    ASSERT_FALSE(table) << header;
+    EXPECT_THAT(table.error(), testing::HasSubstr('"' + header + "\" resembles"));
+  }
+  EXPECT_TRUE(parse_csv_table("name,notes,max_delay_us,max_delay_ms\nt,,5000,5\n", columns));
+}
+
 }  // namespace
 }  // namespace pomona

@@ -82,8 +82,8 @@ TEST_F(WorkloadDirectory, ReadsAndWritesEveryTunnelColumn) {
 }
 
 TEST_F(WorkloadDirectory, WarnsOfAnIgnoredColumn) {
-  EXPECT_THAT(read_with("tunnels.csv", "name,head_end,tail_end,bandwidth_mbps,prority\n").value().warnings,
-              ElementsAre(HasSubstr("prority")));
+  EXPECT_THAT(read_with("tunnels.csv", "name,head_end,tail_end,bandwidth_mbps,customer\n").value().warnings,
+              ElementsAre(HasSubstr("customer")));
 }
 
 TEST_F(WorkloadDirectory, ReadsAndWritesEveryEventType) {
