@@ -13,13 +13,18 @@ namespace pomona {
 inline constexpr std::int64_t kNotReached = std::numeric_limits<std::int64_t>::max();
 
 // Dijkstra's algorithm for any path value that an edge cannot lower: returns the least value of each node.
-// `extend(value, edge)` gives the value after an edge, or kNotReached to prune the edge.
+// `extend(value, edge)` gives the value after an edge, or kNotReached to prune the edge. `last_edges`, if
+// given, receives the edge by which each node was reached.
 template <typename Extend>
 std::vector<std::int64_t> compute_best_values(const Graph& graph, NodeIndex source, std::int64_t source_value,
-                                              const Extend& extend) {
+                                              const Extend& extend,
+                                              std::vector<EdgeIndex>* last_edges = nullptr) {
   using Candidate = std::pair<std::int64_t, NodeIndex>;
   std::vector<std::int64_t> values(graph.get_nodes().size(), kNotReached);
   std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  if (last_edges != nullptr) {
+    last_edges->assign(values.size(), kNoEdge);
+  }
   values[source] = source_value;
   candidates.emplace(source_value, source);
   while (!candidates.empty()) {
@@ -37,6 +42,9 @@ std::vector<std::int64_t> compute_best_values(const Graph& graph, NodeIndex sour
       if (new_value < values[neighbor]) {
         values[neighbor] = new_value;
         candidates.emplace(new_value, neighbor);
+        if (last_edges != nullptr) {
+          (*last_edges)[neighbor] = edge;
+        }
       }
     }
   }

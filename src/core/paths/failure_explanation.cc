@@ -116,6 +116,15 @@ std::vector<EdgeIndex> find_blocking_cut(const BandwidthView& view, const PathQu
   return cut;
 }
 
+BlockingLink make_blocking_link(const Graph& graph, const EdgeFilter& filter, const PathQuery& query,
+                                EdgeIndex edge, ReasonCode constraint) {
+  return {.link = std::string(graph.get_link_name(edge)),
+          .from = std::string(graph.get_router_name(graph.get_edge(edge).from)),
+          .constraint = constraint,
+          .requested_mbps = query.bandwidth_mbps,
+          .available_mbps = std::min(filter.get_available_mbps(edge), kMaxMbps)};
+}
+
 // Returns the blocking links that come closest to fitting first.
 std::vector<BlockingLink> list_blocking_links(const BandwidthView& view, const PathQuery& failed,
                                               const PathQuery& relaxed, const Path& relaxed_path) {
@@ -128,11 +137,7 @@ std::vector<BlockingLink> list_blocking_links(const BandwidthView& view, const P
   std::vector<BlockingLink> links;
   for (const EdgeIndex edge : edges) {
     if (const auto rejection = filter.assess_edge(edge).rejection) {
-      links.push_back({.link = std::string(graph.get_link_name(edge)),
-                       .from = std::string(graph.get_router_name(graph.get_edge(edge).from)),
-                       .constraint = *rejection,
-                       .requested_mbps = failed.bandwidth_mbps,
-                       .available_mbps = std::min(filter.get_available_mbps(edge), kMaxMbps)});
+      links.push_back(make_blocking_link(graph, filter, failed, edge, *rejection));
     }
   }
   std::ranges::sort(links, [](const BlockingLink& first, const BlockingLink& second) {
@@ -140,6 +145,35 @@ std::vector<BlockingLink> list_blocking_links(const BandwidthView& view, const P
   });
   links.resize(std::min(links.size(), kMaxBlockingLinks));
   return links;
+}
+
+// max_delay and max_hops prune no single link. Adds to `reason` the least delay or hop count of any path, and
+// the links of that path that end beyond the bound. Adds nothing if that path is within the bound, as when
+// the bound blocks only together with explicit hops.
+void explain_exceeded_bound(const BandwidthView& view, const PathQuery& failed, Reason& reason) {
+  const Graph& graph = view.get_graph();
+  const EdgeFilter filter(view, failed);
+  const ResolvedConstraints& constraints = get_constraints(failed);
+  const bool is_delay = reason.code == ReasonCode::kMaxDelay;
+  const std::int64_t bound = is_delay ? constraints.max_delay->count() : *constraints.max_hops;
+  const auto extend = [&](std::int64_t total, EdgeIndex edge) {
+    return filter.assess_edge(edge).rejection ? kNotReached
+                                              : total + (is_delay ? graph.get_edge(edge).delay_us : 1);
+  };
+  std::vector<EdgeIndex> last_edges;
+  const auto totals = compute_best_values(graph, failed.source, 0, extend, &last_edges);
+  const std::int64_t least_total = totals[failed.destination];
+  if (least_total <= bound || least_total == kNotReached) {
+    return;
+  }
+  reason.message += fmt::format("; the least possible is {}", least_total);
+  std::vector<BlockingLink>& links = reason.blocking_links;
+  for (NodeIndex node = failed.destination; totals[node] > bound;
+       node = graph.get_edge(last_edges[node]).from) {
+    links.push_back(make_blocking_link(graph, filter, failed, last_edges[node], reason.code));
+  }
+  std::ranges::reverse(links);
+  links.resize(std::min(links.size(), kMaxBlockingLinks));
 }
 
 // Completes the sentence "no path from A to B ...".
@@ -194,7 +228,11 @@ Reason explain_failure(PathFinder& finder, const BandwidthView& view, const Path
     }
     if (const auto path = finder.find_path(view, relaxed.get_query())) {
       Reason reason = make_reason(view.get_graph(), requirement, query);
-      reason.blocking_links = list_blocking_links(view, failed.get_query(), relaxed.get_query(), *path);
+      if (requirement == ReasonCode::kMaxDelay || requirement == ReasonCode::kMaxHops) {
+        explain_exceeded_bound(view, failed.get_query(), reason);
+      } else {
+        reason.blocking_links = list_blocking_links(view, failed.get_query(), relaxed.get_query(), *path);
+      }
       return reason;
     }
   }

@@ -107,6 +107,17 @@ TEST_F(SquareTest, ExplainsEachConstraint) {
   }
 }
 
+TEST_F(SquareTest, ExplainsABoundWithTheLinksOfTheBestPathThatExceedIt) {
+  constraints = resolve_constraints({.max_delay = Duration(99)});
+  EXPECT_THAT(explain().message, ::testing::EndsWith("meets max_delay_us 99; the least possible is 100"));
+  EXPECT_THAT(explain().blocking_links,
+              ::testing::ElementsAre(BlockingLink{"l2", "r0", ReasonCode::kMaxDelay, 50, 100},
+                                     BlockingLink{"l3", "r2", ReasonCode::kMaxDelay, 50, 100}));
+  constraints = resolve_constraints({.max_hops = 1, .exclude_srlgs = {"south"}});
+  EXPECT_THAT(explain().blocking_links,
+              ::testing::ElementsAre(BlockingLink{"l1", "r1", ReasonCode::kMaxHops, 50, 100}));
+}
+
 TEST_F(SquareTest, ExplainsADrainAPartitionAndAnUnknownTailEnd) {
   network.links[0].is_up = false;
   network.is_router_drained[2] = true;
