@@ -163,6 +163,16 @@ def test_a_router_drain_lists_only_transit_tunnels_that_cannot_leave(lab):
     assert list_tunnels(lab, "--state", "down") == []
 
 
+def test_a_drain_preview_avoids_routers_that_are_already_drained(lab):
+    add_tunnel(lab, "a/transit", "z", "1G")
+    add_tunnel(lab, "n/ends", "s", "1G", "--explicit-hops", "a")
+    lab.run("tunnel", "set", "n/ends", "--explicit-hops", "none")
+    lab.run("drain", "router", "s", "--wait")
+    preview = lab.run_json("drain", "link", "a_n", "--dry-run", expected_status=1)
+    assert {tunnel["name"]: tunnel["can_leave"] for tunnel in preview["tunnels"]} == {
+        "transit": False, "ends": True}
+
+
 def test_a_dead_router_makes_a_result_incomplete(lab):
     add_tunnel(lab, "a/t", "z", "1G")
     lab.run("lab", "kill", "stub")

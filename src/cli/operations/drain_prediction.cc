@@ -3,6 +3,22 @@
 #include "cli/live_network/live_network.h"
 
 namespace pomona {
+namespace {
+
+std::set<verify::RouterIndex> find_drained_routers(Application& application,
+                                                   const verify::NetworkGraph& graph) {
+  std::set<verify::RouterIndex> drained_routers;
+  RouterErrors errors;  // The links of a router that does not answer are not live.
+  for (const auto& [router, status] :
+       query_routers(application, select_routers(application), make_status_call(), errors)) {
+    if (std::ranges::count(status.drains, DrainKind::kRouter, &Drain::kind) > 0) {
+      drained_routers.insert(graph.find_router(router).value());
+    }
+  }
+  return drained_routers;
+}
+
+}  // namespace
 
 std::set<TunnelName> predict_leaving_tunnels(Application& application, const std::set<std::string>& links,
                                              const std::map<TunnelName, Mbps>& tunnels,
@@ -34,8 +50,8 @@ std::set<TunnelName> predict_leaving_tunnels(Application& application, const std
              return is_live[verify::get_link_index(direction)];
            });
   });
-  for (const verify::Reroute& reroute :
-       verify::plan_restoration(network.graph, network.tunnels, network.usage)) {
+  for (const verify::Reroute& reroute : verify::plan_restoration(
+           network.graph, network.tunnels, network.usage, find_drained_routers(application, network.graph))) {
     if (!reroute.path) {
       leaving.erase(get_name(network.tunnels[reroute.tunnel_index]));
     }

@@ -7,7 +7,8 @@
 
 namespace pomona {
 
-// Returns those of `tunnels` that find a path, all together, without `links` and without the drained links.
+// Returns those of `tunnels` that find a path, all together, without `links` and without the links and
+// transit routers that are already drained.
 std::set<TunnelName> predict_leaving_tunnels(Application& application, const std::set<std::string>& links,
                                              const std::map<TunnelName, Mbps>& tunnels,
                                              RouterErrors& unanswered);

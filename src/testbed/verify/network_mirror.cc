@@ -125,11 +125,6 @@ LinkUsage NetworkMirror::get_usage() const {
   return usage;
 }
 
-bool NetworkMirror::is_path_live(const Path& path) const {
-  return std::ranges::all_of(
-      path, [&](DirectionIndex direction) { return links_[get_link_index(direction)].is_live; });
-}
-
 bool NetworkMirror::has_had_room(DirectionIndex direction, UnixTime start, Mbps bandwidth_mbps) const {
   const MirroredDirection& state = directions_[direction];
   const LinkIndex link = get_link_index(direction);

@@ -70,7 +70,6 @@ class NetworkMirror {
   [[nodiscard]] Mbps get_reservation(DirectionIndex direction, TunnelId tunnel) const;
   [[nodiscard]] Mbps get_total_excess() const { return total_excess_mbps_; }
   [[nodiscard]] LinkUsage get_usage() const;
-  [[nodiscard]] bool is_path_live(const Path& path) const;
 
   // Returns whether the direction has been up, undrained and observed without interruption since `start`,
   // always with `bandwidth_mbps` free. Totals are remembered for kPeakRetention.

@@ -83,7 +83,7 @@ class CongestionPlanner {
 }  // namespace
 
 std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const RoutedTunnel> tunnels,
-                                      LinkUsage& usage) {
+                                      LinkUsage& usage, const std::set<RouterIndex>& drained_routers) {
   TunnelSet set(graph, tunnels);
   std::vector<Reroute> reroutes;
   const auto is_live = [&](DirectionIndex direction) -> bool {
@@ -102,7 +102,10 @@ std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const
   for (Reroute& reroute : reroutes) {
     const Mbps bandwidth_mbps = tunnels[reroute.tunnel_index].bandwidth_mbps;
     reroute.path = set.find_path(reroute.tunnel_index, [&](DirectionIndex direction) {
-      return has_room(graph, usage, direction, bandwidth_mbps);
+      const RouterIndex next_router = graph.get_direction(direction).to;
+      return has_room(graph, usage, direction, bandwidth_mbps) &&
+             (next_router == tunnels[reroute.tunnel_index].tail_end ||
+              !drained_routers.contains(next_router));
     });
     if (reroute.path) {
       add_reservation(usage, *reroute.path, bandwidth_mbps);
