@@ -82,7 +82,7 @@ void MoveScheduler::handle_move_failed(Tunnel& tunnel) {
   } else if (links.size() > 1) {  // It cannot leave them all, so it tries the first alone.
     start_move(tunnel, cause, {links.front()});
   } else if (links.size() == 1) {
-    decline(tunnel, links.front());
+    decline_move(tunnel, links.front());
   }
 }
 
@@ -98,7 +98,7 @@ void MoveScheduler::run() {
   const auto review_each = [this](const auto& ids) {
     for (const TunnelId id : ids) {
       if (Tunnel* tunnel = table_.find(id)) {
-        review(*tunnel);
+        review_tunnel(*tunnel);
       }
     }
   };
@@ -123,7 +123,7 @@ TimePoint MoveScheduler::get_drain_retry_time() const {
   return last_drain_retry_ + (has_map_improved_ ? kMinDrainRetryInterval : kMaxDrainRetryInterval);
 }
 
-void MoveScheduler::review(Tunnel& tunnel) {
+void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   if (!is_idle(tunnel)) {
     return;
   }
@@ -152,7 +152,7 @@ void MoveScheduler::start_requested_move(Tunnel& tunnel) {
              std::move(links));
 }
 
-void MoveScheduler::decline(Tunnel& tunnel, LinkId link) {
+void MoveScheduler::decline_move(Tunnel& tunnel, LinkId link) {
   std::erase_if(tunnel.move_requests, [link](const MoveRequest& request) { return request.link == link; });
   signaling_.decline_move(tunnel.active->id, link);
 }

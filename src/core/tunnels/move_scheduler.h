@@ -28,9 +28,9 @@ class MoveScheduler {
  private:
   [[nodiscard]] TimePoint get_drain_retry_time() const;
   // Starts the move that `tunnel` needs most, if it is up and has no setup.
-  void review(Tunnel& tunnel);
+  void review_tunnel(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
-  void decline(Tunnel& tunnel, LinkId link);
+  void decline_move(Tunnel& tunnel, LinkId link);
   void start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave = {});
   void continue_reoptimization();
 

@@ -69,7 +69,7 @@ Selection PathSelector::select(const Tunnel& tunnel, Setup& setup) {
   if (std::optional<Selection> selection = consult_plan(tunnel, setup, query.get())) {
     return std::move(*selection);
   }
-  if (std::optional<Path> path = search(setup, query.get())) {
+  if (std::optional<Path> path = search_path(setup, query.get())) {
     if (setup.cause == ChangeCause::kDrain &&
         network_.count_drained(path->edges) >= network_.count_drained(tunnel.active->edges)) {
       return NoPath{};
@@ -81,7 +81,7 @@ Selection PathSelector::select(const Tunnel& tunnel, Setup& setup) {
   }
   if (may_preempt(setup)) {
     query.get().level = AdmissionLevel::kPreempt;
-    if (std::optional<Path> path = search(setup, query.get())) {
+    if (std::optional<Path> path = search_path(setup, query.get())) {
       return make_selected(tunnel, setup, std::move(path->edges), ReserveMode::kPreempt);
     }
   }
@@ -190,7 +190,7 @@ std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup&
   return std::nullopt;
 }
 
-std::optional<Path> PathSelector::search(Setup& setup, PathQuery query) {
+std::optional<Path> PathSelector::search_path(Setup& setup, PathQuery query) {
   const auto find_path = [&] {
     ++setup.trace.search_count;
     return network_.get_finder().find_path(network_.get_bandwidth(), query);

@@ -62,7 +62,7 @@ class PathSelector {
   void add_diversity(TunnelQuery& query, const Tunnel& tunnel, const Tunnel* except = nullptr);
   void apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] std::optional<Selection> consult_plan(const Tunnel& tunnel, Setup& setup, PathQuery query);
-  [[nodiscard]] std::optional<Path> search(Setup& setup, PathQuery query);
+  [[nodiscard]] std::optional<Path> search_path(Setup& setup, PathQuery query);
   [[nodiscard]] std::optional<PartnerMove> find_partner_move(const Tunnel& tunnel, Setup& setup);
   [[nodiscard]] bool is_permitted(PathQuery query, std::span<const EdgeIndex> edges);
   [[nodiscard]] SelectedPath make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,

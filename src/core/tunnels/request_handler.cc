@@ -82,7 +82,7 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
   if (auto error = log_.find_write_error()) {
     return tl::unexpected(std::move(*error));
   }
-  save(operation, *saved);
+  save_request(operation, *saved);
   return std::nullopt;
 }
 
@@ -97,7 +97,7 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
   }
   operation.demand = make_demand(table_.get_own_id(), std::move(spec));
   if (saved != nullptr && differs_only_in_description(operation.demand->spec, saved->saved->spec)) {
-    save(operation, *saved);
+    save_request(operation, *saved);
     return std::nullopt;
   }
 
@@ -146,7 +146,7 @@ void RequestHandler::handle_established(Tunnel& tunnel) {
   if (auto error = log_.find_write_error()) {
     abandon_setup(tunnel, tl::unexpected(std::move(*error)));
   } else {
-    save(queues_.at(tunnel.id).front(), tunnel);
+    save_request(queues_.at(tunnel.id).front(), tunnel);
   }
 }
 
@@ -162,7 +162,7 @@ void RequestHandler::abandon_setup(Tunnel& tunnel, Reply reply) {
   finish_operation(id, std::move(reply));
 }
 
-void RequestHandler::save(Operation& operation, const Tunnel& tunnel) {
+void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
   operation.phase = Phase::kSaving;
   const auto value =
       operation.demand ? std::optional(encode_saved_tunnel(operation.demand->spec)) : std::nullopt;

@@ -57,7 +57,7 @@ class RequestHandler {
   std::optional<Reply> start_change(Operation& operation, const std::string& name, TunnelSpec spec);
   [[nodiscard]] std::optional<CommandError> find_admission_error(const std::string& name,
                                                                  const TunnelSpec& spec) const;
-  void save(Operation& operation, const Tunnel& tunnel);
+  void save_request(Operation& operation, const Tunnel& tunnel);
   void finish_commit(const PendingCommit& commit);
   void expire_operation(std::uint64_t number, TunnelId id);
   void abandon_setup(Tunnel& tunnel, Reply reply);

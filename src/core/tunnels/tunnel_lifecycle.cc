@@ -33,7 +33,7 @@ void TunnelLifecycle::commit_change(Tunnel& tunnel, std::shared_ptr<const Demand
     table_.record_change(tunnel, ChangeCause::kRequest, "description changed");
   } else if (tunnel.change->instance) {
     engine_.cancel(tunnel, SetupPurpose::kRestore);
-    activate(tunnel, SetupPurpose::kRequest);
+    activate_instance(tunnel, SetupPurpose::kRequest);
   } else {
     engine_.cancel(tunnel, SetupPurpose::kRequest);
     take_down(tunnel, ChangeCause::kRequest,
@@ -58,7 +58,7 @@ void TunnelLifecycle::remove(Tunnel& tunnel) {
 }
 
 void TunnelLifecycle::finish_reroute(Tunnel& tunnel) {
-  activate(tunnel, tunnel.reroute->purpose);
+  activate_instance(tunnel, tunnel.reroute->purpose);
 }
 
 void TunnelLifecycle::cancel_move(Tunnel& tunnel) {
@@ -90,7 +90,7 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
 }
 
 // Make-before-break (RFC 3209 section 2.5): the old instance is torn down only now that the new one is up.
-void TunnelLifecycle::activate(Tunnel& tunnel, SetupPurpose purpose) {
+void TunnelLifecycle::activate_instance(Tunnel& tunnel, SetupPurpose purpose) {
   const std::unique_ptr<Setup> setup = std::move(tunnel.get_setup(purpose));
   if (!tunnel.active || tunnel.active->route != setup->instance->route) {
     tunnel.path_changed = context_.now.wall;

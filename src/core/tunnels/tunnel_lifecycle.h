@@ -32,7 +32,7 @@ class TunnelLifecycle {
   [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }
 
  private:
-  void activate(Tunnel& tunnel, SetupPurpose purpose);
+  void activate_instance(Tunnel& tunnel, SetupPurpose purpose);
   void release_active(Tunnel& tunnel);
 
   Context& context_;

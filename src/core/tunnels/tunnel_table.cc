@@ -11,6 +11,12 @@ TunnelState get_state(const Tunnel& tunnel) {
   return tunnel.active ? TunnelState::kUp : TunnelState::kDown;
 }
 
+// Returns whether the saved request of `tunnel`, or its change in progress, has `partner` as diverse_from.
+bool has_diverse_from(const Tunnel& tunnel, TunnelId partner) {
+  return (tunnel.saved && tunnel.saved->diverse_from == partner) ||
+         (tunnel.change && tunnel.change->demand->diverse_from == partner);
+}
+
 }  // namespace
 
 TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const NetworkView& network)
@@ -43,9 +49,9 @@ void TunnelTable::erase(TunnelId id) {
   if (entry == partners_.end()) {
     return;
   }
-  // A pair outlives one of its tunnels, because a new tunnel of that name must be diverse again.
+  // A pair outlives a tunnel that its partner names, because a new tunnel of that name must be diverse again.
   std::erase_if(entry->second, [&](TunnelId partner) {
-    if (tunnels_.contains(partner)) {
+    if (const Tunnel* survivor = find(partner); survivor != nullptr && has_diverse_from(*survivor, id)) {
       return false;
     }
     if (partners_[partner].erase(id); partners_[partner].empty()) {
@@ -86,22 +92,22 @@ void TunnelTable::record_change(Tunnel& tunnel, ChangeCause cause, std::string m
     tunnel.history.erase(tunnel.history.begin());
   }
   tunnel.history.push_back({context_.now.wall, tunnel.active.has_value(), cause, std::move(message)});
-  publish(tunnel, get_state(tunnel), cause, trace);
+  publish_event(tunnel, get_state(tunnel), cause, trace);
 }
 
 void TunnelTable::record_deletion(const Tunnel& tunnel) {
-  publish(tunnel, TunnelState::kDeleted, ChangeCause::kRequest, {});
+  publish_event(tunnel, TunnelState::kDeleted, ChangeCause::kRequest, {});
 }
 
 void TunnelTable::start_publishing() {
   is_publishing_ = true;
   for (const auto& [id, tunnel] : tunnels_) {
-    publish(tunnel, get_state(tunnel), ChangeCause::kStart, {});
+    publish_event(tunnel, get_state(tunnel), ChangeCause::kStart, {});
   }
 }
 
-void TunnelTable::publish(const Tunnel& tunnel, TunnelState state, ChangeCause cause,
-                          const SetupTrace& trace) {
+void TunnelTable::publish_event(const Tunnel& tunnel, TunnelState state, ChangeCause cause,
+                                const SetupTrace& trace) {
   if (!is_publishing_) {
     return;
   }

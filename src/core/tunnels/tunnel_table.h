@@ -41,7 +41,7 @@ class TunnelTable {
   [[nodiscard]] std::vector<TunnelView> make_sorted_views() const;
 
  private:
-  void publish(const Tunnel& tunnel, TunnelState state, ChangeCause cause, const SetupTrace& trace);
+  void publish_event(const Tunnel& tunnel, TunnelState state, ChangeCause cause, const SetupTrace& trace);
 
   Context& context_;
   const RouterSettings& settings_;

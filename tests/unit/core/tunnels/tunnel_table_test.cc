@@ -1,0 +1,46 @@
+#include "core/tunnels/tunnel_table.h"
+
+#include <gmock/gmock.h>
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The tunnel "backup" is diverse from the tunnel "primary".
+class TunnelTableTest : public testing::Test {
+ protected:
+  TunnelTableTest() {
+    add_tunnel("primary");
+    add_tunnel("backup", "primary");
+  }
+
+  Tunnel& add_tunnel(const std::string& name, const std::string& diverse_from = "") {
+    Tunnel& tunnel = table.find_or_insert(name);
+    tunnel.saved = make_demand(table.get_own_id(), {.constraints = {.diverse_from = diverse_from}});
+    table.register_diversity(tunnel, *tunnel.saved);
+    return tunnel;
+  }
+
+  Context context;
+  RouterSettings settings{.name = "a"};
+  Graph graph;
+  Ledger ledger{context};
+  NetworkView network{context, settings, graph, ledger};
+  TunnelTable table{context, settings, network};
+};
+
+TEST_F(TunnelTableTest, APairOutlivesTheTunnelThatIsNamed) {
+  table.erase(table.make_id("primary"));
+  EXPECT_THAT(table.find_partners(add_tunnel("primary").id), ElementsAre(table.find_saved("backup")));
+}
+
+TEST_F(TunnelTableTest, APairEndsWithTheTunnelThatNamesTheOther) {
+  table.erase(table.make_id("backup"));
+  EXPECT_THAT(table.find_partners(add_tunnel("backup").id), IsEmpty());
+  EXPECT_THAT(table.find_partners(table.make_id("primary")), IsEmpty());
+}
+
+}  // namespace
+}  // namespace pomona
