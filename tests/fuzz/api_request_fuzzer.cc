@@ -31,6 +31,7 @@ class SimulatedBackend final : public ApiBackend {
     return read_router([name](const Router& router) { return router.get_tunnel(name); });
   }
   std::vector<LinkView> get_links() override { return read_router(&Router::get_links); }
+  std::vector<LinkSummary> get_link_summaries() override { return read_router(&Router::get_link_summaries); }
   DatabaseView get_database() override { return read_router(&Router::get_database); }
   std::vector<RouteView> get_routes() override { return read_router(&Router::get_routes); }
   StatusView get_status() override { return read_router(&Router::get_status); }

@@ -172,18 +172,28 @@ std::vector<Victim> LinkLedger::get_victims(const InstanceId& claimant) const {
 }
 
 LinkView LinkLedger::get_view() const {
-  LinkView view{.name = name_,
-                .capacity_mbps = capacity_mbps_,
-                .reservable_mbps = reservable_mbps_,
-                .reserved_mbps = reserved_mbps_,
-                .peak_reserved_mbps = peak_reserved_mbps_,
-                .load_mbps = load_mbps_,
-                .is_congested = get_excess_mbps() > 0};
-  for (const TunnelShare& share : get_shares()) {
-    view.reservations.push_back({get_tunnel_name(share.tunnel), share.bandwidth_mbps, share.priority});
+  return {.name = name_,
+          .capacity_mbps = capacity_mbps_,
+          .reservable_mbps = reservable_mbps_,
+          .reserved_mbps = reserved_mbps_,
+          .peak_reserved_mbps = peak_reserved_mbps_,
+          .load_mbps = load_mbps_,
+          .is_congested = get_excess_mbps() > 0};
+}
+
+std::vector<ReservationView> LinkLedger::list_reservations() const {
+  std::vector<ReservationView> reservations;
+  for (const auto& [tunnel, entry] : entries_) {
+    if (entry.share_mbps > 0) {
+      reservations.push_back({entry.name, entry.share_mbps, entry.priority});
+    }
   }
-  std::ranges::sort(view.reservations, {}, &ReservationView::tunnel);
-  return view;
+  std::ranges::sort(reservations, {}, &ReservationView::tunnel);
+  return reservations;
+}
+
+std::size_t LinkLedger::count_reservations() const {
+  return std::ranges::count_if(entries_, [](const auto& entry) { return entry.second.share_mbps > 0; });
 }
 
 bool LinkLedger::accepts_instance(const Entry& entry, const ReserveRequest& request) {

@@ -35,7 +35,6 @@ class LinkLedger {
 
   [[nodiscard]] LinkId get_id() const { return id_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
-  [[nodiscard]] Mbps get_capacity_mbps() const { return capacity_mbps_; }
   [[nodiscard]] Mbps get_reservable_mbps() const { return reservable_mbps_; }
   [[nodiscard]] Mbps get_reserved_mbps() const { return reserved_mbps_; }
   [[nodiscard]] Mbps get_peak_reserved_mbps() const { return peak_reserved_mbps_; }
@@ -61,8 +60,11 @@ class LinkLedger {
   [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;
   // The victims that `claimant` still waits for. Empty unless it has a claim.
   [[nodiscard]] std::vector<Victim> get_victims(const InstanceId& claimant) const;
-  // Fills every field except `neighbor`, `is_up` and `is_drained`. Reservations are sorted by name.
+  // Fills the name, the bandwidths and `is_congested`.
   [[nodiscard]] LinkView get_view() const;
+  // Sorted by name.
+  [[nodiscard]] std::vector<ReservationView> list_reservations() const;
+  [[nodiscard]] std::size_t count_reservations() const;
 
  private:
   struct Instance {

@@ -17,8 +17,6 @@ class ReplicaHost {
   void handle_storage_synced(std::uint64_t sequence);
   void handle_storage_failed();
 
-  [[nodiscard]] std::size_t get_copy_count() const { return copies_.size(); }
-
  private:
   struct HostedCopy {
     CopyStorage storage;

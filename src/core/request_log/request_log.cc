@@ -107,7 +107,6 @@ TimePoint RequestLog::get_next_deadline() const {
 
 void RequestLog::fill_status(StatusView& status) const {
   owner_->fill_status(status);
-  status.counters["log_hosted_copies"] = replica_host_->get_copy_count();
 }
 
 std::optional<CommandError> RequestLog::find_reconfigure_error(

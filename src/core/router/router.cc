@@ -88,11 +88,21 @@ tl::expected<TunnelView, CommandError> Router::get_tunnel(std::string_view name)
 }
 
 std::vector<LinkView> Router::get_links() const {
-  const std::set<LinkId> drained_links = modules_->drains.get_drained_links();
   std::vector<LinkView> views;
+  for (LinkSummary& summary : get_link_summaries()) {
+    LinkView& view = views.emplace_back(std::move(summary.link));
+    view.reservations = modules_->ledger.get_link(make_link_id(view.name)).list_reservations();
+  }
+  return views;
+}
+
+std::vector<LinkSummary> Router::get_link_summaries() const {
+  const std::set<LinkId> drained_links = modules_->drains.get_drained_links();
+  std::vector<LinkSummary> summaries;
   for (const LinkSettings& link : modules_->settings.links) {
     const LinkId id = make_link_id(link.name);
-    LinkView& view = views.emplace_back(modules_->ledger.get_link(id).get_view());
+    const LinkLedger& ledger = modules_->ledger.get_link(id);
+    LinkView view = ledger.get_view();
     view.neighbor = link.neighbor;
     view.srlgs = link.srlgs;
     view.admin_groups = link.admin_groups;
@@ -100,8 +110,9 @@ std::vector<LinkView> Router::get_links() const {
     view.delay = link.delay;
     view.is_up = modules_->link_state.is_adjacency_up(id);
     view.is_drained = drained_links.contains(id);
+    summaries.push_back({std::move(view), ledger.count_reservations()});
   }
-  return views;
+  return summaries;
 }
 
 DatabaseView Router::get_database() {

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "core/model/context.h"
+#include "core/model/link_summary.h"
 
 namespace pomona {
 
@@ -50,6 +51,7 @@ class Router {
   [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() const;
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
   [[nodiscard]] std::vector<LinkView> get_links() const;
+  [[nodiscard]] std::vector<LinkSummary> get_link_summaries() const;
   [[nodiscard]] DatabaseView get_database();
   [[nodiscard]] std::vector<RouteView> get_routes();
   [[nodiscard]] StatusView get_status();

@@ -7,6 +7,7 @@
 
 #include "core/model/commands.h"
 #include "core/model/emulation_state.h"
+#include "core/model/link_summary.h"
 
 namespace pomona {
 
@@ -27,6 +28,7 @@ class ApiBackend {
   virtual tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() = 0;
   virtual tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) = 0;
   virtual std::vector<LinkView> get_links() = 0;
+  virtual std::vector<LinkSummary> get_link_summaries() = 0;
   virtual DatabaseView get_database() = 0;
   virtual std::vector<RouteView> get_routes() = 0;
   // The daemon may add counters of its own. /metrics exports each as pomona_NAME_total.

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t kNameSegment = 2;  // /v1/COLLECTION/NAME
 constexpr std::uint64_t kMaxBatchingIntervalMs = 60'000;
+// Parsing cannot be sliced. Up to this size it holds the event loop for about a millisecond.
+constexpr std::size_t kMaxInlineBatchBytes = std::size_t{64} << 10U;
 
 // Queries
 
@@ -38,10 +40,13 @@ void get_tunnel(const Call& call) {
 }
 
 void list_links(const Call& call) {
-  const bool includes_reservations = call.get_flag("reservations", true);
-  std::vector<LinkView> links = call.services.backend.get_links();
-  if (!includes_reservations) {
-    std::ranges::for_each(links, [](LinkView& link) { link.reservations.clear(); });
+  std::vector<LinkView> links;
+  if (call.get_flag("reservations", true)) {
+    links = call.services.backend.get_links();
+  } else {
+    for (LinkSummary& summary : call.services.backend.get_link_summaries()) {
+      links.push_back(std::move(summary.link));
+    }
   }
   respond_with_list(call, "links", std::move(links));
 }
@@ -96,8 +101,9 @@ void list_events(const Call& call) {
 
 void get_metrics(const Call& call) {
   ApiBackend& backend = call.services.backend;
-  call.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-                .body = format_metrics(backend.get_status(), backend.get_links(), call.services.start_time)});
+  call.respond(
+      {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+       .body = format_metrics(backend.get_status(), backend.get_link_summaries(), call.services.start_time)});
 }
 
 // Commands
@@ -125,7 +131,14 @@ void trace_tunnel(const Call& call) {
 }
 
 void submit_batch(const Call& call) {
-  call.respond(make_batch_response(call.services.backend, call.request.body));
+  ResponseFactory parse_batch = [&backend = call.services.backend, body = call.request.body] {
+    return make_batch_response(backend, body);
+  };
+  if (call.request.body.size() <= kMaxInlineBatchBytes) {
+    call.respond(parse_batch());
+  } else {
+    call.services.respond_in_background(std::move(parse_batch), call.respond);
+  }
 }
 
 void submit_loads(const Call& call, LoadsBody body) {

@@ -81,23 +81,26 @@ void add_replica_metrics(MetricSet& metrics, const std::vector<ReplicaView>& rep
   }
 }
 
-void add_link_metrics(MetricSet& metrics, const std::vector<LinkView>& links) {
-  const auto add_family = [&](const std::string& name, const std::string& help, auto get_value,
-                              double scale) {
-    for (const LinkView& link : links) {
-      metrics.add_gauge("link_" + name, help, scale * static_cast<double>(std::invoke(get_value, link)),
-                        {{"link", link.name}, {"neighbor", link.neighbor}});
+void add_link_metrics(MetricSet& metrics, const std::vector<LinkSummary>& links) {
+  const auto add_family = [&](const std::string& name, const std::string& help, auto get_value) {
+    for (const LinkSummary& summary : links) {
+      metrics.add_gauge("link_" + name, help, std::invoke(get_value, summary),
+                        {{"link", summary.link.name}, {"neighbor", summary.link.neighbor}});
     }
   };
-  const auto add_rate = [&](const std::string& name, const std::string& help, Mbps LinkView::* rate) {
-    add_family(name + "_bytes_per_second", help, rate, kBytesPerMegabit);
+  const auto add_flag = [&](const std::string& name, const std::string& help, bool LinkView::* flag) {
+    add_family(name, help, [flag](const LinkSummary& summary) { return summary.link.*flag; });
   };
-  add_family("up", "Whether the adjacency is up.", &LinkView::is_up, 1);
-  add_family("congested", "Whether this router's direction is congested.", &LinkView::is_congested, 1);
-  add_family("drained", "Whether the link is drained.", &LinkView::is_drained, 1);
-  add_family(
-      "reservations", "Tunnels that reserve this router's direction.",
-      [](const LinkView& link) { return link.reservations.size(); }, 1);
+  const auto add_rate = [&](const std::string& name, const std::string& help, Mbps LinkView::* rate) {
+    add_family(name + "_bytes_per_second", help, [rate](const LinkSummary& summary) {
+      return kBytesPerMegabit * static_cast<double>(summary.link.*rate);
+    });
+  };
+  add_flag("up", "Whether the adjacency is up.", &LinkView::is_up);
+  add_flag("congested", "Whether this router's direction is congested.", &LinkView::is_congested);
+  add_flag("drained", "Whether the link is drained.", &LinkView::is_drained);
+  add_family("reservations", "Tunnels that reserve this router's direction.",
+             &LinkSummary::reservation_count);
   add_rate("capacity", "The capacity of each direction.", &LinkView::capacity_mbps);
   add_rate("reservable", "The most that tunnels may reserve.", &LinkView::reservable_mbps);
   add_rate("reserved", "What tunnels reserve now.", &LinkView::reserved_mbps);
@@ -120,7 +123,7 @@ void add_counters(MetricSet& metrics, const Counters& counters) {
 
 }  // namespace
 
-std::string format_metrics(const StatusView& status, const std::vector<LinkView>& links,
+std::string format_metrics(const StatusView& status, const std::vector<LinkSummary>& links,
                            UnixTime start_time) {
   MetricSet metrics;
   add_router_metrics(metrics, status, start_time);

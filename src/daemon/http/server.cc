@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "daemon/http/endpoints.h"
+#include "daemon/http/response_worker.h"
 
 namespace pomona {
 namespace {
@@ -19,10 +20,11 @@ tl::expected<void, std::string> check_tokens(const HttpSettings& settings) {
 
 class HttpServer::Service : public HttpService {
  public:
-  Service(HttpSettings settings, ApiBackend& backend, std::uint64_t boot_id)
+  Service(HttpSettings settings, ApiBackend& backend, std::uint64_t boot_id, ResponseWorker& worker)
       : settings_(std::move(settings)),
         services_{backend, EventBuffer(boot_id, settings_.max_event_bytes),
-                  std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now())} {}
+                  std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now()),
+                  std::bind_front(&ResponseWorker::submit_response, &worker)} {}
 
   [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override {
     const auto matches = [&](const std::string& token) { return is_same_token(credentials.token, token); };
@@ -60,16 +62,18 @@ tl::expected<std::unique_ptr<HttpServer>, std::string> HttpServer::listen(boost:
                                                                           const HttpSettings& settings,
                                                                           ApiBackend& backend,
                                                                           std::uint64_t boot_id) {
-  const auto service = std::make_shared<Service>(settings, backend, boot_id);
+  auto worker = std::make_unique<ResponseWorker>(io);
+  const auto service = std::make_shared<Service>(settings, backend, boot_id, *worker);
   return check_tokens(settings)
       .and_then([&] { return HttpListener::listen(io, settings.listener, service); })
       .map([&](std::unique_ptr<HttpListener> listener) {
-        return std::unique_ptr<HttpServer>(new HttpServer(service, std::move(listener)));
+        return std::unique_ptr<HttpServer>(new HttpServer(std::move(worker), service, std::move(listener)));
       });
 }
 
-HttpServer::HttpServer(std::shared_ptr<Service> service, std::unique_ptr<HttpListener> listener)
-    : service_(std::move(service)), listener_(std::move(listener)) {}
+HttpServer::HttpServer(std::unique_ptr<ResponseWorker> worker, std::shared_ptr<Service> service,
+                       std::unique_ptr<HttpListener> listener)
+    : worker_(std::move(worker)), service_(std::move(service)), listener_(std::move(listener)) {}
 
 HttpServer::~HttpServer() = default;
 

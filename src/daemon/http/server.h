@@ -9,6 +9,8 @@
 
 namespace pomona {
 
+class ResponseWorker;
+
 struct HttpSettings {
   ListenerSettings listener;
   // Several tokens are valid at once while one replaces another.
@@ -42,8 +44,11 @@ class HttpServer {
 
  private:
   class Service;
-  HttpServer(std::shared_ptr<Service> service, std::unique_ptr<HttpListener> listener);
+  HttpServer(std::unique_ptr<ResponseWorker> worker, std::shared_ptr<Service> service,
+             std::unique_ptr<HttpListener> listener);
 
+  // Not part of the service, which pending handlers keep alive: the thread must end before `io` does.
+  std::unique_ptr<ResponseWorker> worker_;
   std::shared_ptr<Service> service_;
   std::unique_ptr<HttpListener> listener_;
 };

@@ -44,6 +44,7 @@ class Daemon : private ApiBackend {
   tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() override;
   tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) override;
   std::vector<LinkView> get_links() override;
+  std::vector<LinkSummary> get_link_summaries() override;
   DatabaseView get_database() override;
   std::vector<RouteView> get_routes() override;
   StatusView get_status() override;

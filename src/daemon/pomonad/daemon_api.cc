@@ -39,6 +39,10 @@ std::vector<LinkView> Daemon::get_links() {
   return host_.run_query(std::mem_fn(&Router::get_links));
 }
 
+std::vector<LinkSummary> Daemon::get_link_summaries() {
+  return host_.run_query(std::mem_fn(&Router::get_link_summaries));
+}
+
 DatabaseView Daemon::get_database() {
   return host_.run_query(std::mem_fn(&Router::get_database));
 }

@@ -35,6 +35,7 @@ struct FakeBackend : ApiBackend {
   }
 
   std::vector<LinkView> get_links() override { return {}; }
+  std::vector<LinkSummary> get_link_summaries() override { return {}; }
   DatabaseView get_database() override { return database; }
   std::vector<RouteView> get_routes() override { return {}; }
   StatusView get_status() override { return {.name = "a"}; }

@@ -122,9 +122,10 @@ TEST_F(LedgerTest, AdvertisesUnreservedBandwidthByPriority) {
   configure_link(1000, 1000);
   ASSERT_TRUE(reserve("gold", 100, 0) && reserve("silver", 200, 3) && reserve("bronze", 400, 7));
   EXPECT_THAT(get_link().get_unreserved(), ElementsAre(900, 900, 900, 700, 700, 700, 700, 300));
-  const LinkView view = get_link().get_view();
-  ASSERT_EQ(view.reservations.size(), 3U);
-  EXPECT_EQ(view.reservations.front().tunnel.name, "bronze");
+  const std::vector<ReservationView> reservations = get_link().list_reservations();
+  ASSERT_EQ(reservations.size(), 3U);
+  EXPECT_EQ(get_link().count_reservations(), 3U);
+  EXPECT_EQ(reservations.front().tunnel.name, "bronze");
 }
 
 TEST_F(LedgerTest, GrantsAClaimWhenItsLastVictimIsReleased) {

@@ -1,0 +1,33 @@
+#include "daemon/http/response_worker.h"
+
+#include <utility>  // Asio 1.74 uses std::exchange without including its header.
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <future>
+
+namespace pomona {
+namespace {
+
+TEST(ResponseWorker, TheEventLoopRunsWhileAResponseIsBuilt) {
+  boost::asio::io_context io;
+  auto work = boost::asio::make_work_guard(io);
+  std::promise<std::string> body;
+  ResponseWorker worker(io);
+  std::string received_body;
+  worker.submit_response([&] { return HttpResponse{.body = body.get_future().get()}; },
+                         [&](const HttpResponse& response) {
+                           EXPECT_TRUE(io.get_executor().running_in_this_thread());
+                           received_body = response.body;
+                           work.reset();
+                         });
+  boost::asio::post(io, [&] { body.set_value("from the event loop"); });
+  io.run();
+  EXPECT_EQ(received_body, "from the event loop");
+}
+
+}  // namespace
+}  // namespace pomona
