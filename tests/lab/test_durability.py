@@ -6,11 +6,12 @@ import resource
 import shutil
 import subprocess
 import threading
+import tomllib
 from pathlib import Path
 
 import pytest
 
-from lab_harness import POMONAD, make_ring, wait_until
+from lab_harness import POMONAD, make_ring, run_pomona, wait_until
 
 HEAD_END = "r0"
 
@@ -190,6 +191,27 @@ def test_replaced_replica_restores_a_lost_disk(lab):
     kill_routers(lab, HEAD_END, first)
     start_routers(lab, HEAD_END, disk="empty")
     assert fetch_bandwidths(lab) == {"t1": 10}
+
+
+def test_replacement_without_a_lab_takes_the_file_and_the_address(lab):
+    first, second, third = fetch_replicas(lab)
+    spare = list_spare_routers(lab)[0]
+    address = tomllib.loads(lab.get_config_path(spare).read_text())["listen"]
+    config_path = lab.get_config_path(HEAD_END)
+    config_text = config_path.read_text()
+    command = ["--inventory", lab.directory / "inventory.json", "router", "replace-replica", HEAD_END, third,
+               spare]
+    for options, expected_message in [
+        (["--config", config_path], "--address is required"),
+        (["--address", address], "--config is required"),
+        (["--address", address, "--config", lab.get_config_path(first)], f"is that of {first}"),
+    ]:
+        assert expected_message in run_pomona(*command, *options, expected_status=2).stderr
+
+    run_pomona(*command, "--config", config_path, "--address", address)
+    assert set(fetch_replicas(lab)) == {first, second, spare}
+    assert fetch_replicas(lab)[spare]["caught_up"]
+    assert config_path.with_suffix(".toml.bak").read_text() == config_text
 
 
 def test_refused_replacement_changes_nothing(lab):
