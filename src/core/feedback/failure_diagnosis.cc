@@ -35,6 +35,22 @@ std::vector<Candidate> find_best_candidates(const Graph& graph, SrlgIndex& srlg_
   return candidates;
 }
 
+// Returns the router at which more than `min_count` of `failures` end, and most of all, or kNoNode.
+NodeIndex find_common_router(const Graph& graph, const std::vector<LinkFailure>& failures,
+                             std::size_t min_count) {
+  std::map<NodeIndex, std::size_t> failure_counts;
+  NodeIndex router = kNoNode;
+  for (const LinkFailure& failure : failures) {
+    for (const NodeIndex end : {graph.get_edge(failure.edge).from, graph.get_edge(failure.edge).to}) {
+      if (++failure_counts[end] > min_count) {
+        min_count = failure_counts[end];
+        router = end;
+      }
+    }
+  }
+  return router;
+}
+
 // The cut lies somewhere along the link, so the other links of its conduit end within about its delay.
 TimePoint compute_evidence_deadline(const Graph& graph, const LinkFailure& failure) {
   return failure.time +
@@ -48,6 +64,15 @@ FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
   FailureDiagnosis diagnosis;
   while (true) {
     const std::vector<Candidate> candidates = find_best_candidates(graph, srlg_index, failures);
+    const NodeIndex router =
+        find_common_router(graph, failures, candidates.empty() ? 1 : candidates.front().failure_count);
+    if (router != kNoNode) {
+      diagnosis.suspected_routers.push_back(router);
+      std::erase_if(failures, [&](const LinkFailure& failure) {
+        return graph.get_edge(failure.edge).from == router || graph.get_edge(failure.edge).to == router;
+      });
+      continue;
+    }
     if (candidates.empty()) {
       return diagnosis;
     }

@@ -1,7 +1,7 @@
 // Infers from the link failures of the last moments which conduit was cut, before its other links report.
 //
 // A link may run through several conduits, and may fail alone. So one failure proves nothing, and the SRLG
-// that explains the most failures is the suspect.
+// that explains the most failures is the suspect, unless one router explains more.
 #pragma once
 
 #include "core/feedback/srlg_index.h"
@@ -15,6 +15,7 @@ struct LinkFailure {
 
 struct FailureDiagnosis {
   std::vector<GroupId> suspects;  // The most likely first.
+  std::vector<NodeIndex> suspected_routers;
   // If a failure is unexplained or ambiguous: when the other failures of the same cut must have arrived.
   TimePoint evidence_deadline;
 };

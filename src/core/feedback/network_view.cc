@@ -253,6 +253,11 @@ void NetworkView::update_diagnosis() {
   for (const GroupId srlg : diagnosis_.suspects) {
     std::ranges::copy_if(srlg_index_.find_edges(srlg), std::back_inserter(avoided_edges_), is_usable);
   }
+  for (const NodeIndex router : diagnosis_.suspected_routers) {
+    if (router != get_own_node()) {  // Without its outgoing edges, a router can still be a tail-end.
+      std::ranges::copy_if(graph_.get_node(router).out_edges, std::back_inserter(avoided_edges_), is_usable);
+    }
+  }
   for (const EdgeIndex edge : avoided_edges_) {
     bandwidth_.set_avoided(edge, true);
   }

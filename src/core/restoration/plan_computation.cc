@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kSearchesPerStep = 24;
 // Room for the requests that arrive between the plan and the cut.
-constexpr Mbps kMarginPercent = 3;
+constexpr Mbps kMarginPercent = 2;
 
 }  // namespace
 

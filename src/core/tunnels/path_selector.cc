@@ -23,7 +23,7 @@ constexpr Duration kMaxSignalingWait = std::chrono::seconds(1);
 constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
 constexpr Duration kSynchronizationPollInterval = milliseconds(25);
 // A tunnel that the plan has no room for lets the planned ones reserve first.
-constexpr Duration kUnplannedWait = milliseconds(25);
+constexpr Duration kUnplannedWait = milliseconds(80);
 
 bool is_optional(const Setup& setup) {
   return setup.cause == ChangeCause::kCongestion || setup.cause == ChangeCause::kReoptimization;
@@ -176,11 +176,14 @@ std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup&
       continue;
     }
     if (hint->route.empty()) {
+      setup.lost_edges.clear();  // The planned tunnels will have taken what it released.
+      setup.is_unplanned = true;
       return Postponement{context_.now.monotonic + kUnplannedWait};
     }
     // The plan counts on what the cut releases, which the database does not show, so bandwidth is not
     // checked.
     EdgeList edges = network_.resolve_route(table_.get_own_id(), hint->route);
+    query.honors_avoided = true;
     if (!is_permitted(query, edges)) {
       return std::nullopt;
     }
@@ -237,7 +240,8 @@ SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setu
   const bool is_head_end_routed = !setup.demand->spec.constraints.explicit_hops.empty() ||
                                   !table_.find_partners(tunnel.id, setup.demand->diverse_from).empty();
   const bool allows_detours = settings_.restoration.detours && setup.purpose == SetupPurpose::kRestore &&
-                              admission == ReserveMode::kAnyRoom && !is_head_end_routed;
+                              admission == ReserveMode::kAnyRoom && !is_head_end_routed &&
+                              !setup.is_unplanned;
   return {std::move(edges), admission, is_head_end_routed, allows_detours ? kDetourBudget : 0};
 }
 

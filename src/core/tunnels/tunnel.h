@@ -64,6 +64,7 @@ struct Setup {
   std::uint32_t consecutive_failure_count = 0;
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
   bool has_consulted_plan = false;
+  bool is_unplanned = false;      // The plan has no room for it, so a detour would find none either.
   TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.
   ReserveMode admission = ReserveMode::kAnyRoom;  // That of the last attempt.
   std::vector<TunnelName> victims;

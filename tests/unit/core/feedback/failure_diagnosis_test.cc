@@ -63,10 +63,16 @@ TEST_F(FailureDiagnosisTest, AmbiguousFailuresSuspectBothConduits) {
   EXPECT_GT(diagnosis.evidence_deadline, kFailureTime);
 }
 
-TEST_F(FailureDiagnosisTest, LinksThatShareNothingNeedNoWait) {
-  const FailureDiagnosis diagnosis = diagnose({"alone", "indoor"});
-  EXPECT_THAT(diagnosis.suspects, ElementsAre(make_group_id("own")));
-  EXPECT_LT(diagnosis.evidence_deadline, kFailureTime);
+TEST_F(FailureDiagnosisTest, ALinkThatSharesNothingNeedsNoWait) {
+  EXPECT_THAT(diagnose({"alone"}).suspects, ElementsAre(make_group_id("own")));
+  EXPECT_LT(diagnose({"alone"}).evidence_deadline, kFailureTime);
+  EXPECT_LT(diagnose({"indoor"}).evidence_deadline, kFailureTime);
+}
+
+TEST_F(FailureDiagnosisTest, FailuresInDifferentConduitsSuspectTheirCommonRouter) {
+  const FailureDiagnosis diagnosis = diagnose({"east", "west", "indoor"});
+  EXPECT_THAT(diagnosis.suspects, IsEmpty());
+  EXPECT_EQ(diagnosis.suspected_routers.size(), 1);
 }
 
 }  // namespace
