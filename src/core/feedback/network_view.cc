@@ -33,7 +33,7 @@ const BandwidthView& NetworkView::get_bandwidth() {
   update_diagnosis();
   for (const EdgeIndex edge : graph_.get_node(get_own_node()).out_edges) {
     const LinkLedger* link = ledger_.find_link(graph_.get_details(edge).link);
-    observe(edge, link != nullptr ? link->get_free_mbps() : 0);
+    record_observation(edge, link != nullptr ? link->get_free_mbps() : 0);
   }
   return bandwidth_;
 }
@@ -75,7 +75,7 @@ std::string NetworkView::describe_link(EdgeIndex edge) const {
   return name.empty() ? "a link that has left the database" : fmt::format("link {}", name);
 }
 
-PathCost NetworkView::measure(std::span<const EdgeIndex> edges) const {
+PathCost NetworkView::measure_path(std::span<const EdgeIndex> edges) const {
   PathCost cost;
   for (const EdgeIndex edge : edges) {
     cost.metric += graph_.get_edge(edge).metric;
@@ -102,14 +102,14 @@ void NetworkView::add_pending(std::span<const EdgeIndex> edges, Mbps delta_mbps)
 
 void NetworkView::assume_reserved(std::span<const EdgeIndex> edges, Mbps bandwidth_mbps) {
   for (const EdgeIndex edge : edges) {
-    observe(edge, bandwidth_.get_free_mbps(edge) - bandwidth_mbps);
+    record_observation(edge, bandwidth_.get_free_mbps(edge) - bandwidth_mbps);
   }
 }
 
 void NetworkView::record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples) {
   if (settings_.restoration.feedback && samples.size() == edges.size()) {
     for (std::size_t index = 0; index < samples.size(); ++index) {
-      observe(edges[edges.size() - 1 - index], samples[index]);
+      record_observation(edges[edges.size() - 1 - index], samples[index]);
     }
   }
 }
@@ -121,7 +121,7 @@ bool NetworkView::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
     return false;
   }
   const Mbps assumed_mbps = bandwidth_.get_free_mbps(edge);
-  observe(edge, free_mbps);
+  record_observation(edge, free_mbps);
   return bandwidth_.get_free_mbps(edge) > assumed_mbps;
 }
 
@@ -209,7 +209,7 @@ void NetworkView::prepare_if_due() {
   }
 }
 
-void NetworkView::observe(EdgeIndex edge, Mbps free_mbps) {
+void NetworkView::record_observation(EdgeIndex edge, Mbps free_mbps) {
   const TimePoint expiry = context_.now.monotonic + kFeedbackLifetime;
   bandwidth_.set_observed(edge, free_mbps);
   observation_expiries_[edge] = expiry;

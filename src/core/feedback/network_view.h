@@ -34,7 +34,7 @@ class NetworkView {
   [[nodiscard]] Route make_route(std::span<const EdgeIndex> edges) const;
   [[nodiscard]] std::vector<std::string> get_link_names(std::span<const EdgeIndex> edges) const;
   [[nodiscard]] std::string describe_link(EdgeIndex edge) const;
-  [[nodiscard]] PathCost measure(std::span<const EdgeIndex> edges) const;
+  [[nodiscard]] PathCost measure_path(std::span<const EdgeIndex> edges) const;
   // Counts the drained links and transit routers of a path.
   [[nodiscard]] std::size_t count_drained(std::span<const EdgeIndex> edges) const;
 
@@ -69,7 +69,7 @@ class NetworkView {
   [[nodiscard]] TimePoint get_next_deadline() const { return prepare_time_; }
 
  private:
-  void observe(EdgeIndex edge, Mbps free_mbps);
+  void record_observation(EdgeIndex edge, Mbps free_mbps);
   void record_failure(EdgeIndex edge);
   void update_diagnosis();
 

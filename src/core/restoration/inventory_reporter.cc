@@ -37,8 +37,8 @@ void encode_tunnels(std::vector<const PathMessage*> paths, wire::LinkInventory& 
 }  // namespace
 
 InventoryReporter::InventoryReporter(Context& context, NetworkView& network, const HopTable& hops,
-                                     PlanCourier& courier)
-    : context_(context), network_(network), hops_(hops), courier_(courier) {}
+                                     PlanForwarder& forwarder)
+    : context_(context), network_(network), hops_(hops), forwarder_(forwarder) {}
 
 void InventoryReporter::schedule_check() {
   last_change_ = context_.now.monotonic;
@@ -106,7 +106,7 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   encode_tunnels(std::move(paths), inventory);
   for (const GroupId srlg : graph.get_srlgs(edge)) {
     payload.set_srlg(to_integer(srlg));
-    courier_.send(*elect_planner(network_, srlg), payload);
+    forwarder_.send_payload(*elect_planner(network_, srlg), payload);
   }
 }
 

@@ -2,14 +2,14 @@
 // when a noticeable share of its bandwidth has changed hands, so churn costs little and idleness nothing.
 #pragma once
 
-#include "core/restoration/plan_courier.h"
+#include "core/restoration/plan_forwarder.h"
 #include "core/signaling/hop_table.h"
 
 namespace pomona {
 
 class InventoryReporter {
  public:
-  InventoryReporter(Context& context, NetworkView& network, const HopTable& hops, PlanCourier& courier);
+  InventoryReporter(Context& context, NetworkView& network, const HopTable& hops, PlanForwarder& forwarder);
 
   // Reservations changed, or planners may have.
   void schedule_check();
@@ -35,7 +35,7 @@ class InventoryReporter {
   Context& context_;
   NetworkView& network_;
   const HopTable& hops_;
-  PlanCourier& courier_;
+  PlanForwarder& forwarder_;
   std::map<LinkId, LinkReport> reports_;
   TimePoint first_change_ = kNever;
   TimePoint last_change_;

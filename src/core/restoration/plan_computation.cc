@@ -50,7 +50,7 @@ bool PlanComputation::run_step() {
     }
     const std::size_t index = pass_indexes_.back();
     pass_indexes_.pop_back();
-    if (!place(tunnels_[index]) && has_margins_) {
+    if (!place_tunnel(tunnels_[index]) && has_margins_) {
       unplaced_indexes_.push_back(index);
     }
   }
@@ -91,7 +91,7 @@ void PlanComputation::apply_margins(Mbps sign) {
   }
 }
 
-bool PlanComputation::place(PlannedTunnel& tunnel) {
+bool PlanComputation::place_tunnel(PlannedTunnel& tunnel) {
   const Graph& graph = network_.get_graph();
   std::optional<Path> path = network_.get_finder().find_path(
       bandwidth_, {.source = graph.get_edge(tunnel.current_edges.front()).from,

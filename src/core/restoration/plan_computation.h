@@ -42,7 +42,7 @@ class PlanComputation {
  private:
   void start_next_pass();
   void apply_margins(Mbps sign);
-  bool place(PlannedTunnel& tunnel);
+  bool place_tunnel(PlannedTunnel& tunnel);
 
   NetworkView& network_;
   GroupId srlg_;

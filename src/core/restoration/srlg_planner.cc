@@ -26,8 +26,8 @@ constexpr Mbps kShortfallWeight = 4;
 
 }  // namespace
 
-SrlgPlanner::SrlgPlanner(Context& context, NetworkView& network, PlanCourier& courier)
-    : context_(context), network_(network), courier_(courier) {}
+SrlgPlanner::SrlgPlanner(Context& context, NetworkView& network, PlanForwarder& forwarder)
+    : context_(context), network_(network), forwarder_(forwarder) {}
 
 void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload) {
   const Graph& graph = network_.get_graph();
@@ -92,11 +92,11 @@ void SrlgPlanner::schedule_if_drifted(Plan& plan) {
   if (drift_mbps > plan.drift_tolerance_mbps ||
       plan.structure_version != network_.get_graph().get_structure_version()) {
     plan.postponement_count = 0;
-    schedule(plan, drift_mbps);
+    schedule_computation(plan, drift_mbps);
   }
 }
 
-void SrlgPlanner::schedule(Plan& plan, Mbps drift_mbps) {
+void SrlgPlanner::schedule_computation(Plan& plan, Mbps drift_mbps) {
   plan.scheduled_drift_mbps = drift_mbps;
   const TimePoint budget_time = plan.budget_refill_time - (kComputationBudget - 1) * kBudgetRefillInterval;
   plan.due_time =
@@ -125,7 +125,7 @@ void SrlgPlanner::handle_due_plan(GroupId srlg, Plan& plan) {
   const Mbps recent_drift_mbps = std::abs(drift_mbps - plan.scheduled_drift_mbps);
   if (recent_drift_mbps > std::max(plan.drift_tolerance_mbps, drift_mbps / 10) &&
       ++plan.postponement_count <= kMaxPostponementCount) {
-    schedule(plan, drift_mbps);
+    schedule_computation(plan, drift_mbps);
   } else {
     start_computation(srlg, plan);
   }
@@ -214,8 +214,8 @@ void SrlgPlanner::send_hints(Plan& plan, bool is_contended) {
     list.payload.set_srlg(to_integer(computation_->get_srlg()));
     const std::size_t hash = std::hash<std::string>{}(list.payload.mutable_hints()->SerializeAsString());
     const auto old_hash = old_hashes.find(head_end);
-    const bool is_current =
-        (old_hash != old_hashes.end() && old_hash->second == hash) || courier_.send(head_end, list.payload);
+    const bool is_current = (old_hash != old_hashes.end() && old_hash->second == hash) ||
+                            forwarder_.send_payload(head_end, list.payload);
     if (is_current && list.byte_count > 0) {
       plan.sent_hint_hashes[head_end] = hash;
     }

@@ -3,13 +3,13 @@
 #pragma once
 
 #include "core/restoration/plan_computation.h"
-#include "core/restoration/plan_courier.h"
+#include "core/restoration/plan_forwarder.h"
 
 namespace pomona {
 
 class SrlgPlanner {
  public:
-  SrlgPlanner(Context& context, NetworkView& network, PlanCourier& courier);
+  SrlgPlanner(Context& context, NetworkView& network, PlanForwarder& forwarder);
 
   // `payload` is the encoded PlanPayload that holds `inventory`.
   void handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload);
@@ -40,7 +40,7 @@ class SrlgPlanner {
 
   void check_plans();
   void schedule_if_drifted(Plan& plan);
-  void schedule(Plan& plan, Mbps drift_mbps);
+  void schedule_computation(Plan& plan, Mbps drift_mbps);
   [[nodiscard]] Mbps measure_drift(const Plan& plan) const;
   void handle_due_plan(GroupId srlg, Plan& plan);
   void start_computation(GroupId srlg, Plan& plan);
@@ -50,7 +50,7 @@ class SrlgPlanner {
 
   Context& context_;
   NetworkView& network_;
-  PlanCourier& courier_;
+  PlanForwarder& forwarder_;
   std::map<GroupId, Plan> plans_;
   std::optional<PlanComputation> computation_;
   TimePoint next_drift_check_;

@@ -15,9 +15,9 @@ SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, Net
     : context_(context),
       settings_(settings),
       network_(network),
-      courier_(context, network),
-      reporter_(context, network, hops, courier_),
-      planner_(context, network, courier_) {}
+      forwarder_(context, network),
+      reporter_(context, network, hops, forwarder_),
+      planner_(context, network, forwarder_) {}
 
 void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change) {
@@ -40,11 +40,11 @@ TimePoint SrlgPlanning::get_next_deadline() const {
 
 void SrlgPlanning::fill_status(StatusView& status) const {
   status.counters["plans_computed"] = planner_.get_plan_count();
-  status.counters["plan_bytes_sent"] = courier_.get_sent_byte_count();
+  status.counters["plan_bytes_sent"] = forwarder_.get_sent_byte_count();
 }
 
 void SrlgPlanning::handle_deliveries() {
-  for (std::string& bytes : courier_.take_deliveries()) {
+  for (std::string& bytes : forwarder_.take_deliveries()) {
     wire::PlanPayload payload;
     if (!payload.ParseFromString(bytes)) {
       context_.raise_alarm("invalid_plan_message", "the payload of a plan message does not decode");

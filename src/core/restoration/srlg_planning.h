@@ -12,8 +12,8 @@ class SrlgPlanning {
  public:
   SrlgPlanning(Context& context, const RouterSettings& settings, NetworkView& network, const HopTable& hops);
 
-  [[nodiscard]] PlanCourier& get_courier() { return courier_; }
-  [[nodiscard]] const PlanCourier& get_courier() const { return courier_; }
+  [[nodiscard]] PlanForwarder& get_forwarder() { return forwarder_; }
+  [[nodiscard]] const PlanForwarder& get_forwarder() const { return forwarder_; }
   [[nodiscard]] const PlanHints& get_hints() const { return hints_; }
 
   void handle_reservations_changed() { reporter_.schedule_check(); }
@@ -30,7 +30,7 @@ class SrlgPlanning {
   Context& context_;
   const RouterSettings& settings_;
   const NetworkView& network_;
-  PlanCourier courier_;
+  PlanForwarder forwarder_;
   InventoryReporter reporter_;
   SrlgPlanner planner_;
   PlanHints hints_;

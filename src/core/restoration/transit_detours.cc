@@ -35,7 +35,7 @@ bool TransitDetours::replace_route(PathMessage& path) {
     return false;
   }
   const auto passed_edges = std::span(edges).first(path.hop_index);
-  const PathCost passed = network_.measure(passed_edges);
+  const PathCost passed = network_.measure_path(passed_edges);
   const std::optional<ResolvedConstraints> constraints = compute_remaining_constraints(path, passed.delay);
   if (!constraints) {
     return false;
@@ -56,7 +56,7 @@ bool TransitDetours::replace_route(PathMessage& path) {
       .constraints = path.constraints ? &*constraints : nullptr,
       .excluded_edges = excluded_edges,
       .excluded_nodes = passed_nodes,
-      .max_metric = network_.measure(edges).metric * (100 + kMaxStretchPercent) / 100 - passed.metric,
+      .max_metric = network_.measure_path(edges).metric * (100 + kMaxStretchPercent) / 100 - passed.metric,
       .honors_avoided = true};
   const std::optional<Path> detour = network_.get_finder().find_path(network_.get_bandwidth(), query);
   if (!detour || detour->edges.empty() || path.hop_index + detour->edges.size() > kMaxHopCount) {

@@ -40,7 +40,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
     }
     signaling.handle_batch(link, frame->signaling());
     for (wire::PlanMessage& message : *frame->mutable_plan_messages()) {
-      planning.get_courier().forward(std::move(message));
+      planning.get_forwarder().forward_message(std::move(message));
     }
     head_end.handle_messages();
     return;
@@ -50,7 +50,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
 
 TimePoint Router::Modules::get_payload_time(LinkId link) const {
   const TimePoint time =
-      signaling.has_messages_for(link) ? context.now.monotonic : planning.get_courier().get_send_time(link);
+      signaling.has_messages_for(link) ? context.now.monotonic : planning.get_forwarder().get_send_time(link);
   return time != kNever && link_state.is_writable(link) ? time : kNever;
 }
 
@@ -69,7 +69,7 @@ void Router::Modules::send_frames() {
         gossip.fill_reports(link, *frame->mutable_scarcity_reports());
       }
     } else if (has_payload) {
-      planning.get_courier().fill_frame(link, *frame);
+      planning.get_forwarder().fill_frame(link, *frame);
     }
     context.output.link_frames.push_back({link, frame->SerializeAsString(), is_keepalive});
   }

@@ -60,10 +60,10 @@ void Router::Modules::propagate_adjacency_changes() {
   for (const auto [link, is_up] : link_state.take_adjacency_changes()) {
     if (is_up) {
       signaling.handle_adjacency_up(link);
-      planning.get_courier().handle_adjacency_up(link);
+      planning.get_forwarder().handle_adjacency_up(link);
     } else {
       signaling.handle_adjacency_down(link);
-      planning.get_courier().handle_adjacency_down(link);
+      planning.get_forwarder().handle_adjacency_down(link);
     }
   }
 }

@@ -67,9 +67,9 @@ Reply HeadEnd::preview_tunnel(const PreviewTunnel& command) {
   Setup setup{.purpose = SetupPurpose::kRequest,
               .demand = make_demand(table_.get_own_id(), command.spec),
               .preempt_from = context_.now.monotonic};
-  const Selection selection = selector_.select(tunnel, setup);
+  const Selection selection = selector_.select_path(tunnel, setup);
   const auto make_preview = [this](const EdgeList& edges, bool needs_preemption) {
-    const PathCost cost = network_.measure(edges);
+    const PathCost cost = network_.measure_path(edges);
     return PathPreview{network_.get_link_names(edges), cost.metric, cost.delay, needs_preemption};
   };
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {

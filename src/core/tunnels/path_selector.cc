@@ -50,7 +50,7 @@ PathSelector::PathSelector(Context& context, const RouterSettings& settings, Net
       hints_(hints),
       start_time_(context.now.monotonic) {}
 
-Selection PathSelector::select(const Tunnel& tunnel, Setup& setup) {
+Selection PathSelector::select_path(const Tunnel& tunnel, Setup& setup) {
   if (setup.cause == ChangeCause::kStart && is_synchronizing()) {
     return Postponement{context_.now.monotonic + kSynchronizationPollInterval};
   }
@@ -160,7 +160,7 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
     fields.leaves_congested_links = setup.cause == ChangeCause::kCongestion;
   }
   if (setup.cause == ChangeCause::kReoptimization) {
-    const std::uint64_t metric = network_.measure(active.edges).metric;
+    const std::uint64_t metric = network_.measure_path(active.edges).metric;
     fields.max_metric = metric - 1 - metric * kHysteresisPercent / 100;
   }
 }

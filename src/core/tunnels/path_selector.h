@@ -50,7 +50,7 @@ class PathSelector {
   PathSelector(Context& context, const RouterSettings& settings, NetworkView& network, TunnelTable& table,
                const PlanHints& hints);
 
-  [[nodiscard]] Selection select(const Tunnel& tunnel, Setup& setup);
+  [[nodiscard]] Selection select_path(const Tunnel& tunnel, Setup& setup);
 
   // Whether `instance` runs over usable links and meets its constraints.
   [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Instance& instance);

@@ -69,7 +69,7 @@ void SetupEngine::handle_resv(Tunnel& tunnel, Setup& setup, ResvMessage resv) {
   }
   // A detour was computed from another router's database, and constraints may have changed since the search.
   if (instance.edges.size() != instance.route.size() || !selector_.is_permitted(tunnel, instance)) {
-    retry(tunnel, setup);
+    retry_setup(tunnel, setup);
     return;
   }
   network_.record_samples(instance.edges, resv.samples);
@@ -99,7 +99,7 @@ void SetupEngine::handle_instance_lost(Tunnel& tunnel, Setup& setup) {
   if (setup.phase == SetupPhase::kFinished) {
     release_instance(setup);
   } else {
-    retry(tunnel, setup);
+    retry_setup(tunnel, setup);
   }
 }
 
@@ -131,7 +131,7 @@ void SetupEngine::run() {
   while (get_search_time() <= now && search_budget.take_step()) {
     const SetupKey key = *queue_.begin();
     Tunnel& tunnel = *table_.find(key.tunnel);
-    attempt(tunnel, *tunnel.get_setup(key.purpose));
+    attempt_setup(tunnel, *tunnel.get_setup(key.purpose));
   }
 }
 
@@ -167,21 +167,21 @@ void SetupEngine::set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, Time
   }
 }
 
-void SetupEngine::attempt(Tunnel& tunnel, Setup& setup) {
+void SetupEngine::attempt_setup(Tunnel& tunnel, Setup& setup) {
   if (setup.purpose == SetupPurpose::kMove && context_.now.monotonic > setup.give_up_at) {
     listener_.handle_no_path(tunnel, setup.purpose);
     return;
   }
   std::visit(Overloaded{
-                 [&](SelectedPath path) { signal(tunnel, setup, std::move(path)); },
+                 [&](SelectedPath path) { send_path(tunnel, setup, std::move(path)); },
                  [&](PartnerMove move) { move_partner(tunnel, setup, std::move(move)); },
                  [&](Postponement wait) { set_phase(tunnel, setup, SetupPhase::kBackingOff, wait.until); },
                  [&](NoPath) { handle_search_failure(tunnel, setup); },
              },
-             selector_.select(tunnel, setup));
+             selector_.select_path(tunnel, setup));
 }
 
-void SetupEngine::signal(Tunnel& tunnel, Setup& setup, SelectedPath path) {
+void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   const TimePoint now = context_.now.monotonic;
   const Demand& demand = *setup.demand;
   ++attempt_count_;
@@ -198,7 +198,7 @@ void SetupEngine::signal(Tunnel& tunnel, Setup& setup, SelectedPath path) {
       [&](EdgeIndex edge) { return !tunnel.active || std::ranges::count(tunnel.active->edges, edge) == 0; });
   network_.add_pending(setup.pending_edges, demand.spec.bandwidth_mbps);
 
-  const Duration round_trip = 2 * network_.measure(path.edges).delay;
+  const Duration round_trip = 2 * network_.measure_path(path.edges).delay;
   setup.instance = {{tunnel.id, ++last_serial_}, setup.demand, path.edges, network_.make_route(path.edges)};
   set_phase(tunnel, setup, SetupPhase::kSignaling, now + round_trip + kSetupTimeout);
   signaling_.start_setup({.instance = setup.instance->id,
@@ -238,7 +238,7 @@ void SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
     setup.explain_at = std::min(setup.explain_at, now + kExplanationDelay);
   }
   if (setup.refusing_edges.empty()) {
-    block(tunnel, setup);
+    block_setup(tunnel, setup);
   } else {
     // No advertisement need follow such a refusal, so only time lifts it.
     setup.refusing_edges.clear();
@@ -247,14 +247,14 @@ void SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   }
 }
 
-void SetupEngine::block(Tunnel& tunnel, Setup& setup) {
+void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
   const bool will_preempt =
       setup.preempt_from > context_.now.monotonic && setup.demand->spec.priority < kLowestPriority;
   set_phase(tunnel, setup, SetupPhase::kBlocked,
             std::min({setup.give_up_at, setup.explain_at, will_preempt ? setup.preempt_from : kNever}));
 }
 
-void SetupEngine::retry(Tunnel& tunnel, Setup& setup) {
+void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
   release_instance(setup);
   const std::uint32_t failure_count = ++setup.consecutive_failure_count;
   Duration backoff{};
@@ -286,7 +286,7 @@ void SetupEngine::handle_timer(Tunnel& tunnel, Setup& setup) {
     explain_outage(tunnel, setup);
   }
   if (is_only_explanation) {
-    block(tunnel, setup);
+    block_setup(tunnel, setup);
   } else {
     set_phase(tunnel, setup, SetupPhase::kQueued);
   }

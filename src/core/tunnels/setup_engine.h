@@ -61,12 +61,12 @@ class SetupEngine {
 
   static SetupKey make_key(const Tunnel& tunnel, const Setup& setup);
   void set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, TimePoint timer = kNever);
-  void attempt(Tunnel& tunnel, Setup& setup);
-  void signal(Tunnel& tunnel, Setup& setup, SelectedPath path);
+  void attempt_setup(Tunnel& tunnel, Setup& setup);
+  void send_path(Tunnel& tunnel, Setup& setup, SelectedPath path);
   void move_partner(Tunnel& tunnel, Setup& setup, PartnerMove move);
   void handle_search_failure(Tunnel& tunnel, Setup& setup);
-  void block(Tunnel& tunnel, Setup& setup);
-  void retry(Tunnel& tunnel, Setup& setup);
+  void block_setup(Tunnel& tunnel, Setup& setup);
+  void retry_setup(Tunnel& tunnel, Setup& setup);
   void handle_timer(Tunnel& tunnel, Setup& setup);
   void explain_outage(Tunnel& tunnel, Setup& setup);
   void release_instance(Setup& setup);

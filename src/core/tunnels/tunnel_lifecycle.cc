@@ -99,7 +99,7 @@ void TunnelLifecycle::activate_instance(Tunnel& tunnel, SetupPurpose purpose) {
   tunnel.active = std::move(setup->instance);
   tunnel.last_route = {};
   tunnel.reason.reset();
-  const PathCost cost = network_.measure(tunnel.active->edges);
+  const PathCost cost = network_.measure_path(tunnel.active->edges);
   table_.record_change(
       tunnel, setup->cause,
       fmt::format("{} Mbit/s over {} links, metric {}, delay {} us", tunnel.saved->spec.bandwidth_mbps,

@@ -133,7 +133,7 @@ TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) c
                   .reason = tunnel.reason};
   if (tunnel.active) {
     view.path = network_.get_link_names(tunnel.active->edges);
-    view.path_delay = network_.measure(tunnel.active->edges).delay;
+    view.path_delay = network_.measure_path(tunnel.active->edges).delay;
   } else {
     view.last_path = network_.get_link_names(network_.resolve_route(own_id_, tunnel.last_route));
   }

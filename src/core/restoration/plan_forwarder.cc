@@ -1,16 +1,16 @@
-#include "core/restoration/plan_courier.h"
+#include "core/restoration/plan_forwarder.h"
 
 namespace pomona {
 namespace {
 
 // When many planners send at once, this gap makes their messages share frames and wake-ups.
 constexpr Duration kSendGap = std::chrono::milliseconds(20);
-constexpr std::size_t kMaxBacklogBytes = std::size_t{2} << 20U;
+constexpr std::size_t kMaxBacklogBytes = std::size_t{4} << 20U;
 constexpr std::size_t kFrameBudgetBytes = std::size_t{32} << 10U;  // The last message may pass it.
 
 }  // namespace
 
-bool PlanCourier::send(RouterId destination, const wire::PlanPayload& payload) {
+bool PlanForwarder::send_payload(RouterId destination, const wire::PlanPayload& payload) {
   wire::PlanMessage message;
   const NodeIndex node = network_.get_graph().find_node(destination);
   if (node != network_.get_own_node()) {
@@ -27,11 +27,11 @@ bool PlanCourier::send(RouterId destination, const wire::PlanPayload& payload) {
                   [&](LinkId link) { message.add_remaining_route(to_integer(link)); });
   }
   message.set_payload(payload.SerializeAsString());
-  forward(std::move(message));
+  forward_message(std::move(message));
   return true;
 }
 
-void PlanCourier::forward(wire::PlanMessage message) {
+void PlanForwarder::forward_message(wire::PlanMessage message) {
   auto& route = *message.mutable_remaining_route();
   if (route.empty()) {
     deliveries_.push_back(std::move(*message.mutable_payload()));
@@ -49,16 +49,16 @@ void PlanCourier::forward(wire::PlanMessage message) {
   }
 }
 
-void PlanCourier::handle_adjacency_down(LinkId link) {
+void PlanForwarder::handle_adjacency_down(LinkId link) {
   next_send_times_.erase(link);
   outboxes_.erase(link);
 }
 
-TimePoint PlanCourier::get_send_time(LinkId link) const {
+TimePoint PlanForwarder::get_send_time(LinkId link) const {
   return outboxes_.contains(link) ? next_send_times_.at(link) : kNever;
 }
 
-void PlanCourier::fill_frame(LinkId link, wire::Frame& frame) {
+void PlanForwarder::fill_frame(LinkId link, wire::Frame& frame) {
   Outbox& outbox = outboxes_.at(link);
   std::size_t byte_count = 0;
   auto message = outbox.messages.begin();

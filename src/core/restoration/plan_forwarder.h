@@ -10,15 +10,15 @@
 namespace pomona {
 
 // Senders leave out the smallest tunnels rather than pass this size.
-inline constexpr std::size_t kMaxPlanPayloadBytes = std::size_t{160} << 10U;
+inline constexpr std::size_t kMaxPlanPayloadBytes = std::size_t{512} << 10U;
 
-class PlanCourier {
+class PlanForwarder {
  public:
-  PlanCourier(Context& context, NetworkView& network) : context_(context), network_(network) {}
+  PlanForwarder(Context& context, NetworkView& network) : context_(context), network_(network) {}
 
   // Returns false if the database has no path to `destination`, which may be this router.
-  bool send(RouterId destination, const wire::PlanPayload& payload);
-  void forward(wire::PlanMessage message);
+  bool send_payload(RouterId destination, const wire::PlanPayload& payload);
+  void forward_message(wire::PlanMessage message);
   // Returns the payloads that have arrived for this router.
   [[nodiscard]] std::vector<std::string> take_deliveries() { return std::exchange(deliveries_, {}); }
 
