@@ -22,6 +22,7 @@ POLICY_OPTIONS: dict[str, list[str]] = {
     "no-plans": ["--no-plans"],
     "feedback": ["--no-plans", "--no-detours"],
     "detours": ["--no-plans", "--no-feedback"],
+    "plans": ["--no-detours", "--no-feedback"],
     "conventional": ["--no-plans", "--no-detours", "--no-feedback"],
 }
 COLUMNS = ["Workload", "Policy", "Cut", "Tunnels", "Floor p99, ms", "p99, ms (range)", "Ratio",

@@ -248,8 +248,8 @@ void NetworkView::update_diagnosis() {
   for (const EdgeIndex edge : std::exchange(avoided_edges_, {})) {
     bandwidth_.set_avoided(edge, false);
   }
-  diagnosis_ =
-      settings_.restoration.feedback ? diagnose_failures(graph_, srlg_index_, failures_) : FailureDiagnosis{};
+  const bool needs_diagnosis = settings_.restoration.feedback || settings_.restoration.plans;
+  diagnosis_ = needs_diagnosis ? diagnose_failures(graph_, srlg_index_, failures_) : FailureDiagnosis{};
   for (const GroupId srlg : diagnosis_.suspects) {
     std::ranges::copy_if(srlg_index_.find_edges(srlg), std::back_inserter(avoided_edges_), is_usable);
   }
