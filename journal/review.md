@@ -6,7 +6,7 @@ The code relies on SQLite, OpenSSL, Asio, Beast and protobuf for durability, err
 rarely reach those properties, so the code was read against what the libraries specify. The same reading followed
 one request (HTTP connection, `RouterHost`, `RequestHandler`, `SetupEngine`, `Signaling`, `ReplicaHost`, `Store`) and
 one cut (`Connection`, `Signaling::handle_adjacency_down`, `HeadEnd`, `PathSelector`, `MoveScheduler`), and went through
-the caveats in `docs/`. Flooding, the planners, the owner's side of catch-up and the testbed were not read.
+the caveats in `docs/`. Flooding, the SRLG planners and most of the testbed were not read.
 
 ## Faults found and fixed
 
@@ -15,6 +15,7 @@ the caveats in `docs/`. Flooding, the planners, the owner's side of catch-up and
 | SQLite's recovery accepts WAL frames from the page cache, also those whose `fsync` failed in the previous process | After a failed `fsync`, a restart and a power loss, the WAL could have a hole, which ends recovery before every later acknowledged commit | The first write after a crash runs a checkpoint. It is not done at open, so a router with a full disk still starts and serves reads |
 | Closing an SQLite connection checkpoints and deletes the WAL | Refusing a newer format changed the files if the newer program had crashed | `SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE` until the database is accepted |
 | `SQLITE_STATIC` bytes stayed bound after their lifetime | None observed, but the interface forbids it | Bindings are cleared after each statement |
+| `replace-replica` renamed the new configuration into place without a sync | A power loss could leave the old replica set, or an empty file | The file and its directory are synced before the reload. No test simulates that power loss |
 | A misspelled column, such as `max_delay_ms`, was skipped with a warning | The tunnels were created without their constraint | A column that resembles a missing one is refused. Refusing every unknown column would refuse a table with notes |
 | `drain --dry-run` planned paths through routers that were already drained | It predicted that tunnels could leave which could not | The planner takes the drained routers |
 | The table of diverse pairs kept a pair for as long as either tunnel existed | Adding and deleting tunnels that are diverse from one long-lived tunnel leaked memory, and slowed each of its searches | A pair outlives only the tunnel that is named |
@@ -48,6 +49,8 @@ head-end had a verb without a noun, and `replace-replica --config --address` had
   Both problems are NP-hard, and the refusal is visible.
 - **A tunnel whose `diverse_from` was removed stays in the pair** until one of the two is deleted. The constraint no
   longer binds, but transit routers do not detour its restoration.
+- **A restored backup lacks a `diverse_from` whose tunnel had been deleted**, and warns of it. The constraint bound
+  nothing, and the API refuses a request that names no tunnel.
 - The client sends no TLS server name. Routers have one certificate each, so only a shared proxy would need it.
 - The duplicate detector reports 62 pairs that match only in shape, such as field tables, and one pair of override
   declarations. No source file exceeds 400 lines.

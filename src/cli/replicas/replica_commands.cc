@@ -96,6 +96,8 @@ void rewrite_and_reload(Application& application, const ReplaceOptions& options,
   if (new_config != old_config) {
     require_value(write_file(fs::path(config_file) += ".bak", old_text), ExitStatus::kFailed);
     require_value(write_router_config(new_config, config_file), ExitStatus::kFailed);
+    // After a power loss the router must not start with an empty file, or with the replica that it has left.
+    require_value(sync_directory(fs::absolute(config_file).parent_path()), ExitStatus::kFailed);
   }
   const auto reply = application.get_client().call_router(options.router, make_reload_call());
   // Without a verdict the router may be using the new set, so the file has to keep it.
