@@ -101,7 +101,7 @@ advance, which reserve capacity.
 ## Overload
 
 Half of the bandwidth has no room, and the target of 6x is missed even in the simulator. Four fifths of the restored
-tunnels follow the plan and are up in about 30 ms. The tail is made by preemption: about 200 victims free their whole
+tunnels follow the plan, and the median is 21 ms. The tail is made by preemption: about 200 victims free their whole
 paths, far from the cut, and the tunnels that are down learn of those holes from the next bandwidth round and race for them.
 Each such late success counts in the p99. Leaving those tunnels down would improve the figure and harm the customers. The
 routers restore about 1,850 tunnels where the planner restores 1,010, with 103% of its bandwidth.
