@@ -11,6 +11,9 @@ using std::chrono::milliseconds;
 constexpr Duration kMaxForwardingAge = milliseconds(150);
 constexpr Duration kMemoryTime = milliseconds(500);
 constexpr std::size_t kMaxLogSize = 2048;
+// Reports grow with the network, and so does the number of routers that each reaches. A router that remembers
+// this many takes no more, because one that it had to forget early would come around again.
+constexpr std::size_t kMaxAcceptingLogSize = 1024;
 
 // A link is scarce below 1/kScarceFraction of its reservable bandwidth. It is reported again when its free
 // bandwidth has changed by kChangeFactor, and by more than 1/kNegligibleFraction of the reservable bandwidth.
@@ -45,7 +48,7 @@ bool ScarcityGossip::handle_reports(const wire::ScarcityReports& reports) {
   bool has_more_room = false;
   const int count = std::min({reports.owners_size(), reports.links_size(), reports.sequences_size(),
                               reports.free_mbps_size(), reports.ages_ms_size()});
-  for (int index = 0; index < count; ++index) {
+  for (int index = 0; index < count && log_.size() < kMaxAcceptingLogSize; ++index) {
     const Report report{RouterId{reports.owners(index)}, LinkId{reports.links(index)},
                         reports.sequences(index), reports.free_mbps(index),
                         context_.now.monotonic - milliseconds(reports.ages_ms(index))};

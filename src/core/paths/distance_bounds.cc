@@ -52,8 +52,11 @@ void DistanceBounds::select_source(NodeIndex source, bool has_waypoints) {
   if (needs_home_distances_ && home_table_.unguided_expansion_count >= node_count) {
     prepare_home_distances();
   }
-  if (needs_landmarks_ && landmark_table_.unguided_expansion_count >= kLandmarkCount * node_count) {
-    prepare_landmarks(source);
+  // One landmark for each search spreads the work over many slices.
+  if (needs_landmarks_ && (is_current(landmark_table_)
+                               ? landmark_count_ < kLandmarkCount
+                               : landmark_table_.unguided_expansion_count >= kLandmarkCount * node_count)) {
+    add_landmark(source);
   }
   uses_home_distances_ = needs_home_distances_ && is_current(home_table_);
   uses_landmarks_ = needs_landmarks_ && is_current(landmark_table_);
@@ -68,21 +71,27 @@ void DistanceBounds::record_search(std::uint64_t expansion_count) {
   }
 }
 
-// Each landmark is the node that is farthest from `start` and the landmarks before it.
-void DistanceBounds::prepare_landmarks(NodeIndex start) {
-  std::vector<std::int64_t> separations = compute_undirected_distances(graph_, start);
-  const std::int64_t diameter_bound = 2 * separations[find_farthest_node(separations)];
-  const std::int64_t unit = (diameter_bound / std::numeric_limits<std::int16_t>::max()) + 1;
-  landmark_rows_.resize(separations.size());
-  for (std::size_t landmark = 0; landmark < kLandmarkCount; ++landmark) {
-    const auto distances = compute_undirected_distances(graph_, find_farthest_node(separations));
-    for (std::size_t node = 0; node < distances.size(); ++node) {
-      landmark_rows_[node][landmark] = saturate<std::int16_t>(distances[node] / unit);
-      separations[node] = std::min(separations[node], distances[node]);
-    }
+// Each landmark is the node that is farthest from `start` and the landmarks before it. A column that has no
+// landmark yet is 0, which bounds nothing.
+void DistanceBounds::add_landmark(NodeIndex start) {
+  if (!is_current(landmark_table_)) {
+    separations_ = compute_undirected_distances(graph_, start);
+    const std::int64_t diameter_bound = 2 * separations_[find_farthest_node(separations_)];
+    landmark_unit_ = (diameter_bound / std::numeric_limits<std::int16_t>::max()) + 1;
+    landmark_rows_.assign(separations_.size(), {});
+    landmark_count_ = 0;
+    landmark_table_ = {.structure_version = graph_.get_structure_version()};
   }
-  landmark_unit_ = static_cast<std::uint64_t>(unit);
-  landmark_table_ = {.structure_version = graph_.get_structure_version()};
+  const auto distances = compute_undirected_distances(graph_, find_farthest_node(separations_));
+  for (std::size_t node = 0; node < distances.size(); ++node) {
+    landmark_rows_[node][landmark_count_] =
+        saturate<std::int16_t>(distances[node] / static_cast<std::int64_t>(landmark_unit_));
+    separations_[node] = std::min(separations_[node], distances[node]);
+  }
+  table_expansion_count_ += distances.size();
+  if (++landmark_count_ == kLandmarkCount) {
+    separations_ = std::vector<std::int64_t>();
+  }
 }
 
 }  // namespace pomona

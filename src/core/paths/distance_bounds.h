@@ -28,6 +28,9 @@ class DistanceBounds {
   // Reports the cost of a search from the selected source.
   void record_search(std::uint64_t expansion_count);
 
+  // The nodes that were expanded to compute landmarks.
+  [[nodiscard]] std::uint64_t get_table_expansion_count() const { return table_expansion_count_; }
+
   [[nodiscard]] std::uint64_t get_bound(NodeIndex node) const {
     return uses_home_distances_ ? home_distances_[node] : get_bound_between(source_, node);
   }
@@ -60,7 +63,7 @@ class DistanceBounds {
   [[nodiscard]] bool is_current(const TableState& table) const {
     return table.structure_version == graph_.get_structure_version();
   }
-  void prepare_landmarks(NodeIndex start);
+  void add_landmark(NodeIndex start);
 
   const Graph& graph_;
   RouterId home_;
@@ -77,6 +80,9 @@ class DistanceBounds {
   TableState landmark_table_;
   std::vector<LandmarkRow> landmark_rows_;
   std::uint64_t landmark_unit_ = 1;
+  std::size_t landmark_count_ = 0;
+  std::vector<std::int64_t> separations_;  // From the nearest landmark, until the table is complete.
+  std::uint64_t table_expansion_count_ = 0;
 };
 
 }  // namespace pomona

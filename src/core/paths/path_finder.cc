@@ -42,4 +42,8 @@ std::uint64_t PathFinder::get_expansion_count() const {
   return search_->get_expansion_count();
 }
 
+std::uint64_t PathFinder::get_total_expansion_count() const {
+  return get_expansion_count() + bounds_->get_table_expansion_count();
+}
+
 }  // namespace pomona

@@ -33,6 +33,8 @@ class PathFinder {
   [[nodiscard]] std::uint64_t get_search_count() const { return search_count_; }
   // The number of labels that all searches have expanded: their cost, independent of the machine.
   [[nodiscard]] std::uint64_t get_expansion_count() const;
+  // Includes the searches that prepare distance bounds.
+  [[nodiscard]] std::uint64_t get_total_expansion_count() const;
 
  private:
   std::unique_ptr<DistanceBounds> bounds_;

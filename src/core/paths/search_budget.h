@@ -11,13 +11,15 @@ class SearchBudget {
   SearchBudget(const PathFinder& finder, int max_step_count)
       : finder_(finder),
         remaining_step_count_(max_step_count),
-        expansion_limit_(finder.get_expansion_count() + kMaxExpansionCount) {}
+        expansion_limit_(finder.get_total_expansion_count() + kMaxExpansionCount) {}
 
   // Returns whether another step may start. The first one always may.
-  bool take_step() { return remaining_step_count_-- > 0 && finder_.get_expansion_count() < expansion_limit_; }
+  bool take_step() {
+    return remaining_step_count_-- > 0 && finder_.get_total_expansion_count() < expansion_limit_;
+  }
 
  private:
-  static constexpr std::uint64_t kMaxExpansionCount = 8192;
+  static constexpr std::uint64_t kMaxExpansionCount = 4096;
 
   const PathFinder& finder_;
   int remaining_step_count_;

@@ -16,6 +16,8 @@ constexpr Duration kConvergencePollInterval = std::chrono::milliseconds(250);
 
 // Initial tunnels leave in waves, so that large tunnels find room before small ones have fragmented it.
 constexpr std::size_t kWaveTunnelsPerRouter = 6;
+// One thread sends the requests and times the replies, and must not fall behind by the replies' deadline.
+constexpr std::size_t kMaxWaveSize = 8000;
 constexpr Duration kMaxWaveDuration = std::chrono::seconds(1);
 constexpr int kMaxInitialAttempts = 3;
 
@@ -83,7 +85,7 @@ class Driver {
   }
 
   void send_in_waves(std::span<const std::size_t> indices, std::vector<RequestSample>& samples) {
-    const std::size_t wave_size = kWaveTunnelsPerRouter * graph_.get_router_count();
+    const std::size_t wave_size = std::min(kWaveTunnelsPerRouter * graph_.get_router_count(), kMaxWaveSize);
     while (!indices.empty()) {
       const auto wave = indices.first(std::min(wave_size, indices.size()));
       indices = indices.subspan(wave.size());

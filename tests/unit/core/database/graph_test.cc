@@ -50,6 +50,15 @@ TEST_F(GraphTest, LinkIsUsableOnlyWithSameAdjacencyIdAtBothEnds) {
   EXPECT_EQ(graph.get_structure_version(), structure_version);
 }
 
+TEST_F(GraphTest, NewSrlgOfADownLinkChangesTheStructure) {
+  links[0].adjacency_id = 0;
+  apply_links();
+  const std::uint64_t structure_version = graph.get_structure_version();
+  links[0].settings.srlgs = {"conduit"};
+  apply_links();
+  EXPECT_NE(graph.get_structure_version(), structure_version);
+}
+
 TEST_F(GraphTest, DrainOfEitherEndMarksBothDirections) {
   links[0].is_drained = true;
   EXPECT_TRUE(apply_links().has_set_drain);
