@@ -6,6 +6,7 @@ The lab stays up. Exit status: 0 without violations, 1 if this client or `lab ru
 """
 import argparse
 import dataclasses
+import datetime
 import gzip
 import http.client
 import itertools
@@ -207,6 +208,17 @@ def follow_faults(lines, events, origin):
     return faults, min((moment - at_ms / 1000 for at_ms, moment in announced.items()), default=origin)
 
 
+def date_start(fault, lab_directory):
+    """The lab announces a start before it spawns the process, so its time comes from the router's log."""
+    if fault.event["type"] != "start_router":
+        return fault
+    log = (lab_directory / "routers" / fault.event["router"] / "pomonad.log").read_text()
+    start_times = (datetime.datetime.fromisoformat(text).timestamp()
+                   for text in re.findall(r"^time=(\S+) level=info event=started", log, re.MULTILINE))
+    started = next((moment for moment in start_times if moment >= fault.earliest), fault.latest)
+    return fault._replace(latest=max(fault.latest, started))
+
+
 def record_run(lab_directory, workload_directory, run_arguments, writer_count):
     """Return the Record and the exit status of `lab run`."""
     events = read_events(workload_directory)
@@ -241,6 +253,7 @@ def record_run(lab_directory, workload_directory, run_arguments, writer_count):
                 stop.set()
         for thread in threads:
             thread.result()
+    record.faults = [date_start(fault, lab_directory) for fault in record.faults]
     record.last_change = max(latest_origin + duration_s, *(fault.latest for fault in record.faults),
                              *(call.answered for call in record.calls if call.method != "GET"))
     time.sleep(max(0, record.last_change + CONVERGENCE_DEADLINE_S - time.time()))

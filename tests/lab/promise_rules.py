@@ -14,7 +14,6 @@ from promise_record import OWN_PREFIX, FaultTimeline
 DETECTION_DEADLINE_S = 2  # P3
 CONVERGENCE_DEADLINE_S = 10  # P4
 RESPONSE_DEADLINE_S = 6  # The request timeout of 5 s, and 1 s for the transport.
-LISTEN_DELAY_S = 5  # A process that has just been spawned does not listen yet.
 LINK_UP_DELAY_S = 4  # Link-up is damped by at most 3 s, and then flooded.
 MIN_REFUSAL_WAIT_S = 1.9  # A request that a stale database may be refusing waits two pacing intervals.
 MAX_FITTING_MBPS = 10  # Any live path is assumed to have room for a request of at most this bandwidth.
@@ -85,8 +84,7 @@ class PromiseCheck:
         for call in self.calls:
             if call.status and call.status not in (200, 201, 204, 404, 409, 412, 503):
                 yield f"{call}: unexpected status: {call.reply}"
-            start = call.sent - (0 if call.status else LISTEN_DELAY_S)
-            if self.timeline.is_router_healthy(call.router, start, call.answered):
+            if self.timeline.is_router_healthy(call.router, call.sent, call.answered):
                 self.record_maximum("max_response_ms", call.answered - call.sent)
                 if not call.status or call.answered - call.sent > RESPONSE_DEADLINE_S:
                     yield f"{call}: a running router did not answer in time: {call.reply!s:.200}"
@@ -144,10 +142,11 @@ class PromiseCheck:
         """All reads of one partition in one quiet period agree, from the deadline on."""
         faults = self.record.faults
         issue_times = [fault.earliest for fault in faults]
+        effect_times = list(itertools.accumulate((fault.latest for fault in faults), max))
         groups = collections.defaultdict(list)
         for call in self.select_replies("/v1/status"):
             fault_count = bisect.bisect(issue_times, call.answered)
-            if fault_count == 0 or call.sent >= faults[fault_count - 1].latest + CONVERGENCE_DEADLINE_S:
+            if fault_count == 0 or call.sent >= effect_times[fault_count - 1] + CONVERGENCE_DEADLINE_S:
                 groups["topology_digest", fault_count].append(call)
             if call.sent >= self.record.last_change + CONVERGENCE_DEADLINE_S:
                 groups["database_digest", fault_count].append(call)
