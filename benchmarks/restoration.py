@@ -2,6 +2,7 @@
 """Measure restoration on real processes, for each workload and policy, and print a Markdown table.
 
 Runs alternate between the policies. A run with a broken promise has no figure, and ends the benchmark.
+Install its packages with `scripts/install-packages scripts/benchmark-packages.txt`.
 """
 from __future__ import annotations
 

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from lab_harness import POMONA, make_link, make_topology, run_pomona, wait_until
+from lab_harness import POMONA, make_link, make_ring, make_topology, run_pomona, wait_until
 
 NORTH = ["a_n", "n_z"]
 SOUTH = ["a_s", "s_z"]
@@ -84,6 +84,7 @@ def test_filters_and_show_explain_a_down_tunnel(lab):
     lab.run("lab", "event", json.dumps({"type": "cut", "srlg": "duct"}))
     wait_until(lambda: "max_delay" in lab.run("tunnel", "show", "bounded").stdout)
     assert list_tunnels(lab, "--state", "down", "--srlg", "duct") == ["a/bounded"]
+    assert lab.run("tunnel", "list", "--state", "down").stdout.split()[-2:] == ["-", "-"]  # Delay and path.
     text = lab.run("tunnel", "show", "bounded").stdout
     assert "Last path:     a_n,n_z" in text and "link_failure" in text
     wait_until(lambda: len(lab.run_json("link", "--state", "down")["links"]) == 4)
@@ -149,6 +150,13 @@ def test_overlapping_drains_move_tunnels_and_clear_independently(lab):
     assert tunnel["path"] == NORTH and all(entry["state"] == "up" for entry in tunnel["history"])
 
 
+def test_a_drain_preview_lists_last_the_tunnels_that_cannot_leave(lab):
+    add_tunnel(lab, "a/bounded", "z", "1G", "--max-delay", "500us")
+    add_tunnel(lab, "a/movable", "z", "1G")
+    preview = lab.run_json("drain", "srlg", "duct", "--dry-run", expected_status=1)
+    assert [tunnel["name"] for tunnel in preview["tunnels"]] == ["movable", "bounded"]
+
+
 def test_a_router_drain_lists_only_transit_tunnels_that_cannot_leave(lab):
     add_tunnel(lab, "n/starts", "z", "1G")
     add_tunnel(lab, "a/ends", "n", "1G")
@@ -183,6 +191,14 @@ def test_a_dead_router_makes_a_result_incomplete(lab):
     assert "a/t" in lab.run("tunnel", "delete", "t", expected_status=1).stderr
     lab.run("drain", "srlg", "duct", "--wait")
     assert lab.run_json("drain", "link", "z_stub", expected_status=1)["unanswered"][0]["router"] == "stub"
+
+
+def test_text_output_names_at_most_ten_unanswered_routers(create_lab):
+    lab = create_lab(make_ring(12))
+    lab.run("lab", "down")
+    error_lines = lab.run("status", expected_status=1).stderr.splitlines()
+    assert len(error_lines) == 11 and "2 more routers" in error_lines[-1]
+    assert len(lab.run_json("status", expected_status=1)["unanswered"]) == 12
 
 
 def test_every_way_to_name_the_routers_works(lab):

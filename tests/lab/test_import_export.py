@@ -66,6 +66,13 @@ def test_apply_lists_invalid_rows_and_changes_nothing(ring, tmp_path):
     assert not list_tunnels(ring)
 
 
+def test_apply_names_the_option_that_decides_an_ambiguous_number(ring, tmp_path):
+    table = write_table(tmp_path, 't,r0,r1,"6,110"\n')
+    assert "--decimal-mark point" in ring.run("tunnel", "apply", table, expected_status=2).stderr
+    ring.run("tunnel", "apply", table, "--decimal-mark", "point")
+    assert list_tunnels(ring)["r0/t"]["bandwidth_mbps"] == 6110
+
+
 def test_apply_places_priorities_first_and_saves_refused_rows_as_text(ring, tmp_path):
     table = write_table(tmp_path, "low,r0,r2,8G,7,,=1+1\nsecond,r0,r2,8G,0,first\nfirst,r0,r2,8G,1\n")
     refused = tmp_path / "refused.csv"

@@ -4,9 +4,11 @@
 
 #include "cli/apply/change_submitter.h"
 #include "cli/apply/drain_changes.h"
+#include "cli/common/decimal_mark_option.h"
 #include "cli/operations/tunnel_support.h"
 #include "formats/backup/backup.h"
 #include "formats/files/files.h"
+#include "formats/units/quantities.h"
 
 namespace pomona {
 namespace {
@@ -19,14 +21,23 @@ constexpr std::size_t kMaxPrintedRowCount = 50;
 struct ApplyOptions {
   std::string path;
   std::string refused_path;
+  std::optional<char> decimal_mark;
   bool is_dry_run = false;
   ChangeOptions changes;
 };
 
+TunnelTable read_input_table(const ApplyOptions& options) {
+  return require_value(read_tunnel_table(options.path, options.decimal_mark).map_error([](std::string error) {
+    if (error.find(kAmbiguousNumberError) != std::string::npos) {
+      error += "\nPass --decimal-mark point if 2,500 means 2500, or --decimal-mark comma if it means 2.5";
+    }
+    return error;
+  }));
+}
+
 BackupRequests read_input(const ApplyOptions& options) {
-  BackupRequests input = options.changes.is_backup
-                             ? require_value(read_backup_requests(options.path))
-                             : BackupRequests{.tunnels = require_value(read_tunnel_table(options.path))};
+  BackupRequests input = options.changes.is_backup ? require_value(read_backup_requests(options.path))
+                                                   : BackupRequests{.tunnels = read_input_table(options)};
   if (options.changes.prunes && !input.missing_routers.empty()) {
     throw CliError(ExitStatus::kUsage,
                    fmt::format("--prune needs a complete backup; {} lacks the tunnels of {}", options.path,
@@ -235,6 +246,7 @@ void add_apply_commands(Application& application) {
     command
         .add_option("--refused", options->refused_path, "Write the refused rows, with their reasons, as CSV")
         ->type_name("FILE");
+    add_decimal_mark_option(command, options->decimal_mark);
   }
 }
 

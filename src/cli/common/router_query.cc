@@ -3,6 +3,24 @@
 #include <fmt/core.h>
 
 namespace pomona {
+namespace {
+
+// A lost machine has hundreds of routers, whose errors would scroll the command's output out of view.
+void print_unanswered_routers(const RouterErrors& unanswered) {
+  constexpr std::size_t kMaxPrintedCount = 10;
+  std::size_t printed_count = 0;
+  for (const auto& [router, error] : unanswered) {
+    if (printed_count++ == kMaxPrintedCount) {
+      print_error_line(fmt::format("pomona: incomplete without {} more routers, which --json lists",
+                                   unanswered.size() - kMaxPrintedCount));
+      return;
+    }
+    print_error_line(
+        escape_for_terminal(fmt::format("pomona: incomplete without {}: {}", router, error.message)));
+  }
+}
+
+}  // namespace
 
 std::vector<std::string> select_routers(Application& application, const std::string& name) {
   const std::vector<std::string>& routers = application.get_client().get_router_names();
@@ -23,10 +41,7 @@ ExitStatus print_answers(const Application& application, Json document, const Ro
   }
   print_document(application.get_options().is_json, document, [&](const Json& /*document*/) {
     print_text(document);
-    for (const auto& [router, error] : unanswered) {
-      print_error_line(
-          escape_for_terminal(fmt::format("pomona: incomplete without {}: {}", router, error.message)));
-    }
+    print_unanswered_routers(unanswered);
   });
   return unanswered.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
 }

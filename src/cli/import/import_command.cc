@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/common/decimal_mark_option.h"
 #include "cli/common/output.h"
 #include "formats/files/files.h"
 #include "formats/topology_import/topology_import.h"
@@ -122,12 +123,7 @@ void add_import_command(Application& application) {
       ->check(CLI::IsMember({"bps", "k", "M", "G"}, CLI::ignore_case));
   command.add_option("--delay-unit", import.delay_unit, "For delays without one")
       ->check(CLI::IsMember({"us", "ms", "s"}));
-  command
-      .add_option_function<std::string>(
-          "--decimal-mark",
-          [&import](const std::string& mark) { import.decimal_mark = mark == "comma" ? ',' : '.'; },
-          "The other mark then separates thousands")
-      ->check(CLI::IsMember({"point", "comma"}));
+  add_decimal_mark_option(command, import.decimal_mark);
   command.add_flag_function(
       "--directed,!--undirected", [&import](std::int64_t count) { import.is_directed = count > 0; },
       "Whether an edge or a row is one direction of a link, or both");

@@ -148,6 +148,9 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
   for (Json& row : document["tunnels"] = encode_tunnels(tunnels)) {
     row["can_leave"] = leaving.contains({row["head_end"], row["name"]});
   }
+  // The tunnels that need attention go last, beside the total, since a conduit carries thousands.
+  std::ranges::stable_partition(document["tunnels"].get_ref<Json::array_t&>(),
+                                [](const Json& row) { return row["can_leave"].get<bool>(); });
   const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
     print_scope(document, "Dry run for");
     print_line("");

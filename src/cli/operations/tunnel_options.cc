@@ -1,6 +1,5 @@
 #include "cli/operations/tunnel_options.h"
 
-#include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include "formats/units/quantities.h"
@@ -58,16 +57,11 @@ Decoded<std::optional<std::uint32_t>> parse_hop_bound(const std::string& text) {
   return text == kNone ? Decoded<std::optional<std::uint32_t>>() : parse_count(text);
 }
 
-// A number without a unit is refused, since it could mean milliseconds or microseconds.
 Decoded<std::optional<Duration>> parse_delay_bound(const std::string& text) {
   if (text == kNone) {
     return std::nullopt;
   }
-  absl::Duration delay;
-  if (!absl::ParseDuration(text, &delay)) {
-    return tl::unexpected(fmt::format("\"{}\" is not a time with a unit, such as 12.5ms or 800us", text));
-  }
-  return absl::ToChronoMicroseconds(delay);
+  return parse_delay(text, {});
 }
 
 Decoded<std::string> parse_optional_name(const std::string& text) {

@@ -62,7 +62,10 @@ ExitStatus list_tunnels(Application& application, const TunnelFilter& filter) {
     std::ranges::sort(tunnels, {}, &TunnelView::name);
     for (const TunnelView& tunnel : tunnels) {
       if (matches_filter(tunnel, filter, link_sets)) {
-        document["tunnels"].push_back(encode_json(tunnel));
+        Json& row = document["tunnels"].emplace_back(encode_json(tunnel));
+        if (!tunnel.is_up && !application.get_options().is_json) {
+          row.erase("path_delay_us");  // The table then shows "-" instead of a delay of 0.
+        }
       }
     }
   }

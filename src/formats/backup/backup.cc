@@ -81,7 +81,7 @@ tl::expected<BackupRequests, std::string> read_backup_requests(const fs::path& d
       .and_then([&] { return parse_file(directory / kMissingRoutersFileName, parse_missing_routers); })
       .map_error([](const std::string& error) { return "not a complete backup: " + error; })
       .and_then([&] { return find_workload_file(directory, kTunnelsFileName); })
-      .and_then(read_tunnel_table)
+      .and_then([](const std::filesystem::path& path) { return read_tunnel_table(path); })
       .map([&](TunnelTable table) {
         requests.tunnels = std::move(table);
         return std::move(requests);

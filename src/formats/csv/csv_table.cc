@@ -134,6 +134,9 @@ class TableBuilder {
       }
     }
     std::erase(table_.ignored_columns, "");
+    for (const std::optional<std::size_t>& field : field_indices_) {
+      table_.header_names.push_back(field ? normalize_column_name(fields[*field]) : "");
+    }
     return check_ignored_columns();
   }
 

@@ -25,6 +25,8 @@ struct CsvRow {
 
 struct CsvTable {
   std::vector<CsvRow> rows;
+  // For each requested column, the normalized name or alias that the header uses. Empty if it has none.
+  std::vector<std::string> header_names;
   std::vector<std::string> ignored_columns;  // Not requested. Show them, since one may be a misspelling.
 };
 

@@ -10,7 +10,7 @@ namespace pomona {
 ParsedGraph parse_link_table(std::string_view text) {
   std::vector<CsvColumn> columns{{"a", true, "source from src router_a node_a a_end"},
                                  {"b", true, "target to dest destination router_b node_b b_end z z_end"},
-                                 {"name", false, "link link_name"},
+                                 {"name", false, "link link_name link_id"},
                                  {"srlgs", false, "srlg conduits conduit"},
                                  {"admin_groups", false, "admin_group"}};
   for (const std::string_view key : list_numeric_link_keys()) {

@@ -36,6 +36,7 @@ constexpr auto kNumericKeys = std::to_array<NumericKey>({
     {"reservable_gbps", &LinkValues::reservable_mbps, Dimension::kBandwidth, "G"},
     {"reservable", &LinkValues::reservable_mbps, Dimension::kBandwidth},
     {"metric", &LinkValues::metric},
+    {"igp_metric", &LinkValues::metric},
     {"cost", &LinkValues::metric},
     {"delay_us", &LinkValues::delay_us, Dimension::kTime, "us"},
     {"delay_ms", &LinkValues::delay_us, Dimension::kTime, "ms"},

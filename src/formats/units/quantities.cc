@@ -18,10 +18,8 @@ constexpr std::size_t kMaxQuantityLength = 64;
 
 // Parses `number`, which may have a decimal point or comma, and requires `number * scale` to be whole.
 tl::expected<std::int64_t, std::string> parse_scaled_number(std::string_view text, const std::string& number,
-                                                            double scale) {
-  // Before the unit G or T, a point marks decimals: format_bandwidth writes 1234 Mbit/s as "1.234G".
-  const bool has_decimal_point = scale > 1 && number.find('.') != std::string::npos;
-  const auto parsed = parse_decimal_number(number, has_decimal_point ? std::optional('.') : std::nullopt);
+                                                            double scale, std::optional<char> decimal_mark) {
+  const auto parsed = parse_decimal_number(number, decimal_mark);
   if (!parsed) {
     return tl::unexpected(parsed.error());
   }
@@ -42,7 +40,14 @@ std::optional<std::int64_t> parse_plain_integer(std::string_view text) {
   return absl::SimpleAtoi(std::string(text), &value) ? std::optional(value) : std::nullopt;
 }
 
-tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text) {
+// Before a unit above the base unit, a point marks decimals: format_bandwidth writes 1234 Mbit/s as "1.234G".
+std::optional<char> choose_decimal_mark(const std::smatch& match, double scale, const NumberFormat& format) {
+  const bool has_decimal_point =
+      match.length(2) > 0 && scale > 1 && match.str(1).find('.') != std::string::npos;
+  return has_decimal_point ? format.decimal_mark.value_or('.') : format.decimal_mark;
+}
+
+tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text, const NumberFormat& format) {
   // "B" would mean bytes, so the unit's "b" is case-sensitive.
   static const std::regex pattern(
       R"(\s*(-?[\d.,]+(?:[eE]\+?\d+)?)\s*(?:([MGTmgt])(?:b|bit|bps|b/s|bit/s)?)?\s*)");
@@ -53,9 +58,10 @@ tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text)
         "\"{:.80}\" is not a bandwidth; expected Mbit/s or a number with a unit, such as 500M or 2.5G",
         text));
   }
-  const std::string prefix = absl::AsciiStrToUpper(match.str(2));
+  const std::string prefix =
+      match.length(2) > 0 ? absl::AsciiStrToUpper(match.str(2)) : std::string(format.default_unit);
   const double scale = prefix == "T" ? 1e6 : prefix == "G" ? 1e3 : 1;
-  return parse_scaled_number(text, match.str(1), scale);
+  return parse_scaled_number(text, match.str(1), scale, choose_decimal_mark(match, scale, format));
 }
 
 // The last separator marks decimals, unless it occurs twice.
@@ -82,8 +88,7 @@ tl::expected<double, std::string> parse_decimal_number(std::string_view text,
   static const std::regex grouped_pattern(R"(-?[1-9]\d{0,2}(,\d{3})+(\.\d+)?)");
   std::string number = text.size() > kMaxQuantityLength ? "" : join_digit_groups(text);
   if (!decimal_mark && std::regex_match(number, ambiguous_pattern)) {
-    return tl::unexpected(fmt::format(
-        "\"{}\" is ambiguous: its separator may mark decimals or thousands; write it without one", text));
+    return tl::unexpected(fmt::format("\"{}\" {}", text, kAmbiguousNumberError));
   }
   const char mark = decimal_mark.value_or(infer_decimal_mark(number));
   // From here on, a point marks decimals and a comma thousands.
@@ -106,16 +111,34 @@ tl::expected<std::int64_t, std::string> parse_whole_number(std::string_view text
   if (const auto value = parse_plain_integer(text)) {
     return *value;
   }
-  return parse_scaled_number(text, std::string(text), 1);
+  return parse_scaled_number(text, std::string(text), 1, std::nullopt);
 }
 
 tl::expected<Mbps, std::string> parse_bandwidth(std::string_view text) {
-  const auto plain_value = parse_plain_integer(text);
-  auto value = plain_value ? *plain_value : parse_bandwidth_with_unit(text);
+  return parse_formatted_bandwidth(text, {});
+}
+
+tl::expected<Mbps, std::string> parse_formatted_bandwidth(std::string_view text, const NumberFormat& format) {
+  const auto plain_value = format.default_unit.empty() ? parse_plain_integer(text) : std::nullopt;
+  auto value = plain_value ? *plain_value : parse_bandwidth_with_unit(text, format);
   if (value && (*value < 0 || *value > kMaxMbps)) {
     return tl::unexpected(fmt::format("\"{:.80}\" is outside the range of 0 to {} Mbit/s", text, kMaxMbps));
   }
   return value;
+}
+
+tl::expected<Duration, std::string> parse_delay(std::string_view text, const NumberFormat& format) {
+  static const std::regex pattern(R"(\s*(-?[\d.,]+(?:[eE]\+?\d+)?)\s*(us|µs|ms|s)?\s*)");
+  const std::string input = join_digit_groups(text);
+  std::smatch match;
+  if (text.size() > kMaxQuantityLength || !std::regex_match(input, match, pattern) ||
+      (match.length(2) == 0 && format.default_unit.empty())) {
+    return tl::unexpected(fmt::format("\"{:.80}\" is not a time with a unit, such as 12.5ms or 800us", text));
+  }
+  const std::string unit = match.length(2) > 0 ? match.str(2) : std::string(format.default_unit);
+  const double scale = unit == "s" ? 1e6 : unit == "ms" ? 1e3 : 1;
+  return parse_scaled_number(text, match.str(1), scale, choose_decimal_mark(match, scale, format))
+      .map([](std::int64_t microseconds) { return Duration(microseconds); });
 }
 
 std::string format_bandwidth(Mbps bandwidth_mbps) {

@@ -15,26 +15,31 @@ namespace {
 
 using Status = tl::expected<void, std::string>;
 
+struct Cell {
+  std::string text;
+  NumberFormat format;
+};
+
 // How one column is read into a request, and written from it. An empty cell stands for the default.
 struct TunnelColumn {
   CsvColumn column;
-  Status (*parse_cell)(const std::string& cell, TunnelRequest& request);
+  Status (*parse_cell)(const Cell& cell, TunnelRequest& request);
   std::string (*format_cell)(const TunnelRequest& request);
 };
 
 constexpr std::string_view kLooseSuffix = ":loose";
 
-Status parse_cell_value(const std::string& cell, std::string& text) {
-  text = cell;
+Status parse_cell_value(const Cell& cell, std::string& text) {
+  text = cell.text;
   return {};
 }
 
-Status parse_cell_value(const std::string& cell, Mbps& bandwidth_mbps) {
-  return parse_bandwidth(cell).map([&](Mbps value) { bandwidth_mbps = value; });
+Status parse_cell_value(const Cell& cell, Mbps& bandwidth_mbps) {
+  return parse_formatted_bandwidth(cell.text, cell.format).map([&](Mbps value) { bandwidth_mbps = value; });
 }
 
-Status parse_cell_value(const std::string& cell, std::uint32_t& number) {
-  return parse_whole_number(cell).and_then([&](std::int64_t value) -> Status {
+Status parse_cell_value(const Cell& cell, std::uint32_t& number) {
+  return parse_whole_number(cell.text).and_then([&](std::int64_t value) -> Status {
     if (!std::in_range<std::uint32_t>(value)) {
       return tl::unexpected(fmt::format("{} is out of range", value));
     }
@@ -43,21 +48,21 @@ Status parse_cell_value(const std::string& cell, std::uint32_t& number) {
   });
 }
 
-Status parse_cell_value(const std::string& cell, std::optional<std::uint32_t>& number) {
+Status parse_cell_value(const Cell& cell, std::optional<std::uint32_t>& number) {
   return parse_cell_value(cell, number.emplace());
 }
 
-Status parse_cell_value(const std::string& cell, std::optional<Duration>& duration) {
-  return parse_whole_number(cell).map([&](std::int64_t value) { duration = Duration(value); });
+Status parse_cell_value(const Cell& cell, std::optional<Duration>& duration) {
+  return parse_delay(cell.text, cell.format).map([&](Duration value) { duration = value; });
 }
 
-Status parse_cell_value(const std::string& cell, std::vector<std::string>& names) {
-  names = split_csv_list(cell);
+Status parse_cell_value(const Cell& cell, std::vector<std::string>& names) {
+  names = split_csv_list(cell.text);
   return {};
 }
 
-Status parse_cell_value(const std::string& cell, std::vector<ExplicitHop>& hops) {
-  for (const std::string& hop : split_csv_list(cell)) {
+Status parse_cell_value(const Cell& cell, std::vector<ExplicitHop>& hops) {
+  for (const std::string& hop : split_csv_list(cell.text)) {
     hops.push_back(parse_explicit_hop(hop));
   }
   return {};
@@ -92,24 +97,26 @@ std::string format_cell_value(const std::vector<ExplicitHop>& hops) {
 template <auto... Members>
 constexpr TunnelColumn make_column(CsvColumn column) {
   return {column,
-          [](const std::string& cell, TunnelRequest& request) {
+          [](const Cell& cell, TunnelRequest& request) {
             return parse_cell_value(cell, (request.*....*Members));
           },
           [](const TunnelRequest& request) { return format_cell_value((request.*....*Members)); }};
 }
 
 template <auto Member>
-constexpr TunnelColumn make_constraint_column(std::string_view name) {
-  return make_column<&TunnelRequest::spec, &TunnelSpec::constraints, Member>({name});
+constexpr TunnelColumn make_constraint_column(std::string_view name, std::string_view aliases = "") {
+  return make_column<&TunnelRequest::spec, &TunnelSpec::constraints, Member>({name, false, aliases});
 }
 
 constexpr std::array kTunnelColumns{
     make_column<&TunnelRequest::name>({"name", true, "tunnel tunnel_name"}),
-    make_column<&TunnelRequest::head_end>({"head_end", true, "from"}),
-    make_column<&TunnelRequest::spec, &TunnelSpec::tail_end>({"tail_end", true, "to"}),
-    make_column<&TunnelRequest::spec, &TunnelSpec::bandwidth_mbps>({"bandwidth_mbps", true, "bandwidth"}),
+    make_column<&TunnelRequest::head_end>({"head_end", true, "from a_end"}),
+    make_column<&TunnelRequest::spec, &TunnelSpec::tail_end>({"tail_end", true, "to z_end"}),
+    make_column<&TunnelRequest::spec, &TunnelSpec::bandwidth_mbps>(
+        {"bandwidth_mbps", true, "bandwidth bandwidth_gbps"}),
     make_column<&TunnelRequest::spec, &TunnelSpec::priority>({"priority"}),
-    make_constraint_column<&Constraints::max_delay>("max_delay_us"),
+    make_constraint_column<&Constraints::max_delay>(
+        "max_delay_us", "max_delay_ms max_delay max_latency_us max_latency_ms max_latency"),
     make_constraint_column<&Constraints::max_hops>("max_hops"),
     make_constraint_column<&Constraints::include_admin_groups>("include_admin_groups"),
     make_constraint_column<&Constraints::exclude_admin_groups>("exclude_admin_groups"),
@@ -119,11 +126,24 @@ constexpr std::array kTunnelColumns{
     make_column<&TunnelRequest::spec, &TunnelSpec::description>({"description"}),
 };
 
-tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<std::string>& cells) {
+// Returns the unit that ends a normalized column name. Mbit/s needs no entry, since it is the default.
+std::string_view find_header_unit(std::string_view header_name) {
+  for (const auto& [suffix, unit] : {std::pair("gbps", "G"), std::pair("ms", "ms"), std::pair("us", "us")}) {
+    if (header_name.ends_with(suffix)) {
+      return unit;
+    }
+  }
+  return "";
+}
+
+// `formats` has one entry for each of `cells`.
+tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<std::string>& cells,
+                                                              std::span<const NumberFormat> formats) {
   TunnelRequest request;
   for (std::size_t index = 0; index < cells.size(); ++index) {
     const TunnelColumn& column = kTunnelColumns.at(index);
-    if (const Status status = cells[index].empty() ? Status() : column.parse_cell(cells[index], request);
+    if (const Status status =
+            cells[index].empty() ? Status() : column.parse_cell({cells[index], formats[index]}, request);
         !status) {
       return tl::unexpected(fmt::format("{} {}", column.column.name, status.error()));
     }
@@ -137,13 +157,17 @@ tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<
   return request;
 }
 
-tl::expected<TunnelTable, std::string> convert_table(CsvTable cells) {
+tl::expected<TunnelTable, std::string> convert_table(CsvTable cells, std::optional<char> decimal_mark) {
+  std::vector<NumberFormat> formats(cells.header_names.size());
+  std::ranges::transform(cells.header_names, formats.begin(), [&](const std::string& header_name) {
+    return NumberFormat{decimal_mark, find_header_unit(header_name)};
+  });
   TunnelTable table{.ignored_columns = std::move(cells.ignored_columns)};
   table.rows.reserve(cells.rows.size());
   std::map<TunnelName, std::size_t> row_numbers;
   std::vector<std::string> errors;
   for (const CsvRow& row : cells.rows) {
-    auto request = parse_tunnel_request(row.cells);
+    auto request = parse_tunnel_request(row.cells, formats);
     if (!request) {
       errors.push_back(fmt::format("row {}: {}", row.number, request.error()));
       continue;
@@ -169,14 +193,18 @@ ExplicitHop parse_explicit_hop(const std::string& text) {
   return {text.substr(0, text.size() - (is_loose ? kLooseSuffix.size() : 0)), !is_loose};
 }
 
-tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text) {
+tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text,
+                                                          std::optional<char> decimal_mark) {
   std::array<CsvColumn, kTunnelColumns.size()> columns;
   std::ranges::transform(kTunnelColumns, columns.begin(), &TunnelColumn::column);
-  return parse_csv_table(text, columns).and_then(convert_table);
+  return parse_csv_table(text, columns).and_then([&](CsvTable cells) {
+    return convert_table(std::move(cells), decimal_mark);
+  });
 }
 
-tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path) {
-  return parse_file(path, parse_tunnel_table);
+tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path,
+                                                         std::optional<char> decimal_mark) {
+  return parse_file(path, [&](std::string_view text) { return parse_tunnel_table(text, decimal_mark); });
 }
 
 std::string format_tunnel_requests(std::span<const TunnelRequest> requests,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -35,11 +36,13 @@ struct TunnelTable {
 ExplicitHop parse_explicit_hop(const std::string& text);
 
 // Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
-// The error lists the invalid rows.
-tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text);
+// The error lists the invalid rows. Without `decimal_mark`, a number such as "2,500" is invalid.
+tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text,
+                                                          std::optional<char> decimal_mark = std::nullopt);
 
 // `path` may be gzip-compressed. An error names the file and the row.
-tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path);
+tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path,
+                                                         std::optional<char> decimal_mark = std::nullopt);
 
 struct ExtraColumn {
   std::string name;

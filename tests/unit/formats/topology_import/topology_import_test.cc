@@ -158,6 +158,12 @@ TEST(TopologyImport, ReadsNoBreakSpacesAsSpaces) {
   EXPECT_EQ(topology.links[0].capacity_mbps, 400'000);
 }
 
+TEST(TopologyImport, ReadsLinkIdAndIgpMetricColumns) {
+  const Topology topology = import_text("Link ID,A End,Z End,IGP Metric\ncore-7,x,y,31\n").topology;
+  EXPECT_EQ(topology.links[0].name, "core-7");
+  EXPECT_EQ(topology.links[0].metric, 31);
+}
+
 TEST(TopologyImport, RefusesAnAmbiguousTableUntilAnOptionDecides) {
   constexpr std::string_view kNoUnit = "a,b,capacity\nx,y,100\n";
   EXPECT_THAT(get_error(kNoUnit), HasSubstr("row 2: capacity \"100\" has no unit; pass --capacity-unit"));
