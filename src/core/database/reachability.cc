@@ -63,9 +63,9 @@ void Reachability::update_nodes() {
 }
 
 // The set is the same if no usable edge leaves it, and each lost edge within it has a replacement path. The
-// searches for those paths give up when they have cost as much as a full search.
+// searches for those paths give up when they have cost a quarter of a full search.
 bool Reachability::is_unaffected_by_changes() const {
-  std::size_t remaining_count = reachable_count_;
+  std::size_t remaining_count = reachable_count_ / 4;
   for (const EdgeIndex index : changed_edges_) {
     const Edge& edge = graph_.get_edge(index);
     if (edge.is_usable && reachable_nodes_[edge.from] != reachable_nodes_[edge.to]) {
