@@ -23,6 +23,20 @@ TEST_F(Requests, RepeatOfASavedRequestChangesNothing) {
   EXPECT_EQ(repeat.tunnel.revision, first.tunnel.revision);
 }
 
+TEST_F(Requests, CutAtAnyMomentOfARequestOnlyDelaysItsAcknowledgment) {
+  for (Duration cut_delay = 0us; cut_delay < 8ms; cut_delay += 250us) {
+    const PendingReply reply = submit_put("a/t", spec);
+    run_for(cut_delay);
+    cut_link("ab");
+
+    const TunnelResult result = get_tunnel_result(wait_for_reply(reply));
+    EXPECT_TRUE(result.is_created && result.tunnel.is_up) << "cut_delay " << cut_delay.count() << " us";
+    EXPECT_EQ(get_outcome(delete_tunnel("a/t")), "ok");
+    repair_link("ab");
+    wait_for_convergence();
+  }
+}
+
 TEST_F(Requests, EveryWriteHonorsTheExpectedRevision) {
   const std::uint64_t old_revision = get_tunnel_result(put_tunnel("a/t", spec)).tunnel.revision;
   const TunnelPatch patch{.bandwidth_mbps = 700};

@@ -137,6 +137,7 @@ void HeadEnd::handle_established(Tunnel& tunnel, SetupPurpose purpose) {
     requests_.handle_established(tunnel);
   } else {
     lifecycle_.finish_reroute(tunnel);
+    requests_.handle_restored(tunnel);
   }
 }
 

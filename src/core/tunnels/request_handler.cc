@@ -171,26 +171,36 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
 
 void RequestHandler::finish_commit(const PendingCommit& commit) {
   Tunnel& tunnel = *table_.find(commit.tunnel);
-  const std::shared_ptr<const Demand> demand = queues_.at(commit.tunnel).front().demand;
-  if (!demand) {
+  Operation& operation = queues_.at(commit.tunnel).front();
+  if (!operation.demand) {
     lifecycle_.remove(tunnel);
     finish_operation(commit.tunnel, Done{});
     return;
   }
   const bool was_signaled = tunnel.change != nullptr;
-  TunnelResult result{.is_created = !tunnel.saved};
+  operation.is_creation = !tunnel.saved;
   if (was_signaled) {
-    result.victims = std::move(tunnel.change->victims);
+    operation.victims = std::move(tunnel.change->victims);
   }
-  lifecycle_.commit_change(tunnel, demand, commit.index);
-  if (was_signaled && !tunnel.active) {
-    finish_operation(commit.tunnel,
-                     make_error(ErrorCode::kTimeout,
-                                "the tunnel is saved, but lost its path meanwhile and is being restored"));
-    return;
+  lifecycle_.commit_change(tunnel, operation.demand, commit.index);
+  if (was_signaled && !tunnel.active && operation.request) {
+    operation.phase = Phase::kRestoring;
+  } else {
+    acknowledge_change(tunnel);
   }
-  result.tunnel = table_.make_view(tunnel, false);
-  finish_operation(commit.tunnel, std::move(result));
+}
+
+void RequestHandler::handle_restored(const Tunnel& tunnel) {
+  const auto queue = queues_.find(tunnel.id);
+  if (queue != queues_.end() && queue->second.front().phase == Phase::kRestoring) {
+    acknowledge_change(tunnel);
+  }
+}
+
+void RequestHandler::acknowledge_change(const Tunnel& tunnel) {
+  Operation& operation = queues_.at(tunnel.id).front();
+  finish_operation(tunnel.id, TunnelResult{table_.make_view(tunnel, false), operation.is_creation,
+                                           std::move(operation.victims)});
 }
 
 void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
@@ -209,6 +219,9 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
       break;
     case Phase::kSignaling:
       abandon_setup(*table_.find(id), make_timeout("the setup has not finished"));
+      break;
+    case Phase::kRestoring:
+      finish_operation(id, make_timeout("the tunnel is saved, but lost its path and has not been restored"));
       break;
     case Phase::kSaving:  // An appended entry cannot be withdrawn, so the operation goes on without its
                           // client.

@@ -24,6 +24,7 @@ class RequestHandler {
   // The outcome of the setup that this class started for `tunnel`.
   void handle_established(Tunnel& tunnel);
   void handle_refused(Tunnel& tunnel, Reason reason);
+  void handle_restored(const Tunnel& tunnel);
 
   // Finishes the writes that have been committed, and those that have timed out.
   void run();
@@ -31,7 +32,8 @@ class RequestHandler {
   [[nodiscard]] bool has_pending_work() const { return !queues_.empty(); }
 
  private:
-  enum class Phase : std::uint8_t { kQueued, kSignaling, kSaving };
+  // kRestoring: the request is saved, but its path failed meanwhile. The reply waits until it is up again.
+  enum class Phase : std::uint8_t { kQueued, kSignaling, kSaving, kRestoring };
 
   struct Operation {
     std::uint64_t number = 0;
@@ -39,6 +41,8 @@ class RequestHandler {
     TunnelWrite write;
     Phase phase = Phase::kQueued;
     std::shared_ptr<const Demand> demand;  // Null for a deletion.
+    bool is_creation = false;
+    std::vector<TunnelName> victims;
   };
 
   struct PendingTimeout {
@@ -59,6 +63,7 @@ class RequestHandler {
                                                                  const TunnelSpec& spec) const;
   void save_request(Operation& operation, const Tunnel& tunnel);
   void finish_commit(const PendingCommit& commit);
+  void acknowledge_change(const Tunnel& tunnel);
   void expire_operation(std::uint64_t number, TunnelId id);
   void abandon_setup(Tunnel& tunnel, Reply reply);
   void send_reply(Operation& operation, Reply reply);
