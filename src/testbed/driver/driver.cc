@@ -17,7 +17,7 @@ constexpr Duration kConvergencePollInterval = std::chrono::milliseconds(250);
 // Initial tunnels leave in waves, so that large tunnels find room before small ones have fragmented it.
 constexpr std::size_t kWaveTunnelsPerRouter = 6;
 // One thread sends the requests and times the replies, and must not fall behind by the replies' deadline.
-constexpr std::size_t kMaxWaveSize = 8000;
+constexpr std::size_t kMaxWaveSize = 4000;
 constexpr Duration kMaxWaveDuration = std::chrono::seconds(1);
 constexpr int kMaxInitialAttempts = 3;
 
