@@ -1,7 +1,7 @@
 # Operator trial
 
-This is a trial by a model, not by a person. The model had written none of the code. It chose its commands from `docs/` and
-the README, and read source code only to fix what it had found. Its commands ran as one script, so it never had to react to a
+This is a trial by a model, not by a person. The model had written none of the code. It chose its commands from `docs/`, and
+read source code only afterwards, for the fixes. Its commands ran as one script, so it never had to react to a
 surprise in the middle of a task.
 
 ## Setup
@@ -29,7 +29,7 @@ A script wrote them; no spreadsheet program was used. The lab had 600 processes 
 | Problem | Fix |
 | --- | --- |
 | `"6,110"` made 5,994 tunnel rows invalid, and no option could decide it | `tunnel apply --decimal-mark`, which the error names |
-| A table of tunnels could not have `Bandwidth (Gbps)`, `Max Delay (ms)` or `A End` | A header or a cell may name the unit |
+| A table of tunnels could not have `Bandwidth (Gbps)`, `Max Delay (ms)` or `A End` (seen while fixing the above) | A header or a cell may name the unit |
 | `Link ID` and `IGP Metric` were skipped with a note, so names and metrics were assumed | Both are read |
 | With the lab down, a command printed one error for each router | It prints ten, and the number of the others |
 | `drain --dry-run` mixed the tunnels that cannot leave with thousands that can | It lists them last |
@@ -76,12 +76,13 @@ machine and before the fixes. The largest resident size was 273 MB, for `tunnel 
 
 ## A fresh clone on 2 cores
 
-The clone was built on 8 cores with a compiler cache, on a machine that already had the packages. Then, under `taskset`, at 84b1518:
+The clone was built on 8 cores with a compiler cache, on a machine that already had the packages. Then, under `taskset`:
 
 | Command | Result |
 | --- | --- |
-| `make demo` | 59 s, no violation, no unexpected adjacency loss |
-| `make run-tests` | 9 min 21 s. All 511 unit and scenario tests and 169 lab tests passed |
+| `make demo`, at 84b1518 | 59 s, no violation, no unexpected adjacency loss |
+| `make run-tests`, at 84b1518 | 9 min 21 s. All 511 unit and scenario tests and 169 lab tests passed |
+| `make run-tests`, at 2385d51, with the fixes | 6 min 4 s. All 529 and 174 passed |
 
 Every header, library and tool that the build names belongs to a listed package or to one of its dependencies, as do the Python modules and
 programs of the tests. That was checked with `dpkg -S` and by reading the imports, not on an empty machine.
