@@ -18,19 +18,19 @@ every mutation. It now runs the unchanged source last, up to the largest seed th
 
 ## Results
 
-`make test-mutations` at commit edf02fb. It took 8 minutes with 4 jobs on a busy machine. The unchanged source passed
-seeds 1 to 2,805.
+`make test-mutations` at commit ce5dbee took under 4 minutes with 14 jobs and a compiler cache. The unchanged source passed
+seeds 1 to 4,833. An earlier run, at edf02fb, also detected all eight; its seeds show how much they move with the code.
 
-| Mechanism | Patch | First seed | Finding |
-| --- | --- | --- | --- |
-| Ledger check | `ledger_admits_too_much` | 6 | P1: reservations sum to 9,064 Mbit/s on a link with 9,000 reservable |
-| fsync order | `replica_acknowledges_before_sync` | 2,805 | P2: a tunnel is saved with 400 Mbit/s, and 900 were acknowledged |
-| Quorum | `commit_needs_no_replica` | 5 | P2: a tunnel is saved with 900 Mbit/s, and 800 were acknowledged |
-| Catch-up | `catch_up_ignores_newer_state` | 1 | P2: an acknowledged tunnel is absent |
-| Catch-up | `catch_up_trusts_restarted_replicas` | 1,103 | P2: an acknowledged drain is lost |
-| Version jump | `no_version_jump` | 276 | P2: a tunnel is down although a path has room |
-| Lease | `lease_outlasts_the_deadline` | 6 | P3: a tunnel is reported up 2 s after its link failed |
-| Lease | `adjacency_loss_keeps_downstream_state` | 3 | The router aborts before any checker sees the leak |
+| Mechanism | Patch | First seed | At edf02fb | Finding |
+| --- | --- | --- | --- | --- |
+| Ledger check | `ledger_admits_too_much` | 40 | 6 | P1: reservations sum to 8,046 Mbit/s on a link with 8,000 reservable |
+| fsync order | `replica_acknowledges_before_sync` | 4,833 | 2,805 | P2: a saved tunnel differs from what was acknowledged |
+| Quorum | `commit_needs_no_replica` | 128 | 5 | P2: a tunnel is saved although the replies imply that it is absent |
+| Catch-up | `catch_up_ignores_newer_state` | 1 | 1 | P2: an acknowledged tunnel is absent |
+| Catch-up | `catch_up_trusts_restarted_replicas` | 1,103 | 1,103 | P2: an acknowledged drain is lost |
+| Version jump | `no_version_jump` | 264 | 276 | P2: a tunnel is down although a path has room |
+| Lease | `lease_outlasts_the_deadline` | 6 | 6 | P3: a tunnel is reported up 2 s after its link failed |
+| Lease | `adjacency_loss_keeps_downstream_state` | 3 | 3 | A leak: a link reserves bandwidth for a tunnel that is not up on it |
 
 The ledger patch also disables the ledger's own invariant. Otherwise the router would abort first, and the run would
 say nothing about the checker.
