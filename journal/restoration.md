@@ -109,3 +109,7 @@ routers restore about 1,850 tunnels where the planner restores 1,010, with 103% 
 Unplanned tunnels first waited 25 ms and could detour. On real processes the planned ones were still being signaled by
 then, so the wait is now 80 ms, without detours. That cut the detours from 8,800 to about 600 in the simulator, together
 with scarcity reports; on the 160-router network the p99 got worse (96 ms to 196 and 527 ms, in single noisy runs).
+
+The final runs suggest that this was a wrong guess. On real processes the first cut of `-overloaded` had a p99 of 737 to
+947 ms at `588eb52`, and 1,085 to 1,254 ms at `ce5dbee`. Other changes lie between those commits, so the wait should be
+measured by itself.
