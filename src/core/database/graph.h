@@ -86,6 +86,11 @@ struct GraphChanges {
   bool has_set_drain = false;
   bool has_cleared_drain = false;
   bool has_attribute_change = false;  // The metric, delay, capacity or groups of a usable edge.
+
+  // Whether a repair, a lower load, an undrain or a reconfiguration may have opened a better path.
+  [[nodiscard]] bool has_external_trigger() const {
+    return !gained_edges.empty() || !relieved_edges.empty() || has_cleared_drain || has_attribute_change;
+  }
 };
 
 class Graph {

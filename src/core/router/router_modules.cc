@@ -49,8 +49,7 @@ void Router::Modules::propagate_changes() {
   network.handle_graph_changes(changes);
   head_end.handle_graph_changes(changes);
   planning.handle_graph_changes(changes);
-  if (!changes.gained_edges.empty() || !changes.relieved_edges.empty() || changes.has_cleared_drain ||
-      changes.has_attribute_change) {
+  if (changes.has_external_trigger()) {
     congestion.handle_external_trigger();
   }
   head_end.handle_messages();

@@ -53,7 +53,7 @@ void HeadEnd::trace_tunnel(RequestId request, const std::string& name) {
   if (const Tunnel* tunnel = table_.find_saved(name)) {
     tracer_.start_trace(request, *tunnel);
   } else {
-    context_.send_reply(request, make_not_found(name));
+    context_.send_reply(request, table_.make_not_found(name));
   }
 }
 
@@ -86,7 +86,7 @@ tl::expected<TunnelView, CommandError> HeadEnd::get_tunnel(std::string_view name
   if (const Tunnel* tunnel = table_.find_saved(name)) {
     return table_.make_view(*tunnel, true);
   }
-  return make_not_found(name);
+  return table_.make_not_found(name);
 }
 
 void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
@@ -226,10 +226,6 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
 void HeadEnd::handle_link_failure(Tunnel& tunnel, EdgeIndex edge) {
   lifecycle_.take_down(tunnel, ChangeCause::kLinkFailure,
                        {ReasonCode::kLinkDown, network_.describe_link(edge) + " failed"});
-}
-
-tl::unexpected<CommandError> HeadEnd::make_not_found(std::string_view name) const {
-  return make_error(ErrorCode::kNotFound, fmt::format("{} has no tunnel \"{:.80}\"", settings_.name, name));
 }
 
 }  // namespace pomona

@@ -51,7 +51,6 @@ class HeadEnd : private SetupListener {
   void handle_message(const ProbeMessage& probe) { tracer_.handle_probe(probe); }
   void handle_lost_edges(std::vector<EdgeIndex> lost_edges);
   void handle_link_failure(Tunnel& tunnel, EdgeIndex edge);
-  [[nodiscard]] tl::unexpected<CommandError> make_not_found(std::string_view name) const;
 
   Context& context_;
   const RouterSettings& settings_;

@@ -43,8 +43,7 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
       due_reviews_.insert(due_reviews_.end(), id);
     }
   }
-  const bool is_trigger = !changes.gained_edges.empty() || !changes.relieved_edges.empty() ||
-                          changes.has_cleared_drain || changes.has_attribute_change;
+  const bool is_trigger = changes.has_external_trigger();
   if (is_trigger) {
     schedule_reoptimization();
   }

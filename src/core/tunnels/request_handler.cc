@@ -68,7 +68,7 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
   const std::string& name = get_name(operation.write);
   const Tunnel* saved = table_.find_saved(name);
   if (saved == nullptr && !std::holds_alternative<PutTunnel>(operation.write)) {
-    return make_error(ErrorCode::kNotFound, fmt::format("{} has no tunnel \"{:.80}\"", settings_.name, name));
+    return table_.make_not_found(name);
   }
   if (auto error = find_revision_error(operation.write, saved)) {
     return tl::unexpected(std::move(*error));

@@ -1,5 +1,7 @@
 #include "core/tunnels/tunnel_table.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace pomona {
@@ -31,6 +33,10 @@ const Tunnel* TunnelTable::find_saved(std::string_view name) const {
   const auto match = tunnels_.find(make_id(name));
   return match != tunnels_.end() && match->second.saved && match->second.name == name ? &match->second
                                                                                       : nullptr;
+}
+
+tl::unexpected<CommandError> TunnelTable::make_not_found(std::string_view name) const {
+  return make_error(ErrorCode::kNotFound, fmt::format("{} has no tunnel \"{:.80}\"", settings_.name, name));
 }
 
 Tunnel& TunnelTable::find_or_insert(const std::string& name) {

@@ -19,6 +19,7 @@ class TunnelTable {
 
   [[nodiscard]] Tunnel* find(TunnelId id);
   [[nodiscard]] const Tunnel* find_saved(std::string_view name) const;
+  [[nodiscard]] tl::unexpected<CommandError> make_not_found(std::string_view name) const;
   Tunnel& find_or_insert(const std::string& name);
   void erase(TunnelId id);
   [[nodiscard]] std::map<TunnelId, Tunnel>& get_all() { return tunnels_; }
