@@ -105,8 +105,9 @@ void CheckedSimulator::collect_violations() {
   }
 }
 
-void CheckedSimulator::add_violation(std::string_view promise, std::string message) {
-  log_.add_violation(promise, std::move(message), simulator_.get_time());
+void CheckedSimulator::add_violation(std::string_view promise, std::string message,
+                                     std::source_location check) {
+  log_.add_violation(promise, std::move(message), simulator_.get_time(), check);
   collect_violations();
 }
 

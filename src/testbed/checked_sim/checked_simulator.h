@@ -48,7 +48,8 @@ class CheckedSimulator {
 
   void process_item(const verify::HistoryItem& item);
   void collect_violations();
-  void add_violation(std::string_view promise, std::string message);
+  void add_violation(std::string_view promise, std::string message,
+                     std::source_location check = std::source_location::current());
   void handle_event(const std::string& router, const Event& event);
   void check_loss_of_path(const std::string& router, const TunnelEvent& event);
   void check_diversity(verify::RouterIndex head_end, const std::vector<TunnelView>& tunnels);

@@ -23,7 +23,7 @@ void CongestionRecorder::process_item(UnixTime time, const verify::HistoryItem& 
   is_episode_open_ = is_episode_open_ && time <= episodes_.back().time + verify::kConvergenceDeadline;
   if (const auto* entry = std::get_if<verify::RouterEvent>(&item)) {
     if (const auto* event = std::get_if<TunnelEvent>(&entry->event)) {
-      handle_tunnel_event(entry->router, *event);
+      handle_tunnel_event(time, entry->router, *event);
     }
   } else if (const auto* actions = std::get_if<verify::InjectedActions>(&item);
              actions != nullptr && std::ranges::any_of(actions->actions, is_load)) {
@@ -73,14 +73,20 @@ void CongestionRecorder::handle_loads(UnixTime time, Duration at) {
   episodes_.push_back(std::move(episode));
 }
 
-void CongestionRecorder::handle_tunnel_event(verify::RouterIndex router, const TunnelEvent& event) {
+void CongestionRecorder::handle_tunnel_event(UnixTime time, verify::RouterIndex router,
+                                             const TunnelEvent& event) {
   const TunnelId id = checker_.get_mirror().get_graph().get_tunnel_id(router, event.name);
-  CongestionEpisode outside_episodes;
-  CongestionEpisode& episode = is_episode_open_ ? episodes_.back().report : outside_episodes;
+  if (is_episode_open_) {
+    CongestionEpisode& episode = episodes_.back().report;
+    episode.down_tunnels += checker_.get_mirror().is_outage(id, event) ? 1 : 0;
+    if (event.cause == ChangeCause::kCongestion) {
+      ++episode.moves;
+      episode.moved_mbps += event.bandwidth_mbps;
+      episode.last_move = time - episodes_.back().time;
+    }
+  }
   if (event.state == TunnelState::kDeleted) {
     move_counts_.erase(id);
-  } else if (event.state == TunnelState::kDown) {
-    ++episode.down_tunnels;
   } else if (event.cause == ChangeCause::kDrain) {
     ++totals_.drain_moves;
   } else if (event.cause == ChangeCause::kCongestion || event.cause == ChangeCause::kReoptimization) {
@@ -91,8 +97,6 @@ void CongestionRecorder::handle_tunnel_event(verify::RouterIndex router, const T
     }
     ++totals_.moves;
     totals_.moved_mbps += event.bandwidth_mbps;
-    ++episode.moves;
-    episode.moved_mbps += event.bandwidth_mbps;
   }
 }
 

@@ -29,7 +29,7 @@ class CongestionRecorder {
   };
 
   void handle_loads(UnixTime time, Duration at);
-  void handle_tunnel_event(verify::RouterIndex router, const TunnelEvent& event);
+  void handle_tunnel_event(UnixTime time, verify::RouterIndex router, const TunnelEvent& event);
   void sample_excess();
   [[nodiscard]] CongestionEpisode evaluate_episode(const Episode& episode) const;
 

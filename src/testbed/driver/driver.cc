@@ -220,11 +220,13 @@ class Driver {
       report_.cuts[index] = make_cut_report(records[index], sampler);
     });
     report_.congestion = replay.get_congestion().evaluate_episodes();
+    report_.drains = replay.get_drains().get_reports();
     report_.counters = sampler.get_totals();
 
     const verify::HistoryFindings& findings = replay.get_checker().get_findings();
     report_.unexpected_adjacency_losses = format_findings(findings.unexpected_adjacency_losses);
     report_.needless_refusals = format_findings(replay.get_checker().get_requests().get_needless_refusals());
+    report_.tunnel_outages = findings.outage_count;
     report_.alarms = findings.alarm_counts;
     report_.observation.event_count = findings.event_count;
     report_.observation.missed_event_count = observer_.get_collector().get_missed_event_count();

@@ -12,6 +12,7 @@ bool HistoryReplay::replay_items(UnixTime watermark, std::size_t max_count) {
     replayed_time_ = std::max(replayed_time_, entry.key());
     cuts_.process_item(replayed_time_, entry.mapped());
     congestion_.process_item(replayed_time_, entry.mapped());
+    drains_.process_item(replayed_time_, entry.mapped());
     checker_.process_item(replayed_time_, entry.mapped());
   }
   return true;

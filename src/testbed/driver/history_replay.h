@@ -4,6 +4,7 @@
 
 #include "testbed/driver/congestion_recorder.h"
 #include "testbed/driver/cut_recorder.h"
+#include "testbed/driver/drain_recorder.h"
 
 namespace pomona {
 
@@ -12,7 +13,10 @@ class HistoryReplay {
   // All arguments except `options` must outlive the replay.
   HistoryReplay(const verify::NetworkGraph& graph, std::span<const WorkloadEvent> events,
                 const verify::CheckerOptions& options, verify::ViolationLog& log)
-      : checker_(graph, options, log), cuts_(checker_, options.timers), congestion_(checker_, events) {}
+      : checker_(graph, options, log),
+        cuts_(checker_, options.timers),
+        congestion_(checker_, events),
+        drains_(checker_) {}
 
   // Entries with equal times keep the order of the calls.
   void add_item(UnixTime time, verify::HistoryItem item) { buffer_.emplace(time, std::move(item)); }
@@ -26,11 +30,13 @@ class HistoryReplay {
   [[nodiscard]] const verify::HistoryChecker& get_checker() const { return checker_; }
   [[nodiscard]] const CutRecorder& get_cuts() const { return cuts_; }
   [[nodiscard]] CongestionRecorder& get_congestion() { return congestion_; }
+  [[nodiscard]] const DrainRecorder& get_drains() const { return drains_; }
 
  private:
   verify::HistoryChecker checker_;
   CutRecorder cuts_;
   CongestionRecorder congestion_;
+  DrainRecorder drains_;
   std::multimap<UnixTime, verify::HistoryItem> buffer_;
   UnixTime replayed_time_;
 };

@@ -92,6 +92,7 @@ struct CongestionEpisode {
   Mbps remaining_excess_mbps = 0;
   std::size_t moves = 0;
   Mbps moved_mbps = 0;
+  std::optional<Duration> last_move;
   std::size_t down_tunnels = 0;
 };
 
@@ -103,6 +104,16 @@ struct CongestionReport {
   std::size_t max_moves_per_tunnel = 0;
   Mbps remaining_excess_mbps = 0;
   std::size_t drain_moves = 0;
+};
+
+struct DrainReport {
+  Duration at{};
+  Drain drain;
+  std::size_t link_count = 0;
+  std::size_t affected_tunnels = 0;
+  std::size_t remaining_tunnels = 0;  // At the undrain.
+  std::optional<Duration> duration;   // Until the last tunnel had left.
+  std::size_t down_tunnels = 0;
 };
 
 struct ResourceSample {
@@ -139,10 +150,12 @@ struct Report {
   std::vector<BurstReport> bursts;
   std::vector<CutReport> cuts;
   CongestionReport congestion;
+  std::vector<DrainReport> drains;
   std::optional<Duration> converged;
   std::optional<Duration> settled;
   std::size_t up_tunnels = 0;
   std::size_t down_tunnels = 0;
+  std::size_t tunnel_outages = 0;
   std::vector<std::string> unexpected_adjacency_losses;
   std::vector<std::string> needless_refusals;
   std::map<std::string, std::size_t> alarms;
@@ -152,7 +165,7 @@ struct Report {
   Counters counters;
   std::vector<ResourceSample> time_series;
   ObservationReport observation;
-  std::vector<ReportedViolation> violations;  // The first few of each promise.
+  std::vector<ReportedViolation> violations;  // The first few of each kind.
   std::size_t violation_count = 0;
 };
 

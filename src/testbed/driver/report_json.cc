@@ -134,6 +134,7 @@ Document encode_episode(const CongestionEpisode& episode) {
           {"remaining_excess_mbps", episode.remaining_excess_mbps},
           {"moves", episode.moves},
           {"moved_mbps", episode.moved_mbps},
+          {"last_move_ms", encode_time(episode.last_move)},
           {"down_tunnels", episode.down_tunnels},
           {"planner_removed_mbps", episode.planner_removed_mbps},
           {"planner_moves", episode.planner_moves},
@@ -148,6 +149,17 @@ Document encode_congestion(const CongestionReport& congestion) {
           {"max_moves_per_tunnel", congestion.max_moves_per_tunnel},
           {"remaining_excess_mbps", congestion.remaining_excess_mbps},
           {"episodes", encode_list(congestion.episodes, encode_episode)}};
+}
+
+Document encode_drain(const DrainReport& report) {
+  return {{"at_ms", encode_time(report.at)},
+          {"kind", get_enum_name(report.drain.kind)},
+          {"target", report.drain.name},
+          {"links", report.link_count},
+          {"affected_tunnels", report.affected_tunnels},
+          {"remaining_tunnels", report.remaining_tunnels},
+          {"duration_ms", encode_time(report.duration)},
+          {"down_tunnels", report.down_tunnels}};
 }
 
 Document encode_sample(const ResourceSample& sample) {
@@ -187,10 +199,12 @@ std::string format_report_json(const Report& report) {
                           {"bursts", encode_list(report.bursts, encode_burst)},
                           {"cuts", encode_list(report.cuts, encode_cut)},
                           {"congestion", encode_congestion(report.congestion)},
+                          {"drains", encode_list(report.drains, encode_drain)},
                           {"converged_ms", encode_time(report.converged)},
                           {"settled_ms", encode_time(report.settled)},
                           {"up_tunnels", report.up_tunnels},
                           {"down_tunnels", report.down_tunnels},
+                          {"tunnel_outages", report.tunnel_outages},
                           {"unexpected_adjacency_losses", report.unexpected_adjacency_losses.size()},
                           {"adjacency_loss_examples", encode_examples(report.unexpected_adjacency_losses)},
                           {"needless_refusals", report.needless_refusals.size()},

@@ -47,11 +47,19 @@ std::string format_cut(const CutReport& cut) {
 std::string format_episode(const CongestionEpisode& episode) {
   return fmt::format(
       "Congestion at {:.1f} s: {} Mbit/s of excess on {} directions, {} left; relief in {}; {} moves of {} "
-      "Mbit/s "
-      "(planner: {})\n",
+      "Mbit/s (planner: {}); {} tunnels went down\n",
       to_seconds(episode.at), episode.excess_mbps, episode.congested_directions,
       episode.remaining_excess_mbps, format_time(episode.relief), episode.moves, episode.moved_mbps,
-      episode.planner_moved_mbps);
+      episode.planner_moved_mbps, episode.down_tunnels);
+}
+
+std::string format_drain(const DrainReport& report) {
+  return fmt::format("Drain at {:.1f} s, {} {}: {} tunnels affected, {}; {} tunnels went down\n",
+                     to_seconds(report.at), get_enum_name(report.drain.kind), report.drain.name,
+                     report.affected_tunnels,
+                     report.duration ? "all left in " + format_time(report.duration)
+                                     : fmt::format("{} remained", report.remaining_tunnels),
+                     report.down_tunnels);
 }
 
 std::string format_violation(const ReportedViolation& violation) {
@@ -81,6 +89,7 @@ std::string format_report_summary(const Report& report) {
   text += format_list(report.bursts, format_burst);
   text += format_list(report.cuts, format_cut);
   text += format_list(report.congestion.episodes, format_episode);
+  text += format_list(report.drains, format_drain);
   text += fmt::format("End: {} tunnels up, {} down; databases converged in {}\n", report.up_tunnels,
                       report.down_tunnels, format_time(report.converged));
   if (!report.is_simulated) {

@@ -66,8 +66,10 @@ class TunnelAudit {
   }
 
   void check_tunnel(RouterIndex head_end, const TunnelView& view) {
-    const auto add_violation = [&](std::string_view promise, std::string_view message) {
-      log_.add_violation(promise, fmt::format("{}: {}", graph_.format_tunnel(head_end, view.name), message));
+    const auto add_violation = [&](std::string_view promise, std::string_view message,
+                                   std::source_location check = std::source_location::current()) {
+      log_.add_violation(promise, fmt::format("{}: {}", graph_.format_tunnel(head_end, view.name), message),
+                         std::nullopt, check);
     };
     Path path;
     if (view.is_up) {

@@ -20,7 +20,7 @@ std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex hea
 ClientReply make_client_reply(std::uint64_t number, const Reply& reply) {
   if (!reply) {
     const std::optional<Reason>& reason = reply.error().reason;
-    return {.number = number, .error = reply.error().code, .has_reason = reason && !reason->message.empty()};
+    return {.number = number, .error = reply.error().code, .reason = reason ? reason->message : ""};
   }
   if (const auto* result = std::get_if<TunnelResult>(&*reply)) {
     return {.number = number,

@@ -35,7 +35,7 @@ struct ClientCall {
 struct ClientReply {
   std::uint64_t number = 0;
   std::optional<ErrorCode> error;
-  bool has_reason = false;  // For kRefused.
+  std::string reason;  // For kRefused.
   bool is_created = false;
   std::shared_ptr<const TunnelSpec> spec;  // Of the tunnel in an acknowledgment.
 };

@@ -96,6 +96,7 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
     mirror_.remove_tunnel(id);
     return;
   }
+  findings_.outage_count += mirror_.is_outage(id, event) ? 1 : 0;
   MirroredTunnel tunnel{event.name, router, event.bandwidth_mbps, event.priority, event.cause, time};
   if (event.state == TunnelState::kUp) {
     tunnel.path = graph_.resolve_path(router, event.path).value_or(Path());

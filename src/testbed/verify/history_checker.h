@@ -12,7 +12,8 @@ struct HistoryFindings {
   std::vector<Finding> unexpected_adjacency_losses;  // One for each loss that no injected fault explains.
   std::map<std::string, std::size_t> alarm_counts;   // By code.
   std::uint64_t event_count = 0;
-  UnixTime last_state_change;  // Of a reservation, an adjacency or a load, or the last injected fault.
+  std::size_t outage_count = 0;  // Transitions of a tunnel from up to down.
+  UnixTime last_state_change;    // Of a reservation, an adjacency or a load, or the last injected fault.
 };
 
 class HistoryChecker {

@@ -107,6 +107,11 @@ const MirroredTunnel* NetworkMirror::find_tunnel(TunnelId id) const {
   return match == tunnels_.end() ? nullptr : &match->second;
 }
 
+bool NetworkMirror::is_outage(TunnelId id, const TunnelEvent& event) const {
+  const MirroredTunnel* tunnel = find_tunnel(id);
+  return event.state == TunnelState::kDown && tunnel != nullptr && !tunnel->path.empty();
+}
+
 Mbps NetworkMirror::get_reservation(DirectionIndex direction, TunnelId tunnel) const {
   const auto& reservations = directions_[direction].reservations;
   const auto match = reservations.find(tunnel);

@@ -67,6 +67,8 @@ class NetworkMirror {
   // The order of iteration differs between processes.
   [[nodiscard]] const absl::flat_hash_map<TunnelId, MirroredTunnel>& get_tunnels() const { return tunnels_; }
   [[nodiscard]] const MirroredTunnel* find_tunnel(TunnelId id) const;
+  // Returns whether `event`, which the mirror has not applied yet, takes the tunnel from up to down.
+  [[nodiscard]] bool is_outage(TunnelId id, const TunnelEvent& event) const;
   [[nodiscard]] Mbps get_reservation(DirectionIndex direction, TunnelId tunnel) const;
   [[nodiscard]] Mbps get_total_excess() const { return total_excess_mbps_; }
   [[nodiscard]] LinkUsage get_usage() const;

@@ -1,8 +1,11 @@
 #include "testbed/verify/request_checker.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
 
 #include "core/model/invariant.h"
+#include "formats/api/json.h"
 
 namespace pomona::verify {
 namespace {
@@ -10,9 +13,36 @@ namespace {
 // Allowed beyond Timers::request_timeout for the transport of a call and its reply.
 constexpr Duration kReplyAllowance = std::chrono::seconds(2);
 
-std::string format_value(const TunnelSpec* spec) {
-  return spec == nullptr ? "absent"
-                         : fmt::format("saved with {} Mbit/s to {}", spec->bandwidth_mbps, spec->tail_end);
+// Lists the fields of `spec` that differ from those of `other`, with their names in the API.
+std::string format_differing_fields(const TunnelSpec& spec, const TunnelSpec& other) {
+  const Json fields = encode_json(spec);
+  const Json other_fields = encode_json(other);
+  std::vector<std::string> differences;
+  for (const auto& field : fields.items()) {
+    if (field.value() != other_fields.at(field.key())) {
+      differences.push_back(fmt::format("{} {}", field.key(), format_json(field.value())));
+    }
+  }
+  return fmt::to_string(fmt::join(differences, ", "));
+}
+
+// Describes `spec` by what distinguishes it from `other`. nullptr stands for an absent tunnel.
+std::string format_value(const TunnelSpec* spec, const TunnelSpec* other) {
+  return spec == nullptr
+             ? "absent"
+             : "saved with " + format_differing_fields(*spec, other == nullptr ? TunnelSpec() : *other);
+}
+
+// `actual` equals none of `expected`.
+std::string format_mismatch(const TunnelSpec* actual, std::span<const TunnelSpec* const> expected) {
+  if (expected.empty()) {
+    return format_value(actual, nullptr) + ", but no sequence of the calls gives it a value";
+  }
+  std::string text =
+      fmt::format("{}, but the calls imply that it is {}", format_value(actual, expected.back()),
+                  format_value(expected.back(), actual));
+  return expected.size() > 1 ? fmt::format("{} (the last of {} possible values)", text, expected.size())
+                             : text;
 }
 
 }  // namespace
@@ -22,6 +52,16 @@ RequestChecker::RequestChecker(const NetworkMirror& mirror, const CheckerOptions
 
 bool RequestChecker::Write::has_spec(const TunnelSpec& spec) const {
   return std::ranges::any_of(specs, [&](const SharedSpec& own) { return *own == spec; });
+}
+
+std::vector<const TunnelSpec*> RequestChecker::Write::list_values() const {
+  std::vector<const TunnelSpec*> values;
+  std::ranges::transform(specs, std::back_inserter(values),
+                         [](const SharedSpec& spec) { return spec.get(); });
+  if (values.empty() && !patch) {
+    values.push_back(nullptr);
+  }
+  return values;
 }
 
 void RequestChecker::handle_call(UnixTime time, const ClientCall& call) {
@@ -97,11 +137,10 @@ void RequestChecker::handle_verdict(UnixTime time, const PendingCall& pending, R
                                    format_call(pending.call), existed ? "saved" : "absent"),
                        time);
   } else if (reply.spec && !write.has_spec(*reply.spec)) {
-    log_.add_violation(
-        kSavedRequests,
-        fmt::format("{} left the tunnel {}, with fields that no sequence of the calls explains",
-                    format_call(pending.call), format_value(reply.spec.get())),
-        time);
+    log_.add_violation(kSavedRequests,
+                       fmt::format("{} left the tunnel {}", format_call(pending.call),
+                                   format_mismatch(reply.spec.get(), write.list_values())),
+                       time);
   }
   write = {.call_number = reply.number, .ordered_by = time};
   if (reply.spec) {
@@ -223,13 +262,14 @@ void RequestChecker::check_refusal(UnixTime time, const PendingCall& pending, co
   if (reply.error != ErrorCode::kRefused) {
     return;
   }
-  if (!reply.has_reason) {
+  if (reply.reason.empty()) {
     log_.add_violation(kSavedRequests, fmt::format("{} was refused without a reason", format_call(call)),
                        time);
   }
   if (has_fit_throughout(pending)) {
-    needless_refusals_.push_back({time, fmt::format("{}, refused after {} ms", format_call(call),
-                                                    (time - pending.sent) / std::chrono::milliseconds(1))});
+    needless_refusals_.push_back(
+        {time, fmt::format("{}, refused after {} ms: {}", format_call(call),
+                           (time - pending.sent) / std::chrono::milliseconds(1), reply.reason)});
   }
 }
 
@@ -246,18 +286,20 @@ void RequestChecker::check_snapshot(const PendingSnapshot& pending) {
     }
     const auto match = listed.find(saved.name);
     const TunnelSpec* actual = match == listed.end() ? nullptr : match->second;
-    const auto explains_listing = [&](const Write& write) {
-      return write.superseded >= pending.queried &&
-             (actual == nullptr ? write.specs.empty() && !write.patch : write.has_spec(*actual));
+    std::vector<const TunnelSpec*> expected;
+    for (const Write& write : saved.writes) {
+      if (write.superseded >= pending.queried) {
+        std::ranges::copy(write.list_values(), std::back_inserter(expected));
+      }
+    }
+    const auto equals_actual = [&](const TunnelSpec* value) {
+      return value == nullptr || actual == nullptr ? value == actual : *value == *actual;
     };
-    if (std::ranges::none_of(saved.writes, explains_listing)) {
-      const auto& expected = saved.writes.back().specs;
-      log_.add_violation(
-          kSavedRequests,
-          fmt::format("{} is {}, which differs from what the replies imply: {}",
-                      mirror_.get_graph().format_tunnel(router, saved.name), format_value(actual),
-                      format_value(expected.empty() ? nullptr : expected.back().get())),
-          pending.queried);
+    if (std::ranges::none_of(expected, equals_actual)) {
+      log_.add_violation(kSavedRequests,
+                         fmt::format("{} is {}", mirror_.get_graph().format_tunnel(router, saved.name),
+                                     format_mismatch(actual, expected)),
+                         pending.queried);
     }
   }
 }

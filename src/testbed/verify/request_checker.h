@@ -51,6 +51,8 @@ class RequestChecker {
     UnixTime superseded = kEndOfTime;  // A read that starts after this time cannot return this write.
 
     [[nodiscard]] bool has_spec(const TunnelSpec& spec) const;
+    // Returns `specs`, or nullptr alone if the write leaves the tunnel absent.
+    [[nodiscard]] std::vector<const TunnelSpec*> list_values() const;
   };
 
   struct Register {

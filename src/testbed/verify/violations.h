@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <source_location>
 #include <string>
 #include <vector>
 
@@ -34,18 +35,20 @@ struct Finding {
   std::string message;
 };
 
-// One fault can break a promise for thousands of tunnels, so the log keeps the first few of each promise and
-// counts the rest.
+// One fault can fail a check for thousands of tunnels, so the log keeps the first few violations of each kind
+// and counts the rest. The kind is the check that failed, which its source location identifies: one promise
+// has many checks, and a flood from one must not displace the only example from another.
 class ViolationLog {
  public:
-  static constexpr std::size_t kDefaultLimitPerPromise = 50;
+  static constexpr std::size_t kDefaultLimitPerKind = 10;
 
-  explicit ViolationLog(std::size_t limit_per_promise = kDefaultLimitPerPromise)
-      : limit_per_promise_(limit_per_promise) {}
+  explicit ViolationLog(std::size_t limit_per_kind = kDefaultLimitPerKind)
+      : limit_per_kind_(limit_per_kind) {}
 
-  void add_violation(std::string_view promise, std::string message, std::optional<UnixTime> time = {}) {
+  void add_violation(std::string_view promise, std::string message, std::optional<UnixTime> time = {},
+                     std::source_location check = std::source_location::current()) {
     ++total_count_;
-    if (++counts_[std::string(promise)] <= limit_per_promise_) {
+    if (++counts_[{check.file_name(), check.line()}] <= limit_per_kind_) {
       violations_.push_back({std::string(promise), std::move(message), time});
     }
   }
@@ -54,9 +57,9 @@ class ViolationLog {
   [[nodiscard]] std::size_t get_total_count() const { return total_count_; }
 
  private:
-  std::size_t limit_per_promise_;
+  std::size_t limit_per_kind_;
   std::vector<Violation> violations_;
-  std::map<std::string, std::size_t> counts_;
+  std::map<std::pair<std::string_view, std::size_t>, std::size_t> counts_;  // By file and line.
   std::size_t total_count_ = 0;
 };
 

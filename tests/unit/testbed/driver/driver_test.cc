@@ -183,6 +183,33 @@ TEST_F(DriverTest, ComparesCongestionReliefWithThePlanner) {
   EXPECT_GE(episode.moved_mbps, 300);
   EXPECT_THAT(episode.relief, AllOf(Ge(10ms), Le(1s)));
   EXPECT_EQ(episode.remaining_excess_mbps, 0);
+  EXPECT_THAT(episode.last_move, AllOf(Ge(1ms), Le(1s)));
+}
+
+TEST_F(DriverTest, MeasuresADrainUntilItsLastTunnelHasLeft) {
+  workload.tunnels.push_back({"ends", "a", {.tail_end = "b", .bandwidth_mbps = 10}});
+  const Drain drain{DrainKind::kRouter, "b"};
+  const Report report =
+      run_without_violation({{1s, DrainAction{drain, true}}, {3s, DrainAction{drain, false}}});
+  ASSERT_EQ(report.drains.size(), 1);
+  EXPECT_EQ(report.drains[0].affected_tunnels, 8);
+  EXPECT_EQ(report.drains[0].remaining_tunnels, 0);
+  EXPECT_THAT(report.drains[0].duration, AllOf(Ge(1ms), Le(1s)));
+  EXPECT_EQ(report.drains[0].down_tunnels, 0);
+  EXPECT_EQ(report.tunnel_outages, 0);
+}
+
+TEST_F(DriverTest, ReportsOutagesDuringADrainThatTheFinalStateHides) {
+  const Drain drain{DrainKind::kLink, "bd"};
+  const Report report = run_without_violation({{1s, DrainAction{drain, true}},
+                                               {2s, CutAction{{CutTargetKind::kLink, "cd"}}},
+                                               {5s, DrainAction{drain, false}}});
+  const auto document = nlohmann::json::parse(format_report_json(report));
+  EXPECT_EQ(document["down_tunnels"], 0);
+  EXPECT_EQ(document["tunnel_outages"], 8);
+  EXPECT_EQ(document["drains"].at(0)["down_tunnels"], 8);
+  EXPECT_EQ(document["drains"].at(0)["remaining_tunnels"], 8);
+  EXPECT_EQ(document["drains"].at(0)["duration_ms"], nullptr);
 }
 
 TEST_F(DriverTest, ReportsLostEventsAndStillMeasures) {

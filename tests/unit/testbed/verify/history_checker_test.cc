@@ -273,14 +273,40 @@ TEST_F(SavedRequestsTest, FindsALostResize) {
   save_tunnel(100);
   acknowledge_write(send_resize(200), 200);
   list_tunnels(100);
-  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "a/t is saved with 100")));
+  EXPECT_THAT(finish_history(),
+              ElementsAre(is_violation("P2",
+                                       "a/t is saved with bandwidth_mbps 100, but the calls imply that it is "
+                                       "saved with bandwidth_mbps 200")));
+}
+
+TEST_F(SavedRequestsTest, NamesTheFieldsThatDiffer) {
+  save_tunnel(100);
+  TunnelSpec spec = make_spec(100);
+  spec.constraints.max_hops = 3;
+  spec.description = "old";
+  add_item(TunnelsSnapshot{kRouterA, now + 1ms, {{.name = "t", .spec = spec}}});
+  EXPECT_THAT(finish_history(),
+              ElementsAre(is_violation(
+                  "P2", R"(a/t is saved with description "old", max_hops 3, but the calls imply )"
+                        R"(that it is saved with description "", max_hops null)")));
+}
+
+TEST_F(SavedRequestsTest, KeepsALateViolationAfterManyOfAnotherKind) {
+  save_tunnel(100);
+  for (int count = 0; count < 60; ++count) {
+    fail_call(send_put(5000), ErrorCode::kRefused);
+  }
+  list_tunnels(0);
+  ASSERT_THAT(finish_history(), SizeIs(ViolationLog::kDefaultLimitPerKind + 1));
+  EXPECT_THAT(log.get_violations().back(), is_violation("P2", "a/t is absent"));
+  EXPECT_EQ(log.get_total_count(), 61);
 }
 
 TEST_F(SavedRequestsTest, FindsAnUndoneDeletion) {
   list_tunnels(100, true);
   acknowledge_delete(send_delete());
   list_tunnels(100);
-  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "replies imply: absent")));
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "imply that it is absent")));
 }
 
 TEST_F(SavedRequestsTest, UnknownOutcomeMayGoEitherWayUntilALaterWrite) {
@@ -291,7 +317,7 @@ TEST_F(SavedRequestsTest, UnknownOutcomeMayGoEitherWayUntilALaterWrite) {
   acknowledge_write(send_resize(300), 300);
   EXPECT_THAT(log.get_violations(), IsEmpty());
   list_tunnels(200);
-  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "a/t is saved with 200")));
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "a/t is saved with bandwidth_mbps 200")));
 }
 
 TEST_F(SavedRequestsTest, ConcurrentCallsMayApplyInEitherOrder) {
