@@ -3,8 +3,9 @@
 
 Prints one JSON object for each measurement. `flooded_ms` ends when the last router has installed the last
 record. A router computes its routes only when it is asked, so `spf_ms` is the time that all routers then
-need to begin their replies to simultaneous route queries, and `converged_ms` is the sum. That is an upper
-bound, since it includes this client's time. After each event, `pomona check` audits routes and databases.
+need to answer simultaneous queries for one destination, each of which runs a complete SPF. `converged_ms` is
+the sum. That is an upper bound, since it includes this client's time, which `ping_ms` measures with empty
+queries. After each event, `pomona check` audits routes and databases.
 """
 from __future__ import annotations
 
@@ -31,8 +32,10 @@ def read_flooding_time_ms(lab: RunningLab, field: str, digest: str, started_at: 
 
 def measure_routes(lab: RunningLab, started_at: float) -> dict[str, float]:
     flooded_ms = read_flooding_time_ms(lab, "routes_changed_unix_us", "topology_digest", started_at)
-    spf_ms = lab.time_query("/v1/routes")[0] * 1e3
-    return {"flooded_ms": flooded_ms, "spf_ms": spf_ms, "converged_ms": flooded_ms + spf_ms}
+    spf_ms = lab.time_query(f"/v1/routes?destination={next(iter(lab.routers))}")[0] * 1e3
+    ping_ms = lab.time_query("/v1/ping")[0] * 1e3
+    return {"flooded_ms": flooded_ms, "spf_ms": spf_ms, "ping_ms": ping_ms,
+            "converged_ms": flooded_ms + spf_ms}
 
 
 def sum_counters(lab: RunningLab) -> dict[str, int]:

@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator, Mapping
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPResponse
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -20,28 +20,33 @@ Json = dict[str, Any]
 TIMEOUT_S = 60
 
 
+def decode_reply(router: str, response: HTTPResponse) -> Any:
+    body = response.read()
+    if response.status >= 300:
+        raise RuntimeError(f"router {router} replied with status {response.status}: {body!r}")
+    return json.loads(body) if body else None
+
+
 class RunningLab:
     """Holds one open API connection for each router, so that no measurement includes a handshake."""
 
     def __init__(self, directory: Path) -> None:
         inventory = json.loads((directory / "inventory.json").read_text())
-        self.headers = {"Authorization": f"Bearer {inventory['token']}"}
+        self.authorization = f"Bearer {inventory['token']}"
+        self.headers = {"Authorization": self.authorization}
         self.routers: dict[str, Json] = {router["name"]: router for router in inventory["routers"]}
         self.links: list[Json] = json.loads((directory / "topology.json").read_text())["links"]
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
         self.connections = {name: self.open_connection(name) for name in self.routers}
-        self.query_routers("/v1/ping")
+        for router in self.routers:
+            self.query_router(router, "/v1/ping")
 
     def open_connection(self, router: str) -> HTTPConnection:
         return HTTPConnection(urlsplit(self.routers[router]["api"]).netloc, timeout=TIMEOUT_S)
 
     def read_reply(self, router: str) -> Any:
-        response = self.connections[router].getresponse()
-        body = response.read()
-        if response.status >= 300:
-            raise RuntimeError(f"router {router} replied with status {response.status}: {body!r}")
-        return json.loads(body) if body else None
+        return decode_reply(router, self.connections[router].getresponse())
 
     def query_router(self, router: str, path: str) -> Any:
         self.connections[router].request("GET", path, headers=self.headers)
@@ -52,19 +57,27 @@ class RunningLab:
 
     def time_query(self, path: str) -> tuple[float, dict[str, Any]]:
         """Query all routers at once; return the seconds until the last reply began, and the replies."""
-        started_at = time.time()
+        # HTTPConnection.request needs longer to encode the requests than the routers need to answer them.
+        request = f"GET {path} HTTP/1.1\r\nHost: lab\r\nAuthorization: {self.authorization}\r\n\r\n".encode()
         with select.epoll() as poller:
             for connection in self.connections.values():
-                connection.request("GET", path, headers=self.headers)
                 poller.register(connection.sock, select.EPOLLIN | select.EPOLLONESHOT)
+            started_at = time.time()
+            for connection in self.connections.values():
+                connection.sock.sendall(request)
             pending_count = len(self.connections)
             while pending_count:
                 events = poller.poll(TIMEOUT_S)
                 if not events:
                     raise TimeoutError(f"{pending_count} routers did not answer {path} in {TIMEOUT_S} s")
                 pending_count -= len(events)
-        duration_s = time.time() - started_at
-        return duration_s, {router: self.read_reply(router) for router in self.connections}
+            duration_s = time.time() - started_at
+        replies = {}
+        for router, connection in self.connections.items():
+            response = HTTPResponse(connection.sock)
+            response.begin()
+            replies[router] = decode_reply(router, response)
+        return duration_s, replies
 
     def send_updates(self, path: str, bodies_by_router: Mapping[str, Json]) -> float:
         """Send each PUT without waiting for its reply; return the Unix time just before the first."""

@@ -367,9 +367,14 @@ paths:
     get:
       operationId: listRoutes
       summary: Equal-cost shortest-path routes to every reachable router
+      parameters:
+        - name: destination
+          in: query
+          description: Only the route to this router. The list is empty if it is unreachable.
+          schema: {$ref: "#/components/schemas/Name"}
       responses:
         "200":
-          description: Every route.
+          description: The routes.
           content:
             application/json:
               schema:

@@ -50,6 +50,8 @@ def test_every_operation_matches_the_description(create_lab):
     assert len(call("GET", "/v1/database")["links"]) == 8
     assert {link["from"] for link in call("GET", "/v1/database", query="?origin=r2")["links"]} == {"r2"}
     assert len(call("GET", "/v1/routes")["routes"]) == 3
+    routes = call("GET", "/v1/routes", query="?destination=r2")["routes"]
+    assert [route["destination"] for route in routes] == ["r2"]
 
     call("PUT", "/v1/emulation", {"links": [{"link": "r0_r1", "state": "signal"}]}, 204)
     wait_until(lambda: call("GET", TUNNEL, name="t")["reason"])

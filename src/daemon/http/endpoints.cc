@@ -65,7 +65,11 @@ void get_database(const Call& call) {
 }
 
 void list_routes(const Call& call) {
-  respond_with_list(call, "routes", call.services.backend.get_routes());
+  std::vector<RouteView> routes = call.services.backend.get_routes();
+  if (const std::optional<std::string> destination = call.find_parameter("destination")) {
+    std::erase_if(routes, [&](const RouteView& route) { return route.destination != *destination; });
+  }
+  respond_with_list(call, "routes", std::move(routes));
 }
 
 // Drains are saved requests, so they are unknown until the request log has caught up.
@@ -219,7 +223,7 @@ constexpr auto kEndpoints = std::to_array<Endpoint>({
     {"PUT", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
     {"DELETE", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
     {"GET", {"v1", "database"}, Access::kReadOnly, get_database, {"origin"}},
-    {"GET", {"v1", "routes"}, Access::kReadOnly, list_routes},
+    {"GET", {"v1", "routes"}, Access::kReadOnly, list_routes, {"destination"}},
     {"GET", {"v1", "status"}, Access::kReadOnly, get_status},
     {"GET", {"v1", "ping"}, Access::kReadOnly, answer_ping},
     {"GET", {"v1", "events"}, Access::kReadOnly, list_events, {"after", "kind", "follow", "batch_ms"}},
