@@ -18,7 +18,7 @@ void EventBuffer::append_events(const std::vector<Event>& events, UnixTime time)
       entries_.push_back({time, box_event(event)});
     }
     used_bytes_ += estimate_bytes(entries_.back());
-    for (; used_bytes_ > max_bytes_; entries_.pop_front()) {
+    for (; should_drop_oldest(time); entries_.pop_front()) {
       used_bytes_ -= estimate_bytes(entries_.front());
       ++dropped_count_;
     }
@@ -74,6 +74,11 @@ std::size_t EventBuffer::estimate_bytes(const Entry& entry) {
                  [](const AlarmEvent& event) { return event.code.size() + event.message.size(); }},
       (*boxed)->event);
   return sizeof(Entry) + sizeof(BoxedEvent) + (*boxed)->joined_path.size() + text_bytes;
+}
+
+bool EventBuffer::should_drop_oldest(UnixTime now) const {
+  return used_bytes_ > max_bytes_ ||
+         (used_bytes_ > kMinRetainedBytes && entries_.front().time < now - kRetentionTime);
 }
 
 const EventBuffer::Entry& EventBuffer::get_entry(std::uint64_t number) const {

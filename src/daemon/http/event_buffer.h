@@ -1,5 +1,6 @@
 // The newest events of a router, numbered from 1. It allocates on demand, and drops the oldest events to stay
-// within a number of bytes. Nothing is encoded until a client asks.
+// within a number of bytes. That limit is sized for bursts, so old events keep only a small part of it:
+// otherwise a quiet router's memory would grow for hours. Nothing is encoded until a client asks.
 #pragma once
 
 #include <deque>
@@ -12,6 +13,10 @@ namespace pomona {
 
 class EventBuffer {
  public:
+  // An event older than kRetentionTime stays only while the buffer is within kMinRetainedBytes.
+  static constexpr Duration kRetentionTime = std::chrono::minutes(5);
+  static constexpr std::size_t kMinRetainedBytes = std::size_t{64} << 10U;
+
   EventBuffer(std::uint64_t boot_id, std::size_t max_bytes) : boot_id_(boot_id), max_bytes_(max_bytes) {}
 
   // Takes effect with the next append.
@@ -44,6 +49,7 @@ class EventBuffer {
 
   static std::unique_ptr<BoxedEvent> box_event(const Event& event);
   static std::size_t estimate_bytes(const Entry& entry);
+  [[nodiscard]] bool should_drop_oldest(UnixTime now) const;
   [[nodiscard]] const Entry& get_entry(std::uint64_t number) const;
 
   std::uint64_t boot_id_;

@@ -59,6 +59,18 @@ TEST(EventPage, ReportsWhatTheBufferDropped) {
   EXPECT_EQ(page.events.back().number, 1000);
 }
 
+TEST(EventPage, KeepsOnlyTheMinimumOfExpiredEvents) {
+  EventBuffer buffer(kBootId, 1U << 20U);
+  append_ledger_events(buffer, 10'000);
+  buffer.append_events({LedgerEvent{}}, UnixTime(EventBuffer::kRetentionTime));
+  EXPECT_EQ(buffer.get_dropped_count(), 0);
+
+  buffer.append_events({LedgerEvent{}}, UnixTime(100 * EventBuffer::kRetentionTime));
+  const std::uint64_t retained_count = buffer.get_last_number() - buffer.get_dropped_count();
+  EXPECT_LE(retained_count * sizeof(LedgerEvent), EventBuffer::kMinRetainedBytes);
+  EXPECT_GE(retained_count * sizeof(LedgerEvent), EventBuffer::kMinRetainedBytes / 2);
+}
+
 TEST(EventPage, ReportsWhatIsDroppedWhileItIsSent) {
   EventBuffer buffer(kBootId, 1U << 20U);
   append_ledger_events(buffer, 10'000);
