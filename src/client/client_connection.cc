@@ -13,8 +13,6 @@ namespace http = boost::beast::http;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr unsigned kHttp11 = 11;
-
 std::string format_request(const ApiRequest& request, const ApiUrl& url, const std::string& token) {
   http::request_header<> header;
   header.method_string(request.method);
@@ -110,7 +108,6 @@ void ClientConnection::start_stream() {
 void ClientConnection::write_request() {
   stream_->write_all(std::move(request_bytes_), continue_with(&ClientConnection::read_response));
   parser_.emplace();
-  parser_->eager(true);
   parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
 }
 
@@ -119,7 +116,11 @@ void ClientConnection::read_response() {
 }
 
 void ClientConnection::parse_response() {
-  if (const error_code error = feed_parser(*parser_, stream_->get_input())) {
+  error_code error = parser_->is_header_done() ? error_code() : parser_->parse_header(stream_->get_input());
+  if (!error && parser_->is_header_done()) {
+    error = parser_->parse_body(stream_->get_input());
+  }
+  if (error) {
     report_failure(error);
     return;
   }

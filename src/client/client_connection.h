@@ -1,7 +1,7 @@
 // One connection to a router's API. It carries one request at a time, and connects with the first.
 #pragma once
 
-#include "daemon/http_stream/message_bytes.h"
+#include "daemon/http_stream/message_parser.h"
 
 #include <boost/asio/io_context.hpp>
 
@@ -57,7 +57,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   std::string request_bytes_;
   std::weak_ptr<Observer> observer_;
-  std::optional<boost::beast::http::response_parser<boost::beast::http::string_body>> parser_;
+  std::optional<MessageParser</*IsRequest=*/false>> parser_;
 };
 
 }  // namespace pomona

@@ -5,7 +5,8 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/context.hpp>
-#include <boost/asio/steady_timer.hpp>
+
+#include "daemon/http_stream/deadline_timer.h"
 
 namespace pomona {
 namespace {
@@ -36,15 +37,14 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
         router_(router),
         destination_(destination),
         request_(std::move(request)),
-        timer_(pool.io_) {}
+        timer_(pool.io_.get_executor(), [this] { handle_timeout(); }) {}
 
   // The request is written first, so that the timer does not delay it.
   void submit() {
     position_ = pool_.exchanges_.insert(pool_.exchanges_.end(), shared_from_this());
     destination_.waiting.push_back(weak_from_this());
     pool_.start_waiting_exchanges(destination_);
-    deadline_ = Clock::now() + pool_.options_.timeout;
-    arm_timer();
+    timer_.set_timeout(pool_.options_.timeout);
   }
 
   void start(std::shared_ptr<ClientConnection> connection) {
@@ -62,7 +62,7 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
   void handle_partial_body(std::string& body) override {
-    deadline_ = request_.is_endless ? Clock::time_point::max() : Clock::now() + pool_.options_.timeout;
+    timer_.set_timeout(request_.is_endless ? std::nullopt : std::optional(pool_.options_.timeout));
     if (!request_.handle_line) {
       return;
     }
@@ -86,20 +86,11 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
   }
 
  private:
-  void arm_timer() {
-    timer_.expires_at(deadline_);
-    timer_.async_wait([exchange = weak_from_this()](error_code error) {
-      const auto self = exchange.lock();
-      if (error || !self || self->is_finished_) {
-        return;
-      }
-      if (Clock::now() < self->deadline_) {
-        self->arm_timer();
-      } else {
-        const std::chrono::duration<double> timeout = self->pool_.options_.timeout;
-        self->handle_failure(fmt::format("timeout after {} s", timeout.count()));
-      }
-    });
+  void handle_timeout() {
+    if (const auto self = shared_from_this(); !is_finished_) {
+      const std::chrono::duration<double> timeout = pool_.options_.timeout;
+      handle_failure(fmt::format("timeout after {} s", timeout.count()));
+    }
   }
 
   // The caller holds a reference to this exchange.
@@ -118,8 +109,7 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
   PooledRequest request_;
   std::list<std::shared_ptr<Exchange>>::iterator position_;
   std::shared_ptr<ClientConnection> connection_;
-  asio::steady_timer timer_;
-  Clock::time_point deadline_;
+  DeadlineTimer timer_;
   bool is_finished_ = false;
 };
 

@@ -88,6 +88,7 @@ def test_malformed_or_oversized_http_gets_an_error(client, open_socket):
             (put + b"Content-Length: -1\r\n\r\n", (400, "invalid_request")),
             (put + b"Content-Length: 99999999999\r\n\r\n", (413, "body_too_large")),
             (put + b"X: " + b"x" * 20000 + b"\r\n\r\n", (431, "header_too_large")),
+            (chunked + b"0\r\nX: " + b"x" * 66000 + b"\r\n\r\n", (400, "invalid_request")),
             (chunked + b"500000\r\n", (413, "body_too_large")),
             (chunked + b"1;" + b"x" * 100000, (400, "invalid_request"))):
         assert read_error(open_socket(data)) == expected

@@ -4,76 +4,34 @@
 #include <malloc.h>
 
 #include <boost/asio/post.hpp>
-#include <boost/beast/http/chunk_encode.hpp>
+
+#include "daemon/http_server/request_reader.h"
 
 namespace pomona {
 namespace {
 
-namespace http = boost::beast::http;
 using boost::system::error_code;
-using Clock = std::chrono::steady_clock;
 using Progress = BodySource::Progress;
 
-constexpr unsigned kHttp11 = 11;
 // Closing a socket with unread input resets the connection, and the client may then lose the response (RFC
 // 9112, section 9.6). So the last response is followed by this much time in which input is discarded.
 constexpr Duration kLingerTime = std::chrono::seconds(2);
 // After a request or a response of this size, freed memory is returned to the system.
 constexpr std::size_t kLargeTransferBytes = std::size_t{256} << 10U;
 
-std::string get_bearer_token(boost::beast::string_view authorization) {
-  const boost::beast::string_view scheme = "Bearer ";
-  return boost::beast::iequals(authorization.substr(0, scheme.size()), scheme)
-             ? std::string(authorization.substr(scheme.size()))
-             : "";
-}
-
-HttpResponse describe_parser_error(error_code error, const ListenerSettings& settings) {
-  if (error == http::error::body_limit) {
-    return make_error_response(
-        413, "body_too_large",
-        fmt::format("the body exceeds the limit of {} bytes", settings.max_body_bytes));
-  }
-  if (error == http::error::header_limit) {
-    return make_error_response(431, "header_too_large", "the header exceeds the limit of 8192 bytes");
-  }
-  return make_error_response(400, "invalid_request", "malformed HTTP request: " + error.message());
-}
-
-// Without `body_size`, the body is chunked or ends with the connection.
-std::string format_header(const HttpResponse& response, std::optional<std::size_t> body_size, bool is_chunked,
-                          bool keeps_alive) {
-  http::fields fields;
-  if (response.status != static_cast<unsigned>(http::status::no_content)) {
-    fields.set(http::field::content_type, std::string(response.content_type));
-    if (body_size) {
-      fields.set(http::field::content_length, std::to_string(*body_size));
-    } else if (is_chunked) {
-      fields.set(http::field::transfer_encoding, "chunked");
-    }
-  }
-  if (!keeps_alive) {
-    fields.set(http::field::connection, "close");
-  }
-  for (const auto& [name, value] : response.headers) {
-    fields.set({name.data(), name.size()}, value);
-  }
-  std::string bytes;
-  append_buffers(bytes, http::fields::writer(fields, kHttp11, response.status).get());
-  return bytes;
-}
-
 }  // namespace
 
 HttpConnection::HttpConnection(boost::asio::ip::tcp::socket socket, std::shared_ptr<ServerState> server)
     : server_(std::move(server)),
-      timeout_timer_(socket.get_executor()),
+      timeout_timer_(socket.get_executor(), [this] { close(); }),
       slice_timer_(socket.get_executor()),
       stream_(std::move(socket)) {}
 
+HttpConnection::~HttpConnection() = default;
+
 void HttpConnection::start(boost::asio::ssl::context* tls_context) {
   position_ = server_->connections.insert(server_->connections.end(), shared_from_this());
-  set_timeout(server_->settings.transfer_timeout);
+  timeout_timer_.set_timeout(server_->settings.transfer_timeout);
   auto begin_reading = [self = shared_from_this()](error_code error) {
     if (error || self->phase_ == Phase::kClosed) {
       self->close();
@@ -113,7 +71,7 @@ void HttpConnection::close() {
   const auto self = shared_from_this();
   server_->connections.erase(position_);
   stream_.close();
-  timeout_timer_.cancel();
+  timeout_timer_.set_timeout(std::nullopt);
   slice_timer_.cancel();
   release_request_memory();
 }
@@ -153,57 +111,44 @@ void HttpConnection::parse_input() {
     return;
   }
   if (std::exchange(phase_, Phase::kReceiving) == Phase::kIdle) {
-    parser_.emplace().body_limit(server_->settings.max_body_bytes);
-    set_timeout(server_->settings.transfer_timeout);
+    reader_ = std::make_unique<RequestReader>(server_->settings.max_body_bytes);
+    timeout_timer_.set_timeout(server_->settings.transfer_timeout);
   }
-  const bool had_header = parser_->is_header_done();
-  error_code error = feed_parser(*parser_, stream_.get_input());
-  if (!error && !had_header && parser_->is_header_done()) {
-    if (!accept_header()) {
-      return;
-    }
-    error = feed_parser(*parser_, stream_.get_input());
-  }
-  if (error) {
-    reject_request(describe_parser_error(error, server_->settings));
-  } else if (parser_->is_done()) {
+  if (auto is_complete = read_request(); !is_complete) {
+    reject_request(std::move(is_complete.error()));
+  } else if (*is_complete) {
     dispatch_parsed_request();
   }
 }
 
-// Runs before the body is read, so a client without a token cannot make the router allocate one.
-bool HttpConnection::accept_header() {
-  const auto& message = parser_->get();
-  is_head_request_ = message.method() == http::verb::head;
-  credentials_ = {.host = std::string(message[http::field::host]),
-                  .token = get_bearer_token(message[http::field::authorization])};
-  auto access = server_->service->authorize(credentials_);
-  if (!access) {
-    reject_request(std::move(access.error()));
-    return false;
+tl::expected<bool, HttpResponse> HttpConnection::read_request() {
+  if (!reader_->has_header()) {
+    if (auto has_header = reader_->read_header(stream_.get_input()); !has_header || !*has_header) {
+      return has_header;
+    }
+    framing_ = reader_->get_response_framing();
+    credentials_ = reader_->get_credentials();
+    auto access = server_->service->authorize(credentials_);
+    if (!access) {
+      return tl::unexpected(std::move(access.error()));
+    }
+    has_authenticated_ = has_authenticated_ || *access != Access::kNone;
+    if (reader_->expects_continue()) {
+      write_output("HTTP/1.1 100 Continue\r\n\r\n");
+    }
   }
-  has_authenticated_ = has_authenticated_ || *access != Access::kNone;
-  if (!parser_->is_done() && boost::beast::iequals(message[http::field::expect], "100-continue")) {
-    write_output("HTTP/1.1 100 Continue\r\n\r\n");
-  }
-  return true;
+  return reader_->read_body(stream_.get_input());
 }
 
 void HttpConnection::dispatch_parsed_request() {
-  auto& message = parser_->get();
-  HttpRequest request{.method = std::string(message.method_string()),
-                      .target = std::string(message.target()),
-                      .body = std::move(message.body()),
-                      .access = server_->service->authorize(credentials_).value_or(Access::kNone)};
-  if (message.count(http::field::if_match) > 0) {
-    request.if_match = std::string(message[http::field::if_match]);
-  }
-  is_chunked_ = message.version() >= kHttp11;
-  keeps_alive_ = is_chunked_ && message.keep_alive();
+  // The token may have been revoked while the body arrived.
+  const HttpRequest request =
+      reader_->take_request(server_->service->authorize(credentials_).value_or(Access::kNone));
   handled_bytes_ = request.body.size();
-  parser_.reset();
+  reader_.reset();
   phase_ = Phase::kResponding;
-  set_timeout(std::nullopt);  // The router replies to every command within its own timeout.
+  // The router replies to every command within its own timeout.
+  timeout_timer_.set_timeout(std::nullopt);
   server_->service->handle_request(request, [connection = weak_from_this()](HttpResponse response) {
     if (const auto self = connection.lock(); self && self->phase_ == Phase::kResponding) {
       self->send_response(std::move(response));
@@ -216,7 +161,7 @@ void HttpConnection::dispatch_parsed_request() {
 // The rest of the request is unread, so the connection cannot carry another.
 void HttpConnection::reject_request(HttpResponse response) {
   phase_ = Phase::kResponding;
-  keeps_alive_ = false;
+  framing_.keeps_alive = false;
   send_response(std::move(response));
 }
 
@@ -230,42 +175,19 @@ void HttpConnection::send_response(HttpResponse response) {
     source_->set_slice_requester([this](Duration delay) { schedule_slice(delay); });
     progress_ = source_->produce_slice(response.body);
   }
-  const bool is_whole = progress_ == Progress::kFinished;
-  std::string bytes = format_header(response, is_whole ? std::optional(response.body.size()) : std::nullopt,
-                                    is_chunked_, keeps_alive_);
-  if (!is_whole) {
-    append_slice(bytes, response.body);
-  } else if (!is_head_request_) {
-    bytes += response.body;
-  }
-  write_output(std::move(bytes));
+  write_output(encode_response(response, framing_, progress_ == Progress::kFinished));
 }
 
 void HttpConnection::produce_slice() {
   std::string slice;
   progress_ = source_->produce_slice(slice);
-  std::string bytes;
-  append_slice(bytes, slice);
-  if (!bytes.empty()) {
+  if (std::string bytes = encode_slice(slice, framing_, progress_ == Progress::kFinished); !bytes.empty()) {
     write_output(std::move(bytes));
   } else if (progress_ == Progress::kMore) {
     progress_ = Progress::kWaiting;
     schedule_slice({});
   } else {
     continue_output();
-  }
-}
-
-void HttpConnection::append_slice(std::string& bytes, const std::string& slice) const {
-  if (!is_chunked_) {
-    bytes += slice;
-    return;
-  }
-  if (!slice.empty()) {
-    append_buffers(bytes, http::make_chunk(boost::asio::buffer(slice)));
-  }
-  if (progress_ == Progress::kFinished) {
-    append_buffers(bytes, http::make_chunk_last());
   }
 }
 
@@ -287,7 +209,7 @@ void HttpConnection::schedule_slice(Duration delay) {
 void HttpConnection::write_output(std::string bytes) {
   if (std::exchange(is_writing_, true)) {
     queued_output_ += bytes;  // A response can be ready before "100 Continue" is sent.
-    set_timeout(server_->settings.transfer_timeout);
+    timeout_timer_.set_timeout(server_->settings.transfer_timeout);
     return;
   }
   handled_bytes_ += bytes.size();
@@ -301,7 +223,7 @@ void HttpConnection::write_output(std::string bytes) {
       self->continue_output();
     }
   });
-  set_timeout(server_->settings.transfer_timeout);
+  timeout_timer_.set_timeout(server_->settings.transfer_timeout);
 }
 
 void HttpConnection::continue_output() {
@@ -309,7 +231,7 @@ void HttpConnection::continue_output() {
     return;
   }
   if (!has_response_started_ || progress_ == Progress::kWaiting) {
-    set_timeout(std::nullopt);
+    timeout_timer_.set_timeout(std::nullopt);
   } else if (progress_ == Progress::kMore) {
     produce_slice();
   } else {
@@ -319,16 +241,15 @@ void HttpConnection::continue_output() {
 
 void HttpConnection::finish_response() {
   has_response_started_ = false;
-  is_head_request_ = false;
   release_request_memory();
-  if (keeps_alive_) {
+  if (std::exchange(framing_, {}).keeps_alive) {
     phase_ = Phase::kIdle;
-    set_timeout(server_->settings.idle_timeout);
+    timeout_timer_.set_timeout(server_->settings.idle_timeout);
     parse_input();
   } else {
     phase_ = Phase::kLingering;
     stream_.shut_down_sending();
-    set_timeout(kLingerTime);
+    timeout_timer_.set_timeout(kLingerTime);
   }
   read_input();
 }
@@ -337,34 +258,10 @@ void HttpConnection::finish_response() {
 // router.
 void HttpConnection::release_request_memory() {
   source_.reset();
-  parser_.reset();
+  reader_.reset();
   if (std::exchange(handled_bytes_, 0) >= kLargeTransferBytes) {
     ::malloc_trim(0);
   }
-}
-
-// Timeouts
-
-void HttpConnection::set_timeout(std::optional<Duration> timeout) {
-  deadline_ = timeout ? Clock::now() + *timeout : Clock::time_point::max();
-  if (timeout && (!is_timer_armed_ || deadline_ < timeout_timer_.expiry())) {
-    arm_timeout_timer();
-  }
-}
-
-void HttpConnection::arm_timeout_timer() {
-  is_timer_armed_ = true;
-  timeout_timer_.expires_at(deadline_);
-  timeout_timer_.async_wait([self = shared_from_this()](error_code error) {
-    if (error || self->phase_ == Phase::kClosed) {
-      return;
-    }
-    if (Clock::now() >= self->deadline_) {
-      self->close();
-    } else {
-      self->arm_timeout_timer();
-    }
-  });
 }
 
 }  // namespace pomona

@@ -2,16 +2,17 @@
 // Every step that depends on the client has a timeout.
 #pragma once
 
-#include "daemon/http_stream/message_bytes.h"
-
-#include <boost/asio/steady_timer.hpp>
 #include <list>
 
 #include "daemon/http_server/listener.h"
+#include "daemon/http_server/response_framing.h"
+#include "daemon/http_stream/deadline_timer.h"
+#include "daemon/http_stream/socket_stream.h"
 
 namespace pomona {
 
 class HttpConnection;
+class RequestReader;
 
 // What the connections of one server share.
 struct ServerState {
@@ -23,6 +24,7 @@ struct ServerState {
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
   HttpConnection(boost::asio::ip::tcp::socket socket, std::shared_ptr<ServerState> server);
+  ~HttpConnection();
 
   // Joins the server's connections. `tls_context` is null without TLS.
   void start(boost::asio::ssl::context* tls_context);
@@ -41,25 +43,22 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void read_input();
   void handle_input(boost::system::error_code error);
   void parse_input();
-  bool accept_header();
+  // Returns whether the request is complete, or the response that refuses it.
+  tl::expected<bool, HttpResponse> read_request();
   void dispatch_parsed_request();
 
   void reject_request(HttpResponse response);
   void send_response(HttpResponse response);
   void produce_slice();
-  void append_slice(std::string& bytes, const std::string& slice) const;
   void schedule_slice(Duration delay);
   void write_output(std::string bytes);
   void continue_output();
   void finish_response();
-
-  void set_timeout(std::optional<Duration> timeout);
-  void arm_timeout_timer();
   void release_request_memory();
 
   std::shared_ptr<ServerState> server_;
   std::list<std::shared_ptr<HttpConnection>>::iterator position_;
-  boost::asio::steady_timer timeout_timer_;
+  DeadlineTimer timeout_timer_;
   boost::asio::steady_timer slice_timer_;
   SocketStream stream_;
   Phase phase_ = Phase::kHandshake;
@@ -68,16 +67,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool has_input_ended_ = false;
   bool has_authenticated_ = false;
   bool is_refused_ = false;
-  // A deadline moves with every request. The timer follows only when it fires, or if the deadline is earlier.
-  std::chrono::steady_clock::time_point deadline_;
-  bool is_timer_armed_ = false;
 
   // The current request and its response.
-  std::optional<boost::beast::http::request_parser<boost::beast::http::string_body>> parser_;
+  std::unique_ptr<RequestReader> reader_;
   Credentials credentials_;
-  bool keeps_alive_ = false;
-  bool is_chunked_ = false;
-  bool is_head_request_ = false;
+  ResponseFraming framing_;
   bool has_response_started_ = false;
   std::shared_ptr<BodySource> source_;
   BodySource::Progress progress_ = BodySource::Progress::kFinished;
