@@ -3,19 +3,29 @@
 #include "cli/check/check_command.h"
 #include "cli/common/application.h"
 #include "cli/dashboard/dashboard_command.h"
+#include "cli/drain/drain_commands.h"
 #include "cli/export/export_command.h"
 #include "cli/generate/generate_commands.h"
 #include "cli/import/import_command.h"
 #include "cli/lab/lab_commands.h"
 #include "cli/manual/manual_commands.h"
-#include "cli/operations/operations_commands.h"
 #include "cli/plan/plan_command.h"
+#include "cli/query/query_commands.h"
 #include "cli/replicas/replica_commands.h"
 #include "cli/sim/sim_commands.h"
+#include "cli/tunnel/tunnel_commands.h"
 
 int main(int argument_count, char** arguments) {
   pomona::Application application;
-  pomona::add_operations_commands(application);
+  pomona::add_tunnel_add_command(application);
+  pomona::add_tunnel_change_commands(application);
+  pomona::add_tunnel_query_commands(application);
+  pomona::add_status_command(application);
+  pomona::add_link_command(application);
+  pomona::add_route_command(application);
+  pomona::add_database_commands(application);
+  pomona::add_events_command(application);
+  pomona::add_drain_commands(application);
   pomona::add_lab_commands(application);
   pomona::add_replica_commands(application);
   pomona::add_sim_commands(application);

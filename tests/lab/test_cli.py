@@ -168,6 +168,8 @@ def test_a_router_drain_lists_only_transit_tunnels_that_cannot_leave(lab):
     result = lab.run_json("drain", "router", "n", "--wait", expected_status=1)
     assert result["initial_tunnel_count"] == 2
     assert [tunnel["name"] for tunnel in result["tunnels"]] == ["pinned"]
+    assert result["tunnels"][0]["reason"]["code"] == "max_delay"
+    assert "meets max_delay_us 500" in lab.run("drain", "router", "n", "--wait", expected_status=1).stdout
     assert list_tunnels(lab, "--state", "down") == []
 
 

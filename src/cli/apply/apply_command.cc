@@ -5,7 +5,7 @@
 #include "cli/apply/change_submitter.h"
 #include "cli/apply/drain_changes.h"
 #include "cli/common/decimal_mark_option.h"
-#include "cli/operations/tunnel_support.h"
+#include "cli/tunnel/tunnel_commands.h"
 #include "formats/backup/backup.h"
 #include "formats/files/files.h"
 #include "formats/units/quantities.h"

@@ -13,10 +13,6 @@ constexpr int kMaxAttemptCount = 3;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kProgressInterval = std::chrono::seconds(1);
 
-bool is_outcome_unknown(const Reply& reply) {
-  return !reply && reply.error().code >= ErrorCode::kNotReady;
-}
-
 struct Request {
   std::string head_end;
   Command command;
@@ -91,7 +87,9 @@ class ChangeSubmitter {
     for (int attempt = 0; attempt < kMaxAttemptCount && !pending.empty(); ++attempt) {
       std::this_thread::sleep_for(attempt * kRetryDelay);
       send_requests(pending);
-      std::erase_if(pending, [](const Request* request) { return !is_outcome_unknown(request->reply); });
+      std::erase_if(pending, [](const Request* request) {
+        return request->reply || !is_outcome_unknown(request->reply.error().code);
+      });
     }
     for (const Request* request : pending) {
       if (request->reply.error().code != ErrorCode::kTimeout) {

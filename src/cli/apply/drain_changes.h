@@ -1,8 +1,8 @@
 // Makes the drains of a network match those of a backup.
 #pragma once
 
+#include "cli/common/link_selection.h"
 #include "cli/common/router_query.h"
-#include "cli/operations/link_selection.h"
 
 namespace pomona {
 

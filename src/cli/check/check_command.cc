@@ -39,10 +39,6 @@ void print_result(const verify::LiveAudit& audit) {
                          audit.violations.size()));
 }
 
-Duration convert_seconds(double seconds) {
-  return std::chrono::ceil<Duration>(std::chrono::duration<double>(seconds));
-}
-
 ExitStatus run_check(Application& application, const CheckOptions& options) {
   ApiSession session =
       require_value(create_api_session(application.get_inventory(), application.get_client_options()));

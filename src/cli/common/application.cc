@@ -109,7 +109,7 @@ ApiClient& Application::get_client() {
 }
 
 ClientOptions Application::get_client_options() const {
-  return {.timeout = std::chrono::ceil<Duration>(std::chrono::duration<double>(options_.timeout_s))};
+  return {.timeout = convert_seconds(options_.timeout_s)};
 }
 
 std::unique_ptr<ApiClient> Application::create_client(const Inventory& inventory) const {

@@ -18,6 +18,11 @@
 
 namespace pomona {
 
+// For the options that take a number of seconds.
+inline Duration convert_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
 // Accepted before or after the subcommand.
 struct GlobalOptions {
   std::string lab_directory;

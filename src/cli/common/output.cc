@@ -148,6 +148,13 @@ void print_table(const Json& rows, const std::vector<Column>& columns) {
   write_table(std::cout, rows, columns);
 }
 
+void print_table_unless_empty(const Json& rows, const std::vector<Column>& columns) {
+  if (!rows.empty()) {
+    print_line("");
+    print_table(rows, columns);
+  }
+}
+
 void print_fields(const Json& object, const std::vector<Column>& fields) {
   std::vector<std::vector<std::string>> lines;
   for (const Column& field : fields) {

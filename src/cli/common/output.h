@@ -32,6 +32,8 @@ struct Column {
 
 // Prints the array `rows` in aligned columns.
 void print_table(const Json& rows, const std::vector<Column>& columns);
+// The same after an empty line. Prints nothing if `rows` is empty.
+void print_table_unless_empty(const Json& rows, const std::vector<Column>& columns);
 // Prints one "title: value" line for each field that `object` has.
 void print_fields(const Json& object, const std::vector<Column>& fields);
 

@@ -33,6 +33,10 @@ std::vector<std::string> select_routers(Application& application, const std::str
   return {name};
 }
 
+Reply submit_command(Application& application, const std::string& router, const Command& command) {
+  return application.get_client().call_router(router, make_command_call(command));
+}
+
 ExitStatus print_answers(const Application& application, Json document, const RouterErrors& unanswered,
                          const std::function<void(const Json&)>& print_text) {
   Json& errors = document["unanswered"] = Json::array();

@@ -46,6 +46,8 @@ std::pair<std::string, Value> query_one_router(Application& application, const s
   throw CliError(std::move(error));
 }
 
+Reply submit_command(Application& application, const std::string& router, const Command& command);
+
 // Prints `document` with the added field "unanswered", which text output sends to standard error. Returns
 // kFailed if a router did not answer.
 ExitStatus print_answers(const Application& application, Json document, const RouterErrors& unanswered,

@@ -10,8 +10,8 @@ void add_lifecycle_commands(Application& application, CLI::App& group);
 void add_run_command(Application& application, CLI::App& group);
 void add_event_commands(Application& application, CLI::App& group);
 void add_feed_command(Application& application, CLI::App& group);
-void add_status_command(Application& application, CLI::App& group);
-void add_generate_command(Application& application);
+void add_lab_status_command(Application& application, CLI::App& group);
+void add_config_command(Application& application);
 void add_demo_command(Application& application);
 
 // Like Application::add_command, and turns the exceptions of the lab into exit statuses.
@@ -34,7 +34,5 @@ CLI::Option* add_enum_option(CLI::App& command, const std::string& name, Enum& v
   return command.add_option_function<std::string>(name, store, description)
       ->check(CLI::IsMember(std::vector<std::string>(names.begin(), names.end())));
 }
-
-Duration convert_seconds(double seconds);
 
 }  // namespace pomona

@@ -16,8 +16,8 @@ void add_lab_commands(Application& application) {
   add_run_command(application, group);
   add_event_commands(application, group);
   add_feed_command(application, group);
-  add_status_command(application, group);
-  add_generate_command(application);
+  add_lab_status_command(application, group);
+  add_config_command(application);
   add_demo_command(application);
 }
 
@@ -55,10 +55,6 @@ ExitStatus print_result(const Application& application, const Json& result, std:
     print_line(fmt::vformat(sentence, fields));
   });
   return ExitStatus::kDone;
-}
-
-Duration convert_seconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
 
 }  // namespace pomona

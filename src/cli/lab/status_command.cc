@@ -61,10 +61,7 @@ void print_status(const Json& document) {
                                     {"TUNNELS UP", "/tunnels_up"},
                                     {"DOWN", "/tunnels_down"},
                                     {"PROBLEM", "/problem"}});
-  if (!document["cuts"].empty()) {
-    print_line("");
-    print_table(document["cuts"], {{"CUT", "/name"}, {"KIND", "/kind"}, {"MODE", "/mode"}});
-  }
+  print_table_unless_empty(document["cuts"], {{"CUT", "/name"}, {"KIND", "/kind"}, {"MODE", "/mode"}});
   for (const Json& message : document["unexpected_exits"]) {
     print_line(message.get<std::string>());
   }
@@ -87,7 +84,7 @@ ExitStatus run_status(Application& application) {
 
 }  // namespace
 
-void add_status_command(Application& application, CLI::App& group) {
+void add_lab_status_command(Application& application, CLI::App& group) {
   add_lab_command(application, group, "status", "Show each router's process, and the cuts in force",
                   [&application] { return run_status(application); });
 }

@@ -121,14 +121,11 @@ void print_one_cut(const Json& document) {
                      {"Affected bandwidth", "/affected_mbps"},
                      {"Would stay down", "/down_tunnels"},
                      {"Their bandwidth", "/down_mbps"}});
-  if (!cut["down"].empty()) {
-    print_line("");
-    print_table(cut["down"], {{"HEAD-END", "/head_end"},
-                              {"DOWN TUNNEL", "/name"},
-                              {"TAIL-END", "/tail_end"},
-                              {"BANDWIDTH", "/bandwidth_mbps"},
-                              {"PRIORITY", "/priority"}});
-  }
+  print_table_unless_empty(cut["down"], {{"HEAD-END", "/head_end"},
+                                         {"DOWN TUNNEL", "/name"},
+                                         {"TAIL-END", "/tail_end"},
+                                         {"BANDWIDTH", "/bandwidth_mbps"},
+                                         {"PRIORITY", "/priority"}});
   print_line("");
   print_table(cut["fullest_links"], {{"FULLEST LINK", "/link"},
                                      {"FROM", "/from"},

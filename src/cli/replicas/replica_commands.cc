@@ -28,8 +28,7 @@ struct ReplaceOptions {
 // Polls until `is_done` accepts the router's status or --api-timeout expires, and returns the last status.
 StatusView poll_status(Application& application, const std::string& router,
                        const std::function<bool(const StatusView&)>& is_done) {
-  const auto deadline =
-      std::chrono::steady_clock::now() + std::chrono::duration<double>(application.get_options().timeout_s);
+  const auto deadline = std::chrono::steady_clock::now() + application.get_client_options().timeout;
   while (true) {
     StatusView status = require_value(application.get_client().call_router(router, make_status_call()));
     if (is_done(status) || std::chrono::steady_clock::now() >= deadline) {

@@ -114,6 +114,10 @@ constexpr auto get_enum_names(ErrorCode /*tag*/) {
                                           "unavailable"});
 }
 
+constexpr bool is_outcome_unknown(ErrorCode code) {
+  return code >= ErrorCode::kNotReady;
+}
+
 struct CommandError {
   ErrorCode code = ErrorCode::kInvalidRequest;
   std::string message;

@@ -77,7 +77,7 @@ class Driver {
     for (int attempt = 0; attempt < kMaxInitialAttempts; ++attempt) {
       send_in_waves(indices, samples);
       std::erase_if(indices, [&](std::size_t index) {
-        return !samples[index].error || !verify::is_outcome_unknown(*samples[index].error);
+        return !samples[index].error || !is_outcome_unknown(*samples[index].error);
       });
     }
     report_.initial = summarize_requests(samples);

@@ -40,10 +40,6 @@ struct ClientReply {
   std::shared_ptr<const TunnelSpec> spec;  // Of the tunnel in an acknowledgment.
 };
 
-constexpr bool is_outcome_unknown(ErrorCode code) {
-  return code >= ErrorCode::kNotReady;
-}
-
 // Returns nullopt unless `command` writes a tunnel.
 std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex head_end,
                                            const Command& command);

@@ -5,18 +5,6 @@
 namespace pomona::verify {
 namespace {
 
-void add_reservation(LinkUsage& usage, const Path& path, Mbps bandwidth_mbps) {
-  for (const DirectionIndex direction : path) {
-    usage.reserved_mbps[direction] += bandwidth_mbps;
-  }
-}
-
-bool has_room(const NetworkGraph& graph, const LinkUsage& usage, DirectionIndex direction,
-              Mbps bandwidth_mbps) {
-  return usage.is_live[get_link_index(direction)] &&
-         usage.reserved_mbps[direction] + bandwidth_mbps <= graph.get_direction(direction).reservable_mbps;
-}
-
 Mbps compute_excess(const NetworkGraph& graph, const LinkUsage& usage, DirectionIndex direction,
                     Mbps added_mbps = 0) {
   return graph.compute_excess(direction,
@@ -51,9 +39,9 @@ class CongestionPlanner {
  private:
   void move_tunnel(std::size_t index, DirectionIndex congested) {
     const RoutedTunnel& tunnel = tunnels_[index];
-    add_reservation(usage_, tunnel.path, -tunnel.bandwidth_mbps);
+    usage_.add_reservation(tunnel.path, -tunnel.bandwidth_mbps);
     const auto stays_uncongested = [&](DirectionIndex direction) {
-      return has_room(graph_, usage_, direction, tunnel.bandwidth_mbps) &&
+      return usage_.has_room(graph_, direction, tunnel.bandwidth_mbps) &&
              compute_excess(graph_, usage_, direction, tunnel.bandwidth_mbps) == 0;
     };
     auto path = set_.find_path(index, stays_uncongested);
@@ -64,7 +52,7 @@ class CongestionPlanner {
                (direction != congested && std::ranges::count(tunnel.path, direction) > 0);
       });
     }
-    add_reservation(usage_, path.value_or(tunnel.path), tunnel.bandwidth_mbps);
+    usage_.add_reservation(path.value_or(tunnel.path), tunnel.bandwidth_mbps);
     if (path) {
       is_moved_[index] = true;
       set_.set_path(index, *path);
@@ -82,8 +70,19 @@ class CongestionPlanner {
 
 }  // namespace
 
+void LinkUsage::add_reservation(const Path& path, Mbps bandwidth_mbps) {
+  for (const DirectionIndex direction : path) {
+    reserved_mbps[direction] += bandwidth_mbps;
+  }
+}
+
+bool LinkUsage::has_room(const NetworkGraph& graph, DirectionIndex direction, Mbps bandwidth_mbps) const {
+  return is_live[get_link_index(direction)] &&
+         reserved_mbps[direction] + bandwidth_mbps <= graph.get_direction(direction).reservable_mbps;
+}
+
 std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const RoutedTunnel> tunnels,
-                                      LinkUsage& usage, const std::set<RouterIndex>& drained_routers) {
+                                      LinkUsage& usage) {
   TunnelSet set(graph, tunnels);
   std::vector<Reroute> reroutes;
   const auto is_live = [&](DirectionIndex direction) -> bool {
@@ -91,7 +90,7 @@ std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const
   };
   for (std::size_t index = 0; index < tunnels.size(); ++index) {
     if (!std::ranges::all_of(tunnels[index].path, is_live)) {
-      add_reservation(usage, tunnels[index].path, -tunnels[index].bandwidth_mbps);
+      usage.add_reservation(tunnels[index].path, -tunnels[index].bandwidth_mbps);
       set.set_path(index, {});
       reroutes.push_back({.tunnel_index = index});
     }
@@ -102,13 +101,10 @@ std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const
   for (Reroute& reroute : reroutes) {
     const Mbps bandwidth_mbps = tunnels[reroute.tunnel_index].bandwidth_mbps;
     reroute.path = set.find_path(reroute.tunnel_index, [&](DirectionIndex direction) {
-      const RouterIndex next_router = graph.get_direction(direction).to;
-      return has_room(graph, usage, direction, bandwidth_mbps) &&
-             (next_router == tunnels[reroute.tunnel_index].tail_end ||
-              !drained_routers.contains(next_router));
+      return usage.has_room(graph, direction, bandwidth_mbps);
     });
     if (reroute.path) {
-      add_reservation(usage, *reroute.path, bandwidth_mbps);
+      usage.add_reservation(*reroute.path, bandwidth_mbps);
       set.set_path(reroute.tunnel_index, *reroute.path);
     }
   }

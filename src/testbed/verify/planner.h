@@ -2,8 +2,6 @@
 // never an input to a router (docs/report.md).
 #pragma once
 
-#include <set>
-
 #include "testbed/verify/tunnel_set.h"
 
 namespace pomona::verify {
@@ -12,6 +10,10 @@ struct LinkUsage {
   std::vector<bool> is_live;        // By link.
   std::vector<Mbps> reserved_mbps;  // By direction.
   std::vector<Mbps> load_mbps;      // By direction. Only the congestion planner reads it.
+
+  // A negative `bandwidth_mbps` releases.
+  void add_reservation(const Path& path, Mbps bandwidth_mbps);
+  [[nodiscard]] bool has_room(const NetworkGraph& graph, DirectionIndex direction, Mbps bandwidth_mbps) const;
 };
 
 struct Reroute {
@@ -22,9 +24,9 @@ struct Reroute {
 // Releases each tunnel whose path has a link that is not live, then places them one by one without
 // preemption: by priority, largest first, each on its path of least metric with room. Returns one Reroute for
 // each of them, in that order, and updates `usage`. `tunnels` needs only those tunnels and their diverse
-// partners. No new path has one of `drained_routers` as a transit router.
+// partners.
 std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const RoutedTunnel> tunnels,
-                                      LinkUsage& usage, const std::set<RouterIndex>& drained_routers = {});
+                                      LinkUsage& usage);
 
 // Returns each tunnel's floor: the least delay from any end of `failed_links` to its head-end, plus the least
 // round trip to its tail-end, both over live links. A tunnel whose ends are disconnected has none.

@@ -11,7 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct GenerateOptions {
+struct ConfigOptions {
   std::string topology_path;
   std::string output_directory = "pomona-config";
   std::string data_root = "/var/lib/pomona";
@@ -19,7 +19,7 @@ struct GenerateOptions {
 };
 
 // The paths of the secrets are relative, so the host's directory works wherever it is installed.
-void write_host_files(RouterConfig config, const DeploymentPlan& plan, const GenerateOptions& options) {
+void write_host_files(RouterConfig config, const DeploymentPlan& plan, const ConfigOptions& options) {
   const fs::path root = options.output_directory;
   const std::string& router = config.settings.name;
   const fs::path host_directory = root / "hosts" / plan.routers.at(router).host;
@@ -34,7 +34,7 @@ void write_host_files(RouterConfig config, const DeploymentPlan& plan, const Gen
   require_value(write_router_config(config, host_directory / (router + ".toml")), ExitStatus::kFailed);
 }
 
-ExitStatus run_generate(const Application& application, const GenerateOptions& options) {
+ExitStatus generate_configs(const Application& application, const ConfigOptions& options) {
   const fs::path root = options.output_directory;
   const Topology topology = require_value(read_topology(options.topology_path));
   const DeploymentPlan previous = require_value(read_plan(root / "plan.json"));
@@ -64,12 +64,12 @@ ExitStatus run_generate(const Application& application, const GenerateOptions& o
 
 }  // namespace
 
-void add_generate_command(Application& application) {
-  const auto options = std::make_shared<GenerateOptions>();
+void add_config_command(Application& application) {
+  const auto options = std::make_shared<ConfigOptions>();
   CLI::App& command =
       add_lab_command(application, application.add_group("config", "Configure a real network"), "generate",
                       "Write each router's configuration file and secrets",
-                      [&application, options] { return run_generate(application, *options); });
+                      [&application, options] { return generate_configs(application, *options); });
   command.add_option("TOPOLOGY", options->topology_path, "A topology file")->required();
   command
       .add_option("--output", options->output_directory, "Secrets, ports and replicas found there are kept")

@@ -1,21 +1,14 @@
+#include "cli/drain/drain_commands.h"
+
 #include <fmt/core.h>
 
-#include <thread>
-
-#include "cli/common/router_query.h"
-#include "cli/operations/drain_prediction.h"
-#include "cli/operations/link_selection.h"
-#include "cli/operations/operations_commands.h"
+#include "cli/drain/drain_prediction.h"
+#include "cli/drain/drain_wait.h"
 
 namespace pomona {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-constexpr Duration kPollInterval = std::chrono::milliseconds(50);
-// A move that failed on a stale view is retried once the bandwidth records arrive, which takes at most two
-// pacing intervals. A tunnel that stays longer while no other leaves has nowhere to go.
-constexpr Duration kMaxTimeWithoutProgress = std::chrono::seconds(3);
 
 struct DrainOptions {
   SetDrain command;
@@ -23,99 +16,6 @@ struct DrainOptions {
   bool is_dry_run = false;
   std::uint32_t timeout_s = 60;
 };
-
-// The links that a drain covers, and the routers that save it.
-struct DrainScope {
-  std::set<std::string> links;
-  std::vector<std::string> routers;
-};
-
-using TunnelBandwidths = std::map<TunnelName, Mbps>;
-
-DrainScope find_scope(Application& application, const SetDrain& command, RouterErrors& unanswered) {
-  const Drain& drain = command.drain;
-  const bool is_router = drain.kind == DrainKind::kRouter;
-  const std::vector<std::string> routers = select_routers(application, is_router ? drain.name : "");
-  RouterErrors errors;
-  LinkSelection selection =
-      select_links(query_routers(application, routers, make_links_call(false), errors), drain);
-  if (is_router) {
-    selection.routers = {drain.name};
-  } else if (!command.is_drained) {  // A router keeps the drain of a link that has left its configuration.
-    for (const auto& [router, status] : query_routers(application, routers, make_status_call(), errors)) {
-      if (std::ranges::count(status.drains, drain) > 0) {
-        selection.routers.insert(router);
-      }
-    }
-  }
-  if (selection.routers.empty() && errors.empty()) {
-    throw describe_unknown_element(drain);
-  }
-  // A link between two routers that both did not answer is unknown.
-  if (selection.routers.empty() || (drain.kind == DrainKind::kSrlg && errors.size() > 1)) {
-    unanswered.merge(errors);
-  }
-  return {std::move(selection.links), {selection.routers.begin(), selection.routers.end()}};
-}
-
-// A drained router's own tunnels stay. Those that end at it have no reservation on its directions.
-TunnelBandwidths find_tunnels(Application& application, const Drain& drain, const DrainScope& scope,
-                              RouterErrors& unanswered) {
-  TunnelBandwidths tunnels;
-  for (const auto& [router, links] :
-       query_routers(application, scope.routers, make_links_call(), unanswered)) {
-    for (const LinkView& link : links) {
-      for (const ReservationView& reservation : link.reservations) {
-        const bool is_own = drain.kind == DrainKind::kRouter && reservation.tunnel.head_end == router;
-        if (scope.links.contains(link.name) && !is_own) {
-          tunnels.emplace(reservation.tunnel, reservation.bandwidth_mbps);
-        }
-      }
-    }
-  }
-  return tunnels;
-}
-
-// Returns the tunnels that remain.
-TunnelBandwidths wait_until_drained(Application& application, const Drain& drain, const DrainScope& scope,
-                                    Clock::time_point deadline, RouterErrors& unanswered) {
-  std::size_t smallest_count = SIZE_MAX;
-  Clock::time_point last_progress;
-  while (true) {
-    TunnelBandwidths tunnels = find_tunnels(application, drain, scope, unanswered);
-    if (tunnels.size() < smallest_count) {
-      smallest_count = tunnels.size();
-      last_progress = Clock::now();
-    }
-    if (tunnels.empty() || Clock::now() >= std::min(deadline, last_progress + kMaxTimeWithoutProgress)) {
-      return tunnels;
-    }
-    std::this_thread::sleep_for(kPollInterval);
-  }
-}
-
-// Returns whether each router that answers was seen with a changed topology and without a pending move. Under
-// churn the routers are never idle together, so each needs to be idle only once.
-bool wait_until_reoptimized(Application& application, std::map<std::string, StatusView> pending,
-                            Clock::time_point deadline) {
-  const Clock::time_point flooding_deadline = Clock::now() + kMaxTimeWithoutProgress;
-  while (!pending.empty() && Clock::now() < deadline) {
-    std::this_thread::sleep_for(kPollInterval);
-    std::vector<std::string> routers;
-    std::ranges::transform(pending, std::back_inserter(routers),
-                           [](const auto& entry) { return entry.first; });
-    RouterErrors errors;
-    const auto statuses = query_routers(application, routers, make_status_call(), errors);
-    std::erase_if(pending, [&](const auto& entry) {
-      const auto status = statuses.find(entry.first);
-      // The topology stays the same if another drain covers the same links, or if none was saved.
-      return status == statuses.end() || (!status->second.has_pending_work &&
-                                          (status->second.topology_digest != entry.second.topology_digest ||
-                                           Clock::now() >= flooding_deadline));
-    });
-  }
-  return pending.empty();
-}
 
 Json describe_scope(const DrainOptions& options, const DrainScope& scope) {
   Json document = encode_json(options.command.drain);
@@ -130,23 +30,38 @@ void print_scope(const Json& document, std::string_view verb) {
                {{"Routers", "/routers"}, {"Links", "/links"}, {"Tunnels before", "/initial_tunnel_count"}});
 }
 
-Json encode_tunnels(const TunnelBandwidths& tunnels) {
+Json encode_tunnels(const TunnelBandwidths& tunnels, const TunnelReasons& reasons) {
   Json rows = Json::array();
   for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
-    rows.emplace_back(encode_json(tunnel))["bandwidth_mbps"] = bandwidth_mbps;
+    Json& row = rows.emplace_back(encode_json(tunnel));
+    row["bandwidth_mbps"] = bandwidth_mbps;
+    if (const auto reason = reasons.find(tunnel); reason != reasons.end()) {
+      row["reason"] = encode_json(reason->second);
+    }
   }
   return rows;
+}
+
+TunnelReasons explain_remaining_tunnels(Application& application, const DrainScope& scope,
+                                        const TunnelBandwidths& tunnels, RouterErrors& unanswered) {
+  TunnelReasons reasons = find_blocked_tunnels(application, scope.links, tunnels, unanswered);
+  for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
+    reasons.try_emplace(tunnel,
+                        Reason{ReasonCode::kSetupTimeout,
+                               "another path has room, but the move had not finished when the wait ended"});
+  }
+  return reasons;
 }
 
 ExitStatus preview_drain(Application& application, const DrainOptions& options) {
   RouterErrors unanswered;
   const DrainScope scope = find_scope(application, options.command, unanswered);
   const TunnelBandwidths tunnels = find_tunnels(application, options.command.drain, scope, unanswered);
-  const std::set<TunnelName> leaving = predict_leaving_tunnels(application, scope.links, tunnels, unanswered);
+  const TunnelReasons reasons = find_blocked_tunnels(application, scope.links, tunnels, unanswered);
   Json document = describe_scope(options, scope);
   document["initial_tunnel_count"] = tunnels.size();
-  for (Json& row : document["tunnels"] = encode_tunnels(tunnels)) {
-    row["can_leave"] = leaving.contains({row["head_end"], row["name"]});
+  for (Json& row : document["tunnels"] = encode_tunnels(tunnels, reasons)) {
+    row["can_leave"] = !row.contains("reason");
   }
   // The tunnels that need attention go last, beside the total, since a conduit carries thousands.
   std::ranges::stable_partition(document["tunnels"].get_ref<Json::array_t&>(),
@@ -157,11 +72,11 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
     print_table(document["tunnels"], {{"HEAD-END", "/head_end"},
                                       {"NAME", "/name"},
                                       {"BANDWIDTH", "/bandwidth_mbps"},
-                                      {"CAN LEAVE", "/can_leave"}});
-    print_line(
-        fmt::format("\n{} of {} tunnels could not leave", tunnels.size() - leaving.size(), tunnels.size()));
+                                      {"CAN LEAVE", "/can_leave"},
+                                      {"REASON", "/reason/message"}});
+    print_line(fmt::format("\n{} of {} tunnels could not leave", reasons.size(), tunnels.size()));
   });
-  return leaving.size() < tunnels.size() ? ExitStatus::kFailed : status;
+  return reasons.empty() ? status : ExitStatus::kFailed;
 }
 
 ExitStatus drain_element(Application& application, const DrainOptions& options) {
@@ -180,15 +95,19 @@ ExitStatus drain_element(Application& application, const DrainOptions& options) 
   if (is_saved && options.waits) {
     tunnels = wait_until_drained(application, drain, scope, deadline, unanswered);
   }
-  document["tunnels"] = encode_tunnels(tunnels);
-  const bool has_failed_wait = options.waits && !tunnels.empty();
+  const bool has_failed_wait = is_saved && options.waits && !tunnels.empty();
+  document["tunnels"] = encode_tunnels(
+      tunnels,
+      has_failed_wait ? explain_remaining_tunnels(application, scope, tunnels, unanswered) : TunnelReasons());
   const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
     const std::string_view progress = tunnels.empty() && unanswered.empty() ? "Drained" : "Draining";
     print_scope(document, is_saved ? progress : "Did not drain");
     if (has_failed_wait) {
       print_line("\nThese tunnels could not leave:");
-      print_table(document["tunnels"],
-                  {{"HEAD-END", "/head_end"}, {"NAME", "/name"}, {"BANDWIDTH", "/bandwidth_mbps"}});
+      print_table(document["tunnels"], {{"HEAD-END", "/head_end"},
+                                        {"NAME", "/name"},
+                                        {"BANDWIDTH", "/bandwidth_mbps"},
+                                        {"REASON", "/reason/message"}});
     }
   });
   return has_failed_wait ? ExitStatus::kFailed : status;

@@ -1,4 +1,4 @@
-#include "cli/operations/link_selection.h"
+#include "cli/common/link_selection.h"
 
 #include <fmt/core.h>
 

@@ -1,6 +1,7 @@
-#include "cli/operations/drain_prediction.h"
+#include "cli/drain/drain_prediction.h"
 
 #include "cli/live_network/live_network.h"
+#include "testbed/verify/drain_planner.h"
 
 namespace pomona {
 namespace {
@@ -20,19 +21,21 @@ std::set<verify::RouterIndex> find_drained_routers(Application& application,
 
 }  // namespace
 
-std::set<TunnelName> predict_leaving_tunnels(Application& application, const std::set<std::string>& links,
-                                             const std::map<TunnelName, Mbps>& tunnels,
-                                             RouterErrors& unanswered) {
+TunnelReasons find_blocked_tunnels(Application& application, const std::set<std::string>& links,
+                                   const TunnelBandwidths& tunnels, RouterErrors& unanswered) {
   std::set<std::string> head_ends;
-  std::set<TunnelName> leaving;
   for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
     head_ends.insert(tunnel.head_end);
-    leaving.insert(tunnel);
   }
   RouterErrors errors;  // The planner avoids a router that does not answer, as a head-end would.
   LiveNetwork network = read_live_network(application, {head_ends.begin(), head_ends.end()}, errors);
   std::erase_if(errors, [&](const auto& entry) { return !head_ends.contains(entry.first); });
-  std::erase_if(leaving, [&](const TunnelName& tunnel) { return errors.contains(tunnel.head_end); });
+  TunnelReasons reasons;
+  for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
+    if (errors.contains(tunnel.head_end)) {
+      reasons[tunnel] = {ReasonCode::kUnreachable, "its head-end does not answer"};
+    }
+  }
   unanswered.merge(errors);
 
   std::vector<bool>& is_live = network.usage.is_live;
@@ -40,23 +43,22 @@ std::set<TunnelName> predict_leaving_tunnels(Application& application, const std
     is_live[index] = is_live[index] && !network.is_drained[index] &&
                      !links.contains(network.graph.get_topology().links[index].name);
   }
-  const auto get_name = [&](const verify::RoutedTunnel& tunnel) {
-    return TunnelName{network.graph.get_router_name(tunnel.head_end), tunnel.name};
+  const auto get_name = [&](std::size_t index) {
+    return TunnelName{network.graph.get_router_name(network.tunnels[index].head_end),
+                      network.tunnels[index].name};
   };
-  // The planner would also move the tunnels that stay, such as those that end at a drained router.
-  std::erase_if(network.tunnels, [&](const verify::RoutedTunnel& tunnel) {
-    return !tunnels.contains(get_name(tunnel)) &&
-           !std::ranges::all_of(tunnel.path, [&](verify::DirectionIndex direction) -> bool {
-             return is_live[verify::get_link_index(direction)];
-           });
-  });
-  for (const verify::Reroute& reroute : verify::plan_restoration(
-           network.graph, network.tunnels, network.usage, find_drained_routers(application, network.graph))) {
-    if (!reroute.path) {
-      leaving.erase(get_name(network.tunnels[reroute.tunnel_index]));
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < network.tunnels.size(); ++index) {
+    if (tunnels.contains(get_name(index))) {
+      indices.push_back(index);
     }
   }
-  return leaving;
+  for (auto& [index, reason] :
+       verify::plan_drain(network.graph, network.tunnels, std::move(indices), network.usage,
+                          find_drained_routers(application, network.graph))) {
+    reasons[get_name(index)] = std::move(reason);
+  }
+  return reasons;
 }
 
 }  // namespace pomona

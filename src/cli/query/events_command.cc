@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/common/router_query.h"
-#include "cli/operations/operations_commands.h"
+#include "cli/query/query_commands.h"
 
 namespace pomona {
 namespace {

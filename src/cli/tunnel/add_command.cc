@@ -1,18 +1,18 @@
 #include <fmt/core.h>
 
 #include "cli/common/router_query.h"
-#include "cli/operations/operations_commands.h"
-#include "cli/operations/tunnel_options.h"
-#include "cli/operations/tunnel_support.h"
+#include "cli/tunnel/tunnel_commands.h"
+#include "cli/tunnel/tunnel_options.h"
+#include "cli/tunnel/tunnel_output.h"
+#include "cli/tunnel/tunnel_reference.h"
 
 namespace pomona {
 namespace {
 
-struct ChangeOptions {
+struct AddOptions {
   std::string reference;
   std::string head_end;
   TunnelPatch patch;
-  std::optional<std::uint64_t> expected_revision;
   bool is_dry_run = false;
   bool is_bidirectional = false;
   bool allows_replacement = false;
@@ -24,10 +24,6 @@ struct Addition {
   TunnelSpec spec;
   std::optional<TunnelView> previous;
 };
-
-Reply submit_command(Application& application, const std::string& router, const Command& command) {
-  return application.get_client().call_router(router, make_command_call(command));
-}
 
 // One direction prints its own document, and two print {"forward", "reverse"}.
 void print_directions(const Application& application, const std::vector<Json>& directions,
@@ -50,7 +46,7 @@ void print_preview(const Json& preview) {
                          {"Needs preemption", "/needs_preemption"}});
 }
 
-std::string find_head_end(Application& application, const ChangeOptions& options) {
+std::string find_head_end(Application& application, const AddOptions& options) {
   const std::string named = split_tunnel_reference(options.reference).head_end;
   if (!named.empty() && !options.head_end.empty() && named != options.head_end) {
     throw CliError(ExitStatus::kUsage,
@@ -65,7 +61,7 @@ std::string find_head_end(Application& application, const ChangeOptions& options
 }
 
 // The API's PUT would replace a customer's circuit that happens to have the same name, so this checks first.
-Addition prepare_addition(Application& application, const ChangeOptions& options, TunnelName tunnel,
+Addition prepare_addition(Application& application, const AddOptions& options, TunnelName tunnel,
                           TunnelSpec spec) {
   if (const std::optional<std::string> error = find_spec_error(tunnel.head_end, tunnel.name, spec)) {
     throw CliError(ExitStatus::kUsage, *error);
@@ -94,7 +90,7 @@ Reply submit_addition(Application& application, const Addition& addition, bool i
 // Undoes `forward` after the reverse direction failed with `error`, and returns what became of it.
 std::string roll_back_addition(Application& application, const Addition& forward, const TunnelView& added,
                                const CommandError& error) {
-  if (error.code >= ErrorCode::kNotReady) {
+  if (is_outcome_unknown(error.code)) {
     return "its outcome is unknown and the forward direction is saved, so repeat the command";
   }
   const Command undo = forward.previous
@@ -106,7 +102,7 @@ std::string roll_back_addition(Application& application, const Addition& forward
                              reply.error().message);
 }
 
-ExitStatus add_tunnel(Application& application, const ChangeOptions& options) {
+ExitStatus add_tunnel(Application& application, const AddOptions& options) {
   const TunnelName tunnel{find_head_end(application, options),
                           split_tunnel_reference(options.reference).name};
   const TunnelSpec spec = apply_patch({}, options.patch);
@@ -136,56 +132,13 @@ ExitStatus add_tunnel(Application& application, const ChangeOptions& options) {
   return ExitStatus::kDone;
 }
 
-ExitStatus patch_tunnel(Application& application, const ChangeOptions& options) {
-  if (encode_json(options.patch).empty()) {
-    throw CliError(ExitStatus::kUsage, "give at least one field to change");
-  }
-  const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
-  const PatchTunnel command{tunnel.name, options.patch, options.expected_revision};
-  print_document(application.get_options().is_json,
-                 encode_reply(require_value(submit_command(application, tunnel.head_end, command))),
-                 print_tunnel);
-  return ExitStatus::kDone;
-}
-
-ExitStatus delete_tunnel(Application& application, const ChangeOptions& options) {
-  const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
-  require_value(
-      submit_command(application, tunnel.head_end, DeleteTunnel{tunnel.name, options.expected_revision}));
-  print_document(application.get_options().is_json, {{"deleted", encode_json(tunnel)}},
-                 [&](const Json& /*document*/) {
-                   print_line(fmt::format("Deleted {}/{}", tunnel.head_end, tunnel.name));
-                 });
-  return ExitStatus::kDone;
-}
-
-ExitStatus reoptimize_tunnels(Application& application, const ChangeOptions& options) {
-  RouterErrors unanswered;
-  const auto replies = query_routers(application, select_routers(application, options.head_end),
-                                     make_command_call(ReoptimizeTunnels{}), unanswered);
-  return print_answers(
-      application, {{"started_head_end_count", replies.size()}}, unanswered, [](const Json& document) {
-        print_fields(document, {{"Head-ends that started a pass", "/started_head_end_count"}});
-      });
-}
-
-void add_revision_option(CLI::App& command, ChangeOptions& options) {
-  command
-      .add_option("--if-revision", options.expected_revision,
-                  "Change nothing unless the tunnel has this revision")
-      ->type_name("N");
-}
-
 }  // namespace
 
-void add_tunnel_change_commands(Application& application) {
-  const auto options = std::make_shared<ChangeOptions>();
-  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
-    return application.add_command(add_tunnel_group(application), name, description,
-                                   [&application, options, run] { return run(application, *options); });
-  };
-
-  CLI::App& add = add_command("add", "Signal and save a tunnel", add_tunnel);
+void add_tunnel_add_command(Application& application) {
+  const auto options = std::make_shared<AddOptions>();
+  CLI::App& add =
+      application.add_command(add_tunnel_group(application), "add", "Signal and save a tunnel",
+                              [&application, options] { return add_tunnel(application, *options); });
   add.add_option("TUNNEL", options->reference, "HEAD_END/NAME, or NAME with --from")->required();
   add.add_option("--from,--head-end", options->head_end, "The head-end")->type_name("ROUTER");
   add_tunnel_field_options(add, options->patch);
@@ -194,25 +147,6 @@ void add_tunnel_change_commands(Application& application) {
   add.add_flag("--dry-run", options->is_dry_run, "Show the path, and reserve nothing");
   add.add_flag("--bidirectional", options->is_bidirectional, "Add both directions, or neither");
   add.add_flag("--replace", options->allows_replacement, "Replace an existing tunnel of this name");
-
-  CLI::App& resize = add_command("resize", "Change a tunnel's bandwidth, make-before-break", patch_tunnel);
-  add_tunnel_argument(resize, options->reference);
-  add_bandwidth_option(resize, "BANDWIDTH,--bandwidth", options->patch)->required();
-  add_revision_option(resize, *options);
-
-  CLI::App& set =
-      add_command("set", "Change fields of a tunnel; the value none removes a constraint", patch_tunnel);
-  set.alias("modify");
-  add_tunnel_argument(set, options->reference);
-  add_tunnel_field_options(set, options->patch);
-  add_revision_option(set, *options);
-
-  CLI::App& deletion = add_command("delete", "Delete a tunnel", delete_tunnel);
-  add_tunnel_argument(deletion, options->reference);
-  add_revision_option(deletion, *options);
-
-  add_command("reoptimize", "Move tunnels to better paths, make-before-break", reoptimize_tunnels)
-      .add_option("HEAD_END", options->head_end, "Default: every router");
 }
 
 }  // namespace pomona

@@ -1,5 +1,5 @@
 #include "cli/common/router_query.h"
-#include "cli/operations/operations_commands.h"
+#include "cli/query/query_commands.h"
 
 namespace pomona {
 namespace {
@@ -76,16 +76,11 @@ void print_differences(const Json& document) {
   print_fields(document, {{"Routers", "/routers"}, {"Digests", "/digests"}, {"Identical", "/identical"}});
   const std::string first = escape_for_terminal(document["routers"][0].get<std::string>());
   const std::string second = escape_for_terminal(document["routers"][1].get<std::string>());
-  if (!document["records"].empty()) {
-    print_line("");
-    print_table(document["records"],
-                {{"ORIGIN", "/origin"}, {"KIND", "/kind"}, {first, "/first"}, {second, "/second"}});
-  }
-  if (!document["links"].empty()) {
-    print_line("");
-    print_table(document["links"],
-                {{"FROM", "/from"}, {"LINK", "/name"}, {first, "/first"}, {second, "/second"}});
-  }
+  print_table_unless_empty(
+      document["records"],
+      {{"ORIGIN", "/origin"}, {"KIND", "/kind"}, {first, "/first"}, {second, "/second"}});
+  print_table_unless_empty(document["links"],
+                           {{"FROM", "/from"}, {"LINK", "/name"}, {first, "/first"}, {second, "/second"}});
 }
 
 ExitStatus compare_databases(Application& application, const DatabaseOptions& options) {

@@ -2,10 +2,11 @@
 
 #include <set>
 
+#include "cli/common/link_selection.h"
 #include "cli/common/router_query.h"
-#include "cli/operations/link_selection.h"
-#include "cli/operations/operations_commands.h"
-#include "cli/operations/tunnel_support.h"
+#include "cli/tunnel/tunnel_commands.h"
+#include "cli/tunnel/tunnel_output.h"
+#include "cli/tunnel/tunnel_reference.h"
 
 namespace pomona {
 namespace {
@@ -92,8 +93,8 @@ ExitStatus show_tunnel(Application& application, const std::string& reference) {
 
 ExitStatus trace_tunnel(Application& application, const std::string& reference) {
   const TunnelName tunnel = resolve_tunnel(application, reference, TunnelUse::kRead);
-  const Json trace = encode_reply(require_value(
-      application.get_client().call_router(tunnel.head_end, make_command_call(TraceTunnel{tunnel.name}))));
+  const Json trace =
+      encode_reply(require_value(submit_command(application, tunnel.head_end, TraceTunnel{tunnel.name})));
   print_document(application.get_options().is_json, trace, [](const Json& document) {
     print_table(document["hops"], {{"ROUTER", "/router"},
                                    {"IN LABEL", "/in_label"},

@@ -1,11 +1,10 @@
-// What the tunnel commands share: their group, how an argument names a tunnel, and how a tunnel is printed.
+// How an argument names a tunnel.
 #pragma once
 
 #include "cli/common/application.h"
 
 namespace pomona {
 
-CLI::App& add_tunnel_group(Application& application);
 void add_tunnel_argument(CLI::App& command, std::string& reference);
 
 // Splits HEAD_END/NAME. The head-end of a plain NAME is empty.
@@ -16,8 +15,5 @@ enum class TunnelUse : std::uint8_t { kRead, kChange };
 // Asks every router for a plain NAME. A router that does not answer may have a tunnel of the same name, so a
 // change then needs HEAD_END/NAME.
 TunnelName resolve_tunnel(Application& application, const std::string& reference, TunnelUse use);
-
-// `tunnel` is the JSON form of a TunnelView or a TunnelResult.
-void print_tunnel(const Json& tunnel);
 
 }  // namespace pomona

@@ -1,4 +1,4 @@
-#include "cli/operations/tunnel_options.h"
+#include "cli/tunnel/tunnel_options.h"
 
 #include <fmt/core.h>
 

@@ -1,24 +1,10 @@
-#include "cli/operations/tunnel_support.h"
+#include "cli/tunnel/tunnel_reference.h"
 
 #include <fmt/format.h>
 
 #include "cli/common/router_query.h"
 
 namespace pomona {
-namespace {
-
-void print_table_unless_empty(const Json& rows, const std::vector<Column>& columns) {
-  if (!rows.empty()) {
-    print_line("");
-    print_table(rows, columns);
-  }
-}
-
-}  // namespace
-
-CLI::App& add_tunnel_group(Application& application) {
-  return application.add_group("tunnel", "Add, change and inspect tunnels");
-}
 
 void add_tunnel_argument(CLI::App& command, std::string& reference) {
   command.add_option("TUNNEL", reference, "HEAD_END/NAME, or NAME if it is unique")->required();
@@ -64,39 +50,6 @@ TunnelName resolve_tunnel(Application& application, const std::string& reference
     throw CliError({ErrorCode::kNotFound, fmt::format("no router has a tunnel {}", tunnel.name)});
   }
   return {matches.begin()->first, tunnel.name};
-}
-
-void print_tunnel(const Json& tunnel) {
-  print_fields(tunnel, {{"Name", "/name"},
-                        {"Head-end", "/head_end"},
-                        {"Tail-end", "/tail_end"},
-                        {"State", "/state"},
-                        {"Reason", "/reason/code"},
-                        {"Details", "/reason/message"},
-                        {"Path", "/path"},
-                        {"Last path", "/last_path"},
-                        {"Path delay", tunnel["path"].empty() ? "/path" : "/path_delay_us"},
-                        {"Path changed", "/path_changed_unix_us"},
-                        {"Bandwidth", "/bandwidth_mbps"},
-                        {"Priority", "/priority"},
-                        {"Max delay", "/max_delay_us"},
-                        {"Max hops", "/max_hops"},
-                        {"Include groups", "/include_admin_groups"},
-                        {"Exclude groups", "/exclude_admin_groups"},
-                        {"Exclude SRLGs", "/exclude_srlgs"},
-                        {"Explicit hops", "/explicit_hops"},
-                        {"Diverse from", "/diverse_from"},
-                        {"Description", "/description"},
-                        {"Revision", "/revision"}});
-  if (!tunnel["reason"].is_null()) {
-    print_table_unless_empty(tunnel["reason"]["blocking_links"], get_blocking_link_columns());
-  }
-  if (tunnel.contains("victims")) {
-    print_table_unless_empty(tunnel["victims"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
-  }
-  print_table_unless_empty(
-      tunnel["history"],
-      {{"TIME", "/time_unix_us"}, {"STATE", "/state"}, {"CAUSE", "/cause"}, {"DETAILS", "/message"}});
 }
 
 }  // namespace pomona

@@ -1,0 +1,1 @@
+pomona_add_module(cli_drain DEPENDS cli_common cli_live_network)

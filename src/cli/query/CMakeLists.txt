@@ -1,0 +1,1 @@
+pomona_add_module(cli_query DEPENDS cli_common)

@@ -1,0 +1,14 @@
+// The commands that show the state of routers. docs/cli.md describes them.
+#pragma once
+
+#include "cli/common/application.h"
+
+namespace pomona {
+
+void add_status_command(Application& application);
+void add_link_command(Application& application);
+void add_route_command(Application& application);
+void add_database_commands(Application& application);
+void add_events_command(Application& application);
+
+}  // namespace pomona

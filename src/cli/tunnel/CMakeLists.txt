@@ -1,0 +1,1 @@
+pomona_add_module(cli_tunnel DEPENDS cli_common PRIVATE_DEPENDS units workload)

@@ -1,0 +1,42 @@
+#include "cli/tunnel/tunnel_output.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/common/output.h"
+
+namespace pomona {
+
+void print_tunnel(const Json& tunnel) {
+  print_fields(tunnel, {{"Name", "/name"},
+                        {"Head-end", "/head_end"},
+                        {"Tail-end", "/tail_end"},
+                        {"State", "/state"},
+                        {"Reason", "/reason/code"},
+                        {"Details", "/reason/message"},
+                        {"Path", "/path"},
+                        {"Last path", "/last_path"},
+                        {"Path delay", tunnel["path"].empty() ? "/path" : "/path_delay_us"},
+                        {"Path changed", "/path_changed_unix_us"},
+                        {"Bandwidth", "/bandwidth_mbps"},
+                        {"Priority", "/priority"},
+                        {"Max delay", "/max_delay_us"},
+                        {"Max hops", "/max_hops"},
+                        {"Include groups", "/include_admin_groups"},
+                        {"Exclude groups", "/exclude_admin_groups"},
+                        {"Exclude SRLGs", "/exclude_srlgs"},
+                        {"Explicit hops", "/explicit_hops"},
+                        {"Diverse from", "/diverse_from"},
+                        {"Description", "/description"},
+                        {"Revision", "/revision"}});
+  if (!tunnel["reason"].is_null()) {
+    print_table_unless_empty(tunnel["reason"]["blocking_links"], get_blocking_link_columns());
+  }
+  if (tunnel.contains("victims")) {
+    print_table_unless_empty(tunnel["victims"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
+  }
+  print_table_unless_empty(
+      tunnel["history"],
+      {{"TIME", "/time_unix_us"}, {"STATE", "/state"}, {"CAUSE", "/cause"}, {"DETAILS", "/message"}});
+}
+
+}  // namespace pomona
