@@ -187,6 +187,29 @@ TEST_F(Steering, NextTunnelMovesIfTheLowestPriorityCannot) {
   EXPECT_EQ(get_path("a/t"), long_path);
 }
 
+using SpreadingHotSpot = Scenario;
+
+TEST_F(SpreadingHotSpot, TunnelDeclinesAThirdMoveAndTheNextOneMoves) {
+  start_network({{"ab1", 1000, 10}, {"ab2", 1000, 20}, {"ab3", 1000, 30}, {"ab4", 1000, 40}});
+  add_tunnel("a/low", {.tail_end = "b", .bandwidth_mbps = 400});
+  for (const char* link : {"ab1", "ab2"}) {
+    set_load(link, 900);
+    run_for(200ms);
+  }
+  add_tunnel("a/high", {.tail_end = "b", .bandwidth_mbps = 400, .priority = 0});
+  ASSERT_EQ(get_link("ab3").reserved_mbps, 800);
+
+  set_load("ab3", 500);
+  run_for(200ms);
+  EXPECT_EQ(get_path("a/low"), Path{"ab3"});
+  EXPECT_EQ(get_path("a/high"), Path{"ab4"});
+
+  run_for(3s);
+  set_load("ab3", 900);
+  run_for(200ms);
+  EXPECT_EQ(get_path("a/low"), Path{"ab4"});
+}
+
 TEST_F(Steering, TunnelMovesBackAfterARepair) {
   cut_link("bd");
   run_for(100ms);

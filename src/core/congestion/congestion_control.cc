@@ -44,7 +44,7 @@ std::optional<CapacityChangeResult> CongestionControl::take_capacity_result() {
 std::vector<LinkMoveRequest> CongestionControl::run_timers() {
   std::vector<LinkMoveRequest> requests;
   for (const LinkId link : load_feed_.run_timers()) {
-    relief_.handle_link_changed(link);
+    relief_.handle_load_expired(link);
   }
   if (capacity_change_) {
     capacity_result_ = capacity_change_->run_timers(requests);

@@ -12,27 +12,45 @@ constexpr Duration kMoveHoldTime = std::chrono::minutes(5);
 // How often a noisy load asks the tunnels that have declined again.
 constexpr Duration kDeclineRetryInterval = std::chrono::seconds(30);
 
-bool is_held(const LinkLedger& link, TunnelId tunnel, TimePoint trigger_time) {
+// `noise_level_mbps` is set if only noise around that level triggered the round.
+bool is_held(const LinkLedger& link, TunnelId tunnel, TimePoint trigger_time,
+             std::optional<Mbps> noise_level_mbps) {
   const std::optional<MoveRecord> move = link.get_last_move(tunnel);
   // A move after the trigger served another link, and may have kept this one without knowing its load.
-  return move && move->time < trigger_time && trigger_time < move->time + kMoveHoldTime &&
-         is_within_noise(link.get_load_mbps(), move->load_mbps);
+  if (!move || move->time >= trigger_time || trigger_time >= move->time + kMoveHoldTime) {
+    return false;
+  }
+  // A tunnel that arrived before the load reached its level could be asked in the round of that rise.
+  const bool precedes_level = noise_level_mbps && !is_within_noise(*noise_level_mbps, move->load_mbps);
+  return precedes_level || is_within_noise(link.get_load_mbps(), move->load_mbps);
 }
 
 }  // namespace
 
 void CongestionRelief::handle_load_changed(LinkId link) {
   handle_link_changed(link);
-  start_round(ledger_.get_link(link), false);
+  const LinkLedger& link_ledger = ledger_.get_link(link);
+  Mbps& level_mbps = load_levels_mbps_[link];
+  const bool is_noise = is_within_noise(link_ledger.get_load_mbps(), level_mbps);
+  if (!is_noise) {
+    level_mbps = link_ledger.get_load_mbps();
+  }
+  start_round(link_ledger, is_noise ? Trigger::kNoise : Trigger::kLoadStep);
 }
 
 void CongestionRelief::restart_rounds() {
   const auto is_removed = [&](const auto& entry) { return ledger_.find_link(entry.first) == nullptr; };
   std::erase_if(links_, is_removed);
   std::erase_if(reported_excess_mbps_, is_removed);
+  std::erase_if(load_levels_mbps_, is_removed);
   for (const LinkLedger& link : ledger_.get_links()) {
-    start_round(link, true);
+    start_round(link, Trigger::kExternalEvent);
   }
+}
+
+void CongestionRelief::handle_load_expired(LinkId link) {
+  load_levels_mbps_.erase(link);
+  handle_link_changed(link);
 }
 
 void CongestionRelief::handle_link_changed(LinkId link) {
@@ -82,19 +100,23 @@ bool CongestionRelief::has_open_requests() const {
   return get_next_deadline() != kNever;
 }
 
-void CongestionRelief::start_round(const LinkLedger& link, bool forces_retry) {
+void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
   if (link.get_excess_mbps() == 0) {
     return;
   }
   const TimePoint now = context_.now.monotonic;
   const auto [entry, is_new] = links_.try_emplace(link.get_id(), LinkState{.round = MoveRound(now)});
   LinkState& state = entry->second;
-  const bool retries_declined = is_new || forces_retry || now >= state.retry_time + kDeclineRetryInterval ||
+  const bool retries_declined = is_new || trigger == Trigger::kExternalEvent ||
+                                now >= state.retry_time + kDeclineRetryInterval ||
                                 !is_within_noise(link.get_load_mbps(), state.retry_load_mbps);
   if (retries_declined) {
     state.retry_time = now;
     state.retry_load_mbps = link.get_load_mbps();
   }
+  // A noise sample does not restrict a round that another trigger has started.
+  const bool is_noise = trigger == Trigger::kNoise && (!state.is_active || state.noise_level_mbps);
+  state.noise_level_mbps = is_noise ? std::optional(load_levels_mbps_.at(link.get_id())) : std::nullopt;
   state.round.restart(now, retries_declined);
   state.is_active = true;
   state.needs_update = true;
@@ -106,7 +128,9 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
   const TimePoint trigger_time = state.round.get_start_time();
   state.round.update_requests(link, now);
   if (state.is_active && now < trigger_time + kMaxRoundDuration) {
-    const auto is_eligible = [&](TunnelId tunnel) { return !is_held(link, tunnel, trigger_time); };
+    const auto is_eligible = [&](TunnelId tunnel) {
+      return !is_held(link, tunnel, trigger_time, state.noise_level_mbps);
+    };
     for (const TunnelId tunnel :
          state.round.select_requests(link, link.get_excess_mbps(), now, is_eligible)) {
       requests.push_back({.link = link.get_id(), .tunnel = tunnel, .is_optional = true});

@@ -22,6 +22,7 @@ class CongestionRelief {
   // A trigger. If the load changed only by noise, the tunnels that have declined recently are not asked
   // again.
   void handle_load_changed(LinkId link);
+  void handle_load_expired(LinkId link);
   // A trigger for every congested link.
   void restart_rounds();
   void handle_link_changed(LinkId link);
@@ -32,6 +33,8 @@ class CongestionRelief {
   [[nodiscard]] bool has_open_requests() const;
 
  private:
+  enum class Trigger : std::uint8_t { kNoise, kLoadStep, kExternalEvent };
+
   struct LinkState {
     MoveRound round;
     bool is_active = false;  // The round may still ask tunnels.
@@ -39,14 +42,16 @@ class CongestionRelief {
     // When the tunnels that had declined were last asked again, and the load at that time.
     TimePoint retry_time;
     Mbps retry_load_mbps = 0;
+    std::optional<Mbps> noise_level_mbps;  // Set if only noise triggered the round.
   };
 
-  void start_round(const LinkLedger& link, bool forces_retry);
+  void start_round(const LinkLedger& link, Trigger trigger);
   void advance_round(const LinkLedger& link, LinkState& state, std::vector<LinkMoveRequest>& requests) const;
 
   Context& context_;
   const Ledger& ledger_;
   std::map<LinkId, LinkState> links_;
+  std::map<LinkId, Mbps> load_levels_mbps_;      // The load after its last change beyond noise.
   std::map<LinkId, Mbps> reported_excess_mbps_;  // Only the congested links.
 };
 

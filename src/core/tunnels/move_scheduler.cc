@@ -19,6 +19,10 @@ constexpr Duration kMoveTimeout = milliseconds(1200);
 // blocked it may have been a reservation too brief to be advertised.
 constexpr Duration kMinDrainRetryInterval = milliseconds(250);
 constexpr Duration kMaxDrainRetryInterval = milliseconds(2000);
+// The loads of one hot spot reach their links, and the head-ends, at different times, so each move may end on
+// a link that is asked next. After two moves within this time a tunnel declines, and the owner asks another
+// one.
+constexpr Duration kCongestionMoveWindow = milliseconds(3000);
 
 bool is_idle(const Tunnel& tunnel) {
   return tunnel.active && !tunnel.reroute && !tunnel.change;
@@ -145,6 +149,11 @@ void MoveScheduler::start_requested_move(Tunnel& tunnel) {
     if (request.cause == cause) {
       links.push_back(request.link);
     }
+  }
+  if (cause == MoveCause::kCongestion &&
+      context_.now.monotonic < tunnel.congestion_move_times.front() + kCongestionMoveWindow) {
+    std::ranges::for_each(links, [&](LinkId link) { decline_move(tunnel, link); });
+    return;
   }
   start_move(tunnel,
              cause == MoveCause::kCongestion ? ChangeCause::kCongestion : ChangeCause::kCapacityChange,

@@ -1,6 +1,7 @@
 // A head-end's state of one tunnel.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -91,6 +92,8 @@ struct Tunnel {
   std::unique_ptr<Setup> reroute;  // A restoration or a move, for `saved`.
   std::unique_ptr<Setup> change;   // A client's request.
   std::vector<MoveRequest> move_requests;
+  // Of its last two moves away from congestion, oldest first.
+  std::array<TimePoint, 2> congestion_move_times{TimePoint::min(), TimePoint::min()};
 
   Route last_route;
   UnixTime path_changed;

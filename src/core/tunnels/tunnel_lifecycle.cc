@@ -95,6 +95,9 @@ void TunnelLifecycle::activate_instance(Tunnel& tunnel, SetupPurpose purpose) {
   if (!tunnel.active || tunnel.active->route != setup->instance->route) {
     tunnel.path_changed = context_.now.wall;
   }
+  if (setup->cause == ChangeCause::kCongestion) {
+    tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), context_.now.monotonic};
+  }
   release_active(tunnel);
   tunnel.active = std::move(setup->instance);
   tunnel.last_route = {};

@@ -90,7 +90,10 @@ void CongestionRecorder::handle_tunnel_event(UnixTime time, verify::RouterIndex 
   } else if (event.cause == ChangeCause::kDrain) {
     ++totals_.drain_moves;
   } else if (event.cause == ChangeCause::kCongestion || event.cause == ChangeCause::kReoptimization) {
-    totals_.max_moves_per_tunnel = std::max(totals_.max_moves_per_tunnel, ++move_counts_[id]);
+    MoveCounts& counts = move_counts_[id];
+    counts.under_load += checker_.get_mirror().get_total_load() > 0 ? 1 : 0;
+    totals_.max_moves_per_tunnel = std::max(totals_.max_moves_per_tunnel, ++counts.total);
+    totals_.max_moves_under_load = std::max(totals_.max_moves_under_load, counts.under_load);
     if (event.cause == ChangeCause::kReoptimization) {
       ++totals_.return_moves;
       return;

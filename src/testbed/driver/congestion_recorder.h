@@ -28,6 +28,11 @@ class CongestionRecorder {
     std::vector<std::pair<Duration, Mbps>> excess_changes;  // From the moment at which all its loads are set.
   };
 
+  struct MoveCounts {
+    std::size_t total = 0;
+    std::size_t under_load = 0;
+  };
+
   void handle_loads(UnixTime time, Duration at);
   void handle_tunnel_event(UnixTime time, verify::RouterIndex router, const TunnelEvent& event);
   void sample_excess();
@@ -41,7 +46,7 @@ class CongestionRecorder {
   Duration last_load_at_ = Duration::min();  // Of the loads that the checker has seen.
   Duration step_end_ = Duration::min();      // The time of the last load of the current step.
   CongestionReport totals_;
-  absl::flat_hash_map<TunnelId, std::size_t> move_counts_;
+  absl::flat_hash_map<TunnelId, MoveCounts> move_counts_;
 };
 
 }  // namespace pomona

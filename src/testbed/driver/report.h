@@ -102,6 +102,7 @@ struct CongestionReport {
   std::size_t return_moves = 0;  // By reoptimization.
   Mbps moved_mbps = 0;
   std::size_t max_moves_per_tunnel = 0;
+  std::size_t max_moves_under_load = 0;  // The same without the moves while no link has a load.
   Mbps remaining_excess_mbps = 0;
   std::size_t drain_moves = 0;
 };

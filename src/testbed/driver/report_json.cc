@@ -147,6 +147,7 @@ Document encode_congestion(const CongestionReport& congestion) {
           {"return_moves", congestion.return_moves},
           {"drain_moves", congestion.drain_moves},
           {"max_moves_per_tunnel", congestion.max_moves_per_tunnel},
+          {"max_moves_under_load", congestion.max_moves_under_load},
           {"remaining_excess_mbps", congestion.remaining_excess_mbps},
           {"episodes", encode_list(congestion.episodes, encode_episode)}};
 }

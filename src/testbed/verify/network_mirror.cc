@@ -187,6 +187,7 @@ void NetworkMirror::set_totals(UnixTime time, DirectionIndex direction, Mbps res
   }
   total_excess_mbps_ += graph_.compute_excess(direction, reserved_mbps + load_mbps) -
                         graph_.compute_excess(direction, state.reserved_mbps + state.load_mbps);
+  total_load_mbps_ += load_mbps - state.load_mbps;
   state.reserved_mbps = reserved_mbps;
   state.load_mbps = load_mbps;
 }

@@ -71,6 +71,7 @@ class NetworkMirror {
   [[nodiscard]] bool is_outage(TunnelId id, const TunnelEvent& event) const;
   [[nodiscard]] Mbps get_reservation(DirectionIndex direction, TunnelId tunnel) const;
   [[nodiscard]] Mbps get_total_excess() const { return total_excess_mbps_; }
+  [[nodiscard]] Mbps get_total_load() const { return total_load_mbps_; }
   [[nodiscard]] LinkUsage get_usage() const;
 
   // Returns whether the direction has been up, undrained and observed without interruption since `start`,
@@ -95,6 +96,7 @@ class NetworkMirror {
   std::vector<std::set<TunnelId>> head_end_tunnels_;
   std::vector<std::map<Drain, UnixTime>> drain_ends_;  // By link; kEndOfTime while a drain is in force.
   Mbps total_excess_mbps_ = 0;
+  Mbps total_load_mbps_ = 0;
 };
 
 }  // namespace pomona::verify

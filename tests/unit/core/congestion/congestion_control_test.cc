@@ -179,6 +179,27 @@ TEST_F(CongestionControlTest, NoisyLoadsOnTwoEqualLinksMoveNoTunnelTwice) {
   EXPECT_FALSE(move_counts.empty());
 }
 
+TEST_F(CongestionControlTest, NoiseSparesAMovedTunnelThatArrivedBeforeTheLoad) {
+  ASSERT_TRUE(reserve(1, 1000, 0) && reserve(2, 1000, 7, link_a, ReserveMode::kUncongestedOnly));
+  run_slice(milliseconds(100));
+  set_load(7900);
+  EXPECT_THAT(get_asked_tunnels(seconds(1)), IsEmpty());
+  set_load(8100);
+  EXPECT_THAT(get_asked_tunnels(), ElementsAre(1));
+  decline(1);
+  EXPECT_THAT(get_asked_tunnels(seconds(1)), IsEmpty());
+  control.handle_external_trigger();
+  EXPECT_THAT(get_asked_tunnels(), ElementsAre(2));
+}
+
+TEST_F(CongestionControlTest, ALoadStepAsksAMovedTunnelEvenIfNoiseFollowsAtOnce) {
+  ASSERT_TRUE(reserve(1, 1000, 7, link_a, ReserveMode::kUncongestedOnly));
+  run_slice(milliseconds(100));
+  set_load(9400);
+  set_load(9500);
+  EXPECT_THAT(get_asked_tunnels(), ElementsAre(1));
+}
+
 TEST_F(CongestionControlTest, AdmitsAgainstThePeakOfNoiseButFollowsARealDrop) {
   set_load(8000);
   set_load(7500);

@@ -186,6 +186,13 @@ TEST_F(DriverTest, ComparesCongestionReliefWithThePlanner) {
   EXPECT_THAT(episode.last_move, AllOf(Ge(1ms), Le(1s)));
 }
 
+TEST_F(DriverTest, CountsTheReturnAfterTheLastLoadSeparately) {
+  const Report report =
+      run_without_violation({{1s, SetLoadAction{"ab", "a", 300}}, {3s, SetLoadAction{"ab", "a", 0}}});
+  EXPECT_EQ(report.congestion.max_moves_per_tunnel, 2);
+  EXPECT_EQ(report.congestion.max_moves_under_load, 1);
+}
+
 TEST_F(DriverTest, MeasuresADrainUntilItsLastTunnelHasLeft) {
   workload.tunnels.push_back({"ends", "a", {.tail_end = "b", .bandwidth_mbps = 10}});
   const Drain drain{DrainKind::kRouter, "b"};
