@@ -10,15 +10,22 @@ install(DIRECTORY examples workloads DESTINATION share/pomona)
 install(FILES monitoring/alerts.yml monitoring/prometheus.yml DESTINATION share/pomona/monitoring)
 install(DIRECTORY docs DESTINATION share/doc/pomona)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/pomona OPTIONAL)
-install(FILES LICENSE DESTINATION share/doc/pomona RENAME copyright)
+install(FILES ${packaging_directory}/debian/copyright DESTINATION share/doc/pomona)
 install(FILES ${packaging_directory}/pomonad@.service DESTINATION lib/systemd/system)
 install(FILES ${packaging_directory}/sysusers.conf DESTINATION lib/sysusers.d RENAME pomona.conf)
 install(FILES ${packaging_directory}/pomona.bash DESTINATION share/bash-completion/completions RENAME pomona)
 
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${packaging_directory}/pomonad.8)
-file(ARCHIVE_CREATE OUTPUT ${PROJECT_BINARY_DIR}/pomonad.8.gz PATHS ${packaging_directory}/pomonad.8
-  FORMAT raw COMPRESSION GZip)
-install(FILES ${PROJECT_BINARY_DIR}/pomonad.8.gz DESTINATION share/man/man8)
+# Debian's policy requires maximum compression, and a timestamp would make the package irreproducible.
+function(pomona_install_compressed file destination)
+  get_filename_component(name ${file} NAME)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+  execute_process(COMMAND gzip --best --no-name --stdout ${file} OUTPUT_FILE ${PROJECT_BINARY_DIR}/${name}.gz
+    COMMAND_ERROR_IS_FATAL ANY)
+  install(FILES ${PROJECT_BINARY_DIR}/${name}.gz DESTINATION ${destination})
+endfunction()
+
+pomona_install_compressed(${packaging_directory}/debian/changelog share/doc/pomona)
+pomona_install_compressed(${packaging_directory}/pomonad.8 share/man/man8)
 install(CODE [[execute_process(
   COMMAND "$<TARGET_FILE:pomona>" man-pages "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/man/man1"
   COMMAND_ERROR_IS_FATAL ANY)]])

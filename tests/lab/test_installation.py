@@ -51,6 +51,12 @@ def test_demo_runs_the_workload_of_its_prefix_and_cleans_up(root, tmp_path, rese
     assert list((tmp_path / "temporary").iterdir()) == []
 
 
+def test_package_follows_debian_policy(package):
+    result = subprocess.run(["lintian", "--fail-on", "error,warning", package], capture_output=True,
+                            text=True, timeout=300)
+    assert result.returncode == 0, result.stdout
+
+
 def test_systemd_accepts_the_unit(root):
     unit = (root / "usr/lib/systemd/system/pomonad@.service").read_text()
     instance = root / "pomonad@lax-1.service"

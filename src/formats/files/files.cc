@@ -22,8 +22,8 @@ std::string describe_errno() {
 
 // Writes `content` and closes `descriptor`. On failure errno holds the cause.
 bool write_and_close(int descriptor, std::string_view content, bool is_compressed) {
-  // The mode "T" makes zlib write the bytes as they are.
-  gzFile file = gzdopen(descriptor, is_compressed ? "wb" : "wbT");
+  // Debian requires level 9 for the man pages. The mode "T" makes zlib write the bytes as they are.
+  gzFile file = gzdopen(descriptor, is_compressed ? "wb9" : "wbT");
   if (file == nullptr) {
     close(descriptor);
     return false;
