@@ -13,6 +13,7 @@ using Status = tl::expected<void, std::string>;
 
 constexpr std::string_view kDrainsFileName = "drains.csv";
 constexpr std::string_view kMissingRoutersFileName = "missing-routers.csv";
+constexpr std::string_view kStagingDirectoryName = ".pomona-export";
 constexpr std::array kDrainColumns{CsvColumn{"kind", true}, CsvColumn{"name", true}};
 constexpr std::array kMissingRouterColumns{CsvColumn{"router", true}};
 
@@ -46,21 +47,53 @@ Status add_drains(const CsvTable& table, std::set<Drain>& drains) {
   return {};
 }
 
-}  // namespace
-
-// The drains come last and a reader requires them, so a backup that was interrupted is refused as a whole.
-Status write_backup(const Backup& backup, const fs::path& directory) {
-  std::error_code ignored;
-  remove(directory / kDrainsFileName, ignored);
+Status write_files(const Backup& backup, const fs::path& directory) {
   return write_workload({.topology = backup.topology, .tunnels = backup.tunnels}, directory,
                         /*is_compressed=*/false)
       .and_then([&] {
         return write_file(directory / kMissingRoutersFileName,
                           format_missing_routers(backup.missing_routers));
       })
-      .and_then([&] { return sync_directory(directory); })
       .and_then([&] { return write_file(directory / kDrainsFileName, format_drains(backup.drains)); })
       .and_then([&] { return sync_directory(directory); });
+}
+
+Status move_file(const fs::path& source_directory, const fs::path& directory, std::string_view name) {
+  std::error_code error;
+  // A reader refuses a directory that also has the compressed form.
+  remove(directory / fmt::format("{}.gz", name), error);
+  rename(source_directory / name, directory / name, error);
+  if (error) {
+    return tl::unexpected(fmt::format("{}: {}", (directory / name).string(), error.message()));
+  }
+  return {};
+}
+
+// A reader requires the drains. They go first and return last, so that it refuses a mix of two backups.
+Status move_files(const fs::path& source_directory, const fs::path& directory) {
+  std::error_code ignored;
+  remove(directory / kDrainsFileName, ignored);
+  Status status = sync_directory(directory);
+  for (const std::string_view name :
+       {kTopologyFileName, kTunnelsFileName, kEventsFileName, kMissingRoutersFileName}) {
+    status = status.and_then([&] { return move_file(source_directory, directory, name); });
+  }
+  return status.and_then([&] { return sync_directory(directory); })
+      .and_then([&] { return move_file(source_directory, directory, kDrainsFileName); })
+      .and_then([&] { return sync_directory(directory); });
+}
+
+}  // namespace
+
+// The new backup is complete on disk before it replaces anything, so a full disk leaves the old one intact.
+Status write_backup(const Backup& backup, const fs::path& directory) {
+  const fs::path staging_directory = directory / kStagingDirectoryName;
+  std::error_code ignored;
+  if (Status written = write_files(backup, staging_directory); !written) {
+    remove_all(staging_directory, ignored);
+    return written;
+  }
+  return move_files(staging_directory, directory).map([&] { remove_all(staging_directory, ignored); });
 }
 
 tl::expected<BackupRequests, std::string> read_backup_requests(const fs::path& directory) {

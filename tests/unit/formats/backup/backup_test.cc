@@ -1,6 +1,9 @@
 #include "formats/backup/backup.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "formats/files/files.h"
 #include "tests/support/diamond_topology.h"
@@ -30,6 +33,24 @@ TEST(Backup, RestoresEveryDescriptionExactly) {
   for (std::size_t index = 0; index < backup.tunnels.size(); ++index) {
     EXPECT_EQ(requests.tunnels.rows[index].request.spec.description, backup.tunnels[index].spec.description);
   }
+}
+
+TEST(Backup, AFailedWriteKeepsThePreviousBackup) {
+  const TemporaryDirectory directory;
+  Backup backup{.topology = make_diamond_topology(), .drains = {{DrainKind::kSrlg, "north"}}};
+  ASSERT_TRUE(write_backup(backup, directory.get_path()));
+
+  rlimit original_limit{};
+  ::getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit low_limit{.rlim_cur = 16, .rlim_max = original_limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &low_limit);
+  const auto status = write_backup({.topology = backup.topology}, directory.get_path());
+  ::setrlimit(RLIMIT_FSIZE, &original_limit);
+
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error(), HasSubstr("File too large"));
+  EXPECT_EQ(read_backup_requests(directory.get_path()).value().drains, backup.drains);
 }
 
 TEST(Backup, RefusesMissingOrInvalidDrains) {
