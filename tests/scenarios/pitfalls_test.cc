@@ -221,14 +221,14 @@ TEST_F(Pitfalls, StaleViewDoesNotRefuseARequestThatFits) {
 
 TEST_F(Pitfalls, AcknowledgmentWaitsForTheSync) {
   start_network(make_diamond());
-  get_simulator().set_disk_health("a", DiskHealth::kStalled);
+  get_network().set_disk_health("a", DiskHealth::kStalled);
 
   const PendingReply reply = submit_put("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
   run_for(1s);
   EXPECT_FALSE(reply->has_value());
   EXPECT_EQ(find_tunnel("a/t").error().code, ErrorCode::kNotFound);
 
-  get_simulator().set_disk_health("a", DiskHealth::kHealthy);
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
 }
 

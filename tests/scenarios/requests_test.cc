@@ -141,14 +141,14 @@ TEST_F(Requests, SurviveTheLossOfTheHeadEndsDiskAndAReplicasDisk) {
 
 TEST_F(Requests, HeadEndWithoutItsReplicasSignalsItsDiskButAnswersNotReady) {
   add_tunnel("a/t", spec);
-  get_simulator().partition_management_network({"a"});
+  get_network().partition_management_network({"a"});
 
   restart_router("a");
   run_for(4s);
 
   EXPECT_EQ(get_outcome(delete_tunnel("a/t")), "not_ready");
   EXPECT_EQ(get_link("ab").reserved_mbps, 600);
-  get_simulator().partition_management_network({});
+  get_network().partition_management_network({});
 }
 
 TEST_F(Requests, HeadEndWithAnEmptyDiskWaitsForAMajorityThatHasCaughtUp) {
@@ -169,12 +169,12 @@ TEST_F(Requests, HeadEndWithAnEmptyDiskWaitsForAMajorityThatHasCaughtUp) {
 }
 
 TEST_F(Requests, FailingDiskGivesAnErrorAndNoAcknowledgment) {
-  get_simulator().set_disk_health("a", DiskHealth::kFailing);
+  get_network().set_disk_health("a", DiskHealth::kFailing);
 
   EXPECT_THAT(get_outcome(put_tunnel("a/first", spec)), testing::AnyOf("storage_failure", "timeout"));
   EXPECT_EQ(get_outcome(put_tunnel("a/second", spec)), "storage_failure");
 
-  get_simulator().set_disk_health("a", DiskHealth::kHealthy);
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
   run_for(1s);
   EXPECT_EQ(get_outcome(put_tunnel("a/first", spec)), "ok");
 }

@@ -1,22 +1,19 @@
 #include "testbed/checked_sim/checked_simulator.h"
 
+#include <fmt/format.h>
+
 #include "core/model/invariant.h"
 #include "testbed/verify/path_search.h"
 
 namespace pomona {
-namespace {
-
-// After this time since a fault or a repair, every head-end knows the resulting topology.
-constexpr Duration kTopologyPropagationTime = std::chrono::seconds(5);
-
-}  // namespace
 
 CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<RouterSettings>& settings,
                                    const SimulatorOptions& options, const TraceOptions& trace)
     : simulator_(topology, settings, options),
       trace_(simulator_, trace),
       graph_(topology),
-      checker_(graph_, {.timers = settings.front().timers}, log_) {
+      checker_(graph_, {.timers = settings.front().timers}, log_),
+      exemptions_(simulator_) {
   simulator_.set_observer(
       {.on_event = [this](const std::string& router,
                           const RecordedEvent& entry) { handle_event(router, entry.event); },
@@ -57,13 +54,7 @@ void CheckedSimulator::submit_listing(const std::string& router) {
 
 void CheckedSimulator::apply_action(const WorkloadAction& action) {
   trace_.write_action(action);
-  if (verify::changes_topology(action)) {
-    last_fault_time_ = simulator_.get_time();
-  }
-  if (const auto* start = std::get_if<StartRouterAction>(&action);
-      start != nullptr && routers_with_rewound_clock_.contains(start->router)) {
-    routers_with_old_incarnation_.insert(graph_.find_router(start->router).value());
-  }
+  exemptions_.record_action(action);
   process_item(verify::InjectedActions{.actions = {action}});
   simulator_.apply_action(action, [](const tl::expected<void, std::string>& result) {
     POMONA_CHECK(result.has_value(), "{}", result.error());
@@ -73,9 +64,25 @@ void CheckedSimulator::apply_action(const WorkloadAction& action) {
 void CheckedSimulator::jump_wall_clock(const std::string& router, Duration amount) {
   trace_.write_note(fmt::format("wall clock of {} jumps by {} us", router, amount.count()));
   simulator_.jump_wall_clock(router, amount);
-  if (amount < Duration::zero()) {
-    routers_with_rewound_clock_.insert(router);
-  }
+  exemptions_.record_clock_jump(router, amount);
+}
+
+void CheckedSimulator::set_disk_health(const std::string& router, DiskHealth health) {
+  trace_.write_note(fmt::format("disk of {} is {}", router, get_enum_name(health)));
+  simulator_.set_disk_health(router, health);
+  exemptions_.record_replication_fault();
+}
+
+void CheckedSimulator::partition_management_network(const std::set<std::string>& side) {
+  trace_.write_note(fmt::format("management network isolates [{}]", fmt::join(side, ", ")));
+  simulator_.partition_management_network(side);
+  exemptions_.record_replication_fault();
+}
+
+void CheckedSimulator::reset_sessions(const std::string& router) {
+  trace_.write_note(fmt::format("sessions of {} are reset", router));
+  simulator_.reset_sessions(router);
+  exemptions_.record_replication_fault();
 }
 
 void CheckedSimulator::run_for(Duration duration) {
@@ -96,9 +103,10 @@ void CheckedSimulator::process_item(const verify::HistoryItem& item) {
 void CheckedSimulator::collect_violations() {
   for (; collected_count_ < log_.get_violations().size(); ++collected_count_) {
     const Violation& violation = log_.get_violations()[collected_count_];
-    // While links have other groups than the topology gives them, the checker cannot judge constraints. The
-    // next audit does.
-    if (!has_changed_groups_ || violation.promise != verify::kConstraints) {
+    const bool is_exempt = (violation.promise == verify::kConstraints && exemptions_.has_changed_groups()) ||
+                           (violation.promise == verify::kUpMeansUp && violation.time &&
+                            exemptions_.may_miss_reroute_deadline(*violation.time));
+    if (!is_exempt) {
       trace_.write_note(fmt::format("VIOLATION {}: {}", violation.promise, violation.message));
       violations_.push_back(violation);
     }
@@ -118,16 +126,16 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
     if (tunnel->state == TunnelState::kUp && !checker_.get_requests().get_diverse_pairs().empty()) {
       submit_listing(router);
     }
-  } else if (const auto* alarm = std::get_if<AlarmEvent>(&event);
-             alarm != nullptr && alarm->code != "replica_unresponsive") {
-    // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
-    add_violation(verify::kLiveness,
-                  fmt::format("{} raised the alarm {}: {}", router, alarm->code, alarm->message));
+  } else if (const auto* alarm = std::get_if<AlarmEvent>(&event)) {
+    check_alarm(router, *alarm);
+  } else if (const auto* adjacency = std::get_if<AdjacencyEvent>(&event);
+             adjacency != nullptr && adjacency->is_up) {
+    exemptions_.record_adjacency_up();
   }
   const auto& losses = checker_.get_findings().unexpected_adjacency_losses;
   const std::size_t loss_count = losses.size();
   process_item(verify::RouterEvent{graph_.find_router(router).value(), event});
-  if (losses.size() > loss_count && !has_operator_changes_) {
+  if (losses.size() > loss_count && !exemptions_.may_lose_adjacency(std::get<AdjacencyEvent>(event).link)) {
     add_violation(verify::kLiveness, "no fault explains the loss of " + losses.back().message);
   }
   // The checker's limit is the topology's, which a reconfiguration may have lowered.
@@ -138,6 +146,14 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
   }
   if (event_listener_) {
     event_listener_(router, event);
+  }
+}
+
+// No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
+void CheckedSimulator::check_alarm(const std::string& router, const AlarmEvent& alarm) {
+  if (alarm.code != "replica_unresponsive" || !exemptions_.has_had_faults()) {
+    add_violation(verify::kLiveness,
+                  fmt::format("{} raised the alarm {}: {}", router, alarm.code, alarm.message));
   }
 }
 
@@ -154,11 +170,10 @@ void CheckedSimulator::check_loss_of_path(const std::string& router, const Tunne
     return !link.is_live ||
            std::max(link.last_failure, link.live_changed) + verify::kRerouteDeadline >= simulator_.get_time();
   });
-  // A record of an earlier boot hides the router's links until the router has jumped past its version.
   const bool may_be_hidden = std::ranges::any_of(tunnel->path, [&](verify::DirectionIndex direction) {
-    return routers_with_old_incarnation_.contains(graph_.get_direction(direction).to);
+    return exemptions_.may_be_hidden(graph_.get_router_name(graph_.get_direction(direction).to));
   });
-  if (!has_failed_link && !may_be_hidden) {
+  if (!has_failed_link && !may_be_hidden && !exemptions_.may_miss_reroute_deadline(simulator_.get_time())) {
     add_violation(verify::kLiveness,
                   fmt::format("{}/{} lost a path on which no link has failed", router, event.name));
   }
@@ -179,67 +194,6 @@ void CheckedSimulator::check_diversity(verify::RouterIndex head_end, const std::
                                                       tunnel.head_end, tunnel.name, partner->name));
     }
   }
-}
-
-ReplyHandler CheckedSimulator::record_call(const std::string& router, std::uint64_t number,
-                                           const Command& command) {
-  if (auto call = verify::make_client_call(number, graph_.find_router(router).value(), command)) {
-    return record_tunnel_call(std::move(*call));
-  }
-  if (const auto* drain = std::get_if<SetDrain>(&command)) {
-    return record_drain(router, number, *drain);
-  }
-  if (const auto* reconfigure = std::get_if<Reconfigure>(&command)) {
-    return record_reconfiguration(reconfigure->settings);
-  }
-  return [](const Reply& /*reply*/) {};
-}
-
-ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
-  const std::uint64_t number = call.number;
-  process_item(std::move(call));
-  return [this, number, sent = simulator_.get_time()](const Reply& reply) {
-    const auto& refusals = checker_.get_requests().get_needless_refusals();
-    const std::size_t refusal_count = refusals.size();
-    process_item(verify::make_client_reply(number, reply));
-    if (refusals.size() > refusal_count && !has_operator_changes_ &&
-        last_fault_time_ + kTopologyPropagationTime < sent) {
-      add_violation(verify::kSavedRequests, "a path had room throughout for " + refusals.back().message);
-    }
-  };
-}
-
-ReplyHandler CheckedSimulator::record_drain(const std::string& router, std::uint64_t number,
-                                            const SetDrain& command) {
-  has_operator_changes_ = true;
-  DrainCall& latest = drain_calls_[router][command.drain];
-  latest = {.number = number};
-  return [&latest, number, is_drained = command.is_drained](const Reply& reply) {
-    if (reply && latest.number == number) {
-      latest.is_drained = is_drained;
-    }
-  };
-}
-
-ReplyHandler CheckedSimulator::record_reconfiguration(const RouterSettings& settings) {
-  has_operator_changes_ = true;
-  const verify::RouterIndex router = graph_.find_router(settings.name).value();
-  for (const LinkSettings& link : settings.links) {
-    const TopologyLink& original = graph_.get_link(graph_.find_direction(router, link.name).value());
-    has_changed_groups_ =
-        has_changed_groups_ || link.srlgs != original.srlgs || link.admin_groups != original.admin_groups;
-  }
-  return [this, router](const Reply& /*reply*/) {
-    for (const LinkSettings& link : simulator_.get_settings(graph_.get_router_name(router)).links) {
-      const verify::DirectionIndex direction = graph_.find_direction(router, link.name).value();
-      if (const Mbps reserved_mbps = checker_.get_mirror().get_direction(direction).reserved_mbps;
-          reserved_mbps > link.reservable_mbps) {
-        add_violation(verify::kNoOverbooking,
-                      fmt::format("{} reserves {} Mbit/s after a reconfiguration to {} Mbit/s",
-                                  graph_.format_direction(direction), reserved_mbps, link.reservable_mbps));
-      }
-    }
-  };
 }
 
 }  // namespace pomona

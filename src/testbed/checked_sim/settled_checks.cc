@@ -4,13 +4,29 @@
 #include "testbed/checked_sim/checked_simulator.h"
 #include "testbed/interface/fan_out.h"
 #include "testbed/verify/audit.h"
-#include "testbed/verify/path_search.h"
+#include "testbed/verify/tunnel_set.h"
 
 namespace pomona {
 namespace {
 
 // Longer than every periodic timer of a router, so that an oscillation shows.
 constexpr Duration kStabilityWindow = std::chrono::seconds(4);
+// For the adjacencies, the first records and both rounds of catch-up.
+constexpr Duration kStartupTime = std::chrono::seconds(2);
+
+std::vector<verify::RoutedTunnel> list_up_tunnels(const verify::NetworkGraph& graph,
+                                                  const verify::NetworkSnapshot& snapshot) {
+  std::vector<verify::RoutedTunnel> tunnels;
+  for (verify::RouterIndex router = 0; router < snapshot.size(); ++router) {
+    for (const TunnelView& view : snapshot[router].tunnels.value_or(std::vector<TunnelView>())) {
+      if (auto path = graph.resolve_path(router, view.path); path && !path->empty()) {
+        tunnels.push_back({view.name, router, graph.get_direction(path->back()).to, view.spec.bandwidth_mbps,
+                           view.spec.priority, view.spec.constraints, std::move(*path)});
+      }
+    }
+  }
+  return tunnels;
+}
 
 }  // namespace
 
@@ -18,7 +34,7 @@ void CheckedSimulator::check_convergence() {
   wait_for_replies();
   trace_.write_note("waiting for convergence");
   run_for(verify::kConvergenceDeadline);
-  has_changed_groups_ = false;
+  exemptions_.record_convergence();
   const UnixTime deadline = simulator_.get_time();
   audit_network();
 
@@ -26,12 +42,12 @@ void CheckedSimulator::check_convergence() {
   if (const UnixTime last_change = checker_.get_findings().last_state_change; last_change > deadline) {
     add_violation(verify::kOneMap, "reservations or adjacencies still change after the convergence deadline");
   }
-  for (const TopologyRouter& router : get_topology().routers) {
-    if (const auto status =
-            query_routers(simulator_, &RouterAccess::fetch_status, {&router.name, 1}).front()) {
-      check_status(*status);
-    }
-  }
+  check_statuses();
+}
+
+void CheckedSimulator::check_startup() {
+  run_for(kStartupTime);
+  check_statuses();
 }
 
 void CheckedSimulator::check_release_of_all_tunnels() {
@@ -54,7 +70,7 @@ void CheckedSimulator::check_release_of_all_tunnels() {
 std::vector<bool> CheckedSimulator::list_running_routers() const {
   std::vector<bool> is_running(graph_.get_router_count());
   for (std::size_t index = 0; index < is_running.size(); ++index) {
-    is_running[index] = simulator_.get_faults().get_process_state(index) == ProcessState::kRunning;
+    is_running[index] = simulator_.is_running(get_topology().routers[index].name);
   }
   return is_running;
 }
@@ -65,9 +81,11 @@ void CheckedSimulator::audit_network() {
   verify::NetworkSnapshot snapshot = verify::collect_snapshot(simulator_, graph_, options.is_router_expected);
   verify::audit_mirror(checker_.get_mirror(), snapshot, log_);
   // A write that waits for a lost quorum keeps its reservations, but is in no list until it commits.
-  for (verify::RouterSnapshot& router : snapshot) {
-    if (router.status && !router.status->is_ready && router.status->has_pending_work) {
-      router.tunnels.reset();
+  for (auto& [tunnel, calls] : tunnel_calls_) {
+    verify::RouterSnapshot& head_end = snapshot[graph_.find_router(tunnel.head_end).value()];
+    calls.has_unknown_outcome = calls.has_unknown_outcome && head_end.status && !head_end.status->is_ready;
+    if (calls.has_unknown_outcome) {
+      head_end.uncommitted_tunnels.insert(tunnel.name);
     }
   }
   verify::audit_snapshot(graph_, snapshot, options, log_);
@@ -85,8 +103,8 @@ void CheckedSimulator::audit_network() {
   wait_for_replies();
 }
 
-// A tunnel may stay on a drained link only if it has no other path. Those with a diverse partner or loose
-// hops are left out, because the reference search does not decide their case.
+// A tunnel may stay on a drained link only if it has no other path while its diverse partners keep theirs.
+// Those with loose hops are left out, because the reference search does not decide their case.
 void CheckedSimulator::check_drained_links(const verify::NetworkSnapshot& snapshot) {
   const verify::ReportedLinks links(graph_, snapshot);
   const auto is_drained = [&](verify::DirectionIndex direction) {
@@ -98,24 +116,20 @@ void CheckedSimulator::check_drained_links(const verify::NetworkSnapshot& snapsh
     const std::vector<Drain>& drains = snapshot[graph_.get_direction(direction).to].status->drains;
     return is_drained(direction) || std::ranges::count(drains, DrainKind::kRouter, &Drain::kind) > 0;
   };
-  for (const verify::RoutedTunnel& tunnel :
-       checker_.collect_tunnels([](const auto& /*tunnel*/) { return true; })) {
-    const TunnelId id = graph_.get_tunnel_id(tunnel.head_end, tunnel.name);
-    const auto is_in_pair = [id](const auto& pair) { return pair.first == id || pair.second == id; };
-    if (!snapshot[tunnel.head_end].tunnels || std::ranges::none_of(tunnel.path, is_drained) ||
-        std::ranges::any_of(checker_.get_requests().get_diverse_pairs(), is_in_pair)) {
+  const std::vector<verify::RoutedTunnel> tunnels = list_up_tunnels(graph_, snapshot);
+  const verify::TunnelSet set(graph_, tunnels);
+  for (std::size_t index = 0; index < tunnels.size(); ++index) {
+    const verify::RoutedTunnel& tunnel = tunnels[index];
+    if (std::ranges::none_of(tunnel.path, is_drained) || verify::has_loose_hops(tunnel.constraints) ||
+        snapshot[tunnel.head_end].uncommitted_tunnels.contains(tunnel.name)) {
       continue;
     }
-    const Constraints& constraints =
-        std::ranges::find(*snapshot[tunnel.head_end].tunnels, tunnel.name, &TunnelView::name)
-            ->spec.constraints;
     const auto is_usable = [&](verify::DirectionIndex direction) {
       return (links.get_free_bandwidth(direction) >= tunnel.bandwidth_mbps ||
               std::ranges::count(tunnel.path, direction) > 0) &&
              !touches_drain(direction);
     };
-    if (!verify::has_loose_hops(constraints) &&
-        verify::find_path(graph_, tunnel.head_end, tunnel.tail_end, constraints, is_usable)) {
+    if (set.find_path(index, is_usable)) {
       add_violation(verify::kLiveness,
                     fmt::format("{} stays on a drained link although another path has room",
                                 graph_.format_tunnel(tunnel.head_end, tunnel.name)));
@@ -123,17 +137,30 @@ void CheckedSimulator::check_drained_links(const verify::NetworkSnapshot& snapsh
   }
 }
 
+void CheckedSimulator::check_statuses() {
+  for (const TopologyRouter& router : get_topology().routers) {
+    if (const auto status =
+            query_routers(simulator_, &RouterAccess::fetch_status, {&router.name, 1}).front()) {
+      check_status(*status);
+      exemptions_.record_replicas(*status);
+    }
+  }
+}
+
 void CheckedSimulator::check_status(const StatusView& status) {
   if (!status.is_ready) {
-    return;  // The audit judges whether it should be.
+    if (!exemptions_.may_lack_quorum(status.name)) {
+      add_violation(verify::kLiveness, fmt::format("{} is not ready although it has its quorum: {}",
+                                                   status.name, status.not_ready_reason));
+    }
+    return;
   }
   if (status.has_pending_work || status.has_unadvertised_changes) {
     add_violation(verify::kLiveness,
                   fmt::format("{} has pending work or unadvertised changes in a quiet network", status.name));
   }
-  const std::vector<bool> is_running = list_running_routers();
   for (const ReplicaView& replica : status.replicas) {
-    if (is_running[graph_.find_router(replica.name).value()] && !replica.is_caught_up) {
+    if (simulator_.is_running(replica.name) && !replica.is_caught_up) {
       add_violation(verify::kLiveness,
                     fmt::format("replica {} of {} has not caught up", replica.name, status.name));
     }

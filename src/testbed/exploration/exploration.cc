@@ -24,7 +24,11 @@ class Exploration {
   void run() {
     select_disturbances();
     // Some seeds begin while the routers are still starting.
-    network_.run_for(random_.draw_chance(0.8) ? 2s : random_.draw_log_duration(100us, 1s));
+    if (random_.draw_chance(0.8)) {
+      network_.check_startup();
+    } else {
+      network_.run_for(random_.draw_log_duration(100us, 1s));
+    }
     requests_.submit_burst();
     for (int count = random_.draw_integer(1, 3); count > 0 && network_.get_violations().empty(); --count) {
       run_disturbances();

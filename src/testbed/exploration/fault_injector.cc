@@ -1,7 +1,5 @@
 #include "testbed/exploration/fault_injector.h"
 
-#include <fmt/format.h>
-
 #include "testbed/exploration/random_network.h"
 
 namespace pomona {
@@ -58,13 +56,13 @@ void FaultInjector::set_load() {
 
 void FaultInjector::kill_router() {
   // A kill may be a power loss, which no neighbor sees.
-  if (try_begin_silent_failure()) {
+  if (allows_silent_failure()) {
     begin_outage(draw_router());
   }
 }
 
 void FaultInjector::kill_many_routers() {
-  if (!try_begin_silent_failure()) {
+  if (!allows_silent_failure()) {
     return;
   }
   const double probability = random_.draw_element(std::array{0.5, 1.0});
@@ -77,7 +75,7 @@ void FaultInjector::kill_many_routers() {
 
 void FaultInjector::pause_router() {
   const std::string router = draw_router();
-  if (get_process_state(router) == ProcessState::kRunning && try_begin_silent_failure()) {
+  if (get_process_state(router) == ProcessState::kRunning && allows_silent_failure()) {
     network_.apply_action(PauseRouterAction{router});
     schedule_end(draw_fault_duration(),
                  {.end = [this, router] { network_.apply_action(ResumeRouterAction{router}); }});
@@ -91,12 +89,10 @@ void FaultInjector::snapshot_disk() {
 }
 
 void FaultInjector::degrade_disk() {
-  const auto set_health = [this, router = draw_router()](DiskHealth health) {
-    network_.write_trace(fmt::format("disk of {} is {}", router, get_enum_name(health)));
-    network_.get_simulator().set_disk_health(router, health);
-  };
-  set_health(random_.draw_chance(0.5) ? DiskHealth::kFailing : DiskHealth::kStalled);
-  schedule_end(draw_fault_duration(), {.end = [set_health] { set_health(DiskHealth::kHealthy); }});
+  const std::string router = draw_router();
+  network_.set_disk_health(router, random_.draw_chance(0.5) ? DiskHealth::kFailing : DiskHealth::kStalled);
+  schedule_end(draw_fault_duration(),
+               {.end = [this, router] { network_.set_disk_health(router, DiskHealth::kHealthy); }});
 }
 
 void FaultInjector::jump_clock() {
@@ -107,18 +103,12 @@ void FaultInjector::jump_clock() {
 }
 
 void FaultInjector::partition_management_network() {
-  const auto set_partition = [this](const std::set<std::string>& side) {
-    network_.write_trace(fmt::format("management network isolates [{}]", fmt::join(side, ", ")));
-    network_.get_simulator().partition_management_network(side);
-  };
-  set_partition(draw_side());
-  schedule_end(draw_fault_duration(), {.end = [set_partition] { set_partition({}); }});
+  network_.partition_management_network(draw_side());
+  schedule_end(draw_fault_duration(), {.end = [this] { network_.partition_management_network({}); }});
 }
 
 void FaultInjector::reset_sessions() {
-  const std::string router = draw_router();
-  network_.write_trace(fmt::format("sessions of {} are reset", router));
-  network_.get_simulator().reset_sessions(router);
+  network_.reset_sessions(draw_router());
 }
 
 void FaultInjector::end_faults(bool keeps_outages) {
@@ -160,22 +150,11 @@ Duration FaultInjector::draw_fault_duration() {
 CutMode FaultInjector::draw_cut_mode() {
   const CutMode mode = random_.draw_element(
       std::array{CutMode::kSignal, CutMode::kSignal, CutMode::kSilent, CutMode::kOneWay});
-  return mode == CutMode::kSignal || try_begin_silent_failure() ? mode : CutMode::kSignal;
+  return mode == CutMode::kSignal || allows_silent_failure() ? mode : CutMode::kSignal;
 }
 
-// P3's deadline covers two detections in a row, so its documented limit excludes a third silent failure that
-// begins before the notice of the first has arrived.
-bool FaultInjector::try_begin_silent_failure() {
-  constexpr std::size_t kMaxSilentFailureCount = 2;
-  const UnixTime now = network_.get_simulator().get_time();
-  while (!silent_failure_times_.empty() && silent_failure_times_.front() + 2s < now) {
-    silent_failure_times_.pop_front();
-  }
-  if (silent_failure_times_.size() == kMaxSilentFailureCount) {
-    return false;
-  }
-  silent_failure_times_.push_back(now);
-  return true;
+bool FaultInjector::allows_silent_failure() const {
+  return exceeds_silent_failure_limit_ || !network_.get_exemptions().is_at_silent_failure_limit();
 }
 
 ProcessState FaultInjector::get_process_state(const std::string& router) const {

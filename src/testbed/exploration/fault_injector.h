@@ -2,7 +2,6 @@
 // after a random time, from well below a round trip to well above the hold time.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 
@@ -43,7 +42,7 @@ class FaultInjector {
   [[nodiscard]] std::set<std::string> draw_side();
   [[nodiscard]] Duration draw_fault_duration();
   [[nodiscard]] CutMode draw_cut_mode();
-  [[nodiscard]] bool try_begin_silent_failure();
+  [[nodiscard]] bool allows_silent_failure() const;
   [[nodiscard]] ProcessState get_process_state(const std::string& router) const;
 
   void begin_cut(const CutTarget& target, CutMode mode, Duration duration);
@@ -57,7 +56,8 @@ class FaultInjector {
   std::map<std::uint64_t, Fault> faults_;
   std::uint64_t last_fault_number_ = 0;
   std::set<std::string> routers_with_snapshot_;
-  std::deque<UnixTime> silent_failure_times_;
+  // Beyond the limit only the deadline of P3 is waived. Most seeds stay within it, to check that deadline.
+  bool exceeds_silent_failure_limit_ = random_.draw_chance(0.3);
 };
 
 }  // namespace pomona

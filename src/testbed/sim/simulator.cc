@@ -130,6 +130,10 @@ void Simulator::post_input(const std::string& router, SimulatedHost::Input input
   get_host(router).post_input(SimulatedHost::kApiSource, std::move(input));
 }
 
+bool Simulator::is_running(const std::string& router) const {
+  return faults_.get_process_state(get_router_index(router)) == ProcessState::kRunning;
+}
+
 const RouterSettings& Simulator::get_settings(const std::string& router) const {
   return get_host(router).get_settings();
 }

@@ -51,6 +51,7 @@ class Simulator final : public Testbed {
 
   [[nodiscard]] const Topology& get_topology() const { return topology_; }
   [[nodiscard]] const FaultState& get_faults() const { return faults_; }
+  [[nodiscard]] bool is_running(const std::string& router) const;
   [[nodiscard]] const RouterSettings& get_settings(const std::string& router) const;
   [[nodiscard]] std::uint64_t get_boot_id(const std::string& router) const;
 

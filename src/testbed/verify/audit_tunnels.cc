@@ -84,7 +84,7 @@ class TunnelAudit {
     }
     const TunnelId id = graph_.get_tunnel_id(head_end, view.name);
     for (const DirectionIndex direction : path) {
-      if (const auto error = claim_reservation(direction, id, view.spec.bandwidth_mbps)) {
+      if (const auto error = claim_reservation(direction, id, view)) {
         add_violation(kUpMeansUp, fmt::format("up, but {} {}", graph_.format_direction(direction), *error));
       }
     }
@@ -96,7 +96,9 @@ class TunnelAudit {
   }
 
   // Returns what is wrong with the hop. An owner that did not answer is reported elsewhere.
-  std::optional<std::string> claim_reservation(DirectionIndex direction, TunnelId id, Mbps bandwidth_mbps) {
+  std::optional<std::string> claim_reservation(DirectionIndex direction, TunnelId id,
+                                               const TunnelView& view) {
+    const Mbps bandwidth_mbps = view.spec.bandwidth_mbps;
     const auto reservation = unclaimed_[direction].extract(id);
     const Mbps reserved_mbps = reservation ? reservation.mapped() : 0;
     if (links_.find_view(direction) == nullptr) {
@@ -106,7 +108,8 @@ class TunnelAudit {
     if (!links_.is_up(direction) || (links_.find_view(reverse) != nullptr && !links_.is_up(reverse))) {
       return "is down";
     }
-    if (reserved_mbps != bandwidth_mbps) {
+    if (reserved_mbps < bandwidth_mbps ||
+        (reserved_mbps > bandwidth_mbps && !is_uncommitted({view.head_end, view.name}))) {
       return fmt::format("reserves {} Mbit/s, expected {}", reserved_mbps, bandwidth_mbps);
     }
     return std::nullopt;
@@ -164,13 +167,18 @@ class TunnelAudit {
     }
     for (const ReservationView& reservation : links_.find_view(direction)->reservations) {
       if (unclaimed_[direction].contains(get_id(reservation.tunnel)) &&
-          !may_have_unlisted_tunnels(reservation.tunnel.head_end)) {
+          !may_have_unlisted_tunnels(reservation.tunnel.head_end) && !is_uncommitted(reservation.tunnel)) {
         log_.add_violation(kNoLeaks,
                            fmt::format("{} reserves {} Mbit/s for {}/{}, which is not up on it",
                                        graph_.format_direction(direction), reservation.bandwidth_mbps,
                                        reservation.tunnel.head_end, reservation.tunnel.name));
       }
     }
+  }
+
+  [[nodiscard]] bool is_uncommitted(const TunnelName& tunnel) const {
+    const auto router = graph_.find_router(tunnel.head_end);
+    return router && snapshot_[*router].uncommitted_tunnels.contains(tunnel.name);
   }
 
   // A head-end that gives no list can still hold tunnels, unless it has no adjacency.

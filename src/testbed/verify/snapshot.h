@@ -1,6 +1,8 @@
 // The state of a network as its routers' queries return it.
 #pragma once
 
+#include <set>
+
 #include "testbed/interface/router_access.h"
 #include "testbed/verify/network_graph.h"
 
@@ -13,6 +15,8 @@ struct RouterSnapshot {
   std::optional<std::vector<TunnelView>> tunnels;
   std::optional<DatabaseView> database;
   std::optional<std::vector<RouteView>> routes;
+  // Tunnels with a write that waits for a lost quorum. It keeps its reservations, which no list shows.
+  std::set<std::string> uncommitted_tunnels;
 };
 
 using NetworkSnapshot = std::vector<RouterSnapshot>;  // By router.

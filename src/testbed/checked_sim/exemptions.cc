@@ -1,0 +1,141 @@
+#include "testbed/checked_sim/exemptions.h"
+
+#include "core/model/overloaded.h"
+#include "testbed/verify/history.h"
+#include "testbed/verify/violations.h"
+
+namespace pomona {
+namespace {
+
+constexpr std::size_t kMaxSilentFailureCount = 2;
+// A new adjacency exchanges its records, their origin jumps, and its new record floods, all within this time.
+constexpr Duration kVersionJumpTime = std::chrono::seconds(2);
+
+}  // namespace
+
+Exemptions::Exemptions(const Simulator& simulator) : simulator_(simulator) {
+  for (const TopologyRouter& router : simulator.get_topology().routers) {
+    initial_links_[router.name] = simulator.get_settings(router.name).links;
+  }
+}
+
+void Exemptions::record_action(const WorkloadAction& action) {
+  has_had_faults_ = has_had_faults_ || verify::changes_topology(action);
+  std::visit(Overloaded{
+                 [&](const CutAction& cut) {
+                   if (cut.mode != CutMode::kSignal) {
+                     record_silent_failure();
+                   }
+                 },
+                 [&](const PauseRouterAction& /*pause*/) { record_silent_failure(); },
+                 [&](const KillRouterAction& kill) {
+                   record_silent_failure();  // It may be a power loss, which no neighbor sees.
+                   replication_[kill.router].is_ready = false;
+                   for (auto& [owner, replication] : replication_) {
+                     replication.caught_up_replicas.erase(kill.router);
+                   }
+                 },
+                 [&](const StartRouterAction& start) {
+                   if (routers_with_rewound_clock_.contains(start.router)) {
+                     routers_with_old_incarnation_.insert(start.router);
+                   }
+                 },
+                 [](const auto& /*other*/) {},
+             },
+             action);
+}
+
+void Exemptions::record_clock_jump(const std::string& router, Duration amount) {
+  if (amount < Duration::zero()) {
+    routers_with_rewound_clock_.insert(router);
+  }
+}
+
+void Exemptions::record_reconfiguration(const RouterSettings& settings) {
+  record_link_changes(settings);
+  if (settings.replicas != simulator_.get_settings(settings.name).replicas) {
+    record_replication_fault();
+    replication_.erase(settings.name);
+  }
+}
+
+void Exemptions::record_convergence() {
+  removed_links_.clear();
+  has_changed_groups_ = false;
+  has_lowered_capacities_ = false;
+  for (const TopologyRouter& router : simulator_.get_topology().routers) {
+    record_link_changes(simulator_.get_settings(router.name));
+  }
+}
+
+void Exemptions::record_replicas(const StatusView& status) {
+  if (!status.is_ready) {
+    return;
+  }
+  Replication& replication = replication_[status.name] = {.is_ready = true};
+  for (const ReplicaView& replica : status.replicas) {
+    if (replica.is_caught_up && simulator_.is_running(replica.name)) {
+      replication.caught_up_replicas.insert(replica.name);
+    }
+  }
+}
+
+// An old record can only surface when an adjacency comes up.
+bool Exemptions::may_be_hidden(const std::string& router) const {
+  return routers_with_old_incarnation_.contains(router) &&
+         simulator_.get_time() <= last_adjacency_up_time_ + kVersionJumpTime;
+}
+
+// A ready owner needs a majority of its replicas. One that has restarted needs a majority that has caught up,
+// or else all of them.
+bool Exemptions::may_lack_quorum(const std::string& owner) const {
+  const std::vector<std::string>& replicas = simulator_.get_settings(owner).replicas;
+  const auto running_count = static_cast<std::size_t>(
+      std::ranges::count_if(replicas, [&](const std::string& name) { return simulator_.is_running(name); }));
+  std::size_t usable_count = 0;
+  if (const auto known = replication_.find(owner); known != replication_.end()) {
+    usable_count = known->second.is_ready ? running_count : known->second.caught_up_replicas.size();
+  }
+  return running_count < replicas.size() && usable_count <= replicas.size() / 2;
+}
+
+bool Exemptions::is_at_silent_failure_limit() const {
+  return silent_failure_times_.size() == kMaxSilentFailureCount &&
+         simulator_.get_time() <= silent_failure_times_.front() + verify::kRerouteDeadline;
+}
+
+bool Exemptions::may_miss_reroute_deadline(UnixTime deadline) const {
+  return std::ranges::any_of(excess_silent_failure_times_, [&](UnixTime time) {
+    return time <= deadline && deadline <= time + verify::kRerouteDeadline;
+  });
+}
+
+// Failures of one instant, such as the cuts of a partition, are detected together and count once.
+void Exemptions::record_silent_failure() {
+  const UnixTime now = simulator_.get_time();
+  if (!silent_failure_times_.empty() && silent_failure_times_.back() == now) {
+    return;
+  }
+  if (is_at_silent_failure_limit()) {
+    excess_silent_failure_times_.push_back(now);
+  }
+  silent_failure_times_.push_back(now);
+  if (silent_failure_times_.size() > kMaxSilentFailureCount) {
+    silent_failure_times_.pop_front();
+  }
+}
+
+void Exemptions::record_link_changes(const RouterSettings& settings) {
+  for (const LinkSettings& initial : initial_links_.at(settings.name)) {
+    const auto link = std::ranges::find(settings.links, initial.name, &LinkSettings::name);
+    if (link == settings.links.end()) {
+      removed_links_.insert(initial.name);
+      continue;
+    }
+    has_changed_groups_ =
+        has_changed_groups_ || link->srlgs != initial.srlgs || link->admin_groups != initial.admin_groups;
+    has_lowered_capacities_ = has_lowered_capacities_ || link->reservable_mbps < initial.reservable_mbps;
+  }
+}
+
+}  // namespace pomona

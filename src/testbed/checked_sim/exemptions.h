@@ -1,0 +1,78 @@
+// Every case in which CheckedSimulator accepts a finding of its checks, because a fault or an operator's
+// change explains it. Each exemption is limited to the elements and the time that its cause can affect.
+// journal/fault-exploration.md justifies them.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "testbed/sim/simulator.h"
+
+namespace pomona {
+
+class Exemptions {
+ public:
+  // `simulator` must outlive this object.
+  explicit Exemptions(const Simulator& simulator);
+
+  void record_action(const WorkloadAction& action);
+  void record_clock_jump(const std::string& router, Duration amount);
+  // A fault of a disk or of the management network.
+  void record_replication_fault() { has_had_faults_ = true; }
+  void record_adjacency_up() { last_adjacency_up_time_ = simulator_.get_time(); }
+  // Call it before the router has applied `settings`.
+  void record_reconfiguration(const RouterSettings& settings);
+  // Ends the exemptions of the link changes that have been reverted.
+  void record_convergence();
+  // `status` must be exact: no replica may have failed without its owner knowing.
+  void record_replicas(const StatusView& status);
+
+  [[nodiscard]] bool may_lose_adjacency(const std::string& link) const {
+    return removed_links_.contains(link);
+  }
+  // The checker judges constraints by the SRLGs and administrative groups of the topology.
+  [[nodiscard]] bool has_changed_groups() const { return has_changed_groups_; }
+  // Whether a link may admit less than the topology says.
+  [[nodiscard]] bool has_restricted_links() const {
+    return has_changed_groups_ || has_lowered_capacities_ || !removed_links_.empty();
+  }
+  // Whether a write may get status 503, and a replica may be unresponsive.
+  [[nodiscard]] bool has_had_faults() const { return has_had_faults_; }
+  // Whether a record of an earlier boot may hide the router's links, until it has jumped past that version.
+  [[nodiscard]] bool may_be_hidden(const std::string& router) const;
+  // Whether `owner` may lack its read or write quorum in a quiet network.
+  [[nodiscard]] bool may_lack_quorum(const std::string& owner) const;
+
+  // P3's deadline covers two detections in a row. These return whether a further silent failure would exceed
+  // that limit now, and whether one that did may have delayed a notice that was due at `deadline`.
+  [[nodiscard]] bool is_at_silent_failure_limit() const;
+  [[nodiscard]] bool may_miss_reroute_deadline(UnixTime deadline) const;
+
+ private:
+  // What an owner last reported, without what has failed since.
+  struct Replication {
+    bool is_ready = false;
+    std::set<std::string> caught_up_replicas;
+  };
+
+  void record_silent_failure();
+  void record_link_changes(const RouterSettings& settings);
+
+  const Simulator& simulator_;
+  std::map<std::string, std::vector<LinkSettings>> initial_links_;  // By router.
+  std::set<std::string> removed_links_;
+  bool has_changed_groups_ = false;
+  bool has_lowered_capacities_ = false;
+  bool has_had_faults_ = false;
+
+  std::set<std::string> routers_with_rewound_clock_;
+  // Those that have started since. One whose disk lacks its incarnation restarts below its old records.
+  std::set<std::string> routers_with_old_incarnation_;
+  UnixTime last_adjacency_up_time_;
+
+  std::map<std::string, Replication> replication_;  // By owner.
+  std::deque<UnixTime> silent_failure_times_;       // The latest ones, up to the limit.
+  std::vector<UnixTime> excess_silent_failure_times_;
+};
+
+}  // namespace pomona
