@@ -23,9 +23,8 @@ ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
   const std::uint64_t number = call.number;
   TunnelCalls& calls = tunnel_calls_[{graph_.get_router_name(call.head_end), call.name}];
   const bool is_queued = calls.open_count++ > 0;
-  const TunnelId id = graph_.get_tunnel_id(call.head_end, call.name);
   process_item(std::move(call));
-  return [this, number, id, &calls, is_queued, sent = simulator_.get_time()](const Reply& reply) {
+  return [this, number, &calls, is_queued, sent = simulator_.get_time()](const Reply& reply) {
     --calls.open_count;
     const auto& refusals = checker_.get_requests().get_needless_refusals();
     const std::size_t refusal_count = refusals.size();
@@ -33,15 +32,13 @@ ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
     if (refusals.size() > refusal_count && !exemptions_.has_restricted_links()) {
       add_violation(verify::kSavedRequests, "a path had room throughout for " + refusals.back().message);
     }
-    if (reply || !verify::is_outcome_unknown(reply.error().code)) {
+    if (reply || !is_outcome_unknown(reply.error().code)) {
       return;
     }
     calls.has_unknown_outcome = true;
     // A head-end that is starting answers kNotReady. A change that is preempted during its commit is saved,
     // but cannot be acknowledged while the tunnel is down.
-    const verify::MirroredTunnel* tunnel = checker_.get_mirror().find_tunnel(id);
-    const bool has_gone_down = tunnel != nullptr && tunnel->path.empty() && tunnel->changed >= sent;
-    if (reply.error().code != ErrorCode::kNotReady && !is_queued && !has_gone_down &&
+    if (reply.error().code != ErrorCode::kNotReady && !is_queued && calls.last_down_time < sent &&
         !exemptions_.has_had_faults()) {
       add_violation(verify::kSavedRequests,
                     fmt::format("no fault explains the error of call {}: {}", number, reply.error().message));

@@ -123,6 +123,9 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
   trace_.write_event(router, event);
   if (const auto* tunnel = std::get_if<TunnelEvent>(&event)) {
     check_loss_of_path(router, *tunnel);
+    if (tunnel->state == TunnelState::kDown) {
+      tunnel_calls_[{router, tunnel->name}].last_down_time = simulator_.get_time();
+    }
     if (tunnel->state == TunnelState::kUp && !checker_.get_requests().get_diverse_pairs().empty()) {
       submit_listing(router);
     }

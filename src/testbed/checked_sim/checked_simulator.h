@@ -55,6 +55,7 @@ class CheckedSimulator {
   // The writes of one tunnel, which its head-end runs one at a time.
   struct TunnelCalls {
     std::size_t open_count = 0;
+    UnixTime last_down_time;
     bool has_unknown_outcome = false;  // Of a write that may still wait for its commit.
   };
 

@@ -68,8 +68,9 @@ RouterSettings generate_router_defaults(Random& random) {
                             .detours = random.draw_chance(0.6),
                             .plans = random.draw_chance(0.6)};
   }
+  // An expiry makes head-ends search again, so it must come before the checks of a quiet network.
   if (random.draw_chance(0.2)) {
-    defaults.timers.record_max_age = 15s;
+    defaults.timers.record_max_age = 10s;
   }
   if (random.draw_chance(0.05)) {
     defaults.max_tunnels = 2;
