@@ -30,7 +30,8 @@ int main(int argument_count, char** arguments) {
   pomona::add_replica_commands(application);
   pomona::add_sim_commands(application);
   pomona::add_check_command(application);
-  pomona::add_generate_commands(application);
+  pomona::add_workload_command(application);
+  pomona::add_ring_command(application);
   pomona::add_import_command(application);
   pomona::add_apply_commands(application);
   pomona::add_export_command(application);

@@ -53,6 +53,18 @@ def test_add_replaces_a_different_tunnel_only_on_request(lab):
     assert add_tunnel(lab, "a/t", "s", "1G", "--replace")["tail_end"] == "s"
 
 
+def test_a_misspelled_constraint_name_changes_nothing(lab):
+    refusal = add_tunnel(lab, "a/t", "z", "1G", "--exclude-srlgs", "dcut", expected_status=2)
+    assert 'exclude_srlgs names "dcut"' in refusal["error"]["message"]
+    assert list_tunnels(lab) == []
+    lab.run("lab", "cut", "srlg", "duct")
+    add_tunnel(lab, "a/t", "z", "1G", "--exclude-srlgs", "duct", "--explicit-hops", "s:loose")
+    assert "s:loose" in lab.run("tunnel", "show", "t").stdout
+    lab.run("tunnel", "set", "a/t", "--exclude-admin-groups", "typo", expected_status=2)
+    lab.run("lab", "kill", "stub")
+    assert "warning" in lab.run("tunnel", "set", "a/t", "--exclude-admin-groups", "unseen").stderr
+
+
 def test_a_refusal_prints_the_blocking_links(lab):
     refusal = lab.run("tunnel", "add", "a/t", "--to", "z", "--bandwidth", "11G", expected_status=1)
     assert "exceeds_capacity" in refusal.stderr

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/apply/change_report.h"
 #include "cli/apply/change_submitter.h"
 #include "cli/apply/drain_changes.h"
 #include "cli/common/decimal_mark_option.h"
@@ -16,7 +17,6 @@ namespace {
 // The columns that --refused adds. A corrected file of refused rows can be applied as it is.
 constexpr std::string_view kRowColumn = "original_row";
 constexpr std::string_view kRefusalColumn = "refusal";
-constexpr std::size_t kMaxPrintedRowCount = 50;
 
 struct ApplyOptions {
   std::string path;
@@ -58,23 +58,11 @@ BackupRequests read_input(const ApplyOptions& options) {
   return input;
 }
 
-// A database also has the routers and groups beyond the inventory, and the link lists those that are down.
 NetworkState read_network_state(Application& application, const LinksByRouter& links,
                                 RouterErrors& unanswered) {
-  const std::vector<std::string> routers = select_routers(application);
-  NetworkState network{.routers = {routers.begin(), routers.end()}};
-  const auto add_groups = [&](const auto& link) {
-    network.srlgs.insert(link.srlgs.begin(), link.srlgs.end());
-    network.admin_groups.insert(link.admin_groups.begin(), link.admin_groups.end());
-  };
-  for (const DatabaseLinkView& link : query_one_router(application, "", make_database_call()).second.links) {
-    network.routers.insert(link.from);
-    add_groups(link);
-  }
-  for (const auto& [router, own_links] : links) {
-    std::ranges::for_each(own_links, add_groups);
-  }
-  for (auto& [head_end, tunnels] : query_routers(application, routers, make_tunnels_call(), unanswered)) {
+  NetworkState network{.names = read_network_names(application, links)};
+  for (auto& [head_end, tunnels] :
+       query_routers(application, select_routers(application), make_tunnels_call(), unanswered)) {
     for (TunnelView& tunnel : tunnels) {
       TunnelName name{head_end, tunnel.name};
       network.tunnels.emplace(std::move(name), std::move(tunnel));
@@ -109,81 +97,6 @@ void write_refused_rows(const std::string& path, std::span<const TunnelRow> rows
   }
   if (!path.empty()) {
     require_value(write_file(path, format_tunnel_requests(requests, columns)), ExitStatus::kFailed);
-  }
-}
-
-// Returns the totals, and under "changes" one entry for each row or deletion that is not a repeat.
-Json describe_changes(std::span<const TunnelRow> rows, const NetworkState& network, const ChangePlan& plan,
-                      const ChangeResults& results) {
-  std::map<std::string, std::size_t> counts{{"created", 0}, {"changed", 0}, {"deleted", 0}, {"refused", 0}};
-  Json changes = Json::array();
-  const auto add_change = [&](const TunnelName& name, const char* outcome, const auto& errors,
-                              const auto& key) -> Json& {
-    Json& change = changes.emplace_back(encode_json(name));
-    const auto error = errors.find(key);
-    if (error != errors.end()) {
-      outcome = "refused";
-      change["error"] = encode_error(error->second);
-    }
-    change["outcome"] = outcome;
-    ++counts[outcome];
-    return change;
-  };
-  std::size_t unchanged_count = 0;
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    const TunnelName name{rows[index].request.head_end, rows[index].request.name};
-    const auto existing = network.tunnels.find(name);
-    if (existing != network.tunnels.end() && existing->second.spec == rows[index].request.spec) {
-      ++unchanged_count;
-    } else {
-      add_change(name, existing == network.tunnels.end() ? "created" : "changed", results.row_errors,
-                 index)["row"] = rows[index].row_number;
-    }
-  }
-  for (const TunnelName& name : plan.deletions) {
-    add_change(name, "deleted", results.deletion_errors, name);
-  }
-  Json document = counts;
-  document.update({{"unchanged", unchanged_count},
-                   {"changes", std::move(changes)},
-                   {"preempted", encode_json(std::vector(results.victims.begin(), results.victims.end()))}});
-  return document;
-}
-
-void print_first_rows(const Json& rows, const std::vector<Column>& columns) {
-  if (rows.empty()) {
-    return;
-  }
-  const std::size_t count = std::min(rows.size(), kMaxPrintedRowCount);
-  print_table(Json::array_t(rows.begin(), rows.begin() + static_cast<std::ptrdiff_t>(count)), columns);
-  print_line(count < rows.size() ? fmt::format("and {} more, which --json lists\n", rows.size() - count)
-                                 : "");
-}
-
-// Lists what needs attention: refusals, and in a dry run also what would be deleted or changed.
-void print_changes(const Json& document) {
-  const bool is_dry_run = document["dry_run"];
-  for (const std::string_view outcome : {"changed", "deleted", "refused"}) {
-    Json rows = Json::array();
-    std::ranges::copy_if(document["changes"], std::back_inserter(rows), [&](const Json& change) {
-      return change["outcome"] == outcome && (is_dry_run || change.contains("error"));
-    });
-    print_first_rows(rows, {{"OUTCOME", "/outcome"},
-                            {"ROW", "/row"},
-                            {"HEAD-END", "/head_end"},
-                            {"NAME", "/name"},
-                            {"REASON", "/error/message"}});
-  }
-  print_first_rows(document["preempted"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
-  print_fields(document, {{"Created", "/created"},
-                          {"Changed", "/changed"},
-                          {"Unchanged", "/unchanged"},
-                          {"Deleted", "/deleted"},
-                          {"Refused", "/refused"},
-                          {"Drains saved", "/drains_saved"},
-                          {"Drains cleared", "/drains_cleared"}});
-  if (is_dry_run) {
-    print_line("This dry run changed nothing. It tried each tunnel alone, without diverse_from.");
   }
 }
 

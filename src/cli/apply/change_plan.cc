@@ -114,26 +114,14 @@ class ChangePlanner {
   }
 
   void check_names(const TunnelRow& row) {
-    const auto check_name = [&](std::string_view column, const std::string& name,
-                                const std::set<std::string>& names) {
-      if (!names.contains(name)) {
-        add_problem(row, fmt::format("{} names \"{}\", which the network does not have", column, name));
+    for (const auto& [column, router] :
+         {std::pair("head_end", row.request.head_end), std::pair("tail_end", row.request.spec.tail_end)}) {
+      if (!network_.names.routers.contains(router)) {
+        add_problem(row, format_unknown_name(column, router));
       }
-    };
-    const Constraints& constraints = row.request.spec.constraints;
-    check_name("head_end", row.request.head_end, network_.routers);
-    check_name("tail_end", row.request.spec.tail_end, network_.routers);
-    for (const ExplicitHop& hop : constraints.explicit_hops) {
-      check_name("explicit_hops", hop.router, network_.routers);
     }
-    for (const std::string& srlg : constraints.exclude_srlgs) {
-      check_name("exclude_srlgs", srlg, network_.srlgs);
-    }
-    for (const std::string& group : constraints.include_admin_groups) {
-      check_name("include_admin_groups", group, network_.admin_groups);
-    }
-    for (const std::string& group : constraints.exclude_admin_groups) {
-      check_name("exclude_admin_groups", group, network_.admin_groups);
+    for (const std::string& message : list_unknown_names(network_.names, row.request.spec.constraints)) {
+      add_problem(row, message);
     }
   }
 

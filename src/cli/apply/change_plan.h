@@ -4,15 +4,14 @@
 #include <map>
 #include <set>
 
+#include "cli/tunnel/network_names.h"
 #include "core/model/views.h"
 #include "formats/workload/tunnel_requests.h"
 
 namespace pomona {
 
 struct NetworkState {
-  std::set<std::string> routers;
-  std::set<std::string> srlgs;
-  std::set<std::string> admin_groups;
+  NetworkNames names;
   std::map<TunnelName, TunnelView> tunnels;
 };
 

@@ -5,6 +5,7 @@
 
 namespace pomona {
 
-void add_generate_commands(Application& application);
+void add_workload_command(Application& application);
+void add_ring_command(Application& application);
 
 }  // namespace pomona

@@ -1,7 +1,7 @@
 #include "cli/live_network/live_network.h"
 
 #include "testbed/api_access/api_router_access.h"
-#include "testbed/verify/snapshot.h"
+#include "testbed/verify/graph_discovery.h"
 
 namespace pomona {
 namespace {

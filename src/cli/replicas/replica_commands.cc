@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "cli/common/output.h"
+#include "cli/common/router_query.h"
 #include "formats/deployment/deployment_plan.h"
 #include "formats/files/files.h"
 #include "testbed/lab/lab_directory.h"
@@ -142,7 +142,7 @@ ExitStatus replace_replica(Application& application, const ReplaceOptions& optio
 
 ExitStatus recover_request_log(Application& application, const std::string& router) {
   ApiClient& client = application.get_client();
-  require_value(client.call_router(router, make_command_call(RecoverRequestLog{})));
+  require_value(submit_command(application, router, RecoverRequestLog{}));
   // Tunnel queries succeed from the end of catch-up, whereas `ready` may also need the write quorum.
   const StatusView status = poll_status(application, router, [&](const StatusView& /*status*/) {
     return client.call_router(router, make_tunnels_call()).has_value();

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/common/router_query.h"
+#include "cli/tunnel/network_names.h"
 #include "cli/tunnel/tunnel_commands.h"
 #include "cli/tunnel/tunnel_options.h"
 #include "cli/tunnel/tunnel_output.h"
@@ -107,6 +108,7 @@ ExitStatus add_tunnel(Application& application, const AddOptions& options) {
                           split_tunnel_reference(options.reference).name};
   const TunnelSpec spec = apply_patch({}, options.patch);
   const Addition forward = prepare_addition(application, options, tunnel, spec);
+  require_known_names(application, tunnel.head_end, spec.constraints);
   std::optional<Addition> reverse;
   if (options.is_bidirectional) {
     reverse = prepare_addition(application, options, {spec.tail_end, tunnel.name},

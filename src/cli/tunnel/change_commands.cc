@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/common/router_query.h"
+#include "cli/tunnel/network_names.h"
 #include "cli/tunnel/tunnel_commands.h"
 #include "cli/tunnel/tunnel_options.h"
 #include "cli/tunnel/tunnel_output.h"
@@ -21,6 +22,7 @@ ExitStatus patch_tunnel(Application& application, const ChangeOptions& options) 
     throw CliError(ExitStatus::kUsage, "give at least one field to change");
   }
   const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
+  require_known_names(application, tunnel.head_end, apply_patch({}, options.patch).constraints);
   const PatchTunnel command{tunnel.name, options.patch, options.expected_revision};
   print_document(application.get_options().is_json,
                  encode_reply(require_value(submit_command(application, tunnel.head_end, command))),

@@ -3,11 +3,16 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/common/output.h"
+#include "formats/workload/tunnel_requests.h"
 
 namespace pomona {
 
 void print_tunnel(const Json& tunnel) {
-  print_fields(tunnel, {{"Name", "/name"},
+  Json fields = tunnel;
+  for (Json& hop : fields["explicit_hops"]) {
+    hop = format_explicit_hop({hop["router"], hop["strict"]});
+  }
+  print_fields(fields, {{"Name", "/name"},
                         {"Head-end", "/head_end"},
                         {"Tail-end", "/tail_end"},
                         {"State", "/state"},

@@ -87,9 +87,7 @@ std::string format_cell_value(const std::vector<std::string>& names) {
 
 std::string format_cell_value(const std::vector<ExplicitHop>& hops) {
   std::vector<std::string> names(hops.size());
-  std::ranges::transform(hops, names.begin(), [](const ExplicitHop& hop) {
-    return fmt::format("{}{}", hop.router, hop.strict ? "" : kLooseSuffix);
-  });
+  std::ranges::transform(hops, names.begin(), format_explicit_hop);
   return format_cell_value(names);
 }
 
@@ -191,6 +189,10 @@ tl::expected<TunnelTable, std::string> convert_table(CsvTable cells, std::option
 ExplicitHop parse_explicit_hop(const std::string& text) {
   const bool is_loose = text.ends_with(kLooseSuffix);
   return {text.substr(0, text.size() - (is_loose ? kLooseSuffix.size() : 0)), !is_loose};
+}
+
+std::string format_explicit_hop(const ExplicitHop& hop) {
+  return fmt::format("{}{}", hop.router, hop.strict ? "" : kLooseSuffix);
 }
 
 tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text,

@@ -34,6 +34,7 @@ struct TunnelTable {
 
 // Parses ROUTER, a strict hop, or ROUTER:loose.
 ExplicitHop parse_explicit_hop(const std::string& text);
+std::string format_explicit_hop(const ExplicitHop& hop);
 
 // Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
 // The error lists the invalid rows. Without `decimal_mark`, a number such as "2,500" is invalid.

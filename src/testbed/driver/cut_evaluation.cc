@@ -1,4 +1,4 @@
-#include "testbed/driver/cut_recorder.h"
+#include "testbed/driver/cut_evaluation.h"
 
 namespace pomona {
 namespace {

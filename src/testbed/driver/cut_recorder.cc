@@ -33,7 +33,9 @@ CutRecorder::CutRecorder(const verify::HistoryChecker& checker, const Timers& ti
       faults_(graph_.get_topology()) {}
 
 void CutRecorder::process_item(UnixTime time, const verify::HistoryItem& item) {
-  advance_time(time);
+  std::erase_if(open_cuts_, [&](const OpenCut& cut) {
+    return records_[cut.record_index].time + verify::kRerouteDeadline < time;
+  });
   if (const auto* actions = std::get_if<verify::InjectedActions>(&item)) {
     handle_actions(time, *actions);
     return;
@@ -47,12 +49,6 @@ void CutRecorder::process_item(UnixTime time, const verify::HistoryItem& item) {
       handle_snapshot(cut, *snapshot);
     }
   }
-}
-
-void CutRecorder::advance_time(UnixTime time) {
-  std::erase_if(open_cuts_, [&](const OpenCut& cut) {
-    return records_[cut.record_index].time + verify::kRerouteDeadline < time;
-  });
 }
 
 void CutRecorder::handle_actions(UnixTime time, const verify::InjectedActions& entry) {

@@ -27,8 +27,8 @@ struct CutRecord {
   verify::LinkUsage usage;  // The reservations before the failure, and the links that survive it.
   std::vector<verify::RoutedTunnel> tunnels;
   std::vector<TunnelOutcome> outcomes;  // Of `tunnels`.
-  std::map<TunnelId, Mbps>
-      preempted;  // The value is the bandwidth of an unaffected tunnel that is still down.
+  // The value is the bandwidth of an unaffected tunnel that is still down.
+  std::map<TunnelId, Mbps> preempted;
   bool has_event_gaps = false;
   std::optional<UnixTime> next_topology_change;
 };
@@ -40,9 +40,6 @@ class CutRecorder {
 
   // Call it before the checker processes the item.
   void process_item(UnixTime time, const verify::HistoryItem& item);
-
-  // Ends the measurements whose 2 s are over before `time`.
-  void advance_time(UnixTime time);
 
   [[nodiscard]] const std::vector<CutRecord>& get_records() const { return records_; }
 
@@ -67,8 +64,5 @@ class CutRecorder {
   std::vector<CutRecord> records_;
   std::vector<OpenCut> open_cuts_;  // Oldest first.
 };
-
-// Fills in everything except the figures that come from status sweeps.
-CutReport evaluate_cut(const verify::NetworkGraph& graph, const CutRecord& record, bool has_link_delay);
 
 }  // namespace pomona

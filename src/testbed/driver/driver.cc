@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
-#include <numeric>
-
+#include "testbed/driver/cut_evaluation.h"
 #include "testbed/driver/event_player.h"
+#include "testbed/driver/initial_load.h"
 #include "testbed/verify/convergence.h"
 #include "testbed/verify/parallel.h"
 
@@ -13,13 +13,6 @@ namespace {
 
 constexpr Duration kStartTimeout = std::chrono::seconds(120);
 constexpr Duration kConvergencePollInterval = std::chrono::milliseconds(250);
-
-// Initial tunnels leave in waves, so that large tunnels find room before small ones have fragmented it.
-constexpr std::size_t kWaveTunnelsPerRouter = 6;
-// One thread sends the requests and times the replies, and must not fall behind by the replies' deadline.
-constexpr std::size_t kMaxWaveSize = 4000;
-constexpr Duration kMaxWaveDuration = std::chrono::seconds(1);
-constexpr int kMaxInitialAttempts = 3;
 
 class Driver {
  public:
@@ -41,7 +34,9 @@ class Driver {
     observer_.catch_up();
 
     report_progress(fmt::format("Requesting {} initial tunnels", workload_.tunnels.size()));
-    request_initial_tunnels();
+    const UnixTime load_start = testbed_.get_time();
+    report_.initial = request_initial_tunnels(testbed_, observer_, client_, workload_.tunnels);
+    report_.initial_duration = testbed_.get_time() - load_start;
     wait_for_convergence();
     report_.initial_cpu_time = testbed_.measure_resources().cpu_time;
     observer_.catch_up();
@@ -61,46 +56,6 @@ class Driver {
     if (options_.report_progress) {
       options_.report_progress(line);
     }
-  }
-
-  void request_initial_tunnels() {
-    const auto& tunnels = workload_.tunnels;
-    std::vector<std::size_t> indices(tunnels.size());
-    std::iota(indices.begin(), indices.end(), 0);
-    // A tunnel that names another in diverse_from follows it.
-    std::ranges::stable_sort(indices, {}, [&](std::size_t index) {
-      const TunnelSpec& spec = tunnels[index].spec;
-      return std::tuple(!spec.constraints.diverse_from.empty(), spec.priority, -spec.bandwidth_mbps);
-    });
-    const UnixTime start = testbed_.get_time();
-    std::vector<RequestSample> samples(tunnels.size());
-    for (int attempt = 0; attempt < kMaxInitialAttempts; ++attempt) {
-      send_in_waves(indices, samples);
-      std::erase_if(indices, [&](std::size_t index) {
-        return !samples[index].error || !is_outcome_unknown(*samples[index].error);
-      });
-    }
-    report_.initial = summarize_requests(samples);
-    report_.initial_duration = testbed_.get_time() - start;
-  }
-
-  void send_in_waves(std::span<const std::size_t> indices, std::vector<RequestSample>& samples) {
-    const std::size_t wave_size = std::min(kWaveTunnelsPerRouter * graph_.get_router_count(), kMaxWaveSize);
-    while (!indices.empty()) {
-      const auto wave = indices.first(std::min(wave_size, indices.size()));
-      indices = indices.subspan(wave.size());
-      std::vector<const TunnelRequest*> requests;
-      std::ranges::transform(wave, std::back_inserter(requests),
-                             [&](std::size_t index) { return &workload_.tunnels[index]; });
-      client_.send_tunnels(requests, [&samples, wave](std::size_t offset, const RequestSample& sample) {
-        samples[wave[offset]] = sample;
-      });
-      // A refusal takes seconds, so the next wave does not wait for the last replies.
-      observer_.run_until(testbed_.get_time() + kMaxWaveDuration,
-                          [&] { return client_.get_pending_count() <= wave_size / 20; });
-      observer_.run_until_done([&] { return client_.get_pending_count() <= wave_size; });
-    }
-    observer_.run_until_done([&] { return client_.get_pending_count() == 0; });
   }
 
   // Returns the first state at rest, or the first that was queried after `deadline`.

@@ -1,6 +1,7 @@
 #include "testbed/verify/live_audit.h"
 
 #include "testbed/interface/fan_out.h"
+#include "testbed/verify/graph_discovery.h"
 
 namespace pomona::verify {
 namespace {

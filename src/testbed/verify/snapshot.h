@@ -48,8 +48,4 @@ class ReportedLinks {
 NetworkSnapshot collect_snapshot(RouterAccess& access, const NetworkGraph& graph,
                                  const std::vector<bool>& is_queried);
 
-// Builds the graph from what `routers` say about their links, for a network without a topology file. It
-// includes the neighbors that they name. A link that is down in every database keeps the default metric.
-NetworkGraph discover_graph(RouterAccess& access, std::span<const std::string> routers);
-
 }  // namespace pomona::verify

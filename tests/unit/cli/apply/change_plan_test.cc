@@ -18,7 +18,7 @@ std::vector<TunnelRow> parse_rows(const std::string& text) {
 }
 
 NetworkState make_network(const std::string& tunnels = "") {
-  NetworkState network{.routers = {"a", "b"}, .srlgs = {"north"}};
+  NetworkState network{.names = {.routers = {"a", "b"}, .srlgs = {"north"}}};
   for (const TunnelRow& row : parse_rows(tunnels)) {
     network.tunnels[{row.request.head_end, row.request.name}].spec = row.request.spec;
   }

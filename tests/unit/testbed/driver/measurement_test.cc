@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "testbed/driver/cut_evaluation.h"
 #include "testbed/driver/history_replay.h"
 #include "testbed/driver/schedule.h"
 #include "tests/support/diamond_topology.h"

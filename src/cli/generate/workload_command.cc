@@ -1,13 +1,9 @@
-#include "cli/generate/generate_commands.h"
-
-#include <fmt/format.h>
-
 #include <nlohmann/json.hpp>
 
 #include "cli/common/output.h"
-#include "formats/units/quantities.h"
+#include "cli/generate/duration_option.h"
+#include "cli/generate/generate_commands.h"
 #include "formats/workload/workload_files.h"
-#include "testbed/generator/ring_topology.h"
 #include "testbed/generator/workload_generator.h"
 
 namespace pomona {
@@ -24,26 +20,7 @@ struct WorkloadOptions {
   GeneratorOptions generator;
 };
 
-struct RingCommandOptions {
-  std::string output_path;
-  std::string capacity = "400G";
-  RingOptions ring;
-};
-
-// Adds an option whose value, like its bounds, is a number of `Unit`.
-template <typename Unit>
-void add_duration_option(CLI::App& command, const std::string& name, Duration& duration, double minimum,
-                         double maximum, const std::string& description) {
-  using Count = std::chrono::duration<double, typename Unit::period>;
-  command
-      .add_option_function<double>(
-          name, [&duration](double count) { duration = std::chrono::round<Duration>(Count(count)); },
-          description)
-      ->check(CLI::Range(minimum, maximum).description(""))
-      ->default_str(fmt::to_string(Count(duration).count()));
-}
-
-ExitStatus run_generate(const Application& application, const WorkloadOptions& options) {
+ExitStatus generate_workload_files(const Application& application, const WorkloadOptions& options) {
   Workload source = options.keeps_tunnels
                         ? require_value(read_workload(options.topology_path))
                         : Workload{.topology = require_value(read_topology(options.topology_path))};
@@ -108,11 +85,13 @@ void add_phase_options(CLI::App& command, GeneratorOptions& options) {
                                             "Seconds between the cuts of the soak phase");
 }
 
+}  // namespace
+
 void add_workload_command(Application& application) {
   const auto options = std::make_shared<WorkloadOptions>();
   CLI::App& command = application.add_command(
       application.add_group("workload", "Make workloads"), "generate", "Make a workload for a topology",
-      [&application, options] { return run_generate(application, *options); });
+      [&application, options] { return generate_workload_files(application, *options); });
   GeneratorOptions& generator = options->generator;
   command.add_option("TOPOLOGY", options->topology_path, "A topology file or a workload directory")
       ->required();
@@ -138,46 +117,6 @@ void add_workload_command(Application& application) {
       .add_option("--churn", generator.churn_per_s, "Requests a second (default: 1 for every 2,000 tunnels)")
       ->check(CLI::Range(0.0, 100'000.0).description(""));
   add_phase_options(command, generator);
-}
-
-ExitStatus run_ring(const Application& application, RingCommandOptions options) {
-  options.ring.capacity_mbps = require_value(parse_bandwidth(options.capacity));
-  const Topology topology = make_ring_topology(options.ring);
-  if (const auto error = find_topology_error(topology)) {
-    throw CliError(ExitStatus::kUsage, *error);
-  }
-  require_value(write_file(options.output_path, format_topology(topology)), ExitStatus::kFailed);
-  const Json document{
-      {"file", options.output_path}, {"routers", topology.routers.size()}, {"links", topology.links.size()}};
-  print_document(application.get_options().is_json, document, [](const Json& fields) {
-    print_fields(fields, {{"Topology", "/file"}, {"Routers", "/routers"}, {"Links", "/links"}});
-  });
-  return ExitStatus::kDone;
-}
-
-void add_ring_command(Application& application) {
-  const auto options = std::make_shared<RingCommandOptions>();
-  CLI::App& command = application.add_command(
-      application.add_group("topology", "Make topology files"), "ring", "Make a ring of sites",
-      [&application, options] { return run_ring(application, *options); });
-  command.add_option("--output", options->output_path, "The topology file")->type_name("FILE")->required();
-  command.add_option("--sites", options->ring.site_count, "Sites on the ring")
-      ->check(CLI::Range(3, 10'000).description(""))
-      ->capture_default_str();
-  command
-      .add_option("--routers-per-site", options->ring.routers_per_site, "Fully meshed routers of each site")
-      ->check(CLI::Range(1, 10).description(""))
-      ->capture_default_str();
-  command.add_option("--capacity", options->capacity, "Of each link")->capture_default_str();
-  add_duration_option<Duration>(command, "--delay-us", options->ring.delay, 0, 200'000,
-                                "One-way delay between neighboring sites");
-}
-
-}  // namespace
-
-void add_generate_commands(Application& application) {
-  add_workload_command(application);
-  add_ring_command(application);
 }
 
 }  // namespace pomona
