@@ -33,6 +33,8 @@ SqliteStatement::SqliteStatement(sqlite3* connection, const char* sql)
 void SqliteStatement::execute_with(std::initializer_list<Parameter> parameters) {
   sqlite3_stmt* statement = statement_.get();
   sqlite3_reset(statement);  // Its result repeats the previous error, which was already thrown.
+  // SQLITE_STATIC requires the bytes to outlive their binding, also if the statement fails.
+  const std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> bindings(statement, sqlite3_clear_bindings);
   int number = 0;
   for (const Parameter& parameter : parameters) {
     ++number;
@@ -48,7 +50,6 @@ void SqliteStatement::execute_with(std::initializer_list<Parameter> parameters) 
   }
   while (read_next_row()) {
   }
-  sqlite3_clear_bindings(statement);  // SQLITE_STATIC requires the bytes to outlive their binding.
 }
 
 bool SqliteStatement::read_next_row() {

@@ -202,10 +202,11 @@ class Store::Implementation {
   // previous process. A power loss could drop that frame, and with it every later commit in the same WAL. The
   // checkpoint syncs its content to the database file, and the next commit starts a new WAL.
   void checkpoint_recovered_frames() {
-    if (has_recovered_frames_) {
-      connection_.execute_script("PRAGMA wal_checkpoint(RESTART)");
-      has_recovered_frames_ = false;
+    // The pragma reports an incomplete checkpoint in its first column, and not as an error.
+    if (has_recovered_frames_ && connection_.query_value("PRAGMA wal_checkpoint(RESTART)") != "0") {
+      throw SqliteError(SQLITE_BUSY, "the checkpoint of the write-ahead log was blocked");
     }
+    has_recovered_frames_ = false;
   }
 
   void apply_mutation(const StorageMutation& mutation) {
