@@ -136,6 +136,7 @@ class TableBuilder {
     std::erase(table_.ignored_columns, "");
     for (const std::optional<std::size_t>& field : field_indices_) {
       table_.header_names.push_back(field ? normalize_column_name(fields[*field]) : "");
+      table_.header_titles.push_back(field ? fields[*field] : "");
     }
     return check_ignored_columns();
   }
@@ -167,12 +168,12 @@ class TableBuilder {
       const std::optional<std::size_t> field = field_indices_[column];
       std::string& cell = row.cells.emplace_back(field ? std::move(fields[*field]) : std::string());
       if (cell.empty() && columns_[column].is_required) {
-        return tl::unexpected(fmt::format("{} is empty", columns_[column].name));
+        return tl::unexpected(fmt::format("{} is empty", table_.header_titles[column]));
       }
       // The conversion skips invalid bytes.
       if (boost::locale::conv::utf_to_utf<char>(cell) != cell) {
         return tl::unexpected(
-            fmt::format("{} is not UTF-8; save the file as CSV UTF-8", columns_[column].name));
+            fmt::format("{} is not UTF-8; save the file as CSV UTF-8", table_.header_titles[column]));
       }
       unescape_cell(cell);
     }

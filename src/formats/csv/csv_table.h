@@ -27,6 +27,7 @@ struct CsvTable {
   std::vector<CsvRow> rows;
   // For each requested column, the normalized name or alias that the header uses. Empty if it has none.
   std::vector<std::string> header_names;
+  std::vector<std::string> header_titles;    // The same as the file spells them, for error messages.
   std::vector<std::string> ignored_columns;  // Not requested. Show them, since one may be a misspelling.
 };
 

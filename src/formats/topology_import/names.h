@@ -7,8 +7,8 @@
 
 namespace pomona {
 
-// Replaces each run of characters that a name cannot have with "-", and leaves room for a suffix. A valid
-// name is returned as it is.
+// Removes accents, replaces each other run of invalid characters with "-", and leaves room for a suffix. A
+// valid name is returned as it is.
 std::string make_valid_name(const std::string& label);
 
 // Returns one name for each of `labels`. A valid label keeps its name at its first occurrence. Where names

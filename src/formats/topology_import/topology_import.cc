@@ -113,15 +113,15 @@ tl::expected<ImportedNetwork, std::string> convert_graph(const SourceGraph& grap
 
 void add_tunnels(std::span<const SourceLink> demands, std::vector<TunnelRequest>& tunnels,
                  Assumptions& assumptions) {
-  constexpr double kRoundingTolerance = 1e-9;
+  constexpr double kDemandToleranceMbps = 1e-9;
   for (const SourceLink& demand : demands) {
     const double exact_mbps = demand.values.capacity_mbps.value_or(0);
-    const Mbps bandwidth_mbps = std::llround(std::ceil(exact_mbps - kRoundingTolerance));
+    const Mbps bandwidth_mbps = std::llround(std::ceil(exact_mbps - kDemandToleranceMbps));
     if (bandwidth_mbps == 0) {
       assumptions.add_case("Demands of 0 are left out", demand.location);
       continue;
     }
-    if (static_cast<double>(bandwidth_mbps) > exact_mbps + kRoundingTolerance) {
+    if (static_cast<double>(bandwidth_mbps) > exact_mbps + kDemandToleranceMbps) {
       assumptions.add_case("Demands are rounded up to whole Mbit/s", demand.location);
     }
     tunnels.push_back({.name = fmt::format("t{:06}", tunnels.size()),

@@ -134,16 +134,17 @@ std::string_view find_header_unit(std::string_view header_name) {
   return "";
 }
 
-// `formats` has one entry for each of `cells`.
+// `formats` and `titles` have one entry for each of `cells`.
 tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<std::string>& cells,
-                                                              std::span<const NumberFormat> formats) {
+                                                              std::span<const NumberFormat> formats,
+                                                              std::span<const std::string> titles) {
   TunnelRequest request;
   for (std::size_t index = 0; index < cells.size(); ++index) {
     const TunnelColumn& column = kTunnelColumns.at(index);
     if (const Status status =
             cells[index].empty() ? Status() : column.parse_cell({cells[index], formats[index]}, request);
         !status) {
-      return tl::unexpected(fmt::format("{} {}", column.column.name, status.error()));
+      return tl::unexpected(fmt::format("{} {}", titles[index], status.error()));
     }
   }
   if (auto error = find_name_error("head_end", request.head_end)) {
@@ -165,7 +166,7 @@ tl::expected<TunnelTable, std::string> convert_table(CsvTable cells, std::option
   std::map<TunnelName, std::size_t> row_numbers;
   std::vector<std::string> errors;
   for (const CsvRow& row : cells.rows) {
-    auto request = parse_tunnel_request(row.cells, formats);
+    auto request = parse_tunnel_request(row.cells, formats, cells.header_titles);
     if (!request) {
       errors.push_back(fmt::format("row {}: {}", row.number, request.error()));
       continue;

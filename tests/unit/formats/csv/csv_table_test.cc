@@ -54,7 +54,7 @@ TEST(CsvTable, NamesTheRowAndTheCauseOfAnError) {
            {"", "no header row with the columns name, head_end"},
            {"name;tail\nt1;a\n", "no header row with the column head_end"},
            {"name,head_end,Name\n", "row 1: the header has the column name twice"},
-           {"name,head_end\nt1,a\nt2\n", "row 3: head_end is empty"},
+           {"name,Head End\nt1,a\nt2\n", "row 3: Head End is empty"},
            {"name,head_end\nt1,a,500\n", "row 2: the row has 3 cells and the header 2"},
            {"name,head_end\nt1,\"a\nt2,b\n", "row 2: a quote is misplaced or not closed"},
            {"name,head_end,note\nt1,a,Z\xFCrich\n", "row 2: note is not UTF-8"},
