@@ -30,7 +30,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // Whether the last response left the connection open.
   [[nodiscard]] bool keeps_alive() const { return keeps_alive_; }
   // For an idle connection: false if the router has closed it since.
-  [[nodiscard]] bool is_usable() { return stream_->is_quiet(); }
+  [[nodiscard]] bool is_usable() { return stream_->is_open_without_input(); }
   void close();
 
  private:

@@ -40,19 +40,19 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
         timer_(pool.io_.get_executor(), [this] { handle_timeout(); }) {}
 
   // The request is written first, so that the timer does not delay it.
-  void submit() {
+  void submit_request() {
     position_ = pool_.exchanges_.insert(pool_.exchanges_.end(), shared_from_this());
     destination_.waiting.push_back(weak_from_this());
     pool_.start_waiting_exchanges(destination_);
     timer_.set_timeout(pool_.options_.timeout);
   }
 
-  void start(std::shared_ptr<ClientConnection> connection) {
+  void send_request(std::shared_ptr<ClientConnection> connection) {
     connection_ = std::move(connection);
     connection_->send_request(std::exchange(request_.request, {}), pool_.token_, weak_from_this());
   }
 
-  void abandon() {
+  void abandon_request() {
     is_finished_ = true;
     if (connection_) {
       connection_->close();
@@ -74,15 +74,15 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
     body.erase(0, start);
   }
 
-  void handle_response(ApiResponse response) override { finish(std::move(response)); }
+  void handle_response(ApiResponse response) override { finish_request(std::move(response)); }
 
   // A machine that loses power closes no connection, so each idle one would fail a request after its restart.
   void handle_failure(const std::string& cause) override {
     while (!destination_.idle.empty()) {
       pool_.discard_oldest_idle_connection(destination_);
     }
-    finish(make_error(ErrorCode::kUnavailable, fmt::format("{} at {} did not answer: {}", router_,
-                                                           destination_.url.authority, cause)));
+    finish_request(make_error(ErrorCode::kUnavailable, fmt::format("{} at {} did not answer: {}", router_,
+                                                                   destination_.url.authority, cause)));
   }
 
  private:
@@ -94,7 +94,7 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
   }
 
   // The caller holds a reference to this exchange.
-  void finish(ApiResult<ApiResponse> result) {
+  void finish_request(ApiResult<ApiResponse> result) {
     is_finished_ = true;
     pool_.exchanges_.erase(position_);
     if (connection_) {
@@ -159,7 +159,7 @@ Decoded<void> ConnectionPool::add_destination(const InventoryRouter& router, con
 void ConnectionPool::send_request(std::string_view router, PooledRequest request) {
   const auto entry = destinations_.find(router);
   if (entry != destinations_.end()) {
-    std::make_shared<Exchange>(*this, entry->first, entry->second, std::move(request))->submit();
+    std::make_shared<Exchange>(*this, entry->first, entry->second, std::move(request))->submit_request();
     return;
   }
   asio::post(io_, [self = shared_from_this(), handler = std::move(request.handle_response),
@@ -173,7 +173,7 @@ void ConnectionPool::send_request(std::string_view router, PooledRequest request
 void ConnectionPool::close() {
   is_closed_ = true;
   for (const auto& exchange : std::exchange(exchanges_, {})) {
-    exchange->abandon();
+    exchange->abandon_request();
   }
   idle_connections_.clear();
 }
@@ -191,7 +191,7 @@ void ConnectionPool::start_waiting_exchanges(Destination& destination) {
     if (!connection) {
       return;
     }
-    exchange->start(std::move(connection));
+    exchange->send_request(std::move(connection));
   }
 }
 

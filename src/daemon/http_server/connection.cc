@@ -47,7 +47,7 @@ void HttpConnection::start(boost::asio::ssl::context* tls_context) {
   }
 }
 
-void HttpConnection::refuse() {
+void HttpConnection::refuse_client() {
   is_refused_ = true;
   if (phase_ != Phase::kIdle && phase_ != Phase::kReceiving) {
     close();

@@ -29,7 +29,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   // Joins the server's connections. `tls_context` is null without TLS.
   void start(boost::asio::ssl::context* tls_context);
   // Tells a connection that has not authenticated that the server is full, and closes it.
-  void refuse();
+  void refuse_client();
   // Ends an endless response whose credentials the service no longer accepts.
   void recheck_credentials();
   void close();

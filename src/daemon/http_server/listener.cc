@@ -144,7 +144,7 @@ class HttpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
     const auto is_candidate = [](const auto& other) {
       return !other->has_authenticated() && !other->is_refused();
     };
-    (*std::ranges::find_if(connections, is_candidate))->refuse();
+    (*std::ranges::find_if(connections, is_candidate))->refuse_client();
   }
 
   std::shared_ptr<ServerState> state_;

@@ -72,7 +72,7 @@ void SocketStream::write_all(std::string bytes, Handler handler) {
   }
 }
 
-bool SocketStream::is_quiet() {
+bool SocketStream::is_open_without_input() {
   char byte = 0;
   return input_.size() == 0 && ::recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 &&
          errno == EAGAIN;

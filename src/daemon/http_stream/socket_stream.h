@@ -37,7 +37,7 @@ class SocketStream {
 
   boost::beast::flat_buffer& get_input() { return input_; }
   // Returns whether the peer has neither closed the connection nor sent anything. No read may be pending.
-  [[nodiscard]] bool is_quiet();
+  [[nodiscard]] bool is_open_without_input();
 
   void shut_down_sending();
   void close();

@@ -21,7 +21,7 @@ class Exploration {
         faults_(network, loss_budget_, random),
         reconfigurer_(network, loss_budget_, random) {}
 
-  void run() {
+  void run_rounds() {
     select_disturbances();
     // Some seeds begin while the routers are still starting.
     if (random_.draw_chance(0.8)) {
@@ -32,7 +32,7 @@ class Exploration {
     requests_.submit_burst();
     for (int count = random_.draw_integer(1, 3); count > 0 && network_.get_violations().empty(); --count) {
       run_disturbances();
-      settle(/*keeps_outages=*/count > 1);
+      end_round(/*keeps_outages=*/count > 1);
     }
     if (network_.get_violations().empty()) {
       reconfigurer_.clear_drains();
@@ -87,7 +87,7 @@ class Exploration {
     network_.run_for(random_.draw_log_duration(10us, max_gap));
   }
 
-  void settle(bool keeps_outages) {
+  void end_round(bool keeps_outages) {
     faults_.end_faults(keeps_outages);
     // A router refuses a reconfiguration during another, which may outlast its client's call.
     if (reconfigurer_.has_changed_links()) {
@@ -96,7 +96,7 @@ class Exploration {
       reconfigurer_.restore_links();
     }
     network_.check_convergence();
-    loss_budget_.refresh();
+    loss_budget_.forget_repaired_losses();
   }
 
   CheckedSimulator& network_;
@@ -116,7 +116,7 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
   const RouterSettings defaults = generate_router_defaults(random);
   const SimulatorOptions options = generate_simulator_options(random);
   CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
-  Exploration(network, random).run();
+  Exploration(network, random).run_rounds();
   return network.get_violations();
 }
 

@@ -39,7 +39,7 @@ bool LossBudget::try_replace_replica(const std::string& owner, const std::string
   return true;
 }
 
-void LossBudget::refresh() {
+void LossBudget::forget_repaired_losses() {
   for (auto& [owner, losses] : losses_) {
     if (losses.routers.empty()) {
       continue;

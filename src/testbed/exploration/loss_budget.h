@@ -21,7 +21,7 @@ class LossBudget {
                                          const std::string& new_replica);
 
   // Asks each owner that has lost a copy whether all its copies have caught up.
-  void refresh();
+  void forget_repaired_losses();
 
  private:
   struct LogLosses {

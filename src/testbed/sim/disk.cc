@@ -3,7 +3,7 @@
 namespace pomona {
 namespace {
 
-constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+constexpr Duration kSyncRetryInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -47,7 +47,7 @@ void SimulatedDisk::finish_transaction(std::size_t write_count) {
     if (health_ == DiskHealth::kFailing) {
       callbacks_.on_failed();
     }
-    begin_transaction(kRetryInterval);
+    begin_transaction(kSyncRetryInterval);
     return;
   }
   const std::uint64_t sequence = unsynced_writes_[write_count - 1].sequence;
