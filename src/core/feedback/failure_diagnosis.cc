@@ -13,6 +13,8 @@ struct Candidate {
   GroupId srlg;
   std::size_t failure_count;
   std::size_t link_count;
+
+  [[nodiscard]] bool is_confirmed() const { return failure_count > 1 || link_count == 1; }
 };
 
 // Returns the SRLGs that contain the most of `failures`, those with the fewest other links first.
@@ -77,12 +79,9 @@ FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
       return diagnosis;
     }
     for (const Candidate& candidate : candidates) {
-      if (candidate.failure_count > 1 || candidate.link_count == 1) {
-        diagnosis.suspects.push_back(candidate.srlg);
-      }
+      (candidate.is_confirmed() ? diagnosis.suspects : diagnosis.unconfirmed_srlgs).push_back(candidate.srlg);
     }
-    const Candidate& best = candidates.front();
-    const bool is_certain = candidates.size() == 1 && (best.failure_count > 1 || best.link_count == 1);
+    const bool is_certain = candidates.size() == 1 && candidates.front().is_confirmed();
     std::erase_if(failures, [&](const LinkFailure& failure) {
       const auto srlgs = graph.get_srlgs(failure.edge);
       const bool is_explained = std::ranges::any_of(candidates, [&](const Candidate& candidate) {

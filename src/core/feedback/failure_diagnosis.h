@@ -14,7 +14,8 @@ struct LinkFailure {
 };
 
 struct FailureDiagnosis {
-  std::vector<GroupId> suspects;  // The most likely first.
+  std::vector<GroupId> suspects;           // The most likely first.
+  std::vector<GroupId> unconfirmed_srlgs;  // Only one of their links has failed so far.
   std::vector<NodeIndex> suspected_routers;
   // If a failure is unexplained or ambiguous: when the other failures of the same cut must have arrived.
   TimePoint evidence_deadline;

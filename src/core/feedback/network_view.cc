@@ -125,8 +125,10 @@ bool NetworkView::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
   return bandwidth_.get_free_mbps(edge) > assumed_mbps;
 }
 
-EdgeIndex NetworkView::record_path_error(RouterId head_end, const Route& route, const PathErrMessage& error) {
-  const EdgeList edges = resolve_route(head_end, error.detoured_route.empty() ? route : error.detoured_route);
+EdgeIndex NetworkView::record_path_error(EdgeList edges, const PathErrMessage& error) {
+  if (!error.detoured_route.empty()) {
+    edges = resolve_route(own_id_, error.detoured_route);
+  }
   if (error.hop_index >= edges.size()) {
     return kNoEdge;
   }

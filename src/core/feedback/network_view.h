@@ -45,8 +45,9 @@ class NetworkView {
   void record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples);
   // Returns whether `free_mbps` is more than this router had assumed.
   bool record_report(RouterId owner, LinkId link, Mbps free_mbps);
-  // Learns from a PathErr for `route`. Returns the edge that it names, or kNoEdge if that is unknown.
-  EdgeIndex record_path_error(RouterId head_end, const Route& route, const PathErrMessage& error);
+  // Learns from a PathErr for the own path `edges`. Returns the edge that it names, or kNoEdge if that is
+  // unknown.
+  EdgeIndex record_path_error(EdgeList edges, const PathErrMessage& error);
   void handle_graph_changes(const GraphChanges& changes);
 
   // Edges that have failed although the database still shows them as usable.

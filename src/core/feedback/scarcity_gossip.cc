@@ -27,12 +27,23 @@ ScarcityGossip::ScarcityGossip(Context& context, const RouterSettings& settings,
     : context_(context), settings_(settings), network_(network), own_id_(make_router_id(settings.name)) {}
 
 void ScarcityGossip::handle_link_changed(const LinkLedger& link) {
+  drop_old_reports();
+  if (find_latest({own_id_, link.get_id()}) != nullptr) {
+    report_if_misjudged(link);
+  }
+}
+
+void ScarcityGossip::handle_refusal(const LinkLedger& link) {
+  drop_old_reports();
+  report_if_misjudged(link);
+}
+
+void ScarcityGossip::report_if_misjudged(const LinkLedger& link) {
   const Graph& graph = network_.get_graph();
   const EdgeIndex edge = graph.find_edge(network_.get_own_node(), link.get_id());
   if (!settings_.restoration.feedback || edge == kNoEdge || !graph.get_edge(edge).is_usable) {
     return;
   }
-  drop_old_reports();
   const Report* latest = find_latest({own_id_, link.get_id()});
   const Mbps believed_mbps = latest != nullptr ? latest->free_mbps : graph.get_edge(edge).free_mbps;
   const auto [low_mbps, high_mbps] = std::minmax({believed_mbps, link.get_free_mbps()});

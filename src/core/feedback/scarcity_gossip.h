@@ -16,7 +16,9 @@ class ScarcityGossip {
  public:
   ScarcityGossip(Context& context, const RouterSettings& settings, NetworkView& network);
 
-  // Reports an own link if it is scarce, and far from what other routers believe.
+  // Only a refusal starts the reports of a link: the links that a plan fills need none.
+  void handle_refusal(const LinkLedger& link);
+  // Corrects a report of an own link that other routers still remember.
   void handle_link_changed(const LinkLedger& link);
   // Returns whether a report showed more room than this router had assumed.
   bool handle_reports(const wire::ScarcityReports& reports);
@@ -35,6 +37,8 @@ class ScarcityGossip {
 
   using Direction = std::pair<RouterId, LinkId>;
 
+  // Reports an own link if it is scarce, and far from what other routers believe.
+  void report_if_misjudged(const LinkLedger& link);
   void drop_old_reports();
   void append(const Report& report);
   [[nodiscard]] const Report* find_latest(Direction direction) const;

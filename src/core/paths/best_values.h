@@ -26,10 +26,11 @@ std::vector<std::int64_t> compute_best_values(const Graph& graph, NodeIndex sour
     last_edges->assign(values.size(), kNoEdge);
   }
   values[source] = source_value;
-  candidates.emplace(source_value, source);
-  while (!candidates.empty()) {
-    const auto [value, node] = candidates.top();
-    candidates.pop();
+  // A node that ties with the one being expanded is final and bypasses the heap. Most widest paths tie.
+  std::vector<Candidate> ties{{source_value, source}};
+  while (!ties.empty() || !candidates.empty()) {
+    const auto [value, node] = ties.empty() ? candidates.top() : ties.back();
+    ties.empty() ? candidates.pop() : ties.pop_back();
     if (value > values[node]) {
       continue;
     }
@@ -41,7 +42,7 @@ std::vector<std::int64_t> compute_best_values(const Graph& graph, NodeIndex sour
       const std::int64_t new_value = extend(value, edge);
       if (new_value < values[neighbor]) {
         values[neighbor] = new_value;
-        candidates.emplace(new_value, neighbor);
+        new_value == value ? ties.push_back({value, neighbor}) : candidates.emplace(new_value, neighbor);
         if (last_edges != nullptr) {
           (*last_edges)[neighbor] = edge;
         }

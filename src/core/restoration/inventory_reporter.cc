@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "core/restoration/compact_route.h"
 #include "core/restoration/planner_election.h"
 #include "core/signaling/message_codec.h"
 
@@ -14,17 +15,22 @@ constexpr Duration kQuietTime = std::chrono::milliseconds(400);
 constexpr Duration kMaxReportDelay = std::chrono::milliseconds(1500);
 constexpr Mbps kReportThresholdPercent = 1;
 
-void encode_tunnels(std::vector<const PathMessage*> paths, wire::LinkInventory& inventory) {
+void encode_tunnels(const NetworkView& network, std::vector<const PathMessage*> paths,
+                    wire::LinkInventory& inventory) {
   std::ranges::stable_sort(paths, std::greater{}, &PathMessage::bandwidth_mbps);
   std::size_t byte_count = 0;
   for (const PathMessage* path : paths) {
+    const EdgeList edges = network.resolve_route(path->head_end, path->route);
+    if (edges.size() != path->route.size()) {
+      continue;
+    }
     wire::LinkInventory::Tunnel& tunnel = *inventory.add_tunnels();
     tunnel.set_tunnel(to_integer(path->instance.tunnel));
     tunnel.set_head_end(to_integer(path->head_end));
     tunnel.set_bandwidth_mbps(static_cast<std::uint32_t>(path->bandwidth_mbps));
     tunnel.set_priority(path->priority);
     tunnel.set_is_head_end_routed(path->is_head_end_routed);
-    encode_ids(path->route, *tunnel.mutable_route());
+    encode_compact_route(network.get_graph(), edges, *tunnel.mutable_route());
     if (path->constraints) {
       encode_constraints(*path->constraints, *tunnel.mutable_constraints());
     }
@@ -103,7 +109,7 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   inventory.set_owner(to_integer(graph.get_node(network_.get_own_node()).id));
   inventory.set_link(to_integer(graph.get_details(edge).link));
   inventory.set_changed_mbps(static_cast<std::uint64_t>(changed_mbps));
-  encode_tunnels(std::move(paths), inventory);
+  encode_tunnels(network_, std::move(paths), inventory);
   for (const GroupId srlg : graph.get_srlgs(edge)) {
     payload.set_srlg(to_integer(srlg));
     forwarder_.send_payload(*elect_planner(network_, srlg), payload);

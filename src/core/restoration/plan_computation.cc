@@ -10,6 +10,8 @@ namespace {
 constexpr int kSearchesPerStep = 24;
 // Room for the requests that arrive between the plan and the cut.
 constexpr Mbps kMarginPercent = 2;
+// Up to this share of a priority's tunnels may be left over before the order of placement changes.
+constexpr std::ptrdiff_t kShortagePercent = 2;
 
 }  // namespace
 
@@ -21,14 +23,13 @@ PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector
   // A tunnel is listed twice if it crosses the conduit twice, or was moving when the inventories were taken.
   const auto duplicates = std::ranges::unique(tunnels_, {}, &PlannedTunnel::id);
   tunnels_.erase(duplicates.begin(), duplicates.end());
+  priority_tunnels_ = std::span(tunnels_).first(0);
 
   for (const EdgeIndex edge : network.get_srlg_index().find_edges(srlg)) {
     bandwidth_.set_avoided(edge, true);
   }
   for (const PlannedTunnel& tunnel : tunnels_) {
-    for (const EdgeIndex edge : tunnel.current_edges) {
-      bandwidth_.add_pending(edge, -tunnel.bandwidth_mbps);
-    }
+    add_reservation(tunnel.current_edges, -tunnel.bandwidth_mbps);
   }
   const Graph& graph = network.get_graph();
   margins_mbps_.resize(graph.get_edges().size());
@@ -41,17 +42,11 @@ PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector
 bool PlanComputation::run_step() {
   SearchBudget budget(network_.get_finder(), kSearchesPerStep);
   while (budget.take_step()) {
-    if (pass_indexes_.empty()) {
-      if (!has_margins_ && next_priority_start_ == tunnels_.size()) {
-        return true;
-      }
-      start_next_pass();
-      continue;
-    }
-    const std::size_t index = pass_indexes_.back();
-    pass_indexes_.pop_back();
-    if (!place_tunnel(tunnels_[index]) && has_margins_) {
-      unplaced_indexes_.push_back(index);
+    if (!pass_tunnels_.empty()) {
+      place_tunnel(*pass_tunnels_.back());
+      pass_tunnels_.pop_back();
+    } else if (!start_next_pass()) {
+      return true;
     }
   }
   return false;
@@ -62,53 +57,84 @@ std::vector<EdgeAssumption> PlanComputation::list_assumptions() const {
   const auto edges = network_.get_graph().get_edges();
   for (EdgeIndex edge = 0; edge < edges.size(); ++edge) {
     if (const Mbps added_mbps = edges[edge].free_mbps - bandwidth_.get_free_mbps(edge); added_mbps > 0) {
-      assumptions.push_back({edge, edges[edge].free_mbps, static_cast<std::int32_t>(added_mbps)});
+      assumptions.push_back(
+          {edge, edges[edge].free_mbps, static_cast<std::int32_t>(added_mbps), margins_mbps_[edge]});
     }
   }
   return assumptions;
 }
 
-void PlanComputation::start_next_pass() {
-  has_margins_ = !has_margins_;
-  apply_margins(has_margins_ ? 1 : -1);
-  if (!has_margins_) {
-    pass_indexes_ = std::exchange(unplaced_indexes_, {});
-    return;
+bool PlanComputation::start_next_pass() {
+  if (pass_ == Pass::kLargestFirst && is_short_of_room()) {
+    for (PlannedTunnel& tunnel : priority_tunnels_) {
+      add_reservation(std::exchange(tunnel.planned_edges, {}), -tunnel.bandwidth_mbps);
+    }
+    has_shortage_ = true;
+    start_pass(Pass::kSmallestFirst);
+  } else if (pass_ < Pass::kFillMargins) {
+    start_pass(Pass::kFillMargins);
+  } else if (pass_ == Pass::kFillMargins && priority_tunnels_.front().priority < kLowestPriority) {
+    start_pass(Pass::kPreempt);
+  } else {
+    const std::span remaining(std::to_address(priority_tunnels_.end()), std::to_address(tunnels_.end()));
+    if (remaining.empty()) {
+      return false;
+    }
+    priority_tunnels_ =
+        std::ranges::equal_range(remaining, remaining.front().priority, {}, &PlannedTunnel::priority);
+    start_pass(Pass::kLargestFirst);
   }
-  const Priority priority = tunnels_[next_priority_start_].priority;
-  for (; next_priority_start_ < tunnels_.size() && tunnels_[next_priority_start_].priority == priority;
-       ++next_priority_start_) {
-    if (!tunnels_[next_priority_start_].is_head_end_routed) {
-      pass_indexes_.push_back(next_priority_start_);
+  return true;
+}
+
+void PlanComputation::start_pass(Pass pass) {
+  pass_ = pass;
+  set_margins(pass < Pass::kFillMargins);
+  for (PlannedTunnel& tunnel : priority_tunnels_) {
+    if (tunnel.is_unplaced()) {
+      pass_tunnels_.push_back(&tunnel);
     }
   }
-  std::ranges::reverse(pass_indexes_);
-}
-
-void PlanComputation::apply_margins(Mbps sign) {
-  for (EdgeIndex edge = 0; edge < margins_mbps_.size(); ++edge) {
-    bandwidth_.add_pending(edge, sign * margins_mbps_[edge]);
+  if (pass == Pass::kLargestFirst || pass == Pass::kPreempt) {
+    std::ranges::reverse(pass_tunnels_);
   }
 }
 
-bool PlanComputation::place_tunnel(PlannedTunnel& tunnel) {
+bool PlanComputation::is_short_of_room() const {
+  return 100 * std::ranges::count_if(priority_tunnels_, &PlannedTunnel::is_unplaced) >
+         kShortagePercent * std::ssize(priority_tunnels_);
+}
+
+void PlanComputation::set_margins(bool has_margins) {
+  if (std::exchange(has_margins_, has_margins) != has_margins) {
+    for (EdgeIndex edge = 0; edge < margins_mbps_.size(); ++edge) {
+      bandwidth_.add_pending(edge, has_margins ? margins_mbps_[edge] : -margins_mbps_[edge]);
+    }
+  }
+}
+
+void PlanComputation::place_tunnel(PlannedTunnel& tunnel) {
   const Graph& graph = network_.get_graph();
   std::optional<Path> path = network_.get_finder().find_path(
       bandwidth_, {.source = graph.get_edge(tunnel.current_edges.front()).from,
                    .destination = graph.get_edge(tunnel.current_edges.back()).to,
                    .bandwidth_mbps = tunnel.bandwidth_mbps,
                    .priority = tunnel.priority,
+                   .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kAnyRoom,
                    .constraints = tunnel.constraints.get(),
                    .honors_avoided = true,
                    .allows_drained = true});
-  if (!path) {
-    return false;
+  if (path) {
+    tunnel.planned_edges = std::move(path->edges);
+    tunnel.needs_preemption = path->needs_preemption;
+    add_reservation(tunnel.planned_edges, tunnel.bandwidth_mbps);
   }
-  tunnel.planned_edges = std::move(path->edges);
-  for (const EdgeIndex edge : tunnel.planned_edges) {
-    bandwidth_.add_pending(edge, tunnel.bandwidth_mbps);
+}
+
+void PlanComputation::add_reservation(std::span<const EdgeIndex> edges, Mbps delta_mbps) {
+  for (const EdgeIndex edge : edges) {
+    bandwidth_.add_pending(edge, delta_mbps);
   }
-  return true;
 }
 
 }  // namespace pomona

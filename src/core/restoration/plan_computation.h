@@ -1,8 +1,9 @@
 // Computes paths that fit together for the tunnels of one SRLG, supposing that it is cut. It runs in steps,
 // so that the router stays responsive.
 //
-// Tunnels are placed by priority. Within one, the largest go first and leave a margin on every link. Those
-// that did not fit then fill the margins, smallest first, which restores the most tunnels from what is left.
+// Tunnels are placed by priority. Within one, the largest go first, which packs best. If many are left over,
+// the priority is placed again with the smallest first: the same bandwidth then restores the most tunnels,
+// and the few that remain are too large to race for every fragment. See journal/restoration.md.
 #pragma once
 
 #include "core/feedback/network_view.h"
@@ -18,6 +19,9 @@ struct PlannedTunnel {
   std::shared_ptr<const ResolvedConstraints> constraints;
   EdgeList current_edges;
   EdgeList planned_edges;  // Empty if there is no room.
+  bool needs_preemption = false;
+
+  [[nodiscard]] bool is_unplaced() const { return planned_edges.empty() && !is_head_end_routed; }
 };
 
 // What a plan assumes about a link direction that it adds bandwidth to.
@@ -25,6 +29,7 @@ struct EdgeAssumption {
   EdgeIndex edge = kNoEdge;
   std::int32_t free_mbps = 0;
   std::int32_t added_mbps = 0;
+  std::int32_t margin_mbps = 0;
 };
 
 class PlanComputation {
@@ -37,23 +42,38 @@ class PlanComputation {
 
   [[nodiscard]] GroupId get_srlg() const { return srlg_; }
   [[nodiscard]] const std::vector<PlannedTunnel>& get_tunnels() const { return tunnels_; }
+  // Whether the tunnels of some priority had to be placed smallest first.
+  [[nodiscard]] bool has_shortage() const { return has_shortage_; }
   [[nodiscard]] std::vector<EdgeAssumption> list_assumptions() const;
 
  private:
-  void start_next_pass();
-  void apply_margins(Mbps sign);
-  bool place_tunnel(PlannedTunnel& tunnel);
+  // The passes over the tunnels of one priority. Each takes those that are still unplaced.
+  enum class Pass : std::uint8_t {
+    kLargestFirst,   // Leaves a margin on every link.
+    kSmallestFirst,  // The same, after undoing kLargestFirst.
+    kFillMargins,
+    kPreempt,
+  };
+
+  // Returns false if the plan is complete.
+  bool start_next_pass();
+  void start_pass(Pass pass);
+  [[nodiscard]] bool is_short_of_room() const;
+  void set_margins(bool has_margins);
+  void place_tunnel(PlannedTunnel& tunnel);
+  void add_reservation(std::span<const EdgeIndex> edges, Mbps delta_mbps);
 
   NetworkView& network_;
   GroupId srlg_;
-  std::vector<PlannedTunnel> tunnels_;  // In the order of placement.
+  std::vector<PlannedTunnel> tunnels_;  // By priority, then the largest first.
   BandwidthView bandwidth_;
   std::vector<std::int32_t> margins_mbps_;  // By edge.
-
-  std::size_t next_priority_start_ = 0;
   bool has_margins_ = false;
-  std::vector<std::size_t> pass_indexes_;  // What the current pass has yet to place, the next one last.
-  std::vector<std::size_t> unplaced_indexes_;
+  bool has_shortage_ = false;
+
+  std::span<PlannedTunnel> priority_tunnels_;  // Those of the current priority.
+  Pass pass_ = Pass::kPreempt;
+  std::vector<PlannedTunnel*> pass_tunnels_;  // What the current pass has yet to place, the next one last.
 };
 
 }  // namespace pomona

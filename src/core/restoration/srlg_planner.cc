@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/restoration/compact_route.h"
 #include "core/restoration/planner_election.h"
 #include "core/signaling/message_codec.h"
 
@@ -112,7 +113,7 @@ Mbps SrlgPlanner::measure_drift(const Plan& plan) const {
     const Mbps expected_mbps = std::min(assumption.added_mbps, assumption.free_mbps);
     drift_mbps += kShortfallWeight * std::max<Mbps>(0, expected_mbps - free_mbps);
     // New room matters only where the plan left tunnels out, on a link that it filled.
-    if (plan.is_short_of_room && Mbps{assumption.added_mbps} * 10 > Mbps{assumption.free_mbps} * 9) {
+    if (plan.has_unplaced_tunnels && Mbps{assumption.added_mbps} * 10 > Mbps{assumption.free_mbps} * 9) {
       drift_mbps += std::max<Mbps>(0, free_mbps - assumption.free_mbps);
     }
   }
@@ -150,13 +151,13 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
 }
 
 void SrlgPlanner::append_tunnels(const std::string& payload, std::vector<PlannedTunnel>& tunnels) const {
+  const Graph& graph = network_.get_graph();
   wire::PlanPayload decoded;
   decoded.ParseFromString(payload);
   for (const wire::LinkInventory::Tunnel& tunnel : decoded.inventory().tunnels()) {
     const RouterId head_end{tunnel.head_end()};
-    EdgeList edges = network_.resolve_route(head_end, decode_ids<Route>(tunnel.route()));
-    if (!edges.empty() && std::ssize(edges) == tunnel.route_size() && tunnel.bandwidth_mbps() <= kMaxMbps &&
-        tunnel.priority() <= kLowestPriority) {
+    EdgeList edges = decode_compact_route(graph, graph.find_node(head_end), tunnel.route());
+    if (!edges.empty() && tunnel.bandwidth_mbps() <= kMaxMbps && tunnel.priority() <= kLowestPriority) {
       tunnels.push_back(
           {.id = TunnelId{tunnel.tunnel()},
            .head_end = head_end,
@@ -172,22 +173,24 @@ void SrlgPlanner::append_tunnels(const std::string& payload, std::vector<Planned
 void SrlgPlanner::finish_computation(Plan& plan) {
   ++plan_count_;
   plan.assumptions = computation_->list_assumptions();
-  plan.is_short_of_room = false;
+  plan.has_unplaced_tunnels = std::ranges::any_of(computation_->get_tunnels(), &PlannedTunnel::is_unplaced);
   Mbps total_mbps = 0;
   Mbps largest_mbps = 0;
   for (const PlannedTunnel& tunnel : computation_->get_tunnels()) {
-    plan.is_short_of_room |= tunnel.planned_edges.empty() && !tunnel.is_head_end_routed;
     total_mbps += tunnel.bandwidth_mbps;
     largest_mbps = std::max(largest_mbps, tunnel.bandwidth_mbps);
   }
   Mbps least_room_mbps = total_mbps + largest_mbps;
+  bool fills_link = false;
   for (const EdgeAssumption& assumption : plan.assumptions) {
-    least_room_mbps = std::min<Mbps>(least_room_mbps, assumption.free_mbps - assumption.added_mbps);
+    const Mbps room_mbps = assumption.free_mbps - assumption.added_mbps;
+    least_room_mbps = std::min(least_room_mbps, room_mbps);
+    fills_link |= room_mbps < assumption.margin_mbps + 2 * largest_mbps;
   }
   plan.drift_tolerance_mbps =
       std::max({total_mbps * kDriftTolerancePercent / 100, largest_mbps, least_room_mbps});
   // If no link fills up, each head-end's own search succeeds at once, and hints would gain nothing.
-  send_hints(plan, least_room_mbps < 2 * largest_mbps);
+  send_hints(plan, fills_link);
 }
 
 void SrlgPlanner::send_hints(Plan& plan, bool is_contended) {
@@ -205,7 +208,9 @@ void SrlgPlanner::send_hints(Plan& plan, bool is_contended) {
       HeadEndHints& list = lists[tunnel.head_end];
       wire::HintList::Hint& hint = *list.payload.mutable_hints()->add_hints();
       hint.set_tunnel(to_integer(tunnel.id));
-      encode_ids(network_.make_route(tunnel.planned_edges), *hint.mutable_route());
+      encode_compact_route(network_.get_graph(), tunnel.planned_edges, *hint.mutable_route());
+      hint.set_needs_preemption(tunnel.needs_preemption);
+      list.payload.mutable_hints()->set_has_shortage(computation_->has_shortage());
       list.byte_count += hint.ByteSizeLong();
     }
   }

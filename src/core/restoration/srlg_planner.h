@@ -33,7 +33,7 @@ class SrlgPlanner {
     // The results of the last computation.
     std::optional<std::uint64_t> structure_version;
     Mbps drift_tolerance_mbps = 0;
-    bool is_short_of_room = false;
+    bool has_unplaced_tunnels = false;
     std::vector<EdgeAssumption> assumptions;
     std::map<RouterId, std::size_t> sent_hint_hashes;
   };

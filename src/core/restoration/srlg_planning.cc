@@ -1,12 +1,27 @@
 #include "core/restoration/srlg_planning.h"
 
-#include "core/signaling/message_codec.h"
+#include "core/restoration/compact_route.h"
 
 namespace pomona {
 namespace {
 
 // Planning leaves the CPU to restoration for this long after a link failure.
 constexpr Duration kFailurePause = std::chrono::milliseconds(500);
+
+std::vector<PlanHint> decode_hints(const NetworkView& network, const wire::HintList& list) {
+  std::vector<PlanHint> hints;
+  hints.reserve(static_cast<std::size_t>(list.hints_size()));
+  for (const wire::HintList::Hint& hint : list.hints()) {
+    EdgeList edges = decode_compact_route(network.get_graph(), network.get_own_node(), hint.route());
+    if (std::ssize(edges) == hint.route_size()) {
+      hints.push_back({.tunnel = TunnelId{hint.tunnel()},
+                       .edges = std::move(edges),
+                       .needs_preemption = hint.needs_preemption(),
+                       .has_shortage = list.has_shortage()});
+    }
+  }
+  return hints;
+}
 
 }  // namespace
 
@@ -53,13 +68,9 @@ void SrlgPlanning::handle_deliveries() {
     const GroupId srlg{payload.srlg()};
     if (payload.has_inventory()) {
       planner_.handle_inventory(srlg, payload.inventory(), std::move(bytes));
-      continue;
+    } else {
+      hints_.replace(srlg, decode_hints(network_, payload.hints()));
     }
-    std::vector<PlanHint> hints;
-    for (const wire::HintList::Hint& hint : payload.hints().hints()) {
-      hints.push_back({TunnelId{hint.tunnel()}, decode_ids<Route>(hint.route())});
-    }
-    hints_.replace(srlg, std::move(hints));
   }
 }
 

@@ -71,6 +71,9 @@ void Router::Modules::propagate_ledger_changes() {
   for (const MoveDecline& decline : signaling.take_move_declines()) {
     congestion.handle_move_declined(decline.link, decline.tunnel);
   }
+  for (const LinkId link : signaling.take_refusing_links()) {
+    gossip.handle_refusal(ledger.get_link(link));
+  }
   const std::vector<LinkId> changed_links = ledger.take_changed_links();
   for (const LinkId link : changed_links) {
     congestion.handle_link_changed(link);

@@ -154,12 +154,16 @@ tl::expected<Admission, ReasonCode> Signaling::reserve_next_link(const PathMessa
   if (!outboxes_.contains(link)) {
     return tl::unexpected(ReasonCode::kLinkDown);
   }
-  return ledger_.reserve(link, {.instance = path.instance,
-                                .head_end = path.name.head_end,
-                                .name = path.name.name,
-                                .bandwidth_mbps = path.bandwidth_mbps,
-                                .priority = path.priority,
-                                .mode = path.admission});
+  auto admission = ledger_.reserve(link, {.instance = path.instance,
+                                          .head_end = path.name.head_end,
+                                          .name = path.name.name,
+                                          .bandwidth_mbps = path.bandwidth_mbps,
+                                          .priority = path.priority,
+                                          .mode = path.admission});
+  if (!admission && std::ranges::count(refusing_links_, link) == 0) {
+    refusing_links_.push_back(link);
+  }
+  return admission;
 }
 
 void Signaling::handle_message(ResvMessage resv, LinkId link) {

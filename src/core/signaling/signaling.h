@@ -41,6 +41,8 @@ class Signaling {
   [[nodiscard]] std::vector<TunnelName> list_incoming_tunnels(LinkId link) const;
   void request_incoming_moves(LinkId link);
   [[nodiscard]] std::vector<MoveDecline> take_move_declines();
+  // Returns the own links that had no room for a Path since the last call.
+  [[nodiscard]] std::vector<LinkId> take_refusing_links() { return std::exchange(refusing_links_, {}); }
 
   void handle_adjacency_up(LinkId link);
   void handle_adjacency_down(LinkId link);
@@ -94,6 +96,7 @@ class Signaling {
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
   std::vector<MoveDecline> move_declines_;
+  std::vector<LinkId> refusing_links_;
 
   std::uint64_t sent_message_count_ = 0;
   std::uint64_t refused_path_count_ = 0;

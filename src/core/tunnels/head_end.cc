@@ -173,8 +173,7 @@ void HeadEnd::handle_message(const PathErrMessage& error) {
   if (setup != nullptr) {
     engine_.handle_path_error(*tunnel, *setup, error);
   } else if (tunnel != nullptr) {
-    handle_link_failure(*tunnel,
-                        network_.record_path_error(table_.get_own_id(), tunnel->active->route, error));
+    handle_link_failure(*tunnel, network_.record_path_error(tunnel->active->edges, error));
   }
 }
 

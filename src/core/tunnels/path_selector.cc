@@ -6,7 +6,6 @@
 
 #include "core/paths/failure_explanation.h"
 #include "core/paths/path_check.h"
-#include "core/paths/widest_paths.h"
 
 namespace pomona {
 namespace {
@@ -22,24 +21,26 @@ constexpr Duration kMaxSignalingWait = std::chrono::seconds(1);
 // This long after a link went down or came up, others may still be coming up: link-up is damped by up to 3 s.
 constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
 constexpr Duration kSynchronizationPollInterval = milliseconds(25);
-// A tunnel that the plan has no room for lets the planned ones reserve first.
-constexpr Duration kUnplannedWait = milliseconds(80);
+// A tunnel that the plan has no room for lets the planned ones reserve first. Under shortage it also waits
+// for the next bandwidth records, because it would otherwise try every link that has just filled.
+constexpr Duration kUnplannedWait = milliseconds(60);
+constexpr Duration kShortageSearchWait = milliseconds(300);
+// For the failure notices and teardowns of a cut to pass.
+constexpr Duration kReleaseWait = milliseconds(40);
+
+// A plan under shortage has no spare room, so a Path that overtook a teardown would be refused, and its
+// detour would displace other tunnels. A preemption also lets those pass that the plan gave the free
+// bandwidth.
+Duration compute_plan_wait(const PlanHint& hint) {
+  return (hint.has_shortage ? kReleaseWait : Duration{}) +
+         (hint.needs_preemption ? kReleaseWait : Duration{});
+}
 
 bool is_optional(const Setup& setup) {
   return setup.cause == ChangeCause::kCongestion || setup.cause == ChangeCause::kReoptimization;
 }
 
 }  // namespace
-
-bool FitFilter::may_fit(const Demand& demand) {
-  std::vector<Mbps>& widths_mbps = widths_mbps_.at(demand.spec.priority);
-  if (widths_mbps.empty()) {
-    widths_mbps = compute_widest_paths(network_.get_bandwidth(), network_.get_own_node(),
-                                       demand.spec.priority, AdmissionLevel::kPreempt);
-  }
-  const NodeIndex tail_end = network_.get_graph().find_node(demand.tail_end);
-  return tail_end != kNoNode && widths_mbps[tail_end] >= demand.spec.bandwidth_mbps;
-}
 
 PathSelector::PathSelector(Context& context, const RouterSettings& settings, NetworkView& network,
                            TunnelTable& table, const PlanHints& hints)
@@ -166,31 +167,36 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
 }
 
 std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup& setup, PathQuery query) {
-  if (!settings_.restoration.plans || setup.lost_edges.empty() ||
-      std::exchange(setup.has_consulted_plan, true)) {
+  if (!settings_.restoration.plans || setup.lost_edges.empty()) {
     return std::nullopt;
   }
-  for (const GroupId srlg : network_.get_diagnosis().suspects) {
-    const PlanHint* hint = hints_.find(srlg, tunnel.id);
-    if (hint == nullptr) {
-      continue;
-    }
-    if (hint->route.empty()) {
-      setup.lost_edges.clear();  // The planned tunnels will have taken what it released.
-      setup.is_unplanned = true;
-      return Postponement{context_.now.monotonic + kUnplannedWait};
-    }
-    // The plan counts on what the cut releases, which the database does not show, so bandwidth is not
-    // checked.
-    EdgeList edges = network_.resolve_route(table_.get_own_id(), hint->route);
-    query.honors_avoided = true;
-    if (!is_permitted(query, edges)) {
-      return std::nullopt;
-    }
-    setup.trace.used_plan = true;
-    return make_selected(tunnel, setup, std::move(edges), ReserveMode::kAnyRoom);
+  const FailureDiagnosis& diagnosis = network_.get_diagnosis();
+  const PlanHint* hint = hints_.find(diagnosis.suspects, tunnel.id);
+  const PlanHint* likely_hint = hint != nullptr ? hint : hints_.find(diagnosis.unconfirmed_srlgs, tunnel.id);
+  if (likely_hint == nullptr) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  if (const TimePoint due_time = setup.started + compute_plan_wait(*likely_hint);
+      context_.now.monotonic < due_time) {
+    return Postponement{due_time};
+  }
+  if (hint == nullptr) {
+    return std::nullopt;
+  }
+  if (hint->edges.empty()) {
+    setup.lost_edges.clear();  // The planned tunnels will have taken what it released.
+    setup.is_unplanned = true;
+    return Postponement{setup.started + (hint->has_shortage ? kShortageSearchWait : kUnplannedWait)};
+  }
+  // The plan counts on what the cut releases, which the database does not show, so bandwidth is not checked.
+  query.honors_avoided = true;
+  if (!is_permitted(query, hint->edges)) {
+    return std::nullopt;
+  }
+  setup.trace.used_plan = true;
+  return make_selected(
+      tunnel, setup, hint->edges,
+      hint->needs_preemption && may_preempt(setup) ? ReserveMode::kPreempt : ReserveMode::kAnyRoom);
 }
 
 std::optional<Path> PathSelector::search_path(Setup& setup, PathQuery query) {

@@ -33,18 +33,6 @@ struct NoPath {};
 
 using Selection = std::variant<SelectedPath, PartnerMove, Postponement, NoPath>;
 
-// Tells which tunnels cannot fit, with one widest-path search for each priority that it is asked about.
-class FitFilter {
- public:
-  explicit FitFilter(NetworkView& network) : network_(network) {}
-
-  [[nodiscard]] bool may_fit(const Demand& demand);
-
- private:
-  NetworkView& network_;
-  std::array<std::vector<Mbps>, kPriorityCount> widths_mbps_;
-};
-
 class PathSelector {
  public:
   PathSelector(Context& context, const RouterSettings& settings, NetworkView& network, TunnelTable& table,

@@ -6,13 +6,15 @@
 
 #include <algorithm>
 
-#include "core/signaling/messages.h"
+#include "core/paths/path_query.h"
 
 namespace pomona {
 
 struct PlanHint {
   TunnelId tunnel{};
-  Route route;  // Empty if the plan has no room for the tunnel.
+  EdgeList edges;  // Empty if the plan has no room for the tunnel.
+  bool needs_preemption = false;
+  bool has_shortage = false;  // Of the whole plan.
 };
 
 class PlanHints {
@@ -26,13 +28,19 @@ class PlanHints {
     hints_[srlg] = std::move(hints);
   }
 
-  [[nodiscard]] const PlanHint* find(GroupId srlg, TunnelId tunnel) const {
-    const auto plan = hints_.find(srlg);
-    if (plan == hints_.end()) {
-      return nullptr;
+  // Returns the hint of the first of `srlgs` that has one for `tunnel`, or nullptr.
+  [[nodiscard]] const PlanHint* find(std::span<const GroupId> srlgs, TunnelId tunnel) const {
+    for (const GroupId srlg : srlgs) {
+      const auto plan = hints_.find(srlg);
+      if (plan == hints_.end()) {
+        continue;
+      }
+      const auto hint = std::ranges::lower_bound(plan->second, tunnel, {}, &PlanHint::tunnel);
+      if (hint != plan->second.end() && hint->tunnel == tunnel) {
+        return &*hint;
+      }
     }
-    const auto hint = std::ranges::lower_bound(plan->second, tunnel, {}, &PlanHint::tunnel);
-    return hint != plan->second.end() && hint->tunnel == tunnel ? &*hint : nullptr;
+    return nullptr;
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "core/model/overloaded.h"
 #include "core/paths/search_budget.h"
+#include "core/paths/widest_paths.h"
 
 namespace pomona {
 namespace {
@@ -83,7 +84,7 @@ void SetupEngine::handle_resv(Tunnel& tunnel, Setup& setup, ResvMessage resv) {
 }
 
 void SetupEngine::handle_path_error(Tunnel& tunnel, Setup& setup, const PathErrMessage& error) {
-  const EdgeIndex edge = network_.record_path_error(table_.get_own_id(), setup.instance->route, error);
+  const EdgeIndex edge = network_.record_path_error(setup.instance->edges, error);
   const bool is_explained_by_feedback =
       error.reason == ReasonCode::kLinkDown ||
       (!error.samples.empty() && error.samples.front() < setup.demand->spec.bandwidth_mbps &&
@@ -335,12 +336,14 @@ void SetupEngine::wake_blocked_setups() {
   next_wake_time_ =
       context_.now.monotonic +
       std::max(kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(network_.get_graph().get_nodes()));
-  FitFilter filter(network_);
+  FitFilter filter(network_.get_bandwidth(), network_.get_own_node());
   for (const SetupKey& key : std::vector(blocked_.begin(), blocked_.end())) {
     Tunnel& tunnel = *table_.find(key.tunnel);
     Setup& setup = *tunnel.get_setup(key.purpose);
     // The filter knows nothing of a tunnel's credit for its own reservations.
-    if (wakes_all || tunnel.active || filter.may_fit(*setup.demand)) {
+    if (wakes_all || tunnel.active ||
+        filter.may_fit(network_.get_graph().find_node(setup.demand->tail_end),
+                       setup.demand->spec.bandwidth_mbps, key.priority)) {
       set_phase(tunnel, setup, SetupPhase::kQueued);
     }
   }

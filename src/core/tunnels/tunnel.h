@@ -55,7 +55,7 @@ struct Setup {
   TimePoint give_up_at = kNever;
   std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
   EdgeList suggested_edges;            // Tried once, before any search.
-  EdgeList lost_edges;                 // For a restoration: the path that failed.
+  EdgeList lost_edges;                 // For a restoration: the path that failed, until the first attempt.
 
   SetupPhase phase = SetupPhase::kQueued;
   TimePoint timer = kNever;
@@ -64,9 +64,8 @@ struct Setup {
   std::vector<EdgeIndex> refusing_edges;  // Refusals that free bandwidth does not explain (RFC 4920).
   std::uint32_t consecutive_failure_count = 0;
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
-  bool has_consulted_plan = false;
-  bool is_unplanned = false;      // The plan has no room for it, so a detour would find none either.
-  TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.
+  bool is_unplanned = false;             // The plan has no room for it, so a detour would find none either.
+  TimePoint explain_at = kNever;         // When to compute the reason for which the tunnel stays down.
   ReserveMode admission = ReserveMode::kAnyRoom;  // That of the last attempt.
   std::vector<TunnelName> victims;
 

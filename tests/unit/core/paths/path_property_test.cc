@@ -116,6 +116,23 @@ RC_GTEST_PROP(PathProperty, TheWidestPathIsTheLargestBandwidthThatFits, ()) {
   }
 }
 
+RC_GTEST_PROP(PathProperty, FitFilterAgreesWithASearchInAnyOrder, ()) {
+  RandomSource random = make_random_source();
+  const auto network = make_random_network(random, 40);
+  FitFilter filter(network->view, 0);
+  for (int index = 0; index < kQueriesPerNetwork; ++index) {
+    const RandomQuery generated(random, network->graph);
+    const PathQuery query{.source = 0,
+                          .destination = 1 + random.draw_below(39),
+                          .bandwidth_mbps = generated.query.bandwidth_mbps,
+                          .priority = 3 * random.draw_below(2),
+                          .level = AdmissionLevel::kPreempt,
+                          .allows_drained = true};
+    RC_ASSERT(filter.may_fit(query.destination, query.bandwidth_mbps, query.priority) ==
+              network->finder.find_path(network->view, query).has_value());
+  }
+}
+
 // Large metrics make the landmarks round their distances.
 RC_GTEST_PROP(PathProperty, DistanceBoundsChangeNoResult, ()) {
   RandomSource random = make_random_source();

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/restoration/compact_route.h"
 #include "core/restoration/plan_computation.h"
 #include "core/restoration/transit_detours.h"
 
@@ -57,6 +58,7 @@ class RestorationTest : public testing::Test {
     for (const PlannedTunnel& tunnel : computation.get_tunnels()) {
       last_links[tunnel.bandwidth_mbps] =
           tunnel.planned_edges.empty() ? "none" : network.get_link_names(tunnel.planned_edges).back();
+      last_links[tunnel.bandwidth_mbps] += tunnel.needs_preemption ? ", preempting" : "";
     }
     return last_links;
   }
@@ -90,6 +92,47 @@ TEST_F(RestorationTest, PlannedPathsFitTogether) {
 TEST_F(RestorationTest, PlanServesHigherPrioritiesFirstAndFillsTheMargin) {
   EXPECT_THAT(compute_plan({{1000, 0}, {900, 7}, {600, 1}}),
               ElementsAre(Pair(600, "far"), Pair(900, "none"), Pair(1000, "near")));
+}
+
+TEST_F(RestorationTest, PlanUnderShortageRestoresTheMostTunnels) {
+  EXPECT_THAT(compute_plan({{950, 7}, {940, 7}, {310, 7}, {300, 7}, {290, 7}}),
+              ElementsAre(Pair(290, "near"), Pair(300, "near"), Pair(310, "near"), Pair(940, "far"),
+                          Pair(950, "none")));
+}
+
+TEST_F(RestorationTest, PlanPreemptsOnlyForWhatFreeBandwidthCannotHold) {
+  // Tunnels of priority 7 fill "near".
+  graph.set_bandwidth(graph.find_edge(network.get_own_node(), make_link_id("near")),
+                      {.unreserved_mbps = {1000, 1000, 1000, 1000, 1000, 1000, 1000, 0}});
+
+  EXPECT_THAT(
+      compute_plan({{600, 4}, {700, 4}, {800, 4}, {500, 7}}),
+      ElementsAre(Pair(500, "none"), Pair(600, "far"), Pair(700, "none"), Pair(800, "near, preempting")));
+}
+
+TEST_F(RestorationTest, CompactRouteTakesOneByteForALink) {
+  const EdgeList edges = network.resolve_route(make_router_id("a"), blocked_route);
+  CompactRoute route;
+  encode_compact_route(graph, edges, route);
+
+  EXPECT_THAT(route, ElementsAre(testing::Lt(128), testing::Lt(128)));
+  EXPECT_EQ(decode_compact_route(graph, graph.find_node(make_router_id("a")), route), edges);
+  EXPECT_THAT(decode_compact_route(graph, graph.find_node(make_router_id("c")), route), testing::IsEmpty());
+  EXPECT_THAT(decode_compact_route(graph, kNoNode, route), testing::IsEmpty());
+}
+
+TEST_F(RestorationTest, CompactRouteDistinguishesMoreLinksThanOneByteHolds) {
+  std::vector<LinkSettings> links;
+  for (int index = 0; index < 200; ++index) {
+    links.push_back({.name = "parallel" + std::to_string(index), .neighbor = "c"});
+  }
+  set_router("b", links);
+
+  for (const EdgeIndex edge : graph.get_node(network.get_own_node()).out_edges) {
+    CompactRoute route;
+    encode_compact_route(graph, EdgeList{edge}, route);
+    EXPECT_THAT(decode_compact_route(graph, network.get_own_node(), route), ElementsAre(edge));
+  }
 }
 
 TEST_F(RestorationTest, DetourTakesTheBestOtherLink) {

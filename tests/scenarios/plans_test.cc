@@ -1,0 +1,100 @@
+#include <fmt/core.h>
+
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+
+// The conduit between b and c holds two links. Tunnels from a to c have two longer links to move to.
+class Plans : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network({{.name = "ab", .capacity_mbps = 10'000},
+                   {.name = "bc1", .capacity_mbps = 2000, .srlgs = {"conduit"}},
+                   {.name = "bc2", .capacity_mbps = 2000, .srlgs = {"conduit"}},
+                   {.name = "bc3", .metric = 20},
+                   {.name = "bc4", .metric = 100}});
+  }
+
+  void add_tunnels(int count, Mbps bandwidth_mbps) {
+    for (int index = 0; index < count; ++index) {
+      add_tunnel(fmt::format("a/t{}", index), {.tail_end = "c", .bandwidth_mbps = bandwidth_mbps});
+    }
+  }
+
+  void cut_conduit() {
+    cut_link("bc1");
+    cut_link("bc2");
+  }
+
+  void expect_planned_restoration(const std::string& tunnel) {
+    const TunnelEvent event = get_events(tunnel).back();
+    EXPECT_EQ(event.cause, ChangeCause::kRestoration) << tunnel;
+    EXPECT_TRUE(event.setup.used_plan) << tunnel;
+    EXPECT_EQ(event.setup.attempt_count, 1) << tunnel;
+    EXPECT_EQ(event.setup.detour_count, 0) << tunnel;
+  }
+};
+
+TEST_F(Plans, CoverTunnelsThatAreSmallerThanTheMargin) {
+  add_tunnels(250, 5);
+  wait_for_convergence();
+
+  cut_conduit();
+  run_for(20ms);
+
+  for (int index = 0; index < 250; ++index) {
+    expect_planned_restoration(fmt::format("a/t{}", index));
+  }
+}
+
+TEST_F(Plans, LeaveTheLargestTunnelDownUnderShortageWithoutAnAttempt) {
+  add_tunnel("a/large", {.tail_end = "c", .bandwidth_mbps = 900});
+  add_tunnels(6, 320);
+  wait_for_convergence();
+  const std::uint64_t attempt_count = get_status("a").counters.at("setup_attempts");
+
+  cut_conduit();
+  run_for(1s);
+
+  for (int index = 0; index < 6; ++index) {
+    expect_planned_restoration(fmt::format("a/t{}", index));
+  }
+  EXPECT_EQ(get_tunnel("a/large").reason.value_or(Reason{}).code, ReasonCode::kInsufficientBandwidth);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), attempt_count + 6);
+}
+
+TEST_F(Plans, DoNotKeepATunnelDownOnceItFits) {
+  add_tunnel("a/large", {.tail_end = "c", .bandwidth_mbps = 900});
+  add_tunnels(6, 320);
+  wait_for_convergence();
+
+  for (int index = 0; index < 6; ++index) {
+    ASSERT_EQ(get_outcome(delete_tunnel(fmt::format("a/t{}", index))), "ok");
+  }
+  cut_conduit();
+  run_for(400ms);
+
+  EXPECT_TRUE(get_tunnel("a/large").is_up);
+}
+
+TEST_F(Plans, PreemptWhereFreeBandwidthDoesNotSuffice) {
+  add_tunnel("a/first", {.tail_end = "c", .bandwidth_mbps = 600, .priority = 1});
+  add_tunnel("a/second", {.tail_end = "c", .bandwidth_mbps = 700, .priority = 1});
+  add_tunnel("b/victim",
+             {.tail_end = "c", .bandwidth_mbps = 1000, .constraints = {.exclude_srlgs = {"conduit"}}});
+  ASSERT_THAT(get_path("b/victim"), ElementsAre("bc3"));
+  wait_for_convergence();
+
+  cut_conduit();
+  run_for(100ms);
+
+  EXPECT_THAT(get_path("a/first"), ElementsAre("ab", "bc4"));
+  EXPECT_THAT(get_path("a/second"), ElementsAre("ab", "bc3"));
+  expect_planned_restoration("a/second");
+}
+
+}  // namespace
+}  // namespace pomona
