@@ -7,7 +7,8 @@ DEMO_BASE_PORT ?= 10000
 PYTEST_OPTIONS ?=
 FUZZ_OPTIONS ?= -max_total_time=60
 
-configure = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+configure_in = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DPOMONA_UNITY_BUILD=ON $(CMAKE_OPTIONS)
+configure = $(call configure_in,$(BUILD_DIRECTORY))
 compile = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 run_pytest = POMONA_BIN=$(abspath $(1))/bin /usr/bin/python3 -m pytest \
   -n $$(( ($(JOBS) + 3) / 4 )) --junit-xml=$(1)/pytest-results.xml $(PYTEST_OPTIONS)
@@ -47,7 +48,7 @@ run-tests:
 # One Clang build with ASan, UBSan and coverage counters serves the tests and the fuzzers.
 configure-asan: test-packages
 	@scripts/install-packages scripts/sanitizer-packages.txt
-	@cmake -S . -B build-asan -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) $(sanitized_options) \
+	@$(call configure_in,build-asan) $(sanitized_options) \
 	  -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 -DPOMONA_SANITIZERS=address,undefined \
 	  -DPOMONA_FUZZERS=ON -DCMAKE_CXX_FLAGS=-fsanitize=fuzzer-no-link
 
@@ -63,7 +64,7 @@ fuzz: configure-asan
 	scripts/fuzz build-asan $(JOBS) $(FUZZ_OPTIONS)
 
 build-tsan: test-packages
-	@cmake -S . -B build-tsan -G Ninja --log-level=WARNING $(CMAKE_OPTIONS) $(sanitized_options) \
+	@$(call configure_in,build-tsan) $(sanitized_options) \
 	  -DPOMONA_SANITIZERS=thread -DPOMONA_TESTS=OFF
 	cmake --build build-tsan --parallel $(JOBS) --target pomonad
 
@@ -75,11 +76,12 @@ test-tsan: build build-tsan
 test-mutations: test-packages
 	tests/mutations/check_mutations.py build-mutations --jobs $(JOBS)
 
+# clang-tidy reads each file by itself, which also proves that it includes what it uses.
 lint: test-packages
 	@scripts/install-packages scripts/lint-packages.txt
-	@$(configure) -DPOMONA_TESTS=ON
-	$(compile) --target wire
-	scripts/lint $(BUILD_DIRECTORY) $(JOBS)
+	@$(call configure_in,build-lint) -DPOMONA_UNITY_BUILD=OFF
+	cmake --build build-lint --parallel $(JOBS) --target wire
+	scripts/lint build-lint $(JOBS)
 
 test-packages:
 	@scripts/install-packages scripts/packages.txt scripts/packaging-packages.txt scripts/test-packages.txt

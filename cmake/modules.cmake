@@ -1,3 +1,10 @@
+# Compiles several sources of a target as one, so that their headers are compiled once. That saves a third of a
+# clean build. It is off because an edit then recompiles the whole target, and clang-tidy needs a command for each
+# file; `make` turns it on. Names in the anonymous namespaces of one target must differ. See journal/build-time.md.
+option(POMONA_UNITY_BUILD "Compile the sources of each tool and test together" OFF)
+set(CMAKE_UNITY_BUILD ${POMONA_UNITY_BUILD})
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 16)
+
 # Adds every directory below `root` that has a CMakeLists.txt.
 function(pomona_add_subdirectories root)
   file(GLOB_RECURSE list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${root}/CMakeLists.txt)
@@ -26,6 +33,10 @@ function(pomona_add_module name)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(${name} STATIC ${sources})
   set_target_properties(${name} PROPERTIES LINKER_LANGUAGE CXX)
+  # The router's machine code must not depend on this option, because the measured figures do not name it.
+  if(module_path MATCHES "^(core|emulation|daemon)")
+    set_target_properties(${name} PROPERTIES UNITY_BUILD OFF)
+  endif()
   target_include_directories(${name} PUBLIC ${include_root})
   target_link_libraries(${name} PUBLIC ${ARG_DEPENDS} PRIVATE ${ARG_PRIVATE_DEPENDS})
 
