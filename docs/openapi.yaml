@@ -839,6 +839,7 @@ components:
             bandwidth_mbps: {type: integer, description: The reservation after the change; 0 once released.}
             reserved_mbps: {type: integer}
             reservable_mbps: {type: integer}
+            claimed_mbps: {type: integer, description: Unreserved bandwidth that pending preemptions hold.}
         - required: [link, state, message]
           properties:
             kind: {const: adjacency}

@@ -78,6 +78,7 @@ std::optional<InstanceId> LinkLedger::release(const InstanceId& instance) {
     const auto claim = std::ranges::find(claims_, instance.tunnel, &Claim::tunnel);
     if (claim->instance.serial == instance.serial) {
       cancel_claim(claim);
+      report_change(instance.tunnel, entry.share_mbps);
     }
   }
   auto* const held = std::ranges::find(entry.instances, instance.serial, &Instance::serial);
@@ -235,6 +236,7 @@ tl::expected<Admission, ReasonCode> LinkLedger::claim_victims(const ReserveReque
       {request.instance.tunnel,
        {request.instance.serial, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority},
        std::move(victims)});
+  report_change(request.instance.tunnel, get_share_mbps(request.instance.tunnel));
   return Admission::kClaimed;
 }
 
@@ -284,8 +286,12 @@ void LinkLedger::update_share(TunnelId tunnel, Entry& entry) {
   POMONA_CHECK(reserved_mbps_ <= reservable_mbps_, "link {} is overbooked: {} of {} Mbit/s reserved", name_,
                reserved_mbps_, reservable_mbps_);
   peak_reserved_mbps_ = std::max(peak_reserved_mbps_, reserved_mbps_);
-  context_->output.events.emplace_back(
-      LedgerEvent{id_, tunnel, entry.share_mbps, reserved_mbps_, reservable_mbps_});
+  report_change(tunnel, entry.share_mbps);
+}
+
+void LinkLedger::report_change(TunnelId tunnel, Mbps share_mbps) const {
+  context_->output.events.emplace_back(LedgerEvent{id_, tunnel, share_mbps, reserved_mbps_, reservable_mbps_,
+                                                   get_committed_mbps() - reserved_mbps_});
 }
 
 void LinkLedger::add_preemptible(const Entry& entry, Mbps sign) {

@@ -99,6 +99,7 @@ class LinkLedger {
   std::optional<InstanceId> remove_victim(TunnelId victim);
   void set_role(Entry& entry, Role role);
   void update_share(TunnelId tunnel, Entry& entry);
+  void report_change(TunnelId tunnel, Mbps share_mbps) const;
   void add_preemptible(const Entry& entry, Mbps sign);
 
   Context* context_;

@@ -37,14 +37,15 @@ struct TunnelEvent {
   SetupTrace setup;
 };
 
-// The bandwidth that an own link direction reserves for `tunnel` changed. It holds no strings, because a cut
-// produces one for every hop of every affected tunnel.
+// The bandwidth that an own link direction reserves for `tunnel` changed, or `tunnel` began or gave up a
+// preemption there. It holds no strings, because a cut produces one for every hop of every affected tunnel.
 struct LedgerEvent {
   LinkId link{};
   TunnelId tunnel{};
   Mbps bandwidth_mbps = 0;  // The tunnel's reservation after the change; 0 once released.
   Mbps reserved_mbps = 0;   // The direction's total after the change.
   Mbps reservable_mbps = 0;
+  Mbps claimed_mbps = 0;  // Not reserved, but held for the preemptions that wait for their victims.
 };
 
 struct AdjacencyEvent {

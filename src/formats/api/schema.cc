@@ -291,6 +291,7 @@ void visit_fields(auto& fields, Is<LedgerEvent> auto& event) {
   fields.add("bandwidth_mbps", event.bandwidth_mbps);
   fields.add("reserved_mbps", event.reserved_mbps);
   fields.add("reservable_mbps", event.reservable_mbps);
+  fields.add_optional("claimed_mbps", event.claimed_mbps);
 }
 
 void visit_fields(auto& fields, Is<AdjacencyEvent> auto& event) {

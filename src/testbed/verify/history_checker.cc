@@ -146,7 +146,7 @@ void HistoryChecker::handle_ledger_event(UnixTime time, RouterIndex router, cons
     return;
   }
   const Mbps previous_mbps = mirror_.get_reservation(*direction, event.tunnel);
-  mirror_.set_reservation(time, *direction, event.tunnel, event.bandwidth_mbps);
+  mirror_.apply_ledger_event(time, *direction, event);
   const bool is_exact = mirror_.get_router(router).links_exact_after < time;
   const Mbps sum_mbps = is_exact ? mirror_.get_direction(*direction).reserved_mbps : event.reserved_mbps;
   const Mbps limit_mbps = options_.allows_reconfiguration ? event.reservable_mbps

@@ -17,7 +17,7 @@ void NetworkMirror::apply_actions(UnixTime time, std::span<const WorkloadAction>
     if (const auto* load = std::get_if<SetLoadAction>(&action)) {
       const DirectionIndex direction =
           graph_.find_direction(graph_.find_router(load->from).value(), load->link).value();
-      set_totals(time, direction, directions_[direction].reserved_mbps, load->load_mbps);
+      set_totals(direction, directions_[direction].reserved_mbps, load->load_mbps);
     } else if (const auto* drain = std::get_if<DrainAction>(&action)) {
       apply_drain(time, *drain);
     } else {
@@ -52,7 +52,7 @@ void NetworkMirror::apply_snapshot(UnixTime time, const LinksSnapshot& snapshot)
           make_tunnel_id(make_router_id(reservation.tunnel.head_end), reservation.tunnel.name);
       state.reservations[id] = reservation.bandwidth_mbps;
     }
-    set_totals(time, *direction, link.reserved_mbps, state.load_mbps);
+    set_committed(time, *direction, link.reserved_mbps, 0);
     state.adjacency_up_since = link.is_up ? time : kEndOfTime;
   }
 }
@@ -72,15 +72,15 @@ void NetworkMirror::apply_snapshot(const TunnelsSnapshot& snapshot) {
   }
 }
 
-void NetworkMirror::set_reservation(UnixTime time, DirectionIndex direction, TunnelId tunnel,
-                                    Mbps bandwidth_mbps) {
+void NetworkMirror::apply_ledger_event(UnixTime time, DirectionIndex direction, const LedgerEvent& event) {
   MirroredDirection& state = directions_[direction];
-  set_totals(time, direction, state.reserved_mbps + bandwidth_mbps - get_reservation(direction, tunnel),
-             state.load_mbps);
-  if (bandwidth_mbps == 0) {
-    state.reservations.erase(tunnel);
+  set_committed(time, direction,
+                state.reserved_mbps + event.bandwidth_mbps - get_reservation(direction, event.tunnel),
+                event.claimed_mbps);
+  if (event.bandwidth_mbps == 0) {
+    state.reservations.erase(event.tunnel);
   } else {
-    state.reservations[tunnel] = bandwidth_mbps;
+    state.reservations[event.tunnel] = event.bandwidth_mbps;
   }
 }
 
@@ -142,7 +142,8 @@ bool NetworkMirror::has_had_room(DirectionIndex direction, UnixTime start, Mbps 
     return false;
   }
   const auto peak = std::ranges::lower_bound(state.recent_peaks, std::pair(start, Mbps{0}));
-  const Mbps peak_mbps = std::max(state.reserved_mbps, peak == state.recent_peaks.end() ? 0 : peak->second);
+  const Mbps peak_mbps =
+      std::max(state.reserved_mbps + state.claimed_mbps, peak == state.recent_peaks.end() ? 0 : peak->second);
   return peak_mbps + bandwidth_mbps <= graph_.get_direction(direction).reservable_mbps;
 }
 
@@ -165,7 +166,7 @@ void NetworkMirror::clear_router(UnixTime time, RouterIndex router) {
   for (const DirectionIndex direction : graph_.get_outgoing(router)) {
     directions_[direction].reservations.clear();
     directions_[direction].adjacency_up_since = kEndOfTime;
-    set_totals(time, direction, 0, directions_[direction].load_mbps);
+    set_committed(time, direction, 0, 0);
   }
 }
 
@@ -175,16 +176,24 @@ void NetworkMirror::remove_tunnels(RouterIndex head_end) {
   }
 }
 
-void NetworkMirror::set_totals(UnixTime time, DirectionIndex direction, Mbps reserved_mbps, Mbps load_mbps) {
+void NetworkMirror::set_committed(UnixTime time, DirectionIndex direction, Mbps reserved_mbps,
+                                  Mbps claimed_mbps) {
   MirroredDirection& state = directions_[direction];
-  if (reserved_mbps < state.reserved_mbps) {
+  if (const Mbps previous_mbps = state.reserved_mbps + state.claimed_mbps;
+      reserved_mbps + claimed_mbps < previous_mbps) {
     auto& peaks = state.recent_peaks;
-    while (!peaks.empty() && peaks.back().second <= state.reserved_mbps) {
+    while (!peaks.empty() && peaks.back().second <= previous_mbps) {
       peaks.pop_back();
     }
     peaks.erase(peaks.begin(), std::ranges::lower_bound(peaks, std::pair(time - kPeakRetention, Mbps{0})));
-    peaks.emplace_back(time, state.reserved_mbps);
+    peaks.emplace_back(time, previous_mbps);
   }
+  state.claimed_mbps = claimed_mbps;
+  set_totals(direction, reserved_mbps, state.load_mbps);
+}
+
+void NetworkMirror::set_totals(DirectionIndex direction, Mbps reserved_mbps, Mbps load_mbps) {
+  MirroredDirection& state = directions_[direction];
   total_excess_mbps_ += graph_.compute_excess(direction, reserved_mbps + load_mbps) -
                         graph_.compute_excess(direction, state.reserved_mbps + state.load_mbps);
   total_load_mbps_ += load_mbps - state.load_mbps;

@@ -24,9 +24,11 @@ struct MirroredTunnel {
 struct MirroredDirection {
   absl::flat_hash_map<TunnelId, Mbps> reservations;
   Mbps reserved_mbps = 0;  // The sum of `reservations`.
+  Mbps claimed_mbps = 0;   // Held for pending preemptions.
   Mbps load_mbps = 0;
   UnixTime adjacency_up_since = kEndOfTime;
-  // Former totals with the time at which they ended. Times ascend and totals descend.
+  // Former totals of `reserved_mbps` and `claimed_mbps`, with the time at which they ended. Times ascend and
+  // totals descend.
   std::vector<std::pair<UnixTime, Mbps>> recent_peaks;
 };
 
@@ -53,7 +55,7 @@ class NetworkMirror {
   void apply_gap(RouterIndex router);
   void apply_snapshot(UnixTime time, const LinksSnapshot& snapshot);
   void apply_snapshot(const TunnelsSnapshot& snapshot);
-  void set_reservation(UnixTime time, DirectionIndex direction, TunnelId tunnel, Mbps bandwidth_mbps);
+  void apply_ledger_event(UnixTime time, DirectionIndex direction, const LedgerEvent& event);
   void set_adjacency(UnixTime time, DirectionIndex direction, bool is_up);
   void set_tunnel(TunnelId id, MirroredTunnel tunnel);
   void remove_tunnel(TunnelId id);
@@ -84,7 +86,8 @@ class NetworkMirror {
   void update_process_states(UnixTime time);
   void clear_router(UnixTime time, RouterIndex router);
   void remove_tunnels(RouterIndex head_end);
-  void set_totals(UnixTime time, DirectionIndex direction, Mbps reserved_mbps, Mbps load_mbps);
+  void set_totals(DirectionIndex direction, Mbps reserved_mbps, Mbps load_mbps);
+  void set_committed(UnixTime time, DirectionIndex direction, Mbps reserved_mbps, Mbps claimed_mbps);
   void apply_drain(UnixTime time, const DrainAction& action);
 
   const NetworkGraph& graph_;

@@ -100,6 +100,22 @@ TEST_F(LedgerTest, ReportsEachChangeOfAShareOnce) {
   EXPECT_THAT(ledger.take_changed_links(), IsEmpty());
 }
 
+TEST_F(LedgerTest, ReportsTheBandwidthThatAClaimHolds) {
+  const auto get_claimed_mbps = [&] {
+    return std::get<LedgerEvent>(context.output.events.back()).claimed_mbps;
+  };
+  configure_link(1000, 1000);
+  ASSERT_TRUE(reserve("victim", 700));
+  ASSERT_EQ(reserve("claimant", 900, 0, ReserveMode::kPreempt), Admission::kClaimed);
+  EXPECT_EQ(get_claimed_mbps(), 200);
+  release("claimant", 1);
+  EXPECT_EQ(get_claimed_mbps(), 0);
+  ASSERT_EQ(reserve("claimant", 900, 0, ReserveMode::kPreempt), Admission::kClaimed);
+  release("victim", 1);
+  EXPECT_EQ(get_claimed_mbps(), 0);
+  EXPECT_EQ(get_link().get_reserved_mbps(), 900);
+}
+
 TEST_F(LedgerTest, RefusesARepeatedInstanceACollidingNameAndAnUnknownLink) {
   ASSERT_TRUE(reserve("t", 100));
   EXPECT_EQ(reserve("t", 100), insufficient);

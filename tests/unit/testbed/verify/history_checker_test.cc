@@ -354,6 +354,22 @@ TEST_F(SavedRequestsTest, FindsARequestLeftWaitingUnlessItsHeadEndIsPaused) {
   EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "the change of a/t got no answer")));
 }
 
+TEST_F(SavedRequestsTest, BandwidthThatAPreemptionHoldsIsNotRoom) {
+  const auto set_claim = [&](Mbps claimed_mbps) {
+    add_event(kRouterB, LedgerEvent{make_link_id("bd"), TunnelId{1}, 0, 500, 1000, claimed_mbps});
+  };
+  cut_link("cd");
+  set_reservation("bd", 500, "victim");
+  set_claim(500);
+  const auto call = send_put(100);
+  set_claim(0);
+  refuse_call(call);
+  EXPECT_THAT(checker.get_requests().get_needless_refusals(), IsEmpty());
+  refuse_call(send_put(100));
+  EXPECT_THAT(checker.get_requests().get_needless_refusals(), SizeIs(1));
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
 TEST_F(SavedRequestsTest, CountsOnlyRefusalsOfRequestsThatFitThroughout) {
   cut_link("cd");
   const auto call = send_put(600);
