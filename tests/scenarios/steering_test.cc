@@ -210,6 +210,27 @@ TEST_F(SpreadingHotSpot, TunnelDeclinesAThirdMoveAndTheNextOneMoves) {
   EXPECT_EQ(get_path("a/low"), Path{"ab4"});
 }
 
+TEST_F(SpreadingHotSpot, NoiseDoesNotMoveATunnelAThirdTimeAfterAResize) {
+  start_network({{"ab1", 1000, 10}, {"ab2", 1000, 20}, {"ab3", 1000, 30}});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 400});
+  set_load("ab1", 630);
+  run_for(200ms);
+  set_load("ab2", 900);
+  run_for(5s);
+  set_load("ab1", 580);
+  run_for(2s);
+  ASSERT_EQ(get_outcome(resize_tunnel("a/t", 410)), "ok");
+  ASSERT_EQ(get_path("a/t"), Path{"ab1"});
+
+  set_load("ab1", 620);
+  run_for(1s);
+  EXPECT_EQ(get_path("a/t"), Path{"ab1"});
+
+  set_load("ab1", 900);
+  run_for(1s);
+  EXPECT_EQ(get_path("a/t"), Path{"ab3"});
+}
+
 TEST_F(Steering, TunnelMovesBackAfterARepair) {
   cut_link("bd");
   run_for(100ms);

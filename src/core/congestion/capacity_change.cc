@@ -98,7 +98,7 @@ TimePoint CapacityChange::advance_rounds(std::vector<LinkMoveRequest>& requests)
     shrinking.round.update_requests(link, now);
     for (const TunnelId tunnel :
          shrinking.round.select_requests(link, excess_mbps, now, [](TunnelId) { return true; })) {
-      requests.push_back({.link = shrinking.link, .tunnel = tunnel, .is_optional = false});
+      requests.push_back({.link = shrinking.link, .tunnel = tunnel, .cause = MoveCause::kCapacityChange});
     }
     first_timeout = std::min(first_timeout, shrinking.round.get_next_timeout());
   }

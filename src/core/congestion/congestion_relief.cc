@@ -7,22 +7,14 @@
 namespace pomona {
 namespace {
 
-// A tunnel that an optional move has put on a link stays for this long, unless the load rises beyond noise.
-constexpr Duration kMoveHoldTime = std::chrono::minutes(5);
 // How often a noisy load asks the tunnels that have declined again.
 constexpr Duration kDeclineRetryInterval = std::chrono::seconds(30);
 
-// `noise_level_mbps` is set if only noise around that level triggered the round.
-bool is_held(const LinkLedger& link, TunnelId tunnel, TimePoint trigger_time,
-             std::optional<Mbps> noise_level_mbps) {
+bool is_held(const LinkLedger& link, TunnelId tunnel, TimePoint trigger_time) {
   const std::optional<MoveRecord> move = link.get_last_move(tunnel);
   // A move after the trigger served another link, and may have kept this one without knowing its load.
-  if (!move || move->time >= trigger_time || trigger_time >= move->time + kMoveHoldTime) {
-    return false;
-  }
-  // A tunnel that arrived before the load reached its level could be asked in the round of that rise.
-  const bool precedes_level = noise_level_mbps && !is_within_noise(*noise_level_mbps, move->load_mbps);
-  return precedes_level || is_within_noise(link.get_load_mbps(), move->load_mbps);
+  return move && move->time < trigger_time && trigger_time < move->time + kMoveHoldTime &&
+         is_within_noise(link.get_load_mbps(), move->load_mbps);
 }
 
 }  // namespace
@@ -115,8 +107,9 @@ void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
     state.retry_load_mbps = link.get_load_mbps();
   }
   // A noise sample does not restrict a round that another trigger has started.
-  const bool is_noise = trigger == Trigger::kNoise && (!state.is_active || state.noise_level_mbps);
-  state.noise_level_mbps = is_noise ? std::optional(load_levels_mbps_.at(link.get_id())) : std::nullopt;
+  const bool is_noise =
+      trigger == Trigger::kNoise && (!state.is_active || state.cause == MoveCause::kLoadNoise);
+  state.cause = is_noise ? MoveCause::kLoadNoise : MoveCause::kCongestion;
   state.round.restart(now, retries_declined);
   state.is_active = true;
   state.needs_update = true;
@@ -128,12 +121,10 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
   const TimePoint trigger_time = state.round.get_start_time();
   state.round.update_requests(link, now);
   if (state.is_active && now < trigger_time + kMaxRoundDuration) {
-    const auto is_eligible = [&](TunnelId tunnel) {
-      return !is_held(link, tunnel, trigger_time, state.noise_level_mbps);
-    };
+    const auto is_eligible = [&](TunnelId tunnel) { return !is_held(link, tunnel, trigger_time); };
     for (const TunnelId tunnel :
          state.round.select_requests(link, link.get_excess_mbps(), now, is_eligible)) {
-      requests.push_back({.link = link.get_id(), .tunnel = tunnel, .is_optional = true});
+      requests.push_back({.link = link.get_id(), .tunnel = tunnel, .cause = state.cause});
     }
   }
   state.is_active = state.is_active && state.round.has_open_requests();

@@ -42,7 +42,7 @@ class CongestionRelief {
     // When the tunnels that had declined were last asked again, and the load at that time.
     TimePoint retry_time;
     Mbps retry_load_mbps = 0;
-    std::optional<Mbps> noise_level_mbps;  // Set if only noise triggered the round.
+    MoveCause cause = MoveCause::kCongestion;  // Of the round's requests.
   };
 
   void start_round(const LinkLedger& link, Trigger trigger);

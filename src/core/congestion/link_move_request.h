@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/model/identifiers.h"
+#include "core/model/move_cause.h"
 
 namespace pomona {
 
@@ -8,9 +8,7 @@ namespace pomona {
 struct LinkMoveRequest {
   LinkId link{};
   TunnelId tunnel{};
-  // An optional move relieves congestion, and its new path must stay uncongested. Any other move makes way
-  // for a capacity change, and any path with room will do.
-  bool is_optional = true;
+  MoveCause cause = MoveCause::kCongestion;
 
   bool operator==(const LinkMoveRequest&) const = default;
 };

@@ -107,8 +107,7 @@ void Router::Modules::apply_drains() {
 void Router::Modules::run_congestion_control() {
   propagate_ledger_changes();
   for (const LinkMoveRequest& request : congestion.run_timers()) {
-    signaling.request_move(request.link, request.tunnel,
-                           request.is_optional ? MoveCause::kCongestion : MoveCause::kCapacityChange);
+    signaling.request_move(request.link, request.tunnel, request.cause);
   }
   if (auto result = congestion.take_capacity_result()) {
     finish_reconfiguration(std::move(*result));

@@ -62,7 +62,7 @@ bool is_valid_path_error(const wire::PathErr& error) {
 }
 
 bool is_valid_notice(const wire::Notice& notice) {
-  return notice.kind() <= static_cast<std::uint32_t>(NoticeKind::kMoveDeclined) &&
+  return notice.kind() <= static_cast<std::uint32_t>(NoticeKind::kLoadNoiseMove) &&
          (!notice.has_preemptor() || is_valid_tunnel_name(notice.preemptor()));
 }
 

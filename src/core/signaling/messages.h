@@ -57,7 +57,12 @@ enum class NoticeKind : std::uint8_t {
   kCongestionMove,      // Upstream: the owner of `link` asks the tunnel to leave it.
   kCapacityChangeMove,  // Upstream: the same for MoveCause::kCapacityChange.
   kMoveDeclined,        // Downstream, as far as the owner of `link`: the tunnel stays.
+  kLoadNoiseMove,       // Upstream: like kCongestionMove, for MoveCause::kLoadNoise.
 };
+
+// The notice that asks for a move, by MoveCause.
+inline constexpr std::array kMoveNoticeKinds{NoticeKind::kLoadNoiseMove, NoticeKind::kCongestionMove,
+                                             NoticeKind::kCapacityChangeMove};
 
 struct NoticeMessage {
   InstanceId instance;

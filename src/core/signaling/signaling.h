@@ -9,9 +9,9 @@
 
 #include "core/ledger/ledger.h"
 #include "core/model/context.h"
+#include "core/model/move_cause.h"
 #include "core/signaling/hop_table.h"
 #include "core/signaling/link_outbox.h"
-#include "core/signaling/move_cause.h"
 
 namespace pomona {
 

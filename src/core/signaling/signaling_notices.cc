@@ -4,8 +4,7 @@
 namespace pomona {
 
 void Signaling::request_move(LinkId link, TunnelId tunnel, MoveCause cause) {
-  const NoticeKind kind =
-      cause == MoveCause::kCongestion ? NoticeKind::kCongestionMove : NoticeKind::kCapacityChangeMove;
+  const NoticeKind kind = kMoveNoticeKinds.at(static_cast<std::size_t>(cause));
   for (const InstanceId instance : ledger_.get_link(link).get_instances(tunnel)) {
     send_upstream(hops_.find(instance)->in_link, NoticeMessage{instance, kind, link, {}});
   }

@@ -183,9 +183,9 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
     return;
   }
   if (notice.kind != NoticeKind::kPreempted) {
-    const bool is_congestion = notice.kind == NoticeKind::kCongestionMove;
-    moves_.handle_move_request(
-        *tunnel, {notice.link, is_congestion ? MoveCause::kCongestion : MoveCause::kCapacityChange});
+    const auto cause =
+        static_cast<MoveCause>(std::ranges::find(kMoveNoticeKinds, notice.kind) - kMoveNoticeKinds.begin());
+    moves_.handle_move_request(*tunnel, {notice.link, cause});
   } else if (setup != nullptr) {
     engine_.handle_instance_lost(*tunnel, *setup);
   } else {

@@ -143,21 +143,24 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
 }
 
 void MoveScheduler::start_requested_move(Tunnel& tunnel) {
-  const MoveCause cause = std::ranges::max(tunnel.move_requests, {}, &MoveRequest::cause).cause;
+  const auto is_mandatory = [](const MoveRequest& request) {
+    return request.cause == MoveCause::kCapacityChange;
+  };
+  const MoveRequest most_urgent = std::ranges::max(tunnel.move_requests, {}, &MoveRequest::cause);
   std::vector<LinkId> links;
   for (const MoveRequest& request : tunnel.move_requests) {
-    if (request.cause == cause) {
+    if (is_mandatory(request) == is_mandatory(most_urgent)) {
       links.push_back(request.link);
     }
   }
-  if (cause == MoveCause::kCongestion &&
-      context_.now.monotonic < tunnel.congestion_move_times.front() + kCongestionMoveWindow) {
+  const Duration window = most_urgent.cause == MoveCause::kLoadNoise ? kMoveHoldTime : kCongestionMoveWindow;
+  if (is_mandatory(most_urgent)) {
+    start_move(tunnel, ChangeCause::kCapacityChange, std::move(links));
+  } else if (context_.now.monotonic < tunnel.congestion_move_times.front() + window) {
     std::ranges::for_each(links, [&](LinkId link) { decline_move(tunnel, link); });
-    return;
+  } else {
+    start_move(tunnel, ChangeCause::kCongestion, std::move(links));
   }
-  start_move(tunnel,
-             cause == MoveCause::kCongestion ? ChangeCause::kCongestion : ChangeCause::kCapacityChange,
-             std::move(links));
 }
 
 void MoveScheduler::decline_move(Tunnel& tunnel, LinkId link) {

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "core/model/events.h"
+#include "core/model/move_cause.h"
 #include "core/paths/path_query.h"
 #include "core/signaling/messages.h"
-#include "core/signaling/move_cause.h"
 
 namespace pomona {
 

@@ -179,25 +179,22 @@ TEST_F(CongestionControlTest, NoisyLoadsOnTwoEqualLinksMoveNoTunnelTwice) {
   EXPECT_FALSE(move_counts.empty());
 }
 
-TEST_F(CongestionControlTest, NoiseSparesAMovedTunnelThatArrivedBeforeTheLoad) {
-  ASSERT_TRUE(reserve(1, 1000, 0) && reserve(2, 1000, 7, link_a, ReserveMode::kUncongestedOnly));
-  run_slice(milliseconds(100));
+TEST_F(CongestionControlTest, ARequestSaysWhetherOnlyNoiseCausedIt) {
+  ASSERT_TRUE(reserve(1, 2000));
   set_load(7900);
-  EXPECT_THAT(get_asked_tunnels(seconds(1)), IsEmpty());
+  EXPECT_THAT(run_slice(), IsEmpty());
   set_load(8100);
-  EXPECT_THAT(get_asked_tunnels(), ElementsAre(1));
+  EXPECT_THAT(run_slice(), ElementsAre(LinkMoveRequest{link_a, TunnelId{1}, MoveCause::kLoadNoise}));
   decline(1);
-  EXPECT_THAT(get_asked_tunnels(seconds(1)), IsEmpty());
   control.handle_external_trigger();
-  EXPECT_THAT(get_asked_tunnels(), ElementsAre(2));
+  EXPECT_THAT(run_slice(), ElementsAre(LinkMoveRequest{link_a, TunnelId{1}, MoveCause::kCongestion}));
 }
 
-TEST_F(CongestionControlTest, ALoadStepAsksAMovedTunnelEvenIfNoiseFollowsAtOnce) {
-  ASSERT_TRUE(reserve(1, 1000, 7, link_a, ReserveMode::kUncongestedOnly));
-  run_slice(milliseconds(100));
+TEST_F(CongestionControlTest, NoiseRightAfterALoadStepDoesNotHideTheStep) {
+  ASSERT_TRUE(reserve(1, 1000));
   set_load(9400);
   set_load(9500);
-  EXPECT_THAT(get_asked_tunnels(), ElementsAre(1));
+  EXPECT_THAT(run_slice(), ElementsAre(LinkMoveRequest{link_a, TunnelId{1}, MoveCause::kCongestion}));
 }
 
 TEST_F(CongestionControlTest, AdmitsAgainstThePeakOfNoiseButFollowsARealDrop) {
@@ -213,7 +210,7 @@ TEST_F(CongestionControlTest, AdmitsAgainstThePeakOfNoiseButFollowsARealDrop) {
 TEST_F(CongestionControlTest, ACapacityDecreaseSucceedsOnceTheTunnelsFit) {
   ASSERT_TRUE(reserve(1, 3000, 0) && reserve(2, 3000));
   begin_shrinking(4000);
-  EXPECT_THAT(run_slice(), ElementsAre(LinkMoveRequest{link_a, TunnelId{2}, false}));
+  EXPECT_THAT(run_slice(), ElementsAre(LinkMoveRequest{link_a, TunnelId{2}, MoveCause::kCapacityChange}));
   EXPECT_FALSE(reserve(3, 1));
   EXPECT_EQ(control.take_capacity_result(), std::nullopt);
   release(2);

@@ -3,11 +3,16 @@
 #include <cstdint>
 
 #include "core/model/identifiers.h"
+#include "core/model/units.h"
 
 namespace pomona {
 
-// Why the owner of a link asks a tunnel to leave it.
+// For this long after a move, noise in a load does not move the tunnel again.
+inline constexpr Duration kMoveHoldTime = std::chrono::minutes(5);
+
+// Why the owner of a link asks a tunnel to leave it, in ascending order of urgency.
 enum class MoveCause : std::uint8_t {
+  kLoadNoise,       // Like kCongestion, but the load has changed only by noise.
   kCongestion,      // Optional: the new path must leave every link uncongested.
   kCapacityChange,  // The link shrinks or is removed: any path with room will do.
 };
