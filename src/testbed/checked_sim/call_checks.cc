@@ -65,7 +65,7 @@ ReplyHandler CheckedSimulator::record_drain(const std::string& router, std::uint
 void CheckedSimulator::record_acknowledged_undrain(const Drain& drain) {
   const auto has_undrained = [&](const auto& router_calls) {
     const auto call = router_calls.second.find(drain);
-    return call == router_calls.second.end() || call->second.is_drained == false;
+    return call == router_calls.second.end() || !call->second.is_drained.value_or(true);
   };
   if (std::ranges::all_of(drain_calls_, has_undrained)) {
     process_item(verify::InjectedActions{.actions = {DrainAction{drain, false}}});

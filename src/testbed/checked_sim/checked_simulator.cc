@@ -162,23 +162,35 @@ void CheckedSimulator::check_alarm(const std::string& router, const AlarmEvent& 
 
 // Call it before the checker sees `event`, while the mirror still has the old path.
 void CheckedSimulator::check_loss_of_path(const std::string& router, const TunnelEvent& event) {
-  const verify::NetworkMirror& mirror = checker_.get_mirror();
   const verify::MirroredTunnel* tunnel =
-      mirror.find_tunnel(make_tunnel_id(make_router_id(router), event.name));
-  if (event.cause != ChangeCause::kLinkFailure || tunnel == nullptr || tunnel->path.empty()) {
-    return;
+      checker_.get_mirror().find_tunnel(make_tunnel_id(make_router_id(router), event.name));
+  const bool is_lost = event.state == TunnelState::kDown || event.cause == ChangeCause::kLinkFailure;
+  if (is_lost && tunnel != nullptr && !tunnel->path.empty() && !may_lose_path(*tunnel, event.cause)) {
+    add_violation(verify::kLiveness, fmt::format("nothing explains that {}/{} lost its path by {}", router,
+                                                 event.name, get_enum_name(event.cause)));
   }
-  const bool has_failed_link = std::ranges::any_of(tunnel->path, [&](verify::DirectionIndex direction) {
-    const verify::MirroredLink& link = mirror.get_link(verify::get_link_index(direction));
+}
+
+bool CheckedSimulator::may_lose_path(const verify::MirroredTunnel& tunnel, ChangeCause cause) const {
+  const UnixTime now = simulator_.get_time();
+  const auto may_have_failed = [&](verify::DirectionIndex direction) {
+    const verify::MirroredLink& link = checker_.get_mirror().get_link(verify::get_link_index(direction));
     return !link.is_live ||
-           std::max(link.last_failure, link.live_changed) + verify::kRerouteDeadline >= simulator_.get_time();
-  });
-  const bool may_be_hidden = std::ranges::any_of(tunnel->path, [&](verify::DirectionIndex direction) {
-    return exemptions_.may_be_hidden(graph_.get_router_name(graph_.get_direction(direction).to));
-  });
-  if (!has_failed_link && !may_be_hidden && !exemptions_.may_miss_reroute_deadline(simulator_.get_time())) {
-    add_violation(verify::kLiveness,
-                  fmt::format("{}/{} lost a path on which no link has failed", router, event.name));
+           std::max(link.last_failure, link.live_changed) + verify::kRerouteDeadline >= now ||
+           exemptions_.may_be_hidden(graph_.get_router_name(graph_.get_direction(direction).to));
+  };
+  switch (cause) {
+    case ChangeCause::kLinkFailure:
+      return std::ranges::any_of(tunnel.path, may_have_failed) || exemptions_.may_miss_reroute_deadline(now);
+    case ChangeCause::kPreemption:
+      return tunnel.priority > 0;
+    case ChangeCause::kConstraintViolation:
+      return exemptions_.has_changed_groups();
+    case ChangeCause::kRequest:  // The new path was lost during the commit, and the old one has another spec.
+    case ChangeCause::kStart:    // Catch-up has replaced what the own disk held.
+      return true;
+    default:  // A move is make-before-break.
+      return false;
   }
 }
 

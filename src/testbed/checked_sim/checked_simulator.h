@@ -66,6 +66,7 @@ class CheckedSimulator {
   void handle_event(const std::string& router, const Event& event);
   void check_alarm(const std::string& router, const AlarmEvent& alarm);
   void check_loss_of_path(const std::string& router, const TunnelEvent& event);
+  [[nodiscard]] bool may_lose_path(const verify::MirroredTunnel& tunnel, ChangeCause cause) const;
   void check_diversity(verify::RouterIndex head_end, const std::vector<TunnelView>& tunnels);
   ReplyHandler record_call(const std::string& router, std::uint64_t number, const Command& command);
   ReplyHandler record_tunnel_call(verify::ClientCall call);

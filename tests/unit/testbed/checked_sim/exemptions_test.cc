@@ -1,0 +1,76 @@
+#include "testbed/checked_sim/exemptions.h"
+
+#include <gtest/gtest.h>
+
+#include "formats/placement/router_settings.h"
+#include "testbed/interface/fan_out.h"
+#include "tests/support/diamond_topology.h"
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each of the four routers has the other three as its replicas.
+class ExemptionsTest : public testing::Test {
+ protected:
+  void apply_action(const WorkloadAction& action) {
+    exemptions.record_action(action);
+    simulator.apply_action(action, [](const auto& result) { EXPECT_TRUE(result); });
+  }
+
+  void record_ready_owner() {
+    exemptions.record_replicas({.name = "a",
+                                .is_ready = true,
+                                .replicas = {{"b", true, true}, {"c", true, true}, {"d", true, true}}});
+  }
+
+  Topology topology = make_diamond_topology();
+  Simulator simulator{topology, make_router_settings(topology, {})};
+  Exemptions exemptions{simulator};
+};
+
+TEST_F(ExemptionsTest, ReadyOwnerMayLackItsQuorumOnlyWithoutAMajority) {
+  record_ready_owner();
+  apply_action(KillRouterAction{"b"});
+  EXPECT_FALSE(exemptions.may_lack_quorum("a"));
+  apply_action(KillRouterAction{"c"});
+  EXPECT_TRUE(exemptions.may_lack_quorum("a"));
+}
+
+TEST_F(ExemptionsTest, RestartedOwnerNeedsACaughtUpMajorityOrAllReplicas) {
+  record_ready_owner();
+  apply_action(KillRouterAction{"a"});
+  apply_action(KillRouterAction{"b"});
+  EXPECT_FALSE(exemptions.may_lack_quorum("a"));
+  apply_action(KillRouterAction{"c"});
+  apply_action(StartRouterAction{"c"});
+  EXPECT_TRUE(exemptions.may_lack_quorum("a"));
+  apply_action(StartRouterAction{"b"});
+  EXPECT_FALSE(exemptions.may_lack_quorum("a"));
+}
+
+TEST_F(ExemptionsTest, RemovingALinkExcusesOnlyItsAdjacencyUntilItIsBack) {
+  RouterSettings settings = simulator.get_settings("a");
+  const std::string removed_link = settings.links.back().name;
+  settings.links.pop_back();
+  exemptions.record_reconfiguration(settings);
+  EXPECT_TRUE(exemptions.may_lose_adjacency(removed_link));
+  EXPECT_FALSE(exemptions.may_lose_adjacency(settings.links.front().name));
+  exemptions.record_convergence();
+  EXPECT_FALSE(exemptions.may_lose_adjacency(removed_link));
+}
+
+TEST_F(ExemptionsTest, OnlyAThirdSilentFailureWaivesTheRerouteDeadline) {
+  for (const char* router : {"a", "b"}) {
+    apply_action(PauseRouterAction{router});
+    run_for(simulator, 500ms);
+  }
+  EXPECT_FALSE(exemptions.may_miss_reroute_deadline(simulator.get_time() + 1s));
+  apply_action(PauseRouterAction{"c"});
+  EXPECT_TRUE(exemptions.may_miss_reroute_deadline(simulator.get_time() + 1s));
+  EXPECT_FALSE(exemptions.may_miss_reroute_deadline(simulator.get_time() + 3s));
+}
+
+}  // namespace
+}  // namespace pomona
