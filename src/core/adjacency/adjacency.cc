@@ -54,6 +54,7 @@ tl::expected<void, std::string> Adjacency::handle_frame(const wire::Frame& frame
   if (auto result = connection.lease.handle_message(frame.lease(), now, timers_); !result) {
     return result;
   }
+  connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers_);
   if (frame.lease().adjacency_id() == 0) {
     return {};  // The peer is not ready.
   }
@@ -70,6 +71,10 @@ tl::expected<void, std::string> Adjacency::handle_frame(const wire::Frame& frame
     connection.is_handshake_reply_due = true;
   }
   return {};
+}
+
+void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
+  connection_->lease.extend_term(message, now, timers_);
 }
 
 void Adjacency::handle_keepalive_tick(TimePoint now) {

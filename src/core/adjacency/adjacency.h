@@ -27,6 +27,8 @@ class Adjacency {
   void close_connection(TimePoint now);
   // After an error the caller closes the connection.
   tl::expected<void, std::string> handle_frame(const wire::Frame& frame, TimePoint now);
+  // Requires a connection. See Lease::extend_term.
+  void extend_lease(const wire::Lease& message, TimePoint now);
   void handle_keepalive_tick(TimePoint now);
   void set_writable(bool is_writable);
 

@@ -22,20 +22,30 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
   }
   peer_timestamp_us_ = message.timestamp_us();
   peer_timestamp_received_at_ = now;
-  if (message.echo_timestamp_us() != 0) {
-    // The limit on the credit ends the lease when the peer still sends but no longer receives.
-    const Duration credit(
-        std::min<std::uint64_t>(message.echo_delay_us(), timers.keepalive_interval.count()));
-    const TimePoint earliest_send_time =
-        std::min(now, epoch_ + Duration(message.echo_timestamp_us()) + credit);
-    expires_at_ = std::max(expires_at_, earliest_send_time + timers.hold_time);
-  }
+  extend_term(message, now, timers);
   return {};
+}
+
+void Lease::extend_term(const wire::Lease& message, TimePoint now, const Timers& timers) {
+  if (message.echo_timestamp_us() == 0 || message.echo_timestamp_us() > get_timestamp(last_sent_at_)) {
+    return;
+  }
+  // The limit on the credit ends the lease when the peer still sends but no longer receives.
+  const Duration credit(std::min<std::uint64_t>(message.echo_delay_us(), timers.keepalive_interval.count()));
+  const TimePoint earliest_send_time = std::min(now, epoch_ + Duration(message.echo_timestamp_us()) + credit);
+  expires_at_ = std::max(expires_at_, earliest_send_time + timers.hold_time);
+}
+
+bool Lease::is_echo_urgent(const Timers& timers) const {
+  const auto limit_us = static_cast<std::uint64_t>(timers.hold_time.count() / 2);
+  return echoed_timestamp_us_ != 0 && peer_timestamp_us_ > echoed_timestamp_us_ &&
+         peer_timestamp_us_ - echoed_timestamp_us_ > limit_us;
 }
 
 void Lease::fill_message(wire::Lease& message, TimePoint now) {
   last_sent_at_ = now;
   message.set_timestamp_us(get_timestamp(now));
+  echoed_timestamp_us_ = peer_timestamp_us_;
   message.set_echo_timestamp_us(peer_timestamp_us_);
   message.set_echo_delay_us(peer_timestamp_us_ == 0 ? 0 : (now - peer_timestamp_received_at_).count());
 }

@@ -18,8 +18,12 @@ class Lease {
 
   tl::expected<void, std::string> handle_message(const wire::Lease& message, TimePoint now,
                                                  const Timers& timers);
+  // The part of handle_message that can move the expiry. It ignores an invalid echo.
+  void extend_term(const wire::Lease& message, TimePoint now, const Timers& timers);
   void fill_message(wire::Lease& message, TimePoint now);
 
+  // Whether the peer's lease rests on so old an echo that it should not wait for the next tick.
+  [[nodiscard]] bool is_echo_urgent(const Timers& timers) const;
   [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
 
@@ -30,6 +34,7 @@ class Lease {
   TimePoint expires_at_;
   TimePoint last_sent_at_;
   std::uint64_t peer_timestamp_us_ = 0;
+  std::uint64_t echoed_timestamp_us_ = 0;
   TimePoint peer_timestamp_received_at_;
 };
 

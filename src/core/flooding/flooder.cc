@@ -18,6 +18,9 @@ constexpr Duration kRestorationTime = std::chrono::milliseconds(50);
 // Keeps the search for the flooding topology to a fixed share of the CPU time while links keep changing.
 constexpr Duration kFloodingTopologyHoldPerRouter = std::chrono::microseconds(150);
 
+// The sender's window does not count requests, and allows hundreds of small messages.
+constexpr std::size_t kMaxBacklogMessageCount = 64;
+
 bool can_send_records(const FloodingNeighbor& neighbor) {
   return neighbor.is_writable && neighbor.flow_control.is_window_open();
 }
@@ -49,11 +52,43 @@ void Flooder::reconfigure(const RouterSettings& settings) {
 
 tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire::FloodingBatch& message) {
   FloodingNeighbor& neighbor = *synchronizer_.find_neighbor(link);
-  neighbor.flow_control.handle_message(message);
+  neighbor.flow_control.handle_credit(message.credit());
   if (message.has_digests()) {
     neighbor.digest_monitors.topology.record_peer_digest(message.digests().topology());
     neighbor.digest_monitors.bandwidth.record_peer_digest(message.digests().bandwidth());
   }
+  if (!message.has_topology() && !message.has_bandwidth()) {
+    return {};
+  }
+  if (!is_deferring() && neighbor.backlog.empty()) {
+    return handle_batches(neighbor, message);
+  }
+  neighbor.backlog.push_back(message);
+  return neighbor.backlog.size() > kMaxBacklogMessageCount ? handle_backlog_message(link)
+                                                           : tl::expected<void, std::string>();
+}
+
+std::optional<LinkId> Flooder::select_backlog_link() {
+  const auto neighbors = synchronizer_.get_neighbors();
+  for (std::size_t step = 0; step < neighbors.size() && !is_deferring(); ++step) {
+    const FloodingNeighbor& neighbor = neighbors[++backlog_cursor_ % neighbors.size()];
+    if (!neighbor.backlog.empty()) {
+      return neighbor.link;
+    }
+  }
+  return std::nullopt;
+}
+
+tl::expected<void, std::string> Flooder::handle_backlog_message(LinkId link) {
+  FloodingNeighbor& neighbor = *synchronizer_.find_neighbor(link);
+  const wire::FloodingBatch message = std::move(neighbor.backlog.front());
+  neighbor.backlog.erase(neighbor.backlog.begin());
+  return handle_batches(neighbor, message);
+}
+
+tl::expected<void, std::string> Flooder::handle_batches(FloodingNeighbor& neighbor,
+                                                        const wire::FloodingBatch& message) {
+  neighbor.flow_control.record_processed(message);
   tl::expected<void, std::string> result;
   if (message.has_topology()) {
     result = synchronizer_.handle_batch(neighbor, RecordKind::kTopology, message.topology());
@@ -127,12 +162,15 @@ TimePoint Flooder::get_next_deadline() const {
     if (has_due_frame(neighbor)) {
       return context_.now.monotonic;
     }
+    if (!neighbor.backlog.empty()) {
+      deadline = std::min(deadline, std::max(context_.now.monotonic, deferred_until_));
+    }
     if (can_send_records(neighbor)) {
       deadline = std::min({deadline, get_topology_flush_time(neighbor), get_bandwidth_flush_time(neighbor)});
     }
   }
   if (flooding_topology_update_at_ != kNever && has_pending_bandwidth()) {
-    deadline = std::min(deadline, flooding_topology_update_at_);
+    deadline = std::min(deadline, std::max(flooding_topology_update_at_, deferred_until_));
   }
   return deadline;
 }
@@ -182,7 +220,7 @@ void Flooder::update_flooding_topology() {
     const Duration delay = std::max(kRestorationTime, flooding_topology_held_until_ - now.monotonic);
     flooding_topology_update_at_ = get_next_tick({now.monotonic + delay, now.wall + delay}, round_interval_);
   }
-  if (now.monotonic < flooding_topology_update_at_ || !has_pending_bandwidth()) {
+  if (now.monotonic < flooding_topology_update_at_ || is_deferring() || !has_pending_bandwidth()) {
     return;
   }
   flooding_topology_ = compute_flooding_topology(graph, graph.find_node(database_.get_own_router()), policy_);

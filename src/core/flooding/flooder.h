@@ -31,6 +31,14 @@ class Flooder {
   void handle_keepalive_tick();
   void set_writable(LinkId link, bool is_writable);
 
+  // Until `time`, received records wait in a backlog. They earn no credit there, so the senders stop too.
+  void defer_until(TimePoint time) { deferred_until_ = time; }
+  [[nodiscard]] bool is_deferring() const { return context_.now.monotonic < deferred_until_; }
+  // Returns a link whose backlog is due, or nullopt. The links take turns.
+  std::optional<LinkId> select_backlog_link();
+  // Processes the oldest message of that link, like handle_message.
+  tl::expected<void, std::string> handle_backlog_message(LinkId link);
+
   void run_timers();
   [[nodiscard]] bool needs_frame(LinkId link) const;
   // Returns whether it added more than digests.
@@ -38,6 +46,8 @@ class Flooder {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
+  tl::expected<void, std::string> handle_batches(FloodingNeighbor& neighbor,
+                                                 const wire::FloodingBatch& message);
   void schedule_topology();
   void schedule_bandwidth(bool has_records_from_parent);
   void update_flooding_topology();
@@ -56,6 +66,8 @@ class Flooder {
 
   TopologyThrottle topology_throttle_;
   TimePoint restoration_ends_at_ = TimePoint::min();
+  TimePoint deferred_until_ = TimePoint::min();
+  std::size_t backlog_cursor_ = 0;
 
   FloodingTopology flooding_topology_;
   std::optional<std::uint64_t> flooding_topology_version_;  // The graph's routing version that it describes.

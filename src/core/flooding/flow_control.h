@@ -21,10 +21,8 @@ class FlowControl {
   // Whether the peer's window is closed. Less credit than that waits for the next frame.
   [[nodiscard]] bool is_credit_due() const { return unreturned_credit_ >= kWindow; }
 
-  void handle_message(const wire::FloodingBatch& message) {
-    outstanding_cost_ -= std::min(outstanding_cost_, message.credit());
-    unreturned_credit_ += compute_cost(message);
-  }
+  void handle_credit(std::uint64_t credit) { outstanding_cost_ -= std::min(outstanding_cost_, credit); }
+  void record_processed(const wire::FloodingBatch& message) { unreturned_credit_ += compute_cost(message); }
 
   // Call it after the message has its records.
   void finish_message(wire::FloodingBatch& message) {

@@ -46,6 +46,7 @@ struct LinkState::Modules {
   Duration record_max_age;
   NodeIndex own_node = kNoNode;
   std::vector<AdjacencyChange> adjacency_changes;
+  bool is_tick_pending = false;
   std::uint64_t keepalive_count = 0;
 };
 
@@ -71,6 +72,16 @@ void LinkState::set_drain_state(bool is_router_drained, const std::set<LinkId>& 
 
 void LinkState::handle_bandwidth_changed() {
   modules_->originator.handle_bandwidth_changed();
+}
+
+void LinkState::extend_expiring_lease(LinkId link, std::string_view bytes, TimePoint now) {
+  Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
+  if (adjacency == nullptr || now < adjacency->get_expiry()) {
+    return;
+  }
+  if (wire::Frame frame; frame.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    adjacency->extend_lease(frame.lease(), now);
+  }
 }
 
 void LinkState::expire_leases() {
@@ -118,8 +129,22 @@ std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
   return modules_->adjacencies.get_adjacency_id(link);
 }
 
+void LinkState::defer_flooding_until(TimePoint time) {
+  modules_->flooder.defer_until(time);
+}
+
+void LinkState::process_backlog() {
+  if (const auto link = modules_->flooder.select_backlog_link()) {
+    if (const auto result = modules_->flooder.handle_backlog_message(*link); !result) {
+      close_link(*link, result.error());
+    }
+  }
+}
+
 void LinkState::run_timers() {
-  if (modules_->adjacencies.run_timers()) {
+  // After a change of the topology, these two may search the whole graph.
+  modules_->is_tick_pending |= modules_->adjacencies.run_timers();
+  if (!modules_->flooder.is_deferring() && std::exchange(modules_->is_tick_pending, false)) {
     modules_->database.age_records(modules_->context.now.monotonic, modules_->record_max_age);
     modules_->flooder.handle_keepalive_tick();
   }

@@ -30,6 +30,10 @@ class LinkState {
   // A value that `source` returns has changed. This only sets a flag.
   void handle_bandwidth_changed();
 
+  // Applies only the lease of the encoded frame `bytes`, and only if the lease of `link` would expire at
+  // `now`.
+  void extend_expiring_lease(LinkId link, std::string_view bytes, TimePoint now);
+
   // These may change adjacencies, as may reconfigure. They ignore a link that is not configured.
   void expire_leases();
   void handle_connected(LinkId link);
@@ -45,6 +49,10 @@ class LinkState {
   // Returns 0 while the adjacency is down.
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
 
+  // Until `time`, received records wait in a backlog.
+  void defer_flooding_until(TimePoint time);
+  // Processes the next message of the backlog, if one is due. An invalid one ends its adjacency.
+  void process_backlog();
   // May change the graph, but never an adjacency.
   void run_timers();
   // While a link is not writable, it carries only keepalives. A new connection is writable.

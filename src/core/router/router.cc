@@ -9,6 +9,10 @@ Router::Router(RouterSettings settings, const StoredState& stored_state, std::ui
 
 Router::~Router() = default;
 
+void Router::preview_link_frame(Instant now, LinkId link, std::string_view bytes) {
+  modules_->link_state.extend_expiring_lease(link, bytes, now.monotonic);
+}
+
 void Router::begin_slice(Instant now) {
   modules_->context.now = now;
   modules_->network.expire_feedback();
@@ -17,10 +21,19 @@ void Router::begin_slice(Instant now) {
 }
 
 Output Router::finish_slice() {
-  modules_->run_deferred_work();
+  modules_->run_timers();
   modules_->send_frames();
   modules_->context.output.next_deadline = modules_->get_next_deadline();
   return std::exchange(modules_->context.output, {});
+}
+
+void Router::defer_work_until(TimePoint time) {
+  if (std::exchange(modules_->resume_time, time) == time) {
+    return;
+  }
+  // Plans are only hints, so they wait longer, and stop altogether while one pause follows another.
+  modules_->planning_resume_time = time + 2 * std::max(time - modules_->context.now.monotonic, Duration{});
+  modules_->link_state.defer_flooding_until(time);
 }
 
 void Router::handle_link_connected(LinkId link) {

@@ -22,8 +22,15 @@ class Router {
   Router(const Router&) = delete;
   Router& operator=(const Router&) = delete;
 
+  // A frame that waited for a late router may prove that its lease is still valid. So the host shows each
+  // frame that the next slice will handle before it begins that slice, with the same `now`.
+  void preview_link_frame(Instant now, LinkId link, std::string_view bytes);
   void begin_slice(Instant now);
   [[nodiscard]] Output finish_slice();
+
+  // A host that is short of CPU time calls this between slices. Until `time`, the router renews leases,
+  // reports failures and forwards signaling, but starts no path search, plan or flood that can wait.
+  void defer_work_until(TimePoint time);
 
   // Each link is one authenticated, ordered stream of frames, opened by the end with the smaller name. A new
   // connection replaces the previous one. A malformed frame closes its connection and raises an alarm.

@@ -51,19 +51,26 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
 TimePoint Router::Modules::get_payload_time(LinkId link) const {
   const TimePoint time =
       signaling.has_messages_for(link) ? context.now.monotonic : planning.get_forwarder().get_send_time(link);
-  return time != kNever && link_state.is_writable(link) ? time : kNever;
+  if (time == kNever || !link_state.is_writable(link)) {
+    return kNever;
+  }
+  // P3's deadline does not wait for the CPU.
+  return time < resume_time && !signaling.has_failure_notice_for(link) ? resume_time : time;
 }
 
 void Router::Modules::send_frames() {
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
-    const bool has_payload = get_payload_time(link) <= context.now.monotonic;
+    const TimePoint payload_time = get_payload_time(link);
+    const bool has_payload = payload_time <= context.now.monotonic;
     if (!has_payload && !link_state.needs_frame(link)) {
       continue;
     }
+    // Deferred signaling starts no frame, but joins one.
+    const bool has_signaling = payload_time != kNever && signaling.has_messages_for(link);
     ScratchFrame frame;
-    const bool is_keepalive = link_state.fill_frame(link, *frame) && !has_payload;
-    if (has_payload && signaling.has_messages_for(link)) {
+    const bool is_keepalive = link_state.fill_frame(link, *frame) && !has_payload && !has_signaling;
+    if (has_signaling) {
       signaling.fill_batch(link, *frame->mutable_signaling());
       if (gossip.has_reports_for(link)) {
         gossip.fill_reports(link, *frame->mutable_scarcity_reports());

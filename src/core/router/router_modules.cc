@@ -115,21 +115,28 @@ void Router::Modules::run_congestion_control() {
   head_end.handle_messages();
 }
 
-void Router::Modules::run_deferred_work() {
+void Router::Modules::run_deferrable_work() {
+  head_end.run();
+  head_end.handle_messages();
+  run_congestion_control();
+  network.prepare_if_due();
+  if (planning_resume_time <= context.now.monotonic) {
+    planning.run();
+  }
+}
+
+void Router::Modules::run_timers() {
   if (disk_fallback_time <= context.now.monotonic) {
     disk_fallback_time = kNever;
     head_end.load_saved_tunnels();
   }
   propagate_log_changes();
+  link_state.process_backlog();
   link_state.run_timers();
   propagate_changes();
-
-  head_end.run();
-  head_end.handle_messages();
-  run_congestion_control();
-  network.prepare_if_due();
-  planning.run();
-
+  if (resume_time <= context.now.monotonic) {
+    run_deferrable_work();
+  }
   // The second run schedules the advertisement of what this slice reserved and released.
   propagate_ledger_changes();
   link_state.run_timers();
@@ -138,10 +145,12 @@ void Router::Modules::run_deferred_work() {
 }
 
 TimePoint Router::Modules::get_next_deadline() const {
+  const TimePoint deferrable_deadline =
+      std::min({network.get_next_deadline(), std::max(planning.get_next_deadline(), planning_resume_time),
+                head_end.get_next_deadline(), congestion.get_next_deadline()});
   TimePoint deadline =
-      std::min({link_state.get_next_deadline(), network.get_next_deadline(), log.get_next_deadline(),
-                drains.get_next_deadline(), planning.get_next_deadline(), head_end.get_next_deadline(),
-                congestion.get_next_deadline(), disk_fallback_time});
+      std::min({link_state.get_next_deadline(), log.get_next_deadline(), drains.get_next_deadline(),
+                disk_fallback_time, std::max(deferrable_deadline, resume_time)});
   for (const LinkLedger& link : ledger.get_links()) {
     deadline = std::min(deadline, get_payload_time(link.get_id()));
   }

@@ -23,7 +23,9 @@ struct Router::Modules {
   void propagate_log_changes();
   void apply_drains();
   void run_congestion_control();
-  void run_deferred_work();
+  void run_deferrable_work();
+  // What each slice does after its inputs.
+  void run_timers();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   // In router_frames.cc.
@@ -55,6 +57,8 @@ struct Router::Modules {
 
   // The settings that wait until the reservations fit them.
   std::optional<std::pair<RequestId, RouterSettings>> pending_reconfiguration;
+  TimePoint resume_time = TimePoint::min();  // See Router::defer_work_until.
+  TimePoint planning_resume_time = TimePoint::min();
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the own disk's tunnels, if catch-up has not finished.
 };

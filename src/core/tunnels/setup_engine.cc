@@ -14,8 +14,11 @@ using std::chrono::milliseconds;
 constexpr int kMaxSearchesPerSlice = 64;
 constexpr int kMaxTimersPerSlice = 32;
 
-// No message is lost while its adjacencies live, so this only ends a claim whose victims do not leave.
-constexpr Duration kSetupTimeout = std::chrono::seconds(2);
+// No message is lost while its adjacencies live, so a setup without an answer is either a claim whose victims
+// do not leave, or is slowed by overloaded routers, to whose load a retry would add.
+constexpr Duration kClaimTimeout = std::chrono::seconds(2);
+constexpr Duration kSetupTimeout = std::chrono::seconds(6);
+constexpr Duration kPartnerMoveTimeout = std::chrono::seconds(2);
 constexpr std::uint32_t kMaxImmediateRetries = 6;
 constexpr Duration kFirstBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(200);
@@ -201,7 +204,8 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
 
   const Duration round_trip = 2 * network_.measure_path(path.edges).delay;
   setup.instance = {{tunnel.id, ++last_serial_}, setup.demand, path.edges, network_.make_route(path.edges)};
-  set_phase(tunnel, setup, SetupPhase::kSignaling, now + round_trip + kSetupTimeout);
+  const Duration timeout = path.admission == ReserveMode::kPreempt ? kClaimTimeout : kSetupTimeout;
+  set_phase(tunnel, setup, SetupPhase::kSignaling, now + round_trip + timeout);
   signaling_.start_setup({.instance = setup.instance->id,
                           .name = {settings_.name, tunnel.name},
                           .head_end = table_.get_own_id(),
@@ -220,7 +224,7 @@ void SetupEngine::move_partner(Tunnel& tunnel, Setup& setup, PartnerMove move) {
   start(*move.partner, {.purpose = SetupPurpose::kMove,
                         .cause = ChangeCause::kDiversity,
                         .demand = move.partner->saved,
-                        .give_up_at = context_.now.monotonic + kSetupTimeout,
+                        .give_up_at = context_.now.monotonic + kPartnerMoveTimeout,
                         .suggested_edges = std::move(move.edges)});
   set_phase(tunnel, setup, SetupPhase::kBackingOff, context_.now.monotonic + kPartnerMoveWait);
 }

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "daemon/transport/clock.h"
+
 namespace pomona {
 
 tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_file,
@@ -43,6 +45,10 @@ Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, 
     : config_file_(std::move(config_file)),
       config_(std::move(configuration.router)),
       log_(log),
+      overload_control_(
+          {.read_cpu_time = read_thread_cpu_time,
+           .read_run_queue_time = std::bind_front(&RunQueueClock::read_time, &run_queue_clock_)},
+          std::random_device()()),
       signal_watch_(
           loop_.get_poller(), signals.get_descriptor(),
           [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal().value_or(0)); }),
@@ -66,11 +72,23 @@ void Daemon::serve_until_stopped() {
                   format_endpoint(config_.listen), format_endpoint(config_.api.listen)));
   notify_service_manager("READY=1");
   while (!is_stopping_) {
-    host_.run_ready_work();
-    loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline());
+    run_iteration();
   }
   notify_service_manager("STOPPING=1");
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");
+}
+
+void Daemon::run_iteration() {
+  host_.defer_work_until(overload_control_.begin_work(WorkKind::kRouting, read_monotonic_clock()));
+  host_.run_ready_work();
+
+  const TimePoint deadline = is_stopping_ ? TimePoint() : host_.get_next_deadline();
+  const TimePoint now = read_monotonic_clock();
+  if (const TimePoint resume_time = overload_control_.begin_work(WorkKind::kApi, now); now < resume_time) {
+    loop_.wait_for_poller(std::min(deadline, resume_time));
+  } else {
+    loop_.wait_until(deadline);
+  }
 }
 
 void Daemon::handle_signal(int number) {

@@ -4,6 +4,7 @@
 #include "daemon/pomonad/configuration.h"
 #include "daemon/pomonad/event_loop.h"
 #include "daemon/pomonad/log.h"
+#include "daemon/pomonad/overload_control.h"
 #include "daemon/pomonad/process.h"
 #include "daemon/pomonad/router_host.h"
 
@@ -29,6 +30,7 @@ class Daemon : private ApiBackend {
          const SignalReceiver& signals, Log& log);
 
   void serve_until_stopped();
+  void run_iteration();
   void handle_signal(int number);
   void publish_events(const std::vector<Event>& events, UnixTime time);
   void submit_configured_loads();
@@ -52,6 +54,8 @@ class Daemon : private ApiBackend {
   std::filesystem::path config_file_;
   RouterConfig config_;
   Log& log_;
+  RunQueueClock run_queue_clock_;
+  OverloadControl overload_control_;
   EventLoop loop_;
   Poller::Watch signal_watch_;
   Transport transport_;

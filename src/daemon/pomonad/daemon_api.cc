@@ -56,7 +56,8 @@ StatusView Daemon::get_status() {
   const TransportCounters& transport = transport_.get_counters();
   status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
                           {"slices", host_.get_slice_count()},
-                          {"cpu_time_us", read_cpu_time().count()},
+                          {"cpu_time_us", read_process_cpu_time().count()},
+                          {"overload_pauses", overload_control_.get_pause_count()},
                           {"read_calls", transport.read_calls},
                           {"write_calls", transport.write_calls},
                           {"frames_received", transport.frames_received},

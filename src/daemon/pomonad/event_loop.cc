@@ -2,6 +2,8 @@
 
 #include <utility>  // Asio 1.74 needs it first.
 
+#include <poll.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
@@ -43,6 +45,15 @@ void EventLoop::wait_until(TimePoint deadline) {
   }
   const TimePoint budget_end = read_monotonic_clock() + kApiBudget;
   while (io.poll_one() > 0 && read_monotonic_clock() < budget_end) {
+  }
+}
+
+void EventLoop::wait_for_poller(TimePoint deadline) {
+  if (deadline > read_monotonic_clock()) {
+    poller_.set_wakeup_time(deadline);
+    pollfd request{.fd = poller_.get_descriptor(), .events = POLLIN};
+    poll(&request, 1, -1);
+    ++wakeup_count_;
   }
 }
 

@@ -24,6 +24,9 @@ class EventLoop {
   // `deadline`.
   void wait_until(TimePoint deadline);
 
+  // Waits for the poller or for `deadline`, and runs no handler.
+  void wait_for_poller(TimePoint deadline);
+
   // Any thread may call it.
   void post_task(std::function<void()> task);
 

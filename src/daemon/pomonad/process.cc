@@ -1,15 +1,28 @@
 #include "daemon/pomonad/process.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <array>
+#include <charconv>
 #include <csignal>
 
 #include "core/model/invariant.h"
 
 namespace pomona {
+namespace {
+
+Duration read_cpu_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::floor<Duration>(std::chrono::seconds(time.tv_sec) +
+                                      std::chrono::nanoseconds(time.tv_nsec));
+}
+
+}  // namespace
 
 SignalReceiver::SignalReceiver() {
   sigset_t signals;
@@ -52,11 +65,25 @@ void notify_service_manager(std::string_view state) {
          offsetof(sockaddr_un, sun_path) + path_size);
 }
 
-Duration read_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::floor<Duration>(std::chrono::seconds(time.tv_sec) +
-                                      std::chrono::nanoseconds(time.tv_nsec));
+Duration read_process_cpu_time() {
+  return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
+}
+
+Duration read_thread_cpu_time() {
+  return read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+}
+
+RunQueueClock::RunQueueClock() : descriptor_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+// The second number of the file is that time in nanoseconds (Documentation/scheduler/sched-stats.rst).
+Duration RunQueueClock::read_time() const {
+  std::array<char, 64> buffer;
+  const ssize_t size = pread(descriptor_.get(), buffer.data(), buffer.size(), 0);
+  std::string_view text(buffer.data(), std::max<ssize_t>(size, 0));
+  text.remove_prefix(text.find(' ') + 1);
+  std::int64_t time_ns = 0;
+  std::from_chars(text.data(), text.data() + text.size(), time_ns);
+  return std::chrono::floor<Duration>(std::chrono::nanoseconds(time_ns));
 }
 
 }  // namespace pomona

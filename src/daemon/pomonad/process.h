@@ -29,6 +29,19 @@ void raise_descriptor_limit();
 // Sends a state such as "READY=1" as in sd_notify(3), if systemd started this process.
 void notify_service_manager(std::string_view state);
 
-Duration read_cpu_time();
+Duration read_process_cpu_time();
+Duration read_thread_cpu_time();
+
+// Counts the time for which the thread that created it was runnable, but had no core.
+class RunQueueClock {
+ public:
+  RunQueueClock();
+
+  // Returns 0 on a kernel without CONFIG_SCHED_INFO.
+  [[nodiscard]] Duration read_time() const;
+
+ private:
+  FileDescriptor descriptor_;
+};
 
 }  // namespace pomona

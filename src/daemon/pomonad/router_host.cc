@@ -41,6 +41,19 @@ void RouterHost::submit_command(Command command, ReplyHandler handle_reply) {
   reply_handlers_[request] = std::move(handle_reply);
 }
 
+void RouterHost::defer_work_until(TimePoint time) {
+  router_.defer_work_until(time);
+  transport_.defer_dialing_until(time);
+  resume_time_ = time;
+  submit_deferred_writes();
+}
+
+void RouterHost::submit_deferred_writes() {
+  if (!deferred_writes_.empty() && resume_time_ <= read_monotonic_clock()) {
+    storage_.submit_writes(std::exchange(deferred_writes_, {}));
+  }
+}
+
 void RouterHost::read_links() {
   poller_.run_ready_handlers();
   transport_.run_timers(read_monotonic_clock());
@@ -55,7 +68,9 @@ void RouterHost::run_ready_work() {
 }
 
 TimePoint RouterHost::get_next_deadline() const {
-  return has_inputs() ? TimePoint() : std::min(router_deadline_, transport_.get_next_deadline());
+  const TimePoint write_time = deferred_writes_.empty() ? kNever : resume_time_;
+  return has_inputs() ? TimePoint()
+                      : std::min({router_deadline_, transport_.get_next_deadline(), write_time});
 }
 
 bool RouterHost::has_inputs() const {
@@ -64,8 +79,16 @@ bool RouterHost::has_inputs() const {
 
 void RouterHost::begin_slice() {
   ++slice_count_;
-  router_.begin_slice(read_clocks());
-  for (const StreamEvent& event : transport_.take_events()) {
+  const Instant now = read_clocks();
+  const std::vector<StreamEvent> events = transport_.take_events();
+  for (const StreamEvent& event : events) {
+    const auto* link = std::get_if<LinkId>(&event.stream);
+    if (link != nullptr && event.kind == StreamEvent::Kind::kFrame) {
+      router_.preview_link_frame(now, *link, event.data);
+    }
+  }
+  router_.begin_slice(now);
+  for (const StreamEvent& event : events) {
     if (const auto* link = std::get_if<LinkId>(&event.stream)) {
       deliver_link_event(*link, event);
     } else {
@@ -120,9 +143,8 @@ void RouterHost::finish_slice() {
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.
   send_frames(output);
-  if (!output.storage_writes.empty()) {
-    storage_.submit_writes(std::move(output.storage_writes));
-  }
+  std::ranges::move(output.storage_writes, std::back_inserter(deferred_writes_));
+  submit_deferred_writes();
   if (!output.events.empty()) {
     callbacks_.publish_events(output.events, end_time);
   }

@@ -30,6 +30,9 @@ class RouterHost {
   // The next slice takes the command. `handle_reply` may submit commands, and must not run a slice.
   void submit_command(Command command, ReplyHandler handle_reply);
 
+  // See Router::defer_work_until. No connection is dialed before `time` either.
+  void defer_work_until(TimePoint time);
+
   // Reads the links, and runs a slice if the router has an input or a due timer.
   void run_ready_work();
 
@@ -56,6 +59,7 @@ class RouterHost {
 
   [[nodiscard]] bool has_inputs() const;
   StorageCallbacks make_storage_callbacks();
+  void submit_deferred_writes();
   void read_links();
   void begin_slice();
   void deliver_link_event(LinkId link, const StreamEvent& event);
@@ -72,6 +76,8 @@ class RouterHost {
   std::uint64_t last_request_number_ = 0;
   std::deque<std::pair<RequestId, Command>> commands_;
   absl::flat_hash_map<RequestId, ReplyHandler> reply_handlers_;
+  TimePoint resume_time_{};
+  std::vector<StorageWrite> deferred_writes_;
   std::vector<StorageResult> storage_results_;
   StorageThread storage_;  // Last, so that its thread ends first.
 };

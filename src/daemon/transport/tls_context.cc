@@ -53,7 +53,7 @@ tl::expected<TlsContext, std::string> TlsContext::create(const std::string& grou
 }
 
 std::string take_tls_error() {
-  const char* reason = ERR_reason_error_string(ERR_get_error());
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
   ERR_clear_error();
   return reason == nullptr ? "no reason given" : reason;
 }

@@ -52,6 +52,7 @@ class Transport : private Connection::Listener {
   // Hands the queued frames to their links. The emulated delay counts from this call.
   void flush_frames();
 
+  void defer_dialing_until(TimePoint time) { dial_resume_time_ = time; }
   void run_timers(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
@@ -101,6 +102,7 @@ class Transport : private Connection::Listener {
   FileDescriptor listener_;
   Poller::Watch listener_watch_;
   TimePoint accept_resume_time_ = kNever;
+  TimePoint dial_resume_time_{};
   TimePoint next_dial_time_{};  // At most the next attempt time of every dialer that has no connection.
   std::map<StreamId, Stream> streams_;
   std::vector<std::unique_ptr<Connection>> connections_;  // Oldest first.

@@ -17,9 +17,12 @@ Connection& Transport::add_connection(FileDescriptor socket, Connection::Peer pe
 void Transport::run_dialers(TimePoint now) {
   const auto is_waiting = [](const Stream& stream) { return stream.dialer && stream.connection == nullptr; };
   TimePoint next_dial_time = kNever;
+  // A handshake costs as much as dozens of frames, so the host gets control between two.
+  bool has_dialed = false;
   for (auto& [id, stream] : streams_) {
-    if (is_waiting(stream) && now >= stream.dialer->get_next_attempt_time()) {
+    if (!has_dialed && is_waiting(stream) && now >= stream.dialer->get_next_attempt_time()) {
       dial_stream(id, stream, now);
+      has_dialed = stream.connection != nullptr;
     }
     if (is_waiting(stream) && stream.emulated_state != EmulationState::kSignal) {
       next_dial_time = std::min(next_dial_time, stream.dialer->get_next_attempt_time());

@@ -179,19 +179,26 @@ void Channel::post_connected(const Connection& connection, std::size_t end_index
 }
 
 void Channel::post_frame(const Connection& connection, std::size_t end_index, std::string bytes) {
-  ends_[end_index].host->post_input(source_, [this, connection, end_index,
-                                              bytes = std::move(bytes)](Router& router) {
+  const auto frame = std::make_shared<const std::string>(std::move(bytes));
+  const auto preview = [this, connection, end_index, frame](Router& router, Instant now) {
+    if (const auto* link = std::get_if<LinkId>(&identity_);
+        link != nullptr && ends_[end_index].connection == connection) {
+      router.preview_link_frame(now, *link, *frame);
+    }
+  };
+  const auto deliver = [this, connection, end_index, frame](Router& router) {
     Direction& incoming = (*connection)[1 - end_index];
-    incoming.unread_bytes -= bytes.size();
+    incoming.unread_bytes -= frame->size();
     if (incoming.unread_bytes <= environment_.options.send_buffer_bytes / 2) {
       set_writable(connection, 1 - end_index, true);
     }
     if (ends_[end_index].connection == connection) {
-      std::visit(Overloaded{[&](LinkId link) { router.handle_link_frame(link, bytes); },
-                            [&](const SessionId& session) { router.handle_session_frame(session, bytes); }},
+      std::visit(Overloaded{[&](LinkId link) { router.handle_link_frame(link, *frame); },
+                            [&](const SessionId& session) { router.handle_session_frame(session, *frame); }},
                  identity_);
     }
-  });
+  };
+  ends_[end_index].host->post_input(source_, deliver, preview);
 }
 
 void Channel::post_closed(const Connection& connection, std::size_t end_index, std::string_view cause) {

@@ -65,11 +65,11 @@ void SimulatedHost::resume_process() {
   schedule_slice(environment_.scheduler.get_time());
 }
 
-void SimulatedHost::post_input(std::uint64_t source, Input input) {
+void SimulatedHost::post_input(std::uint64_t source, Input input, Preview preview) {
   if (state_ == ProcessState::kDead) {
     return;
   }
-  inputs_.push_back({source, std::move(input)});
+  inputs_.push_back({source, std::move(input), std::move(preview)});
   if (inputs_.size() == 1) {
     schedule_slice(environment_.scheduler.get_time() +
                    environment_.draw_latency(environment_.options.wakeup_latency));
@@ -131,6 +131,12 @@ void SimulatedHost::run_slice() {
   busy_until_ = environment_.scheduler.get_time() + options.slice_time +
                 options.input_time * static_cast<Duration::rep>(inputs.size());
 
+  draw_overload_pause();
+  for (const PostedInput& posted : inputs) {
+    if (posted.preview) {
+      posted.preview(*router_, now);
+    }
+  }
   router_->begin_slice(now);
   for (const PostedInput& posted : inputs) {
     posted.input(*router_);
@@ -144,6 +150,21 @@ void SimulatedHost::run_slice() {
     schedule_slice(std::max(output.next_deadline, now.monotonic) - monotonic_clock_offset_);
   }
   perform_output(output);
+}
+
+void SimulatedHost::draw_overload_pause() {
+  const SimulatorOptions& options = environment_.options;
+  const TimePoint now = environment_.scheduler.get_time();
+  // As in the daemon, each pause is followed by a slice that does the deferred work.
+  if (overloaded_until_) {
+    if (now >= *overloaded_until_) {
+      overloaded_until_.reset();
+    }
+  } else if (options.overload_probability > 0 &&
+             environment_.random.draw_chance(options.overload_probability)) {
+    overloaded_until_ = now + environment_.draw_latency(options.overload_pause);
+    router_->defer_work_until(*overloaded_until_ + monotonic_clock_offset_);
+  }
 }
 
 void SimulatedHost::perform_output(Output& output) {

@@ -15,6 +15,8 @@ namespace pomona {
 class SimulatedHost {
  public:
   using Input = std::function<void(Router&)>;
+  using Preview =
+      std::function<void(Router&, Instant)>;  // Runs before the slice that takes its input begins.
 
   static constexpr std::uint64_t kApiSource = 0;
   static constexpr std::uint64_t kDiskSource = 1;
@@ -33,7 +35,7 @@ class SimulatedHost {
   void jump_wall_clock(Duration amount) { wall_clock_offset_ += amount; }
 
   // Inputs with the same `source` keep their order. A dead host ignores the input.
-  void post_input(std::uint64_t source, Input input);
+  void post_input(std::uint64_t source, Input input, Preview preview = {});
 
   void submit_command(Command command, ReplyHandler handler);
 
@@ -63,11 +65,13 @@ class SimulatedHost {
   struct PostedInput {
     std::uint64_t source = 0;
     Input input;
+    Preview preview;
   };
 
   [[nodiscard]] Instant read_clocks() const;
   void schedule_slice(TimePoint time);
   void run_slice();
+  void draw_overload_pause();
   void perform_output(Output& output);
   void record_event(Event event);
   RequestId open_call(ReplyHandler handler);
@@ -88,6 +92,7 @@ class SimulatedHost {
   std::vector<PostedInput> inputs_;
   TimePoint next_slice_time_ = kNever;
   TimePoint busy_until_{};
+  std::optional<TimePoint> overloaded_until_;
   std::size_t idle_slice_count_ = 0;  // Consecutive slices without input that asked for another at once.
 
   std::map<RequestId, ReplyHandler> open_calls_;

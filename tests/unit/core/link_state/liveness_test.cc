@@ -80,6 +80,27 @@ TEST_F(LivenessTest, ShortPauseKeepsAdjacency) {
   EXPECT_EQ(network.sum_counter("adjacency_losses"), 0);
 }
 
+TEST_F(LivenessTest, PeerThatWasLateGetsItsEchoBeforeTheNextTick) {
+  network.run_for(1s);
+  network.set_paused(0, true);
+  network.run_for(450ms);
+  int echo_count = 0;
+  network.frame_hook = [&](int router, LinkId /*link*/, wire::Frame& /*frame*/) { echo_count += router; };
+  network.set_paused(0, false);
+  network.run_for(5ms);
+  EXPECT_EQ(echo_count, 1);
+}
+
+TEST_F(LivenessTest, DeferredRecordsWaitWhileLeasesAreRenewed) {
+  network.call_router(
+      1, [&](LinkState& link_state) { link_state.defer_flooding_until(network.get_time() + 3s); });
+  network.set_free_bandwidth(0, link, 1);
+  network.run_for(2900ms);
+  EXPECT_NE(network.get_status(0).database_digest, network.get_status(1).database_digest);
+  EXPECT_TRUE(network.run_until_converged(200ms));
+  EXPECT_EQ(network.sum_counter("adjacency_losses"), 0);
+}
+
 TEST_F(LivenessTest, WallClockJumpsKeepAdjacency) {
   for (const Duration offset : {Duration(-1h - 30ms), Duration(24h + 170ms), Duration(-24h * 365 * 60)}) {
     network.get_router(0).clock_offset = offset;

@@ -243,6 +243,7 @@ void TestNetwork::run_slice(int index) {
   for (const auto& input : std::exchange(router.inputs, {})) {
     input(link_state);
   }
+  link_state.process_backlog();
   link_state.run_timers();
   std::ranges::copy(link_state.take_adjacency_changes(), std::back_inserter(router.adjacency_changes));
   link_state.take_graph_changes();

@@ -1,0 +1,47 @@
+// Routers that are short of CPU time: they run late, and defer what can wait.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+class OverloadTest : public Scenario {
+ protected:
+  std::uint64_t count_adjacency_losses(const std::string& router) {
+    return get_status(router).counters.at("adjacency_losses");
+  }
+};
+
+// Each slice ends later than the lease that the slice before it had renewed.
+TEST_F(OverloadTest, RoutersThatRunTwiceASecondKeepTheirAdjacency) {
+  start_network({{"ab"}});
+  for (int cycle = 0; cycle < 20; ++cycle) {
+    for (const std::string router : {"a", "b"}) {
+      apply_action(ResumeRouterAction{router});
+      run_for(2ms);
+      apply_action(PauseRouterAction{router});
+      run_for(250ms);
+    }
+  }
+  apply_action(ResumeRouterAction{"a"});
+  apply_action(ResumeRouterAction{"b"});
+  EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
+}
+
+TEST_F(OverloadTest, SetupsTravelWithKeepalivesAndFailureNoticesAtOnce) {
+  start_network(make_diamond());
+  get_simulator().post_input(
+      "b", [](Router& router) { router.defer_work_until(TimePoint(std::chrono::years(10))); });
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  ASSERT_EQ(get_path("a/t"), (Path{"ab", "bd"}));
+
+  cut_link("ac");  // Now only b can tell a.
+  cut_link("bd");
+  run_for(5ms);
+  EXPECT_EQ(get_down_count("a/t"), 1);
+  restart_router("b");
+  repair_link("ac");
+  repair_link("bd");
+}
+
+}  // namespace
+}  // namespace pomona
