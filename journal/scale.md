@@ -34,7 +34,7 @@ connections from before the power loss. A failure now discards the router's idle
 
 Losing a quarter of the network is slow to repair. In the last run, one machine's loss took down 25,696 tunnels, most
 with an end on it; 42% of the planner's bandwidth was back within 2 s (99.7% for the other machine), and the survivors
-lost adjacencies of their own. That run also counted 28 needless refusals, which were not investigated.
+lost adjacencies of their own. That run also counted 28 needless refusals; see [needless-refusals.md](needless-refusals.md).
 
 ## Soak
 
