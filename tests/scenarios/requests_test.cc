@@ -72,6 +72,15 @@ TEST_F(Requests, RequestWithoutRoomIsRefusedAfterTwoPacingIntervalsWithItsBlocki
   EXPECT_EQ(find_tunnel("a/t").error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(Requests, RequestWaitsForALinkThatHasJustReturnedFromALongOutage) {
+  start_network({{"ab"}, {"bc"}, {.name = "ac", .capacity_mbps = 100}});
+  cut_link("bc");
+  wait_for_convergence();
+  repair_link("bc");
+  add_tunnel("a/large", {.tail_end = "c", .bandwidth_mbps = 500});
+  EXPECT_THAT(get_path("a/large"), ElementsAre("ab", "bc"));
+}
+
 TEST_F(Requests, RequestWaitsForATailEndThatHasJustRestarted) {
   apply_action(KillRouterAction{"d"});
   run_for(20s);

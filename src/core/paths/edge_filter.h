@@ -46,6 +46,8 @@ class EdgeFilter {
 
   // The largest bandwidth that the query's level admits on an edge, its credit included.
   [[nodiscard]] Mbps get_available_mbps(EdgeIndex index) const;
+  // Returns the constraint or exclusion of the query that an edge breaks, whatever its state.
+  [[nodiscard]] std::optional<ReasonCode> find_restriction(EdgeIndex index) const;
 
  private:
   [[nodiscard]] EdgeVerdict assess_bandwidth(EdgeIndex index, Mbps growth_mbps) const {
@@ -83,8 +85,6 @@ class EdgeFilter {
   [[nodiscard]] bool may_be_listed(EdgeIndex index) const {
     return listed_edges_[index % listed_edges_.size()];
   }
-
-  [[nodiscard]] std::optional<ReasonCode> find_restriction(EdgeIndex index) const;
 
   const Graph& graph_;
   const BandwidthView& view_;

@@ -247,4 +247,24 @@ bool can_ever_fit(PathFinder& finder, const BandwidthView& view, const PathQuery
   return finder.find_path(view, empty_network).has_value();
 }
 
+bool may_fit_after_repairs(const BandwidthView& view, const PathQuery& query) {
+  const Graph& graph = view.get_graph();
+  const EdgeFilter filter(view, query);
+  std::vector<bool> is_reached(graph.get_nodes().size());
+  std::vector<NodeIndex> pending_nodes{query.source};
+  while (!pending_nodes.empty() && pending_nodes.back() != query.destination) {
+    const Node& node = graph.get_node(pending_nodes.back());
+    pending_nodes.pop_back();
+    for (const EdgeIndex edge : node.out_edges) {
+      if (const NodeIndex next = graph.get_edge(edge).to;
+          !is_reached[next] && graph.get_details(edge).reservable_mbps >= query.bandwidth_mbps &&
+          !filter.find_restriction(edge)) {
+        is_reached[next] = true;
+        pending_nodes.push_back(next);
+      }
+    }
+  }
+  return !pending_nodes.empty();
+}
+
 }  // namespace pomona

@@ -15,4 +15,8 @@ Reason explain_failure(PathFinder& finder, const BandwidthView& view, const Path
 // Returns whether a path would exist if no link had reservations, a drain or an avoided mark. One search.
 bool can_ever_fit(PathFinder& finder, const BandwidthView& view, const PathQuery& query);
 
+// The same if every link that is down came up. It may return true wrongly: it ignores explicit hops and the
+// bounds on delay and hops.
+bool may_fit_after_repairs(const BandwidthView& view, const PathQuery& query);
+
 }  // namespace pomona

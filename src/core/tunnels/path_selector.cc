@@ -105,7 +105,8 @@ bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) {
 }
 
 // A link that the database shows as down may already be up again. That is likely while the topology settles.
-// A router that was cut off may return at any time, and no record announces it in advance.
+// A router that was cut off, or a link that the request needs, may return at any time: no record announces
+// it.
 bool PathSelector::may_gain_path(const PathQuery& query) {
   const Graph& graph = network_.get_graph();
   const auto has_down_link = [&](const Node& node) {
@@ -117,7 +118,8 @@ bool PathSelector::may_gain_path(const PathQuery& query) {
   }
   return context_.now.monotonic < network_.get_last_link_change_time() + kTopologySettlingTime ||
          !can_ever_fit(network_.get_finder(), network_.get_bandwidth(),
-                       {.source = query.source, .destination = query.destination});
+                       {.source = query.source, .destination = query.destination}) ||
+         may_fit_after_repairs(network_.get_bandwidth(), query);
 }
 
 Reason PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup) {

@@ -22,9 +22,12 @@ ReplyHandler CheckedSimulator::record_call(const std::string& router, std::uint6
 ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
   const std::uint64_t number = call.number;
   TunnelCalls& calls = tunnel_calls_[{graph_.get_router_name(call.head_end), call.name}];
-  const bool is_queued = calls.open_count++ > 0;
+  // A call may time out behind another, or between the timed retries that replace feedback.
+  const bool may_time_out =
+      calls.open_count++ > 0 ||
+      !simulator_.get_settings(graph_.get_router_name(call.head_end)).restoration.feedback;
   process_item(std::move(call));
-  return [this, number, &calls, is_queued, sent = simulator_.get_time()](const Reply& reply) {
+  return [this, number, &calls, may_time_out, sent = simulator_.get_time()](const Reply& reply) {
     --calls.open_count;
     const auto& refusals = checker_.get_requests().get_needless_refusals();
     const std::size_t refusal_count = refusals.size();
@@ -38,7 +41,7 @@ ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
     calls.has_unknown_outcome = true;
     // A head-end that is starting answers kNotReady. A change that is preempted during its commit is saved,
     // but cannot be acknowledged while the tunnel is down.
-    if (reply.error().code != ErrorCode::kNotReady && !is_queued && calls.last_down_time < sent &&
+    if (reply.error().code != ErrorCode::kNotReady && !may_time_out && calls.last_down_time < sent &&
         !exemptions_.has_had_faults()) {
       add_violation(verify::kSavedRequests,
                     fmt::format("no fault explains the error of call {}: {}", number, reply.error().message));

@@ -76,6 +76,7 @@ class CheckedSimulator {
 
   [[nodiscard]] std::vector<bool> list_running_routers() const;
   void audit_network();
+  void mark_uncommitted_tunnels(verify::NetworkSnapshot& snapshot);
   void check_drained_links(const verify::NetworkSnapshot& snapshot);
   void check_statuses();
   void check_status(const StatusView& status);

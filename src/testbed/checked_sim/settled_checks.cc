@@ -80,14 +80,7 @@ void CheckedSimulator::audit_network() {
                                      .is_link_expected = checker_.get_mirror().get_usage().is_live};
   verify::NetworkSnapshot snapshot = verify::collect_snapshot(simulator_, graph_, options.is_router_expected);
   verify::audit_mirror(checker_.get_mirror(), snapshot, log_);
-  // A write that waits for a lost quorum keeps its reservations, but is in no list until it commits.
-  for (auto& [tunnel, calls] : tunnel_calls_) {
-    verify::RouterSnapshot& head_end = snapshot[graph_.find_router(tunnel.head_end).value()];
-    calls.has_unknown_outcome = calls.has_unknown_outcome && head_end.status && !head_end.status->is_ready;
-    if (calls.has_unknown_outcome) {
-      head_end.uncommitted_tunnels.insert(tunnel.name);
-    }
-  }
+  mark_uncommitted_tunnels(snapshot);
   verify::audit_snapshot(graph_, snapshot, options, log_);
   collect_violations();
   check_drained_links(snapshot);
@@ -101,6 +94,31 @@ void CheckedSimulator::audit_network() {
     }
   }
   wait_for_replies();
+}
+
+// A write that waits for a lost quorum keeps its reservations, but is in no list until it commits.
+void CheckedSimulator::mark_uncommitted_tunnels(verify::NetworkSnapshot& snapshot) {
+  std::set<TunnelId> uncommitted_ids;
+  for (auto& [tunnel, calls] : tunnel_calls_) {
+    const verify::RouterIndex router = graph_.find_router(tunnel.head_end).value();
+    verify::RouterSnapshot& head_end = snapshot[router];
+    calls.has_unknown_outcome = calls.has_unknown_outcome && head_end.status && !head_end.status->is_ready;
+    if (calls.has_unknown_outcome) {
+      head_end.uncommitted_tunnels.insert(tunnel.name);
+      uncommitted_ids.insert(graph_.get_tunnel_id(router, tunnel.name));
+    }
+  }
+  for (const auto& [tunnel, calls] : tunnel_calls_) {
+    const verify::RouterIndex router = graph_.find_router(tunnel.head_end).value();
+    const auto has_uncommitted_partner = [&,
+                                          id = graph_.get_tunnel_id(router, tunnel.name)](const auto& pair) {
+      return (pair.first == id && uncommitted_ids.contains(pair.second)) ||
+             (pair.second == id && uncommitted_ids.contains(pair.first));
+    };
+    if (std::ranges::any_of(checker_.get_requests().get_diverse_pairs(), has_uncommitted_partner)) {
+      snapshot[router].partners_of_uncommitted_tunnels.insert(tunnel.name);
+    }
+  }
 }
 
 // A tunnel may stay on a drained link only if it has no other path while its diverse partners keep theirs.
@@ -121,7 +139,8 @@ void CheckedSimulator::check_drained_links(const verify::NetworkSnapshot& snapsh
   for (std::size_t index = 0; index < tunnels.size(); ++index) {
     const verify::RoutedTunnel& tunnel = tunnels[index];
     if (std::ranges::none_of(tunnel.path, is_drained) || verify::has_loose_hops(tunnel.constraints) ||
-        snapshot[tunnel.head_end].uncommitted_tunnels.contains(tunnel.name)) {
+        snapshot[tunnel.head_end].uncommitted_tunnels.contains(tunnel.name) ||
+        snapshot[tunnel.head_end].partners_of_uncommitted_tunnels.contains(tunnel.name)) {
       continue;
     }
     const auto is_usable = [&](verify::DirectionIndex direction) {

@@ -149,8 +149,9 @@ class TunnelAudit {
       const auto has_room = [&](DirectionIndex direction) {
         return compute_obtainable_bandwidth(direction, tunnel.priority) >= tunnel.bandwidth_mbps;
       };
-      has_path[index] =
-          tunnel.path.empty() && !has_loose_hops(tunnel.constraints) && set.find_path(index, has_room);
+      has_path[index] = tunnel.path.empty() && !has_loose_hops(tunnel.constraints) &&
+                        !snapshot_[tunnel.head_end].partners_of_uncommitted_tunnels.contains(tunnel.name) &&
+                        set.find_path(index, has_room);
     });
     for (std::size_t index = 0; index < tunnels_.size(); ++index) {
       if (has_path[index] != 0) {

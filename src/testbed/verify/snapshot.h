@@ -17,6 +17,8 @@ struct RouterSnapshot {
   std::optional<std::vector<RouteView>> routes;
   // Tunnels with a write that waits for a lost quorum. It keeps its reservations, which no list shows.
   std::set<std::string> uncommitted_tunnels;
+  // Their diverse partners, which must avoid those reservations too.
+  std::set<std::string> partners_of_uncommitted_tunnels;
 };
 
 using NetworkSnapshot = std::vector<RouterSnapshot>;  // By router.
