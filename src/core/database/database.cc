@@ -4,16 +4,39 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "core/database/index_allocation.h"
+#include "core/database/prefetch.h"
 
 namespace pomona {
 namespace {
 
-std::uint64_t compute_record_digest(RouterId router, RecordKind kind, const RecordVersion& version) {
-  const std::array fields{to_integer(router), version.incarnation, version.sequence, version.content_hash};
+// Returns 0 for an absent record.
+std::uint64_t compute_record_digest(const Origin& origin, RecordKind kind) {
+  if (!origin.records[kind].is_present()) {
+    return 0;
+  }
+  const RecordVersion& version = origin.records[kind].version;
+  const std::array fields{to_integer(origin.router), version.incarnation, version.sequence,
+                          version.content_hash};
   return XXH3_64bits_withSeed(fields.data(), sizeof(fields), static_cast<std::uint64_t>(kind));
+}
+
+void subtract_digests(const Origin& origin, PerKind<std::uint64_t>& digests) {
+  for (const RecordKind kind : kRecordKinds) {
+    digests[kind] -= compute_record_digest(origin, kind);
+  }
+}
+
+// Plain assignment would double the capacity whenever a record grows by one byte.
+void assign_body(std::string& target, const std::string& body) {
+  if (body.size() <= target.capacity()) {
+    target = body;
+  } else {
+    std::string(body).swap(target);
+  }
 }
 
 }  // namespace
@@ -30,14 +53,14 @@ tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind k
     return tl::unexpected(fmt::format("{} record of origin {}: {}", get_enum_name(kind),
                                       format_hex(to_integer(router)), origin.error()));
   }
-  // Assigning to the old body would double its capacity whenever a record grows by one byte.
-  Record record{.version = version, .body = body};
-  std::swap(origins_[*origin].records[kind], record);
-  digests_.reset();
+  Origin& entry = origins_[*origin];
+  total_digests_[kind] -= compute_record_digest(entry, kind);
+  entry.records[kind].version = version;
+  assign_body(entry.records[kind].body, body);
+  total_digests_[kind] += compute_record_digest(entry, kind);
   changed_at_ = now;
   if (graph_.get_routing_version() != routing_version) {
     routing_changed_at_ = now;
-    has_unchecked_origins_ = true;
     reachability_.handle_changed_edges(std::span(graph_.get_changes().lost_edges).subspan(lost_edge_count));
     reachability_.handle_changed_edges(
         std::span(graph_.get_changes().gained_edges).subspan(gained_edge_count));
@@ -46,27 +69,34 @@ tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind k
                          .is_withdrawal = graph_.get_changes().lost_edges.size() > lost_edge_count};
 }
 
+void Database::prefetch_origins(RecordKind kind, std::span<const std::uint64_t> routers) const {
+  for (const std::uint64_t router : routers) {
+    origin_indexes_.prefetch(RouterId{router});
+  }
+  boost::container::static_vector<const Origin*, kMaxPrefetchCount> origins;
+  for (const std::uint64_t router : routers) {
+    if (const OriginIndex index = find_origin(RouterId{router}); index != kNoOrigin) {
+      prefetch_value(*origins.emplace_back(&origins_[index]));
+    }
+  }
+  boost::container::static_vector<NodeIndex, kMaxPrefetchCount> nodes;
+  for (const Origin* origin : origins) {
+    prefetch_values<char>(origin->records[kind].body);
+    if (origin->node != kNoNode) {
+      nodes.push_back(origin->node);
+    }
+  }
+  graph_.prefetch_edges({nodes.data(), nodes.size()});
+}
+
 void Database::age_records(TimePoint now, Duration max_age) {
-  if (!has_unchecked_origins_ && oldest_unreachable_since_ > now - max_age) {
-    return;
-  }
-  has_unchecked_origins_ = false;
-  oldest_unreachable_since_ = kNever;
-  std::vector<OriginIndex> aged_origins;
-  for (OriginIndex index = 0; index < origins_.size(); ++index) {
-    Origin& origin = origins_[index];
-    if (!origin.records.topology.is_present() && !origin.records.bandwidth.is_present()) {
-      continue;
+  update_unreachable_origins();
+  for (const OriginIndex index : unreachable_origins_) {
+    TimePoint& unreachable_since = origins_[index].unreachable_since;
+    unreachable_since = std::min(unreachable_since, now);
+    if (unreachable_since <= now - max_age) {
+      remove_origin(index);
     }
-    origin.unreachable_since = is_reachable(origin.node) ? kNever : std::min(origin.unreachable_since, now);
-    if (origin.unreachable_since <= now - max_age) {
-      aged_origins.push_back(index);
-    } else {
-      oldest_unreachable_since_ = std::min(oldest_unreachable_since_, origin.unreachable_since);
-    }
-  }
-  for (const OriginIndex index : aged_origins) {
-    remove_origin(index);
   }
 }
 
@@ -80,23 +110,18 @@ const Record& Database::get_record(RecordKind kind, OriginIndex origin) const {
   return origin == kNoOrigin ? absent_record : origins_[origin].records[kind];
 }
 
-const PerKind<std::uint64_t>& Database::get_digests() {
-  if (digests_) {
-    return *digests_;
-  }
-  PerKind<std::uint64_t>& digests = digests_.emplace();
-  for (const Origin& origin : origins_) {
-    for (const RecordKind kind : kRecordKinds) {
-      if (origin.records[kind].is_present() && is_reachable(origin.node)) {
-        digests[kind] += compute_record_digest(origin.router, kind, origin.records[kind].version);
-      }
-    }
+PerKind<std::uint64_t> Database::get_digests() {
+  update_unreachable_origins();
+  PerKind<std::uint64_t> digests = total_digests_;
+  for (const OriginIndex index : unreachable_origins_) {
+    subtract_digests(origins_[index], digests);
   }
   return digests;
 }
 
 std::uint64_t Database::get_combined_digest() {
-  return get_digests().topology + get_digests().bandwidth;
+  const PerKind<std::uint64_t> digests = get_digests();
+  return digests.topology + digests.bandwidth;
 }
 
 DatabaseView Database::make_view() {
@@ -172,7 +197,7 @@ OriginIndex Database::find_or_add_origin(RouterId router) {
   if (is_new) {
     entry->second = take_index(free_origins_, origins_.size());
     reset_element(origins_, entry->second, {.router = router});
-    has_unchecked_origins_ = true;
+    unreachable_origins_version_.reset();
   }
   return entry->second;
 }
@@ -184,6 +209,24 @@ void Database::remove_origin(OriginIndex index) {
   }
   origin_indexes_.erase(origin.router);
   free_origins_.push_back(index);
+  subtract_digests(origin, total_digests_);
+  unreachable_origins_version_.reset();
+}
+
+void Database::update_unreachable_origins() {
+  if (const std::uint64_t version = reachability_.get_version();
+      std::exchange(unreachable_origins_version_, version) == version) {
+    return;
+  }
+  unreachable_origins_.clear();
+  for (OriginIndex index = 0; index < origins_.size(); ++index) {
+    Origin& origin = origins_[index];
+    if (is_reachable(origin.node)) {
+      origin.unreachable_since = kNever;
+    } else if (origin.records.topology.is_present() || origin.records.bandwidth.is_present()) {
+      unreachable_origins_.push_back(index);
+    }
+  }
 }
 
 // The graph holds only the IDs of groups, so their names come from the record.

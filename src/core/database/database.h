@@ -1,8 +1,8 @@
 // The newest record of each kind from each router, and the graph that these records describe.
 //
 // Aging is by reachability, as in RFC 7787 section 4.6: only the records of reachable routers are listed and
-// digested, so the moment at which a router drops the others cannot make databases differ. Reachability and
-// digests are computed on demand; installing a record costs only its own size.
+// digested, so the moment at which a router drops the others cannot make databases differ. Reachability is
+// computed on demand; installing a record costs only its own size.
 #pragma once
 
 #include "core/database/graph.h"
@@ -30,6 +30,8 @@ struct InstalledRecord {
 
 class Database {
  public:
+  static constexpr std::size_t kMaxPrefetchCount = 16;
+
   explicit Database(RouterId own_router) : own_router_(own_router), reachability_(graph_, own_router) {}
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
@@ -38,6 +40,9 @@ class Database {
   tl::expected<InstalledRecord, std::string> install_record(RecordKind kind, RouterId router,
                                                             RecordVersion version, const std::string& body,
                                                             UnixTime now);
+  // Starts loading what install_record reads for at most kMaxPrefetchCount router IDs. One install is a chain
+  // of six dependent cache misses; this overlaps the chains.
+  void prefetch_origins(RecordKind kind, std::span<const std::uint64_t> routers) const;
   // Drops the records of routers that calls of this function have seen unreachable for `max_age`.
   void age_records(TimePoint now, Duration max_age);
 
@@ -53,7 +58,7 @@ class Database {
   bool is_reachable(NodeIndex node) { return reachability_.is_reachable(node); }
   std::size_t get_reachable_count() { return reachability_.get_reachable_count(); }
   // Each is a sum over the records of one kind from reachable routers.
-  const PerKind<std::uint64_t>& get_digests();
+  PerKind<std::uint64_t> get_digests();
   std::uint64_t get_combined_digest();
   DatabaseView make_view();
 
@@ -66,6 +71,7 @@ class Database {
   void set_usage(NodeIndex node, const BandwidthContent& content);
   OriginIndex find_or_add_origin(RouterId router);
   void remove_origin(OriginIndex index);
+  void update_unreachable_origins();
   void add_link_views(const Origin& origin, std::vector<DatabaseLinkView>& views);
 
   RouterId own_router_;
@@ -78,9 +84,10 @@ class Database {
   UnixTime routing_changed_at_;
 
   Reachability reachability_;
-  std::optional<PerKind<std::uint64_t>> digests_;
-  bool has_unchecked_origins_ = false;  // Reachability may have changed since the last age_records.
-  TimePoint oldest_unreachable_since_ = kNever;
+  PerKind<std::uint64_t> total_digests_;  // Over all records, reachable or not.
+  std::vector<OriginIndex> unreachable_origins_;
+  // The version of `reachability_` that they describe, or nullopt after the set of origins has changed.
+  std::optional<std::uint64_t> unreachable_origins_version_;
 };
 
 }  // namespace pomona

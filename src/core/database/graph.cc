@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/database/index_allocation.h"
+#include "core/database/prefetch.h"
 #include "core/model/congestion_threshold.h"
 
 namespace pomona {
@@ -59,6 +60,21 @@ std::span<const GroupId> Graph::get_admin_groups(EdgeIndex edge) const {
   const EdgeLabels& labels = edge_labels_[edge];
   return std::span(node_labels_[edges_[edge].from].groups)
       .subspan(labels.group_offset + labels.srlg_count, labels.admin_group_count);
+}
+
+void Graph::prefetch_edges(std::span<const NodeIndex> nodes) const {
+  for (const NodeIndex node : nodes) {
+    prefetch_value(nodes_[node]);
+  }
+  for (const NodeIndex node : nodes) {
+    prefetch_values<EdgeIndex>(nodes_[node].out_edges);
+  }
+  for (const NodeIndex node : nodes) {
+    for (const EdgeIndex edge : nodes_[node].out_edges) {
+      prefetch_value(edges_[edge]);
+      prefetch_value(details_[edge]);
+    }
+  }
 }
 
 NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLink> links, bool is_drained) {

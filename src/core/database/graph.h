@@ -117,6 +117,9 @@ class Graph {
   // Changes when an edge becomes or stops being usable, or the metric of a usable edge changes.
   [[nodiscard]] std::uint64_t get_routing_version() const { return routing_version_; }
 
+  // Starts loading the edges of `nodes` into the cache.
+  void prefetch_edges(std::span<const NodeIndex> nodes) const;
+
   // Replaces the links of the router `name`, in place. `links` has no two entries of one name. A new edge, or
   // one whose reservable bandwidth changed, has nothing reserved until the next set_bandwidth.
   NodeIndex set_router(std::string_view name, std::span<const AdvertisedLink> links, bool is_drained = false);

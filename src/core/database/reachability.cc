@@ -50,11 +50,17 @@ std::size_t Reachability::get_reachable_count() {
   return reachable_count_;
 }
 
+std::uint64_t Reachability::get_version() {
+  update_nodes();
+  return version_;
+}
+
 void Reachability::update_nodes() {
   if (structure_version_ != graph_.get_structure_version() || !is_unaffected_by_changes()) {
     const NodeIndex source = graph_.find_node(source_);
     POMONA_CHECK(source != kNoNode, "the database lacks the own topology record");
     VisitedNodes visited = search_breadth_first(graph_, source, kNoNode, graph_.get_nodes().size());
+    version_ += visited.flags != reachable_nodes_ ? 1 : 0;
     reachable_nodes_ = std::move(visited.flags);
     reachable_count_ = visited.count;
     structure_version_ = graph_.get_structure_version();

@@ -20,6 +20,8 @@ class Reachability {
 
   bool is_reachable(NodeIndex node);
   std::size_t get_reachable_count();
+  // Changes when the set does.
+  std::uint64_t get_version();
 
  private:
   void update_nodes();
@@ -29,6 +31,7 @@ class Reachability {
   RouterId source_;
   std::vector<bool> reachable_nodes_;
   std::size_t reachable_count_ = 0;
+  std::uint64_t version_ = 0;
   std::optional<std::uint64_t> structure_version_;  // nullopt if only a full search will do.
   std::vector<EdgeIndex> changed_edges_;
 };

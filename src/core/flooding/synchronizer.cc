@@ -73,11 +73,15 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
       neighbor.queues[kind].add_required(origin);
     }
   }
+  const std::span routers(batch.records().origins().data(), batch.bodies_size());
   for (int index = 0; index < batch.bodies_size(); ++index) {
+    if (index % Database::kMaxPrefetchCount == 0) {
+      database_.prefetch_origins(
+          kind, routers.subspan(index, std::min(Database::kMaxPrefetchCount, routers.size() - index)));
+    }
     const std::string& body = batch.bodies(index);
     const RecordVersion version = get_version(batch.records(), index, compute_content_hash(body));
-    if (auto result = handle_record(neighbor, kind, RouterId{batch.records().origins(index)}, version, body);
-        !result) {
+    if (auto result = handle_record(neighbor, kind, RouterId{routers[index]}, version, body); !result) {
       return result;
     }
   }

@@ -1,0 +1,3 @@
+add_executable(flooding_benchmark flooding_benchmark.cc)
+set_target_properties(flooding_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmark-bin)
+target_link_libraries(flooding_benchmark PRIVATE flooding benchmark::benchmark)
