@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/flooding/flood_timing.h"
 #include "core/model/invariant.h"
-#include "core/model/ticks.h"
 
 namespace pomona {
 namespace {
@@ -17,22 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration kMinLinkUpDelay = 250ms;
 constexpr Duration kMaxLinkUpDelay = 1s;
 constexpr Duration kLinkUpQuietInterval = 3s;
-
-// A nearly full link is urgent when its free bandwidth halves or doubles, by more than a minimal step. A
-// relative change keeps a link that hovers around one threshold from originating in every round.
-constexpr Mbps kNearlyFullPercent = 10;
-constexpr Mbps kMinStepPermille = 2;
-constexpr Mbps kLoadStepPercent = 20;
-
-// Returns whether head-ends that still see `advertised` would choose paths badly.
-bool is_urgent_change(const EdgeDetails& advertised, const LocalLinkState& current) {
-  const auto [min_free_mbps, max_free_mbps] = std::minmax<Mbps>(
-      {advertised.unreserved_mbps[kLowestPriority], current.unreserved_mbps[kLowestPriority]});
-  const Mbps load_step_mbps = std::abs(current.load_mbps - advertised.load_mbps);
-  return (100 * min_free_mbps < kNearlyFullPercent * current.reservable_mbps &&
-          1000 * (max_free_mbps - 2 * min_free_mbps) > kMinStepPermille * current.reservable_mbps) ||
-         100 * load_step_mbps > kLoadStepPercent * advertised.capacity_mbps;
-}
 
 }  // namespace
 
@@ -81,15 +63,15 @@ void Originator::run_timers() {
   if (now >= link_up_due_at_ || is_replacement_due(RecordKind::kTopology)) {
     update_topology();
   }
-  if (now >= bandwidth_due_at_ || is_replacement_due(RecordKind::kBandwidth)) {
-    update_bandwidth();
-  } else if (now >= bandwidth_check_at_) {
+  if (now >= bandwidth_check_at_) {
     check_bandwidth();
   }
+  if (now >= bandwidth_due_at_ || is_replacement_due(RecordKind::kBandwidth)) {
+    update_bandwidth();
+  }
   if (has_unchecked_bandwidth_ && bandwidth_check_at_ == kNever) {
-    bandwidth_check_at_ = get_next_tick(context_.now, get_round_interval(timers_));
-    bandwidth_due_at_ =
-        std::min(bandwidth_due_at_, get_next_tick(context_.now, timers_.bandwidth_pacing_interval));
+    bandwidth_changed_at_ = context_.now;
+    bandwidth_check_at_ = get_due_time(Urgency::kUrgent);
   }
 }
 
@@ -114,22 +96,22 @@ void Originator::schedule_link_up() {
   }
 }
 
+TimePoint Originator::get_due_time(Urgency urgency) const {
+  return get_advertisement_time(urgency, bandwidth_changed_at_, timers_, database_.get_own_router(),
+                                database_.get_graph().get_nodes().size());
+}
+
 void Originator::check_bandwidth() {
   has_unchecked_bandwidth_ = false;
   bandwidth_check_at_ = kNever;
-  if (has_urgent_bandwidth_change()) {
-    update_bandwidth();
-  }
-}
-
-bool Originator::has_urgent_bandwidth_change() const {
   const Graph& graph = database_.get_graph();
-  return std::ranges::any_of(graph.get_node(get_own_node()).out_edges, [&](EdgeIndex edge) {
+  Urgency urgency = Urgency::kMinor;
+  for (const EdgeIndex edge : graph.get_node(get_own_node()).out_edges) {
     const EdgeDetails& advertised = graph.get_details(edge);
-    const LocalLinkState current = source_(advertised.link);
-    return current.reservable_mbps != advertised.reservable_mbps ||
-           (graph.get_edge(edge).is_usable && is_urgent_change(advertised, current));
-  });
+    urgency = std::max(urgency,
+                       classify_change(advertised, source_(advertised.link), graph.get_edge(edge).is_usable));
+  }
+  bandwidth_due_at_ = std::min(bandwidth_due_at_, get_due_time(urgency));
 }
 
 void Originator::update_topology() {

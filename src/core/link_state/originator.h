@@ -9,7 +9,7 @@
 
 #include "core/adjacency/adjacency_table.h"
 #include "core/flooding/synchronizer.h"
-#include "core/link_state/local_link_source.h"
+#include "core/link_state/bandwidth_pacing.h"
 #include "core/link_state/version_counter.h"
 
 namespace pomona {
@@ -35,8 +35,8 @@ class Originator {
 
  private:
   void schedule_link_up();
+  [[nodiscard]] TimePoint get_due_time(Urgency urgency) const;
   void check_bandwidth();
-  [[nodiscard]] bool has_urgent_bandwidth_change() const;
   // These originate a record only if its content changed, or if it must replace a conflicting one.
   void update_topology();
   void update_bandwidth();
@@ -62,8 +62,9 @@ class Originator {
   Duration link_up_delay_{};
 
   bool has_unchecked_bandwidth_ = false;
-  TimePoint bandwidth_check_at_ = kNever;  // The next round, at which urgent changes leave.
-  TimePoint bandwidth_due_at_ = kNever;    // The next pacing tick, at which any change leaves.
+  Instant bandwidth_changed_at_;           // The first change since the last check.
+  TimePoint bandwidth_check_at_ = kNever;  // The next round, at which the changes are classified.
+  TimePoint bandwidth_due_at_ = kNever;
 };
 
 }  // namespace pomona

@@ -1,0 +1,23 @@
+// How long a change of a link's bandwidth may wait for its record. Every router installs every record, so
+// their total cost grows with the square of the network. See journal/flooding.md.
+#pragma once
+
+#include "core/link_state/local_link_source.h"
+
+namespace pomona {
+
+// In ascending order.
+enum class Urgency : std::uint8_t {
+  kMinor,     // Slightly less bandwidth is free. The stale view refuses no request, and ledgers correct it.
+  kOrdinary,  // It must arrive before a head-end gives up on a request that it would let through.
+  kUrgent,    // Head-ends with the stale view would choose paths badly.
+};
+
+Urgency classify_change(const EdgeDetails& advertised, const LocalLinkState& current, bool is_usable);
+
+// Returns the first tick after `now` on which `router` advertises a change of `urgency`. In a large network,
+// routers take turns with their minor changes, which bounds the size of a round.
+TimePoint get_advertisement_time(Urgency urgency, Instant now, const Timers& timers, RouterId router,
+                                 std::size_t router_count);
+
+}  // namespace pomona
