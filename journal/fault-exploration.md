@@ -42,7 +42,36 @@ record from the earlier boot outranks the current one until the router jumps pas
 links are missing from the databases, so head-ends reroute healthy tunnels (1 in 50,000 seeds). No promise is broken.
 Avoiding it would mean keeping a tunnel up although the database lacks its link, which is the evidence that P3 relies
 on when a `PathErr` is lost. So the check that no path is lost without a fault exempts paths through a router that
-has restarted after its clock was set back.
+has restarted after its clock was set back, for 2 s after an adjacency comes up.
+
+## Exemptions
+
+An independent review compared each exemption with the design. Several lasted for a whole seed, or covered elements
+that their cause could not affect. The last column counts the seeds that fail when the present exemption is removed,
+which also shows that its check can fail. Exploration stops after about 20 failures.
+
+| Check | Was excused | Is excused | Without it |
+| --- | --- | --- | --- |
+| No adjacency is lost without a fault | Everywhere, for good, after any drain or reload | On a link that a reload removes, until it is back | 20 of 291 |
+| No request is refused while a path had room | The same, and for 5 s after any fault or repair | Over a drained link, and while a link is removed, has less capacity or has other groups | 4 of 1,000 |
+| Constraints hold on each new path | While a link has other groups | The same: the checker knows only the topology's groups. The next audit checks every path | 5 of 1,000 |
+| A router is ready | If any replica is away | Without a majority. After a restart: without a caught-up majority or all replicas | 20 of 187 |
+| The audit of tunnels | For all tunnels of a head-end whose write waits for a quorum | The surplus reservations of that write, and the path search for its diverse partners | |
+| A tunnel leaves a drain | For every tunnel that was ever in a diverse pair | For loose hops, whose search is bounded, and for uncommitted writes | |
+| No path is lost without a cause | For every cause but a link failure | For preemption, changed groups, catch-up, and a path lost during a commit. Never for a move | |
+| No write times out, no replica is unresponsive | Always | After the seed's first fault. A write also behind another, when preempted during its commit, and without feedback | 23 of 45 |
+| P3's deadline | Not excused, but a third silent failure within 2 s was never injected | 30% of the seeds inject it, which waives this deadline for 2 s. All other checks stay on | 0 of 8,000 |
+
+The limit of two lost copies stays, since it is the promise's own. Excused findings also used up the violation log's
+ten entries for each check, so that a later real one would have been dropped; the simulator's log now has no limit.
+
+The narrower checks found one bug in the router, in 3 of about 80,000 seeds. A link's return is advertised up to 1 s late.
+If it had been down for more than 4 s and the tail-end was reachable otherwise, a request that needed it was refused at once,
+as if no path could ever hold it. A head-end now waits whenever a down link could complete a path. Waiting whenever any link
+is down was simpler, but delays the refusal of an impossible bandwidth by 2 s.
+
+Still unchecked: that a preemption's claimant outranks its victim (the ledger's property test covers it), and the audit of a
+network whose links differ from the topology, since they are restored before it (scenarios cover it).
 
 ## Failures that were the harness's
 

@@ -8,6 +8,16 @@ one request (HTTP connection, `RouterHost`, `RequestHandler`, `SetupEngine`, `Si
 one cut (`Connection`, `Signaling::handle_adjacency_down`, `HeadEnd`, `PathSelector`, `MoveScheduler`), and went through
 the caveats in `docs/`. Flooding, the SRLG planners and most of the testbed were not read.
 
+That first reading was partly from memory. A second one compared the library calls with these sources:
+
+| Library | Source |
+| --- | --- |
+| SQLite 3.40.1 | Debian's `sqlite3-doc`: `pragma.html`, `wal.html`, `lang_transaction.html`, `c3ref/bind_blob.html`, `howtocorrupt.html`. `sqlite3WalFrames` in public copies of `wal.c`, whose versions were not established |
+| OpenSSL 3.0 | Debian's `libssl-doc`: `SSL_CTX_set_psk_use_session_callback`, `SSL_read`, `SSL_write`, `SSL_get_error`, `SSL_key_update`, `SSL_CTX_set_num_tickets` |
+| Asio 1.74 | The installed `ssl/detail/impl/engine.ipp`, `ssl/impl/host_name_verification.ipp`, `detail/concurrency_hint.hpp`, `impl/thread_pool.ipp` |
+| Beast 1.74 | The installed `http/impl/basic_parser.ipp`, `http/detail/basic_parser.ipp`, `http/impl/fields.hpp`, `http/parser.hpp`, `http/string_body.hpp` |
+| protobuf 3.21 | The installed `message_lite.h` and `io/coded_stream.h`, beside the schemas and each call that parses or serializes |
+
 ## Faults found and fixed
 
 | Finding | Consequence | Fix |
@@ -24,6 +34,24 @@ the caveats in `docs/`. Flooding, the SRLG planners and most of the testbed were
 | `/metrics` and `GET /v1/links?reservations=false` built and sorted all reservations | Work on each scrape that grew with the tunnels | `LinkSummary` carries only their count |
 | `log_hosted_copies` was a gauge among the counters | It was exported with `_total` | Removed; nothing read it |
 
+The second reading, with a check of every file reader against files as people save them, added:
+
+| Finding | Consequence | Fix |
+| --- | --- | --- |
+| Beast does not limit trailer fields, and `fields::insert` throws on one of 64 KiB | One chunked request ended the router, and any token was enough. Reproduced | Each call of `put` gets at most 16 KiB |
+| Beast applies `header_limit` to each call of `put` | A header that arrived one field at a time had no limit, also without a token. One of 100 KB was accepted | `MessageParser` counts the header's bytes |
+| Beast adds trailer fields to the header's | A trailer could set `If-Match` | It is read with the header |
+| Asio removes only one entry of OpenSSL's error queue after its own failure | A link's log line could give another connection's reason | The transport reads the newest entry |
+| `PRAGMA wal_checkpoint` reports a blocked checkpoint in its first column | None while the lock is exclusive | The column is checked |
+| A failed statement kept its `SQLITE_STATIC` bindings | None observed | They are cleared on every exit |
+| `export --replace` invalidated the old backup first | A full disk left no backup | The new one is written and synced beside it first |
+| An imported `Zürich` became `Z-rich` or `Zu-rich`, by its normal form | Unrecognizable router names | Accents are removed. Other scripts still give `unnamed`, and the import lists each rename |
+| Errors named a column by its first alias | `max_delay_us` for a cell of `max_delay_ms` | They use the file's title |
+
+The readers of link, tunnel, host and drain tables, topologies, events, GML, GraphML, REPETITA, configurations, inventories
+and tokens misread none of about 400 variants otherwise. `HttpConnection` lost three jobs to `RequestReader`,
+`response_framing` and `DeadlineTimer`, of which the client had its own copy.
+
 Also: the store had its own copy of `FileDescriptor`, two functions were unused, several private functions of the
 head-end had a verb without a noun, and `replace-replica --config --address` had no test.
 
@@ -32,11 +60,14 @@ head-end had a verb without a noun, and `replace-replica --config --address` had
 | Library | Assumption | Why it holds |
 | --- | --- | --- |
 | SQLite | A commit survives power loss | WAL with `synchronous=FULL` syncs each commit; new directories and the database file are synced into their parents |
+| SQLite | A commit can be repeated after a failed `fsync` | `sqlite3WalFrames` advances `mxFrame` only if the sync succeeded, so the repeat writes the same offsets again |
+| SQLite | A failed statement may or may not end the transaction | The next write asks `sqlite3_get_autocommit`, as the manual advises |
 | OpenSSL | A peer without the key is refused | `SSL_VERIFY_PEER` with an empty trust store, and `SSL_session_reused` |
 | OpenSSL | No partial write, and no plaintext left behind | The BIO accepts every write; read-ahead is off, and the buffer holds a whole record |
+| OpenSSL | A record that is not application data leaves no input behind | `SSL_MODE_AUTO_RETRY` is on by default |
 | Asio | Another thread may post to an `io_context` with concurrency hint 1 | Only the `UNSAFE` hints remove locking |
 | Asio | The client checks IP addresses as well as names | `host_name_verification` calls `X509_check_ip_asc` for an address |
-| Beast | `body_limit` covers both framings | The parser compares `Content-Length` at the end of the header, and each chunk's size. Chunk extensions are bounded by `feed_parser` |
+| Beast | `body_limit` covers both framings | The parser compares `Content-Length` at the end of the header, and each chunk's size. Chunk extensions are bounded by `MessageParser` |
 | protobuf | No `string` field fails UTF-8 validation | Each holds a validated ASCII name. Descriptions are `bytes` |
 | protobuf | Sizes fit `int`, and enum values are in range | Frames are limited to 1 MiB before parsing; signaling checks each numeric code |
 
@@ -51,6 +82,6 @@ head-end had a verb without a noun, and `replace-replica --config --address` had
   longer binds, but transit routers do not detour its restoration.
 - **A restored backup lacks a `diverse_from` whose tunnel had been deleted**, and warns of it. The constraint bound
   nothing, and the API refuses a request that names no tunnel.
+- **An empty capacity in an imported table becomes `--default-capacity`.** The import lists each such link, and starts nothing.
 - The client sends no TLS server name. Routers have one certificate each, so only a shared proxy would need it.
-- The duplicate detector reports 62 pairs that match only in shape, such as field tables, and one pair of override
-  declarations. No source file exceeds 400 lines.
+- The duplicate detector reports only pairs that match in shape, such as field tables, and one pair of override declarations.
