@@ -15,15 +15,18 @@ void Router::preview_link_frame(Instant now, LinkId link, std::string_view bytes
 
 void Router::begin_slice(Instant now) {
   modules_->context.now = now;
-  modules_->network.expire_feedback();
-  modules_->link_state.expire_leases();
-  modules_->propagate_changes();
+  if (now.monotonic >= modules_->next_deadline) {
+    modules_->begin_input();
+  }
 }
 
 Output Router::finish_slice() {
-  modules_->run_timers();
-  modules_->send_frames();
-  modules_->context.output.next_deadline = modules_->get_next_deadline();
+  if (std::exchange(modules_->has_work, false)) {
+    modules_->run_timers();
+    modules_->send_frames();
+    modules_->next_deadline = modules_->get_next_deadline();
+  }
+  modules_->context.output.next_deadline = modules_->next_deadline;
   return std::exchange(modules_->context.output, {});
 }
 
@@ -37,12 +40,12 @@ void Router::defer_work_until(TimePoint time) {
 }
 
 void Router::handle_link_connected(LinkId link) {
-  modules_->link_state.handle_connected(link);
+  modules_->begin_input().link_state.handle_connected(link);
   modules_->propagate_changes();
 }
 
 void Router::handle_link_closed(LinkId link, std::string_view cause) {
-  modules_->link_state.handle_closed(link, cause);
+  modules_->begin_input().link_state.handle_closed(link, cause);
   modules_->propagate_changes();
 }
 
@@ -51,21 +54,21 @@ void Router::handle_link_frame(LinkId link, std::string_view bytes) {
 }
 
 void Router::set_link_writable(LinkId link, bool is_writable) {
-  modules_->link_state.set_writable(link, is_writable);
+  modules_->begin_input().link_state.set_writable(link, is_writable);
 }
 
 void Router::handle_session_connected(const SessionId& session) {
-  modules_->log.handle_session_connected(session);
+  modules_->begin_input().log.handle_session_connected(session);
   modules_->propagate_log_changes();
 }
 
 void Router::handle_session_closed(const SessionId& session) {
-  modules_->log.handle_session_closed(session);
+  modules_->begin_input().log.handle_session_closed(session);
   modules_->propagate_log_changes();
 }
 
 void Router::handle_session_frame(const SessionId& session, std::string_view bytes) {
-  modules_->log.handle_session_frame(session, bytes);
+  modules_->begin_input().log.handle_session_frame(session, bytes);
   modules_->propagate_log_changes();
 }
 
@@ -74,16 +77,16 @@ std::vector<std::string> Router::get_replica_names() const {
 }
 
 void Router::handle_storage_synced(std::uint64_t sequence) {
-  modules_->log.handle_storage_synced(sequence);
+  modules_->begin_input().log.handle_storage_synced(sequence);
   modules_->propagate_log_changes();
 }
 
 void Router::handle_storage_failed(std::string_view message) {
-  modules_->log.handle_storage_failed(message);
+  modules_->begin_input().log.handle_storage_failed(message);
 }
 
 void Router::submit_command(RequestId request, Command command) {
-  modules_->execute(request, std::move(command));
+  modules_->begin_input().execute(request, std::move(command));
 }
 
 tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnels() const {

@@ -25,11 +25,27 @@ class ScratchFrame {
   wire::Frame* frame_;
 };
 
+bool is_keepalive(const wire::Frame& frame) {
+  const wire::FloodingBatch& flooding = frame.flooding();
+  return !frame.has_signaling() && frame.plan_messages().empty() && !frame.has_scarcity_reports() &&
+         !flooding.has_topology() && !flooding.has_bandwidth() && flooding.credit() == 0;
+}
+
 }  // namespace
 
 void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
   ScratchFrame frame;
-  if (bytes.size() > kMaxFrameBytes || !frame->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+  const bool is_decoded =
+      bytes.size() <= kMaxFrameBytes && frame->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  if (is_decoded && is_keepalive(*frame) && link_state.is_adjacency_up(link)) {
+    // An invalid lease ends the adjacency, and a late one is answered at once.
+    if (!link_state.handle_frame(link, *frame) || link_state.needs_frame(link)) {
+      begin_input().propagate_changes();
+    }
+    return;
+  }
+  begin_input();
+  if (!is_decoded) {
     link_state.close_link(link, "a frame does not decode");
   } else if (const auto error = find_batch_error(frame->signaling(), link)) {
     link_state.close_link(link, *error);
@@ -69,7 +85,7 @@ void Router::Modules::send_frames() {
     // Deferred signaling starts no frame, but joins one.
     const bool has_signaling = payload_time != kNever && signaling.has_messages_for(link);
     ScratchFrame frame;
-    const bool is_keepalive = link_state.fill_frame(link, *frame) && !has_payload && !has_signaling;
+    const bool is_lease_only = link_state.fill_frame(link, *frame) && !has_payload && !has_signaling;
     if (has_signaling) {
       signaling.fill_batch(link, *frame->mutable_signaling());
       if (gossip.has_reports_for(link)) {
@@ -78,7 +94,7 @@ void Router::Modules::send_frames() {
     } else if (has_payload) {
       planning.get_forwarder().fill_frame(link, *frame);
     }
-    context.output.link_frames.push_back({link, frame->SerializeAsString(), is_keepalive});
+    context.output.link_frames.push_back({link, frame->SerializeAsString(), is_lease_only});
   }
 }
 

@@ -43,6 +43,15 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
   propagate_log_changes();
 }
 
+Router::Modules& Router::Modules::begin_input() {
+  if (!std::exchange(has_work, true)) {
+    network.expire_feedback();
+    link_state.expire_leases();
+    propagate_changes();
+  }
+  return *this;
+}
+
 void Router::Modules::propagate_changes() {
   propagate_adjacency_changes();
   const GraphChanges changes = link_state.take_graph_changes();

@@ -15,6 +15,9 @@ namespace pomona {
 struct Router::Modules {
   Modules(RouterSettings initial_settings, const StoredState& stored_state, std::uint64_t seed, Instant now);
 
+  // Precedes each input but a keepalive, and the timers. The first call of a slice applies the passage of
+  // time.
+  Modules& begin_input();
   // Passes what an input changed from module to module: adjacencies, the graph, then the head-end's messages.
   void propagate_changes();
   void propagate_adjacency_changes();
@@ -57,6 +60,9 @@ struct Router::Modules {
 
   // The settings that wait until the reservations fit them.
   std::optional<std::pair<RequestId, RouterSettings>> pending_reconfiguration;
+  // Most slices of an idle router only receive keepalives. They touch no other module, whose memory is cold.
+  bool has_work = false;
+  TimePoint next_deadline = TimePoint::min();
   TimePoint resume_time = TimePoint::min();  // See Router::defer_work_until.
   TimePoint planning_resume_time = TimePoint::min();
   bool has_adopted_log = false;

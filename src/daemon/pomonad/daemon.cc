@@ -57,9 +57,7 @@ Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, 
                    log.write_entry(LogLevel::kWarning, code, message);
                  }),
       host_(loop_.get_poller(), transport_, config_.settings, std::move(resources.store),
-            resources.stored_state,
-            {.post_task = std::bind_front(&EventLoop::post_task, &loop_),
-             .publish_events = std::bind_front(&Daemon::publish_events, this)}) {
+            resources.stored_state, std::bind_front(&Daemon::publish_events, this)) {
   log_.set_level(config_.log_level);
   signal_watch_.set_events(EPOLLIN);
   submit_configured_loads();

@@ -6,7 +6,6 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
 
 #include "daemon/transport/clock.h"
 
@@ -55,10 +54,6 @@ void EventLoop::wait_for_poller(TimePoint deadline) {
     poll(&request, 1, -1);
     ++wakeup_count_;
   }
-}
-
-void EventLoop::post_task(std::function<void()> task) {
-  boost::asio::post(reactor_->io, std::move(task));
 }
 
 boost::asio::io_context& EventLoop::get_io_context() {

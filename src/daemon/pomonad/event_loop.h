@@ -2,7 +2,6 @@
 // API a time budget, so that no number of requests delays a keepalive by more than one handler.
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "daemon/transport/poller.h"
@@ -20,15 +19,12 @@ class EventLoop {
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
 
-  // Runs API handlers and posted tasks. If there are none, it waits for one, for the poller, or for
+  // Runs API handlers. If there are none, it waits for one, for the poller, or for
   // `deadline`.
   void wait_until(TimePoint deadline);
 
   // Waits for the poller or for `deadline`, and runs no handler.
   void wait_for_poller(TimePoint deadline);
-
-  // Any thread may call it.
-  void post_task(std::function<void()> task);
 
   [[nodiscard]] Poller& get_poller() { return poller_; }
   [[nodiscard]] boost::asio::io_context& get_io_context();

@@ -13,9 +13,9 @@ using namespace std::chrono_literals;
 constexpr Duration kSampleInterval = 20ms;
 constexpr Duration kDecayTime = 500ms;
 // Above the queue delay of a restoration at 19 routers a core.
-constexpr Duration kToleratedDelay = 20ms;
-// At this much more, a pause is as long as its work. The ratio grows with the square of the excess.
-constexpr Duration kUnitExcess = 1500us;
+constexpr Duration kToleratedDelay = 22ms;
+// At this much more, a pause is as long as its work. The ratio grows with the cube of the excess.
+constexpr Duration kUnitExcess = 4ms;
 
 struct PauseLimits {
   Duration min_debt;
@@ -65,7 +65,7 @@ void OverloadControl::charge_work(WorkKind kind, Duration cpu_time, TimePoint no
   if (account.debt <= limits.min_debt) {
     return;
   }
-  const double ratio = std::pow((queue_delay_ - kToleratedDelay) / kUnitExcess, 2);
+  const double ratio = std::pow((queue_delay_ - kToleratedDelay) / kUnitExcess, 3);
   const auto pause = std::min<Seconds>(std::exchange(account.debt, {}) * ratio, limits.max_pause);
   // Routers that reach the limit together must not resume together.
   const double jitter = std::uniform_real_distribution(0.7, 1.3)(random_);

@@ -19,20 +19,18 @@ std::uint64_t draw_seed() {
 }  // namespace
 
 RouterHost::RouterHost(Poller& poller, Transport& transport, const RouterSettings& settings, Store store,
-                       const StoredState& stored_state, Callbacks callbacks)
+                       const StoredState& stored_state, EventHandler publish_events)
     : poller_(poller),
       transport_(transport),
-      callbacks_(std::move(callbacks)),
+      publish_events_(std::move(publish_events)),
       router_(settings, stored_state, draw_seed(), read_clocks()),
       storage_(std::move(store), make_storage_callbacks()) {}
 
 StorageCallbacks RouterHost::make_storage_callbacks() {
-  const auto post_result = [this](StorageResult result) {
-    callbacks_.post_task([this, result = std::move(result)] { storage_results_.push_back(result); });
-  };
-  return {.on_synced = post_result, .on_failed = [post_result](std::string message) {
-            post_result(tl::unexpected(std::move(message)));
-          }};
+  return {
+      .on_synced = [this](std::uint64_t sequence) { storage_results_.post_value(sequence); },
+      .on_failed =
+          [this](std::string message) { storage_results_.post_value(tl::unexpected(std::move(message))); }};
 }
 
 void RouterHost::submit_command(Command command, ReplyHandler handle_reply) {
@@ -74,7 +72,7 @@ TimePoint RouterHost::get_next_deadline() const {
 }
 
 bool RouterHost::has_inputs() const {
-  return transport_.has_events() || !commands_.empty() || !storage_results_.empty();
+  return transport_.has_events() || !commands_.empty() || storage_results_.has_values();
 }
 
 void RouterHost::begin_slice() {
@@ -95,7 +93,7 @@ void RouterHost::begin_slice() {
       deliver_session_event(std::get<SessionId>(event.stream), event);
     }
   }
-  for (const StorageResult& result : std::exchange(storage_results_, {})) {
+  for (const StorageResult& result : storage_results_.take_values()) {
     if (result) {
       router_.handle_storage_synced(*result);
     } else {
@@ -146,7 +144,7 @@ void RouterHost::finish_slice() {
   std::ranges::move(output.storage_writes, std::back_inserter(deferred_writes_));
   submit_deferred_writes();
   if (!output.events.empty()) {
-    callbacks_.publish_events(output.events, end_time);
+    publish_events_(output.events, end_time);
   }
   for (auto& [request, reply] : output.replies) {
     const auto entry = reply_handlers_.extract(request);

@@ -10,6 +10,7 @@
 
 #include "core/router/router.h"
 #include "daemon/storage/storage_thread.h"
+#include "daemon/transport/mailbox.h"
 #include "daemon/transport/transport.h"
 
 namespace pomona {
@@ -17,15 +18,10 @@ namespace pomona {
 class RouterHost {
  public:
   using ReplyHandler = std::function<void(Reply)>;
-
-  struct Callbacks {
-    // Runs a task on the event-loop thread. The storage thread calls it.
-    std::function<void(std::function<void()>)> post_task;
-    std::function<void(const std::vector<Event>&, UnixTime)> publish_events;
-  };
+  using EventHandler = std::function<void(const std::vector<Event>&, UnixTime)>;
 
   RouterHost(Poller& poller, Transport& transport, const RouterSettings& settings, Store store,
-             const StoredState& stored_state, Callbacks callbacks);
+             const StoredState& stored_state, EventHandler publish_events);
 
   // The next slice takes the command. `handle_reply` may submit commands, and must not run a slice.
   void submit_command(Command command, ReplyHandler handle_reply);
@@ -69,7 +65,7 @@ class RouterHost {
 
   Poller& poller_;
   Transport& transport_;
-  Callbacks callbacks_;
+  EventHandler publish_events_;
   Router router_;
   TimePoint router_deadline_{};
   std::uint64_t slice_count_ = 0;
@@ -78,7 +74,7 @@ class RouterHost {
   absl::flat_hash_map<RequestId, ReplyHandler> reply_handlers_;
   TimePoint resume_time_{};
   std::vector<StorageWrite> deferred_writes_;
-  std::vector<StorageResult> storage_results_;
+  Mailbox<StorageResult> storage_results_{poller_};
   StorageThread storage_;  // Last, so that its thread ends first.
 };
 

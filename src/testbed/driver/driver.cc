@@ -35,7 +35,7 @@ class Driver {
 
     report_progress(fmt::format("Requesting {} initial tunnels", workload_.tunnels.size()));
     const UnixTime load_start = testbed_.get_time();
-    report_.initial = request_initial_tunnels(testbed_, observer_, client_, workload_.tunnels);
+    report_.initial = request_initial_tunnels(observer_, client_, workload_.tunnels);
     report_.initial_duration = testbed_.get_time() - load_start;
     wait_for_convergence();
     report_.initial_cpu_time = testbed_.measure_resources().cpu_time;

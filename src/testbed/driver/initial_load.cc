@@ -9,13 +9,11 @@ namespace {
 constexpr std::size_t kWaveTunnelsPerRouter = 6;
 // One thread sends the requests and times the replies, and must not fall behind by the replies' deadline.
 constexpr std::size_t kMaxWaveSize = 4000;
-constexpr Duration kMaxWaveDuration = std::chrono::seconds(1);
 constexpr int kMaxAttemptCount = 3;
 
 // Stores the outcome of each tunnel at `indices` in `samples`.
-void send_in_waves(Testbed& testbed, Observer& observer, RequestClient& client,
-                   std::span<const TunnelRequest> tunnels, std::span<const std::size_t> indices,
-                   std::vector<RequestSample>& samples) {
+void send_in_waves(Observer& observer, RequestClient& client, std::span<const TunnelRequest> tunnels,
+                   std::span<const std::size_t> indices, std::vector<RequestSample>& samples) {
   const std::size_t wave_size =
       std::min(kWaveTunnelsPerRouter * observer.get_graph().get_router_count(), kMaxWaveSize);
   while (!indices.empty()) {
@@ -28,16 +26,14 @@ void send_in_waves(Testbed& testbed, Observer& observer, RequestClient& client,
       samples[wave[offset]] = sample;
     });
     // A refusal takes seconds, so the next wave does not wait for the last replies.
-    observer.run_until(testbed.get_time() + kMaxWaveDuration,
-                       [&] { return client.get_pending_count() <= wave_size / 20; });
-    observer.run_until_done([&] { return client.get_pending_count() <= wave_size; });
+    observer.run_until_done([&] { return client.get_pending_count() <= wave_size / 20; });
   }
   observer.run_until_done([&] { return client.get_pending_count() == 0; });
 }
 
 }  // namespace
 
-RequestReport request_initial_tunnels(Testbed& testbed, Observer& observer, RequestClient& client,
+RequestReport request_initial_tunnels(Observer& observer, RequestClient& client,
                                       std::span<const TunnelRequest> tunnels) {
   std::vector<std::size_t> indices(tunnels.size());
   std::iota(indices.begin(), indices.end(), 0);
@@ -48,7 +44,7 @@ RequestReport request_initial_tunnels(Testbed& testbed, Observer& observer, Requ
   });
   std::vector<RequestSample> samples(tunnels.size());
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    send_in_waves(testbed, observer, client, tunnels, indices, samples);
+    send_in_waves(observer, client, tunnels, indices, samples);
     std::erase_if(indices, [&](std::size_t index) {
       return !samples[index].error || !is_outcome_unknown(*samples[index].error);
     });

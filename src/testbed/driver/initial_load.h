@@ -7,7 +7,7 @@
 namespace pomona {
 
 // Returns once each tunnel has a verdict, or has used up its attempts.
-RequestReport request_initial_tunnels(Testbed& testbed, Observer& observer, RequestClient& client,
+RequestReport request_initial_tunnels(Observer& observer, RequestClient& client,
                                       std::span<const TunnelRequest> tunnels);
 
 }  // namespace pomona
