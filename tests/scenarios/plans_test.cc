@@ -96,5 +96,33 @@ TEST_F(Plans, PreemptWhereFreeBandwidthDoesNotSuffice) {
   expect_planned_restoration("a/second");
 }
 
+using SitePlans = Scenario;
+
+// The routers x and y form a site. No configured SRLG joins the links that leave it.
+TEST_F(SitePlans, CoverTheCutOfAllLinksThatLeaveASite) {
+  start_network({{.name = "xy", .delay = 10us},
+                 {.name = "ax", .capacity_mbps = 2000, .delay = 4ms, .srlgs = {"north"}},
+                 {.name = "cy", .capacity_mbps = 2000, .metric = 20},
+                 {.name = "xb", .capacity_mbps = 2000},
+                 {.name = "yb", .capacity_mbps = 2000},
+                 {.name = "ac", .delay = 100us, .srlgs = {"north"}},
+                 {.name = "ab1", .metric = 30, .delay = 100us},
+                 {.name = "ab2", .metric = 100}});
+  add_tunnel("a/first", {.tail_end = "b", .bandwidth_mbps = 700});
+  add_tunnel("a/second", {.tail_end = "b", .bandwidth_mbps = 600});
+  add_tunnel("a/inside", {.tail_end = "x", .bandwidth_mbps = 100});
+  wait_for_convergence();
+
+  for (const char* link : {"ax", "cy", "xb", "yb"}) {
+    cut_link(link);
+  }
+  run_for(25ms);
+
+  EXPECT_THAT(get_path("a/first"), ElementsAre("ab1"));
+  EXPECT_THAT(get_path("a/second"), ElementsAre("ab2"));
+  EXPECT_TRUE(get_events("a/second").back().setup.used_plan);
+  EXPECT_FALSE(get_tunnel("a/inside").is_up);
+}
+
 }  // namespace
 }  // namespace pomona

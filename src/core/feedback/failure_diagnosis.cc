@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 
 namespace pomona {
 namespace {
@@ -37,20 +38,55 @@ std::vector<Candidate> find_best_candidates(const Graph& graph, SrlgIndex& srlg_
   return candidates;
 }
 
-// Returns the router at which more than `min_count` of `failures` end, and most of all, or kNoNode.
-NodeIndex find_common_router(const Graph& graph, const std::vector<LinkFailure>& failures,
-                             std::size_t min_count) {
-  std::map<NodeIndex, std::size_t> failure_counts;
-  NodeIndex router = kNoNode;
+// Returns the element of `list_elements(edge)` that the most of `failures` share, if those are more than
+// `best_count`, which it then raises.
+template <typename Element, typename ListElements>
+std::optional<Element> find_common_element(const std::vector<LinkFailure>& failures, std::size_t& best_count,
+                                           const ListElements& list_elements) {
+  std::map<Element, std::size_t> failure_counts;
+  std::optional<Element> best;
   for (const LinkFailure& failure : failures) {
-    for (const NodeIndex end : {graph.get_edge(failure.edge).from, graph.get_edge(failure.edge).to}) {
-      if (++failure_counts[end] > min_count) {
-        min_count = failure_counts[end];
-        router = end;
+    for (const Element element : list_elements(failure.edge)) {
+      if (++failure_counts[element] > best_count) {
+        best_count = failure_counts[element];
+        best = element;
       }
     }
   }
-  return router;
+  return best;
+}
+
+// Suspects a router or a site that explains more than `best_count` of `failures`, and removes those. Returns
+// false if there is none. A site must also explain more than any router.
+bool suspect_router_or_site(const Graph& graph, SrlgIndex& srlg_index, std::size_t best_count,
+                            std::vector<LinkFailure>& failures, FailureDiagnosis& diagnosis) {
+  const auto list_ends = [&](EdgeIndex edge) {
+    return std::array{graph.get_edge(edge).from, graph.get_edge(edge).to};
+  };
+  const auto list_sites = [&](EdgeIndex edge) { return srlg_index.list_site_srlgs(edge); };
+  const auto erase_explained = [&](const auto& list_elements, auto element) {
+    std::erase_if(failures, [&](const LinkFailure& failure) {
+      return std::ranges::count(list_elements(failure.edge), element) > 0;
+    });
+  };
+  const auto router = find_common_element<NodeIndex>(failures, best_count, list_ends);
+  const auto site = find_common_element<GroupId>(failures, best_count, list_sites);
+  if (site) {
+    diagnosis.suspects.push_back(*site);
+    erase_explained(list_sites, *site);
+  } else if (router) {
+    diagnosis.suspected_routers.push_back(*router);
+    erase_explained(list_ends, *router);
+  }
+  return site || router;
+}
+
+// The first failures of a site's cut may all lie in one conduit.
+bool may_be_site_cut(SrlgIndex& srlg_index, const std::vector<LinkFailure>& failures, const Candidate& best) {
+  std::size_t best_count = best.failure_count - 1;
+  return find_common_element<GroupId>(failures, best_count,
+                                      [&](EdgeIndex edge) { return srlg_index.list_site_srlgs(edge); })
+      .has_value();
 }
 
 // The cut lies somewhere along the link, so the other links of its conduit end within about its delay.
@@ -66,13 +102,8 @@ FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
   FailureDiagnosis diagnosis;
   while (true) {
     const std::vector<Candidate> candidates = find_best_candidates(graph, srlg_index, failures);
-    const NodeIndex router =
-        find_common_router(graph, failures, candidates.empty() ? 1 : candidates.front().failure_count);
-    if (router != kNoNode) {
-      diagnosis.suspected_routers.push_back(router);
-      std::erase_if(failures, [&](const LinkFailure& failure) {
-        return graph.get_edge(failure.edge).from == router || graph.get_edge(failure.edge).to == router;
-      });
+    if (suspect_router_or_site(graph, srlg_index, candidates.empty() ? 1 : candidates.front().failure_count,
+                               failures, diagnosis)) {
       continue;
     }
     if (candidates.empty()) {
@@ -81,7 +112,8 @@ FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
     for (const Candidate& candidate : candidates) {
       (candidate.is_confirmed() ? diagnosis.suspects : diagnosis.unconfirmed_srlgs).push_back(candidate.srlg);
     }
-    const bool is_certain = candidates.size() == 1 && candidates.front().is_confirmed();
+    const bool is_certain = candidates.size() == 1 && candidates.front().is_confirmed() &&
+                            !may_be_site_cut(srlg_index, failures, candidates.front());
     std::erase_if(failures, [&](const LinkFailure& failure) {
       const auto srlgs = graph.get_srlgs(failure.edge);
       const bool is_explained = std::ranges::any_of(candidates, [&](const Candidate& candidate) {

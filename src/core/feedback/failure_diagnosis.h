@@ -1,7 +1,7 @@
 // Infers from the link failures of the last moments which conduit was cut, before its other links report.
 //
 // A link may run through several conduits, and may fail alone. So one failure proves nothing, and the SRLG
-// that explains the most failures is the suspect, unless one router explains more.
+// that explains the most failures is the suspect, unless one router or one site explains more.
 #pragma once
 
 #include "core/feedback/srlg_index.h"

@@ -70,7 +70,7 @@ void InventoryReporter::run() {
   const Graph& graph = network_.get_graph();
   std::map<LinkId, LinkReport> old_reports = std::exchange(reports_, {});
   for (const EdgeIndex edge : graph.get_node(network_.get_own_node()).out_edges) {
-    if (graph.get_edge(edge).is_usable && !graph.get_srlgs(edge).empty()) {
+    if (graph.get_edge(edge).is_usable && !network_.get_srlg_index().list_srlgs(edge).empty()) {
       const LinkId link = graph.get_details(edge).link;
       check_link(edge, std::move(paths_by_link[link]), reports_[link] = std::move(old_reports[link]));
     }
@@ -94,8 +94,9 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   const Mbps changed_mbps = sum_bandwidth(changes);
 
   const Graph& graph = network_.get_graph();
+  const SrlgList srlgs = network_.get_srlg_index().list_srlgs(edge);
   std::map<GroupId, std::uint64_t> planner_identities;
-  for (const GroupId srlg : graph.get_srlgs(edge)) {
+  for (const GroupId srlg : srlgs) {
     planner_identities[srlg] = get_identity(*elect_planner(network_, srlg), srlg);
   }
   if (changed_mbps * 100 <= sum_bandwidth(instances) * kReportThresholdPercent &&
@@ -110,7 +111,7 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   inventory.set_link(to_integer(graph.get_details(edge).link));
   inventory.set_changed_mbps(static_cast<std::uint64_t>(changed_mbps));
   encode_tunnels(network_, std::move(paths), inventory);
-  for (const GroupId srlg : graph.get_srlgs(edge)) {
+  for (const GroupId srlg : srlgs) {
     payload.set_srlg(to_integer(srlg));
     forwarder_.send_payload(*elect_planner(network_, srlg), payload);
   }
@@ -121,7 +122,7 @@ std::uint64_t InventoryReporter::get_identity(RouterId planner, GroupId srlg) co
   const Graph& graph = network_.get_graph();
   std::uint64_t identity = to_integer(planner);
   for (const EdgeIndex edge : graph.get_node(graph.find_node(planner)).out_edges) {
-    if (std::ranges::count(graph.get_srlgs(edge), srlg) > 0) {
+    if (std::ranges::count(network_.get_srlg_index().list_srlgs(edge), srlg) > 0) {
       identity += graph.get_details(edge).adjacency_id;
     }
   }

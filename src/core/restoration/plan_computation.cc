@@ -23,7 +23,6 @@ PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector
   // A tunnel is listed twice if it crosses the conduit twice, or was moving when the inventories were taken.
   const auto duplicates = std::ranges::unique(tunnels_, {}, &PlannedTunnel::id);
   tunnels_.erase(duplicates.begin(), duplicates.end());
-  priority_tunnels_ = std::span(tunnels_).first(0);
 
   for (const EdgeIndex edge : network.get_srlg_index().find_edges(srlg)) {
     bandwidth_.set_avoided(edge, true);
@@ -31,7 +30,13 @@ PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector
   for (const PlannedTunnel& tunnel : tunnels_) {
     add_reservation(tunnel.current_edges, -tunnel.bandwidth_mbps);
   }
+  // The cut of a site releases the tunnels that have one end in it, and nothing can restore them.
   const Graph& graph = network.get_graph();
+  std::erase_if(tunnels_, [&](const PlannedTunnel& tunnel) {
+    return network.get_srlg_index().encloses(srlg, graph.get_edge(tunnel.current_edges.front()).from) !=
+           network.get_srlg_index().encloses(srlg, graph.get_edge(tunnel.current_edges.back()).to);
+  });
+  priority_tunnels_ = std::span(tunnels_).first(0);
   margins_mbps_.resize(graph.get_edges().size());
   for (EdgeIndex edge = 0; edge < margins_mbps_.size(); ++edge) {
     margins_mbps_[edge] =

@@ -20,6 +20,10 @@ constexpr int kMaxPostponementCount = 8;
 // CPU.
 constexpr int kComputationBudget = 5;
 constexpr Duration kBudgetRefillInterval = std::chrono::seconds(15);
+// A second bucket bounds the searches of all plans of this router. An expansion takes about 0.25 us, so
+// beyond a burst of 0.4 s, planning takes 4% of a core.
+constexpr Duration kChargePerExpansion = std::chrono::microseconds(6);
+constexpr Duration kSearchBurstCharge = std::chrono::seconds(10);
 constexpr Mbps kDriftTolerancePercent = 2;
 // A link that can no longer hold its share makes planned setups fail, which is worse than an unplanned
 // tunnel.
@@ -31,10 +35,9 @@ SrlgPlanner::SrlgPlanner(Context& context, NetworkView& network, PlanForwarder& 
     : context_(context), network_(network), forwarder_(forwarder) {}
 
 void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload) {
-  const Graph& graph = network_.get_graph();
   const std::pair key{RouterId{inventory.owner()}, LinkId{inventory.link()}};
   const EdgeList edges = network_.resolve_route(key.first, {key.second});
-  if (edges.empty() || std::ranges::count(graph.get_srlgs(edges.front()), srlg) == 0) {
+  if (edges.empty() || std::ranges::count(network_.get_srlg_index().list_srlgs(edges.front()), srlg) == 0) {
     return;
   }
   Plan& plan = plans_[srlg];
@@ -57,24 +60,42 @@ void SrlgPlanner::run() {
       handle_due_plan(srlg, plan);
     }
   }
-  if (!computation_) {
-    return;
+  if (computation_ && get_step_time() <= now) {
+    continue_computation();
   }
+}
+
+void SrlgPlanner::continue_computation() {
   Plan& plan = plans_.at(computation_->get_srlg());
   if (plan.structure_version != network_.get_graph().get_structure_version()) {
     computation_.reset();  // The next drift check starts it again.
-  } else if (computation_->run_step()) {
+    return;
+  }
+  const std::uint64_t first_expansion = network_.get_finder().get_expansion_count();
+  const bool is_complete = computation_->run_step();
+  const auto expansion_count =
+      static_cast<Duration::rep>(network_.get_finder().get_expansion_count() - first_expansion);
+  search_refill_time_ =
+      std::max(search_refill_time_, context_.now.monotonic) + expansion_count * kChargePerExpansion;
+  if (is_complete) {
     finish_computation(plan);
     computation_.reset();
   }
 }
 
 TimePoint SrlgPlanner::get_next_deadline() const {
-  TimePoint deadline = computation_ ? context_.now.monotonic : kNever;
+  if (computation_) {
+    return get_step_time();
+  }
+  TimePoint deadline = kNever;
   for (const auto& [srlg, plan] : plans_) {
     deadline = std::min(deadline, plan.due_time);
   }
   return deadline;
+}
+
+TimePoint SrlgPlanner::get_step_time() const {
+  return std::max(context_.now.monotonic, search_refill_time_ - kSearchBurstCharge);
 }
 
 void SrlgPlanner::check_plans() {

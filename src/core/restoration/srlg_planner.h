@@ -38,6 +38,8 @@ class SrlgPlanner {
     std::map<RouterId, std::size_t> sent_hint_hashes;
   };
 
+  void continue_computation();
+  [[nodiscard]] TimePoint get_step_time() const;
   void check_plans();
   void schedule_if_drifted(Plan& plan);
   void schedule_computation(Plan& plan, Mbps drift_mbps);
@@ -53,6 +55,7 @@ class SrlgPlanner {
   PlanForwarder& forwarder_;
   std::map<GroupId, Plan> plans_;
   std::optional<PlanComputation> computation_;
+  TimePoint search_refill_time_;  // When the budget of searches is full again.
   TimePoint next_drift_check_;
   std::uint64_t plan_count_ = 0;
 };

@@ -26,13 +26,15 @@ constexpr Duration kSynchronizationPollInterval = milliseconds(25);
 constexpr Duration kUnplannedWait = milliseconds(60);
 constexpr Duration kShortageSearchWait = milliseconds(300);
 // For the failure notices and teardowns of a cut to pass.
-constexpr Duration kReleaseWait = milliseconds(40);
+constexpr Duration kReleaseWait = milliseconds(30);
+// If a plan under shortage is out of date, the tunnels that come last are refused.
+constexpr Duration kWaitPerPriority = milliseconds(3);
 
 // A plan under shortage has no spare room, so a Path that overtook a teardown would be refused, and its
 // detour would displace other tunnels. A preemption also lets those pass that the plan gave the free
 // bandwidth.
-Duration compute_plan_wait(const PlanHint& hint) {
-  return (hint.has_shortage ? kReleaseWait : Duration{}) +
+Duration compute_plan_wait(const PlanHint& hint, Priority priority) {
+  return (hint.has_shortage ? kReleaseWait + priority * kWaitPerPriority : Duration{}) +
          (hint.needs_preemption ? kReleaseWait : Duration{});
 }
 
@@ -178,7 +180,7 @@ std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup&
   if (likely_hint == nullptr) {
     return std::nullopt;
   }
-  if (const TimePoint due_time = setup.started + compute_plan_wait(*likely_hint);
+  if (const TimePoint due_time = setup.started + compute_plan_wait(*likely_hint, setup.demand->spec.priority);
       context_.now.monotonic < due_time) {
     return Postponement{due_time};
   }
