@@ -68,7 +68,8 @@ ten entries for each check, so that a later real one would have been dropped; th
 The narrower checks found one bug in the router, in 3 of about 80,000 seeds. A link's return is advertised up to 1 s late.
 If it had been down for more than 4 s and the tail-end was reachable otherwise, a request that needed it was refused at once,
 as if no path could ever hold it. A head-end now waits whenever a down link could complete a path. Waiting whenever any link
-is down was simpler, but delays the refusal of an impossible bandwidth by 2 s.
+is down was simpler, but delays the refusal of an impossible bandwidth by 2 s. After the fix, seeds 400001 to 450000
+passed at 4f2ebab.
 
 Still unchecked: that a preemption's claimant outranks its victim (the ledger's property test covers it), and the audit of a
 network whose links differ from the topology, since they are restored before it (scenarios cover it).

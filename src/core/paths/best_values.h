@@ -42,7 +42,8 @@ std::vector<std::int64_t> compute_best_values(const Graph& graph, NodeIndex sour
       const std::int64_t new_value = extend(value, edge);
       if (new_value < values[neighbor]) {
         values[neighbor] = new_value;
-        new_value == value ? ties.push_back({value, neighbor}) : candidates.emplace(new_value, neighbor);
+        const Candidate candidate{new_value, neighbor};
+        new_value == value ? ties.push_back(candidate) : candidates.push(candidate);
         if (last_edges != nullptr) {
           (*last_edges)[neighbor] = edge;
         }

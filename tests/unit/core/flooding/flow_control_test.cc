@@ -17,14 +17,14 @@ TEST(FlowControl, CreditIsDueExactlyWhenTheWindowHasClosed) {
   FlowControl receiver;
   for (int count = 0; count < 100 && sender.is_window_open(); ++count) {
     EXPECT_FALSE(receiver.is_credit_due());
-    receiver.handle_message(send_topology_record(sender));
+    receiver.record_processed(send_topology_record(sender));
   }
   EXPECT_FALSE(sender.is_window_open());
   EXPECT_TRUE(receiver.is_credit_due());
 
   wire::FloodingBatch reply;
   receiver.finish_message(reply);
-  sender.handle_message(reply);
+  sender.handle_credit(reply.credit());
   EXPECT_TRUE(sender.is_window_open());
   EXPECT_FALSE(receiver.is_credit_due());
   EXPECT_FALSE(sender.is_credit_due());
@@ -35,7 +35,7 @@ TEST(FlowControl, ExcessCreditDoesNotCloseTheWindow) {
   send_topology_record(sender);
   wire::FloodingBatch reply;
   reply.set_credit(1'000'000);
-  sender.handle_message(reply);
+  sender.handle_credit(reply.credit());
   EXPECT_TRUE(sender.is_window_open());
 }
 
