@@ -54,5 +54,57 @@ of the network.
 
 On `pomona-600 --directions 80` with the same noise, there were 1,728 moves and no tunnel moved more than twice.
 
-The limit of two moves is measured, not guaranteed. A tunnel that crosses several congested links leaves all that its head-end
-knows of in one move, but may be asked again by one that it could not yet see.
+That did not hold on real processes: see [the third move](#the-third-move).
+
+## Real processes
+
+`pomona-600` on 32 cores, at `e14b4bf`. The hot spot is around the busiest router in every run; the seed selects the churn.
+
+```sh
+pomona workload generate workloads/pomona-600 --keep-tunnels --phases hot-spot,drain OPTIONS --output hot-spot
+pomona --lab lab lab run hot-spot --fresh --keep --report report.json
+jq '.congestion.episodes[0], .drains, .tunnel_outages' report.json
+```
+
+| `OPTIONS` | Congested directions | Time to 95% | Removed in 1 s, of the planner's | Moved bandwidth, of the planner's | Last move | Drain: tunnels, time |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--hot-spot-directions 80 --churn 0 --seed 1` | 61 | 399 ms | 100% | 1.13 | 686 ms | 3,837, 485 ms |
+| `--hot-spot-directions 80 --hot-spot-load 90 --seed 2` | 73 | 594 ms | 99.95% | 1.13 | 1,185 ms | 3,907, 558 ms |
+| `--hot-spot-directions 150 --hot-spot-load 70 --seed 3` | 97 | 410 ms | 99.96% | 1.20 | 1,148 ms | 3,958, 403 ms |
+
+No head-end reported a tunnel down at any time of any run, and no tunnel remained on the drained conduit. The load is constant for 12 s.
+The first run has no churn, so the checker compared all database digests 10 s into it. No run had a violation, and an audit that shares
+no code with the product found nothing afterwards.
+
+### The third move
+
+`--phases noise --hot-spot-directions 80` congests 62 directions and adds 5% noise for 5 minutes, with 20 requests a second.
+
+| Rule | Run | Most moves of one tunnel under load |
+| --- | --- | --- |
+| The owner's hold alone | 22 s of noise | 3, for 8 of 4,657 moved tunnels. A 5-minute run counted 4 with the final return |
+| A head-end also declines a third move within 3 s, and the owner also holds a tunnel that arrived before the load | 80 s | 3 |
+| **The head-end declines a third move within 3 s, or within 5 minutes if the request says that noise caused it** | 5 minutes | **2** |
+
+The simulator had hidden the first failure, because it sets all loads at one instant. On real processes they arrive at different times.
+A tunnel leaves the first loaded link, and its new path has the next one. The owner's hold does not apply, since the load did rise beyond noise.
+
+The second rule failed through churn. On `pomona-60`, with the first loads 4 ms apart, no tunnel moved three times without churn. With churn 8 did, each
+after a resize that followed its second move. A resize that takes another path leaves the owners' records behind. Only the head-end knows every move of a tunnel,
+and only the owner knows whether its load changed by noise. So the request carries that fact, and the second rule's extra hold was removed.
+
+A limit of two moves in 5 minutes for every request was not built: a tunnel would then stay on a link that a new hot spot congests. The limit
+within 3 s has that cost on a smaller scale. If no other tunnel can move, the link stays congested until its next trigger.
+
+The last run had 6,108 moves away from congestion, and no tunnel went down. After the first second, no episode left more than 14,391 Mbit/s of excess, or 0.3% of the
+initial 4,292,441. Its lab directory was in memory, because a disk stall had voided an earlier run of the same code: the driver fell 80 s behind, the
+noise lasted about 318 s, and the most moves were 3. The same rule gave 2 on `pomona-60` for 5 minutes, and in the simulator on `pomona-600`, both with staggered loads.
+
+## The controls, by hand
+
+On a `pomona-60` lab: the four feed patterns, preemption, each constraint, overlapping drains across a restart with an empty disk, `lab apply` and SIGHUP.
+
+- `tunnel add --exclude-srlgs` accepted a misspelled SRLG, and so excluded nothing. `add` and `set` now check names as `apply` does.
+- The prediction of a drain used the planner for cuts, which releases every affected tunnel first. A tunnel that cannot leave keeps its
+  reservations, so drains have their own planner, which also names the reason.
+- A refused `lab apply` that removes a router first takes down those of its links that could be emptied, and then restores them. No tunnel went down. This was left as it is.
