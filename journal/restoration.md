@@ -39,6 +39,18 @@ signaling anyway. That one change took 330 ms to 30 ms without plans, and a cut 
 to 1.1x the floor. In the same commit, a nearly full link became urgent for flooding when its free bandwidth halves or
 doubles; I did not measure that part by itself.
 
+Reports are not free: each crosses every busy link, and a plan fills hundreds of links that nobody needs to hear of. So
+a link now reports only after it has refused a Path. In the [CPU model](#a-cpu-model), that took `-tight` from 135 to 102 ms
+and the median of `-overloaded` from 146 to 71 ms. Failures without a plan did not change (one link: 49 and 46 ms; a kill
+in the burst: 120 and 123 ms).
+
+## A CPU model
+
+Real runs need the whole machine. For the experiments below, a local patch let at most 32 simulated routers run at once, and
+charged each slice 50 µs, 8 µs for each input, 15 µs for each frame sent, and 1.3 or 2.2 times its measured duration. That
+gave 59 ms for `pomona-600`, 1,010 ms for `-overloaded` and 360 ms for a site, close to real processes. It is not
+deterministic, so it was not kept. Its figures are single runs, and vary by 30%.
+
 ## Diagnosis
 
 A hint belongs to one conduit, and a failed link may lie in three. Taking the SRLG that explains the most failures, after
@@ -100,16 +112,65 @@ advance, which reserve capacity.
 
 ## Overload
 
-Half of the bandwidth has no room, and the target of 6x is missed even in the simulator. Four fifths of the restored
-tunnels follow the plan, and the median is 21 ms. The tail is made by preemption: about 200 victims free their whole
-paths, far from the cut, and the tunnels that are down learn of those holes from the next bandwidth round and race for them.
-Each such late success counts in the p99. Leaving those tunnels down would improve the figure and harm the customers. The
-routers restore about 1,850 tunnels where the planner restores 1,010, with 103% of its bandwidth.
+Half of the bandwidth has no room. The first plans placed the largest tunnels first and never preempted. A trace of the
+tail showed two causes. About 150 tunnels of priority 4 needed preemption, and each first tried up to 20 links that had just
+filled. Each late preemption freed the victim's whole path, and 500 small tunnels raced for those fragments for another second.
+Every late success counts in the p99. Leaving those tunnels down would improve the figure and harm the customers.
 
-Unplanned tunnels first waited 25 ms and could detour. On real processes the planned ones were still being signaled by
-then, so the wait is now 80 ms, without detours. That cut the detours from 8,800 to about 600 in the simulator, together
-with scarcity reports; on the 160-router network the p99 got worse (96 ms to 196 and 527 ms, in single noisy runs).
+| First cut of `-overloaded`, p99 in ms, floor 26.5 | Simulator | CPU model | Real processes |
+| --- | --- | --- | --- |
+| Largest first, no planned preemption, 80 ms wait without room | 1,032 | 1,010 | 1,085 to 1,254 |
+| Smallest first under shortage, planned preemption | 187 | 549 | |
+| The same, 300 ms wait without room | 198 | 329 | 631 |
+| + try a refused hint again after 15 ms | | 413 | 433 |
+| + that, and preempt after two refusals | | | 662; 303 victims |
+| + that retry, and a longer wait for evidence instead | | | 664 |
+| No retry; every planned Path waits 30 or 40 ms | | 343 | 458; 115 victims |
+| + flood every 10% change of a nearly full link | | 337 | |
+| + that, and up to 60 ms of jitter between attempts without room | | 337 | |
+| + that flooding, and no waits at all | | 298; 145 victims | |
+| **Waits of 30 ms and 3 ms for each step of priority** | | 157 and 442; 55 and 83 victims | See below |
 
-The final runs suggest that this was a wrong guess. On real processes the first cut of `-overloaded` had a p99 of 737 to
-947 ms at `588eb52`, and 1,085 to 1,254 ms at `ce5dbee`. Other changes lie between those commits, so the wait should be
-measured by itself.
+**Smallest first** matters most. The same bandwidth restores 2,000 tunnels where the yardstick restores 1,000. About 8 large
+tunnels preempt in place of 150 small ones, and the 270 that stay down need at least 370 Mbit/s, so few fragments tempt them.
+The price is that, within one priority, the largest tunnels are the ones left down, and that the net bandwidth
+varies from 98% to 108% of the yardstick's (97.5% on one network of 200 routers).
+
+The 80 ms wait was not the cause of the tail. A wait of 300 ms hardly changes the p99, but it cuts the refusals from 4,000 to
+600, because head-ends then have the next bandwidth records. It does delay a tunnel that the plan wrongly left out.
+
+On real processes, about 250 planned Paths overtook the teardowns that they counted on, and their detours displaced
+others. About 70 tunnels started before the second failure was known, and ignored the plan. One wait before the first Path
+cures both. It costs the median tunnel 30 to 50 ms in the simulator, and nothing measurable on saturated CPUs.
+
+What remains is a threshold effect. About 20 tunnels may be late without counting in the p99, and 15 to 70 find room on the victims'
+paths after 300 ms. So the figure is either near 160 ms or near 450 ms. Not tried: telling the planner the victims' paths,
+which needs inventories of links outside the SRLG and a choice of victims that does not depend on the order of arrival.
+
+## Sites
+
+The cut of a site made 10,000 detours. Nine in ten were for bandwidth, so it is ordinary herding without a plan.
+
+| Site cut, p99 in ms, floor 24.6 | CPU model | Real processes |
+| --- | --- | --- |
+| No plan | 360 | 362 and 500, under a profiler |
+| Suspect and avoid the whole site | 364 | |
+| + ignore the hints of single conduits | 364 | |
+| Wait 25 ms if the failures have several causes | 379 | |
+| A plan for each site | 281 | |
+| **+ wait for evidence while a conduit and a site tie** | 152 and 176 | 162 |
+
+Site plans add about 60% to the searches of planning, and 0.4 MB to each router. The wait did not change a conduit's cut
+(26.5 ms in the simulator). Plans for single routers would cost as much again, and were not tried.
+
+## Long paths
+
+Kdl had no hints at all, for two reasons. A plan counted as uncontended if each link kept twice its largest tunnel free, which the
+2% margin always does when tunnels are small. And with 8 bytes for each hop, half of the tunnels did not fit the inventory.
+With the test corrected and about one byte for each hop, every tunnel follows the plan and the attempts fall from 10,700 to 5,400. The
+p99 fell only from 379 to 300 ms: 55,000 wake-ups along paths of over 100 sequential hops saturate the CPUs.
+
+On the ring of 600, each conduit carries 10,000 tunnels of about 50 hops. Complete plans gave 952 ms in place of 1,212, but
+took 17 million searches and 35 GB of hints during the initial load, which starved the machine: 34 adjacencies ended, and P2
+and P4 missed their deadlines. Pacing the searches kept the promises, but with site plans the planning then ran into the cut, and only a fifth
+of the tunnels came back within 2 s. So an SRLG beyond 350,000 hops is not planned, and planning pauses for 1 s after a failure.

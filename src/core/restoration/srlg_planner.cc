@@ -24,6 +24,9 @@ constexpr Duration kBudgetRefillInterval = std::chrono::seconds(15);
 // beyond a burst of 0.4 s, planning takes 4% of a core.
 constexpr Duration kChargePerExpansion = std::chrono::microseconds(6);
 constexpr Duration kSearchBurstCharge = std::chrono::seconds(10);
+// Searches and hint traffic both grow with the length of the paths. Beyond this many hops in all, a plan
+// costs more than it gains: see the ring in journal/restoration.md.
+constexpr std::size_t kMaxPlanHopCount = 350'000;
 constexpr Mbps kDriftTolerancePercent = 2;
 // A link that can no longer hold its share makes planned setups fail, which is worse than an unplanned
 // tunnel.
@@ -41,7 +44,11 @@ void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inve
     return;
   }
   Plan& plan = plans_[srlg];
-  if (plan.inventories.insert_or_assign(key, std::move(payload)).second) {
+  std::size_t hop_count = 0;
+  for (const wire::LinkInventory::Tunnel& tunnel : inventory.tunnels()) {
+    hop_count += static_cast<std::size_t>(tunnel.route_size());
+  }
+  if (plan.inventories.insert_or_assign(key, Inventory{std::move(payload), hop_count}).second) {
     plan.structure_version.reset();
   }
   plan.changed_mbps += static_cast<Mbps>(std::min<std::uint64_t>(inventory.changed_mbps(), kMaxMbps));
@@ -159,9 +166,15 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
     const EdgeList edges = network_.resolve_route(entry.first.first, {entry.first.second});
     return edges.empty() || !graph.get_edge(edges.front()).is_usable;
   });
-  std::vector<PlannedTunnel> tunnels;
-  for (const auto& [key, payload] : plan.inventories) {
-    append_tunnels(payload, tunnels);
+  std::size_t hop_count = 0;
+  for (const auto& [key, inventory] : plan.inventories) {
+    hop_count += inventory.hop_count;
+  }
+  std::vector<PlannedTunnel> tunnels;  // An empty plan withdraws the old hints.
+  if (hop_count <= kMaxPlanHopCount) {
+    for (const auto& [key, inventory] : plan.inventories) {
+      append_tunnels(inventory.payload, tunnels);
+    }
   }
   plan.due_time = kNever;
   plan.budget_refill_time = std::max(plan.budget_refill_time, context_.now.monotonic) + kBudgetRefillInterval;

@@ -19,9 +19,13 @@ class SrlgPlanner {
   [[nodiscard]] std::uint64_t get_plan_count() const { return plan_count_; }
 
  private:
+  struct Inventory {
+    std::string payload;        // Kept encoded, which takes a third of the memory.
+    std::size_t hop_count = 0;  // Of all its tunnels.
+  };
+
   struct Plan {
-    // Kept encoded, which takes a third of the memory.
-    std::map<std::pair<RouterId, LinkId>, std::string> inventories;
+    std::map<std::pair<RouterId, LinkId>, Inventory> inventories;
     Mbps changed_mbps = 0;  // Of the tunnels that came or went since the last computation.
 
     // When to compute, unless the drift has kept growing since `scheduled_drift_mbps`.

@@ -6,7 +6,7 @@ namespace pomona {
 namespace {
 
 // Planning leaves the CPU to restoration for this long after a link failure.
-constexpr Duration kFailurePause = std::chrono::milliseconds(500);
+constexpr Duration kFailurePause = std::chrono::seconds(1);
 
 std::vector<PlanHint> decode_hints(const NetworkView& network, const wire::HintList& list) {
   std::vector<PlanHint> hints;

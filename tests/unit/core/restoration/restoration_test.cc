@@ -122,9 +122,9 @@ TEST_F(RestorationTest, CompactRouteTakesOneByteForALink) {
 }
 
 TEST_F(RestorationTest, CompactRouteDistinguishesMoreLinksThanOneByteHolds) {
-  std::vector<LinkSettings> links;
-  for (int index = 0; index < 200; ++index) {
-    links.push_back({.name = "parallel" + std::to_string(index), .neighbor = "c"});
+  std::vector<LinkSettings> links(200);
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    links[index] = {.name = "parallel" + std::to_string(index), .neighbor = "c"};
   }
   set_router("b", links);
 
