@@ -24,12 +24,16 @@ class FitFilter {
   [[nodiscard]] bool may_fit(NodeIndex destination, Mbps bandwidth_mbps, Priority priority);
 
  private:
+  // Searches backward, and returns false once the calls together have expanded a quarter of the graph.
+  bool is_cut_off(NodeIndex destination, Mbps bandwidth_mbps, Priority priority);
+
   const BandwidthView& view_;
   NodeIndex source_;
   // The last search.
   Priority priority_ = kLowestPriority;
   Mbps max_mbps_ = 0;
   std::vector<Mbps> widths_mbps_;
+  std::size_t backward_expansion_count_ = 0;
 };
 
 }  // namespace pomona
