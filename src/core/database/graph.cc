@@ -77,6 +77,19 @@ void Graph::prefetch_edges(std::span<const NodeIndex> nodes) const {
   }
 }
 
+// Each stage reads what the previous one requested a few expansions ago.
+void Graph::prefetch_queue(std::span<const NodeIndex> queue, std::size_t head) const {
+  constexpr std::size_t kStageDistance = 4;
+  if (head + 3 * kStageDistance >= queue.size()) {
+    return;
+  }
+  prefetch_value(nodes_[queue[head + 3 * kStageDistance]]);
+  prefetch_values<EdgeIndex>(nodes_[queue[head + 2 * kStageDistance]].out_edges);
+  for (const EdgeIndex edge : nodes_[queue[head + kStageDistance]].out_edges) {
+    prefetch_value(edges_[edge]);
+  }
+}
+
 NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLink> links, bool is_drained) {
   const NodeIndex node = find_or_add_node(name);
   if (!std::exchange(node_labels_[node].has_record, true)) {

@@ -119,6 +119,8 @@ class Graph {
 
   // Starts loading the edges of `nodes` into the cache.
   void prefetch_edges(std::span<const NodeIndex> nodes) const;
+  // For a breadth-first search that is about to expand `queue[head]`: starts loading the next nodes' edges.
+  void prefetch_queue(std::span<const NodeIndex> queue, std::size_t head) const;
 
   // Replaces the links of the router `name`, in place. `links` has no two entries of one name. A new edge, or
   // one whose reservable bandwidth changed, has nothing reserved until the next set_bandwidth.

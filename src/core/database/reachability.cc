@@ -20,6 +20,7 @@ VisitedNodes search_breadth_first(const Graph& graph, NodeIndex source, NodeInde
   std::vector<NodeIndex> queue{source};
   for (std::size_t head = 0;
        head < queue.size() && queue.size() < max_count && (target == kNoNode || !flags[target]); ++head) {
+    graph.prefetch_queue(queue, head);
     for (const EdgeIndex index : graph.get_node(queue[head]).out_edges) {
       if (const Edge& edge = graph.get_edge(index); edge.is_usable && !flags[edge.to]) {
         flags[edge.to] = true;

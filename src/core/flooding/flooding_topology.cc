@@ -21,6 +21,7 @@ class Forest {
     entries_[root].depth = 0;
     std::vector<NodeIndex> queue{root};
     for (std::size_t head = 0; head < queue.size(); ++head) {
+      graph_.prefetch_queue(queue, head);
       for (const EdgeIndex edge : graph_.get_node(queue[head]).out_edges) {
         if (visit_edge(edge)) {
           queue.push_back(graph_.get_edge(edge).to);

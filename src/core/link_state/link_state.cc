@@ -9,6 +9,12 @@
 #include "core/model/invariant.h"
 
 namespace pomona {
+namespace {
+
+// Keeps the searches for reachability to a fixed share of the CPU time while links keep changing.
+constexpr Duration kTickHoldPerRouter = std::chrono::microseconds(300);
+
+}  // namespace
 
 struct LinkState::Modules {
   Modules(Context& router_context, const RouterSettings& settings, const StoredState& stored_state,
@@ -38,6 +44,23 @@ struct LinkState::Modules {
     }
   }
 
+  // Aging and digests need reachability, which after a change of the topology may search the whole graph.
+  void run_pending_tick() {
+    const Graph& graph = database.get_graph();
+    const TimePoint now = context.now.monotonic;
+    const bool has_changed = graph.get_routing_version() != tick_routing_version;
+    if (!is_tick_pending || flooder.is_deferring() || (has_changed && now < tick_held_until)) {
+      return;
+    }
+    is_tick_pending = false;
+    if (has_changed) {
+      tick_routing_version = graph.get_routing_version();
+      tick_held_until = now + kTickHoldPerRouter * std::ssize(graph.get_nodes());
+    }
+    database.age_records(now, record_max_age);
+    flooder.handle_keepalive_tick();
+  }
+
   Context& context;
   AdjacencyTable adjacencies;
   Database database;
@@ -47,6 +70,8 @@ struct LinkState::Modules {
   NodeIndex own_node = kNoNode;
   std::vector<AdjacencyChange> adjacency_changes;
   bool is_tick_pending = false;
+  std::uint64_t tick_routing_version = 0;  // As of the last tick that ran.
+  TimePoint tick_held_until;
   std::uint64_t keepalive_count = 0;
 };
 
@@ -142,12 +167,8 @@ void LinkState::process_backlog() {
 }
 
 void LinkState::run_timers() {
-  // After a change of the topology, these two may search the whole graph.
   modules_->is_tick_pending |= modules_->adjacencies.run_timers();
-  if (!modules_->flooder.is_deferring() && std::exchange(modules_->is_tick_pending, false)) {
-    modules_->database.age_records(modules_->context.now.monotonic, modules_->record_max_age);
-    modules_->flooder.handle_keepalive_tick();
-  }
+  modules_->run_pending_tick();
   for (const RecordKind kind : kRecordKinds) {
     if (const auto version = modules_->flooder.get_synchronizer().take_conflicting_version(kind)) {
       modules_->originator.handle_conflicting_version(kind, *version);
