@@ -1,6 +1,6 @@
 #include "daemon/pomonad/log.h"
 
-#include <spdlog/logger.h>
+#include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include "core/model/overloaded.h"
@@ -17,7 +17,9 @@ constexpr auto kSpdlogLevels =
 Log::Log() : Log(std::make_shared<spdlog::sinks::stderr_sink_st>()) {}
 
 Log::Log(std::shared_ptr<spdlog::sinks::sink> sink)
-    : logger_(std::make_shared<spdlog::logger>("pomonad", std::move(sink))) {
+    : writer_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedEntryCount, 1)),
+      logger_(std::make_shared<spdlog::async_logger>("pomonad", std::move(sink), writer_,
+                                                     spdlog::async_overflow_policy::overrun_oldest)) {
   logger_->set_pattern("time=%Y-%m-%dT%H:%M:%S.%fZ level=%l %v", spdlog::pattern_time_type::utc);
   logger_->set_level(spdlog::level::debug);
 }

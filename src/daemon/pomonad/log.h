@@ -10,15 +10,22 @@
 #include "core/model/events.h"
 #include "formats/config/router_config.h"
 
+namespace spdlog::details {
+class thread_pool;  // NOLINT(readability-identifier-naming)
+}
+
 namespace pomona {
 
 class Log {
  public:
   static constexpr std::size_t kMaxEntriesPerWindow = 100;
   static constexpr Duration kWindow = std::chrono::seconds(10);
+  static constexpr std::size_t kMaxQueuedEntryCount = 256;
 
   // Writes to standard error.
   Log();
+  // A thread of its own writes to `sink`, so a stalled disk or pipe delays no keepalive. A full queue drops
+  // its oldest entry. The destructor waits for the rest.
   explicit Log(std::shared_ptr<spdlog::sinks::sink> sink);
 
   void set_level(LogLevel level) { level_ = level; }
@@ -35,6 +42,7 @@ class Log {
     std::size_t suppressed_count = 0;
   };
 
+  std::shared_ptr<spdlog::details::thread_pool> writer_;
   std::shared_ptr<spdlog::logger> logger_;
   LogLevel level_ = LogLevel::kInfo;
   std::map<std::string, RateLimit, std::less<>> rate_limits_;

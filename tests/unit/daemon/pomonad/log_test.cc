@@ -1,6 +1,7 @@
 #include "daemon/pomonad/log.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/ostream_sink.h>
 
 #include <sstream>
@@ -12,25 +13,49 @@ using testing::EndsWith;
 
 class LogOutput : public testing::Test {
  protected:
+  std::string close_log() {
+    log.reset();
+    return output.str();
+  }
+
   std::ostringstream output;
-  Log log{std::make_shared<spdlog::sinks::ostream_sink_st>(output)};
+  std::optional<Log> log{std::make_shared<spdlog::sinks::ostream_sink_st>(output)};
 };
 
 TEST_F(LogOutput, EscapesTheMessageAndHonorsTheLevel) {
-  log.write_event(AlarmEvent{"hello_refused", "a \"b\"\nlevel=error"});
-  log.write_entry(LogLevel::kDebug, "detail", "hidden");
-  EXPECT_THAT(output.str(), EndsWith(R"( level=warning event=hello_refused message="a \"b\"\nlevel=error")"
-                                     "\n"));
+  log->write_event(AlarmEvent{"hello_refused", "a \"b\"\nlevel=error"});
+  log->write_entry(LogLevel::kDebug, "detail", "hidden");
+  EXPECT_THAT(close_log(), EndsWith(R"( level=warning event=hello_refused message="a \"b\"\nlevel=error")"
+                                    "\n"));
 }
 
 TEST_F(LogOutput, LimitsEachEventNameSeparatelyAndCountsWhatItDrops) {
   for (std::size_t count = 0; count < Log::kMaxEntriesPerWindow + 7; ++count) {
-    log.write_entry(LogLevel::kInfo, "frequent", "", TimePoint());
+    log->write_entry(LogLevel::kInfo, "frequent", "", TimePoint());
   }
-  log.write_entry(LogLevel::kInfo, "rare", "", TimePoint());
-  EXPECT_EQ(std::ranges::count(output.str(), '\n'), Log::kMaxEntriesPerWindow + 1);
-  log.write_entry(LogLevel::kInfo, "frequent", "", TimePoint(Log::kWindow));
-  EXPECT_THAT(output.str(), EndsWith("event=frequent message=\"\" suppressed=7\n"));
+  log->write_entry(LogLevel::kInfo, "rare", "", TimePoint());
+  log->write_entry(LogLevel::kInfo, "frequent", "", TimePoint(Log::kWindow));
+  const std::string text = close_log();
+  EXPECT_EQ(std::ranges::count(text, '\n'), Log::kMaxEntriesPerWindow + 2);
+  EXPECT_THAT(text, EndsWith("event=frequent message=\"\" suppressed=7\n"));
+}
+
+TEST_F(LogOutput, StalledSinkBlocksNoWriterAndKeepsTheNewestEntries) {
+  class StallableSink : public spdlog::sinks::dist_sink_mt {
+   public:
+    std::mutex& get_mutex() { return mutex_; }
+  };
+  const auto sink = std::make_shared<StallableSink>();
+  sink->add_sink(std::make_shared<spdlog::sinks::ostream_sink_st>(output));
+  log.emplace(sink);
+  std::unique_lock stall(sink->get_mutex());
+  for (int index = 0; index < 1000; ++index) {
+    log->write_entry(LogLevel::kInfo, std::to_string(index), "");
+  }
+  stall.unlock();
+  const std::string text = close_log();
+  EXPECT_LE(std::ranges::count(text, '\n'), Log::kMaxQueuedEntryCount + 1);
+  EXPECT_THAT(text, EndsWith("event=999 message=\"\"\n"));
 }
 
 }  // namespace

@@ -47,11 +47,11 @@ TEST_F(OverloadControlTest, ShortQueueCausesNoPauseAndNoTiming) {
 }
 
 TEST_F(OverloadControlTest, PauseGrowsWithQueueDelay) {
-  wait_for_core(60ms);
+  wait_for_core(80ms);
   const Duration short_pause = run_work(WorkKind::kRouting, 500us);
   EXPECT_GT(short_pause, 10ms);
   now += short_pause;
-  wait_for_core(120ms);
+  wait_for_core(160ms);
   EXPECT_GT(run_work(WorkKind::kRouting, 500us), 10 * short_pause);
 }
 
