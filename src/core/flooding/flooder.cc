@@ -64,23 +64,27 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
     return handle_batches(neighbor, message);
   }
   neighbor.backlog.push_back(message);
-  return neighbor.backlog.size() > kMaxBacklogMessageCount ? handle_backlog_message(link)
+  return neighbor.backlog.size() > kMaxBacklogMessageCount ? handle_oldest_message(neighbor)
                                                            : tl::expected<void, std::string>();
 }
 
-std::optional<LinkId> Flooder::select_backlog_link() {
+std::optional<Flooder::BacklogError> Flooder::process_backlog() {
   const auto neighbors = synchronizer_.get_neighbors();
-  for (std::size_t step = 0; step < neighbors.size() && !is_deferring(); ++step) {
-    const FloodingNeighbor& neighbor = neighbors[++backlog_cursor_ % neighbors.size()];
-    if (!neighbor.backlog.empty()) {
-      return neighbor.link;
+  std::uint64_t cost = 0;
+  for (std::size_t step = 0; step < neighbors.size() && !is_deferring() && cost < FlowControl::kWindow;
+       ++step) {
+    FloodingNeighbor& neighbor = neighbors[++backlog_cursor_ % neighbors.size()];
+    while (!neighbor.backlog.empty() && cost < FlowControl::kWindow) {
+      cost += FlowControl::compute_cost(neighbor.backlog.front());
+      if (auto result = handle_oldest_message(neighbor); !result) {
+        return BacklogError{neighbor.link, std::move(result.error())};
+      }
     }
   }
   return std::nullopt;
 }
 
-tl::expected<void, std::string> Flooder::handle_backlog_message(LinkId link) {
-  FloodingNeighbor& neighbor = *synchronizer_.find_neighbor(link);
+tl::expected<void, std::string> Flooder::handle_oldest_message(FloodingNeighbor& neighbor) {
   const wire::FloodingBatch message = std::move(neighbor.backlog.front());
   neighbor.backlog.erase(neighbor.backlog.begin());
   return handle_batches(neighbor, message);

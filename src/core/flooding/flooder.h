@@ -19,6 +19,11 @@ struct FloodingCounters {
 
 class Flooder {
  public:
+  struct BacklogError {
+    LinkId link{};
+    std::string message;
+  };
+
   Flooder(const Context& context, Database& database, const RouterSettings& settings);
   void reconfigure(const RouterSettings& settings);
 
@@ -34,10 +39,8 @@ class Flooder {
   // Until `time`, received records wait in a backlog. They earn no credit there, so the senders stop too.
   void defer_until(TimePoint time) { deferred_until_ = time; }
   [[nodiscard]] bool is_deferring() const { return context_.now.monotonic < deferred_until_; }
-  // Returns a link whose backlog is due, or nullopt. The links take turns.
-  std::optional<LinkId> select_backlog_link();
-  // Processes the oldest message of that link, like handle_message.
-  tl::expected<void, std::string> handle_backlog_message(LinkId link);
+  // Handles about one window of the backlog, if it is due. After an error the caller ends that adjacency.
+  std::optional<BacklogError> process_backlog();
 
   void run_timers();
   [[nodiscard]] bool needs_frame(LinkId link) const;
@@ -48,6 +51,7 @@ class Flooder {
  private:
   tl::expected<void, std::string> handle_batches(FloodingNeighbor& neighbor,
                                                  const wire::FloodingBatch& message);
+  tl::expected<void, std::string> handle_oldest_message(FloodingNeighbor& neighbor);
   void schedule_topology();
   void schedule_bandwidth(bool has_records_from_parent);
   void update_flooding_topology();

@@ -16,6 +16,15 @@ namespace pomona {
 
 class FlowControl {
  public:
+  // A unit of cost is about a microsecond of the receiver's CPU time.
+  static constexpr std::uint64_t kWindow = 768;
+  static constexpr std::uint64_t kTopologyBodyCost = 16;
+
+  static std::uint64_t compute_cost(const wire::FloodingBatch& message) {
+    return (kTopologyBodyCost * message.topology().bodies_size()) + message.topology().content_hashes_size() +
+           message.bandwidth().bodies_size() + message.bandwidth().content_hashes_size();
+  }
+
   // One frame may overshoot the window.
   [[nodiscard]] bool is_window_open() const { return outstanding_cost_ < kWindow; }
   // Whether the peer's window is closed. Less credit than that waits for the next frame.
@@ -31,15 +40,6 @@ class FlowControl {
   }
 
  private:
-  // A unit of cost is about a microsecond of the receiver's CPU time.
-  static constexpr std::uint64_t kWindow = 768;
-  static constexpr std::uint64_t kTopologyBodyCost = 16;
-
-  static std::uint64_t compute_cost(const wire::FloodingBatch& message) {
-    return (kTopologyBodyCost * message.topology().bodies_size()) + message.topology().content_hashes_size() +
-           message.bandwidth().bodies_size() + message.bandwidth().content_hashes_size();
-  }
-
   std::uint64_t outstanding_cost_ = 0;
   std::uint64_t unreturned_credit_ = 0;
 };

@@ -159,10 +159,8 @@ void LinkState::defer_flooding_until(TimePoint time) {
 }
 
 void LinkState::process_backlog() {
-  if (const auto link = modules_->flooder.select_backlog_link()) {
-    if (const auto result = modules_->flooder.handle_backlog_message(*link); !result) {
-      close_link(*link, result.error());
-    }
+  if (const auto error = modules_->flooder.process_backlog()) {
+    close_link(error->link, error->message);
   }
 }
 

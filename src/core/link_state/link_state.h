@@ -51,7 +51,7 @@ class LinkState {
 
   // Until `time`, received records wait in a backlog.
   void defer_flooding_until(TimePoint time);
-  // Processes the next message of the backlog, if one is due. An invalid one ends its adjacency.
+  // Handles a part of that backlog, if it is due. An invalid message ends its adjacency.
   void process_backlog();
   // May change the graph, but never an adjacency.
   void run_timers();

@@ -3,6 +3,12 @@
 #include "core/router/router_modules.h"
 
 namespace pomona {
+namespace {
+
+constexpr int kPlanningPauseFactor = 12;
+constexpr Duration kMaxPlanningDelay = std::chrono::seconds(1);
+
+}  // namespace
 
 Router::Router(RouterSettings settings, const StoredState& stored_state, std::uint64_t seed, Instant now)
     : modules_(std::make_unique<Modules>(std::move(settings), stored_state, seed, now)) {}
@@ -35,7 +41,9 @@ void Router::defer_work_until(TimePoint time) {
     return;
   }
   // Plans are only hints, so they wait longer, and stop altogether while one pause follows another.
-  modules_->planning_resume_time = time + 2 * std::max(time - modules_->context.now.monotonic, Duration{});
+  const Duration pause = std::max(time - modules_->context.now.monotonic, Duration{});
+  modules_->planning_resume_time = std::max(modules_->planning_resume_time,
+                                            time + std::min(kPlanningPauseFactor * pause, kMaxPlanningDelay));
   modules_->link_state.defer_flooding_until(time);
 }
 
