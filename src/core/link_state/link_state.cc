@@ -158,6 +158,10 @@ void LinkState::defer_flooding_until(TimePoint time) {
   modules_->flooder.defer_until(time);
 }
 
+void LinkState::defer_bandwidth_record_until(TimePoint time) {
+  modules_->originator.defer_bandwidth_record_until(time);
+}
+
 void LinkState::process_backlog() {
   if (const auto error = modules_->flooder.process_backlog()) {
     close_link(error->link, error->message);

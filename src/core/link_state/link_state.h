@@ -51,7 +51,9 @@ class LinkState {
 
   // Until `time`, received records wait in a backlog.
   void defer_flooding_until(TimePoint time);
-  // Handles a part of that backlog, if it is due. An invalid message ends its adjacency.
+  // See Originator::defer_bandwidth_record_until.
+  void defer_bandwidth_record_until(TimePoint time);
+  // Handles a part of the backlog, if it is due. An invalid message ends its adjacency.
   void process_backlog();
   // May change the graph, but never an adjacency.
   void run_timers();

@@ -66,7 +66,7 @@ void Originator::run_timers() {
   if (now >= bandwidth_check_at_) {
     check_bandwidth();
   }
-  if (now >= bandwidth_due_at_ || is_replacement_due(RecordKind::kBandwidth)) {
+  if (now >= get_bandwidth_record_time() || is_replacement_due(RecordKind::kBandwidth)) {
     update_bandwidth();
   }
   if (has_unchecked_bandwidth_ && bandwidth_check_at_ == kNever) {
@@ -76,8 +76,8 @@ void Originator::run_timers() {
 }
 
 TimePoint Originator::get_next_deadline() const {
-  return std::min(
-      {link_up_due_at_, bandwidth_check_at_, bandwidth_due_at_, replace_at_.topology, replace_at_.bandwidth});
+  return std::min({link_up_due_at_, bandwidth_check_at_, get_bandwidth_record_time(), replace_at_.topology,
+                   replace_at_.bandwidth});
 }
 
 bool Originator::has_unadvertised_changes() const {
@@ -99,6 +99,12 @@ void Originator::schedule_link_up() {
 TimePoint Originator::get_due_time(Urgency urgency) const {
   return get_advertisement_time(urgency, bandwidth_changed_at_, timers_, database_.get_own_router(),
                                 database_.get_graph().get_nodes().size());
+}
+
+TimePoint Originator::get_bandwidth_record_time() const {
+  return bandwidth_deferred_until_ <= bandwidth_due_at_
+             ? bandwidth_due_at_
+             : std::min(bandwidth_deferred_until_, bandwidth_due_at_ + 2 * timers_.bandwidth_pacing_interval);
 }
 
 void Originator::check_bandwidth() {

@@ -5,8 +5,8 @@
 namespace pomona {
 namespace {
 
-constexpr int kPlanningPauseFactor = 12;
-constexpr Duration kMaxPlanningDelay = std::chrono::seconds(1);
+constexpr int kBackgroundPauseFactor = 12;
+constexpr Duration kMaxBackgroundDelay = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -40,11 +40,13 @@ void Router::defer_work_until(TimePoint time) {
   if (std::exchange(modules_->resume_time, time) == time) {
     return;
   }
-  // Plans are only hints, so they wait longer, and stop altogether while one pause follows another.
+  // Plans and bandwidth records are only hints, so they wait longer, and give way while one pause follows
+  // another.
   const Duration pause = std::max(time - modules_->context.now.monotonic, Duration{});
-  modules_->planning_resume_time = std::max(modules_->planning_resume_time,
-                                            time + std::min(kPlanningPauseFactor * pause, kMaxPlanningDelay));
+  modules_->background_resume_time = std::max(
+      modules_->background_resume_time, time + std::min(kBackgroundPauseFactor * pause, kMaxBackgroundDelay));
   modules_->link_state.defer_flooding_until(time);
+  modules_->link_state.defer_bandwidth_record_until(modules_->background_resume_time);
 }
 
 void Router::handle_link_connected(LinkId link) {

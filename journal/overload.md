@@ -1,0 +1,67 @@
+# Keeping adjacencies on an overloaded machine
+
+## The problem
+
+On 4 cores, 600 routers lost their leases in the cold start and in the burst, and then flapped for good. So did 6,000
+routers at 19 a core. Keepalives alone take 1.7 to 2.2 of the 4 cores.
+
+The kernel shares a core evenly among runnable processes. With 150 of them, 3 ms of CPU time cost a router about 450 ms
+in the run queue, either in the middle of its slice or at its next wake-up. A lost lease is a topology change for 600
+routers and a new handshake, so each loss causes more.
+
+## Method
+
+`pomona-600` with its burst, routers confined to 4 cores of a 32-core virtual machine on which builds were running. Each
+row is one run, and rows add up from top to bottom. The counts are expired leases.
+
+```sh
+pomona workload generate workloads/pomona-600 --keep-tunnels --phases burst --output burst
+taskset -c 0-3 pomona --lab /tmp/lab lab up burst
+pomona --lab /tmp/lab lab run burst --attach
+```
+
+| Change | Result |
+| --- | --- |
+| None | Cold start: 15,000 in 20 s, and no recovery |
+| Pause searches, plans, dialing and the API, in proportion to their CPU time | Cold start: 19,700 in 36 s. Topology records took the CPU |
+| Received records wait in a backlog, and earn no credit there | Cold start: 131, converged after 30 s |
+| Deferred signaling rides in keepalives; disk writes wait | First 6 s of the initial load: 1,128 |
+| Echoes that were read count before a lease expires; a late peer is answered at once | The same 6 s: 27 |
+| Separate accounts for the API and for routing; reachability and the flooding tree wait | Burst alone: 0. Cold start 74 s. Initial load: 216, unfinished after 115 s |
+| The pause grows with the cube of the delay; storage results bypass the API's queue | Burst on 40,000 tunnels: 1, and P4 broken by slow flooding |
+| The backlog drains a window at a time; plans wait 12 times as long as the pause | Whole run: 3, all in the initial load |
+| Bandwidth records wait as plans do, for 2 s at most | **Whole run: 0**, and no violation |
+
+`docs/performance.md` has the current figures.
+
+## The design
+
+The signal is the thread's own time in the run queue, from `/proc/thread-self/schedstat`. Up to 22 ms nothing changes. Above
+that, each piece of deferrable work is followed by a pause of its CPU time multiplied by ((delay - 22 ms) / 4 ms)³. A
+fixed ratio would fit one density only; a steep curve settles wherever the routers together just fill the machine. The two
+signaled cuts of `pomona-600` at 19 routers a core caused no pause.
+
+Never deferred: reading links, keepalives, failure notices, and what a received signaling message does to the ledger. So P1
+and P3 do not depend on the pauses.
+
+## What failed
+
+- **Sensing before each piece of work**, and backing off at random if the wake-up was late, as CSMA does: 17,000 expired
+  leases in 20 s. Waits vary so much that some router always finds a short one.
+- **A free allowance of 0.3% of a core** for each account. For 600 routers and two accounts, that is 3.6 cores.
+- **Charging CPU time from `schedstat`.** The kernel updates that figure only at a tick or a switch, so a slice was charged to
+  whatever ran after the next sleep. The thread's CPU clock is exact.
+- **One session for all routers**, instead of a scheduler group for each, saved 2% of the idle CPU time and lost more leases.
+- Earlier attempts that each held back one kind of work (plans, searches, dialing, the start of processes) changed nothing.
+  Whatever is left fills the queue.
+- My own instrumentation misled four runs: 600 processes appended to one file, and queued for its lock.
+
+A thread that only renews leases was not built. P3 relies on a lease ending when its router stops forwarding failure
+notices, and a second thread would add a wake-up to every hop of a restoration.
+
+## What remains
+
+- Signaling then moves at about one hop for each keepalive, so some requests of the burst reach their timeout of 5 s and get 503.
+- If the driver shares the 4 cores, it gets one router's share, falls seconds behind, and reports late answers (492 in one run).
+- The control needs spare CPU time beyond the keepalives. On slower virtual machines with the driver on the same 4 cores, an
+  earlier version lost 5,200 to 9,100 leases, and did not finish the initial load in 150 s.
