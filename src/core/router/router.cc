@@ -172,6 +172,10 @@ const RouterSettings& Router::get_settings() const {
   return modules_->settings;
 }
 
+std::size_t Router::get_network_size() const {
+  return modules_->link_state.get_graph().get_nodes().size();
+}
+
 std::uint64_t Router::get_boot_id() const {
   return modules_->boot_id;
 }

@@ -64,6 +64,8 @@ class Router {
   [[nodiscard]] StatusView get_status();
   [[nodiscard]] const RouterSettings& get_settings() const;
   [[nodiscard]] std::uint64_t get_boot_id() const;
+  // The number of routers in the graph, reachable or not. It needs no slice.
+  [[nodiscard]] std::size_t get_network_size() const;
 
  private:
   struct Modules;

@@ -77,6 +77,7 @@ void Daemon::serve_until_stopped() {
 }
 
 void Daemon::run_iteration() {
+  overload_control_.set_network_size(host_.get_network_size());
   host_.defer_work_until(overload_control_.begin_work(WorkKind::kRouting, read_monotonic_clock()));
   host_.run_ready_work();
 

@@ -12,8 +12,11 @@ using namespace std::chrono_literals;
 // Most wake-ups of a busy router save the system call.
 constexpr Duration kSampleInterval = 20ms;
 constexpr Duration kDecayTime = 500ms;
-// Above the queue delay of a restoration at 19 routers a core.
-constexpr Duration kToleratedDelay = 22ms;
+// Above the queue delay of a restoration at 19 routers a core. That grows with the network, as searches and
+// rounds of records make each slice longer.
+constexpr Duration kMinToleratedDelay = 22ms;
+constexpr Duration kMaxToleratedDelay = 60ms;
+constexpr Duration kToleratedDelayPerRouter = 15us;
 // At this much more, a pause is as long as its work. The ratio grows with the cube of the excess.
 constexpr Duration kUnitExcess = 4ms;
 
@@ -33,7 +36,7 @@ TimePoint OverloadControl::begin_work(WorkKind kind, TimePoint now) {
   update_queue_delay(now);
   const std::optional<WorkKind> finished_kind = std::exchange(running_kind_, std::nullopt);
   const Account& account = get_account(kind);
-  if (queue_delay_ <= kToleratedDelay || (!finished_kind && now < account.resume_time)) {
+  if (queue_delay_ <= get_tolerated_delay() || (!finished_kind && now < account.resume_time)) {
     return account.resume_time;
   }
   const Duration cpu_time = clocks_.read_cpu_time();
@@ -45,6 +48,11 @@ TimePoint OverloadControl::begin_work(WorkKind kind, TimePoint now) {
     start_cpu_time_ = cpu_time;
   }
   return account.resume_time;
+}
+
+Duration OverloadControl::get_tolerated_delay() const {
+  return std::clamp(kToleratedDelayPerRouter * static_cast<Duration::rep>(router_count_), kMinToleratedDelay,
+                    kMaxToleratedDelay);
 }
 
 void OverloadControl::update_queue_delay(TimePoint now) {
@@ -65,7 +73,7 @@ void OverloadControl::charge_work(WorkKind kind, Duration cpu_time, TimePoint no
   if (account.debt <= limits.min_debt) {
     return;
   }
-  const double ratio = std::pow((queue_delay_ - kToleratedDelay) / kUnitExcess, 3);
+  const double ratio = std::pow((queue_delay_ - get_tolerated_delay()) / kUnitExcess, 3);
   const auto pause = std::min<Seconds>(std::exchange(account.debt, {}) * ratio, limits.max_pause);
   // Routers that reach the limit together must not resume together.
   const double jitter = std::uniform_real_distribution(0.7, 1.3)(random_);

@@ -28,6 +28,8 @@ class OverloadControl {
 
   OverloadControl(Clocks clocks, std::uint64_t seed) : clocks_(std::move(clocks)), random_(seed) {}
 
+  void set_network_size(std::size_t router_count) { router_count_ = router_count; }
+
   // Returns when work of `kind` may run. Unless that is after `now`, the CPU time until the next call counts
   // for `kind`.
   TimePoint begin_work(WorkKind kind, TimePoint now);
@@ -43,11 +45,13 @@ class OverloadControl {
   };
 
   Account& get_account(WorkKind kind) { return accounts_[static_cast<std::size_t>(kind)]; }
+  [[nodiscard]] Duration get_tolerated_delay() const;
   void update_queue_delay(TimePoint now);
   void charge_work(WorkKind kind, Duration cpu_time, TimePoint now);
 
   Clocks clocks_;
   std::minstd_rand random_;
+  std::size_t router_count_ = 0;
   TimePoint last_sample_time_{};
   Duration last_run_queue_time_{};
   Seconds queue_delay_{};  // Follows the longer waits, and decays with time.

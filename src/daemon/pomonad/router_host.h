@@ -47,6 +47,7 @@ class RouterHost {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] std::uint64_t get_boot_id() const { return router_.get_boot_id(); }
+  [[nodiscard]] std::size_t get_network_size() const { return router_.get_network_size(); }
   [[nodiscard]] std::uint64_t get_slice_count() const { return slice_count_; }
 
  private:

@@ -55,6 +55,14 @@ TEST_F(OverloadControlTest, PauseGrowsWithQueueDelay) {
   EXPECT_GT(run_work(WorkKind::kRouting, 500us), 10 * short_pause);
 }
 
+TEST_F(OverloadControlTest, LargeNetworkToleratesLongerQueueUpToLimit) {
+  control.set_network_size(60'000);
+  wait_for_core(100ms);
+  EXPECT_EQ(run_work(WorkKind::kRouting, 1ms), 0ms);
+  wait_for_core(100ms);
+  EXPECT_GT(run_work(WorkKind::kRouting, 1ms), 10ms);
+}
+
 TEST_F(OverloadControlTest, RoutingWorkDoesNotDelayApi) {
   wait_for_core(200ms);
   EXPECT_GT(run_work(WorkKind::kRouting, 5ms), 1s);
