@@ -48,7 +48,7 @@ in the burst: 120 and 123 ms).
 
 Real runs need the whole machine. For the experiments below, a local patch let at most 32 simulated routers run at once, and
 charged each slice 50 µs, 8 µs for each input, 15 µs for each frame sent, and 1.3 or 2.2 times its measured duration. That
-gave 59 ms for `pomona-600`, 1,010 ms for `-overloaded` and 360 ms for a site, close to real processes. It is not
+gave 59 ms for `pomona-600`, 1,010 ms for `-overloaded` and 360 ms for a site, against 72, 1,170 and 400 ms on real processes. It is not
 deterministic, so it was not kept. Its figures are single runs, and vary by 30%.
 
 ## Diagnosis
@@ -129,22 +129,23 @@ Every late success counts in the p99. Leaving those tunnels down would improve t
 | + flood every 10% change of a nearly full link | | 337 | |
 | + that, and up to 60 ms of jitter between attempts without room | | 337 | |
 | + that flooding, and no waits at all | | 298; 145 victims | |
-| **Waits of 30 ms and 3 ms for each step of priority** | | 157 and 442; 55 and 83 victims | See below |
+| **Waits of 30 ms and 3 ms for each step of priority** | | 157 and 442; 55 and 83 victims | 172, 332 and 345 |
 
 **Smallest first** matters most. The same bandwidth restores 2,000 tunnels where the yardstick restores 1,000. About 8 large
 tunnels preempt in place of 150 small ones, and the 270 that stay down need at least 370 Mbit/s, so few fragments tempt them.
 The price is that, within one priority, the largest tunnels are the ones left down, and that the net bandwidth
 varies from 98% to 108% of the yardstick's (97.5% on one network of 200 routers).
 
-The 80 ms wait was not the cause of the tail. A wait of 300 ms hardly changes the p99, but it cuts the refusals from 4,000 to
-600, because head-ends then have the next bandwidth records. It does delay a tunnel that the plan wrongly left out.
+The 80 ms wait was not the cause of the tail. A wait of 300 ms hardly changes the simulator's p99, but fewer attempts are
+refused, because head-ends then have the next bandwidth records. It does delay a tunnel that the plan wrongly left out.
 
 On real processes, about 250 planned Paths overtook the teardowns that they counted on, and their detours displaced
 others. About 70 tunnels started before the second failure was known, and ignored the plan. One wait before the first Path
-cures both. It costs the median tunnel 30 to 50 ms in the simulator, and nothing measurable on saturated CPUs.
+cut the refusals of the first 100 ms from about 440 to 20. It delays even the highest priority by 30 ms, but on saturated
+CPUs the median did not rise (123 ms before all these changes, 108 ms after).
 
 What remains is a threshold effect. About 20 tunnels may be late without counting in the p99, and 15 to 70 find room on the victims'
-paths after 300 ms. So the figure is either near 160 ms or near 450 ms. Not tried: telling the planner the victims' paths,
+paths after 300 ms. So the figure is either near 170 ms or above 300 ms. Not tried: telling the planner the victims' paths,
 which needs inventories of links outside the SRLG and a choice of victims that does not depend on the order of arrival.
 
 ## Sites
@@ -174,3 +175,35 @@ On the ring of 600, each conduit carries 10,000 tunnels of about 50 hops. Comple
 took 17 million searches and 35 GB of hints during the initial load, which starved the machine: 34 adjacencies ended, and P2
 and P4 missed their deadlines. Pacing the searches kept the promises, but with site plans the planning then ran into the cut, and only a fifth
 of the tunnels came back within 2 s. So an SRLG beyond 350,000 hops is not planned, and planning pauses for 1 s after a failure.
+
+## Results
+
+Real processes, the first cut of each workload, with its events up to 5.3 s. `journal/measurement-check.md` says how the
+workloads are generated. No run broke a promise or lost an adjacency. Other changes to the daemon lie between the commits.
+
+| p99 in ms, three alternating runs on an idle machine | `571db12` | `864230e` | Ratio | Target |
+| --- | --- | --- | --- | --- |
+| `-overloaded` | 1,613; 1,585; 1,599 | 332; 172; 345 | 59 to 12.5 | 6 |
+| Its weighted p99 | 1,455; 1,528; 1,450 | 387; 389; 417 | | |
+| Its preempted tunnels | 311; 208; 253 | 118; 105; 69 | | |
+| A whole site | 308; 290; 326 | 156; 165; 164 | 12.5 to 6.7 | |
+
+Those runs restored at least 99.8% of the yardstick's bandwidth with a metric ratio of at most 1.04, and took 21% more CPU time
+from start to end, probably for the site plans.
+
+| One run each at `864230e` | p99, ms | Ratio | Earlier ratio |
+| --- | --- | --- | --- |
+| `pomona-600` | 77 | 3.3 | 3.2 |
+| `-tight` | 127 | 4.5 | 6.9 |
+| `-overloaded` | 179 | 6.7 | 44 |
+| Seed 12 | 155 | 5.6 | 6.1 |
+| A whole site | 152 | 6.2 | 16 |
+| One link | 75 | 3.0 | 4.0 |
+| A killed router | 102 | 4.3 | 5.3 |
+| A cut during the burst; the same cut without it | 219; 109 | 2.0 times the quiet figure | 2.4 |
+| A kill during the burst | 300 | 2.9 times the quiet figure | 2.2 |
+| Kdl | 285 | 7.4 | 9.8 |
+| Ring of 600 | 1,054 | 7.3 | 8.4 |
+
+`pomona-600` did not move. A profile of the cut of `-tight` is flat: the kernel has 32%, TLS 15% and the C library 14%, and no
+function of signaling, tunnels or feedback has more than 1%.
