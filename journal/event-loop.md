@@ -69,10 +69,42 @@ buffers are released between uses, and the read buffer is on the stack.
 **The timer is set whenever the deadline changes**, also to a later time: that system call is far cheaper than a needless
 wake-up. The heap is not trimmed, since PSS is well under 8 MB and the page faults would return during a cut.
 
+## What an idle tick costs
+
+Whole runs differ by 30%, so these variants were mixed in **one** idle lab of 600 routers, 75 to 200 routers each, and each router's
+CPU time was corrected for its number of links. The figures are cores for 600 routers, and their standard error is under 1%. Mixing
+understates what routers gain from sharing addresses: a lab with only the third variant took 1.39 to 1.48, against 1.70 to 1.83.
+
+| Variant | Cores |
+| --- | --- |
+| The default build | 1.74 |
+| ... without address randomization (`setarch -R`) | 1.60 |
+| Static OpenSSL, protobuf and Abseil, at a fixed address | 1.59 |
+| ... with the hot functions side by side | 1.52 |
+| ... with the text on huge pages instead; and the heap too | 1.50; 1.47 |
+| Static protobuf and Abseil only, randomized, with the hot functions side by side | 1.72 |
+
+So pages matter little, and equal addresses more, presumably through the branch predictor. No variant that keeps randomization and a shared
+OpenSSL gains anything. A tick costs about 40 µs for each link and 64 µs for each of its three wake-ups.
+
+In a second such lab, a slice that only receives keepalives and touches no other module took 1.63 to 1.56, and was adopted. Keeping OpenSSL's
+record buffers took that to 1.53, for 0.2 MB of PSS, and was not.
+
+## One lab, thirty cuts
+
+The same conduit was cut every 6 s without churn, and the variant changed in all routers between cuts. No variant stands out from the host's drift.
+
+| Variant | p99 of five cuts, ms | Wake-ups |
+| --- | --- | --- |
+| Unchanged | 79, 78, 83, 80, 90 | 22,800 |
+| `SCHED_BATCH` | 80, 77, 74, 94, 75 | 21,900 |
+| 1.2 ms of sleep after a slice that sent frames | 73, 71, 99, 94, 89 | 19,500 |
+| After the first topology record, further ones only join other frames for 50 ms | 55, 73, 100, 85, 79 | 24,500 |
+| ... and do not even join them, which leaves 15% of the tunnels without their plan | 81, 79, 90, 103, 96 | 26,400 |
+| All of these | 88, 91, 112, 99, 96 | 23,000 |
+
 ## Not tried
 
 - Keepalives that wake nobody, through `SO_RCVLOWAT` and padded urgent frames. A tick takes four wake-ups today, and could
   take two. A keepalive that is read one tick late takes 200 ms from the stall that a lease survives.
-- Giving buffered frames to the router before it expires leases. By the lease's rules that helps only after a stall of
-  600 to 800 ms, and it would need a slice with a time in the past.
-- Profile-guided ordering of functions, which would make a wake-up touch fewer pages.
+- Profile-guided optimization.
