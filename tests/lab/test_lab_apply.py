@@ -67,6 +67,17 @@ def test_refused_capacity_change_lists_the_tunnel_and_changes_nothing(create_lab
     assert lab.fetch("a", "tunnels/big")["state"] == "up"
 
 
+@pytest.mark.parametrize("head_end, tail_end", [("r0", "r3"), ("r3", "r0")])
+def test_refused_removal_of_a_router_ends_no_adjacency(ring, head_end, tail_end):
+    ring.add_tunnel(head_end, "pinned", tail_end, 100)
+    links = [make_link("r0", "r1"), make_link("r1", "r2")]
+    assert "pinned" in json.dumps(apply_topology(ring, make_topology(links), expected_status=1)["error"])
+    for router in ["r0", "r1", "r2", "r3"]:
+        assert ring.fetch(router, "status")["counters"]["adjacency_losses"] == 0
+        assert {link["reservable_mbps"] for link in ring.fetch(router, "links")["links"]} == {10000}
+    assert ring.fetch(head_end, "tunnels/pinned")["state"] == "up"
+
+
 def test_invalid_topology_changes_nothing(ring):
     config_text = ring.get_config_path("r0").read_text()
     assert "metric is 0" in apply_topology(ring, make_ring(metric=0), expected_status=2)["error"]["message"]

@@ -83,8 +83,49 @@ ConfigDifference compare_labs(const Lab& current, const Lab& next, const FaultSt
   return difference;
 }
 
+// Returns `after` with the links that it removes from `before`, without reservable bandwidth.
+RouterConfig retain_removed_links(const RouterConfig& before, RouterConfig after) {
+  std::vector<LinkSettings>& links = after.settings.links;
+  for (LinkSettings link : before.settings.links) {
+    const auto match = std::ranges::find(links, link.name, &LinkSettings::name);
+    if (match == links.end() || match->neighbor != link.neighbor) {
+      link.reservable_mbps = 0;
+      after.links[link.name] = before.links.at(link.name);
+      (match == links.end() ? links.emplace_back() : *match) = std::move(link);
+    }
+  }
+  return after;
+}
+
+// Returns the configurations of a first step that empties the links to remove, and ends no adjacency. So a
+// refusal at one router flaps no link at the others.
+RouterConfigs make_emptying_configs(const ConfigDifference& difference, const Lab& next) {
+  RouterConfigs configs;
+  for (const auto& [router, after] : difference.changed) {
+    configs.emplace(router, retain_removed_links(difference.changed_before.at(router), after));
+  }
+  for (const auto& [router, before] : difference.removed) {
+    for (LinkSettings& link : configs.emplace(router, before).first->second.settings.links) {
+      if (next.plan.routers.contains(link.neighbor)) {
+        link.reservable_mbps = 0;
+      }
+    }
+  }
+  return configs;
+}
+
+std::vector<ReloadRefusal> reload_changed_routers(const Lab& lab, const Lab& next,
+                                                  const ConfigDifference& difference) {
+  const RouterConfigs emptying_configs = make_emptying_configs(difference, next);
+  std::vector<ReloadRefusal> refusals = reload_routers(lab, emptying_configs);
+  return refusals.empty() && emptying_configs != difference.changed ? reload_routers(lab, difference.changed)
+                                                                    : refusals;
+}
+
 void roll_back(const Lab& lab, const ConfigDifference& difference) {
-  const std::vector<ReloadRefusal> refusals = reload_routers(lab, difference.changed_before);
+  RouterConfigs configs = difference.changed_before;
+  configs.insert(difference.removed.begin(), difference.removed.end());
+  const std::vector<ReloadRefusal> refusals = reload_routers(lab, configs);
   stop_routers(lab.directory, list_names(difference.added));
   if (!refusals.empty()) {
     throw LabError(fmt::format("the change was refused, and the router {} refused to undo it: {}",
@@ -118,7 +159,7 @@ ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology) {
   std::erase_if(stopped_additions, [&](const auto& entry) { return is_alive(entry.first); });
   try {
     start_routers(lab.directory, stopped_additions);
-    result.refusals = reload_routers(lab, difference.changed);
+    result.refusals = reload_changed_routers(lab, next, difference);
   } catch (const std::exception&) {
     roll_back(lab, difference);
     throw;
