@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "daemon/pomonad/daemon.h"
+#include "daemon/transport/sockets.h"
 
 namespace pomona {
 namespace {

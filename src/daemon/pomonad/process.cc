@@ -1,7 +1,6 @@
 #include "daemon/pomonad/process.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -41,13 +40,6 @@ SignalReceiver::SignalReceiver() {
 std::optional<int> SignalReceiver::take_signal() const {
   signalfd_siginfo info{};
   return read(descriptor_.get(), &info, sizeof(info)) > 0 ? std::optional<int>(info.ssi_signo) : std::nullopt;
-}
-
-void raise_descriptor_limit() {
-  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
 }
 
 void notify_service_manager(std::string_view state) {

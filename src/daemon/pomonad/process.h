@@ -23,9 +23,6 @@ class SignalReceiver {
   FileDescriptor descriptor_;
 };
 
-// Raises the soft limit on open descriptors to the hard limit.
-void raise_descriptor_limit();
-
 // Sends a state such as "READY=1" as in sd_notify(3), if systemd started this process.
 void notify_service_manager(std::string_view state);
 

@@ -31,4 +31,7 @@ bool is_peer_on_this_machine(const FileDescriptor& socket);
 // The socket becomes writable once it is connected. A failure appears on its first read or write.
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address);
 
+// Raises the soft limit on open descriptors to the hard limit.
+void raise_descriptor_limit();
+
 }  // namespace pomona

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "daemon/transport/clock.h"
 #include "testbed/lab/lab_error.h"
 
 namespace pomona {
@@ -17,10 +18,6 @@ constexpr Duration kSaveDelayAfterLoad = 1s;
 constexpr Duration kConnectionInterval = 5s;
 constexpr Duration kRetryInterval = 10ms;
 constexpr Duration kRetryTimeout = 10s;  // A router that is starting does not listen yet.
-
-TimePoint read_clock() {
-  return std::chrono::floor<Duration>(std::chrono::steady_clock::now());
-}
 
 // Returns a handler that calls `handler` on its `count`-th call, with the first error.
 ActionHandler join_results(std::size_t count, ActionHandler handler) {
@@ -151,7 +148,7 @@ void ActionRunner::queue_link_changes(const std::string& router, LinkChanges cha
   const auto step = [this, router, changes = std::move(changes)](const ActionHandler& finish) {
     merge_link_changes((is_local_router(*lab_, router) ? unsaved_changes_ : remote_changes_)[router],
                        changes);
-    send_link_changes(router, changes, read_clock() + kRetryTimeout, finish);
+    send_link_changes(router, changes, read_monotonic_clock() + kRetryTimeout, finish);
   };
   queue_step(router, step, std::move(handler));
 }
@@ -197,7 +194,7 @@ void ActionRunner::send_link_changes(const std::string& router, const LinkChange
     if (reply) {
       handler({});
     } else if (reply.error().code != ErrorCode::kUnavailable ||
-               (read_clock() >= deadline &&
+               (read_monotonic_clock() >= deadline &&
                 (!is_local || processes_.probe_state(router) == ProcessState::kRunning))) {
       handler(tl::unexpected(
           fmt::format("the router {} did not take the change: {}", router, reply.error().message)));

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "daemon/transport/clock.h"
 #include "testbed/lab/lab_error.h"
 
 namespace pomona {
@@ -44,12 +45,11 @@ void HostMonitor::watch_host(const std::stop_token& stop, ApiClient& client,
                              const std::vector<std::string>& routers) {
   std::vector<std::string> probed_routers = routers;
   probed_routers.resize(std::min(routers.size(), kProbedRouterCount));
-  const auto read_clock = [] { return std::chrono::floor<Duration>(std::chrono::system_clock::now()); };
   bool was_alive = true;
-  UnixTime previous_probe = read_clock();
+  UnixTime previous_probe = read_wall_clock();
   UnixTime last_change;
   while (!stop.stop_requested()) {
-    const UnixTime probe = read_clock();
+    const UnixTime probe = read_wall_clock();
     const bool is_alive = std::ranges::any_of(client.call_routers(probed_routers, make_ping_call()),
                                               [](const Reply& reply) { return reply.has_value(); });
     if (is_alive != std::exchange(was_alive, is_alive)) {

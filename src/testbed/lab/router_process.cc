@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -156,14 +155,6 @@ std::string describe_unexpected_exit(const std::string& router, pid_t id, const 
   return fmt::format("the router {} {}; {} ends with:\n  {}", router, describe_exit_status(id),
                      files.log.string(),
                      fmt::join(std::span(lines).last(std::min(lines.size(), kTailLineCount)), "\n  "));
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
 }
 
 }  // namespace pomona

@@ -45,7 +45,4 @@ std::filesystem::path find_daemon_executable();
 // lines of its log.
 std::string describe_unexpected_exit(const std::string& router, pid_t id, const RouterFiles& files);
 
-// Lets this process hold a descriptor for each router of a large lab.
-void raise_descriptor_limit();
-
 }  // namespace pomona

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "daemon/transport/sockets.h"
 #include "testbed/lab/lab.h"
 #include "testbed/lab/lab_error.h"
 #include "testbed/lab/router_process.h"
