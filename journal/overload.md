@@ -52,6 +52,8 @@ and P3 do not depend on the pauses.
 - **Charging CPU time from `schedstat`.** The kernel updates that figure only at a tick or a switch, so a slice was charged to
   whatever ran after the next sleep. The thread's CPU clock is exact.
 - **One session for all routers**, instead of a scheduler group for each, saved 2% of the idle CPU time and lost more leases.
+- **Deferring every bandwidth record.** Fault exploration found a request that was refused although room had been freed, so a record
+  that frees bandwidth now leaves on time.
 - Earlier attempts that each held back one kind of work (plans, searches, dialing, the start of processes) changed nothing.
   Whatever is left fills the queue.
 - My own instrumentation misled four runs: 600 processes appended to one file, and queued for its lock.

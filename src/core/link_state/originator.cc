@@ -102,7 +102,7 @@ TimePoint Originator::get_due_time(Urgency urgency) const {
 }
 
 TimePoint Originator::get_bandwidth_record_time() const {
-  return bandwidth_deferred_until_ <= bandwidth_due_at_
+  return has_freed_bandwidth_ || bandwidth_deferred_until_ <= bandwidth_due_at_
              ? bandwidth_due_at_
              : std::min(bandwidth_deferred_until_, bandwidth_due_at_ + 2 * timers_.bandwidth_pacing_interval);
 }
@@ -114,10 +114,14 @@ void Originator::check_bandwidth() {
   Urgency urgency = Urgency::kMinor;
   for (const EdgeIndex edge : graph.get_node(get_own_node()).out_edges) {
     const EdgeDetails& advertised = graph.get_details(edge);
-    urgency = std::max(urgency,
-                       classify_change(advertised, source_(advertised.link), graph.get_edge(edge).is_usable));
+    const LocalLinkState current = source_(advertised.link);
+    urgency = std::max(urgency, classify_change(advertised, current, graph.get_edge(edge).is_usable));
+    has_freed_bandwidth_ |=
+        !std::ranges::equal(current.unreserved_mbps, advertised.unreserved_mbps, std::less_equal{});
   }
-  bandwidth_due_at_ = std::min(bandwidth_due_at_, get_due_time(urgency));
+  if (urgency == Urgency::kUrgent || !is_advertised(make_bandwidth_content())) {
+    bandwidth_due_at_ = std::min(bandwidth_due_at_, get_due_time(urgency));
+  }
 }
 
 void Originator::update_topology() {
@@ -135,26 +139,34 @@ void Originator::update_topology() {
 }
 
 void Originator::update_bandwidth() {
-  has_unchecked_bandwidth_ = false;
+  has_unchecked_bandwidth_ = has_freed_bandwidth_ = false;
   bandwidth_check_at_ = bandwidth_due_at_ = kNever;
+  const auto has_new_reservable = [this](const AdvertisedLink& link) {
+    return source_(make_link_id(link.settings.name)).reservable_mbps != link.settings.reservable_mbps;
+  };
+  if (std::ranges::any_of(topology_.links, has_new_reservable)) {
+    update_topology();
+  }
+  if (const BandwidthContent content = make_bandwidth_content();
+      !is_advertised(content) || is_replacement_due(RecordKind::kBandwidth)) {
+    originate_record(RecordKind::kBandwidth, encode_bandwidth(content));
+  }
+}
+
+BandwidthContent Originator::make_bandwidth_content() const {
   BandwidthContent content{.layout_hash = compute_layout_hash(database_.get_graph(), get_own_node())};
-  bool has_new_reservable = false;
   for (const AdvertisedLink& link : topology_.links) {
     const LocalLinkState state = source_(make_link_id(link.settings.name));
     content.links.push_back(make_link_usage(state.reservable_mbps, {state.unreserved_mbps, state.load_mbps}));
-    has_new_reservable |= state.reservable_mbps != link.settings.reservable_mbps;
   }
-  if (has_new_reservable) {
-    update_topology();
-  }
-  const std::string body = encode_bandwidth(content);
+  return content;
+}
+
+// Empty links need no record.
+bool Originator::is_advertised(const BandwidthContent& content) const {
   const Record& record = get_own_record(RecordKind::kBandwidth);
-  const bool has_changed = record.is_present()
-                               ? body != record.body
-                               : content.links != std::vector<LinkUsage>(content.links.size());
-  if (has_changed || is_replacement_due(RecordKind::kBandwidth)) {
-    originate_record(RecordKind::kBandwidth, body);
-  }
+  return record.is_present() ? encode_bandwidth(content) == record.body
+                             : content.links == std::vector<LinkUsage>(content.links.size());
 }
 
 void Originator::originate_record(RecordKind kind, const std::string& body) {

@@ -26,7 +26,8 @@ class Originator {
   void handle_bandwidth_changed() { has_unchecked_bandwidth_ = true; }
   // The network holds `version` of an own record, which is newer than the database's.
   void handle_conflicting_version(RecordKind kind, const RecordVersion& version);
-  // A record that falls due before `time` waits for it, but for two pacing intervals at most.
+  // A record that falls due before `time` waits for it, but for two pacing intervals at most. One that frees
+  // bandwidth does not wait, since a head-end without it could refuse a request that fits.
   void defer_bandwidth_record_until(TimePoint time) { bandwidth_deferred_until_ = time; }
 
   void run_timers();
@@ -43,6 +44,8 @@ class Originator {
   // These originate a record only if its content changed, or if it must replace a conflicting one.
   void update_topology();
   void update_bandwidth();
+  [[nodiscard]] BandwidthContent make_bandwidth_content() const;
+  [[nodiscard]] bool is_advertised(const BandwidthContent& content) const;
   void originate_record(RecordKind kind, const std::string& body);
   [[nodiscard]] bool is_replacement_due(RecordKind kind) const;
   [[nodiscard]] const Record& get_own_record(RecordKind kind) const;
@@ -65,6 +68,7 @@ class Originator {
   Duration link_up_delay_{};
 
   bool has_unchecked_bandwidth_ = false;
+  bool has_freed_bandwidth_ = false;
   Instant bandwidth_changed_at_;           // The first change since the last check.
   TimePoint bandwidth_check_at_ = kNever;  // The next round, at which the changes are classified.
   TimePoint bandwidth_due_at_ = kNever;
