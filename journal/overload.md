@@ -51,12 +51,13 @@ and P3 do not depend on the pauses.
 - **A free allowance of 0.3% of a core** for each account. For 600 routers and two accounts, that is 3.6 cores.
 - **Charging CPU time from `schedstat`.** The kernel updates that figure only at a tick or a switch, so a slice was charged to
   whatever ran after the next sleep. The thread's CPU clock is exact.
-- **One session for all routers**, instead of a scheduler group for each, saved 2% of the idle CPU time and lost more leases.
+- **One session for all routers**, instead of a scheduler group for each, saved 2% of the idle CPU time, which is within the noise.
 - **Deferring every bandwidth record.** Fault exploration found a request that was refused although room had been freed, so a record
   that frees bandwidth now leaves on time.
 - Earlier attempts that each held back one kind of work (plans, searches, dialing, the start of processes) changed nothing.
   Whatever is left fills the queue.
-- My own instrumentation misled four runs: 600 processes appended to one file, and queued for its lock.
+- My own instrumentation disturbed the runs up to the fourth row, and those of the first and fourth items here: 600 processes appended to
+  one file, and queued for its lock. Sensing was not tried again without it.
 
 A thread that only renews leases was not built. P3 relies on a lease ending when its router stops forwarding failure
 notices, and a second thread would add a wake-up to every hop of a restoration.
