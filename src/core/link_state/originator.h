@@ -28,7 +28,9 @@ class Originator {
   void handle_conflicting_version(RecordKind kind, const RecordVersion& version);
   // A record that falls due before `time` waits for it, but for two pacing intervals at most. One that frees
   // bandwidth does not wait, since a head-end without it could refuse a request that fits.
-  void defer_bandwidth_record_until(TimePoint time) { bandwidth_deferred_until_ = time; }
+  void defer_bandwidth_record_until(TimePoint time) {
+    bandwidth_deferred_until_ = std::max(bandwidth_deferred_until_, time);
+  }
 
   void run_timers();
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -75,7 +75,7 @@ void SrlgPlanning::handle_deliveries() {
 }
 
 TimePoint SrlgPlanning::get_resume_time() const {
-  return network_.get_last_failure_time() + kFailurePause;
+  return std::max(network_.get_last_failure_time() + kFailurePause, deferred_until_);
 }
 
 }  // namespace pomona

@@ -5,8 +5,11 @@
 namespace pomona {
 namespace {
 
-constexpr int kBackgroundPauseFactor = 12;
-constexpr Duration kMaxBackgroundDelay = std::chrono::seconds(4);
+// Plans and bandwidth records are only hints, so they outwait a pause. Bandwidth records give way while one
+// pause follows another. Plans, whose steps are the longest slices, stop while any keepalive tick causes a
+// pause.
+constexpr int kBandwidthRecordPauseFactor = 12;
+constexpr Duration kPlanningDelay = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -40,13 +43,10 @@ void Router::defer_work_until(TimePoint time) {
   if (std::exchange(modules_->resume_time, time) == time) {
     return;
   }
-  // Plans and bandwidth records are only hints, so they wait longer, and give way while one pause follows
-  // another.
-  const Duration pause = std::max(time - modules_->context.now.monotonic, Duration{});
-  modules_->background_resume_time = std::max(
-      modules_->background_resume_time, time + std::min(kBackgroundPauseFactor * pause, kMaxBackgroundDelay));
   modules_->link_state.defer_flooding_until(time);
-  modules_->link_state.defer_bandwidth_record_until(modules_->background_resume_time);
+  modules_->planning.defer_until(time + kPlanningDelay);
+  const Duration pause = std::max(time - modules_->context.now.monotonic, Duration{});
+  modules_->link_state.defer_bandwidth_record_until(time + kBandwidthRecordPauseFactor * pause);
 }
 
 void Router::handle_link_connected(LinkId link) {

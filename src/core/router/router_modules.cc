@@ -129,9 +129,7 @@ void Router::Modules::run_deferrable_work() {
   head_end.handle_messages();
   run_congestion_control();
   network.prepare_if_due();
-  if (background_resume_time <= context.now.monotonic) {
-    planning.run();
-  }
+  planning.run();
 }
 
 void Router::Modules::run_timers() {
@@ -155,8 +153,8 @@ void Router::Modules::run_timers() {
 
 TimePoint Router::Modules::get_next_deadline() const {
   const TimePoint deferrable_deadline =
-      std::min({network.get_next_deadline(), std::max(planning.get_next_deadline(), background_resume_time),
-                head_end.get_next_deadline(), congestion.get_next_deadline()});
+      std::min({network.get_next_deadline(), planning.get_next_deadline(), head_end.get_next_deadline(),
+                congestion.get_next_deadline()});
   TimePoint deadline =
       std::min({link_state.get_next_deadline(), log.get_next_deadline(), drains.get_next_deadline(),
                 disk_fallback_time, std::max(deferrable_deadline, resume_time)});

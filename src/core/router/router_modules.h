@@ -64,7 +64,6 @@ struct Router::Modules {
   bool has_work = false;
   TimePoint next_deadline = TimePoint::min();
   TimePoint resume_time = TimePoint::min();  // See Router::defer_work_until.
-  TimePoint background_resume_time = TimePoint::min();
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the own disk's tunnels, if catch-up has not finished.
 };
