@@ -1,4 +1,5 @@
 """`pomona lab run`: a workload from `lab up` to the report."""
+import fcntl
 import json
 import os
 import signal
@@ -29,6 +30,21 @@ def start_run(lab, events):
                                stderr=subprocess.PIPE, text=True, start_new_session=True)
     assert any('"cut"' in line for line in process.stderr)
     return process
+
+
+def test_router_resumes_while_the_lab_waits_to_write_its_files(create_lab):
+    lab = create_lab()
+    process = start_run(lab, [CUT_AND_REPAIR[0],
+                              {"at_ms": 3000, "type": "pause_router", "router": "r4"},
+                              {"at_ms": 3100, "type": "resume_router", "router": "r4"}])
+    # The lab saves the cut 2 s after issuing it, and then waits for this lock as it would for a slow disk.
+    with process, open(lab.directory / "files.lock") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        assert any('"resume_router"' in line for line in process.stderr)
+        assert lab.fetch("r4", "status")["name"] == "r4"
+        lock_file.close()
+        process.communicate(timeout=180)
+    assert read_report(lab)["violations"] == []
 
 
 @pytest.mark.sanitized

@@ -120,9 +120,12 @@ void EventPlayer::issue_action(const WorkloadAction& action) {
   ++pending_action_count_;
   const bool changes_cuts =
       std::holds_alternative<CutAction>(action) || std::holds_alternative<RepairAction>(action);
-  testbed_.apply_action(action, [this, changes_cuts,
+  const bool is_process_action = get_action_router(action).has_value();
+  testbed_.apply_action(action, [this, changes_cuts, is_process_action,
                                  sent = testbed_.get_time()](const tl::expected<void, std::string>& result) {
-    max_cut_time_ = std::max(max_cut_time_, changes_cuts ? testbed_.get_time() - sent : Duration());
+    const Duration duration = testbed_.get_time() - sent;
+    max_cut_time_ = std::max(max_cut_time_, changes_cuts ? duration : Duration());
+    max_process_action_time_ = std::max(max_process_action_time_, is_process_action ? duration : Duration());
     --pending_action_count_;
     if (!result) {
       observer_.get_log().add_violation(verify::kAppliedEvents, result.error(), testbed_.get_time());
@@ -214,6 +217,7 @@ void EventPlayer::fill_report(Report& report) {
   report.time_series = time_series_;
   report.observation.max_issue_lag = max_issue_lag_;
   report.observation.max_cut_time = max_cut_time_;
+  report.observation.max_process_action_time = max_process_action_time_;
 }
 
 ChurnReport EventPlayer::summarize_churn() const {

@@ -53,6 +53,7 @@ class EventPlayer {
   std::size_t pending_action_count_ = 0;
   Duration max_issue_lag_{};
   Duration max_cut_time_{};
+  Duration max_process_action_time_{};
   Duration next_progress_at_;
   std::size_t shown_violation_count_ = 0;
   Duration next_sample_at_;

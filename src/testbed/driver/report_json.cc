@@ -176,7 +176,8 @@ Document encode_observation(const ObservationReport& observation) {
           {"missed_events", observation.missed_event_count},
           {"gaps", observation.gap_count},
           {"max_issue_lag_ms", encode_time(observation.max_issue_lag)},
-          {"max_cut_ms", encode_time(observation.max_cut_time)}};
+          {"max_cut_ms", encode_time(observation.max_cut_time)},
+          {"max_process_action_ms", encode_time(observation.max_process_action_time)}};
 }
 
 Document encode_violation(const ReportedViolation& violation) {

@@ -54,7 +54,7 @@ ActionRunner::ActionRunner(boost::asio::io_context& io, const Lab& lab)
       faults_(lab.topology),
       save_timer_(io),
       connection_timer_(io),
-      processes_(lab, worker_),
+      processes_(io, lab, worker_),
       worker_(io) {
   for (const CutAction& cut : read_cuts(lab.directory, lab.topology)) {
     faults_.apply_action(cut);

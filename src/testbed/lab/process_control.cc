@@ -39,7 +39,8 @@ std::uint64_t measure_directory_bytes(const std::filesystem::path& directory) {
 
 }  // namespace
 
-ProcessControl::ProcessControl(const Lab& lab, BackgroundWorker& worker) : lab_(&lab), worker_(&worker) {
+ProcessControl::ProcessControl(boost::asio::io_context& io, const Lab& lab, BackgroundWorker& worker)
+    : lab_(&lab), worker_(&worker), pause_worker_(io) {
   for (const InventoryRouter& router : lab.inventory.routers) {
     process_ids_.emplace(router.name, router.pid);
   }
@@ -102,7 +103,7 @@ void ProcessControl::pause_router(const std::string& router, ActionHandler handl
       }
     }
   };
-  worker_->submit_job(wait_for_pause, std::move(handler));
+  pause_worker_.submit_job(wait_for_pause, std::move(handler));
 }
 
 void ProcessControl::resume_router(const std::string& router, ActionHandler handler) {
@@ -111,7 +112,7 @@ void ProcessControl::resume_router(const std::string& router, ActionHandler hand
     process->send_signal(SIGCONT);
   }
   states_[router] = process ? ProcessState::kRunning : ProcessState::kDead;
-  worker_->submit_job([] {}, std::move(handler));
+  pause_worker_.submit_job([] {}, std::move(handler));
 }
 
 void ProcessControl::snapshot_disk(const std::string& router, ActionHandler handler) {

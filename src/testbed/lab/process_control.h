@@ -7,11 +7,11 @@
 
 namespace pomona {
 
-// A signal leaves before the call returns, and the waiting happens on the worker. A call for a router must
+// A signal leaves before the call returns, and the waiting happens on a worker. A call for a router must
 // follow the handler of the previous one. A call without an effect, such as pausing a dead router, succeeds.
 class ProcessControl {
  public:
-  ProcessControl(const Lab& lab, BackgroundWorker& worker);
+  ProcessControl(boost::asio::io_context& io, const Lab& lab, BackgroundWorker& worker);
 
   // The first form answers from memory if it can, so it misses what another process has done meanwhile.
   ProcessState get_state(const std::string& router);
@@ -39,10 +39,13 @@ class ProcessControl {
   std::map<std::string, ProcessState> states_;
   Duration killed_cpu_time_{};
 
-  // Only the worker uses these while a call is unfinished.
+  // Only worker_ uses these while a call is unfinished.
   ProcessIds process_ids_;
   ProcessIds unsaved_ids_;
   std::vector<std::string> unexpected_exits_;
+
+  // Pauses and resumptions do not queue behind file writes, so a slow disk cannot lengthen a pause.
+  BackgroundWorker pause_worker_;
 };
 
 }  // namespace pomona
