@@ -5,6 +5,7 @@ It uses only the HTTP API and the lab's documented files, and shares no code wit
 The lab stays up. Exit status: 0 without violations, 1 if this client or `lab run` found one.
 """
 import argparse
+import contextlib
 import dataclasses
 import datetime
 import gzip
@@ -13,6 +14,8 @@ import itertools
 import json
 import random
 import re
+import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -27,10 +30,20 @@ from promise_rules import CONVERGENCE_DEADLINE_S, DETECTION_DEADLINE_S, MAX_FITT
 
 FAULT_TYPES = ("cut", "repair", "kill_router", "start_router", "pause_router", "resume_router")
 SOCKET_TIMEOUT_S = 60  # Longer than any pause, so that no abandoned write can overtake a later one.
+CONNECT_TIMEOUT_S = 8  # Longer than the response deadline.
+TCP_KEEPALIVE_INTERVAL_S = 2
 WRITE_INTERVAL_S = 0.05
 READ_INTERVAL_S = 0.02
 WRITES_PER_TUNNEL = 10
 OVERSIZED_MBPS = 1_000_000_000
+
+
+def configure_socket(connected_socket):
+    """A machine that lost power closes no connection, but resets it on the next keepalive probe."""
+    connected_socket.settimeout(SOCKET_TIMEOUT_S)
+    connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        connected_socket.setsockopt(socket.IPPROTO_TCP, option, TCP_KEEPALIVE_INTERVAL_S)
 
 
 class RecordingApi:
@@ -39,8 +52,16 @@ class RecordingApi:
         self.token = inventory["token"]
         self.addresses = {router["name"]: urllib.parse.urlsplit(router["api"]).netloc
                           for router in inventory["routers"]}
+        ca_file = inventory.get("ca_file")
+        self.tls_context = ssl.create_default_context(cafile=lab_directory / ca_file) if ca_file else None
         self.record = record
         self.interned_views = {}
+
+    def make_connection(self, router):
+        if self.tls_context:
+            return http.client.HTTPSConnection(self.addresses[router], timeout=CONNECT_TIMEOUT_S,
+                                               context=self.tls_context)
+        return http.client.HTTPConnection(self.addresses[router], timeout=CONNECT_TIMEOUT_S)
 
     def send(self, router, method, path, body=None, if_match=None):
         """Return the recorded Call and the complete JSON document of its response."""
@@ -48,9 +69,11 @@ class RecordingApi:
         headers = {"Authorization": f"Bearer {self.token}"}
         if if_match is not None:
             headers["If-Match"] = f'"{if_match}"'
-        connection = http.client.HTTPConnection(self.addresses[router], timeout=SOCKET_TIMEOUT_S)
+        connection = self.make_connection(router)
         document = None
         try:
+            connection.connect()
+            configure_socket(connection.sock)
             connection.request(method, path, body and json.dumps(body), headers)
             response = connection.getresponse()
             content = response.read()
@@ -190,6 +213,42 @@ def repeat_step(step, stop):
         step(stop)
 
 
+@contextlib.contextmanager
+def run_client(client, writer_count, duration_s):
+    """Run the client's threads for `duration_s`, or until the context ends."""
+    readers = [client.read_written_tunnel] * 2 + [client.list_tunnels] * 6 + [client.read_status] * 4 + [
+        client.probe_hops] * 3
+    stop = threading.Event()
+    timer = threading.Timer(duration_s, stop.set)
+    with ThreadPoolExecutor(writer_count + len(readers)) as pool:
+        threads = [pool.submit(repeat_step, step, stop)
+                   for step in [client.write_tunnel] * writer_count + readers]
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+            stop.set()
+    for thread in threads:
+        thread.result()
+
+
+def read_final_state(api, workload_end):
+    """Read every router once P4's deadline has passed."""
+    record = api.record
+    record.last_change = max([workload_end, *(fault.latest for fault in record.faults),
+                              *(call.answered for call in record.calls if call.method != "GET")])
+    time.sleep(max(0, record.last_change + CONVERGENCE_DEADLINE_S - time.time()))
+    for path in ("/v1/status", "/v1/tunnels", "/v1/links"):
+        for router in sorted(api.addresses):
+            api.send(router, "GET", path)
+
+
+def make_record(lab_directory, events):
+    return Record(json.loads((lab_directory / "topology.json").read_text()),
+                  churned_names={event["name"] for event in events if "name" in event})
+
+
 def follow_faults(lines, events, origin):
     """Return the Faults and the latest time 0 that agrees with the lines in which `lab run` announces them.
 
@@ -232,34 +291,14 @@ def record_run(lab_directory, workload_directory, run_arguments, writer_count):
         else:
             raise RuntimeError(f"`lab run` exited with status {process.wait()} before its first event")
         origin = time.time() - 0.05  # The lab started its clock just after it wrote the line.
-        record = Record(json.loads((lab_directory / "topology.json").read_text()),
-                        churned_names={event["name"] for event in events if "name" in event})
+        record = make_record(lab_directory, events)
         api = RecordingApi(lab_directory, record)
-        client = PromiseClient(api, events, origin)
-        readers = [client.read_written_tunnel] * 2 + [client.list_tunnels] * 6 + [client.read_status] * 4 + [
-            client.probe_hops] * 3
         duration_s = events[-1]["at_ms"] / 1000
-        stop = threading.Event()
         # The lab's final audit needs a network at rest, so the client stops with the workload.
-        timer = threading.Timer(duration_s, stop.set)
-        with ThreadPoolExecutor(writer_count + len(readers)) as pool:
-            threads = [pool.submit(repeat_step, step, stop)
-                       for step in [client.write_tunnel] * writer_count + readers]
-            timer.start()
-            try:
-                record.faults, latest_origin = follow_faults(process.stderr, events, origin)
-            finally:
-                timer.cancel()
-                stop.set()
-        for thread in threads:
-            thread.result()
+        with run_client(PromiseClient(api, events, origin), writer_count, duration_s):
+            record.faults, latest_origin = follow_faults(process.stderr, events, origin)
     record.faults = [date_start(fault, lab_directory) for fault in record.faults]
-    record.last_change = max(latest_origin + duration_s, *(fault.latest for fault in record.faults),
-                             *(call.answered for call in record.calls if call.method != "GET"))
-    time.sleep(max(0, record.last_change + CONVERGENCE_DEADLINE_S - time.time()))
-    for path in ("/v1/status", "/v1/tunnels", "/v1/links"):
-        for router in client.routers:
-            api.send(router, "GET", path)
+    read_final_state(api, latest_origin + duration_s)
     return record, process.returncode
 
 
@@ -273,6 +312,16 @@ def write_record(record, path):
                 print(json.dumps(dataclasses.asdict(call)), file=output)
 
 
+def report_violations(record):
+    """Print the violations and the figures, and return the number of violations."""
+    check = PromiseCheck(record)
+    for promise, message in check.violations:
+        print(promise, message)
+    print(json.dumps(check.figures, indent=2, sort_keys=True))
+    print(f"The client found {len(check.violations)} violations")
+    return len(check.violations)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `lab run`.")
     parser.add_argument("lab_directory", type=Path)
@@ -284,12 +333,9 @@ def main():
                                     arguments.writers)
     if arguments.record:
         write_record(record, arguments.record)
-    check = PromiseCheck(record)
-    for promise, message in check.violations:
-        print(promise, message)
-    print(json.dumps(check.figures, indent=2, sort_keys=True))
-    print(f"The client found {len(check.violations)} violations; `lab run` exited with status {run_status}")
-    return 1 if check.violations or run_status else 0
+    violation_count = report_violations(record)
+    print(f"`lab run` exited with status {run_status}")
+    return 1 if violation_count or run_status else 0
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@ import pytest
 
 from lab_harness import make_link, make_ring, write_workload
 from promise_client import record_run
+from promise_hosts import expand_host_fault
 from promise_record import Call, Fault, HopProbe, Record, TunnelView
 from promise_rules import PromiseCheck
 
@@ -106,3 +107,12 @@ def test_tunnel_may_be_up_on_a_cut_link_for_two_seconds(read_time, expected):
 def test_up_tunnel_without_a_reservation_is_a_violation():
     probe = HopProbe(make_read(1, make_view(1)), {"r0_r1": 0}, make_read(4, make_view(1)))
     assert check_record(hop_probes=[probe]) == ["P3"]
+
+
+@pytest.mark.parametrize("event_type, field, expected_targets",
+                         [("cut", "link", {"r1_r2", "r3_r0"}), ("kill_router", "router", {"r0", "r1"})])
+def test_fault_of_a_host_applies_to_its_routers_or_its_external_links(event_type, field, expected_targets):
+    router_hosts = {"r0": "h0", "r1": "h0", "r2": "h1", "r3": "h1"}
+    fault = Fault({"type": event_type, "host": "h0"}, 1, 2)
+    faults = expand_host_fault(fault, router_hosts, make_ring(4)["links"])
+    assert {fault.event[field] for fault in faults} == expected_targets
