@@ -58,8 +58,8 @@ which also shows that its check can fail. Exploration stops after about 20 failu
 | A router is ready | If any replica is away | Without a majority. After a restart: without a caught-up majority or all replicas | 20 of 187 |
 | The audit of tunnels | For all tunnels of a head-end whose write waits for a quorum | The surplus reservations of that write, and the path search for its diverse partners | |
 | A tunnel leaves a drain | For every tunnel that was ever in a diverse pair | For loose hops, whose search is bounded, and for uncommitted writes | |
-| No path is lost without a cause | For every cause but a link failure | For preemption, changed groups, catch-up, and a path lost during a commit. Never for a move | |
-| No write times out, no replica is unresponsive | Always | After the seed's first fault. A write also behind another, when preempted during its commit, and without feedback | 23 of 45 |
+| No path is lost without a cause | For every cause but a link failure | For preemption, changed groups, and a path lost during a commit. Never for a move | |
+| No write times out, no replica is unresponsive | Always | After the seed's first fault; for a replica, a fault other than a cut. A write also behind another, when preempted during its commit, and without feedback | 23 of 45 |
 | P3's deadline | Not excused, but a third silent failure within 2 s was never injected | 30% of the seeds inject it, which waives this deadline for 2 s. All other checks stay on | 0 of 8,000 |
 
 The limit of two lost copies stays, since it is the promise's own. Excused findings also used up the violation log's

@@ -103,9 +103,11 @@ void CheckedSimulator::process_item(const verify::HistoryItem& item) {
 void CheckedSimulator::collect_violations() {
   for (; collected_count_ < log_.get_violations().size(); ++collected_count_) {
     const Violation& violation = log_.get_violations()[collected_count_];
+    // A missed deadline is reported after its time. P3's other violations, such as a broken path, are not.
+    const bool is_missed_deadline =
+        violation.promise == verify::kUpMeansUp && violation.time && *violation.time < simulator_.get_time();
     const bool is_exempt = (violation.promise == verify::kConstraints && exemptions_.has_changed_groups()) ||
-                           (violation.promise == verify::kUpMeansUp && violation.time &&
-                            exemptions_.may_miss_reroute_deadline(*violation.time));
+                           (is_missed_deadline && exemptions_.may_miss_reroute_deadline(*violation.time));
     if (!is_exempt) {
       trace_.write_note(fmt::format("VIOLATION {}: {}", violation.promise, violation.message));
       violations_.push_back(violation);
@@ -154,7 +156,7 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
 
 // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
 void CheckedSimulator::check_alarm(const std::string& router, const AlarmEvent& alarm) {
-  if (alarm.code != "replica_unresponsive" || !exemptions_.has_had_faults()) {
+  if (alarm.code != "replica_unresponsive" || !exemptions_.has_had_replication_faults()) {
     add_violation(verify::kLiveness,
                   fmt::format("{} raised the alarm {}: {}", router, alarm.code, alarm.message));
   }
@@ -187,7 +189,6 @@ bool CheckedSimulator::may_lose_path(const verify::MirroredTunnel& tunnel, Chang
     case ChangeCause::kConstraintViolation:
       return exemptions_.has_changed_groups();
     case ChangeCause::kRequest:  // The new path was lost during the commit, and the old one has another spec.
-    case ChangeCause::kStart:    // Catch-up has replaced what the own disk held.
       return true;
     default:  // A move is make-before-break.
       return false;

@@ -2,7 +2,6 @@
 
 #include "core/model/overloaded.h"
 #include "testbed/verify/history.h"
-#include "testbed/verify/violations.h"
 
 namespace pomona {
 namespace {
@@ -20,15 +19,19 @@ Exemptions::Exemptions(const Simulator& simulator) : simulator_(simulator) {
 }
 
 void Exemptions::record_action(const WorkloadAction& action) {
-  has_had_faults_ = has_had_faults_ || verify::changes_topology(action);
   std::visit(Overloaded{
                  [&](const CutAction& cut) {
+                   has_had_link_faults_ = true;
                    if (cut.mode != CutMode::kSignal) {
                      record_silent_failure();
                    }
                  },
-                 [&](const PauseRouterAction& /*pause*/) { record_silent_failure(); },
+                 [&](const PauseRouterAction& /*pause*/) {
+                   record_replication_fault();
+                   record_silent_failure();
+                 },
                  [&](const KillRouterAction& kill) {
+                   record_replication_fault();
                    record_silent_failure();  // It may be a power loss, which no neighbor sees.
                    replication_[kill.router].is_ready = false;
                    for (auto& [owner, replication] : replication_) {

@@ -17,8 +17,8 @@ class Exemptions {
 
   void record_action(const WorkloadAction& action);
   void record_clock_jump(const std::string& router, Duration amount);
-  // A fault of a disk or of the management network.
-  void record_replication_fault() { has_had_faults_ = true; }
+  // A fault of a process, of a disk or of the management network.
+  void record_replication_fault() { has_had_replication_faults_ = true; }
   void record_adjacency_up() { last_adjacency_up_time_ = simulator_.get_time(); }
   // Call it before the router has applied `settings`.
   void record_reconfiguration(const RouterSettings& settings);
@@ -36,8 +36,10 @@ class Exemptions {
   [[nodiscard]] bool has_restricted_links() const {
     return has_changed_groups_ || has_lowered_capacities_ || !removed_links_.empty();
   }
-  // Whether a write may get status 503, and a replica may be unresponsive.
-  [[nodiscard]] bool has_had_faults() const { return has_had_faults_; }
+  // Whether a replica may be unresponsive. Replica sessions use no link, so a cut does not explain that.
+  [[nodiscard]] bool has_had_replication_faults() const { return has_had_replication_faults_; }
+  // Whether a write may get status 503.
+  [[nodiscard]] bool has_had_faults() const { return has_had_link_faults_ || has_had_replication_faults_; }
   // Whether a record of an earlier boot may hide the router's links, until it has jumped past that version.
   [[nodiscard]] bool may_be_hidden(const std::string& router) const;
   // Whether `owner` may lack its read or write quorum in a quiet network.
@@ -63,7 +65,8 @@ class Exemptions {
   std::set<std::string> removed_links_;
   bool has_changed_groups_ = false;
   bool has_lowered_capacities_ = false;
-  bool has_had_faults_ = false;
+  bool has_had_link_faults_ = false;
+  bool has_had_replication_faults_ = false;
 
   std::set<std::string> routers_with_rewound_clock_;
   // Those that have started since. One whose disk lacks its incarnation restarts below its old records.

@@ -12,8 +12,7 @@ HistoryChecker::HistoryChecker(const NetworkGraph& graph, const CheckerOptions& 
       log_(log),
       mirror_(graph),
       paths_(mirror_, options_, log),
-      requests_(mirror_, options_, log),
-      is_catching_up_(graph.get_router_count()) {}
+      requests_(mirror_, options_, log) {}
 
 void HistoryChecker::process_item(UnixTime time, const HistoryItem& item) {
   advance_time(time);
@@ -118,7 +117,7 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
 }
 
 void HistoryChecker::check_constraints(UnixTime time, TunnelId id, const MirroredTunnel& tunnel) {
-  if (is_catching_up_[tunnel.head_end] || options_.allows_reconfiguration) {
+  if (options_.allows_reconfiguration) {
     return;
   }
   std::optional<std::string> error;
@@ -188,11 +187,6 @@ void HistoryChecker::handle_adjacency_event(UnixTime time, RouterIndex router, c
 void HistoryChecker::handle_actions(UnixTime time, const InjectedActions& entry) {
   findings_.last_state_change = last_input_ = time;
   mirror_.apply_actions(time, entry.actions);
-  for (const WorkloadAction& action : entry.actions) {
-    if (const auto* kill = std::get_if<KillRouterAction>(&action)) {
-      is_catching_up_[graph_.find_router(kill->router).value()] = true;
-    }
-  }
   if (std::ranges::any_of(entry.actions, changes_topology)) {
     last_topology_input_ = time;
     paths_.check_after_faults(time);
@@ -203,7 +197,6 @@ void HistoryChecker::handle_snapshot(UnixTime time, const TunnelsSnapshot& snaps
   if (mirror_.get_router(snapshot.router).state == ProcessState::kDead) {
     return;
   }
-  is_catching_up_[snapshot.router] = false;
   requests_.handle_snapshot(time, snapshot);
   mirror_.apply_snapshot(snapshot);
   for (const TunnelView& view : snapshot.tunnels) {

@@ -55,8 +55,6 @@ class HistoryChecker {
   PathChecker paths_;
   RequestChecker requests_;
   HistoryFindings findings_;
-  // A restarted router may signal the specs of an old disk until it lists its tunnels again.
-  std::vector<bool> is_catching_up_;
   // The last changes that came from outside. P4's deadline runs from them.
   UnixTime last_topology_input_;
   UnixTime last_input_;

@@ -61,6 +61,14 @@ TEST_F(ExemptionsTest, RemovingALinkExcusesOnlyItsAdjacencyUntilItIsBack) {
   EXPECT_FALSE(exemptions.may_lose_adjacency(removed_link));
 }
 
+TEST_F(ExemptionsTest, CutExcusesATimeoutButNoUnresponsiveReplica) {
+  apply_action(CutAction{.target = {.name = topology.links.front().name}});
+  EXPECT_TRUE(exemptions.has_had_faults());
+  EXPECT_FALSE(exemptions.has_had_replication_faults());
+  apply_action(PauseRouterAction{"a"});
+  EXPECT_TRUE(exemptions.has_had_replication_faults());
+}
+
 TEST_F(ExemptionsTest, OnlyAThirdSilentFailureWaivesTheRerouteDeadline) {
   for (const char* router : {"a", "b"}) {
     apply_action(PauseRouterAction{router});
