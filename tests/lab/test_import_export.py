@@ -51,6 +51,8 @@ def test_demands_find_their_graph_and_seed_a_workload(tmp_path):
                                         "e0 0 1 1 9000 500\ne1 1 0 1 9000 500\n")
     (tmp_path / "net.0000.demands").write_text("DEMANDS 1\nlabel src dest bw\nd0 1 0 2000\n")
     run_pomona("topology", "import", tmp_path / "net.0000.demands", "--output", tmp_path / "net.json")
+    run_pomona("topology", "import", tmp_path / "net.0000.demands", "--output", tmp_path / "both",
+               "--tunnel-output", tmp_path / "both", expected_status=2)
     run_pomona("workload", "generate", tmp_path / "net.json", "--tunnel-file", tmp_path / "net.tunnels.csv",
                "--output", tmp_path / "workload")
     assert (tmp_path / "workload" / "tunnels.csv").read_text().splitlines()[1:] == ["t000000,b,a,2,7"]

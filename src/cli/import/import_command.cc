@@ -55,6 +55,11 @@ void complete_options(ImportCommandOptions& options) {
   if (options.tunnel_output_path.empty()) {
     options.tunnel_output_path = fs::path(options.output_path).replace_extension("tunnels.csv");
   }
+  if (fs::weakly_canonical(fs::absolute(options.tunnel_output_path)) ==
+      fs::weakly_canonical(fs::absolute(options.output_path))) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("--output and --tunnel-output both name {}", options.output_path));
+  }
   std::error_code ignored;
   for (const std::string& output : {options.output_path, options.tunnel_output_path}) {
     if (fs::equivalent(output, options.input_path, ignored) ||
