@@ -20,7 +20,8 @@ class PlanForwarder {
   bool send_payload(RouterId destination, const wire::PlanPayload& payload);
   void forward_message(wire::PlanMessage message);
   // Returns the payloads that have arrived for this router.
-  [[nodiscard]] std::vector<std::string> take_deliveries() { return std::exchange(deliveries_, {}); }
+  [[nodiscard]] std::vector<std::string> take_deliveries();
+  [[nodiscard]] std::size_t get_delivery_byte_count() const { return delivery_byte_count_; }
 
   void handle_adjacency_up(LinkId link) { next_send_times_.try_emplace(link); }
   void handle_adjacency_down(LinkId link);
@@ -41,6 +42,7 @@ class PlanForwarder {
   std::map<LinkId, TimePoint> next_send_times_;  // One for each adjacency that is up.
   std::map<LinkId, Outbox> outboxes_;            // None is empty.
   std::vector<std::string> deliveries_;
+  std::size_t delivery_byte_count_ = 0;  // The memory of `deliveries_`.
   std::uint64_t sent_byte_count_ = 0;
 };
 

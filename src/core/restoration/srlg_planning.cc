@@ -34,6 +34,13 @@ SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, Net
       reporter_(context, network, hops, forwarder_),
       planner_(context, network, forwarder_) {}
 
+void SrlgPlanning::handle_message(wire::PlanMessage message) {
+  forwarder_.forward_message(std::move(message));
+  if (forwarder_.get_delivery_byte_count() > kMaxDeliveryBacklogBytes) {
+    handle_deliveries();
+  }
+}
+
 void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change) {
     reporter_.schedule_check();

@@ -10,12 +10,17 @@ namespace pomona {
 
 class SrlgPlanning {
  public:
+  static constexpr std::size_t kMaxDeliveryBacklogBytes = 2 * kMaxPlanPayloadBytes;
+
   SrlgPlanning(Context& context, const RouterSettings& settings, NetworkView& network, const HopTable& hops);
 
   [[nodiscard]] PlanForwarder& get_forwarder() { return forwarder_; }
   [[nodiscard]] const PlanForwarder& get_forwarder() const { return forwarder_; }
   [[nodiscard]] const PlanHints& get_hints() const { return hints_; }
 
+  // Forwards `message`, or keeps it for run(). An overloaded router may not call that for a long time, so the
+  // kept messages are handled at once when they exceed kMaxDeliveryBacklogBytes.
+  void handle_message(wire::PlanMessage message);
   void handle_reservations_changed() { reporter_.schedule_check(); }
   void handle_graph_changes(const GraphChanges& changes);
 

@@ -56,7 +56,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
     }
     signaling.handle_batch(link, frame->signaling());
     for (wire::PlanMessage& message : *frame->mutable_plan_messages()) {
-      planning.get_forwarder().forward_message(std::move(message));
+      planning.handle_message(std::move(message));
     }
     head_end.handle_messages();
     return;

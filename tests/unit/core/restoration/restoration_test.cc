@@ -2,6 +2,7 @@
 
 #include "core/restoration/compact_route.h"
 #include "core/restoration/plan_computation.h"
+#include "core/restoration/srlg_planning.h"
 #include "core/restoration/transit_detours.h"
 
 namespace pomona {
@@ -108,6 +109,25 @@ TEST_F(RestorationTest, PlanPreemptsOnlyForWhatFreeBandwidthCannotHold) {
   EXPECT_THAT(
       compute_plan({{600, 4}, {700, 4}, {800, 4}, {500, 7}}),
       ElementsAre(Pair(500, "none"), Pair(600, "far"), Pair(700, "none"), Pair(800, "near, preempting")));
+}
+
+TEST_F(RestorationTest, DeliveriesStayBoundedWhilePlanningIsDeferred) {
+  const HopTable hops;
+  SrlgPlanning planning(context, settings, network, hops);
+  const GroupId srlg{1};
+  wire::PlanPayload payload;
+  payload.set_srlg(to_integer(srlg));
+  for (std::uint64_t tunnel = 1; tunnel <= 1000; ++tunnel) {
+    payload.mutable_hints()->add_hints()->set_tunnel(tunnel);
+  }
+  wire::PlanMessage message;
+  message.set_payload(payload.SerializeAsString());
+
+  for (int count = 0; count < 1000; ++count) {
+    planning.handle_message(message);
+    ASSERT_LE(planning.get_forwarder().get_delivery_byte_count(), SrlgPlanning::kMaxDeliveryBacklogBytes);
+  }
+  EXPECT_NE(planning.get_hints().find(std::array{srlg}, TunnelId{1}), nullptr);
 }
 
 TEST_F(RestorationTest, CompactRouteTakesOneByteForALink) {
