@@ -236,9 +236,8 @@ LogHeader CatchUp::make_state_header() const {
 std::string CatchUp::describe_wait() const {
   if (phase_ == Phase::kBlocked) {
     return fmt::format(
-        "the configuration lacks replicas {}, which may hold the only copies of saved requests; restore "
-        "them, "
-        "or run `pomona router recover --accept-data-loss`",
+        "the configuration lacks replicas {}, which may hold the only copies of saved requests; "
+        "restore them, or run `pomona router recover --accept-data-loss`",
         fmt::join(dropped_replicas_, ", "));
   }
   if (phase_ == Phase::kFetching) {

@@ -29,7 +29,8 @@ class Router {
   [[nodiscard]] Output finish_slice();
 
   // A host that is short of CPU time calls this between slices. Until `time`, the router renews leases,
-  // reports failures and forwards signaling, but starts no path search, plan or flood that can wait.
+  // reports failures and forwards signaling with its keepalives, but starts no search, plan or flood that can
+  // wait. `time` never decreases from one call to the next.
   void defer_work_until(TimePoint time);
 
   // Each link is one authenticated, ordered stream of frames, opened by the end with the smaller name. A new

@@ -223,8 +223,8 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
     case Phase::kRestoring:
       finish_operation(id, make_timeout("the tunnel is saved, but lost its path and has not been restored"));
       break;
-    case Phase::kSaving:  // An appended entry cannot be withdrawn, so the operation goes on without its
-                          // client.
+    case Phase::kSaving:
+      // An appended entry cannot be withdrawn, so the operation goes on without its client.
       send_reply(*operation, tl::unexpected(log_.find_write_error().value_or(
                                  make_timeout("the request log has not committed the write").value())));
       break;

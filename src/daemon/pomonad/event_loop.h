@@ -19,8 +19,7 @@ class EventLoop {
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
 
-  // Runs API handlers. If there are none, it waits for one, for the poller, or for
-  // `deadline`.
+  // Runs API handlers. If there are none, it waits for one, for the poller, or for `deadline`.
   void wait_until(TimePoint deadline);
 
   // Waits for the poller or for `deadline`, and runs no handler.

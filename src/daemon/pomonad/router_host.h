@@ -26,7 +26,7 @@ class RouterHost {
   // The next slice takes the command. `handle_reply` may submit commands, and must not run a slice.
   void submit_command(Command command, ReplyHandler handle_reply);
 
-  // See Router::defer_work_until. No connection is dialed before `time` either.
+  // See Router::defer_work_until. No connection is dialed and no storage write starts before `time` either.
   void defer_work_until(TimePoint time);
 
   // Reads the links, and runs a slice if the router has an input or a due timer.
