@@ -35,10 +35,10 @@ bool covers_anything(const Drain& drain, const RouterSettings& settings) {
 
 DrainTable::DrainTable(Context& context, const RouterSettings& settings, RequestLog& log)
     : context_(context), settings_(settings), log_(log) {
-  load();
+  load_drains();
 }
 
-void DrainTable::submit(RequestId request, const SetDrain& command) {
+void DrainTable::submit_command(RequestId request, const SetDrain& command) {
   const Drain& drain = command.drain;
   // A saved drain can be cleared even after its link has left the configuration.
   if (!covers_anything(drain, settings_) && !drains_.contains(drain)) {
@@ -54,7 +54,7 @@ void DrainTable::submit(RequestId request, const SetDrain& command) {
   }
 }
 
-void DrainTable::load() {
+void DrainTable::load_drains() {
   drains_.clear();
   const LogEntries& entries = log_.get_entries();
   for (auto entry = entries.lower_bound(kKeyPrefix);
@@ -83,7 +83,7 @@ bool DrainTable::finish_commands() {
     }
   }
   if (has_commit) {
-    load();
+    load_drains();
   }
   return has_commit;
 }

@@ -14,9 +14,9 @@ class DrainTable {
   DrainTable(Context& context, const RouterSettings& settings, RequestLog& log);
 
   // Requires that the request log is ready.
-  void submit(RequestId request, const SetDrain& command);
+  void submit_command(RequestId request, const SetDrain& command);
   // Reads the drains from the request log.
-  void load();
+  void load_drains();
   // Answers the commands that were committed or timed out. Returns whether one was committed.
   bool finish_commands();
   [[nodiscard]] TimePoint get_next_deadline() const;

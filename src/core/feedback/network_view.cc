@@ -203,7 +203,7 @@ void NetworkView::expire_feedback() {
                      : now + kExpirySweepInterval / 2 + context_.draw_jitter(kExpirySweepInterval);
 }
 
-void NetworkView::prepare_if_due() {
+void NetworkView::rebuild_indexes_if_due() {
   if (prepare_time_ <= context_.now.monotonic) {
     prepare_time_ = kNever;
     finder_.prepare();

@@ -66,7 +66,7 @@ class NetworkView {
   [[nodiscard]] bool take_feedback_expiry() { return std::exchange(has_feedback_expired_, false); }
 
   // Rebuilds search indexes a moment after the topology changed, so that a cut finds them ready.
-  void prepare_if_due();
+  void rebuild_indexes_if_due();
   [[nodiscard]] TimePoint get_next_deadline() const { return prepare_time_; }
 
  private:

@@ -50,7 +50,7 @@ void ScarcityGossip::report_if_misjudged(const LinkLedger& link) {
   const Mbps reservable_mbps = link.get_reservable_mbps();
   if (low_mbps < reservable_mbps / kScarceFraction &&
       high_mbps > kChangeFactor * low_mbps + reservable_mbps / kNegligibleFraction) {
-    append({own_id_, link.get_id(), ++last_sequence_, link.get_free_mbps(), context_.now.monotonic});
+    append_report({own_id_, link.get_id(), ++last_sequence_, link.get_free_mbps(), context_.now.monotonic});
   }
 }
 
@@ -67,7 +67,7 @@ bool ScarcityGossip::handle_reports(const wire::ScarcityReports& reports) {
     if (report.owner == own_id_ || (latest != nullptr && latest->sequence >= report.sequence)) {
       continue;
     }
-    append(report);
+    append_report(report);
     has_more_room |= network_.record_report(report.owner, report.link, report.free_mbps);
   }
   return has_more_room;
@@ -107,7 +107,7 @@ void ScarcityGossip::drop_old_reports() {
   }
 }
 
-void ScarcityGossip::append(const Report& report) {
+void ScarcityGossip::append_report(const Report& report) {
   latest_indexes_[{report.owner, report.link}] = get_end_index();
   log_.push_back(report);
 }

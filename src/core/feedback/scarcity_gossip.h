@@ -40,7 +40,7 @@ class ScarcityGossip {
   // Reports an own link if it is scarce, and far from what other routers believe.
   void report_if_misjudged(const LinkLedger& link);
   void drop_old_reports();
-  void append(const Report& report);
+  void append_report(const Report& report);
   [[nodiscard]] const Report* find_latest(Direction direction) const;
   [[nodiscard]] std::uint64_t get_end_index() const { return first_index_ + log_.size(); }
 

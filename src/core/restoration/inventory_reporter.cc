@@ -56,7 +56,7 @@ TimePoint InventoryReporter::get_next_deadline() const {
                                  : std::min(last_change_ + kQuietTime, first_change_ + kMaxReportDelay);
 }
 
-void InventoryReporter::run() {
+void InventoryReporter::run_due_work() {
   if (get_next_deadline() > context_.now.monotonic) {
     return;
   }

@@ -13,7 +13,7 @@ class InventoryReporter {
 
   // Reservations changed, or planners may have.
   void schedule_check();
-  void run();
+  void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:

@@ -55,7 +55,7 @@ void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inve
   schedule_if_drifted(plan);
 }
 
-void SrlgPlanner::run() {
+void SrlgPlanner::run_due_work() {
   const TimePoint now = context_.now.monotonic;
   // Keepalives start slices often enough, so this check has no deadline of its own.
   if (!computation_ && next_drift_check_ <= now) {

@@ -14,7 +14,7 @@ class SrlgPlanner {
   // `payload` is the encoded PlanPayload that holds `inventory`.
   void handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload);
 
-  void run();
+  void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_plan_count() const { return plan_count_; }
 

@@ -47,10 +47,10 @@ void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
   }
 }
 
-void SrlgPlanning::run() {
+void SrlgPlanning::run_due_work() {
   if (settings_.restoration.plans && get_resume_time() <= context_.now.monotonic) {
-    reporter_.run();
-    planner_.run();
+    reporter_.run_due_work();
+    planner_.run_due_work();
   }
   handle_deliveries();
 }

@@ -18,15 +18,15 @@ class SrlgPlanning {
   [[nodiscard]] const PlanForwarder& get_forwarder() const { return forwarder_; }
   [[nodiscard]] const PlanHints& get_hints() const { return hints_; }
 
-  // Forwards `message`, or keeps it for run(). An overloaded router may not call that for a long time, so the
-  // kept messages are handled at once when they exceed kMaxDeliveryBacklogBytes.
+  // Forwards `message`, or keeps it for run_due_work(). An overloaded router may not call that for a long
+  // time, so the kept messages are handled at once when they exceed kMaxDeliveryBacklogBytes.
   void handle_message(wire::PlanMessage message);
   void handle_reservations_changed() { reporter_.schedule_check(); }
   void handle_graph_changes(const GraphChanges& changes);
 
   // Until `time`, the router takes what arrives for it, but neither reports nor plans.
   void defer_until(TimePoint time) { deferred_until_ = time; }
-  void run();
+  void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
 

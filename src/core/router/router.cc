@@ -96,7 +96,7 @@ void Router::handle_storage_failed(std::string_view message) {
 }
 
 void Router::submit_command(RequestId request, Command command) {
-  modules_->begin_input().execute(request, std::move(command));
+  modules_->begin_input().execute_command(request, std::move(command));
 }
 
 tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnels() const {

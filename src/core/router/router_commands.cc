@@ -14,7 +14,7 @@ std::optional<CommandError> Router::Modules::find_not_ready_error() const {
   return CommandError{ErrorCode::kNotReady, log.find_write_error()->message};
 }
 
-void Router::Modules::execute(RequestId request, Command command) {
+void Router::Modules::execute_command(RequestId request, Command command) {
   const bool needs_log = !std::holds_alternative<SetLoads>(command) &&
                          !std::holds_alternative<Reconfigure>(command) &&
                          !std::holds_alternative<RecoverRequestLog>(command);
@@ -35,7 +35,7 @@ void Router::Modules::execute(RequestId request, Command command) {
             context.send_reply(request, Done{});
           },
           [&](SetLoads& loads) { context.send_reply(request, congestion.set_loads(loads)); },
-          [&](SetDrain& drain) { drains.submit(request, drain); },
+          [&](SetDrain& drain) { drains.submit_command(request, drain); },
           [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
           [&](RecoverRequestLog&) {
             log.recover_accepting_data_loss();

@@ -100,7 +100,7 @@ void Router::Modules::propagate_log_changes() {
     has_adopted_log = true;
     disk_fallback_time = kNever;
     head_end.load_saved_tunnels();
-    drains.load();
+    drains.load_drains();
     apply_drains();
   }
   head_end.handle_messages();
@@ -125,11 +125,11 @@ void Router::Modules::run_congestion_control() {
 }
 
 void Router::Modules::run_deferrable_work() {
-  head_end.run();
+  head_end.run_due_work();
   head_end.handle_messages();
   run_congestion_control();
-  network.prepare_if_due();
-  planning.run();
+  network.rebuild_indexes_if_due();
+  planning.run_due_work();
 }
 
 void Router::Modules::run_timers() {

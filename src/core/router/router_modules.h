@@ -38,7 +38,7 @@ struct Router::Modules {
   [[nodiscard]] TimePoint get_payload_time(LinkId link) const;
 
   // In router_commands.cc.
-  void execute(RequestId request, Command command);
+  void execute_command(RequestId request, Command command);
   void begin_reconfiguration(RequestId request, RouterSettings new_settings);
   void finish_reconfiguration(CapacityChangeResult result);
   [[nodiscard]] std::optional<CommandError> find_not_ready_error() const;

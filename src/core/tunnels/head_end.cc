@@ -28,7 +28,7 @@ void HeadEnd::load_saved_tunnels() {
   for (auto next = table_.get_all().begin(); next != table_.get_all().end();) {
     Tunnel& tunnel = (next++)->second;
     if (!entries.contains(make_tunnel_key(tunnel.name))) {
-      lifecycle_.remove(tunnel);
+      lifecycle_.remove_tunnel(tunnel);
     }
   }
   for (const auto& [key, entry] : entries) {
@@ -40,7 +40,7 @@ void HeadEnd::load_saved_tunnels() {
     if (const auto error = spec ? find_spec_error(settings_.name, name, *spec) : "it does not decode") {
       context_.raise_alarm("invalid_saved_tunnel", fmt::format("saved tunnel \"{:.80}\": {}", name, *error));
     } else {
-      lifecycle_.load_saved(name, std::move(*spec), entry.index);
+      lifecycle_.load_saved_tunnel(name, std::move(*spec), entry.index);
     }
   }
   if (log_.is_ready()) {
@@ -106,14 +106,14 @@ void HeadEnd::handle_messages() {
     for (UpstreamMessage& message : signaling_.take_head_end_messages()) {
       std::visit([this](auto& content) { handle_message(std::move(content)); }, message);
     }
-    requests_.run();
+    requests_.finish_writes();
   } while (signaling_.has_head_end_messages());
 }
 
-void HeadEnd::run() {
+void HeadEnd::run_due_work() {
   tracer_.expire_probes();
-  moves_.run();
-  engine_.run();
+  moves_.run_due_work();
+  engine_.run_due_work();
 }
 
 TimePoint HeadEnd::get_next_deadline() const {

@@ -17,7 +17,9 @@ class HeadEnd : private SetupListener {
   void load_saved_tunnels();
 
   // These require that the request log is ready.
-  void submit_write(RequestId request, TunnelWrite write) { requests_.submit(request, std::move(write)); }
+  void submit_write(RequestId request, TunnelWrite write) {
+    requests_.submit_write(request, std::move(write));
+  }
   void trace_tunnel(RequestId request, const std::string& name);
   [[nodiscard]] Reply preview_tunnel(const PreviewTunnel& command);
   [[nodiscard]] std::vector<TunnelView> get_tunnels() const { return table_.make_sorted_views(); }
@@ -30,7 +32,7 @@ class HeadEnd : private SetupListener {
   void handle_messages();
 
   // Starts the searches and moves that are due.
-  void run();
+  void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
 

@@ -89,7 +89,7 @@ void MoveScheduler::handle_move_failed(Tunnel& tunnel) {
   }
 }
 
-void MoveScheduler::run() {
+void MoveScheduler::run_due_work() {
   const TimePoint now = context_.now.monotonic;
   if (undrained_tunnels_.empty()) {
     has_map_improved_ = false;
@@ -169,11 +169,11 @@ void MoveScheduler::decline_move(Tunnel& tunnel, LinkId link) {
 }
 
 void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave) {
-  engine_.start(tunnel, {.purpose = SetupPurpose::kMove,
-                         .cause = cause,
-                         .demand = tunnel.saved,
-                         .give_up_at = context_.now.monotonic + kMoveTimeout,
-                         .links_to_leave = std::move(links_to_leave)});
+  engine_.start_setup(tunnel, {.purpose = SetupPurpose::kMove,
+                               .cause = cause,
+                               .demand = tunnel.saved,
+                               .give_up_at = context_.now.monotonic + kMoveTimeout,
+                               .links_to_leave = std::move(links_to_leave)});
 }
 
 void MoveScheduler::continue_reoptimization() {

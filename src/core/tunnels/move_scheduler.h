@@ -21,7 +21,7 @@ class MoveScheduler {
   // The outcome of tunnel.reroute, which is a move.
   void handle_move_failed(Tunnel& tunnel);
 
-  void run();
+  void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const { return !due_reviews_.empty() || unvisited_count_ > 0; }
 

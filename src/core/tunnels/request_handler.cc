@@ -42,7 +42,7 @@ RequestHandler::RequestHandler(Context& context, const RouterSettings& settings,
       engine_(engine),
       lifecycle_(lifecycle) {}
 
-void RequestHandler::submit(RequestId request, TunnelWrite write) {
+void RequestHandler::submit_write(RequestId request, TunnelWrite write) {
   const TunnelId id = table_.make_id(get_name(write));
   const std::uint64_t number = ++last_operation_number_;
   timeouts_.emplace_hint(timeouts_.end(), number,
@@ -114,7 +114,7 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
   }
   lifecycle_.cancel_move(tunnel);
   operation.phase = Phase::kSignaling;
-  engine_.start(tunnel, std::move(setup));
+  engine_.start_setup(tunnel, std::move(setup));
   return std::nullopt;
 }
 
@@ -173,7 +173,7 @@ void RequestHandler::finish_commit(const PendingCommit& commit) {
   Tunnel& tunnel = *table_.find(commit.tunnel);
   Operation& operation = queues_.at(commit.tunnel).front();
   if (!operation.demand) {
-    lifecycle_.remove(tunnel);
+    lifecycle_.remove_tunnel(tunnel);
     finish_operation(commit.tunnel, Done{});
     return;
   }
@@ -245,7 +245,7 @@ void RequestHandler::finish_operation(TunnelId id, Reply reply) {
   start_queued_operations(id);
 }
 
-void RequestHandler::run() {
+void RequestHandler::finish_writes() {
   while (!commits_.empty() && commits_.front().index <= log_.get_commit_index()) {
     const PendingCommit commit = commits_.front();
     commits_.pop_front();

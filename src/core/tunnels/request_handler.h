@@ -19,7 +19,7 @@ class RequestHandler {
   RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log, TunnelTable& table,
                  SetupEngine& engine, TunnelLifecycle& lifecycle);
 
-  void submit(RequestId request, TunnelWrite write);
+  void submit_write(RequestId request, TunnelWrite write);
 
   // The outcome of the setup that this class started for `tunnel`.
   void handle_established(Tunnel& tunnel);
@@ -27,7 +27,7 @@ class RequestHandler {
   void handle_restored(const Tunnel& tunnel);
 
   // Finishes the writes that have been committed, and those that have timed out.
-  void run();
+  void finish_writes();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const { return !queues_.empty(); }
 

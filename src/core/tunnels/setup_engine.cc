@@ -43,7 +43,7 @@ SetupEngine::SetupEngine(Context& context, const RouterSettings& settings, Netwo
       listener_(listener),
       last_serial_(boot_id) {}
 
-void SetupEngine::start(Tunnel& tunnel, Setup setup) {
+void SetupEngine::start_setup(Tunnel& tunnel, Setup setup) {
   setup.started = context_.now.monotonic;
   table_.register_diversity(tunnel, *setup.demand);
   std::unique_ptr<Setup>& slot = tunnel.get_setup(setup.purpose);
@@ -51,7 +51,7 @@ void SetupEngine::start(Tunnel& tunnel, Setup setup) {
   queue_.insert(make_key(tunnel, *slot));
 }
 
-void SetupEngine::cancel(Tunnel& tunnel, SetupPurpose purpose) {
+void SetupEngine::cancel_setup(Tunnel& tunnel, SetupPurpose purpose) {
   if (const std::unique_ptr<Setup> setup = std::move(tunnel.get_setup(purpose))) {
     if (setup->instance) {
       wake_partners(tunnel);
@@ -117,7 +117,7 @@ void SetupEngine::wake_partners(const Tunnel& tunnel) {
   }
 }
 
-void SetupEngine::run() {
+void SetupEngine::run_due_work() {
   const TimePoint now = context_.now.monotonic;
   SearchBudget timer_budget(network_.get_finder(), kMaxTimersPerSlice);
   while (!timers_.empty() && timers_.begin()->first <= now && timer_budget.take_step()) {
@@ -221,11 +221,11 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
 
 void SetupEngine::move_partner(Tunnel& tunnel, Setup& setup, PartnerMove move) {
   ++setup.partner_move_count;
-  start(*move.partner, {.purpose = SetupPurpose::kMove,
-                        .cause = ChangeCause::kDiversity,
-                        .demand = move.partner->saved,
-                        .give_up_at = context_.now.monotonic + kPartnerMoveTimeout,
-                        .suggested_edges = std::move(move.edges)});
+  start_setup(*move.partner, {.purpose = SetupPurpose::kMove,
+                              .cause = ChangeCause::kDiversity,
+                              .demand = move.partner->saved,
+                              .give_up_at = context_.now.monotonic + kPartnerMoveTimeout,
+                              .suggested_edges = std::move(move.edges)});
   set_phase(tunnel, setup, SetupPhase::kBackingOff, context_.now.monotonic + kPartnerMoveWait);
 }
 

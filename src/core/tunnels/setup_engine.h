@@ -26,9 +26,9 @@ class SetupEngine {
               TunnelTable& table, PathSelector& selector, SetupListener& listener, std::uint64_t boot_id);
 
   // Requires that the tunnel has no setup in the slot of setup.purpose.
-  void start(Tunnel& tunnel, Setup setup);
+  void start_setup(Tunnel& tunnel, Setup setup);
   // Ends the setup in the slot of `purpose`, if there is one, and tears down its instance.
-  void cancel(Tunnel& tunnel, SetupPurpose purpose);
+  void cancel_setup(Tunnel& tunnel, SetupPurpose purpose);
 
   // These concern the instance of `setup`.
   void handle_resv(Tunnel& tunnel, Setup& setup, ResvMessage resv);
@@ -43,7 +43,7 @@ class SetupEngine {
   void wake_partners(const Tunnel& tunnel);
 
   // Handles timers, then a bounded number of searches, so that a slice stays short.
-  void run();
+  void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const { return !queue_.empty() || !timers_.empty(); }
   void fill_status(StatusView& status) const;

@@ -14,7 +14,7 @@ TunnelLifecycle::TunnelLifecycle(Context& context, NetworkView& network, Signali
                                  TunnelTable& table, SetupEngine& engine)
     : context_(context), network_(network), signaling_(signaling), table_(table), engine_(engine) {}
 
-void TunnelLifecycle::load_saved(const std::string& name, TunnelSpec spec, std::uint64_t revision) {
+void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision) {
   Tunnel& tunnel = table_.find_or_insert(name);
   tunnel.revision = revision;
   if (tunnel.saved && tunnel.saved->spec == spec) {
@@ -32,17 +32,17 @@ void TunnelLifecycle::commit_change(Tunnel& tunnel, std::shared_ptr<const Demand
   if (!tunnel.change) {
     table_.record_change(tunnel, ChangeCause::kRequest, "description changed");
   } else if (tunnel.change->instance) {
-    engine_.cancel(tunnel, SetupPurpose::kRestore);
+    engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
     activate_instance(tunnel, SetupPurpose::kRequest);
   } else {
-    engine_.cancel(tunnel, SetupPurpose::kRequest);
+    engine_.cancel_setup(tunnel, SetupPurpose::kRequest);
     take_down(tunnel, ChangeCause::kRequest,
               {ReasonCode::kLinkDown, "the new path was lost while the request was being saved"});
   }
 }
 
 void TunnelLifecycle::abandon_change(Tunnel& tunnel) {
-  engine_.cancel(tunnel, SetupPurpose::kRequest);
+  engine_.cancel_setup(tunnel, SetupPurpose::kRequest);
   if (tunnel.saved) {
     settled_tunnels_.push_back(tunnel.id);
   } else {
@@ -50,8 +50,8 @@ void TunnelLifecycle::abandon_change(Tunnel& tunnel) {
   }
 }
 
-void TunnelLifecycle::remove(Tunnel& tunnel) {
-  engine_.cancel(tunnel, SetupPurpose::kRestore);
+void TunnelLifecycle::remove_tunnel(Tunnel& tunnel) {
+  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel);
   table_.record_deletion(tunnel);
   table_.erase(tunnel.id);
@@ -63,7 +63,7 @@ void TunnelLifecycle::finish_reroute(Tunnel& tunnel) {
 
 void TunnelLifecycle::cancel_move(Tunnel& tunnel) {
   if (tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove) {
-    engine_.cancel(tunnel, SetupPurpose::kMove);
+    engine_.cancel_setup(tunnel, SetupPurpose::kMove);
     settled_tunnels_.push_back(tunnel.id);
   }
 }
@@ -80,13 +80,13 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
       setup.lost_edges = tunnel.active->edges;
     }
   }
-  engine_.cancel(tunnel, SetupPurpose::kRestore);
+  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel);
   tunnel.move_requests.clear();
   tunnel.path_changed = context_.now.wall;
   tunnel.reason = std::move(reason);
   table_.record_change(tunnel, cause, tunnel.reason->message);
-  engine_.start(tunnel, std::move(setup));
+  engine_.start_setup(tunnel, std::move(setup));
 }
 
 // Make-before-break (RFC 3209 section 2.5): the old instance is torn down only now that the new one is up.

@@ -12,13 +12,13 @@ class TunnelLifecycle {
                   SetupEngine& engine);
 
   // Takes on a request that the log holds at the start.
-  void load_saved(const std::string& name, TunnelSpec spec, std::uint64_t revision);
+  void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
 
   // The log has committed `demand`. The instance of tunnel.change, if it still has one, becomes active.
   void commit_change(Tunnel& tunnel, std::shared_ptr<const Demand> demand, std::uint64_t revision);
   // Leaves the tunnel as it was before the request, which removes one that was never saved.
   void abandon_change(Tunnel& tunnel);
-  void remove(Tunnel& tunnel);
+  void remove_tunnel(Tunnel& tunnel);
 
   // The instance of tunnel.reroute becomes active.
   void finish_reroute(Tunnel& tunnel);

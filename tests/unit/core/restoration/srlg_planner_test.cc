@@ -61,7 +61,7 @@ class SrlgPlannerTest : public testing::Test {
     const TimePoint start = context.now.monotonic;
     while (planner.get_plan_count() == 0) {
       context.now.monotonic = planner.get_next_deadline();
-      planner.run();
+      planner.run_due_work();
     }
     return context.now.monotonic - start;
   }
