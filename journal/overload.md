@@ -32,6 +32,15 @@ pomona --lab /tmp/lab lab run burst --attach
 | The backlog drains a window at a time; plans wait 12 times as long as the pause | Whole run: 3, all in the initial load |
 | Bandwidth records wait as plans do, for 2 s at most | **Whole run: 0**, and no violation |
 
+Repeats with other jobs on the machine still lost 10 to 14 adjacencies, so the routers logged their last slices at each loss. Three causes showed,
+each a single wait of 600 to 700 ms:
+
+| Cause | Change |
+| --- | --- |
+| A planning step of up to 7 ms, caught by the start of the burst | No planning until 500 ms after the last pause |
+| A router that had used almost no CPU time. Presumably its storage thread held the process's scheduler weight | That thread runs at nice 10 |
+| 3.7 ms of the API's work, probably 32 KiB of JSON | Responses are encoded 8 KiB at a time |
+
 `docs/performance.md` has the current figures.
 
 ## The design

@@ -25,7 +25,8 @@ struct HttpRequest {
 // sent, so a large body neither blocks the event loop nor exists in memory as a whole.
 class BodySource {
  public:
-  static constexpr std::size_t kSliceBytes = 32768;
+  // Encoding this much takes about a millisecond, for which the links wait.
+  static constexpr std::size_t kSliceBytes = 8192;
 
   enum class Progress : std::uint8_t {
     kMore,
