@@ -6,7 +6,7 @@ The code relies on SQLite, OpenSSL, Asio, Beast and protobuf for durability, err
 rarely reach those properties, so the code was read against what the libraries specify. The same reading followed
 one request (HTTP connection, `RouterHost`, `RequestHandler`, `SetupEngine`, `Signaling`, `ReplicaHost`, `Store`) and
 one cut (`Connection`, `Signaling::handle_adjacency_down`, `HeadEnd`, `PathSelector`, `MoveScheduler`), and went through
-the caveats in `docs/`. Flooding, the SRLG planners and most of the testbed were not read.
+the caveats in `docs/`. [A later reading](#design-review) covered flooding, the SRLG planners and the lab.
 
 That first reading was partly from memory. A second one compared the library calls with these sources:
 
@@ -54,6 +54,37 @@ and tokens misread none of about 400 variants otherwise. `HttpConnection` lost t
 
 Also: the store had its own copy of `FileDescriptor`, two functions were unused, several private functions of the
 head-end had a verb without a noun, and `replace-replica --config --address` had no test.
+
+## Design review
+
+A reviewer who wrote none of the code read these in full, and followed one request and one cut through them:
+
+- `core`: `router`, `adjacency`, `flooding`, `link_state`, `signaling`, `ledger`, `tunnels`, `feedback`, `restoration`, `congestion`,
+  `drains` and `request_log`;
+- the daemon's loop, `RouterHost`, `OverloadControl`, `Mailbox`, `Transport` and `Connection`;
+- the simulator's checks and exemptions, the history checker, the tunnel audit, `testbed/lab`, and the `import`, `dashboard` and `sim` commands.
+
+It did not cover `core/paths`, most of `core/database`, the signaling codec, `formats`, HTTP, storage, the client, the driver, the
+generators, the simulator itself, the reference planner and the database audit.
+
+| Finding | Consequence | Fix |
+| --- | --- | --- |
+| Received plan messages waited for planning, which an overloaded router defers without limit | Its memory grew for as long as routers on other machines sent them. Found by reading | They are handled at once above 1 MiB |
+| `lab apply` removed links at some routers while others could still refuse | The rollback flapped the emptied links. Reproduced | A first reload only takes their reservable bandwidth |
+| `pomona check` did not know of writes that wait for a quorum | It reported their reservations as leaks. Reproduced | It excuses surplus reservations of a head-end that is not ready and has pending work |
+| `topology import` accepted one file for both outputs | The topology replaced the tunnels | It is refused |
+| Catch-up excused lost paths, and constraints until the next listing | Nothing needed either, since a head-end reports no tunnel before catch-up | Both exemptions are removed |
+| A cut or a drain excused an unresponsive replica, and a drain a timeout | Neither can cause them | Only a fault of a process, a disk or the management network excuses the first, and a cut also the second |
+| A third silent failure excused every violation of P3 for 2 s | It could have hidden a malformed path | It excuses only missed deadlines |
+| The lab and the daemon each defined `raise_descriptor_limit`, and the lab copied both clocks | | One copy of each |
+
+Deferral skips no timer: a pause only ever ends later, and every deferred deadline returns at its end. A slice that only receives
+keepalives runs only before the earliest deadline, which includes each lease. A deferred storage write is not yet acknowledged.
+Exploration defers work for at most 50 ms, so 3,000 seeds were also run once with pauses of 50 ms to 1 s, and without the check for
+pending work. They broke no promise. In three, a trace timed out after 2 s, because probes then travel with keepalives.
+
+Two exemptions remain wider than their cause. After a seed's first fault any write may time out, and a tunnel may go down during its own
+commit without proof that the new path was lost.
 
 ## Assumptions that hold
 
