@@ -8,9 +8,10 @@ namespace {
 using namespace std::chrono_literals;
 
 void run_script(FuzzNetwork& network) {
-  // Both want the rest of the link bd, so one of them is refused or takes a detour.
-  network.submit_command("a", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 20}});
-  network.submit_command("b", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 20}});
+  // The link bd has 30 Mbit/s free, so one of these is refused or takes a detour. The 5 Mbit/s that remain
+  // are under a third of the advertised figure, so the refusal also causes a scarcity report.
+  network.submit_command("a", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 25}});
+  network.submit_command("b", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 25}});
   network.submit_command("d", PutTunnel{"reverse", {.tail_end = "a", .bandwidth_mbps = 100}});
   network.submit_command("a", TraceTunnel{"large"});
   network.run_for(1500ms);  // The planners send their hints.
