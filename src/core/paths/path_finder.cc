@@ -43,7 +43,7 @@ std::uint64_t PathFinder::get_expansion_count() const {
 }
 
 std::uint64_t PathFinder::get_total_expansion_count() const {
-  return get_expansion_count() + bounds_->get_table_expansion_count();
+  return get_expansion_count() + bounds_->get_table_expansion_count() + other_expansion_count_;
 }
 
 }  // namespace pomona

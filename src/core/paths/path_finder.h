@@ -33,13 +33,16 @@ class PathFinder {
   [[nodiscard]] std::uint64_t get_search_count() const { return search_count_; }
   // The number of labels that all searches have expanded: their cost, independent of the machine.
   [[nodiscard]] std::uint64_t get_expansion_count() const;
-  // Includes the searches that prepare distance bounds.
+  // Includes the searches that prepare distance bounds, and those of record_other_search.
   [[nodiscard]] std::uint64_t get_total_expansion_count() const;
+  // Makes a search that did not use this class count against each SearchBudget.
+  void record_other_search(std::uint64_t expansion_count) { other_expansion_count_ += expansion_count; }
 
  private:
   std::unique_ptr<DistanceBounds> bounds_;
   std::unique_ptr<LabelSearch> search_;
   std::uint64_t search_count_ = 0;
+  std::uint64_t other_expansion_count_ = 0;
 };
 
 }  // namespace pomona

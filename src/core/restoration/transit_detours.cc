@@ -1,12 +1,16 @@
 #include "core/restoration/transit_detours.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pomona {
 namespace {
 
 // One detour may lengthen the whole path by this much. Beyond it, the head-end likely knows a better one.
 constexpr std::uint64_t kMaxStretchPercent = 40;
+// About 16 ms. A bottleneck may receive thousands of blocked setups at once, and searching for all would
+// outlast its leases. The remaining ones return to their head-ends, which share that work.
+constexpr std::uint64_t kMaxExpansionsPerSlice = 65'536;
 
 // Returns what `path`'s bounds leave after `passed_edges`, or nullopt if they leave nothing.
 std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessage& path,
@@ -27,7 +31,18 @@ std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessa
 
 }  // namespace
 
+bool TransitDetours::has_search_budget() {
+  const std::uint64_t expansion_count = network_.get_finder().get_total_expansion_count();
+  if (std::exchange(slice_time_, context_.now.monotonic) != context_.now.monotonic) {
+    expansion_limit_ = expansion_count + kMaxExpansionsPerSlice;
+  }
+  return expansion_count < expansion_limit_;
+}
+
 bool TransitDetours::replace_route(PathMessage& path) {
+  if (!has_search_budget()) {
+    return false;
+  }
   const Graph& graph = network_.get_graph();
   const EdgeList edges = network_.resolve_route(path.head_end, path.route);
   if (edges.size() != path.route.size() ||

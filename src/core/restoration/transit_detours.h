@@ -9,12 +9,17 @@ namespace pomona {
 
 class TransitDetours : public DetourFinder {
  public:
-  explicit TransitDetours(NetworkView& network) : network_(network) {}
+  TransitDetours(const Context& context, NetworkView& network) : context_(context), network_(network) {}
 
   bool replace_route(PathMessage& path) override;
 
  private:
+  bool has_search_budget();
+
+  const Context& context_;
   NetworkView& network_;
+  TimePoint slice_time_ = kNever;
+  std::uint64_t expansion_limit_ = 0;  // For the slice at slice_time_.
 };
 
 }  // namespace pomona

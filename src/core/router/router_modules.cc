@@ -31,7 +31,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       link_state(context, settings, stored_state, make_link_source(ledger)),
       network(context, settings, link_state.get_graph(), ledger),
       gossip(context, settings, network),
-      detours(network),
+      detours(context, network),
       signaling(settings, ledger, detours),
       log(context, settings, stored_state),
       drains(context, settings, log),

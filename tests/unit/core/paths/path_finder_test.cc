@@ -25,6 +25,14 @@ class SquareTest : public ::testing::Test {
   PathQuery query{.source = 0, .destination = 3, .bandwidth_mbps = 50, .constraints = &constraints};
 };
 
+TEST_F(SquareTest, ExplanationCountsItsSearchOfTheWholeGraph) {
+  network.set_free(0, 0);
+  network.set_free(2, 0);
+  ASSERT_FALSE(explain().blocking_links.empty());
+  EXPECT_GE(network.finder.get_total_expansion_count() - network.finder.get_expansion_count(),
+            network.graph.get_nodes().size());
+}
+
 TEST_F(SquareTest, FeedbackAndPendingSetupsOverrideTheAdvertisement) {
   const EdgeIndex edge = network.get_edge(1);
   network.view.add_pending(edge, 51);

@@ -72,7 +72,7 @@ class RestorationTest : public testing::Test {
                      .hop_index = 1,
                      .route = blocked_route,
                      .constraints = std::make_shared<ResolvedConstraints>(constraints)};
-    return TransitDetours(network).replace_route(path)
+    return detours.replace_route(path)
                ? network.get_link_names(network.resolve_route(path.head_end, path.route)).back()
                : "none";
   }
@@ -83,7 +83,20 @@ class RestorationTest : public testing::Test {
   Graph graph;
   Ledger ledger{context};
   NetworkView network{context, settings, graph, ledger};
+  TransitDetours detours{context, network};
 };
+
+TEST_F(RestorationTest, DetourSearchesOfOneSliceAreBounded) {
+  ASSERT_NE(find_detour(0, {}), "none");
+  int detour_count = 1;
+  while (detour_count < 100'000 && find_detour(0, {}) != "none") {
+    ++detour_count;
+  }
+  EXPECT_GT(detour_count, 1000);
+  EXPECT_LT(detour_count, 100'000);
+  context.now.monotonic += Duration(1);
+  EXPECT_NE(find_detour(0, {}), "none");
+}
 
 TEST_F(RestorationTest, PlannedPathsFitTogether) {
   EXPECT_THAT(compute_plan({{700, 7}, {600, 7}, {200, 7}}),
