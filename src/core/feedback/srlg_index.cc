@@ -15,7 +15,6 @@ void SrlgIndex::prepare() {
     return;
   }
   structure_version_ = graph_.get_structure_version();
-  find_sites();
   std::vector<std::pair<GroupId, EdgeIndex>> members;
   for (const Node& node : graph_.get_nodes()) {
     for (const EdgeIndex edge : node.out_edges) {
@@ -39,7 +38,7 @@ std::span<const EdgeIndex> SrlgIndex::find_edges(GroupId srlg) {
 }
 
 SrlgList SrlgIndex::list_site_srlgs(EdgeIndex edge) {
-  prepare();
+  update_sites();
   SrlgList srlgs;
   if (const Edge& ends = graph_.get_edge(edge);
       ends.reverse != kNoEdge && sites_[ends.from] != sites_[ends.to]) {
@@ -56,12 +55,16 @@ SrlgList SrlgIndex::list_srlgs(EdgeIndex edge) {
 }
 
 bool SrlgIndex::encloses(GroupId srlg, NodeIndex node) {
-  prepare();
+  update_sites();
   return sites_[node] == srlg;
 }
 
 // All routers must name a site alike, so its ID derives from its members and not from their indexes.
-void SrlgIndex::find_sites() {
+void SrlgIndex::update_sites() {
+  if (sites_version_ == graph_.get_structure_version()) {
+    return;
+  }
+  sites_version_ = graph_.get_structure_version();
   const auto is_internal = [this](const Edge& edge) {
     return edge.reverse != kNoEdge &&
            std::max(edge.delay_us, graph_.get_edge(edge.reverse).delay_us) <= kMaxSiteDelayUs;

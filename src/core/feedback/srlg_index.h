@@ -34,13 +34,14 @@ class SrlgIndex {
  private:
   static constexpr GroupId kNoSite{};
 
-  void find_sites();
+  void update_sites();
 
   const Graph& graph_;
   std::vector<GroupId> sites_;    // By node.
   std::vector<GroupId> srlgs_;    // Sorted, with one entry for each member.
   std::vector<EdgeIndex> edges_;  // Parallel to srlgs_.
   std::uint64_t structure_version_ = 0;
+  std::uint64_t sites_version_ = 0;  // The sites cost far less than the members, and are updated apart.
 };
 
 }  // namespace pomona

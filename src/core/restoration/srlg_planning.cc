@@ -81,8 +81,11 @@ void SrlgPlanning::handle_deliveries() {
   }
 }
 
+// While a database fills, each election would rebuild the SRLG index, and each plan would be discarded.
 TimePoint SrlgPlanning::get_resume_time() const {
-  return std::max(network_.get_last_failure_time() + kFailurePause, deferred_until_);
+  const TimePoint prepare_time = network_.get_next_deadline();
+  return std::max({network_.get_last_failure_time() + kFailurePause, deferred_until_,
+                   prepare_time == kNever ? TimePoint::min() : prepare_time});
 }
 
 }  // namespace pomona
