@@ -45,7 +45,8 @@ each a single wait of 600 to 700 ms:
 
 ## The design
 
-The signal is the thread's own time in the run queue, from `/proc/thread-self/schedstat`. Up to 22 ms nothing changes. Above
+The signal is the thread's own time in the run queue, from `/proc/thread-self/schedstat`. Up to 22 ms nothing changes
+([more in a large network](scale.md#growth)). Above
 that, each piece of deferrable work is followed by a pause of its CPU time multiplied by ((delay - 22 ms) / 4 ms)³. A
 fixed ratio would fit one density only; a steep curve settles wherever the routers together just fill the machine. The two
 signaled cuts of `pomona-600` at 19 routers a core caused no pause.

@@ -15,10 +15,10 @@ constexpr Duration kDecayTime = 500ms;
 // Above the queue delay of a restoration at 19 routers a core. That grows with the network, as searches and
 // rounds of records make each slice longer.
 constexpr Duration kMinToleratedDelay = 22ms;
-constexpr Duration kMaxToleratedDelay = 60ms;
+constexpr Duration kMaxToleratedDelay = 50ms;
 constexpr Duration kToleratedDelayPerRouter = 15us;
-// At this much more, a pause is as long as its work. The ratio grows with the cube of the excess.
-constexpr Duration kUnitExcess = 4ms;
+// At this fraction more, a pause is as long as its work. The ratio grows with the cube of the excess.
+constexpr double kUnitExcess = 2.0 / 11;
 
 struct PauseLimits {
   Duration min_debt;
@@ -73,7 +73,7 @@ void OverloadControl::charge_work(WorkKind kind, Duration cpu_time, TimePoint no
   if (account.debt <= limits.min_debt) {
     return;
   }
-  const double ratio = std::pow((queue_delay_ - get_tolerated_delay()) / kUnitExcess, 3);
+  const double ratio = std::pow((queue_delay_ / get_tolerated_delay() - 1) / kUnitExcess, 3);
   const auto pause = std::min<Seconds>(std::exchange(account.debt, {}) * ratio, limits.max_pause);
   // Routers that reach the limit together must not resume together.
   const double jitter = std::uniform_real_distribution(0.7, 1.3)(random_);

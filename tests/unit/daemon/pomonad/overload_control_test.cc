@@ -57,9 +57,9 @@ TEST_F(OverloadControlTest, PauseGrowsWithQueueDelay) {
 
 TEST_F(OverloadControlTest, LargeNetworkToleratesLongerQueueUpToLimit) {
   control.set_network_size(60'000);
-  wait_for_core(100ms);
+  wait_for_core(90ms);
   EXPECT_EQ(run_work(WorkKind::kRouting, 1ms), 0ms);
-  wait_for_core(100ms);
+  wait_for_core(150ms);
   EXPECT_GT(run_work(WorkKind::kRouting, 1ms), 10ms);
 }
 
