@@ -12,8 +12,10 @@ constexpr Duration kPollInterval = milliseconds(1000);
 constexpr Duration kMaxPostponement = milliseconds(3000);
 // A killed router's events are lost from the last fetch on, so one more precedes the kill by about this time.
 constexpr Duration kPrefetchLead = 2 * kTick;
-// About a millisecond of work, so that the replay does not delay the timing of replies.
-constexpr std::size_t kReplaySliceSize = 1000;
+// The replay must not delay the timing of replies. A count of entries does not bound its time: checking one
+// refusal searches the whole graph.
+constexpr Duration kReplaySliceTime = milliseconds(1);
+constexpr std::size_t kReplayStepSize = 8;
 constexpr Duration kReplayPause = milliseconds(1);
 
 Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t router_count) {
@@ -136,9 +138,7 @@ UnixTime Observer::run_background_work() {
 
   UnixTime next_time = now + kTick;
   if (!is_silent || now - last_replay_time_ > kMaxPostponement) {
-    const std::size_t slice_size =
-        properties_.is_simulated ? std::numeric_limits<std::size_t>::max() : kReplaySliceSize;
-    if (replay_.replay_items(collector_.compute_watermark(), slice_size)) {
+    if (run_replay_slice()) {
       last_replay_time_ = now;
     } else {
       next_time = testbed_.get_time() + kReplayPause;
@@ -146,6 +146,18 @@ UnixTime Observer::run_background_work() {
   }
   const UnixTime sweep_time = sampler_.get_next_sweep_time().value_or(next_time);
   return sweep_time > now ? std::min(next_time, sweep_time) : next_time;
+}
+
+// Returns whether the replay has caught up. Virtual time stands still, so in the simulator it always has.
+bool Observer::run_replay_slice() {
+  const UnixTime watermark = collector_.compute_watermark();
+  const UnixTime end_time = testbed_.get_time() + kReplaySliceTime;
+  while (!replay_.replay_items(watermark, kReplayStepSize)) {
+    if (testbed_.get_time() >= end_time) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void Observer::record_external_faults() {

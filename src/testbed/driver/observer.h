@@ -46,6 +46,7 @@ class Observer {
  private:
   // Returns when it must run next.
   UnixTime run_background_work();
+  bool run_replay_slice();
   void record_external_faults();
   void fetch_before_process_faults(UnixTime now);
 
