@@ -90,5 +90,28 @@ One database, filled from the workloads' topologies, on a busy machine.
 | Routes, for each query | 0.6 ms | 7.8 ms |
 | Database listing, for each query | 3.6 ms, 1.3 MB | 45 ms, 13 MB |
 
-A round costs each router one install for every router in the network. At 60,000 routers that is 70 ms of CPU a
-second under churn, and the database takes 114 MB, so that size needs areas.
+## Cold caches
+
+A round costs each router one install for every router in the network. The table above has a warm cache, but 19 routers a core
+evict each other's databases, and an install is a chain of six dependent loads: hash table, origin, node, edge list, edges.
+`flooding_benchmark` lets 19 receivers take turns, and includes five digests a round. Four runs each, on two idle virtual machines:
+
+| µs for each record | 600 routers | 6,000 routers |
+| --- | --- | --- |
+| Before | 2.3 to 2.7 | 2.5 to 3.5 |
+| Digests as running sums, and bodies overwritten in place (two runs, on a busy machine) | 1.9 | 2.4 to 2.5 |
+| **Also prefetching, for 16 records at once** | 1.0 to 1.3 | 0.72, 0.75, 0.77, 1.5 |
+
+The first attempt at prefetching gained nothing, because GCC removed the calls: it sees no side effect in a prefetch.
+The middle row is that build. Decoding lazily was not built, since every router searches and so reads the edges anyway.
+
+## Minor changes
+
+At 6,000 routers, installing one round took about 3 of a machine's 8 cores for a second, and the initial load and a burst fill every round. A
+longer interval for all changes would let a head-end refuse a request for which bandwidth has been freed: it waits two
+intervals, and must answer within 5 s. But a view that shows too much bandwidth refuses nothing, because the ledger admits and its
+PathErr corrects the view. So only decreases of under a half wait longer, and routers take turns, so that a round has at most about
+2,000 of them. The limit of 3 s is what P4 leaves after damping and reoptimization.
+
+It was measured only together with the cheaper install ([scale.md](scale.md#growth)). It changes nothing up to 2,000 routers, and
+little under churn, where half of the changes free bandwidth.
