@@ -90,3 +90,26 @@ programs of the tests. That was checked with `dpkg -S` and by reading the import
 The lab, simulator, workload, API and `config generate` examples ran with other ports and directories, and `make install` with another prefix.
 The lab tests run the tutorial. The examples that need systemd, `sudo` or several machines were not run, nor were those for the dashboard,
 Prometheus and `pomona router`, which have lab tests of their own.
+
+## A fresh machine on 2 cores, 2027-01-08
+
+A second model repeated the check at 73ace64, once, on a fresh Debian 12 machine (AMD EPYC) without a compiler cache. Both commands
+ran under `taskset -c 0,1`, where `scripts/count-jobs` printed 2.
+
+| Command | Total | Packages | Compilation | Run | Result |
+| --- | --- | --- | --- | --- | --- |
+| `make demo` | 8 min 55 s | Under 30 s | 7 min 30 s | 53 s | No violation, no unexpected adjacency loss |
+| Then `make test` | 8 min 6 s | 35 s | 3 min 38 s | 3 min 53 s | All 594 unit and scenario tests and 180 lab tests passed |
+
+The machine lacked 23 of the 41 listed packages, and `make` installed them. It already had `cmake`, `dpkg-dev`, `file`, `g++`,
+`libbenchmark-dev`, `libgmock-dev`, `libgtest-dev`, `libsqlite3-dev`, `libssl-dev`, `man-db`, `ninja-build`, `openssl`, `patch`,
+`pkg-config`, `python3`, `python3-yaml`, `systemd` and `zlib1g-dev`. It also had unlisted packages, so the run does not prove that the lists are complete.
+
+The manual's examples ran at b64205c on another machine, with other ports and directories, and all worked. Those for several machines ran
+on two loopback addresses, and the separate client on 8 routers. The benchmarks were checked with `--help` only. The examples that need systemd, `sudo` or
+`ssh`, and the lint, sanitizer, fuzz and mutation targets, were not run.
+
+| Problem | Fix |
+| --- | --- |
+| The examples create `lab`, `restored` and `network` in the checkout, and `git add -A` would have committed their keys | Git ignores them |
+| The demo printed a burst with a median latency of 138 ms as "done in 83.6 ms", because that time starts at the last request | The summary says so |

@@ -20,8 +20,9 @@ std::string format_requests(const RequestReport& requests) {
 }
 
 std::string format_burst(const BurstReport& burst) {
-  std::string text = fmt::format("Burst at {:.1f} s: {}; done in {}", to_seconds(burst.at),
-                                 format_requests(burst.requests), format_time(burst.duration));
+  std::string text =
+      fmt::format("Burst at {:.1f} s: {}; done {} after the last request", to_seconds(burst.at),
+                  format_requests(burst.requests), format_time(burst.duration));
   if (const auto frames = burst.cost.counters.find("flood_frames"); frames != burst.cost.counters.end()) {
     text += fmt::format(", {} flood frames", frames->second);
   }
