@@ -28,7 +28,9 @@ from lab_harness import POMONA
 from promise_record import OWN_PREFIX, Call, Fault, FaultTimeline, HopProbe, Record, TunnelView
 from promise_rules import CONVERGENCE_DEADLINE_S, DETECTION_DEADLINE_S, MAX_FITTING_MBPS, PromiseCheck
 
-FAULT_TYPES = ("cut", "repair", "kill_router", "start_router", "pause_router", "resume_router")
+# A drain causes no outage, but it changes topology records, so P4's deadline starts again.
+FAULT_TYPES = ("cut", "repair", "kill_router", "start_router", "pause_router", "resume_router", "drain",
+               "undrain")
 SOCKET_TIMEOUT_S = 60  # Longer than any pause, so that no abandoned write can overtake a later one.
 CONNECT_TIMEOUT_S = 8  # Longer than the response deadline.
 TCP_KEEPALIVE_INTERVAL_S = 2

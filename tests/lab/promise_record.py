@@ -89,7 +89,7 @@ class FaultTimeline:
             target = next((kind, event[kind]) for kind in ("router", "srlg", "link") if kind in event)
             if event["type"] in ("cut", "kill_router", "pause_router"):
                 open_faults.setdefault(target, fault)
-            elif target in open_faults:
+            elif event["type"] in ("repair", "start_router", "resume_router") and target in open_faults:
                 self.add_outage(*target, Outage(open_faults.pop(target), fault))
         for target, fault in open_faults.items():
             self.add_outage(*target, Outage(fault, Fault({}, math.inf, math.inf)))

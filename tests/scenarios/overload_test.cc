@@ -43,5 +43,29 @@ TEST_F(OverloadTest, SetupsTravelWithKeepalivesAndFailureNoticesAtOnce) {
   repair_link("bd");
 }
 
+TEST_F(OverloadTest, RequestIsNotRefusedWhilePausesDelayTheRecordThatFreesItsPath) {
+  start_network({{"ab"}, {"bc"}, {"cd"}});
+  add_tunnel("c/full", {.tail_end = "d", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+
+  // The record of c waits at b for longer than two pacing intervals.
+  get_simulator().defer_work_for("b", 1500ms);
+  get_simulator().defer_work_for("a", 1500ms);
+  ASSERT_EQ(get_outcome(delete_tunnel("c/full")), "ok");
+  run_for(10ms);
+  const PendingReply reply = submit_put("a/t", {.tail_end = "d", .bandwidth_mbps = 1000});
+  run_for(1s);
+  get_simulator().defer_work_for("b", 1500ms);
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+}
+
+TEST_F(OverloadTest, RequestWithoutRoomIsRefusedAfterAPauseHasEnded) {
+  start_network({{"ab"}});
+  add_tunnel("a/full", {.tail_end = "b", .bandwidth_mbps = 1000});
+  get_simulator().defer_work_for("a", 1500ms);
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 1})),
+            "refused: insufficient_bandwidth");
+}
+
 }  // namespace
 }  // namespace pomona

@@ -10,6 +10,7 @@ namespace {
 // pause.
 constexpr int kBandwidthRecordPauseFactor = 12;
 constexpr Duration kPlanningDelay = std::chrono::milliseconds(500);
+constexpr Duration kMinStaleDatabasePause = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -47,6 +48,12 @@ void Router::defer_work_until(TimePoint time) {
   modules_->planning.defer_until(time + kPlanningDelay);
   const Duration pause = std::max(time - modules_->context.now.monotonic, Duration{});
   modules_->link_state.defer_bandwidth_record_until(time + kBandwidthRecordPauseFactor * pause);
+  // Records wait for a pause at every hop, so after long pauses the database is no evidence for a refusal.
+  // `pause` counts from the last slice, which may have run a keepalive interval before the pause began.
+  const Timers& timers = modules_->settings.timers;
+  if (pause >= kMinStaleDatabasePause + timers.keepalive_interval) {
+    modules_->head_end.defer_refusals_until(time + 2 * timers.bandwidth_pacing_interval);
+  }
 }
 
 void Router::handle_link_connected(LinkId link) {

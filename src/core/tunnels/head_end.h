@@ -31,6 +31,8 @@ class HeadEnd : private SetupListener {
   // Reacts to what signaling has delivered, and to commits. This alone changes what tunnels report.
   void handle_messages();
 
+  void defer_refusals_until(TimePoint time) { engine_.defer_refusals_until(time); }
+
   // Starts the searches and moves that are due.
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -231,6 +231,9 @@ void SetupEngine::move_partner(Tunnel& tunnel, Setup& setup, PartnerMove move) {
 
 void SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   const TimePoint now = context_.now.monotonic;
+  if (setup.purpose == SetupPurpose::kRequest) {
+    setup.give_up_at = std::max(setup.give_up_at, refusals_deferred_until_);
+  }
   if (setup.purpose == SetupPurpose::kMove || now >= setup.give_up_at ||
       (setup.purpose == SetupPurpose::kRequest && selector_.can_never_fit(tunnel, setup))) {
     listener_.handle_no_path(tunnel, setup.purpose);

@@ -152,6 +152,12 @@ void SimulatedHost::run_slice() {
   perform_output(output);
 }
 
+void SimulatedHost::defer_work_for(Duration duration) {
+  post_input(kApiSource, [this, duration](Router& router) {
+    router.defer_work_until(read_clocks().monotonic + duration);
+  });
+}
+
 void SimulatedHost::draw_overload_pause() {
   const SimulatorOptions& options = environment_.options;
   const TimePoint now = environment_.scheduler.get_time();

@@ -33,6 +33,7 @@ class SimulatedHost {
   void pause_process() { state_ = ProcessState::kPaused; }
   void resume_process();
   void jump_wall_clock(Duration amount) { wall_clock_offset_ += amount; }
+  void defer_work_for(Duration duration);
 
   // Inputs with the same `source` keep their order. A dead host ignores the input.
   void post_input(std::uint64_t source, Input input, Preview preview = {});
