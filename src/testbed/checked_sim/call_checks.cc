@@ -21,13 +21,15 @@ ReplyHandler CheckedSimulator::record_call(const std::string& router, std::uint6
 
 ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
   const std::uint64_t number = call.number;
-  TunnelCalls& calls = tunnel_calls_[{graph_.get_router_name(call.head_end), call.name}];
+  const std::string& head_end = graph_.get_router_name(call.head_end);
+  TunnelCalls& calls = tunnel_calls_[{head_end, call.name}];
+  if (calls.open_count == 0 && !calls.has_unknown_outcome) {
+    begin_write_period(graph_.get_tunnel_id(call.head_end, call.name));
+  }
   // A call may time out behind another, or between the timed retries that replace feedback.
-  const bool may_time_out =
-      calls.open_count++ > 0 ||
-      !simulator_.get_settings(graph_.get_router_name(call.head_end)).restoration.feedback;
+  const bool may_time_out = calls.open_count++ > 0 || !simulator_.get_settings(head_end).restoration.feedback;
   process_item(std::move(call));
-  return [this, number, &calls, may_time_out, sent = simulator_.get_time()](const Reply& reply) {
+  return [this, number, &calls, head_end, may_time_out, sent = simulator_.get_time()](const Reply& reply) {
     --calls.open_count;
     const auto& refusals = checker_.get_requests().get_needless_refusals();
     const std::size_t refusal_count = refusals.size();
@@ -42,7 +44,7 @@ ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
     // A head-end that is starting answers kNotReady. A change that is preempted during its commit is saved,
     // but cannot be acknowledged while the tunnel is down.
     if (reply.error().code != ErrorCode::kNotReady && !may_time_out && calls.last_down_time < sent &&
-        !exemptions_.has_had_faults()) {
+        !exemptions_.may_fail_write(head_end, sent)) {
       add_violation(verify::kSavedRequests,
                     fmt::format("no fault explains the error of call {}: {}", number, reply.error().message));
     }

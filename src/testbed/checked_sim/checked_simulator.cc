@@ -70,13 +70,13 @@ void CheckedSimulator::jump_wall_clock(const std::string& router, Duration amoun
 void CheckedSimulator::set_disk_health(const std::string& router, DiskHealth health) {
   trace_.write_note(fmt::format("disk of {} is {}", router, get_enum_name(health)));
   simulator_.set_disk_health(router, health);
-  exemptions_.record_replication_fault();
+  exemptions_.record_disk_health(router, health);
 }
 
 void CheckedSimulator::partition_management_network(const std::set<std::string>& side) {
   trace_.write_note(fmt::format("management network isolates [{}]", fmt::join(side, ", ")));
   simulator_.partition_management_network(side);
-  exemptions_.record_replication_fault();
+  exemptions_.record_management_partition(side);
 }
 
 void CheckedSimulator::reset_sessions(const std::string& router) {
@@ -131,6 +131,8 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
     if (tunnel->state == TunnelState::kUp && !checker_.get_requests().get_diverse_pairs().empty()) {
       submit_listing(router);
     }
+  } else if (const auto* reservation = std::get_if<LedgerEvent>(&event)) {
+    record_reservation(router, *reservation);
   } else if (const auto* alarm = std::get_if<AlarmEvent>(&event)) {
     check_alarm(router, *alarm);
   } else if (const auto* adjacency = std::get_if<AdjacencyEvent>(&event);
@@ -159,39 +161,6 @@ void CheckedSimulator::check_alarm(const std::string& router, const AlarmEvent& 
   if (alarm.code != "replica_unresponsive" || !exemptions_.has_had_replication_faults()) {
     add_violation(verify::kLiveness,
                   fmt::format("{} raised the alarm {}: {}", router, alarm.code, alarm.message));
-  }
-}
-
-// Call it before the checker sees `event`, while the mirror still has the old path.
-void CheckedSimulator::check_loss_of_path(const std::string& router, const TunnelEvent& event) {
-  const verify::MirroredTunnel* tunnel =
-      checker_.get_mirror().find_tunnel(make_tunnel_id(make_router_id(router), event.name));
-  const bool is_lost = event.state == TunnelState::kDown || event.cause == ChangeCause::kLinkFailure;
-  if (is_lost && tunnel != nullptr && !tunnel->path.empty() && !may_lose_path(*tunnel, event.cause)) {
-    add_violation(verify::kLiveness, fmt::format("nothing explains that {}/{} lost its path by {}", router,
-                                                 event.name, get_enum_name(event.cause)));
-  }
-}
-
-bool CheckedSimulator::may_lose_path(const verify::MirroredTunnel& tunnel, ChangeCause cause) const {
-  const UnixTime now = simulator_.get_time();
-  const auto may_have_failed = [&](verify::DirectionIndex direction) {
-    const verify::MirroredLink& link = checker_.get_mirror().get_link(verify::get_link_index(direction));
-    return !link.is_live ||
-           std::max(link.last_failure, link.live_changed) + verify::kRerouteDeadline >= now ||
-           exemptions_.may_be_hidden(graph_.get_router_name(graph_.get_direction(direction).to));
-  };
-  switch (cause) {
-    case ChangeCause::kLinkFailure:
-      return std::ranges::any_of(tunnel.path, may_have_failed) || exemptions_.may_miss_reroute_deadline(now);
-    case ChangeCause::kPreemption:
-      return tunnel.priority > 0;
-    case ChangeCause::kConstraintViolation:
-      return exemptions_.has_changed_groups();
-    case ChangeCause::kRequest:  // The new path was lost during the commit, and the old one has another spec.
-      return true;
-    default:  // A move is make-before-break.
-      return false;
   }
 }
 

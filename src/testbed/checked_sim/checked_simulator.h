@@ -59,20 +59,31 @@ class CheckedSimulator {
     bool has_unknown_outcome = false;  // Of a write that may still wait for its commit.
   };
 
+  // From the first of a tunnel's overlapping writes on.
+  struct WritePeriod {
+    UnixTime start;
+    std::set<verify::DirectionIndex> reserved_directions;  // At any time since `start`.
+  };
+
   void process_item(const verify::HistoryItem& item);
   void collect_violations();
   void add_violation(std::string_view promise, std::string message,
                      std::source_location check = std::source_location::current());
   void handle_event(const std::string& router, const Event& event);
   void check_alarm(const std::string& router, const AlarmEvent& alarm);
-  void check_loss_of_path(const std::string& router, const TunnelEvent& event);
-  [[nodiscard]] bool may_lose_path(const verify::MirroredTunnel& tunnel, ChangeCause cause) const;
   void check_diversity(verify::RouterIndex head_end, const std::vector<TunnelView>& tunnels);
   ReplyHandler record_call(const std::string& router, std::uint64_t number, const Command& command);
   ReplyHandler record_tunnel_call(verify::ClientCall call);
   ReplyHandler record_drain(const std::string& router, std::uint64_t number, const SetDrain& command);
   void record_acknowledged_undrain(const Drain& drain);
   ReplyHandler record_reconfiguration(const RouterSettings& settings);
+
+  void begin_write_period(TunnelId tunnel);
+  void record_reservation(const std::string& router, const LedgerEvent& event);
+  void check_loss_of_path(const std::string& router, const TunnelEvent& event);
+  [[nodiscard]] bool may_lose_path(const verify::MirroredTunnel& tunnel, ChangeCause cause) const;
+  [[nodiscard]] bool may_lose_new_path(TunnelId tunnel, Priority priority) const;
+  [[nodiscard]] bool may_have_failed(verify::DirectionIndex direction, UnixTime since) const;
 
   [[nodiscard]] std::vector<bool> list_running_routers() const;
   void audit_network();
@@ -97,6 +108,8 @@ class CheckedSimulator {
   std::size_t open_call_count_ = 0;
   std::map<std::string, std::map<Drain, DrainCall>> drain_calls_;  // By router.
   std::map<TunnelName, TunnelCalls> tunnel_calls_;
+  std::map<TunnelId, WritePeriod> write_periods_;
+  std::map<verify::DirectionIndex, UnixTime> last_claim_times_;  // When a preemption last began or gave up.
 };
 
 }  // namespace pomona

@@ -9,6 +9,18 @@ namespace {
 constexpr std::size_t kMaxSilentFailureCount = 2;
 // A new adjacency exchanges its records, their origin jumps, and its new record floods, all within this time.
 constexpr Duration kVersionJumpTime = std::chrono::seconds(2);
+// After a fault ends, a failed transaction is retried and a session is reconnected within this time.
+constexpr Duration kRecoveryTime = std::chrono::seconds(2);
+
+template <typename Key>
+bool has_time_since(const std::map<Key, UnixTime>& times, const Key& key, UnixTime since) {
+  const auto time = times.find(key);
+  return time != times.end() && time->second >= since;
+}
+
+void update_fault_end(UnixTime& end, bool is_faulty, UnixTime now) {
+  end = is_faulty ? verify::kEndOfTime : std::min(end, now);
+}
 
 }  // namespace
 
@@ -21,7 +33,6 @@ Exemptions::Exemptions(const Simulator& simulator) : simulator_(simulator) {
 void Exemptions::record_action(const WorkloadAction& action) {
   std::visit(Overloaded{
                  [&](const CutAction& cut) {
-                   has_had_link_faults_ = true;
                    if (cut.mode != CutMode::kSignal) {
                      record_silent_failure();
                    }
@@ -38,7 +49,11 @@ void Exemptions::record_action(const WorkloadAction& action) {
                      replication.caught_up_replicas.erase(kill.router);
                    }
                  },
+                 [&](const ResumeRouterAction& resume) {
+                   process_start_times_[resume.router] = simulator_.get_time();
+                 },
                  [&](const StartRouterAction& start) {
+                   process_start_times_[start.router] = simulator_.get_time();
                    if (routers_with_rewound_clock_.contains(start.router)) {
                      routers_with_old_incarnation_.insert(start.router);
                    }
@@ -54,11 +69,27 @@ void Exemptions::record_clock_jump(const std::string& router, Duration amount) {
   }
 }
 
+void Exemptions::record_disk_health(const std::string& router, DiskHealth health) {
+  record_replication_fault();
+  update_fault_end(disk_fault_ends_[router], health != DiskHealth::kHealthy, simulator_.get_time());
+}
+
+void Exemptions::record_management_partition(const std::set<std::string>& side) {
+  record_replication_fault();
+  for (const TopologyRouter& owner : simulator_.get_topology().routers) {
+    for (const TopologyRouter& replica : simulator_.get_topology().routers) {
+      update_fault_end(partition_ends_[{.owner = owner.name, .replica = replica.name}],
+                       side.contains(owner.name) != side.contains(replica.name), simulator_.get_time());
+    }
+  }
+}
+
 void Exemptions::record_reconfiguration(const RouterSettings& settings) {
   record_link_changes(settings);
   if (settings.replicas != simulator_.get_settings(settings.name).replicas) {
     record_replication_fault();
     replication_.erase(settings.name);
+    owners_with_new_replicas_.insert(settings.name);
   }
 }
 
@@ -75,6 +106,7 @@ void Exemptions::record_replicas(const StatusView& status) {
   if (!status.is_ready) {
     return;
   }
+  owners_with_new_replicas_.erase(status.name);
   Replication& replication = replication_[status.name] = {.is_ready = true};
   for (const ReplicaView& replica : status.replicas) {
     if (replica.is_caught_up && simulator_.is_running(replica.name)) {
@@ -100,6 +132,24 @@ bool Exemptions::may_lack_quorum(const std::string& owner) const {
     usable_count = known->second.is_ready ? running_count : known->second.caught_up_replicas.size();
   }
   return running_count < replicas.size() && usable_count <= replicas.size() / 2;
+}
+
+bool Exemptions::may_fail_write(const std::string& owner, UnixTime sent) const {
+  const UnixTime since = sent - kRecoveryTime;
+  const std::vector<std::string>& replicas = simulator_.get_settings(owner).replicas;
+  const auto faulty_count = std::ranges::count_if(replicas, [&](const std::string& replica) {
+    return has_had_outage(replica, since) ||
+           has_time_since(partition_ends_, {.owner = owner, .replica = replica}, since);
+  });
+  // A change of the replica set commits only with every new replica.
+  const bool is_enough_to_block =
+      owners_with_new_replicas_.contains(owner) || 2 * faulty_count >= std::ssize(replicas);
+  return has_had_outage(owner, since) || (faulty_count > 0 && is_enough_to_block);
+}
+
+bool Exemptions::has_had_outage(const std::string& router, UnixTime since) const {
+  return !simulator_.is_running(router) || has_time_since(process_start_times_, router, since) ||
+         has_time_since(disk_fault_ends_, router, since);
 }
 
 bool Exemptions::is_at_silent_failure_limit() const {

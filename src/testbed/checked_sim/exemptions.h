@@ -17,6 +17,9 @@ class Exemptions {
 
   void record_action(const WorkloadAction& action);
   void record_clock_jump(const std::string& router, Duration amount);
+  void record_disk_health(const std::string& router, DiskHealth health);
+  // An empty `side` ends the partition.
+  void record_management_partition(const std::set<std::string>& side);
   // A fault of a process, of a disk or of the management network.
   void record_replication_fault() { has_had_replication_faults_ = true; }
   void record_adjacency_up() { last_adjacency_up_time_ = simulator_.get_time(); }
@@ -38,8 +41,9 @@ class Exemptions {
   }
   // Whether a replica may be unresponsive. Replica sessions use no link, so a cut does not explain that.
   [[nodiscard]] bool has_had_replication_faults() const { return has_had_replication_faults_; }
-  // Whether a write may get status 503.
-  [[nodiscard]] bool has_had_faults() const { return has_had_link_faults_ || has_had_replication_faults_; }
+  // Whether a fault since `sent` explains that a write to `owner` has an unknown outcome: one of the owner's
+  // process or disk, or enough at its replicas to leave no quorum.
+  [[nodiscard]] bool may_fail_write(const std::string& owner, UnixTime sent) const;
   // Whether a record of an earlier boot may hide the router's links, until it has jumped past that version.
   [[nodiscard]] bool may_be_hidden(const std::string& router) const;
   // Whether `owner` may lack its read or write quorum in a quiet network.
@@ -57,6 +61,7 @@ class Exemptions {
     std::set<std::string> caught_up_replicas;
   };
 
+  [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;
   void record_silent_failure();
   void record_link_changes(const RouterSettings& settings);
 
@@ -65,8 +70,12 @@ class Exemptions {
   std::set<std::string> removed_links_;
   bool has_changed_groups_ = false;
   bool has_lowered_capacities_ = false;
-  bool has_had_link_faults_ = false;
   bool has_had_replication_faults_ = false;
+
+  // The end of the latest fault of each router or session, or kEndOfTime while it lasts.
+  std::map<std::string, UnixTime> disk_fault_ends_;
+  std::map<SessionId, UnixTime> partition_ends_;
+  std::map<std::string, UnixTime> process_start_times_;  // Of the latest start or resumption.
 
   std::set<std::string> routers_with_rewound_clock_;
   // Those that have started since. One whose disk lacks its incarnation restarts below its old records.
@@ -74,6 +83,7 @@ class Exemptions {
   UnixTime last_adjacency_up_time_;
 
   std::map<std::string, Replication> replication_;  // By owner.
+  std::set<std::string> owners_with_new_replicas_;  // Until they are seen ready.
   std::deque<UnixTime> silent_failure_times_;       // The latest ones, up to the limit.
   std::vector<UnixTime> excess_silent_failure_times_;
 };

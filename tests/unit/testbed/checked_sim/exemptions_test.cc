@@ -61,12 +61,40 @@ TEST_F(ExemptionsTest, RemovingALinkExcusesOnlyItsAdjacencyUntilItIsBack) {
   EXPECT_FALSE(exemptions.may_lose_adjacency(removed_link));
 }
 
-TEST_F(ExemptionsTest, CutExcusesATimeoutButNoUnresponsiveReplica) {
+TEST_F(ExemptionsTest, CutExcusesNoUnresponsiveReplica) {
   apply_action(CutAction{.target = {.name = topology.links.front().name}});
-  EXPECT_TRUE(exemptions.has_had_faults());
   EXPECT_FALSE(exemptions.has_had_replication_faults());
   apply_action(PauseRouterAction{"a"});
   EXPECT_TRUE(exemptions.has_had_replication_faults());
+}
+
+TEST_F(ExemptionsTest, WriteMayFailOnlyWhileAMajorityOfItsReplicasIsFaulty) {
+  apply_action(PauseRouterAction{"b"});
+  EXPECT_FALSE(exemptions.may_fail_write("a", simulator.get_time()));
+  exemptions.record_disk_health("c", DiskHealth::kStalled);
+  const UnixTime during_faults = simulator.get_time();
+  EXPECT_TRUE(exemptions.may_fail_write("a", during_faults));
+  exemptions.record_disk_health("c", DiskHealth::kHealthy);
+  run_for(simulator, 10s);
+  EXPECT_TRUE(exemptions.may_fail_write("a", during_faults));
+  EXPECT_FALSE(exemptions.may_fail_write("a", simulator.get_time()));
+}
+
+TEST_F(ExemptionsTest, OneFaultyReplicaExcusesAWriteUntilANewReplicaSetIsReady) {
+  RouterSettings settings = simulator.get_settings("a");
+  settings.replicas.pop_back();
+  exemptions.record_reconfiguration(settings);
+  EXPECT_FALSE(exemptions.may_fail_write("a", simulator.get_time()));
+  apply_action(KillRouterAction{"b"});
+  EXPECT_TRUE(exemptions.may_fail_write("a", simulator.get_time()));
+  record_ready_owner();
+  EXPECT_FALSE(exemptions.may_fail_write("a", simulator.get_time()));
+}
+
+TEST_F(ExemptionsTest, PartitionExcusesOnlyTheWritesOfTheIsolatedOwner) {
+  exemptions.record_management_partition({"a"});
+  EXPECT_TRUE(exemptions.may_fail_write("a", simulator.get_time()));
+  EXPECT_FALSE(exemptions.may_fail_write("b", simulator.get_time()));
 }
 
 TEST_F(ExemptionsTest, OnlyAThirdSilentFailureWaivesTheRerouteDeadline) {
