@@ -117,6 +117,11 @@ class DatabaseAudit {
       return std::nullopt;
     }
     const LinkView& ledger = *links_.find_view(direction);
+    if (const bool is_drained =
+            ledger.is_drained || links_.find_view(get_reverse_direction(direction))->is_drained;
+        entry.is_drained != is_drained) {
+      return fmt::format("is_drained {}, expected {}", entry.is_drained, is_drained);
+    }
     std::array<Mbps, kPriorityCount> expected_mbps{};
     expected_mbps.fill(graph_.get_direction(direction).reservable_mbps);
     for (const ReservationView& reservation : ledger.reservations) {

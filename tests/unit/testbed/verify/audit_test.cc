@@ -114,6 +114,11 @@ TEST_F(AuditTest, FindsAStaleDatabaseOnlyIfItMustBeExact) {
   EXPECT_THAT(run_audit(), IsEmpty());
 }
 
+TEST_F(AuditTest, FindsADrainThatNeitherEndOfTheLinkHas) {
+  snapshot[1].database->links.front().is_drained = true;
+  EXPECT_THAT(run_audit(), ElementsAre(is_violation("P4", "is_drained true, expected false")));
+}
+
 TEST_F(AuditTest, FindsAMissingEqualCostNextHop) {
   std::ranges::find(*snapshot[1].routes, "c", &RouteView::destination)->next_hops.pop_back();
   EXPECT_THAT(run_audit(), ElementsAre(is_violation("P4", "expected [ab, bd]")));
