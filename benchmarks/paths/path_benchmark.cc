@@ -47,7 +47,7 @@ void run_scenario(benchmark::State& state, const Graph& graph, const Scenario& s
     std::chrono::duration<double> elapsed{};
     for (const PlacedTunnel& tunnel : *scenario.tunnels) {
       if (scenario.is_at_head_end && std::exchange(head_end, tunnel.query.source) != tunnel.query.source) {
-        finder.emplace(graph, graph.get_node(head_end).id).prepare();
+        finder.emplace(graph, graph.get_node(head_end).id).prepare_searches();
         if (scenario.is_cold) {
           evict_caches();
         }

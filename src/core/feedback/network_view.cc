@@ -206,8 +206,8 @@ void NetworkView::expire_feedback() {
 void NetworkView::rebuild_indexes_if_due() {
   if (prepare_time_ <= context_.now.monotonic) {
     prepare_time_ = kNever;
-    finder_.prepare();
-    srlg_index_.prepare();
+    finder_.prepare_searches();
+    srlg_index_.update_members();
   }
 }
 

@@ -10,7 +10,7 @@ constexpr std::uint32_t kMaxSiteDelayUs = 25;
 
 }  // namespace
 
-void SrlgIndex::prepare() {
+void SrlgIndex::update_members() {
   if (structure_version_ == graph_.get_structure_version()) {
     return;
   }
@@ -32,7 +32,7 @@ void SrlgIndex::prepare() {
 }
 
 std::span<const EdgeIndex> SrlgIndex::find_edges(GroupId srlg) {
-  prepare();
+  update_members();
   const auto range = std::ranges::equal_range(srlgs_, srlg);
   return std::span(edges_).subspan(static_cast<std::size_t>(range.begin() - srlgs_.begin()), range.size());
 }

@@ -20,7 +20,7 @@ class SrlgIndex {
  public:
   explicit SrlgIndex(const Graph& graph) : graph_(graph) {}
 
-  void prepare();
+  void update_members();
 
   // Includes edges that are not usable. The result stays valid until the graph changes.
   [[nodiscard]] std::span<const EdgeIndex> find_edges(GroupId srlg);

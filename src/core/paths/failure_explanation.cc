@@ -228,8 +228,8 @@ Reason explain_failure(PathFinder& finder, const BandwidthView& view, const Path
     }
     if (const auto path = finder.find_path(view, relaxed.get_query())) {
       Reason reason = make_reason(view.get_graph(), requirement, query);
-      finder.record_other_search(
-          view.get_graph().get_nodes().size());  // Both details search the whole graph.
+      // Either branch searches the whole graph.
+      finder.record_other_search(view.get_graph().get_nodes().size());
       if (requirement == ReasonCode::kMaxDelay || requirement == ReasonCode::kMaxHops) {
         explain_exceeded_bound(view, failed.get_query(), reason);
       } else {

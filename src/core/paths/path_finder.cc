@@ -11,7 +11,7 @@ PathFinder::PathFinder(const Graph& graph, RouterId home)
 
 PathFinder::~PathFinder() = default;
 
-void PathFinder::prepare() {
+void PathFinder::prepare_searches() {
   bounds_->prepare_home_distances();
   search_->allocate_memory();
 }

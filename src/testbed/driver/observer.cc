@@ -33,18 +33,6 @@ verify::CheckerOptions make_checker_options(const TestbedProperties& properties,
   return options;
 }
 
-// Returns the router whose process `action` changes, or nullptr.
-const std::string* find_process_target(const WorkloadAction& action) {
-  return std::visit(
-      []<typename Action>(const Action& specific) -> const std::string* {
-        if constexpr (requires { specific.router; } && !std::is_same_v<Action, SnapshotDiskAction>) {
-          return &specific.router;
-        }
-        return nullptr;
-      },
-      action);
-}
-
 bool stops_process(const WorkloadAction& action) {
   return std::holds_alternative<KillRouterAction>(action) ||
          std::holds_alternative<PauseRouterAction>(action);
@@ -106,7 +94,8 @@ void Observer::record_actions(UnixTime time, verify::InjectedActions entry) {
   last_action_time_ = std::max(last_action_time_, time);
   for (const WorkloadAction& action : entry.actions) {
     faults_.apply_action(action);
-    if (const std::string* name = find_process_target(action)) {
+    if (const auto name = get_action_router(action);
+        name && !std::holds_alternative<SnapshotDiskAction>(action)) {
       const verify::RouterIndex router = graph_.find_router(*name).value();
       if (properties_.is_simulated && stops_process(action)) {
         collector_.poll_router(router);
@@ -180,7 +169,7 @@ void Observer::fetch_before_process_faults(UnixTime now) {
          *origin_ + events[next_prefetch_index_].at <= now + kPrefetchLead;
        ++next_prefetch_index_) {
     if (const WorkloadAction& action = events[next_prefetch_index_].action; stops_process(action)) {
-      collector_.poll_router(graph_.find_router(*find_process_target(action)).value());
+      collector_.poll_router(graph_.find_router(get_action_router(action).value()).value());
     }
   }
 }

@@ -69,7 +69,7 @@ TEST_F(SquareTest, LeavesACongestedCreditedLinkOnlyOnRequest) {
 }
 
 TEST_F(SquareTest, StaysExactWhenAMetricFallsAfterPrepare) {
-  network.finder.prepare();
+  network.finder.prepare_searches();
   network.links[2].metric = 1;
   network.update_graph();
   EXPECT_EQ(network.find_path(query), "l2 l3");
@@ -207,7 +207,7 @@ class GridTest : public ::testing::Test {
 };
 
 TEST_F(GridTest, APreparedSearchExpandsOnlyItsPath) {
-  network.finder.prepare();
+  network.finder.prepare_searches();
   const auto path = network.finder.find_path(network.view, query);
   ASSERT_TRUE(path);
   EXPECT_EQ(network.finder.get_expansion_count(), path->edges.size());
