@@ -58,8 +58,13 @@ which also shows that its check can fail. Exploration stops after about 20 failu
 | A router is ready | If any replica is away | Without a majority. After a restart: without a caught-up majority or all replicas | 20 of 187 |
 | The audit of tunnels | For all tunnels of a head-end whose write waits for a quorum | The surplus reservations of that write, and the path search for its diverse partners | |
 | A tunnel leaves a drain | For every tunnel that was ever in a diverse pair | For loose hops, whose search is bounded, and for uncommitted writes | |
-| No path is lost without a cause | For every cause but a link failure | For preemption, changed groups, and a path lost during a commit. Never for a move | |
-| No write times out, no replica is unresponsive | Always | After the seed's first fault; for a replica, a fault other than a cut. A write also behind another, when preempted during its commit, and without feedback | 23 of 45 |
+| No path is lost without a cause | For every cause but a link failure | For preemption and changed groups. Never for a move | |
+| No tunnel goes down at its own commit | Always | If a link on which it had a reservation during the write failed | 20 of 144 |
+| | | Or if a preemption was claimed on such a link, and its priority is not 0 | 8 of 1,000 |
+| No write times out or gets no answer | Always | If its head-end's process or disk had a fault during the write or in the 2 s before | 21 of 80 |
+| | | Or if so many replicas had one, or were partitioned, that no quorum was left. During a change of the replica set, one is enough | 0 of 1,000; 2 of 40,000 for that change |
+| | | Behind another write, when its tunnel went down meanwhile, and without feedback. Never for a cut alone, or a reset session | |
+| No replica is unresponsive | Always | After the seed's first fault other than a cut | |
 | P3's deadline | Not excused, but a third silent failure within 2 s was never injected | 30% of the seeds inject it, which waives this deadline for 2 s. All other checks stay on | 0 of 8,000 |
 
 The limit of two lost copies stays, since it is the promise's own. Excused findings also used up the violation log's
@@ -71,7 +76,11 @@ as if no path could ever hold it. A head-end now waits whenever a down link coul
 is down was simpler, but delays the refusal of an impossible bandwidth by 2 s. After the fix, seeds 400001 to 450000
 passed at 4f2ebab.
 
-Still unchecked: that a preemption's claimant outranks its victim (the ledger's property test covers it), and the audit of a
+The exemptions for timeouts and for a tunnel that goes down at its commit were narrowed last, and exposed no bug in the router.
+Seeds 7100001 to 7120000 passed with them. No event reports the path of an uncommitted write, so the check uses every link
+on which the tunnel had a reservation during the write, its old path included.
+
+Still unchecked: a 503 `not_ready` during a round, since readiness is checked only at rest; that a preemption's claimant outranks its victim (the ledger's property test covers it), and the audit of a
 network whose links differ from the topology, since they are restored before it (scenarios cover it).
 
 ## Failures that were the harness's

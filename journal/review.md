@@ -83,8 +83,28 @@ keepalives runs only before the earliest deadline, which includes each lease. A 
 Exploration defers work for at most 50 ms, so 3,000 seeds were also run once with pauses of 50 ms to 1 s, and without the check for
 pending work. They broke no promise. In three, a trace timed out after 2 s, because probes then travel with keepalives.
 
-Two exemptions remain wider than their cause. After a seed's first fault any write may time out, and a tunnel may go down during its own
-commit without proof that the new path was lost.
+## Second design review
+
+Another reviewer who wrote none of the code read `core/paths`, `core/database`, the signaling codec, the driver, the reference
+planners and path search, the database audit, the workload generators, the simulator, and the latest changes to overload control.
+Neither design review covered `formats`, HTTP, storage or the client, beyond the library check above.
+
+It found no wrong result and no unbounded work in the routers' code.
+
+| Finding | Consequence | Fix |
+| --- | --- | --- |
+| After a seed's first fault any write could time out, and any tunnel could go down at its commit | Exploration could not have found a write that hangs after a repair | Each needs [a cause that can affect it](fault-exploration.md#exemptions) |
+| The database audit ignored drain flags | Routers that agreed on a stale drain passed it | It compares each link's flag with both ends |
+| The driver had its own copy of `get_action_router`, and two functions were named `prepare` | | One copy, and a noun in each name |
+
+These were found by reading, not reproduced, and left:
+
+- The database audit compares no link's delay, SRLGs or administrative groups with the topology. The path checks notice a wrong
+  one only once a path breaks a constraint.
+- A search under `max_delay_us` that reaches its label limit returns the path of least delay, whatever it congests or preempts.
+- The driver sends initial tunnels with `diverse_from` last, but does not order them among themselves. In a chain of three, the
+  third may precede the second and be refused, which the report shows.
+- The reference search has no limit of 255 hops, so the audit would report a tunnel as wrongly down if only a longer path existed.
 
 ## Assumptions that hold
 
