@@ -63,7 +63,7 @@ which also shows that its check can fail. Exploration stops after about 20 failu
 | | | Or if a preemption was claimed on such a link, and its priority is not 0 | 8 of 1,000 |
 | No write times out or gets no answer | Always | If its head-end's process or disk had a fault during the write or in the 2 s before | 21 of 80 |
 | | | Or if so many replicas had one, or were partitioned, that no quorum was left. During a change of the replica set, one is enough | 0 of 1,000; 2 of 40,000 for that change |
-| | | Behind another write, when its tunnel went down meanwhile, and without feedback. Never for a cut alone, or a reset session | |
+| | | Behind another write, when its tunnel went down meanwhile, and if feedback was off at some time during it. Never for a cut alone, or a reset session | |
 | No replica is unresponsive | Always | After the seed's first fault other than a cut | |
 | P3's deadline | Not excused, but a third silent failure within 2 s was never injected | 30% of the seeds inject it, which waives this deadline for 2 s. All other checks stay on | 0 of 8,000 |
 
@@ -77,7 +77,8 @@ is down was simpler, but delays the refusal of an impossible bandwidth by 2 s. A
 passed at 4f2ebab.
 
 The exemptions for timeouts and for a tunnel that goes down at its commit were narrowed last, and exposed no bug in the router.
-Seeds 7100001 to 7120000 passed with them. No event reports the path of an uncommitted write, so the check uses every link
+Three cases were missing at first: a change of the replica set, a preemption on a full link, and feedback turned off during a write
+(1 of 50,000 seeds). With them, seeds 7200001 to 7220000 passed. No event reports the path of an uncommitted write, so the check uses every link
 on which the tunnel had a reservation during the write, its old path included.
 
 Still unchecked: a 503 `not_ready` during a round, since readiness is checked only at rest; that a preemption's claimant outranks its victim (the ledger's property test covers it), and the audit of a

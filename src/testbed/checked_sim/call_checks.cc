@@ -26,10 +26,9 @@ ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
   if (calls.open_count == 0 && !calls.has_unknown_outcome) {
     begin_write_period(graph_.get_tunnel_id(call.head_end, call.name));
   }
-  // A call may time out behind another, or between the timed retries that replace feedback.
-  const bool may_time_out = calls.open_count++ > 0 || !simulator_.get_settings(head_end).restoration.feedback;
+  const bool is_queued = calls.open_count++ > 0;  // It may time out behind the earlier call.
   process_item(std::move(call));
-  return [this, number, &calls, head_end, may_time_out, sent = simulator_.get_time()](const Reply& reply) {
+  return [this, number, &calls, head_end, is_queued, sent = simulator_.get_time()](const Reply& reply) {
     --calls.open_count;
     const auto& refusals = checker_.get_requests().get_needless_refusals();
     const std::size_t refusal_count = refusals.size();
@@ -43,8 +42,8 @@ ReplyHandler CheckedSimulator::record_tunnel_call(verify::ClientCall call) {
     calls.has_unknown_outcome = true;
     // A head-end that is starting answers kNotReady. A change that is preempted during its commit is saved,
     // but cannot be acknowledged while the tunnel is down.
-    if (reply.error().code != ErrorCode::kNotReady && !may_time_out && calls.last_down_time < sent &&
-        !exemptions_.may_fail_write(head_end, sent)) {
+    if (reply.error().code != ErrorCode::kNotReady && !is_queued && calls.last_down_time < sent &&
+        !exemptions_.may_fail_write(head_end, sent) && !exemptions_.has_lacked_feedback(head_end, sent)) {
       add_violation(verify::kSavedRequests,
                     fmt::format("no fault explains the error of call {}: {}", number, reply.error().message));
     }

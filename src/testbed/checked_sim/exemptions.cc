@@ -86,6 +86,9 @@ void Exemptions::record_management_partition(const std::set<std::string>& side) 
 
 void Exemptions::record_reconfiguration(const RouterSettings& settings) {
   record_link_changes(settings);
+  if (!simulator_.get_settings(settings.name).restoration.feedback || !settings.restoration.feedback) {
+    times_without_feedback_[settings.name] = simulator_.get_time();
+  }
   if (settings.replicas != simulator_.get_settings(settings.name).replicas) {
     record_replication_fault();
     replication_.erase(settings.name);
@@ -145,6 +148,11 @@ bool Exemptions::may_fail_write(const std::string& owner, UnixTime sent) const {
   const bool is_enough_to_block =
       owners_with_new_replicas_.contains(owner) || 2 * faulty_count >= std::ssize(replicas);
   return has_had_outage(owner, since) || (faulty_count > 0 && is_enough_to_block);
+}
+
+bool Exemptions::has_lacked_feedback(const std::string& router, UnixTime sent) const {
+  return !simulator_.get_settings(router).restoration.feedback ||
+         has_time_since(times_without_feedback_, router, sent - kRecoveryTime);
 }
 
 bool Exemptions::has_had_outage(const std::string& router, UnixTime since) const {

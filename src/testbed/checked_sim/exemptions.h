@@ -44,6 +44,8 @@ class Exemptions {
   // Whether a fault since `sent` explains that a write to `owner` has an unknown outcome: one of the owner's
   // process or disk, or enough at its replicas to leave no quorum.
   [[nodiscard]] bool may_fail_write(const std::string& owner, UnixTime sent) const;
+  // Whether `router` has at some time since `sent` used the timed retries that replace feedback.
+  [[nodiscard]] bool has_lacked_feedback(const std::string& router, UnixTime sent) const;
   // Whether a record of an earlier boot may hide the router's links, until it has jumped past that version.
   [[nodiscard]] bool may_be_hidden(const std::string& router) const;
   // Whether `owner` may lack its read or write quorum in a quiet network.
@@ -76,6 +78,8 @@ class Exemptions {
   std::map<std::string, UnixTime> disk_fault_ends_;
   std::map<SessionId, UnixTime> partition_ends_;
   std::map<std::string, UnixTime> process_start_times_;  // Of the latest start or resumption.
+  // Of the latest reconfiguration before or after which the router had no feedback.
+  std::map<std::string, UnixTime> times_without_feedback_;
 
   std::set<std::string> routers_with_rewound_clock_;
   // Those that have started since. One whose disk lacks its incarnation restarts below its old records.

@@ -91,6 +91,16 @@ TEST_F(ExemptionsTest, OneFaultyReplicaExcusesAWriteUntilANewReplicaSetIsReady) 
   EXPECT_FALSE(exemptions.may_fail_write("a", simulator.get_time()));
 }
 
+TEST_F(ExemptionsTest, DisablingFeedbackExcusesTheWritesThatAreAlreadyOpen) {
+  const UnixTime sent = simulator.get_time();
+  run_for(simulator, 1s);
+  RouterSettings settings = simulator.get_settings("a");
+  settings.restoration.feedback = false;
+  exemptions.record_reconfiguration(settings);
+  EXPECT_TRUE(exemptions.has_lacked_feedback("a", sent));
+  EXPECT_FALSE(exemptions.has_lacked_feedback("b", sent));
+}
+
 TEST_F(ExemptionsTest, PartitionExcusesOnlyTheWritesOfTheIsolatedOwner) {
   exemptions.record_management_partition({"a"});
   EXPECT_TRUE(exemptions.may_fail_write("a", simulator.get_time()));
