@@ -24,6 +24,11 @@ Log::Log(std::shared_ptr<spdlog::sinks::sink> sink)
   logger_->set_level(spdlog::level::debug);
 }
 
+// Joins the thread before the logger that it uses is released.
+Log::~Log() {
+  writer_.reset();
+}
+
 void Log::write_entry(LogLevel level, std::string_view event, std::string_view message, TimePoint now) {
   if (level < level_) {
     return;

@@ -27,6 +27,9 @@ class Log {
   // A thread of its own writes to `sink`, so a stalled disk or pipe delays no keepalive. A full queue drops
   // its oldest entry. The destructor waits for the rest.
   explicit Log(std::shared_ptr<spdlog::sinks::sink> sink);
+  ~Log();
+  Log(const Log&) = delete;
+  Log& operator=(const Log&) = delete;
 
   void set_level(LogLevel level) { level_ = level; }
 
