@@ -38,47 +38,94 @@ lost adjacencies of their own. That run also counted 28 needless refusals; see [
 
 ## Soak
 
-`da7caf1`, `pomona-600` on 4 machines, 30 minutes of 100 adds and 100 deletes a second, and a cut every 20 s (every third
-silent). All 360,000 requests were acknowledged, with no violation and no unexpected adjacency loss. Each of the 90
-cuts restored at least 99.1% of the planner's bandwidth.
+`pomona-600` on 4 machines, 30 minutes of 100 adds and 100 deletes a second, and a cut every 20 s (every third
+silent). The last soak ran `16a86f9` with the changes of `48f4a4f` and `46f2fbc`. All 360,000 requests were acknowledged, with
+no violation and no unexpected adjacency loss. Each of the 90 cuts restored at least 99.1% of the planner's bandwidth.
 
 | Minute | 1 | 5 | 10 | 15 | 20 | 25 | 29 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| PSS per router, MB | 5.12 | 5.45 | 5.71 | 5.92 | 6.06 | 6.18 | 6.28 |
-| Data directory, MB | 1.00 | 1.09 | 1.09 | 1.09 | 1.09 | 1.09 | 1.09 |
-| Request p50, ms | 14.0 | 13.1 | 18.9 | 21.2 | 22.0 | 16.5 | 13.4 |
-| Request p99, ms | 126 | 106 | 168 | 376 | 263 | 176 | 220 |
+| PSS per router, MB | 5.43 | 5.71 | 5.79 | 5.81 | 5.84 | 5.85 | 5.86 |
+| The largest router, MB | 13.4 | 14.6 | 14.2 | 14.2 | 14.2 | 14.6 | 14.3 |
+| Data directory, MB | 0.96 | 1.09 | 1.09 | 1.09 | 1.09 | 1.09 | 1.09 |
+| Request p50, ms | 12.4 | 13.2 | 14.0 | 12.7 | 11.7 | 12.8 | 13.7 |
+| Request p99, ms | 79 | 82 | 72 | 75 | 56 | 64 | 67 |
 
-Disk use is flat. Latency rose in the middle and came back. **Memory is not flat**: its growth slows, but was still
-0.1 MB in the last 5 minutes. The largest router stayed between 11.4 and 12.0 MB from minute 5, which suggests bounded
-buffers that fill slowly on quiet routers rather than a leak. No longer run has confirmed that.
+Memory used to grow from 5.1 to 6.3 MB (`da7caf1`). The cause was the event buffer: its 2 MiB are sized for a burst, and a quiet router
+needed hours to fill them. Events now leave after 5 minutes, down to 64 KiB. The price is a shorter history for `pomona events`.
+Allocating the whole buffer at the start would be flat too, but 2 MB higher. One soak ran both versions side by side:
 
-A first soak, on `4826dc9`, was stopped after about 15 minutes with over 1,500 violations. The clocks had drifted 56 ms
+| PSS, MB, at minute | 1 | 5 | 10 | 15 | 20 | 25 | 30 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 122 routers with the limit alone | 5.30 | 5.56 | 5.82 | 6.04 | 6.17 | 6.32 | 6.43 |
+| 478 routers with the retention time | 5.13 | 5.42 | 5.50 | 5.52 | 5.54 | 5.55 | 5.56 |
+
+About 0.05 MB in the last 15 minutes remain, and were not attributed. Each tunnel's history, of at most 16 entries, is a candidate.
+
+An early soak, on `4826dc9`, was stopped after about 15 minutes with over 1,500 violations. The clocks had drifted 56 ms
 apart, beyond the checker's 40 ms. That is the probable cause, but the run showed no message before its end; it now does.
 
 ## Growth
 
 The workloads have 4 links and 67 tunnels for each router, and a burst of an eighth of the tunnels.
 
-| | 600 | 2,000 | 6,000 | 6,000 |
+| | 600 | 2,000 | 6,000, two runs | 6,000 |
 | --- | --- | --- | --- | --- |
-| Commit | `8ff46b8` | `8ff46b8` | `8ff46b8` | `61e38a6` |
+| Commit | `8ff46b8` and `a652945` | `94e2c20` | `94e2c20` | `61e38a6` |
 | Machines; routers a core | 4; 19 | 13; 19 | 40; 19 | 77; 9.7 |
-| Cold start | 2.1 s | 4.5 s | 18.5 s (`a551ef8`) | 4.8 s |
-| PSS per router | 5.3 MB | 8.6 MB | | 18.3 MB; 29.3 at most |
-| Two signaled cuts: p99, ms | 135, 126 | 342, 250 | | 125, 141 |
-| The same over the floor | 5.7, 5.3 | 9.2, 6.8 | | 3.5, 4.1 |
-| Silent cut: p99, ms | 889 | 1,011 | | 910 |
-| Burst: duration; flood frames | 0.6 s; 14,236 | 1.1 s; 104,971 | | 3.4 s; 1.4 million (first run below) |
-| Violations | 0 | 0 | **collapses** | 0 |
+| Cold start | 2.1 s | 5.5 s | 12.5 s (first run) | 4.8 s |
+| PSS per router | 5.3 MB | 9.3 MB | 19.5 MB; 33.0 at most (first run) | 18.3 MB; 29.3 at most |
+| Two signaled cuts: p99, ms | 135, 126 | 223, 163 | 178, 154; 221, 173 | 125, 141 |
+| The same over the floor | 5.7, 5.3 | 5.2, 3.9 | 5.0, 4.5; 6.2, 5.1 | 3.5, 4.1 |
+| Silent cut: p99, ms | 889 | 933 | 870; 880 | 910 |
+| Burst: duration; flood frames | 0.6 s; 14,236 | 1.1 s; 150,502 | 2.2 s; 1.3 million (run 1 below) | 3.4 s; 1.4 million (first run below) |
+| Violations | 0 | 0 | **P4, in both** | 0 |
 
-The `8ff46b8` binaries also had the one-line change of `a652945`, and the one with 6,000 routers paced at 2 s.
+### 6,000 routers at 19 a core
 
-**The target of 6,000 routers at 19 a core is missed.** On these machines such a lab starts, but during the initial
-load or the burst it loses a few leases, and then flaps until it is stopped. At half that density it holds. No run
-reached 3 times the floor; PSS is well within 32 MB.
+**The lab no longer collapses, but it does not reliably keep P4, and no run reached 3 times the floor.** Each run has the initial
+load, three cuts, the burst of 50,000, and at 66 s a cut of 17 conduits with 36,000 tunnels. From run 2 on, a machine with 150 routers
+loses power as the burst starts, and restarts 9 s later. All ran on the same 40 machines.
 
-Three runs at half that density add a cut of 17 conduits at once. In the last two, one machine with 78 routers loses
+| Run | Change from the previous run | Two cuts: p99, ms | 17 conduits: p99, ms; the planner's bandwidth in 2 s | Unexpected adjacency losses | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 1 | [Cheaper and rarer bandwidth records](flooding.md#cold-caches); no overload control | 167, 176 | 1,034; 99.9% | 0 | **0** |
+| 2 | The loss of a machine | 244, 271 | over 2,000; 80% | 4,707, for 55 s | 145, P3 and P4 |
+| 3 | [Overload control](overload.md) above 20 ms (`4053218`) | 621, 566 | over 2,000; 87% | 0 | 1, P4 |
+| 4 | Cheaper reachability and fit filter; above 60 ms, squared | 171, 164 | 786; 99.4% | 3 | **0** |
+| 5 | Above 22 ms, cubed (`7c52879`) | 424, 143 | over 2,000; 96% | 0 | 1, P4 |
+| 6 | Above 60 ms, cubed | 1,680, 141 | over 2,000; 96% | 116 | 10, P2 and P4 |
+| 7 | Above 50 ms, with a scaled unit; planning waits for a full database | 167, 132 | over 2,000; 97% | 82 | 10,879 |
+| 8 | A bound on detours | | over 2,000; 98.6% | 69 | 9,183 |
+| 9 | Explanations count against a slice | 226, 178 | over 2,000; 98.4% | 10 | 3, P2 |
+| 10 | None | 298, 158 | 1,813; 99.0% | 3 | 2, P2 |
+| 11 | The driver's replay is bounded by time (`94e2c20`) | 178, 154 | 1,677; 99.1% | 0 | 1, P4 |
+| 12 | None | 221, 173 | 1,358; 99.9% | 11 | 2, P4 |
+
+Runs also took in other changes of the same hour. Run 4 is one run, and had the defect of runs 6 to 8 too, so its settings are not
+known to be better. What the profiles showed:
+
+| Seen as | Cause | Change |
+| --- | --- | --- |
+| 37% of the CPU time after the machine's loss | Every head-end ran widest-path searches for its tunnels to the lost routers | `FitFilter` first searches backward from the tail-end: 3% |
+| 20% while links flapped | Reachability on every keepalive tick, and the flooding tree | A hold time, and prefetching |
+| An ordinary cut took 420 to 620 ms | Slices grow with the network, so a restoration alone exceeded the tolerated queue delay | It grows from 22 ms at 1,466 routers to 50 ms |
+| 20% on the restarted machine | The SRLG index was rebuilt again and again while the database filled | Planning waits, and sites are updated apart |
+| One router lost all its leases every few seconds, in runs 7 and 8 still during the audit, which explains their counts | Its links were full, and it explained dozens of blocked tunnels in a slice. `SearchBudget` did not see the search for the blocking cut | It does now. Unbounded detours were the first guess, and bounding them did not help |
+| Replies after 7.1 to 9.2 s, from several machines in the same millisecond | The driver spent 8 s checking refusals, in slices of 1,000 history entries, and read replies late | Slices of 1 ms. It did not recur in two runs |
+
+The last row probably also explains the P2 violation of the second run below.
+
+**Open.** In run 11 the databases still differed 14.5 s after the machine's restart, and in run 12 they differed 19 s after the repair of the 17
+conduits. Neither was traced. The restarted machine needs about 7 s of all its cores to load 150 databases. Restoration, reoptimization, up to
+3 s for a minor change and the pauses of overload control all come after that. Only 32 to 49% of the planner's bandwidth was back 2 s after the machine's loss.
+The highest density at which the last run kept every promise through a machine's loss is 9.7 a core; none between was tried.
+
+Overload control was also run with `pomona-600` and its driver on 4 cores of these machines (`7c52879`, `taskset -c 0-3`), eight times for each of
+five settings. None finished the initial load in 150 s. With 22 ms, 5,200 to 9,100 leases expired; with 40 or 60 ms, 8,400 to 67,000.
+
+### 6,000 routers at 9.7 a core
+
+These three runs are older. They add a cut of 17 conduits at once. In the last two, one machine with 78 routers loses
 power as the burst of 50,000 starts, and restarts 9 s later. About 398,100 of the 400,000 initial tunnels fit.
 
 | | First run | Second run | Third run |
@@ -93,7 +140,7 @@ power as the burst of 50,000 starts, and restarts 9 s later. About 398,100 of th
 
 The violations of the first run, and the 50 that the second listed, were replies in the initial load that the saturated
 driver timed at 7.0 to 8.3 s, against a deadline of 7 s. The third run has smaller waves. One more P2 violation of the second
-run came after its last cut was issued. The report had no room left for its message, so it is **unexplained**.
+run came after its last cut was issued. The report had no room left for its message, so its cause is not certain.
 
 The third run keeps every promise, but the machine's loss overloads its neighbors: the adjacency losses start 2 s after it.
 
@@ -123,17 +170,15 @@ Tried at 6,000 routers and 19 a core, without preventing the collapse, and not k
 - A pacing interval of 2 s. The first losses came at about the same point of the load.
 
 Before any loss, two sampled machines were at most 20% idle during the load, and installing bandwidth records led the profile: each
-router installs one from every other router each second, and 150 databases of 11 MB share a 32 MB cache. The next step
-would be to renew leases outside the slice that does the work, and to bound what still has no bound: one failure's
-explanation, the widest-path filter, and a slice's signaling input. The collapse needs routers that share cores, so it limits
-labs and dense hosts; but a network that does not recover from overload by itself is a defect.
+router installed one from every other router each second, and 150 databases of 11 MB share a 32 MB cache. With the
+[cheaper records](flooding.md#cold-caches) they are about half idle.
 
 ## On paper: 60,000 routers
 
 In the order in which they would break:
 
-1. **Bandwidth records.** Their total cost is quadratic. Each router would install 60,000 a second, about 6 MB/s on each
-   tree link, and 70 ms of CPU time with a warm cache. A window of 768 records allows that only on links with a round trip
+1. **Bandwidth records.** Their total cost is quadratic. Under heavy churn each router would install up to 60,000 a second, about 6 MB/s on each
+   tree link, and 45 ms of CPU time. A window of 768 records allows that only on links with a round trip
    under 13 ms. Records would have to be sent less often with distance, or stay within areas.
 2. **Searches of the whole graph.** Reachability after a partition, the flooding tree, a landmark or a failed search would
    take 20 to 50 ms each and cannot be interrupted. That is tolerable only with a core for each router.
