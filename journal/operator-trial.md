@@ -93,17 +93,18 @@ Prometheus and `pomona router`, which have lab tests of their own.
 
 ## A fresh machine on 2 cores, 2027-01-08
 
-A second model repeated the check at 73ace64, once, on a fresh Debian 12 machine (AMD EPYC) without a compiler cache. Both commands
-ran under `taskset -c 0,1`, where `scripts/count-jobs` printed 2.
+A second model repeated the check on fresh Debian 12 machines (AMD EPYC) without a compiler cache, as root. Each row is one run, under
+`taskset -c 0,1`, where `scripts/count-jobs` printed 2. `make` installed the missing packages itself.
 
-| Command | Total | Packages | Compilation | Run | Result |
-| --- | --- | --- | --- | --- | --- |
-| `make demo` | 8 min 55 s | Under 30 s | 7 min 30 s | 53 s | No violation, no unexpected adjacency loss |
-| Then `make test` | 8 min 6 s | 35 s | 3 min 38 s | 3 min 53 s | All 594 unit and scenario tests and 180 lab tests passed |
+- **Minimal**, at 775256e: a chroot from `debootstrap --variant=minbase --include=make`. It had 89 packages, and none of the listed ones.
+- **Development image**, at 73ace64: it had the compiler and CMake, and lacked 23 of the 41 packages that these two targets list.
 
-The machine lacked 23 of the 41 listed packages, and `make` installed them. It already had `cmake`, `dpkg-dev`, `file`, `g++`,
-`libbenchmark-dev`, `libgmock-dev`, `libgtest-dev`, `libsqlite3-dev`, `libssl-dev`, `man-db`, `ninja-build`, `openssl`, `patch`,
-`pkg-config`, `python3`, `python3-yaml`, `systemd` and `zlib1g-dev`. It also had unlisted packages, so the run does not prove that the lists are complete.
+| System | Command | Total | Packages and configuration | Compilation | Run | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| Minimal | `make demo` | 533 s | 40 s | 440 s | 53 s | No violation, no unexpected adjacency loss |
+| Minimal | Then `make test` | 612 s | 68 s | 300 s | 244 s | All 598 unit and scenario tests and 183 lab tests passed |
+| Development image | `make demo` | 535 s | 30 s | 452 s | 53 s | No violation, no unexpected adjacency loss |
+| Development image | Then `make test` | 486 s | 42 s | 211 s | 233 s | All 594 and 180 passed |
 
 The manual's examples ran at b64205c on another machine, with other ports and directories, and all worked. Those for several machines ran
 on two loopback addresses, and the separate client on 8 routers. The benchmarks were checked with `--help` only. The examples that need systemd, `sudo` or
