@@ -59,7 +59,7 @@ The later runs gave the driver and the client a session of their own, with an au
 client now takes a router's start time from its log, in place of an allowance of 5 s after the announcement. The history checker still dates
 faults from their issue.
 
-### 4. 150 routers on a core collapse (open)
+### 4. 150 routers on a core collapse (since addressed in [overload.md](overload.md))
 
 On 4 cores, leases expire within a second of the burst, and the network never recovers: about 1,000 link ends go down each second, and the
 TLS libraries alone take 35% of the CPU time. A cold start collapses in the same way. The likely cause is the scheduler's fairness. When all 150 routers
@@ -80,3 +80,102 @@ signaling, and pace new setups when slices start late.
 ### 5. Bounded searches (open, documented)
 
 Loose explicit hops and moving both tunnels of a diverse pair are NP-hard. Past their bounds, a request is refused although a path may exist.
+
+## The second check
+
+It followed the overload control, leases extended from buffered frames, and planned preemption. The rules are the same, except that a drain
+now counts as a change for P4. The external audit followed every run but the first one with machine faults, and never found anything.
+
+### One machine
+
+`b64205c`, the fault workload above with `--seed 1081`: 124 cuts, 44 pauses, 106 kills (61 return with an empty disk, 18 with an old
+one), and then a kill of all 600 routers. **No violation in either checker, no unexpected adjacency loss and no needless refusal.** The client
+made 46,980 calls, 12,564 of them acknowledged writes. Its slowest response took 5.5 s, and it saw no tunnel up later than 881 ms after a
+fault. The routers made 569,421 overload pauses, and the driver issued events up to 6.1 s late.
+
+The other runs use `pomona-60` with the client, while builds ran on the machine. In a **saturated** run, all routers share one core with some busy
+loops, each in a session of its own, from time 0.
+
+| Workload | Content |
+| --- | --- |
+| Pauses | 40 silent or one-way cuts, each with a pause of 500 to 1,000 ms of a link end or its neighbor, mostly as the cut's lease expires |
+| Faults | `--phases faults --faults 60 --churn 10 --seed 5` |
+| Shortage | `--fill 170 --phases cut,site-cut,burst-cut,silent-cut,burst-kill,hot-spot,one-way-cut,drain,burst --churn 15 --seed 3` |
+
+| Workload | Busy loops | Code | Result |
+| --- | --- | --- | --- |
+| Pauses | Not saturated; 20 | `b64205c` | 278 and 135 violations in `lab run`, none in the client: finding 6 |
+| Faults | 0; 20 | `b64205c` | 1 and 2 violations in `lab run`, none in the client: finding 6 |
+| Pauses | Not saturated; 20 | `6c3cffe` | Clean. A tunnel was seen up at most 812 and 1,220 ms after a fault |
+| Shortage | 20 | `6c3cffe` | 4 needless refusals: finding 7. The client mistook a drain for a breach of P4 |
+| Faults | 80 | `6c3cffe` | 4 needless refusals; P4 late in 3 of 6 quiet periods; one answer after 6.7 s; 11 unexpected adjacency losses: findings 7 and 8 |
+| Shortage; faults | 20 | A first fix of finding 7 | Clean |
+| Faults | 80 | The same | P4 late in 3 of 6 quiet periods, and nothing else |
+| Shortage | 20 | `246dc2b` | Clean |
+| Faults | 80 | `246dc2b` | P4 late in 4 of 6 quiet periods, and nothing else |
+
+No run overbooked a link or lost a write, and the client never saw a tunnel up later than 1,276 ms after a fault.
+
+### Five machines
+
+`093ec9c`, `pomona-600` with 40,000 tunnels on five virtual machines of 8 vCPUs, with the driver and the client (32 writers) on two more. A power
+loss drops unsynced writes and closes no connection. The client could reach both sides of a partition.
+
+```sh
+promise_hosts.py DIR inject W ORIGIN --host HOST > HOST.faults   # on each host; once more without --host for the cuts
+promise_hosts.py DIR record W ORIGIN calls.gz --writers 32
+promise_hosts.py DIR check calls.gz *.faults
+```
+
+| Faults | Acknowledged writes | Result |
+| --- | --- | --- |
+| 155 cuts, 51 pauses and 175 kills (90 empty disks, 25 old ones), with a head-end and its replica together | 25,317 | No violation in the client. All 2,618 logged adjacency ends were within 2 s of a fault on their link |
+| Power loss of one machine; a partition for 16 s; power loss of all five; one replaced by an empty one; then, by mistake, all stopped for up to 103 s | 14,634, and 15,514 of `lab run` | None of the client's writes lost, and no violation in the client. One in `lab run`: finding 10 |
+| The same on other machines, without the mistake | 16,435, and 19,982 of `lab run` | **No violation in either checker**, no unexpected adjacency loss, no needless refusal |
+
+The first workload is `--faults 300 --seed 2082`, less its churn, its restart of all routers, the cuts next to a process fault (a router on another host
+forgets a cut when it restarts), and disk losses that would be the third of one router's copies. `lab run` cannot judge it, since it injects no
+remote process fault. The other two have 100 requests a second from `lab run --may-fail`. The slowest response took 5.6 s, and no
+tunnel was seen up later than 790 ms after a fault.
+
+### Seeds, fuzzers and mutations
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `sim explore`, seeds 61,000,000 to 61,099,999 | `093ec9c` | None failed |
+| The two frame fuzzers, 8 processes for 6 minutes each | `5a11b47` | 41,411 and 54,141 runs, no failure |
+| The other eight fuzzers, 10 minutes each | `5a11b47` | 30,587 (`api_request`) to 12 million runs, no failure |
+| `make test-mutations` | `b64205c`, `5a11b47` | 8 of 8 detected |
+
+From `5a11b47` to `093ec9c`, the code that the fuzzers run changed only in two function names and a comment.
+
+### 6. A disk stall lengthened the lab's pauses (fixed)
+
+The machine's disk stalled twice for seconds. A resumption queued behind the lab's own file writes, so pauses of 0.8 s lasted up to 5 s, and the
+history checker demanded events from a head-end that was still stopped. The routers' logs show a late resumption in both intervals with violations.
+Pauses now have a worker of their own. A start needs the disk, and was up to 9 s late in the runs with faults; that still counts against the
+routers, and the report's new `max_process_action_ms` shows it.
+
+### 7. Overload caused wrong refusals (fixed for an overloaded head-end)
+
+A request was refused after two pacing intervals, by which time every earlier change should have arrived. But a record waits for a pause at each hop.
+The wait now counts from the end of the head-end's last long pause, so lasting overload gives 503. The same workloads then had no needless refusal.
+The first fix counted pauses from 100 ms, and failed 19 of 4,000 seeds with a needless 503: the router measures a pause from its last slice, which can
+be a keepalive interval old. A head-end cannot see the pauses of other routers, so the case in which only those are overloaded remains.
+
+### 8. P4 is late on a heavily saturated core (open, documented)
+
+With 80 busy loops, topology digests still differed 10 s after a round of faults. The last adjacency came up 2.4 to 8.9 s after the last fault, since
+a pause follows each dial, and each hop may then hold a record for 2 s. The databases were exact at the end of every run. Exempting topology records
+from pauses is what let 600 routers collapse on 4 cores, so it was not tried again; a small allowance for them might serve both cases. The 11
+adjacency losses of one run were expired leases, 10 of them 2 s after the start of all routers on that core. The other two runs had none.
+
+### 9. The link fuzzer did not start (fixed)
+
+Its script no longer caused a scarcity report, so its own coverage check aborted it. The race in the script now leaves under a third of the
+advertised bandwidth.
+
+### 10. `lab up` on a loaded network stops its routers (documented)
+
+Under churn the databases never all agree, so a `lab up` that restarts a host times out, and then stops what it started. The manual now says
+`--timeout 0` for that case. The one violation of that run was a call in flight to a router that this stopped: the router's log has the same time.
