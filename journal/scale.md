@@ -118,10 +118,28 @@ The last row probably also explains the P2 violation of the second run below.
 **Open.** In run 11 the databases still differed 14.5 s after the machine's restart, and in run 12 they differed 19 s after the repair of the 17
 conduits. Neither was traced. The restarted machine needs about 7 s of all its cores to load 150 databases. Restoration, reoptimization, up to
 3 s for a minor change and the pauses of overload control all come after that. Only 32 to 49% of the planner's bandwidth was back 2 s after the machine's loss.
-The highest density at which the last run kept every promise through a machine's loss is 9.7 a core; none between was tried.
 
 Overload control was also run with `pomona-600` and its driver on 4 cores of these machines (`7c52879`, `taskset -c 0-3`), eight times for each of
 five settings. None finished the initial load in 150 s. With 22 ms, 5,200 to 9,100 leases expired; with 40 or 60 ms, 8,400 to 67,000.
+
+### 6,000 routers at 10 a core
+
+One run of `093ec9c` on 75 machines, with the same workload and the loss of a machine with 80 routers a second before the burst.
+
+| | |
+| --- | --- |
+| Two signaled cuts; the silent one: p99, ms | 144 (4.1 times the floor), 113 (3.3); 766 |
+| The machine's loss: the planner's bandwidth within 2 s | 96.5% |
+| Burst: duration; flood frames | 3.9 s; 4.7 million |
+| 17 conduits: restored of affected; p99 | 36,267 of 36,273; 477 ms |
+| Unexpected adjacency losses; needless refusals | 0; 0 |
+| Violations | **73**; the ten examples are all late answers |
+
+P4 held, so its misses at 19 a core come with the density. The ten examples all concern one head-end whose links are full: one in the
+initial load, and nine of its batch of 263 in the burst, 30 to 60 ms apart. No request got the router's own 503 after 5 s, and the slowest
+acknowledgment took 4.3 s, so these were refusals that were decided in time and then written or read slowly. Two causes fit, and neither was
+confirmed. The driver may read one line between two replay steps, each of which checks up to 8 refusals on the whole graph. Or the router may
+write one line between two slices of searches.
 
 ### 6,000 routers at 9.7 a core
 
