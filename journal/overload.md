@@ -77,8 +77,20 @@ notices, and a second thread would add a wake-up to every hop of a restoration.
 - Signaling then moves at about one hop for each keepalive, so some requests of the burst reach their timeout of 5 s and get 503.
 - If the driver shares the 4 cores, it gets one router's share, falls seconds behind, and reports late answers (492 in one run).
 - On `093ec9c`, three whole runs lost 6 to 47 adjacencies in the initial load, and one in one of the bursts. Waits seem to peak when all routers get
-  requests at once, because each router's first piece of work precedes its first pause. Smaller search budgets under overload are the next thing to try.
-  A comparison of them was void: the host was oversubscribed (635 s of waiting in 414 s), and all three variants, the default too, lost over
-  7,000 adjacencies and broke promises.
+  requests at once, because each router's first piece of work precedes its first pause.
+- On an oversubscribed host (635 s of waiting in 414 s), three runs of the burst each lost over 7,000 adjacencies and broke promises. One had the default settings.
 - The control needs spare CPU time beyond the keepalives. On slower virtual machines with the driver on the same 4 cores, an
   earlier version lost 5,200 to 9,100 leases, and did not finish the initial load in 150 s.
+
+## Smaller slices, not yet adopted
+
+On the idle machine, the routers of `093ec9c` loaded their tunnels on 32 cores and were confined to 4 for the burst. The variants took turns.
+None of the ten runs lost an adjacency or broke a promise, so the waits are the finer measure. They favor smaller slices, but the runs are few, and
+the cost to restoration was not measured.
+
+| Variant | Waits over 350 ms, in each run | Requests with 503 |
+| --- | --- | --- |
+| Default | 0, 1, 21 | 13, 14, 342 |
+| 768 expansions and 16 commands in a slice, in place of 4,096 and 256 | 0, 5, 2 | 13, 181, 227 |
+| ... and a tolerated delay of 15 ms | 0, 2 | 1, 372 |
+| ... and, instead, every bandwidth record deferred | 0, 0 | 0, 1 |
