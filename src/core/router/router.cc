@@ -52,7 +52,7 @@ void Router::defer_work_until(TimePoint time) {
   // `pause` counts from the last slice, which may have run a keepalive interval before the pause began.
   const Timers& timers = modules_->settings.timers;
   if (pause >= kMinStaleDatabasePause + timers.keepalive_interval) {
-    modules_->head_end.defer_refusals_until(time + 2 * timers.bandwidth_pacing_interval);
+    modules_->head_end.defer_refusals_until(time + get_refusal_delay(timers));
   }
 }
 

@@ -103,12 +103,11 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
 
   Tunnel& tunnel = table_.find_or_insert(name);
   const TimePoint now = context_.now.monotonic;
-  // After two pacing intervals every change from before the request has arrived, so the view is not stale.
   Setup setup{.purpose = SetupPurpose::kRequest,
               .cause = ChangeCause::kRequest,
               .demand = operation.demand,
               .preempt_from = now + kPreemptionDelay,
-              .give_up_at = now + 2 * settings_.timers.bandwidth_pacing_interval};
+              .give_up_at = now + get_refusal_delay(settings_.timers)};
   if (tunnel.active && operation.demand->spec.bandwidth_mbps <= tunnel.saved->spec.bandwidth_mbps) {
     setup.suggested_edges = tunnel.active->edges;
   }

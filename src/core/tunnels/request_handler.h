@@ -14,6 +14,11 @@ namespace pomona {
 
 using TunnelWrite = std::variant<PutTunnel, PatchTunnel, DeleteTunnel>;
 
+// After two pacing intervals every earlier bandwidth change has arrived, so the database is not stale.
+inline Duration get_refusal_delay(const Timers& timers) {
+  return 2 * timers.bandwidth_pacing_interval;
+}
+
 class RequestHandler {
  public:
   RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log, TunnelTable& table,

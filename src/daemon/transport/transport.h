@@ -87,6 +87,8 @@ class Transport : private Connection::Listener {
   void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) override;
   void handle_failure(Connection& connection, std::string_view cause) override;
 
+  [[nodiscard]] TimePoint get_dial_deadline() const { return std::max(next_dial_time_, dial_resume_time_); }
+
   // transport_handshakes.cc
   Connection& add_connection(FileDescriptor socket, Connection::Peer peer);
   void run_dialers(TimePoint now);
