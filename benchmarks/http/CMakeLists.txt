@@ -1,4 +1,3 @@
 add_executable(http_benchmark http_benchmark.cc)
 set_target_properties(http_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmark-bin)
-target_include_directories(http_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests/unit/client)
-target_link_libraries(http_benchmark PRIVATE client http Boost::headers Threads::Threads benchmark::benchmark_main)
+target_link_libraries(http_benchmark PRIVATE client http test_support Boost::headers Threads::Threads benchmark::benchmark_main)

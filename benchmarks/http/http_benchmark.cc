@@ -10,7 +10,7 @@
 #include "core/model/invariant.h"
 #include "daemon/http/event_buffer.h"
 #include "daemon/http/server.h"
-#include "fake_backend.h"
+#include "tests/support/fake_backend.h"
 
 namespace pomona {
 namespace {

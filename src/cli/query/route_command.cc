@@ -12,13 +12,10 @@ struct RouteOptions {
 };
 
 ExitStatus list_routes(Application& application, const RouteOptions& options) {
-  auto [router, routes] = query_one_router(application, options.router, make_routes_call());
-  if (!options.destination.empty()) {
-    std::erase_if(routes, [&](const RouteView& route) { return route.destination != options.destination; });
-    if (routes.empty()) {
-      throw CliError(
-          {ErrorCode::kNotFound, fmt::format("{} has no route to {}", router, options.destination)});
-    }
+  auto [router, routes] =
+      query_one_router(application, options.router, make_routes_call(options.destination));
+  if (!options.destination.empty() && routes.empty()) {
+    throw CliError({ErrorCode::kNotFound, fmt::format("{} has no route to {}", router, options.destination)});
   }
   std::ranges::sort(routes, {}, &RouteView::destination);
   print_document(application.get_options().is_json, {{"router", router}, {"routes", encode_json(routes)}},

@@ -12,6 +12,10 @@ namespace {
 
 // The event loop runs between two groups, so a batch delays neither keepalives nor restoration.
 constexpr std::size_t kSubmissionsPerSlice = 256;
+// A slice takes the answers that are ready. Each further slice would wait for a slice of the router's work,
+// or for a pause of overload control, and that time counts against the request's deadline. This bound is
+// reached by about 500 acknowledgments, which take 2 ms.
+constexpr std::size_t kMaxAnswerBytesPerSlice = std::size_t{256} << 10U;
 
 class BatchSource final : public BodySource, public std::enable_shared_from_this<BatchSource> {
  public:
@@ -23,9 +27,10 @@ class BatchSource final : public BodySource, public std::enable_shared_from_this
     for (; next_index_ < end_index; ++next_index_) {
       submit_entry(next_index_, std::exchange(entries_[next_index_], nullptr));
     }
-    for (; !finished_.empty() && slice.size() < kSliceBytes; finished_.pop_front()) {
-      slice.append(format_json(encode_batch_line(finished_.front().line, finished_.front().name)))
-          .append("\n");
+    for (; !finished_.empty() && slice.size() < kMaxAnswerBytesPerSlice; finished_.pop_front()) {
+      append_json(slice,
+                  encode_batch_line(std::move(finished_.front().line), std::move(finished_.front().name)));
+      slice += '\n';
       --unsent_line_count_;
     }
     if (unsent_line_count_ == 0) {

@@ -83,7 +83,7 @@ void list_drains(const Call& call) {
 }
 
 void get_status(const Call& call) {
-  call.respond({.body = format_json(encode_json(call.services.backend.get_status())) + '\n'});
+  call.respond({.body = format_as_json(call.services.backend.get_status()) + '\n'});
 }
 
 void answer_ping(const Call& call) {

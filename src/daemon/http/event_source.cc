@@ -2,7 +2,8 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
+#include <algorithm>
+#include <utility>
 
 namespace pomona {
 namespace {
@@ -26,8 +27,8 @@ class PageWriter {
     while (cursor_ < last_number && text.size() < BodySource::kSliceBytes) {
       ++cursor_;
       if (kinds_.empty() || std::ranges::find(kinds_, buffer_.get_kind(cursor_)) != kinds_.end()) {
-        text.append(event_count_++ == 0 ? "" : ",")
-            .append(format_json(encode_json(buffer_.get_event(cursor_))));
+        text.append(event_count_++ == 0 ? "" : ",");
+        append_json(text, buffer_.get_event(cursor_));
       }
     }
     return cursor_ == last_number;

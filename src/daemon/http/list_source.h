@@ -20,7 +20,7 @@ class ListSource final : public BodySource {
   void add_list(std::string_view key, std::vector<Element> elements) {
     const std::size_t size = elements.size();
     lists_.push_back({key, size, [elements = std::move(elements)](std::size_t index) {
-                        return format_json(encode_json(elements[index]));
+                        return format_as_json(elements[index]);
                       }});
   }
 

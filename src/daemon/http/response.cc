@@ -2,15 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "formats/api/bodies.h"
 
 namespace pomona {
 namespace {
 
-HttpResponse make_json_response(unsigned status, const Json& body) {
-  return {.status = status, .body = body.is_null() ? "" : format_json(body) + '\n'};
+HttpResponse make_json_response(unsigned status, const std::string& body) {
+  return {.status = status, .body = body.empty() ? "" : body + '\n'};
 }
 
 void add_entity_tag(HttpResponse& response, const TunnelView& tunnel) {
@@ -20,7 +18,7 @@ void add_entity_tag(HttpResponse& response, const TunnelView& tunnel) {
 }  // namespace
 
 HttpResponse make_reply_response(const Reply& reply) {
-  HttpResponse response = make_json_response(get_http_status(reply), encode_reply(reply));
+  HttpResponse response = make_json_response(get_http_status(reply), format_reply_body(reply));
   if (reply && std::holds_alternative<TunnelResult>(*reply)) {
     add_entity_tag(response, std::get<TunnelResult>(*reply).tunnel);
   }
@@ -28,7 +26,7 @@ HttpResponse make_reply_response(const Reply& reply) {
 }
 
 HttpResponse make_tunnel_response(const TunnelView& tunnel) {
-  HttpResponse response = make_json_response(200, encode_json(tunnel));
+  HttpResponse response = make_json_response(200, format_as_json(tunnel));
   add_entity_tag(response, tunnel);
   return response;
 }

@@ -49,6 +49,9 @@ void SocketStream::read_some(Handler handler) {
   const asio::mutable_buffer space = input_.prepare(was_last_read_full_ ? kLargeReadBytes : kSmallReadBytes);
   auto handle_read = [this, handler = std::move(handler)](error_code error, std::size_t byte_count) {
     input_.commit(byte_count);
+    if (tls_ && !error) {
+      byte_count += read_buffered_records();
+    }
     was_last_read_full_ = byte_count >= kSmallReadBytes;
     handler(error);
   };
@@ -57,6 +60,24 @@ void SocketStream::read_some(Handler handler) {
   } else {
     socket_.async_read_some(space, std::move(handle_read));
   }
+}
+
+// A TLS read returns one record, although Asio has taken up to 17 KiB from the socket. A peer that writes
+// each line as a record would get one line through in each turn of the event loop. An error stays in the
+// session, so the next read reports it.
+std::size_t SocketStream::read_buffered_records() {
+  SSL* const session = tls_->native_handle();
+  const std::size_t start_size = input_.size();
+  while (const std::size_t pending_bytes = SSL_pending(session) + BIO_ctrl_pending(SSL_get_rbio(session))) {
+    const asio::mutable_buffer space = input_.prepare(pending_bytes);
+    std::size_t byte_count = 0;
+    if (SSL_read_ex(session, space.data(), space.size(), &byte_count) != 1) {
+      ERR_clear_error();
+      break;
+    }
+    input_.commit(byte_count);
+  }
+  return input_.size() - start_size;
 }
 
 void SocketStream::write_all(std::string bytes, Handler handler) {

@@ -45,6 +45,9 @@ class SocketStream {
  private:
   struct TlsLayer;
 
+  // Returns the number of bytes that it appended to the input. It makes no system call.
+  std::size_t read_buffered_records();
+
   boost::asio::ip::tcp::socket socket_;
   std::unique_ptr<TlsLayer> tls_;
   boost::beast::flat_buffer input_;

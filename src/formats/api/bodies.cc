@@ -25,10 +25,19 @@ unsigned get_error_status(ErrorCode code) {
   }
 }
 
-// Returns the field `key` of `object`, or an empty value if it is missing or invalid.
-template <typename Value>
-Value get_field_or_default(const Json& object, std::string_view key) {
-  return object.contains(key) ? decode_json<Value>(object[key]).value_or(Value{}) : Value{};
+ErrorBody make_error_body(const CommandError& error) {
+  ErrorBody body{.code = std::string(get_enum_name(error.code)), .message = error.message};
+  if (error.code == ErrorCode::kRefused) {
+    body.blocking_links.emplace();
+    if (error.reason) {
+      body.code = get_enum_name(error.reason->code);
+      body.blocking_links = error.reason->blocking_links;
+    }
+  }
+  if (!error.blocking_tunnels.empty()) {
+    body.blocking_tunnels = error.blocking_tunnels;
+  }
+  return body;
 }
 
 }  // namespace
@@ -45,31 +54,19 @@ unsigned get_http_status(const Reply& reply) {
 }
 
 Json encode_error(const CommandError& error) {
-  Json json = {{"code", get_enum_name(error.code)}, {"message", error.message}};
-  if (error.code == ErrorCode::kRefused) {
-    json["blocking_links"] = Json::array();
-    if (error.reason) {
-      json["code"] = get_enum_name(error.reason->code);
-      json["blocking_links"] = encode_json(error.reason->blocking_links);
-    }
-  }
-  if (!error.blocking_tunnels.empty()) {
-    json["blocking_tunnels"] = encode_json(error.blocking_tunnels);
-  }
-  return json;
+  return encode_json(make_error_body(error));
 }
 
-CommandError decode_error(unsigned status, const Json& error) {
-  const auto code = get_field_or_default<std::string>(error, "code");
+CommandError decode_error(unsigned status, ErrorBody error) {
   CommandError decoded{
-      .code = parse_enum<ErrorCode>(code).value_or(status < 500 ? ErrorCode::kInvalidRequest
-                                                                : ErrorCode::kUnavailable),
-      .message = get_field_or_default<std::string>(error, "message"),
-      .blocking_tunnels = get_field_or_default<std::vector<TunnelName>>(error, "blocking_tunnels")};
-  if (const std::optional<ReasonCode> reason = parse_enum<ReasonCode>(code)) {
+      .code = parse_enum<ErrorCode>(error.code)
+                  .value_or(status < 500 ? ErrorCode::kInvalidRequest : ErrorCode::kUnavailable),
+      .message = std::move(error.message),
+      .blocking_tunnels = std::move(error.blocking_tunnels).value_or(std::vector<TunnelName>())};
+  if (const std::optional<ReasonCode> reason = parse_enum<ReasonCode>(error.code)) {
     decoded.code = ErrorCode::kRefused;
     decoded.reason = Reason{*reason, decoded.message,
-                            get_field_or_default<std::vector<BlockingLink>>(error, "blocking_links")};
+                            std::move(error.blocking_links).value_or(std::vector<BlockingLink>())};
   }
   if (decoded.message.empty()) {
     decoded.message = "HTTP status " + std::to_string(status);
@@ -77,39 +74,39 @@ CommandError decode_error(unsigned status, const Json& error) {
   return decoded;
 }
 
-Json encode_reply(const Reply& reply) {
+std::string format_reply_body(const Reply& reply) {
   if (!reply) {
-    return {{"error", encode_error(reply.error())}};
+    return R"({"error":)" + format_as_json(make_error_body(reply.error())) + '}';
   }
-  return std::visit(
-      Overloaded{[](const Done&) { return Json(); }, [](const auto& result) { return encode_json(result); }},
-      *reply);
+  return std::visit(Overloaded{[](const Done&) { return std::string(); },
+                               [](const auto& result) { return format_as_json(result); }},
+                    *reply);
 }
 
-Json encode_batch_line(const BatchLine& line, std::string_view name) {
-  Json json = {{"index", line.index}, {"name", name}, {"status", get_http_status(line.reply)}};
+Json encode_reply(const Reply& reply) {
+  const std::string text = format_reply_body(reply);
+  return text.empty() ? Json() : Json::parse(text);
+}
+
+BatchLineBody encode_batch_line(BatchLine line, std::string name) {
+  BatchLineBody body{.index = line.index, .name = std::move(name), .status = get_http_status(line.reply)};
   if (line.reply) {
-    json["tunnel"] = encode_reply(line.reply);
+    body.tunnel = std::get<TunnelResult>(std::move(*line.reply));
   } else {
-    json["error"] = encode_error(line.reply.error());
+    body.error = make_error_body(line.reply.error());
   }
-  return json;
+  return body;
 }
 
-Decoded<BatchLine> decode_batch_line(const Json& json) {
-  if (!json.contains("index") || !(json.contains("tunnel") || json.contains("error"))) {
-    return tl::unexpected<std::string>("a batch line lacks \"index\", or both \"tunnel\" and \"error\"");
+Decoded<BatchLine> decode_batch_line(BatchLineBody body) {
+  if (body.error) {
+    return BatchLine{body.index, tl::unexpected(decode_error(body.status, std::move(*body.error)))};
   }
-  const auto status = get_field_or_default<unsigned>(json, "status");
-  return decode_json<std::size_t>(json["index"]).and_then([&](std::size_t index) -> Decoded<BatchLine> {
-    if (json.contains("error")) {
-      return BatchLine{index, tl::unexpected(decode_error(status, json["error"]))};
-    }
-    return decode_json<TunnelResult>(json["tunnel"]).map([&](TunnelResult result) {
-      result.is_created = status == kStatusCreated;
-      return BatchLine{index, std::move(result)};
-    });
-  });
+  if (!body.tunnel) {
+    return tl::unexpected<std::string>(R"(a batch line lacks both "tunnel" and "error")");
+  }
+  body.tunnel->is_created = body.status == kStatusCreated;
+  return BatchLine{body.index, std::move(*body.tunnel)};
 }
 
 }  // namespace pomona

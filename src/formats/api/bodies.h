@@ -40,11 +40,20 @@ struct RecoverBody {
 unsigned get_http_status(const Reply& reply);
 
 // The value of "error" in a response. The code of a refusal is its reason code.
+struct ErrorBody {
+  std::string code;
+  std::string message;
+  std::optional<std::vector<BlockingLink>> blocking_links;
+  std::optional<std::vector<TunnelName>> blocking_tunnels;
+};
+
 Json encode_error(const CommandError& error);
 // Errors of the HTTP layer, such as "unauthorized", have no ErrorCode of their own and map by `status`.
-CommandError decode_error(unsigned status, const Json& error);
+CommandError decode_error(unsigned status, ErrorBody error);
 
-// The response body; null for Done.
+// The response body; empty for Done.
+std::string format_reply_body(const Reply& reply);
+// The same as a tree; null for Done.
 Json encode_reply(const Reply& reply);
 
 // One line of the response to POST /v1/tunnel-batches. `index` is the tunnel's position in the request.
@@ -53,7 +62,17 @@ struct BatchLine {
   Reply reply;
 };
 
-Json encode_batch_line(const BatchLine& line, std::string_view name);
-Decoded<BatchLine> decode_batch_line(const Json& json);
+// The JSON form of a BatchLine. It has either `tunnel` or `error`.
+struct BatchLineBody {
+  std::size_t index = 0;
+  std::string name;
+  unsigned status = 0;
+  std::optional<TunnelResult> tunnel;
+  std::optional<ErrorBody> error;
+};
+
+// `line.reply` is a TunnelResult or an error.
+BatchLineBody encode_batch_line(BatchLine line, std::string name);
+Decoded<BatchLine> decode_batch_line(BatchLineBody body);
 
 }  // namespace pomona

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "formats/api/bodies.h"
+#include "formats/api/response_json.h"
 #include "formats/api/target.h"
 
 namespace pomona {
@@ -12,36 +11,38 @@ namespace {
 
 using CommandCall = ApiCall<CommandResult>;
 
-// Returns the body of a successful response, or the error that the response reports.
-ApiResult<Json> parse_response(const ApiResponse& response) {
-  Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-  if (response.status / 100 != 2) {
-    return tl::unexpected(decode_error(response.status, body.contains("error") ? body["error"] : Json()));
+// Returns the error that the response reports, unless it is successful.
+ApiResult<void> check_status(const ApiResponse& response) {
+  if (response.status / 100 == 2) {
+    return {};
   }
-  return ApiResult<Json>(tl::in_place, std::move(body));
+  return tl::unexpected(decode_error(
+      response.status, parse_response_json<ErrorBody>(response.body, "error").value_or(ErrorBody{})));
 }
 
 CommandError describe_invalid_response(const std::string& problem) {
   return {.code = ErrorCode::kUnavailable, .message = "invalid response: " + problem};
 }
 
+// An empty `key` selects the whole body.
+template <typename Value>
+ApiResult<Value> decode_body_field(const ApiResponse& response, std::string_view key) {
+  return check_status(response).and_then(
+      [&] { return parse_response_json<Value>(response.body, key).map_error(describe_invalid_response); });
+}
+
 template <typename Value>
 ApiResult<Value> decode_body(const ApiResponse& response) {
-  return parse_response(response).and_then(
-      [](const Json& body) { return decode_json<Value>(body).map_error(describe_invalid_response); });
+  return decode_body_field<Value>(response, {});
 }
 
 template <typename Element>
 ApiResult<std::vector<Element>> decode_list(const ApiResponse& response, std::string_view key) {
-  return parse_response(response).and_then([&](const Json& body) {
-    const Json missing;
-    return decode_json<std::vector<Element>>(body.contains(key) ? body[key] : missing)
-        .map_error(describe_invalid_response);
-  });
+  return decode_body_field<std::vector<Element>>(response, key);
 }
 
 Reply decode_done(const ApiResponse& response) {
-  return parse_response(response).map([](const Json& /*body*/) { return CommandResult(Done{}); });
+  return check_status(response).map([] { return CommandResult(Done{}); });
 }
 
 template <typename Result>
@@ -57,11 +58,7 @@ Reply decode_result(const ApiResponse& response) {
 // Omits the fields that hold their empty default, which more than halves a batch.
 template <typename Value>
 std::string format_sparse_object(const Value& value) {
-  Json json = encode_json(value);
-  std::erase_if(json.get_ref<Json::object_t&>(), [](const auto& field) {
-    return field.first != "name" && field.first != "tail_end" && (field.second.empty() || field.second == "");
-  });
-  return format_json(json);
+  return format_as_json(value, EmptyFields::kOmit);
 }
 
 std::string make_tunnel_target(std::string_view name, std::string_view suffix = {}) {
@@ -74,8 +71,7 @@ CommandCall make_call(const PutTunnel& put) {
 }
 
 CommandCall make_call(const PatchTunnel& patch) {
-  return {{"PATCH", make_tunnel_target(patch.name), format_json(encode_json(patch.patch)),
-           patch.expected_revision},
+  return {{"PATCH", make_tunnel_target(patch.name), format_as_json(patch.patch), patch.expected_revision},
           decode_result<TunnelResult>};
 }
 
@@ -101,7 +97,7 @@ CommandCall make_call(const SetLoads& command) {
   if (command.expiry) {
     body.expiry = std::chrono::ceil<std::chrono::milliseconds>(*command.expiry);
   }
-  return {{"PUT", "/v1/loads", format_json(encode_json(body))}, decode_done};
+  return {{"PUT", "/v1/loads", format_as_json(body)}, decode_done};
 }
 
 CommandCall make_call(const SetDrain& command) {
@@ -116,8 +112,7 @@ CommandCall make_call(const Reconfigure& /*command*/) {
 }
 
 CommandCall make_call(const RecoverRequestLog& /*command*/) {
-  return {{"POST", "/v1/recover", format_json(encode_json(RecoverBody{.accept_data_loss = true}))},
-          decode_done};
+  return {{"POST", "/v1/recover", format_as_json(RecoverBody{.accept_data_loss = true})}, decode_done};
 }
 
 std::string make_events_target(const EventQuery& query) {
@@ -144,7 +139,7 @@ CommandCall make_ping_call() {
 }
 
 CommandCall make_emulation_call(const std::vector<LinkEmulation>& changes) {
-  return {{"PUT", "/v1/emulation", format_json(encode_json(EmulationsBody{changes}))}, decode_done};
+  return {{"PUT", "/v1/emulation", format_as_json(EmulationsBody{changes})}, decode_done};
 }
 
 ApiCall<StatusView> make_status_call() {
@@ -170,9 +165,10 @@ ApiCall<DatabaseView> make_database_call(std::string_view origin) {
           decode_body<DatabaseView>};
 }
 
-ApiCall<std::vector<RouteView>> make_routes_call() {
-  return {{"GET", "/v1/routes"},
-          [](const ApiResponse& response) { return decode_list<RouteView>(response, "routes"); }};
+ApiCall<std::vector<RouteView>> make_routes_call(std::string_view destination) {
+  return {
+      {"GET", destination.empty() ? "/v1/routes" : "/v1/routes?destination=" + encode_percent(destination)},
+      [](const ApiResponse& response) { return decode_list<RouteView>(response, "routes"); }};
 }
 
 ApiCall<std::vector<Drain>> make_drains_call() {
@@ -199,18 +195,18 @@ ApiRequest make_follow_request(const EventQuery& query, std::chrono::millisecond
 }
 
 CommandError decode_stream_error(const ApiResponse& response) {
-  const ApiResult<Json> body = parse_response(response);
-  return body ? describe_invalid_response("the stream ended early") : body.error();
+  const ApiResult<void> status = check_status(response);
+  return status ? describe_invalid_response("the stream ended early") : status.error();
 }
 
 ApiResult<BatchLine> parse_batch_line(std::string_view line) {
-  return decode_batch_line(Json::parse(line, nullptr, /*allow_exceptions=*/false))
+  return parse_response_json<BatchLineBody>(line)
+      .and_then(decode_batch_line)
       .map_error(describe_invalid_response);
 }
 
 ApiResult<EventPage> parse_follow_line(std::string_view line) {
-  return decode_json<EventPage>(Json::parse(line, nullptr, /*allow_exceptions=*/false))
-      .map_error(describe_invalid_response);
+  return parse_response_json<EventPage>(line).map_error(describe_invalid_response);
 }
 
 }  // namespace pomona

@@ -49,7 +49,8 @@ ApiCall<TunnelView> make_tunnel_call(std::string_view name);
 ApiCall<std::vector<LinkView>> make_links_call(bool includes_reservations = true);
 // A non-empty `origin` selects the records and the link directions of that router.
 ApiCall<DatabaseView> make_database_call(std::string_view origin = {});
-ApiCall<std::vector<RouteView>> make_routes_call();
+// A non-empty `destination` selects the route to that router.
+ApiCall<std::vector<RouteView>> make_routes_call(std::string_view destination = {});
 ApiCall<std::vector<Drain>> make_drains_call();
 ApiCall<EventPage> make_events_call(const EventQuery& query);
 

@@ -1,6 +1,7 @@
 // The JSON forms of the model's types. docs/openapi.yaml describes them.
 #pragma once
 
+#include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
@@ -20,7 +21,22 @@ Decoded<Json> parse_json(std::string_view text);
 // Replaces invalid UTF-8 instead of throwing. A negative `indent` gives one line.
 std::string format_json(const Json& json, int indent = -1);
 
+// Whether an optional field is written if it is null, an empty string or an empty array.
+enum class EmptyFields : std::uint8_t { kInclude, kOmit };
+
 // Value is a view, a result, a request or an event of core/model, or a vector of one; schema.cc lists them.
+// The text is one line, and invalid UTF-8 is replaced.
+template <typename Value>
+void append_json(std::string& text, const Value& value, EmptyFields empty_fields = EmptyFields::kInclude);
+
+template <typename Value>
+std::string format_as_json(const Value& value, EmptyFields empty_fields = EmptyFields::kInclude) {
+  std::string text;
+  append_json(text, value, empty_fields);
+  return text;
+}
+
+// For a caller that edits or embeds the document. It takes several times as long as append_json.
 template <typename Value>
 Json encode_json(const Value& value);
 

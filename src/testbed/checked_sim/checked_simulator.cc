@@ -101,8 +101,8 @@ void CheckedSimulator::process_item(const verify::HistoryItem& item) {
 }
 
 void CheckedSimulator::collect_violations() {
-  for (; collected_count_ < log_.get_violations().size(); ++collected_count_) {
-    const Violation& violation = log_.get_violations()[collected_count_];
+  for (const auto logged = log_.get_violations(); collected_count_ < logged.size(); ++collected_count_) {
+    const Violation& violation = logged[collected_count_];
     // A missed deadline is reported after its time. P3's other violations, such as a broken path, are not.
     const bool is_missed_deadline =
         violation.promise == verify::kUpMeansUp && violation.time && *violation.time < simulator_.get_time();

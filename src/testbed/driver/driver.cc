@@ -22,7 +22,7 @@ class Driver {
         options_(options),
         observer_(testbed, workload, options),
         graph_(observer_.get_graph()),
-        client_(testbed, graph_, observer_.get_replay()),
+        client_(testbed, graph_, observer_.get_replay_worker()),
         player_(testbed, workload, options, observer_, client_) {}
 
   tl::expected<Report, std::string> run_workload() {
@@ -35,7 +35,9 @@ class Driver {
 
     report_progress(fmt::format("Requesting {} initial tunnels", workload_.tunnels.size()));
     const UnixTime load_start = testbed_.get_time();
-    report_.initial = request_initial_tunnels(observer_, client_, workload_.tunnels);
+    InitialLoadReport load = request_initial_tunnels(observer_, client_, workload_.tunnels);
+    report_.initial = std::move(load.requests);
+    report_.initial_retries = std::move(load.retries);
     report_.initial_duration = testbed_.get_time() - load_start;
     wait_for_convergence();
     report_.initial_cpu_time = testbed_.measure_resources().cpu_time;
@@ -58,6 +60,8 @@ class Driver {
     }
   }
 
+  HistoryReplay& wait_for_replay() { return observer_.get_replay_worker().wait_for_replay(); }
+
   // Returns the first state at rest, or the first that was queried after `deadline`.
   verify::ConvergenceState wait_for_rest(UnixTime deadline) {
     while (true) {
@@ -66,7 +70,11 @@ class Driver {
       if (state.is_at_rest() || state.queried >= deadline) {
         return state;
       }
-      observer_.run_until_time(std::min(deadline, testbed_.get_time() + kConvergencePollInterval));
+      // One busy router shows that the network is not at rest, and saves a query to each of the others.
+      do {
+        observer_.run_until_time(std::min(deadline, testbed_.get_time() + kConvergencePollInterval));
+      } while (state.busy_router && testbed_.get_time() < deadline &&
+               verify::is_router_busy(testbed_, *state.busy_router));
     }
   }
 
@@ -83,8 +91,8 @@ class Driver {
     }
     observer_.get_log().add_violation(
         verify::kOneMap,
-        fmt::format("{:.1f} s after the last change, {}", to_seconds(state.queried - get_last_input_time()),
-                    state.disagreement),
+        fmt::format("{:.1f} s after the last change, {}; {}",
+                    to_seconds(state.queried - get_last_input_time()), state.disagreement, state.diagnosis),
         state.queried);
     return std::nullopt;
   }
@@ -114,15 +122,15 @@ class Driver {
     }
     finish_history(audit_start, std::move(snapshot));
     if (database_changed) {
-      const UnixTime last_change = observer_.get_replay().get_checker().get_findings().last_state_change;
+      const UnixTime last_change = wait_for_replay().get_checker().get_findings().last_state_change;
       report_.converged = std::max(Duration(), *database_changed - last_change);
       report_.settled = std::max(Duration(), *database_changed - get_last_input_time());
     }
   }
 
   void finish_history(UnixTime audit_start, verify::NetworkSnapshot snapshot) {
-    HistoryReplay& replay = observer_.get_replay();
     observer_.catch_up();
+    HistoryReplay& replay = wait_for_replay();
     replay.replay_items(verify::kEndOfTime);
     if (replay.get_checker().get_findings().last_state_change < audit_start) {
       verify::audit_mirror(replay.get_checker().get_mirror(), snapshot, observer_.get_log());
@@ -167,7 +175,7 @@ class Driver {
     report_.cores = properties.core_count;
     player_.fill_report(report_);
 
-    HistoryReplay& replay = observer_.get_replay();
+    HistoryReplay& replay = wait_for_replay();
     const StatusSampler& sampler = observer_.get_sampler();
     const std::vector<CutRecord>& records = replay.get_cuts().get_records();
     report_.cuts.resize(records.size());

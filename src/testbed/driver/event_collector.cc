@@ -16,7 +16,7 @@ constexpr Duration kMaxRoundDelay = std::chrono::seconds(1);
 
 }  // namespace
 
-EventCollector::EventCollector(Testbed& testbed, const verify::NetworkGraph& graph, HistoryReplay& replay,
+EventCollector::EventCollector(Testbed& testbed, const verify::NetworkGraph& graph, ReplayWorker& replay,
                                verify::ViolationLog& log)
     : testbed_(testbed),
       graph_(graph),

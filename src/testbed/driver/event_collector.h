@@ -2,7 +2,7 @@
 // Where events are lost, it says so in the history and replaces them with snapshots.
 #pragma once
 
-#include "testbed/driver/history_replay.h"
+#include "testbed/driver/replay_worker.h"
 #include "testbed/interface/testbed.h"
 
 namespace pomona {
@@ -11,7 +11,7 @@ class EventCollector {
  public:
   // All arguments must outlive the collector and its handlers. The history starts with a snapshot of each
   // router.
-  EventCollector(Testbed& testbed, const verify::NetworkGraph& graph, HistoryReplay& replay,
+  EventCollector(Testbed& testbed, const verify::NetworkGraph& graph, ReplayWorker& replay,
                  verify::ViolationLog& log);
 
   // Until the next call, fetches from each router that was last asked `max_age` ago or earlier. It must be
@@ -65,7 +65,7 @@ class EventCollector {
 
   Testbed& testbed_;
   const verify::NetworkGraph& graph_;
-  HistoryReplay& replay_;
+  ReplayWorker& replay_;
   verify::ViolationLog& log_;
   TestbedProperties properties_;
   std::vector<SharedSource> sources_;           // By router: its latest boot.

@@ -175,7 +175,7 @@ void EventPlayer::report_progress(Duration at, std::size_t issued_count) {
                                          issued_count, workload_.events.size(),
                                          observer_.get_log().get_total_count()));
     // A long run should not have to end to show what is wrong.
-    const auto& violations = observer_.get_log().get_violations();
+    const auto violations = observer_.get_log().get_violations();
     if (std::exchange(shown_violation_count_, violations.size()) < violations.size()) {
       options_.report_progress(fmt::format("  {}: {}", violations.back().promise, violations.back().message));
     }

@@ -2,11 +2,8 @@
 
 namespace pomona {
 
-bool HistoryReplay::replay_items(UnixTime watermark, std::size_t max_count) {
-  for (std::size_t count = 0; !buffer_.empty() && buffer_.begin()->first < watermark; ++count) {
-    if (count == max_count) {
-      return false;
-    }
+void HistoryReplay::replay_items(UnixTime watermark) {
+  while (!buffer_.empty() && buffer_.begin()->first < watermark) {
     const auto entry = buffer_.extract(buffer_.begin());
     // An entry from the past needs a wall clock that stepped back, or more skew than was configured.
     replayed_time_ = std::max(replayed_time_, entry.key());
@@ -15,7 +12,6 @@ bool HistoryReplay::replay_items(UnixTime watermark, std::size_t max_count) {
     drains_.process_item(replayed_time_, entry.mapped());
     checker_.process_item(replayed_time_, entry.mapped());
   }
-  return true;
 }
 
 void HistoryReplay::finish_history(UnixTime time) {

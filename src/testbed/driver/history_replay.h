@@ -21,9 +21,8 @@ class HistoryReplay {
   // Entries with equal times keep the order of the calls.
   void add_item(UnixTime time, verify::HistoryItem item) { buffer_.emplace(time, std::move(item)); }
 
-  // Processes at most `max_count` entries before `watermark`, the time up to which the history is complete.
-  // Returns whether none remains.
-  bool replay_items(UnixTime watermark, std::size_t max_count = std::numeric_limits<std::size_t>::max());
+  // Processes the entries before `watermark`, the time up to which the history is complete.
+  void replay_items(UnixTime watermark);
 
   void finish_history(UnixTime time);
 

@@ -6,8 +6,13 @@
 
 namespace pomona {
 
+struct InitialLoadReport {
+  RequestReport requests;                      // The last attempt of each tunnel.
+  std::map<std::string, std::size_t> retries;  // The earlier attempts, by error code.
+};
+
 // Returns once each tunnel has a verdict, or has used up its attempts.
-RequestReport request_initial_tunnels(Observer& observer, RequestClient& client,
-                                      std::span<const TunnelRequest> tunnels);
+InitialLoadReport request_initial_tunnels(Observer& observer, RequestClient& client,
+                                          std::span<const TunnelRequest> tunnels);
 
 }  // namespace pomona

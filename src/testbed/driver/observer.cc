@@ -6,17 +6,12 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kTick = milliseconds(20);
-constexpr Duration kInitialPollInterval = milliseconds(200);
 constexpr Duration kPollInterval = milliseconds(1000);
 // Measurements may follow each other without a break, but the routers' event buffers are bounded.
 constexpr Duration kMaxPostponement = milliseconds(3000);
 // A killed router's events are lost from the last fetch on, so one more precedes the kill by about this time.
 constexpr Duration kPrefetchLead = 2 * kTick;
-// The replay must not delay the timing of replies. A count of entries does not bound its time: checking one
-// refusal searches the whole graph.
-constexpr Duration kReplaySliceTime = milliseconds(1);
-constexpr std::size_t kReplayStepSize = 8;
-constexpr Duration kReplayPause = milliseconds(1);
+constexpr Duration kReplayInterval = milliseconds(200);
 
 Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t router_count) {
   return properties.is_simulated ? milliseconds(2) : milliseconds(100 + (router_count / 4));
@@ -49,8 +44,9 @@ Observer::Observer(Testbed& testbed, const Workload& workload, const DriverOptio
       faults_(graph_.get_topology()),
       schedule_(workload.events, options.timers, estimate_sweep_lead(properties_, graph_.get_router_count())),
       replay_(graph_, workload.events, make_checker_options(properties_, options), log_),
-      collector_(testbed, graph_, replay_, log_),
-      sampler_(testbed, graph_, faults_, replay_) {}
+      replay_worker_(replay_, /*uses_thread=*/!properties_.is_simulated),
+      collector_(testbed, graph_, replay_worker_, log_),
+      sampler_(testbed, graph_, faults_, replay_worker_) {}
 
 bool Observer::run_until(UnixTime deadline, const std::function<bool()>& is_done) {
   do {
@@ -78,7 +74,8 @@ void Observer::catch_up() {
   // The watermark excludes its own time, and lags by the clock skew.
   run_for(testbed_, (2 * properties_.max_clock_skew) + Duration(1));
   collector_.drain_routers();
-  replay_.replay_items(collector_.compute_watermark());
+  replay_worker_.start_job(collector_.compute_watermark());
+  replay_worker_.wait_for_replay();
 }
 
 void Observer::start_schedule() {
@@ -103,7 +100,7 @@ void Observer::record_actions(UnixTime time, verify::InjectedActions entry) {
       collector_.set_process_state(time, router, faults_.get_process_state(router));
     }
   }
-  replay_.add_item(time, std::move(entry));
+  replay_worker_.add_item(time, std::move(entry));
 }
 
 UnixTime Observer::run_background_work() {
@@ -122,31 +119,17 @@ UnixTime Observer::run_background_work() {
   }
   // Fetching events between the two sweeps around a measurement would add to its counters.
   const bool is_sweep_near = !properties_.is_simulated && (sampler_.is_sweeping() || is_silent);
-  collector_.poll_routers(is_sweep_near ? kMaxPostponement
-                                        : (origin_ ? kPollInterval : kInitialPollInterval));
+  collector_.poll_routers(is_sweep_near ? kMaxPostponement : kPollInterval);
 
-  UnixTime next_time = now + kTick;
-  if (!is_silent || now - last_replay_time_ > kMaxPostponement) {
-    if (run_replay_slice()) {
-      last_replay_time_ = now;
-    } else {
-      next_time = testbed_.get_time() + kReplayPause;
-    }
+  // The replay takes CPU time from the routers of the same machine, so it avoids measurements too.
+  if (now - last_replay_time_ >= (is_silent ? kMaxPostponement : kReplayInterval) &&
+      !replay_worker_.is_busy()) {
+    last_replay_time_ = now;
+    replay_worker_.start_job(collector_.compute_watermark());
   }
+  const UnixTime next_time = now + kTick;
   const UnixTime sweep_time = sampler_.get_next_sweep_time().value_or(next_time);
   return sweep_time > now ? std::min(next_time, sweep_time) : next_time;
-}
-
-// Returns whether the replay has caught up. Virtual time stands still, so in the simulator it always has.
-bool Observer::run_replay_slice() {
-  const UnixTime watermark = collector_.compute_watermark();
-  const UnixTime end_time = testbed_.get_time() + kReplaySliceTime;
-  while (!replay_.replay_items(watermark, kReplayStepSize)) {
-    if (testbed_.get_time() >= end_time) {
-      return false;
-    }
-  }
-  return true;
 }
 
 void Observer::record_external_faults() {

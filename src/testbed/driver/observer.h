@@ -22,7 +22,8 @@ class Observer {
   void run_until_time(UnixTime deadline);
   void run_until_done(const std::function<bool()>& is_done);
 
-  // Reads the counters, fetches all events, and replays the history up to now.
+  // Reads the counters, fetches all events, and replays the history up to now. It blocks the event loop, so
+  // no request may be outstanding.
   void catch_up();
 
   // Makes now the workload's time 0.
@@ -40,13 +41,12 @@ class Observer {
   [[nodiscard]] const FaultState& get_faults() const { return faults_; }
   [[nodiscard]] const EventCollector& get_collector() const { return collector_; }
   [[nodiscard]] StatusSampler& get_sampler() { return sampler_; }
-  [[nodiscard]] HistoryReplay& get_replay() { return replay_; }
+  [[nodiscard]] ReplayWorker& get_replay_worker() { return replay_worker_; }
   [[nodiscard]] verify::ViolationLog& get_log() { return log_; }
 
  private:
   // Returns when it must run next.
   UnixTime run_background_work();
-  bool run_replay_slice();
   void record_external_faults();
   void fetch_before_process_faults(UnixTime now);
 
@@ -59,12 +59,13 @@ class Observer {
   Schedule schedule_;
   verify::ViolationLog log_;
   HistoryReplay replay_;
+  ReplayWorker replay_worker_;
   EventCollector collector_;
   StatusSampler sampler_;
   std::optional<UnixTime> origin_;
   UnixTime last_action_time_;
   UnixTime next_work_time_;
-  UnixTime last_replay_time_;  // When the replay last reached the watermark.
+  UnixTime last_replay_time_;  // When the last job of the replay started.
   std::size_t next_prefetch_index_ = 0;
   bool is_burst_active_ = false;
 };

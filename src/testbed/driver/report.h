@@ -147,6 +147,7 @@ struct Report {
   std::size_t links = 0;
   std::size_t cores = 0;
   RequestReport initial;
+  std::map<std::string, std::size_t> initial_retries;  // By the error code of the attempt that was repeated.
   Duration initial_duration{};
   ChurnReport churn;
   std::vector<BurstReport> bursts;

@@ -189,6 +189,7 @@ Document encode_violation(const ReportedViolation& violation) {
 
 std::string format_report_json(const Report& report) {
   Document initial = encode_requests(report.initial);
+  initial["retries"] = report.initial_retries;
   initial["duration_ms"] = encode_time(report.initial_duration);
   initial["cpu_s"] = round_to_thousandths(to_seconds(report.initial_cpu_time));
   const Document document{{"workload", report.workload},

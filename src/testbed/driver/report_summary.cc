@@ -86,6 +86,9 @@ std::string format_report_summary(const Report& report) {
   std::string text = fmt::format("{} routers, {} links, {}\n", report.routers, report.links,
                                  report.is_simulated ? "simulated" : fmt::format("{} cores", report.cores));
   text += fmt::format("Initial tunnels: {}\n", format_requests(report.initial));
+  for (const auto& [code, count] : report.initial_retries) {
+    text += fmt::format("  {} requests were repeated after the error {}\n", count, code);
+  }
   text += fmt::format("Churn: {}\n", format_requests(report.churn.requests));
   text += format_list(report.bursts, format_burst);
   text += format_list(report.cuts, format_cut);

@@ -1,7 +1,7 @@
 // Sends tunnel requests, enters each call and reply in the history, and times them.
 #pragma once
 
-#include "testbed/driver/history_replay.h"
+#include "testbed/driver/replay_worker.h"
 #include "testbed/interface/testbed.h"
 
 namespace pomona {
@@ -22,7 +22,7 @@ class RequestClient {
   using SampleHandler = std::function<void(std::size_t, const RequestSample&)>;
 
   // All arguments must outlive the client and its handlers.
-  RequestClient(Testbed& testbed, const verify::NetworkGraph& graph, HistoryReplay& replay)
+  RequestClient(Testbed& testbed, const verify::NetworkGraph& graph, ReplayWorker& replay)
       : testbed_(testbed), graph_(graph), replay_(replay) {}
 
   void send_command(const std::string& head_end, Command command, SampleHandler handler);
@@ -41,7 +41,7 @@ class RequestClient {
 
   Testbed& testbed_;
   const verify::NetworkGraph& graph_;
-  HistoryReplay& replay_;
+  ReplayWorker& replay_;
   std::uint64_t call_count_ = 0;
   std::size_t pending_count_ = 0;
   UnixTime last_reply_time_;

@@ -5,7 +5,7 @@
 namespace pomona {
 
 StatusSampler::StatusSampler(Testbed& testbed, const verify::NetworkGraph& graph, const FaultState& faults,
-                             HistoryReplay& replay)
+                             ReplayWorker& replay)
     : testbed_(testbed),
       graph_(graph),
       faults_(faults),

@@ -2,7 +2,7 @@
 // totals.
 #pragma once
 
-#include "testbed/driver/history_replay.h"
+#include "testbed/driver/replay_worker.h"
 #include "testbed/interface/testbed.h"
 
 namespace pomona {
@@ -18,7 +18,7 @@ class StatusSampler {
  public:
   // All arguments must outlive the sampler and its handlers.
   StatusSampler(Testbed& testbed, const verify::NetworkGraph& graph, const FaultState& faults,
-                HistoryReplay& replay);
+                ReplayWorker& replay);
 
   void schedule_sweep(UnixTime time) { scheduled_.insert(time); }
   [[nodiscard]] std::optional<UnixTime> get_next_sweep_time() const;
@@ -58,7 +58,7 @@ class StatusSampler {
   Testbed& testbed_;
   const verify::NetworkGraph& graph_;
   const FaultState& faults_;
-  HistoryReplay& replay_;
+  ReplayWorker& replay_;
   std::set<UnixTime> scheduled_;
   std::vector<StatusSweep> sweeps_;  // In the order in which they finished.
   std::size_t unfinished_count_ = 0;

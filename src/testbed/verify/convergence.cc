@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "testbed/interface/fan_out.h"
+#include "testbed/verify/partition_diagnosis.h"
 #include "testbed/verify/path_search.h"
 
 namespace pomona::verify {
@@ -24,6 +25,10 @@ std::string find_disagreement(const NetworkGraph& graph, const AuditOptions& exp
     return fmt::format("the databases of {} and {} differ", first.name, status.name);
   }
   return status.has_unadvertised_changes ? fmt::format("{} has unadvertised changes", status.name) : "";
+}
+
+bool is_busy(const StatusView& status) {
+  return status.has_pending_work || status.has_unadvertised_changes;
 }
 
 }  // namespace
@@ -51,21 +56,29 @@ ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& gra
     }
     const std::vector<std::string> names = graph.get_router_names(partition);
     const auto statuses = query_routers<StatusView>(access, &RouterAccess::fetch_status, names);
-    for (std::size_t index = 0; index < partition.size() && state.disagreement.empty(); ++index) {
-      if (!statuses[index]) {
+    for (std::size_t index = 0; index < partition.size(); ++index) {
+      const QueryResult<StatusView>& status = statuses[index];
+      if (state.disagreement.empty()) {
         state.disagreement =
-            fmt::format("{} does not answer: {}", names[index], statuses[index].error().message);
-        break;
+            status ? find_disagreement(graph, expected, partition[index], *status, *statuses.front())
+                   : fmt::format("{} does not answer: {}", names[index], status.error().message);
       }
-      state.disagreement =
-          find_disagreement(graph, expected, partition[index], *statuses[index], *statuses.front());
-      state.database_changed = std::max(state.database_changed, statuses[index]->database_changed);
-      if (statuses[index]->has_pending_work) {
-        state.activity = fmt::format("{} has pending work", names[index]);
+      if (status) {
+        state.database_changed = std::max(state.database_changed, status->database_changed);
+        state.busy_router = is_busy(*status) ? names[index] : state.busy_router;
       }
+    }
+    if (!state.disagreement.empty()) {
+      state.diagnosis = diagnose_partition(statuses, access.get_time());
+      break;
     }
   }
   return state;
+}
+
+bool is_router_busy(RouterAccess& access, const std::string& router) {
+  const auto statuses = query_routers<StatusView>(access, &RouterAccess::fetch_status, std::span(&router, 1));
+  return statuses.front() && is_busy(*statuses.front());
 }
 
 }  // namespace pomona::verify

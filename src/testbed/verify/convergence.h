@@ -11,10 +11,12 @@ struct ConvergenceState {
   UnixTime queried;
   // Why the databases are not yet identical and exact, or the routers not ready. Empty if they are.
   std::string disagreement;
-  std::string activity;       // Names a router that still has work to do, or is empty.
-  UnixTime database_changed;  // The latest of any router.
+  // If there is a disagreement: which routers differ, and which still have changes to make or to advertise.
+  std::string diagnosis;
+  std::optional<std::string> busy_router;  // One with pending work or unadvertised changes.
+  UnixTime database_changed;               // The latest of any router.
 
-  [[nodiscard]] bool is_at_rest() const { return disagreement.empty() && activity.empty(); }
+  [[nodiscard]] bool is_at_rest() const { return disagreement.empty() && !busy_router; }
 };
 
 // Expects exactly the routers and links that `faults` leaves intact.
@@ -23,5 +25,8 @@ AuditOptions make_audit_options(const NetworkGraph& graph, const FaultState& fau
 // `expected.is_link_expected` must not be empty.
 ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& graph,
                                    const AuditOptions& expected);
+
+// Queries one router. Returns whether it answers, and has pending work or unadvertised changes.
+bool is_router_busy(RouterAccess& access, const std::string& router);
 
 }  // namespace pomona::verify

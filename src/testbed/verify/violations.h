@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <optional>
 #include <source_location>
 #include <string>
@@ -37,7 +38,8 @@ struct Finding {
 
 // One fault can fail a check for thousands of tunnels, so the log keeps the first few violations of each kind
 // and counts the rest. The kind is the check that failed, which its source location identifies: one promise
-// has many checks, and a flood from one must not displace the only example from another.
+// has many checks, and a flood from one must not displace the only example from another. Any thread may use
+// the log.
 class ViolationLog {
  public:
   static constexpr std::size_t kDefaultLimitPerKind = 10;
@@ -47,16 +49,25 @@ class ViolationLog {
 
   void add_violation(std::string_view promise, std::string message, std::optional<UnixTime> time = {},
                      std::source_location check = std::source_location::current()) {
+    const std::scoped_lock lock(mutex_);
     ++total_count_;
     if (++counts_[{check.file_name(), check.line()}] <= limit_per_kind_) {
       violations_.push_back({std::string(promise), std::move(message), time});
     }
   }
 
-  [[nodiscard]] const std::vector<Violation>& get_violations() const { return violations_; }
-  [[nodiscard]] std::size_t get_total_count() const { return total_count_; }
+  [[nodiscard]] std::vector<Violation> get_violations() const {
+    const std::scoped_lock lock(mutex_);
+    return violations_;
+  }
+
+  [[nodiscard]] std::size_t get_total_count() const {
+    const std::scoped_lock lock(mutex_);
+    return total_count_;
+  }
 
  private:
+  mutable std::mutex mutex_;
   std::size_t limit_per_kind_;
   std::vector<Violation> violations_;
   std::map<std::pair<std::string_view, std::size_t>, std::size_t> counts_;  // By file and line.

@@ -9,7 +9,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "daemon/http/server.h"
-#include "fake_backend.h"
+#include "tests/support/fake_backend.h"
 
 namespace pomona {
 namespace {

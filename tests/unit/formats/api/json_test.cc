@@ -108,13 +108,13 @@ TEST(Errors, ARefusalCarriesItsReasonAsTheCode) {
   const Json error = encode_reply(reply)["error"];
   EXPECT_EQ(get_http_status(reply), 409);
   EXPECT_EQ(error["code"], "insufficient_bandwidth");
-  EXPECT_EQ(decode_error(409, error).code, ErrorCode::kRefused);
-  EXPECT_EQ(decode_error(409, error).reason, reason);
+  EXPECT_EQ(decode_error(409, decode_json<ErrorBody>(error).value()).code, ErrorCode::kRefused);
+  EXPECT_EQ(decode_error(409, decode_json<ErrorBody>(error).value()).reason, reason);
 }
 
 TEST(Errors, AnUnreadableServerErrorHasAnUnknownOutcome) {
-  EXPECT_EQ(decode_error(502, Json()).code, ErrorCode::kUnavailable);
-  EXPECT_EQ(decode_error(401, {{"code", "unauthorized"}}).code, ErrorCode::kInvalidRequest);
+  EXPECT_EQ(decode_error(502, {}).code, ErrorCode::kUnavailable);
+  EXPECT_EQ(decode_error(401, {.code = "unauthorized"}).code, ErrorCode::kInvalidRequest);
 }
 
 }  // namespace

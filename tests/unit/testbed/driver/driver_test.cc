@@ -26,6 +26,8 @@ class ImperfectTestbed final : public Testbed {
 
   void set_buffer_size(std::size_t event_count) { buffer_size_ = event_count; }
   void set_falsifies_deletions() { falsifies_deletions_ = true; }
+  void set_timed_out_batch_count(std::size_t count) { timed_out_batch_count_ = count; }
+  [[nodiscard]] const std::vector<std::size_t>& get_batch_sizes() const { return batch_sizes_; }
   Simulator& get_simulator() { return simulator_; }
   [[nodiscard]] const std::vector<UnixTime>& get_fetch_times() const { return fetch_times_; }
 
@@ -72,7 +74,15 @@ class ImperfectTestbed final : public Testbed {
   }
   void submit_batch(const std::string& router, std::vector<PutTunnel> requests,
                     BatchReplyHandler handler) override {
-    simulator_.submit_batch(router, std::move(requests), std::move(handler));
+    batch_sizes_.push_back(requests.size());
+    if (batch_sizes_.size() > timed_out_batch_count_) {
+      simulator_.submit_batch(router, std::move(requests), std::move(handler));
+      return;
+    }
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      simulator_.schedule_handler(
+          5s, [handler, index] { handler(index, make_error(ErrorCode::kTimeout, "no verdict")); });
+    }
   }
   void apply_action(const WorkloadAction& action, ActionHandler handler) override {
     action_times_.push_back(get_time());
@@ -87,6 +97,8 @@ class ImperfectTestbed final : public Testbed {
   Simulator simulator_;
   std::size_t buffer_size_ = std::numeric_limits<std::size_t>::max();
   bool falsifies_deletions_ = false;
+  std::size_t timed_out_batch_count_ = 0;
+  std::vector<std::size_t> batch_sizes_;
   std::vector<UnixTime> fetch_times_;
   std::vector<UnixTime> action_times_;
 };
@@ -248,6 +260,26 @@ TEST_F(DriverTest, AcceptsAnExternalKillOnlyIfItIsReported) {
   EXPECT_EQ(run_without_violation(events).cuts.at(0).restored_tunnels, 8);
   options = {};
   EXPECT_THAT(run_workload(testbed, workload, options).error(), testing::HasSubstr("not ready"));
+}
+
+TEST_F(DriverTest, SlowRoutersGetSmallerWavesAndTheReportCountsTheRetries) {
+  for (int index = 0; index < 42; ++index) {
+    workload.tunnels.push_back(make_request("small" + std::to_string(index), 1));
+  }
+  testbed.set_timed_out_batch_count(2);
+  const Report report = run_without_violation({});
+  EXPECT_THAT(testbed.get_batch_sizes(), testing::ElementsAre(24, 12, 6, 8, 10, 12, 14));
+  EXPECT_EQ(report.initial.acknowledged, 50);
+  EXPECT_EQ(nlohmann::json::parse(format_report_json(report))["initial"]["retries"],
+            (nlohmann::json{{"timeout", 36}}));
+  EXPECT_THAT(format_report_summary(report), testing::HasSubstr("36 requests were repeated"));
+}
+
+TEST_F(DriverTest, AnInitialTunnelFailsAfterItsLastAttempt) {
+  testbed.set_timed_out_batch_count(std::numeric_limits<std::size_t>::max());
+  const Report report = run_without_violation({});
+  EXPECT_EQ(report.initial.failed, 8);
+  EXPECT_EQ(report.initial_retries.at("timeout"), 4 * 8);
 }
 
 TEST_F(DriverTest, StopsWhenInterrupted) {

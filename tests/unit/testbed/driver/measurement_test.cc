@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "testbed/driver/cut_evaluation.h"
-#include "testbed/driver/history_replay.h"
+#include "testbed/driver/replay_worker.h"
 #include "testbed/driver/schedule.h"
 #include "tests/support/diamond_topology.h"
 
@@ -107,6 +107,23 @@ TEST_F(CutMeasurementTest, RestoredBandwidthIsNetOfVictimsThatStayDown) {
   EXPECT_EQ(cut.restored_tunnels, 2);
   EXPECT_EQ(cut.preempted_tunnels, 3);
   EXPECT_EQ(cut.restored_mbps, 100);
+}
+
+TEST_F(CutMeasurementTest, WorkerOrdersEntriesAcrossJobsAndStopsAtTheWatermark) {
+  ReplayWorker worker(replay, /*uses_thread=*/true);
+  const auto report_restored = [&](Duration after_cut, const std::string& name) {
+    const TunnelEvent event{
+        .name = name, .state = TunnelState::kUp, .bandwidth_mbps = 100, .path = lower_path};
+    worker.add_item(cut_time + after_cut, verify::RouterEvent{0, event});
+  };
+  report_restored(30ms, "t0");
+  worker.start_job(cut_time + 10ms);
+  report_restored(20ms, "t1");
+  report_restored(40ms, "t2");
+  worker.start_job(cut_time + 40ms);
+  EXPECT_EQ(worker.wait_for_replay().get_checker().get_findings().event_count, 5);
+  EXPECT_FALSE(worker.is_busy());
+  EXPECT_EQ(measure_cut().restore, (Percentiles{30ms, 40ms, 40ms}));
 }
 
 TEST_F(CutMeasurementTest, EarlyRepairRestoresOnlyTunnelsThatStayUp) {

@@ -97,7 +97,7 @@ class HistoryTest : public testing::Test {
     add_item(DigestSweep{now, {RouterDigests{1, 1}, digests_of_b, RouterDigests{1, 1}, std::nullopt}});
   }
 
-  const std::vector<Violation>& finish_history() {
+  std::vector<Violation> finish_history() {
     checker.finish_history(now + 60s);
     return log.get_violations();
   }
