@@ -50,6 +50,36 @@ TEST_F(Plans, CoverTunnelsThatAreSmallerThanTheMargin) {
   }
 }
 
+TEST_F(Plans, CoverManyTunnelsThatAddLittleBandwidth) {
+  add_tunnel("a/large", {.tail_end = "c", .bandwidth_mbps = 900});
+  add_tunnel("a/medium", {.tail_end = "c", .bandwidth_mbps = 800});
+  wait_for_convergence();
+  add_tunnels(8, 1);
+  wait_for_convergence();
+
+  cut_conduit();
+  run_for(20ms);
+
+  for (int index = 0; index < 8; ++index) {
+    expect_planned_restoration(fmt::format("a/t{}", index));
+  }
+}
+
+TEST_F(Plans, AreUsedByARetryOnceASecondFailureConfirmsTheCut) {
+  add_tunnels(4, 400);
+  wait_for_convergence();
+  const std::string first_link = get_path("a/t0").back();
+
+  cut_link(first_link);
+  run_for(4ms);  // The head-end has stopped waiting for evidence, and has signaled the other link.
+  cut_link(first_link == "bc1" ? "bc2" : "bc1");
+  run_for(20ms);
+
+  const TunnelEvent event = get_events("a/t0").back();
+  EXPECT_EQ(event.setup.attempt_count, 2);
+  EXPECT_TRUE(event.setup.used_plan);
+}
+
 TEST_F(Plans, LeaveTheLargestTunnelDownUnderShortageWithoutAnAttempt) {
   add_tunnel("a/large", {.tail_end = "c", .bandwidth_mbps = 900});
   add_tunnels(6, 320);

@@ -152,13 +152,14 @@ void LabelSearch::begin_pass(Pass& pass) {
     }
     const Edge& edge = graph_.get_edge(out_edge.reverse);
     const std::uint64_t delay_us = pass.max_delay_us ? std::uint64_t{parent.delay_us} + edge.delay_us : 0;
-    Label label{.cost = pass.minimizes_delay ? delay_us : parent.cost + edge.metric,
-                .delay_us = static_cast<std::uint32_t>(delay_us),
-                .node = out_edge.to,
-                .edge = out_edge.reverse,
-                .parent = index,
-                .hop_count = static_cast<std::uint8_t>(parent.hop_count + 1),
-                .segment = parent.segment};
+    Label label{
+        .cost = pass.minimizes_delay ? delay_us : parent.cost + edge.metric + pass.request.query.hop_cost,
+        .delay_us = static_cast<std::uint32_t>(delay_us),
+        .node = out_edge.to,
+        .edge = out_edge.reverse,
+        .parent = index,
+        .hop_count = static_cast<std::uint8_t>(parent.hop_count + 1),
+        .segment = parent.segment};
     if (delay_us > pass.max_delay_us.value_or(0) || !assign_segment(pass, label) ||
         is_dominated(pass, label)) {
       continue;
@@ -229,7 +230,8 @@ std::uint64_t LabelSearch::get_remaining_bound(const Pass& pass, const Label& la
 }
 
 void LabelSearch::add_label(const Pass& pass, Label label) {
-  const std::uint64_t estimate = label.cost + (pass.minimizes_delay ? 0 : get_remaining_bound(pass, label));
+  const std::uint64_t bound = pass.minimizes_delay ? 0 : get_remaining_bound(pass, label);
+  const std::uint64_t estimate = label.cost + bound * pass.request.query.bound_weight_percent / 100;
   if (pass.compares_metric && label.parent != kNoLabel &&
       get_metric(estimate) > *pass.request.query.max_metric) {
     return;

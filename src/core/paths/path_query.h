@@ -54,6 +54,11 @@ struct PathQuery {
   std::span<const GroupId> diverse_srlgs;
 
   std::optional<std::uint64_t> max_metric;
+  // These two give up the least metric, so a query with max_metric keeps their defaults. hop_cost is added to
+  // the metric of each edge. A weight above 100 inflates the distance bounds, which saves expansions
+  // (weighted A*).
+  std::uint32_t hop_cost = 0;
+  std::uint32_t bound_weight_percent = 100;
   bool honors_avoided = false;           // Prunes the edges that the BandwidthView marks as avoided.
   bool allows_drained = false;           // Admits drained links and transit routers, as few as possible.
   bool allows_credited_drained = false;  // The same for credited edges only.

@@ -8,10 +8,11 @@ namespace pomona {
 
 class SearchBudget {
  public:
-  SearchBudget(const PathFinder& finder, int max_step_count)
+  SearchBudget(const PathFinder& finder, int max_step_count,
+               std::uint64_t max_expansion_count = kMaxExpansionCount)
       : finder_(finder),
         remaining_step_count_(max_step_count),
-        expansion_limit_(finder.get_total_expansion_count() + kMaxExpansionCount) {}
+        expansion_limit_(finder.get_total_expansion_count() + max_expansion_count) {}
 
   // Returns whether another step may start. The first one always may.
   bool take_step() {

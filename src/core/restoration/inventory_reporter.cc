@@ -91,7 +91,10 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
     return std::transform_reduce(list.begin(), list.end(), Mbps{0}, std::plus{},
                                  std::mem_fn(&ReportedInstance::bandwidth_mbps));
   };
-  const Mbps changed_mbps = sum_bandwidth(changes);
+  // Restoration time is a percentile of the tunnels, so a change of many small ones counts by their number.
+  const Mbps total_mbps = sum_bandwidth(instances);
+  const Mbps mean_mbps = total_mbps / std::max<Mbps>(std::ssize(instances), 1);
+  const Mbps changed_mbps = std::max(sum_bandwidth(changes), std::ssize(changes) * mean_mbps);
 
   const Graph& graph = network_.get_graph();
   const SrlgList srlgs = network_.get_srlg_index().list_srlgs(edge);
@@ -99,7 +102,7 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   for (const GroupId srlg : srlgs) {
     planner_identities[srlg] = get_identity(*elect_planner(network_, srlg), srlg);
   }
-  if (changed_mbps * 100 <= sum_bandwidth(instances) * kReportThresholdPercent &&
+  if (changed_mbps * 100 <= total_mbps * kReportThresholdPercent &&
       (instances.empty() || planner_identities == report.planner_identities)) {
     return;
   }

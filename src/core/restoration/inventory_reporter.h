@@ -1,5 +1,5 @@
 // Tells the planner of each SRLG which tunnels cross this router's links in it. A link is reported again only
-// when a noticeable share of its bandwidth has changed hands, so churn costs little and idleness nothing.
+// when a noticeable share of its tunnels has changed, so churn costs little and idleness nothing.
 #pragma once
 
 #include "core/restoration/plan_forwarder.h"

@@ -12,11 +12,28 @@ constexpr int kSearchesPerStep = 24;
 constexpr Mbps kMarginPercent = 2;
 // Up to this share of a priority's tunnels may be left over before the order of placement changes.
 constexpr std::ptrdiff_t kShortagePercent = 2;
+// Each hop of a restoration costs two messages, so a hop adds this share of the mean link metric to the cost
+// of a path. The distance bounds count only metrics, and are inflated by the same share.
+constexpr std::uint32_t kHopCostPercent = 50;
+
+std::uint32_t compute_hop_cost(const NetworkView& network, std::span<const PlannedTunnel> tunnels) {
+  std::uint64_t metric = 0;
+  std::uint64_t hop_count = 0;
+  for (const PlannedTunnel& tunnel : tunnels) {
+    metric += network.measure_path(tunnel.current_edges).metric;
+    hop_count += tunnel.current_edges.size();
+  }
+  return hop_count == 0 ? 0 : static_cast<std::uint32_t>(metric * kHopCostPercent / 100 / hop_count);
+}
 
 }  // namespace
 
 PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector<PlannedTunnel> tunnels)
-    : network_(network), srlg_(srlg), tunnels_(std::move(tunnels)), bandwidth_(network.get_graph()) {
+    : network_(network),
+      srlg_(srlg),
+      tunnels_(std::move(tunnels)),
+      hop_cost_(compute_hop_cost(network, tunnels_)),
+      bandwidth_(network.get_graph()) {
   std::ranges::sort(tunnels_, {}, [](const PlannedTunnel& tunnel) {
     return std::tuple(tunnel.priority, -tunnel.bandwidth_mbps, tunnel.id);
   });
@@ -47,7 +64,9 @@ PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector
 bool PlanComputation::run_step() {
   SearchBudget budget(network_.get_finder(), kSearchesPerStep);
   while (budget.take_step()) {
-    if (!pass_tunnels_.empty()) {
+    if (pass_ == Pass::kLargestFirst && is_short_of_room()) {
+      restart_smallest_first();
+    } else if (!pass_tunnels_.empty()) {
       place_tunnel(*pass_tunnels_.back());
       pass_tunnels_.pop_back();
     } else if (!start_next_pass()) {
@@ -69,14 +88,16 @@ std::vector<EdgeAssumption> PlanComputation::list_assumptions() const {
   return assumptions;
 }
 
+void PlanComputation::restart_smallest_first() {
+  for (PlannedTunnel& tunnel : priority_tunnels_) {
+    add_reservation(std::exchange(tunnel.planned_edges, {}), -tunnel.bandwidth_mbps);
+  }
+  has_shortage_ = true;
+  start_pass(Pass::kSmallestFirst);
+}
+
 bool PlanComputation::start_next_pass() {
-  if (pass_ == Pass::kLargestFirst && is_short_of_room()) {
-    for (PlannedTunnel& tunnel : priority_tunnels_) {
-      add_reservation(std::exchange(tunnel.planned_edges, {}), -tunnel.bandwidth_mbps);
-    }
-    has_shortage_ = true;
-    start_pass(Pass::kSmallestFirst);
-  } else if (pass_ < Pass::kFillMargins) {
+  if (pass_ < Pass::kFillMargins) {
     start_pass(Pass::kFillMargins);
   } else if (pass_ == Pass::kFillMargins && priority_tunnels_.front().priority < kLowestPriority) {
     start_pass(Pass::kPreempt);
@@ -94,6 +115,8 @@ bool PlanComputation::start_next_pass() {
 
 void PlanComputation::start_pass(Pass pass) {
   pass_ = pass;
+  pass_failure_count_ = 0;
+  pass_tunnels_.clear();
   set_margins(pass < Pass::kFillMargins);
   for (PlannedTunnel& tunnel : priority_tunnels_) {
     if (tunnel.is_unplaced()) {
@@ -106,8 +129,7 @@ void PlanComputation::start_pass(Pass pass) {
 }
 
 bool PlanComputation::is_short_of_room() const {
-  return 100 * std::ranges::count_if(priority_tunnels_, &PlannedTunnel::is_unplaced) >
-         kShortagePercent * std::ssize(priority_tunnels_);
+  return 100 * pass_failure_count_ > kShortagePercent * std::ssize(priority_tunnels_);
 }
 
 void PlanComputation::set_margins(bool has_margins) {
@@ -127,12 +149,16 @@ void PlanComputation::place_tunnel(PlannedTunnel& tunnel) {
                    .priority = tunnel.priority,
                    .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kAnyRoom,
                    .constraints = tunnel.constraints.get(),
+                   .hop_cost = hop_cost_,
+                   .bound_weight_percent = 100 + kHopCostPercent,
                    .honors_avoided = true,
                    .allows_drained = true});
   if (path) {
     tunnel.planned_edges = std::move(path->edges);
     tunnel.needs_preemption = path->needs_preemption;
     add_reservation(tunnel.planned_edges, tunnel.bandwidth_mbps);
+  } else {
+    ++pass_failure_count_;
   }
 }
 

@@ -55,6 +55,7 @@ class PlanComputation {
     kPreempt,
   };
 
+  void restart_smallest_first();
   // Returns false if the plan is complete.
   bool start_next_pass();
   void start_pass(Pass pass);
@@ -66,6 +67,7 @@ class PlanComputation {
   NetworkView& network_;
   GroupId srlg_;
   std::vector<PlannedTunnel> tunnels_;  // By priority, then the largest first.
+  std::uint32_t hop_cost_;
   BandwidthView bandwidth_;
   std::vector<std::int32_t> margins_mbps_;  // By edge.
   bool has_margins_ = false;
@@ -74,6 +76,7 @@ class PlanComputation {
   std::span<PlannedTunnel> priority_tunnels_;  // Those of the current priority.
   Pass pass_ = Pass::kPreempt;
   std::vector<PlannedTunnel*> pass_tunnels_;  // What the current pass has yet to place, the next one last.
+  std::ptrdiff_t pass_failure_count_ = 0;
 };
 
 }  // namespace pomona

@@ -34,8 +34,7 @@ bool PlanForwarder::send_payload(RouterId destination, const wire::PlanPayload& 
 void PlanForwarder::forward_message(wire::PlanMessage message) {
   auto& route = *message.mutable_remaining_route();
   if (route.empty()) {
-    delivery_byte_count_ += sizeof(std::string) + message.payload().size();
-    deliveries_.push_back(std::move(*message.mutable_payload()));
+    payload_handler_(std::move(*message.mutable_payload()));
     return;
   }
   const LinkId link{*route.rbegin()};
@@ -48,11 +47,6 @@ void PlanForwarder::forward_message(wire::PlanMessage message) {
     outbox.byte_count += byte_count;
     outbox.messages.push_back(std::move(message));
   }
-}
-
-std::vector<std::string> PlanForwarder::take_deliveries() {
-  delivery_byte_count_ = 0;
-  return std::exchange(deliveries_, {});
 }
 
 void PlanForwarder::handle_adjacency_down(LinkId link) {

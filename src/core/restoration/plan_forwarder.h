@@ -2,6 +2,7 @@
 // so a message that meets a failed or backlogged link is dropped.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "core/feedback/network_view.h"
@@ -14,14 +15,15 @@ inline constexpr std::size_t kMaxPlanPayloadBytes = std::size_t{512} << 10U;
 
 class PlanForwarder {
  public:
-  PlanForwarder(Context& context, NetworkView& network) : context_(context), network_(network) {}
+  // Receives each encoded PlanPayload whose destination is this router.
+  using PayloadHandler = std::function<void(std::string)>;
+
+  PlanForwarder(Context& context, NetworkView& network, PayloadHandler payload_handler)
+      : context_(context), network_(network), payload_handler_(std::move(payload_handler)) {}
 
   // Returns false if the database has no path to `destination`, which may be this router.
   bool send_payload(RouterId destination, const wire::PlanPayload& payload);
   void forward_message(wire::PlanMessage message);
-  // Returns the payloads that have arrived for this router.
-  [[nodiscard]] std::vector<std::string> take_deliveries();
-  [[nodiscard]] std::size_t get_delivery_byte_count() const { return delivery_byte_count_; }
 
   void handle_adjacency_up(LinkId link) { next_send_times_.try_emplace(link); }
   void handle_adjacency_down(LinkId link);
@@ -39,10 +41,9 @@ class PlanForwarder {
 
   Context& context_;
   NetworkView& network_;
+  PayloadHandler payload_handler_;
   std::map<LinkId, TimePoint> next_send_times_;  // One for each adjacency that is up.
   std::map<LinkId, Outbox> outboxes_;            // None is empty.
-  std::vector<std::string> deliveries_;
-  std::size_t delivery_byte_count_ = 0;  // The memory of `deliveries_`.
   std::uint64_t sent_byte_count_ = 0;
 };
 

@@ -16,14 +16,11 @@ constexpr Duration kGatherTime = milliseconds(600);
 constexpr Duration kGatherJitter = milliseconds(200);
 constexpr Duration kDriftCheckInterval = milliseconds(500);
 constexpr int kMaxPostponementCount = 8;
-// A token bucket: a cut and its repair are followed closely, and heavy churn costs a bounded share of the
-// CPU.
-constexpr int kComputationBudget = 5;
-constexpr Duration kBudgetRefillInterval = std::chrono::seconds(15);
-// A second bucket bounds the searches of all plans of this router. An expansion takes about 0.25 us, so
-// beyond a burst of 0.4 s, planning takes 4% of a core.
-constexpr Duration kChargePerExpansion = std::chrono::microseconds(6);
-constexpr Duration kSearchBurstCharge = std::chrono::seconds(10);
+// An expansion takes about 0.25 us, so beyond a burst of 0.8 s, planning takes 8% of a core.
+constexpr std::int64_t kExpansionBurstCount = 3'200'000;
+constexpr Duration kExpansionRefillInterval = std::chrono::microseconds(3);
+// A computation that paused for tokens would be out of date when it ended, so none starts with fewer.
+constexpr std::int64_t kMinStartExpansionCount = kExpansionBurstCount / 2;
 // Searches and hint traffic both grow with the length of the paths. Beyond this many hops in all, a plan
 // costs more than it gains: see the ring in journal/restoration.md.
 constexpr std::size_t kMaxPlanHopCount = 350'000;
@@ -35,7 +32,10 @@ constexpr Mbps kShortfallWeight = 4;
 }  // namespace
 
 SrlgPlanner::SrlgPlanner(Context& context, NetworkView& network, PlanForwarder& forwarder)
-    : context_(context), network_(network), forwarder_(forwarder) {}
+    : context_(context),
+      network_(network),
+      forwarder_(forwarder),
+      expansion_budget_(kExpansionBurstCount, kExpansionRefillInterval) {}
 
 void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload) {
   const std::pair key{RouterId{inventory.owner()}, LinkId{inventory.link()}};
@@ -62,12 +62,12 @@ void SrlgPlanner::run_due_work() {
     next_drift_check_ = now + kDriftCheckInterval;
     check_plans();
   }
-  for (auto& [srlg, plan] : plans_) {
-    if (!computation_ && plan.due_time <= now) {
-      handle_due_plan(srlg, plan);
-    }
+  while (!computation_ && get_next_deadline() <= now) {
+    auto& [srlg, plan] =
+        *std::ranges::min_element(plans_, {}, [](const auto& entry) { return entry.second.due_time; });
+    handle_due_plan(srlg, plan);
   }
-  if (computation_ && get_step_time() <= now) {
+  if (computation_ && get_next_deadline() <= now) {
     continue_computation();
   }
 }
@@ -80,10 +80,8 @@ void SrlgPlanner::continue_computation() {
   }
   const std::uint64_t first_expansion = network_.get_finder().get_expansion_count();
   const bool is_complete = computation_->run_step();
-  const auto expansion_count =
-      static_cast<Duration::rep>(network_.get_finder().get_expansion_count() - first_expansion);
-  search_refill_time_ =
-      std::max(search_refill_time_, context_.now.monotonic) + expansion_count * kChargePerExpansion;
+  const std::uint64_t expansion_count = network_.get_finder().get_expansion_count() - first_expansion;
+  expansion_budget_.take_tokens(context_.now.monotonic, static_cast<std::int64_t>(expansion_count));
   if (is_complete) {
     finish_computation(plan);
     computation_.reset();
@@ -92,17 +90,13 @@ void SrlgPlanner::continue_computation() {
 
 TimePoint SrlgPlanner::get_next_deadline() const {
   if (computation_) {
-    return get_step_time();
+    return std::max(context_.now.monotonic, expansion_budget_.get_refill_time(0));
   }
   TimePoint deadline = kNever;
   for (const auto& [srlg, plan] : plans_) {
     deadline = std::min(deadline, plan.due_time);
   }
-  return deadline;
-}
-
-TimePoint SrlgPlanner::get_step_time() const {
-  return std::max(context_.now.monotonic, search_refill_time_ - kSearchBurstCharge);
+  return std::max(deadline, expansion_budget_.get_refill_time(kMinStartExpansionCount));
 }
 
 void SrlgPlanner::check_plans() {
@@ -127,7 +121,7 @@ void SrlgPlanner::schedule_if_drifted(Plan& plan) {
 
 void SrlgPlanner::schedule_computation(Plan& plan, Mbps drift_mbps) {
   plan.scheduled_drift_mbps = drift_mbps;
-  const TimePoint budget_time = plan.budget_refill_time - (kComputationBudget - 1) * kBudgetRefillInterval;
+  const TimePoint budget_time = plan.computation_budget.get_refill_time(1);
   plan.due_time =
       std::max(context_.now.monotonic + kGatherTime, budget_time) + context_.draw_jitter(kGatherJitter);
 }
@@ -177,7 +171,7 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
     }
   }
   plan.due_time = kNever;
-  plan.budget_refill_time = std::max(plan.budget_refill_time, context_.now.monotonic) + kBudgetRefillInterval;
+  plan.computation_budget.take_tokens(context_.now.monotonic, 1);
   plan.structure_version = graph.get_structure_version();
   plan.changed_mbps = 0;
   plan.assumptions.clear();

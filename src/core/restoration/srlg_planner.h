@@ -4,6 +4,7 @@
 
 #include "core/restoration/plan_computation.h"
 #include "core/restoration/plan_forwarder.h"
+#include "core/restoration/token_bucket.h"
 
 namespace pomona {
 
@@ -32,7 +33,8 @@ class SrlgPlanner {
     TimePoint due_time = kNever;
     Mbps scheduled_drift_mbps = 0;
     int postponement_count = 0;
-    TimePoint budget_refill_time;  // When the budget of computations is full again.
+    // A cut and its repair are followed closely, and heavy churn costs a bounded share of the CPU.
+    TokenBucket computation_budget{5, std::chrono::seconds(15)};
 
     // The results of the last computation.
     std::optional<std::uint64_t> structure_version;
@@ -43,7 +45,6 @@ class SrlgPlanner {
   };
 
   void continue_computation();
-  [[nodiscard]] TimePoint get_step_time() const;
   void check_plans();
   void schedule_if_drifted(Plan& plan);
   void schedule_computation(Plan& plan, Mbps drift_mbps);
@@ -59,7 +60,7 @@ class SrlgPlanner {
   PlanForwarder& forwarder_;
   std::map<GroupId, Plan> plans_;
   std::optional<PlanComputation> computation_;
-  TimePoint search_refill_time_;  // When the budget of searches is full again.
+  TokenBucket expansion_budget_;  // For the searches of all plans.
   TimePoint next_drift_check_;
   std::uint64_t plan_count_ = 0;
 };

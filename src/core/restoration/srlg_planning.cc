@@ -30,16 +30,9 @@ SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, Net
     : context_(context),
       settings_(settings),
       network_(network),
-      forwarder_(context, network),
+      forwarder_(context, network, std::bind_front(&SrlgPlanning::handle_payload, this)),
       reporter_(context, network, hops, forwarder_),
       planner_(context, network, forwarder_) {}
-
-void SrlgPlanning::handle_message(wire::PlanMessage message) {
-  forwarder_.forward_message(std::move(message));
-  if (forwarder_.get_delivery_byte_count() > kMaxDeliveryBacklogBytes) {
-    handle_deliveries();
-  }
-}
 
 void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change) {
@@ -52,7 +45,6 @@ void SrlgPlanning::run_due_work() {
     reporter_.run_due_work();
     planner_.run_due_work();
   }
-  handle_deliveries();
 }
 
 TimePoint SrlgPlanning::get_next_deadline() const {
@@ -65,19 +57,17 @@ void SrlgPlanning::fill_status(StatusView& status) const {
   status.counters["plan_bytes_sent"] = forwarder_.get_sent_byte_count();
 }
 
-void SrlgPlanning::handle_deliveries() {
-  for (std::string& bytes : forwarder_.take_deliveries()) {
-    wire::PlanPayload payload;
-    if (!payload.ParseFromString(bytes)) {
-      context_.raise_alarm("invalid_plan_message", "the payload of a plan message does not decode");
-      continue;
-    }
-    const GroupId srlg{payload.srlg()};
-    if (payload.has_inventory()) {
-      planner_.handle_inventory(srlg, payload.inventory(), std::move(bytes));
-    } else {
-      hints_.replace(srlg, decode_hints(network_, payload.hints()));
-    }
+void SrlgPlanning::handle_payload(std::string bytes) {
+  wire::PlanPayload payload;
+  if (!payload.ParseFromString(bytes)) {
+    context_.raise_alarm("invalid_plan_message", "the payload of a plan message does not decode");
+    return;
+  }
+  const GroupId srlg{payload.srlg()};
+  if (payload.has_inventory()) {
+    planner_.handle_inventory(srlg, payload.inventory(), std::move(bytes));
+  } else {
+    hints_.replace(srlg, decode_hints(network_, payload.hints()));
   }
 }
 

@@ -10,17 +10,13 @@ namespace pomona {
 
 class SrlgPlanning {
  public:
-  static constexpr std::size_t kMaxDeliveryBacklogBytes = 2 * kMaxPlanPayloadBytes;
-
   SrlgPlanning(Context& context, const RouterSettings& settings, NetworkView& network, const HopTable& hops);
 
   [[nodiscard]] PlanForwarder& get_forwarder() { return forwarder_; }
   [[nodiscard]] const PlanForwarder& get_forwarder() const { return forwarder_; }
   [[nodiscard]] const PlanHints& get_hints() const { return hints_; }
 
-  // Forwards `message`, or keeps it for run_due_work(). An overloaded router may not call that for a long
-  // time, so the kept messages are handled at once when they exceed kMaxDeliveryBacklogBytes.
-  void handle_message(wire::PlanMessage message);
+  void handle_message(wire::PlanMessage message) { forwarder_.forward_message(std::move(message)); }
   void handle_reservations_changed() { reporter_.schedule_check(); }
   void handle_graph_changes(const GraphChanges& changes);
 
@@ -31,7 +27,7 @@ class SrlgPlanning {
   void fill_status(StatusView& status) const;
 
  private:
-  void handle_deliveries();
+  void handle_payload(std::string bytes);
   [[nodiscard]] TimePoint get_resume_time() const;
 
   Context& context_;

@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint64_t kMaxStretchPercent = 40;
 // About 16 ms. A bottleneck may receive thousands of blocked setups at once, and searching for all would
 // outlast its leases. The remaining ones return to their head-ends, which share that work.
+constexpr int kMaxSearchesPerSlice = 4096;
 constexpr std::uint64_t kMaxExpansionsPerSlice = 65'536;
 
 // Returns what `path`'s bounds leave after `passed_edges`, or nullopt if they leave nothing.
@@ -31,16 +32,11 @@ std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessa
 
 }  // namespace
 
-bool TransitDetours::has_search_budget() {
-  const std::uint64_t expansion_count = network_.get_finder().get_total_expansion_count();
-  if (std::exchange(slice_time_, context_.now.monotonic) != context_.now.monotonic) {
-    expansion_limit_ = expansion_count + kMaxExpansionsPerSlice;
-  }
-  return expansion_count < expansion_limit_;
-}
-
 bool TransitDetours::replace_route(PathMessage& path) {
-  if (!has_search_budget()) {
+  if (std::exchange(slice_time_, context_.now.monotonic) != context_.now.monotonic) {
+    search_budget_.emplace(network_.get_finder(), kMaxSearchesPerSlice, kMaxExpansionsPerSlice);
+  }
+  if (!search_budget_->take_step()) {
     return false;
   }
   const Graph& graph = network_.get_graph();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/feedback/network_view.h"
+#include "core/paths/search_budget.h"
 #include "core/signaling/signaling.h"
 
 namespace pomona {
@@ -14,12 +15,10 @@ class TransitDetours : public DetourFinder {
   bool replace_route(PathMessage& path) override;
 
  private:
-  bool has_search_budget();
-
   const Context& context_;
   NetworkView& network_;
   TimePoint slice_time_ = kNever;
-  std::uint64_t expansion_limit_ = 0;  // For the slice at slice_time_.
+  std::optional<SearchBudget> search_budget_;  // For the slice at slice_time_.
 };
 
 }  // namespace pomona

@@ -171,7 +171,7 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
 }
 
 std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup& setup, PathQuery query) {
-  if (!settings_.restoration.plans || setup.lost_edges.empty()) {
+  if (!settings_.restoration.plans || !setup.may_use_plan) {
     return std::nullopt;
   }
   const FailureDiagnosis& diagnosis = network_.get_diagnosis();
@@ -187,6 +187,7 @@ std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup&
   if (hint == nullptr) {
     return std::nullopt;
   }
+  setup.may_use_plan = false;
   if (hint->edges.empty()) {
     setup.lost_edges.clear();  // The planned tunnels will have taken what it released.
     setup.is_unplanned = true;

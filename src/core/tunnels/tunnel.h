@@ -56,6 +56,7 @@ struct Setup {
   std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
   EdgeList suggested_edges;            // Tried once, before any search.
   EdgeList lost_edges;                 // For a restoration: the path that failed, until the first attempt.
+  bool may_use_plan = false;           // For a restoration: until a hint of the failed SRLG has been read.
 
   SetupPhase phase = SetupPhase::kQueued;
   TimePoint timer = kNever;

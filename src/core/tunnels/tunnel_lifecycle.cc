@@ -78,6 +78,7 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
     tunnel.last_route = tunnel.active->route;
     if (cause == ChangeCause::kLinkFailure) {
       setup.lost_edges = tunnel.active->edges;
+      setup.may_use_plan = true;
     }
   }
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);

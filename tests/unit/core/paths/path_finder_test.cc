@@ -68,6 +68,15 @@ TEST_F(SquareTest, LeavesACongestedCreditedLinkOnlyOnRequest) {
   EXPECT_EQ(network.find_path(query), "l2 l3");
 }
 
+TEST(PathFinderTest, HopCostPrefersFewerHopsButIsNotPartOfTheMetric) {
+  TestNetwork network{3, {{.a = 0, .b = 1}, {.a = 1, .b = 2}, {.a = 0, .b = 2, .metric = 24}}};
+  PathQuery query{.source = 0, .destination = 2, .hop_cost = 3};
+  EXPECT_EQ(network.find_path(query), "l0 l1");
+  query.hop_cost = 5;
+  EXPECT_EQ(network.find_path(query), "l2");
+  EXPECT_EQ(network.finder.find_path(network.view, query).value_or(Path{}).metric, 24);
+}
+
 TEST_F(SquareTest, StaysExactWhenAMetricFallsAfterPrepare) {
   network.finder.prepare_searches();
   network.links[2].metric = 1;

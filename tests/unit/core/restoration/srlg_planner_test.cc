@@ -48,6 +48,7 @@ class SrlgPlannerTest : public testing::Test {
     wire::LinkInventory& inventory = *payload.mutable_inventory();
     inventory.set_owner(tunnel.head_end());
     inventory.set_link(to_integer(route.front()));
+    inventory.set_changed_mbps(kMaxMbps);
     for (std::uint64_t id = 0; id < tunnel_count; ++id) {
       tunnel.set_tunnel(id);
       *inventory.add_tunnels() = tunnel;
@@ -59,7 +60,8 @@ class SrlgPlannerTest : public testing::Test {
   // Returns how long the planner waited between its steps.
   Duration complete_plan() {
     const TimePoint start = context.now.monotonic;
-    while (planner.get_plan_count() == 0) {
+    const std::uint64_t plan_count = planner.get_plan_count();
+    while (planner.get_plan_count() == plan_count) {
       context.now.monotonic = planner.get_next_deadline();
       planner.run_due_work();
     }
@@ -72,7 +74,7 @@ class SrlgPlannerTest : public testing::Test {
   Graph graph;
   Ledger ledger{context};
   NetworkView network{context, settings, graph, ledger};
-  PlanForwarder forwarder{context, network};
+  PlanForwarder forwarder{context, network, [](const std::string& /*payload*/) {}};
   SrlgPlanner planner{context, network, forwarder};
 };
 
@@ -84,10 +86,21 @@ TEST_F(SrlgPlannerTest, SmallPlanRunsWithoutAPause) {
 }
 
 TEST_F(SrlgPlannerTest, SearchesBeyondTheBurstArePaced) {
-  report_tunnels(10'000, 1);
+  report_tunnels(20'000, 1);
 
   EXPECT_GT(complete_plan(), std::chrono::seconds(1));
-  EXPECT_EQ(network.get_finder().get_search_count(), 10'000);
+  EXPECT_EQ(network.get_finder().get_search_count(), 20'000);
+}
+
+TEST_F(SrlgPlannerTest, PlanWaitsForTokensBeforeItStartsAndThenRunsWithoutAPause) {
+  report_tunnels(20'000, 1);
+  complete_plan();
+  const TimePoint end_time = context.now.monotonic;
+
+  report_tunnels(5000, 1);
+
+  EXPECT_GT(context.now.monotonic - end_time, std::chrono::seconds(2));
+  EXPECT_EQ(complete_plan(), Duration{});
 }
 
 TEST_F(SrlgPlannerTest, SrlgWithTooManyHopsIsNotSearched) {
