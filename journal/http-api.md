@@ -7,7 +7,7 @@ routers is 1.4 MB of JSON, a cut makes thousands of ledger events on one router,
 
 ## Decisions
 
-**Large bodies are a snapshot of the views, encoded in slices of 32 KiB.** The next slice is encoded only when the
+**Large bodies are a snapshot of the views, encoded in slices of 15 kB.** The next slice is encoded only when the
 previous one is written. A response of 4,800 links that was built whole had left 3.5 MB behind in an earlier test
 program. Iterating the live database instead of a snapshot would need less memory, but the list would mix versions,
 and the audit compares it with the digest. `malloc_trim` follows each exchange of 256 KiB or more. On a router of
@@ -40,7 +40,7 @@ there is no router behind them.
 | The database of 4,800 links | 73 ms |
 | Until an emulation call has left the client | 10 µs |
 
-Each tunnel is built as a JSON tree before it becomes text. Writing the text directly is untried.
+These figures are from when each value was built as a JSON tree before it became text; see [driver.md](driver.md).
 
 On a ring of 12 real routers, one batch of 5,000 took 0.27 s, and 50 sequential batches of 100 took 1.28 s. The single
 batch left 2.4 MB more anonymous memory in the head-end (14.1 against 11.7 MB). The likely cause is that tunnels are

@@ -123,6 +123,10 @@ void ApiClient::follow_events(std::string_view router, const EventQuery& query,
        .is_endless = true});
 }
 
+Duration ApiClient::get_client_delay() const {
+  return state_->pool->get_client_delay();
+}
+
 // A router closes a connection that shows no token, so a request follows the handshake.
 void ApiClient::open_connection(std::string_view router, Handler<Done> handle_result) {
   send_call(router, make_ping_call(), [handler = std::move(handle_result)](const Reply& reply) {

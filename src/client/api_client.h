@@ -71,6 +71,10 @@ class ApiClient {
   void follow_events(std::string_view router, const EventQuery& query,
                      std::chrono::milliseconds batching_interval, Handler<EventPage> handle_page);
 
+  // Inside the handler of a response or a line: a lower bound of the part of its latency for which the next
+  // step was this client's. The kernel's times of arrival show it, even if this process had no CPU time.
+  [[nodiscard]] Duration get_client_delay() const;
+
   // Leaves one idle connection to `router`, so that a call within the next minute leaves without a handshake.
   void open_connection(std::string_view router, Handler<Done> handle_result);
 

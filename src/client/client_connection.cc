@@ -42,6 +42,7 @@ void ClientConnection::send_request(const ApiRequest& request, const std::string
   observer_ = std::move(observer);
   keeps_alive_ = false;
   request_bytes_ = format_request(request, url_, token);
+  send_delay_ = {};
   if (stream_) {
     write_request();
   } else {
@@ -99,10 +100,16 @@ void ClientConnection::connect_socket() {
 void ClientConnection::start_stream() {
   stream_.emplace(std::move(connecting_socket_));
   if (url_.uses_tls) {
-    stream_->connect_tls(*tls_context_, url_.host, continue_with(&ClientConnection::write_request));
+    send_delay_ += stream_->measure_input_age();
+    stream_->connect_tls(*tls_context_, url_.host, continue_with(&ClientConnection::write_first_request));
   } else {
-    write_request();
+    write_first_request();
   }
+}
+
+void ClientConnection::write_first_request() {
+  send_delay_ += stream_->measure_input_age();
+  write_request();
 }
 
 void ClientConnection::write_request() {

@@ -31,6 +31,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   [[nodiscard]] bool keeps_alive() const { return keeps_alive_; }
   // For an idle connection: false if the router has closed it since.
   [[nodiscard]] bool is_usable() { return stream_->is_open_without_input(); }
+  // For a request that has input; see ApiClient::get_client_delay.
+  [[nodiscard]] Duration measure_client_delay() { return send_delay_ + stream_->measure_input_age(); }
   void close();
 
  private:
@@ -41,6 +43,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void resolve_host();
   void connect_socket();
   void start_stream();
+  void write_first_request();
   void write_request();
   void read_response();
   void parse_response();
@@ -56,6 +59,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   bool keeps_alive_ = false;
 
   std::string request_bytes_;
+  Duration send_delay_{};  // For which a new connection was ready before the request was written.
   std::weak_ptr<Observer> observer_;
   std::optional<MessageParser</*IsRequest=*/false>> parser_;
 };

@@ -62,6 +62,7 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
   void handle_partial_body(std::string& body) override {
+    pool_.client_delay_ = connection_->measure_client_delay();
     timer_.set_timeout(request_.is_endless ? std::nullopt : std::optional(pool_.options_.timeout));
     if (!request_.handle_line) {
       return;
@@ -74,10 +75,14 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
     body.erase(0, start);
   }
 
-  void handle_response(ApiResponse response) override { finish_request(std::move(response)); }
+  void handle_response(ApiResponse response) override {
+    pool_.client_delay_ = connection_->measure_client_delay();
+    finish_request(std::move(response));
+  }
 
   // A machine that loses power closes no connection, so each idle one would fail a request after its restart.
   void handle_failure(const std::string& cause) override {
+    pool_.client_delay_ = {};
     while (!destination_.idle.empty()) {
       pool_.discard_oldest_idle_connection(destination_);
     }

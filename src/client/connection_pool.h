@@ -28,6 +28,7 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   ConnectionPool(boost::asio::io_context& io, std::string token, const ClientOptions& options);
 
   void send_request(std::string_view router, PooledRequest request);
+  [[nodiscard]] Duration get_client_delay() const { return client_delay_; }
   // Drops every request without calling its handler.
   void close();
 
@@ -66,6 +67,7 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   std::list<IdleConnection> idle_connections_;  // Oldest first.
   std::deque<Destination*> starved_;            // They wait because of the limit on all connections.
   std::size_t connection_count_ = 0;
+  Duration client_delay_{};  // Of the response whose handler runs.
   bool is_closed_ = false;
 };
 

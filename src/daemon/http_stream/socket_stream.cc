@@ -1,6 +1,7 @@
 #include "daemon/http_stream/socket_stream.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
@@ -14,6 +15,8 @@ using boost::system::error_code;
 // Most messages fit the small size, so an open connection holds little memory.
 constexpr std::size_t kSmallReadBytes = 2048;
 constexpr std::size_t kLargeReadBytes = 65536;
+// The kernel counts the age of the input in timer ticks, of which it has at least 100 a second.
+constexpr std::chrono::milliseconds kMaxKernelTick{10};
 
 }  // namespace
 
@@ -97,6 +100,13 @@ bool SocketStream::is_open_without_input() {
   char byte = 0;
   return input_.size() == 0 && ::recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 &&
          errno == EAGAIN;
+}
+
+std::chrono::milliseconds SocketStream::measure_input_age() {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);  // A failure leaves the age 0.
+  return std::max(std::chrono::milliseconds(info.tcpi_last_data_recv), kMaxKernelTick) - kMaxKernelTick;
 }
 
 void SocketStream::shut_down_sending() {

@@ -6,6 +6,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
+#include <chrono>
 #include <functional>
 #include <memory>
 
@@ -38,6 +39,8 @@ class SocketStream {
   boost::beast::flat_buffer& get_input() { return input_; }
   // Returns whether the peer has neither closed the connection nor sent anything. No read may be pending.
   [[nodiscard]] bool is_open_without_input();
+  // Returns a lower bound of the time since the kernel last received data, or established the connection.
+  [[nodiscard]] std::chrono::milliseconds measure_input_age();
 
   void shut_down_sending();
   void close();

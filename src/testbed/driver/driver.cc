@@ -191,6 +191,7 @@ class Driver {
     report_.needless_refusals = format_findings(replay.get_checker().get_requests().get_needless_refusals());
     report_.tunnel_outages = findings.outage_count;
     report_.alarms = findings.alarm_counts;
+    report_.observation.max_client_delay = client_.get_max_client_delay();
     report_.observation.event_count = findings.event_count;
     report_.observation.missed_event_count = observer_.get_collector().get_missed_event_count();
     report_.observation.gap_count = observer_.get_collector().get_gap_count();

@@ -119,7 +119,8 @@ UnixTime Observer::run_background_work() {
   }
   // Fetching events between the two sweeps around a measurement would add to its counters.
   const bool is_sweep_near = !properties_.is_simulated && (sampler_.is_sweeping() || is_silent);
-  collector_.poll_routers(is_sweep_near ? kMaxPostponement : kPollInterval);
+  // The initial load has no fault that could lose events, and needs the CPU time.
+  collector_.poll_routers(is_sweep_near || !origin_ ? kMaxPostponement : kPollInterval);
 
   // The replay takes CPU time from the routers of the same machine, so it avoids measurements too.
   if (now - last_replay_time_ >= (is_silent ? kMaxPostponement : kReplayInterval) &&

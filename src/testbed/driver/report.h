@@ -136,6 +136,7 @@ struct ObservationReport {
   std::uint64_t missed_event_count = 0;
   std::size_t gap_count = 0;
   Duration max_issue_lag{};            // The most by which the driver issued an event late.
+  Duration max_client_delay{};         // The longest that a request or its reply waited for the driver.
   Duration max_cut_time{};             // The longest that a cut or a repair took to reach all its link ends.
   Duration max_process_action_time{};  // The same for a kill, start, pause, resumption or snapshot.
 };

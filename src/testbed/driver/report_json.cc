@@ -176,6 +176,7 @@ Document encode_observation(const ObservationReport& observation) {
           {"missed_events", observation.missed_event_count},
           {"gaps", observation.gap_count},
           {"max_issue_lag_ms", encode_time(observation.max_issue_lag)},
+          {"max_client_delay_ms", encode_time(observation.max_client_delay)},
           {"max_cut_ms", encode_time(observation.max_cut_time)},
           {"max_process_action_ms", encode_time(observation.max_process_action_time)}};
 }

@@ -81,7 +81,10 @@ std::uint64_t RequestClient::record_call(UnixTime sent, const std::string& head_
 RequestSample RequestClient::record_reply(UnixTime sent, std::uint64_t number, const Reply& reply) {
   --pending_count_;
   last_reply_time_ = testbed_.get_time();
-  replay_.add_item(last_reply_time_, verify::make_client_reply(number, reply));
+  verify::ClientReply entry = verify::make_client_reply(number, reply);
+  entry.client_delay = testbed_.get_client_delay();
+  max_client_delay_ = std::max(max_client_delay_, entry.client_delay);
+  replay_.add_item(last_reply_time_, std::move(entry));
   RequestSample sample{.sent = sent, .latency = last_reply_time_ - sent};
   if (!reply) {
     sample.error = reply.error().code;

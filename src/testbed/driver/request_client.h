@@ -32,6 +32,7 @@ class RequestClient {
 
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
   [[nodiscard]] UnixTime get_last_reply_time() const { return last_reply_time_; }
+  [[nodiscard]] Duration get_max_client_delay() const { return max_client_delay_; }
 
  private:
   void send_batch(const std::string& head_end, std::span<const TunnelRequest* const> requests,
@@ -45,6 +46,7 @@ class RequestClient {
   std::uint64_t call_count_ = 0;
   std::size_t pending_count_ = 0;
   UnixTime last_reply_time_;
+  Duration max_client_delay_{};
 };
 
 }  // namespace pomona

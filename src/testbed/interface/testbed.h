@@ -42,6 +42,10 @@ class Testbed : public virtual RouterAccess {
   virtual void submit_batch(const std::string& router, std::vector<PutTunnel> requests,
                             BatchReplyHandler handler) = 0;
 
+  // Inside the handler of a reply: the time for which its call provably waited for the caller's own process,
+  // and not for the router or the network.
+  [[nodiscard]] virtual Duration get_client_delay() const { return {}; }
+
   // Starts a cut, a repair, a load or a process action; tunnel requests and drains are commands. Actions on
   // one router take effect in the order of the calls, and cuts and loads outlast a router's restart or pause.
   // `handler` runs once this one has: every link end has its new state, or the process has exited or spawned.

@@ -81,6 +81,10 @@ void LabTestbed::submit_batch(const std::string& router, std::vector<PutTunnel> 
   get_session().client->submit_batch(router, requests, std::move(handler));
 }
 
+Duration LabTestbed::get_client_delay() const {
+  return get_session().client->get_client_delay();
+}
+
 void LabTestbed::apply_action(const WorkloadAction& action, ActionHandler handler) {
   state_->actions.apply_action(action, std::move(handler));
 }

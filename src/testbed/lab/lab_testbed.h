@@ -27,6 +27,7 @@ class LabTestbed final : public Testbed, public ApiRouterAccess {
   void submit_command(const std::string& router, Command command, ReplyHandler handler) override;
   void submit_batch(const std::string& router, std::vector<PutTunnel> requests,
                     BatchReplyHandler handler) override;
+  [[nodiscard]] Duration get_client_delay() const override;
   void apply_action(const WorkloadAction& action, ActionHandler handler) override;
   [[nodiscard]] ResourceUsage measure_resources() override;
 

@@ -38,6 +38,7 @@ struct ClientReply {
   std::string reason;  // For kRefused.
   bool is_created = false;
   std::shared_ptr<const TunnelSpec> spec;  // Of the tunnel in an acknowledgment.
+  Duration client_delay{};                 // The part of the latency that the client itself provably caused.
 };
 
 // Returns nullopt unless `command` writes a tunnel.

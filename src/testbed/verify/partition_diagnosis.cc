@@ -48,7 +48,7 @@ std::string diagnose_partition(std::span<const QueryResult<StatusView>> statuses
       answers.push_back(&*status);
     }
   }
-  const std::string total =
+  std::string total =
       fmt::format("{} of the partition's {} routers answered", answers.size(), statuses.size());
   if (answers.empty()) {
     return total;

@@ -236,13 +236,14 @@ void RequestChecker::check_verdict_time(UnixTime time, const PendingCall& pendin
     return;
   }
   const bool is_unanswered = reply.error == ErrorCode::kUnavailable;
-  if (time - pending.sent > options_.timers.request_timeout + kReplyAllowance ||
+  const Duration latency = time - pending.sent - reply.client_delay;
+  if (latency > options_.timers.request_timeout + kReplyAllowance ||
       (is_unanswered && pending.sent - head_end.state_changed > kStartAllowance)) {
-    log_.add_violation(kSavedRequests,
-                       fmt::format("{} got {} after {} ms from a running head-end", format_call(pending.call),
-                                   is_unanswered ? "no answer" : "its answer",
-                                   (time - pending.sent) / std::chrono::milliseconds(1)),
-                       time);
+    log_.add_violation(
+        kSavedRequests,
+        fmt::format("{} got {} after {} ms from a running head-end", format_call(pending.call),
+                    is_unanswered ? "no answer" : "its answer", latency / std::chrono::milliseconds(1)),
+        time);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/asio/io_context.hpp>
+#include <thread>
 
 #include "daemon/http/server.h"
 #include "tests/support/fake_backend.h"
@@ -230,6 +231,25 @@ TEST_F(Client, FollowsEventsUntilItsTokenIsRevoked) {
   client->run_until([&] { return pages.size() == 3; });
   EXPECT_FALSE(pages[2]);
   EXPECT_THAT(client->call_router("r0", make_status_call()).error().message, HasSubstr("token"));
+}
+
+TEST_F(Client, ItsDelayCountsAnUnreadResponseButNotASlowRouter) {
+  using Clock = std::chrono::steady_clock;
+  constexpr milliseconds kStall(100);
+  backend.holds_replies = true;
+  start();
+  std::optional<Duration> client_delay;
+  const Clock::time_point send_time = Clock::now();
+  client->submit_command("r0", ReoptimizeTunnels{},
+                         [&](const Reply& /*reply*/) { client_delay = client->get_client_delay(); });
+  std::this_thread::sleep_for(kStall);  // The new connection is unused.
+  wait_for_commands(1);
+  std::this_thread::sleep_for(kStall);  // The router is slow.
+  backend.held_handlers[0](Done{});
+  std::this_thread::sleep_for(kStall);  // The response is unread.
+  client->run_until([&] { return client_delay.has_value(); });
+  EXPECT_GT(client_delay, kStall * 3 / 2);
+  EXPECT_LE(client_delay, Clock::now() - send_time - kStall);
 }
 
 TEST_F(Client, CallsNoHandlerAfterItsDestruction) {

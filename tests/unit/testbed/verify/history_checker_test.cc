@@ -354,6 +354,15 @@ TEST_F(SavedRequestsTest, FindsARequestLeftWaitingUnlessItsHeadEndIsPaused) {
   EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "the change of a/t got no answer")));
 }
 
+TEST_F(SavedRequestsTest, AnAnswerIsLateOnlyByTheTimeThatTheClientDidNotCause) {
+  for (const Duration client_delay : {3001ms, 3000ms}) {
+    const auto call = send_delete();
+    now += 10s;
+    add_item(ClientReply{.number = call, .error = ErrorCode::kNotFound, .client_delay = client_delay});
+  }
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "got its answer after 7001 ms")));
+}
+
 TEST_F(SavedRequestsTest, BandwidthThatAPreemptionHoldsIsNotRoom) {
   const auto set_claim = [&](Mbps claimed_mbps) {
     add_event(kRouterB, LedgerEvent{make_link_id("bd"), TunnelId{1}, 0, 500, 1000, claimed_mbps});
