@@ -4,7 +4,7 @@
 
 `pomona lab run` times each reply against P2's deadline of 7 s, and checks every router event. One thread did both. It reported late
 answers that were not the routers' in two cases: [6,000 routers](scale.md#6000-routers-at-10-a-core) with the driver on its own machine,
-and 600 routers that [share 4 cores](overload.md) with it. Each figure below is from one run, on a 32-core machine with other jobs paused.
+and 600 routers that [share 4 cores](overload.md) with it. Each figure below is from one run on a 32-core machine.
 
 ## Refusals that came 30 to 60 ms apart
 
@@ -35,16 +35,20 @@ until it ends, so only the violation log needs a lock. The simulator runs the sa
 ## CPU time
 
 `pomona-600` with its initial load, one cut, 6 s of churn and the burst, on 32 cores. Most of the saving is the JSON; the changes were measured together.
+Old and new took turns, three runs each, while the machine's speed drifted. The last two new runs also had a change to restoration plans.
 
 | | Before | After |
 | --- | --- | --- |
-| The driver's CPU time, with the final audit and the planners | 14.9 s | 8.5 s |
-| Initial load | 6.1 s | 5.1 s |
+| The driver's CPU time, with the final audit and the planners, s | 14.9, 19.9, 20.0 | 8.5, 10.7, 10.5 |
+| The driver's peak memory, MB | 327, 325, 331 | 370, 395, 408 |
+| Initial load, s | 6.1, 8.3, 8.4 | 5.1, 7.0, 5.7 |
+| Burst, ms | 369, 475, 399 | 385, 705, 345 |
+| `http_benchmark`, a batch of 5,000; the database, ms | 148; 73 ([an earlier run](http-api.md#costs)) | 65; 20 |
 
 - The JSON lexer, `malloc` and key comparisons led the profile: each of 500,000 events became a tree on both sides. Routers now write the text
   directly from the same list of fields, and clients read responses with simdjson. Requests and files still go through the checked tree parser.
 - RapidJSON needs no shared library, but Debian's `document.h` does not compile with Clang 19. `pomonad` does not load simdjson.
-- Before time 0, events were fetched every 200 ms, and now every 3 s. The second column above had 1 s.
+- Before time 0, events were fetched every 200 ms, and now every 3 s. The first new run had 1 s.
 - While it waits for convergence, the driver polls one busy router in place of all, until that one is at rest.
 - TLS sessions are not resumed. A router needs a new connection only when two calls overlap for the first time; that cost was not measured.
 

@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kSubmissionsPerSlice = 256;
 // A slice takes the answers that are ready. Each further slice would wait for a slice of the router's work,
 // or for a pause of overload control, and that time counts against the request's deadline. This bound is
-// reached by about 500 acknowledgments, which take 2 ms.
+// reached by about 500 acknowledgments.
 constexpr std::size_t kMaxAnswerBytesPerSlice = std::size_t{256} << 10U;
 
 class BatchSource final : public BodySource, public std::enable_shared_from_this<BatchSource> {

@@ -25,7 +25,7 @@ struct HttpRequest {
 // sent, so a large body neither blocks the event loop nor exists in memory as a whole.
 class BodySource {
  public:
-  // The links wait while a slice is encoded, up to 0.2 ms. With its framing, it fits one TLS record.
+  // The links wait while a slice is encoded. With its framing, it fits one TLS record.
   static constexpr std::size_t kSliceBytes = 15'000;
 
   enum class Progress : std::uint8_t {
