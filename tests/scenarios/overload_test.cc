@@ -29,8 +29,7 @@ TEST_F(OverloadTest, RoutersThatRunTwiceASecondKeepTheirAdjacency) {
 
 TEST_F(OverloadTest, SetupsTravelWithKeepalivesAndFailureNoticesAtOnce) {
   start_network(make_diamond());
-  get_simulator().post_input(
-      "b", [](Router& router) { router.defer_work_until(TimePoint(std::chrono::years(10))); });
+  get_simulator().defer_work_for("b", 1h);
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
   ASSERT_EQ(get_path("a/t"), (Path{"ab", "bd"}));
 
@@ -38,7 +37,7 @@ TEST_F(OverloadTest, SetupsTravelWithKeepalivesAndFailureNoticesAtOnce) {
   cut_link("bd");
   run_for(5ms);
   EXPECT_EQ(get_down_count("a/t"), 1);
-  restart_router("b");
+  get_simulator().defer_work_for("b", 0s);
   repair_link("ac");
   repair_link("bd");
 }
@@ -57,6 +56,17 @@ TEST_F(OverloadTest, RequestIsNotRefusedWhilePausesDelayTheRecordThatFreesItsPat
   run_for(1s);
   get_simulator().defer_work_for("b", 1500ms);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+}
+
+TEST_F(OverloadTest, RequestTimesOutWhileOnlyUrgentSlicesRun) {
+  start_network({{"ab"}});
+  run_for(50ms);  // The timeout must not depend on a keepalive tick.
+  apply_action(PauseRouterAction{"b"});
+  get_simulator().defer_work_for("a", 6s);
+  const auto start = get_simulator().get_time();
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 1})), "timeout");
+  EXPECT_LT(get_simulator().get_time() - start, 5020ms);
+  apply_action(ResumeRouterAction{"b"});
 }
 
 TEST_F(OverloadTest, RequestWithoutRoomIsRefusedAfterAPauseHasEnded) {

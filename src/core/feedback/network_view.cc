@@ -13,6 +13,9 @@ using std::chrono::milliseconds;
 constexpr Duration kFeedbackLifetime = milliseconds(300);
 constexpr Duration kExpirySweepInterval = milliseconds(50);
 constexpr Duration kPrepareDelay = milliseconds(300);
+// For each router that the graph has gained. So a database that is being loaded must stop growing for a
+// while, and one new router delays nothing.
+constexpr Duration kSearchDelayPerNewRouter = std::chrono::microseconds(50);
 // More failures at once than any conduit explains. It bounds the cost of a diagnosis.
 constexpr std::size_t kMaxFailureCount = 128;
 
@@ -150,6 +153,9 @@ void NetworkView::handle_graph_changes(const GraphChanges& changes) {
       std::exchange(structure_version_, graph_.get_structure_version()) != graph_.get_structure_version();
   if (is_structure_changed) {
     prepare_time_ = context_.now.monotonic + kPrepareDelay;
+    if (const auto count = std::ssize(graph_.get_nodes()); std::exchange(node_count_, count) != count) {
+      loading_end_time_ = context_.now.monotonic + kSearchDelayPerNewRouter * (count - prepared_node_count_);
+    }
   } else if (changes.lost_edges.empty() && changes.gained_edges.empty()) {
     return;
   }
@@ -203,12 +209,16 @@ void NetworkView::expire_feedback() {
                      : now + kExpirySweepInterval / 2 + context_.draw_jitter(kExpirySweepInterval);
 }
 
-void NetworkView::rebuild_indexes_if_due() {
-  if (prepare_time_ <= context_.now.monotonic) {
-    prepare_time_ = kNever;
-    finder_.prepare_searches();
-    srlg_index_.update_members();
+bool NetworkView::rebuild_index_if_due() {
+  if (context_.now.monotonic < prepare_time_) {
+    return false;
   }
+  if (!srlg_index_.update_members()) {
+    finder_.prepare_searches();
+    prepare_time_ = kNever;
+    prepared_node_count_ = node_count_;
+  }
+  return true;
 }
 
 void NetworkView::record_observation(EdgeIndex edge, Mbps free_mbps) {

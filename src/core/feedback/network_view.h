@@ -65,9 +65,13 @@ class NetworkView {
   // Returns whether feedback expired since the last call, which counts as a change of the map.
   [[nodiscard]] bool take_feedback_expiry() { return std::exchange(has_feedback_expired_, false); }
 
-  // Rebuilds search indexes a moment after the topology changed, so that a cut finds them ready.
-  void rebuild_indexes_if_due();
+  // Rebuilds search indexes a moment after the topology changed, so that a cut finds them ready. Each covers
+  // the whole graph, so one call rebuilds one. Returns whether it did.
+  bool rebuild_index_if_due();
   [[nodiscard]] TimePoint get_next_deadline() const { return prepare_time_; }
+  // Until then the database counts as being loaded. Most searches would fail, each after visiting the whole
+  // graph, and take the CPU time from the loading.
+  [[nodiscard]] TimePoint get_loading_end_time() const { return loading_end_time_; }
 
  private:
   void record_observation(EdgeIndex edge, Mbps free_mbps);
@@ -97,6 +101,9 @@ class NetworkView {
   std::vector<EdgeIndex> avoided_edges_;
 
   TimePoint prepare_time_ = kNever;
+  TimePoint loading_end_time_ = TimePoint::min();
+  std::ptrdiff_t node_count_ = 0;
+  std::ptrdiff_t prepared_node_count_ = 0;  // As of the last rebuild of the indexes.
   std::uint64_t structure_version_ = 0;
 };
 

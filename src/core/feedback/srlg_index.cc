@@ -10,9 +10,9 @@ constexpr std::uint32_t kMaxSiteDelayUs = 25;
 
 }  // namespace
 
-void SrlgIndex::update_members() {
+bool SrlgIndex::update_members() {
   if (structure_version_ == graph_.get_structure_version()) {
-    return;
+    return false;
   }
   structure_version_ = graph_.get_structure_version();
   std::vector<std::pair<GroupId, EdgeIndex>> members;
@@ -29,6 +29,7 @@ void SrlgIndex::update_members() {
   for (std::size_t index = 0; index < members.size(); ++index) {
     std::tie(srlgs_[index], edges_[index]) = members[index];
   }
+  return true;
 }
 
 std::span<const EdgeIndex> SrlgIndex::find_edges(GroupId srlg) {

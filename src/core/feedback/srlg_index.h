@@ -20,7 +20,8 @@ class SrlgIndex {
  public:
   explicit SrlgIndex(const Graph& graph) : graph_(graph) {}
 
-  void update_members();
+  // Returns whether they were out of date.
+  bool update_members();
 
   // Includes edges that are not usable. The result stays valid until the graph changes.
   [[nodiscard]] std::span<const EdgeIndex> find_edges(GroupId srlg);

@@ -25,9 +25,9 @@ bool can_send_records(const FloodingNeighbor& neighbor) {
   return neighbor.is_writable && neighbor.flow_control.is_window_open();
 }
 
-bool has_due_frame(const FloodingNeighbor& neighbor) {
+bool has_urgent_frame(const FloodingNeighbor& neighbor) {
   return (neighbor.is_writable && neighbor.flow_control.is_credit_due()) ||
-         (can_send_records(neighbor) && (neighbor.is_flush_due.topology || neighbor.is_flush_due.bandwidth));
+         (can_send_records(neighbor) && neighbor.is_flush_due.topology);
 }
 
 bool has_bandwidth_work(const FloodingNeighbor& neighbor) {
@@ -60,7 +60,7 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
   if (!message.has_topology() && !message.has_bandwidth()) {
     return {};
   }
-  if (!is_deferring() && neighbor.backlog.empty()) {
+  if (!context_.is_deferring() && neighbor.backlog.empty()) {
     return handle_batches(neighbor, message);
   }
   neighbor.backlog.push_back(message);
@@ -68,11 +68,16 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
                                                            : tl::expected<void, std::string>();
 }
 
+bool Flooder::has_backlog() const {
+  return std::ranges::any_of(synchronizer_.get_neighbors(),
+                             [](const FloodingNeighbor& neighbor) { return !neighbor.backlog.empty(); });
+}
+
 std::optional<Flooder::BacklogError> Flooder::process_backlog() {
   const auto neighbors = synchronizer_.get_neighbors();
   std::uint64_t cost = 0;
-  for (std::size_t step = 0; step < neighbors.size() && !is_deferring() && cost < FlowControl::kWindow;
-       ++step) {
+  for (std::size_t step = 0;
+       step < neighbors.size() && !context_.is_deferring() && cost < FlowControl::kWindow; ++step) {
     FloodingNeighbor& neighbor = neighbors[++backlog_cursor_ % neighbors.size()];
     while (!neighbor.backlog.empty() && cost < FlowControl::kWindow) {
       cost += FlowControl::compute_cost(neighbor.backlog.front());
@@ -138,7 +143,11 @@ void Flooder::run_timers() {
 bool Flooder::needs_frame(LinkId link) const {
   const auto neighbors = synchronizer_.get_neighbors();
   const auto match = std::ranges::find(neighbors, link, &FloodingNeighbor::link);
-  return match != neighbors.end() && has_due_frame(*match);
+  if (match == neighbors.end()) {
+    return false;
+  }
+  return has_urgent_frame(*match) ||
+         (match->is_flush_due.bandwidth && can_send_records(*match) && !context_.is_deferring());
 }
 
 bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
@@ -160,21 +169,30 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
   return is_urgent;
 }
 
-TimePoint Flooder::get_next_deadline() const {
+TimePoint Flooder::get_urgent_deadline() const {
   TimePoint deadline = kNever;
   for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    if (has_due_frame(neighbor)) {
+    if (has_urgent_frame(neighbor)) {
       return context_.now.monotonic;
     }
-    if (!neighbor.backlog.empty()) {
-      deadline = std::min(deadline, std::max(context_.now.monotonic, deferred_until_));
-    }
     if (can_send_records(neighbor)) {
-      deadline = std::min({deadline, get_topology_flush_time(neighbor), get_bandwidth_flush_time(neighbor)});
+      deadline = std::min(deadline, get_topology_flush_time(neighbor));
     }
   }
-  if (flooding_topology_update_at_ != kNever && has_pending_bandwidth()) {
-    deadline = std::min(deadline, std::max(flooding_topology_update_at_, deferred_until_));
+  return deadline;
+}
+
+TimePoint Flooder::get_deferrable_deadline() const {
+  if (has_backlog()) {
+    return context_.now.monotonic;
+  }
+  TimePoint deadline = flooding_topology_update_at_ != kNever && has_pending_bandwidth()
+                           ? flooding_topology_update_at_
+                           : kNever;
+  for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    if (can_send_records(neighbor)) {
+      deadline = std::min(deadline, get_bandwidth_flush_time(neighbor));
+    }
   }
   return deadline;
 }
@@ -224,7 +242,7 @@ void Flooder::update_flooding_topology() {
     const Duration delay = std::max(kRestorationTime, flooding_topology_held_until_ - now.monotonic);
     flooding_topology_update_at_ = get_next_tick({now.monotonic + delay, now.wall + delay}, round_interval_);
   }
-  if (now.monotonic < flooding_topology_update_at_ || is_deferring() || !has_pending_bandwidth()) {
+  if (now.monotonic < flooding_topology_update_at_ || context_.is_deferring() || !has_pending_bandwidth()) {
     return;
   }
   flooding_topology_ = compute_flooding_topology(graph, graph.find_node(database_.get_own_router()), policy_);

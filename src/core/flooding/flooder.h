@@ -36,17 +36,18 @@ class Flooder {
   void handle_keepalive_tick();
   void set_writable(LinkId link, bool is_writable);
 
-  // Until `time`, received records wait in a backlog. They earn no credit there, so the senders stop too.
-  void defer_until(TimePoint time) { deferred_until_ = time; }
-  [[nodiscard]] bool is_deferring() const { return context_.now.monotonic < deferred_until_; }
-  // Handles about one window of the backlog, if it is due. After an error the caller ends that adjacency.
+  // Records that an urgent slice receives wait in a backlog. They earn no credit there, so the senders stop
+  // too.
+  [[nodiscard]] bool has_backlog() const;
+  // Handles about one window of the backlog in a full slice. After an error the caller ends that adjacency.
   std::optional<BacklogError> process_backlog();
 
   void run_timers();
   [[nodiscard]] bool needs_frame(LinkId link) const;
   // Returns whether it added more than digests.
   bool fill_frame(LinkId link, wire::Frame& frame);
-  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] TimePoint get_urgent_deadline() const;
+  [[nodiscard]] TimePoint get_deferrable_deadline() const;
 
  private:
   tl::expected<void, std::string> handle_batches(FloodingNeighbor& neighbor,
@@ -70,7 +71,6 @@ class Flooder {
 
   TopologyThrottle topology_throttle_;
   TimePoint restoration_ends_at_ = TimePoint::min();
-  TimePoint deferred_until_ = TimePoint::min();
   std::size_t backlog_cursor_ = 0;
 
   FloodingTopology flooding_topology_;

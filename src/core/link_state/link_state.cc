@@ -44,12 +44,17 @@ struct LinkState::Modules {
     }
   }
 
+  [[nodiscard]] bool is_tick_due() const {
+    return is_tick_pending && (database.get_graph().get_routing_version() == tick_routing_version ||
+                               context.now.monotonic >= tick_held_until);
+  }
+
   // Aging and digests need reachability, which after a change of the topology may search the whole graph.
   void run_pending_tick() {
     const Graph& graph = database.get_graph();
     const TimePoint now = context.now.monotonic;
     const bool has_changed = graph.get_routing_version() != tick_routing_version;
-    if (!is_tick_pending || flooder.is_deferring() || (has_changed && now < tick_held_until)) {
+    if (!is_tick_due() || (context.is_deferring() && (has_changed || flooder.has_backlog()))) {
       return;
     }
     is_tick_pending = false;
@@ -99,14 +104,13 @@ void LinkState::handle_bandwidth_changed() {
   modules_->originator.handle_bandwidth_changed();
 }
 
-void LinkState::extend_expiring_lease(LinkId link, std::string_view bytes, TimePoint now) {
-  Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
-  if (adjacency == nullptr || now < adjacency->get_expiry()) {
-    return;
-  }
-  if (wire::Frame frame; frame.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    adjacency->extend_lease(frame.lease(), now);
-  }
+bool LinkState::is_lease_expiring(LinkId link, TimePoint now) const {
+  const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
+  return adjacency != nullptr && adjacency->get_expiry() <= now;
+}
+
+void LinkState::extend_lease(LinkId link, const wire::Lease& message, TimePoint now) {
+  modules_->adjacencies.find_adjacency(link)->extend_lease(message, now);
 }
 
 void LinkState::expire_leases() {
@@ -152,10 +156,6 @@ bool LinkState::is_adjacency_up(LinkId link) const {
 
 std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
   return modules_->adjacencies.get_adjacency_id(link);
-}
-
-void LinkState::defer_flooding_until(TimePoint time) {
-  modules_->flooder.defer_until(time);
 }
 
 void LinkState::defer_bandwidth_record_until(TimePoint time) {
@@ -210,9 +210,15 @@ bool LinkState::fill_frame(LinkId link, wire::Frame& frame) {
   return is_keepalive;
 }
 
-TimePoint LinkState::get_next_deadline() const {
+TimePoint LinkState::get_urgent_deadline() const {
   return std::min({modules_->adjacencies.get_next_deadline(), modules_->originator.get_next_deadline(),
-                   modules_->flooder.get_next_deadline()});
+                   modules_->flooder.get_urgent_deadline()});
+}
+
+TimePoint LinkState::get_deferrable_deadline() const {
+  return modules_->context.is_deferring() && modules_->is_tick_due()
+             ? modules_->context.now.monotonic
+             : modules_->flooder.get_deferrable_deadline();
 }
 
 const Graph& LinkState::get_graph() const {

@@ -30,9 +30,10 @@ class LinkState {
   // A value that `source` returns has changed. This only sets a flag.
   void handle_bandwidth_changed();
 
-  // Applies only the lease of the encoded frame `bytes`, and only if the lease of `link` would expire at
-  // `now`.
-  void extend_expiring_lease(LinkId link, std::string_view bytes, TimePoint now);
+  // Whether expire_leases would end the connection of `link` at `now`.
+  [[nodiscard]] bool is_lease_expiring(LinkId link, TimePoint now) const;
+  // Applies the lease of a frame ahead of handle_frame. `link` has a connection.
+  void extend_lease(LinkId link, const wire::Lease& message, TimePoint now);
 
   // These may change adjacencies, as may reconfigure. They ignore a link that is not configured.
   void expire_leases();
@@ -49,11 +50,10 @@ class LinkState {
   // Returns 0 while the adjacency is down.
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
 
-  // Until `time`, received records wait in a backlog.
-  void defer_flooding_until(TimePoint time);
   // See Originator::defer_bandwidth_record_until.
   void defer_bandwidth_record_until(TimePoint time);
-  // Handles a part of the backlog, if it is due. An invalid message ends its adjacency.
+  // In a full slice, handles a part of the records that urgent slices received. An invalid message ends its
+  // adjacency.
   void process_backlog();
   // May change the graph, but never an adjacency.
   void run_timers();
@@ -64,8 +64,9 @@ class LinkState {
   // Adds under 256 KiB to `frame`, which the caller must send. `link` needs a frame, or its adjacency is up.
   // Returns whether the added part is only a keepalive.
   bool fill_frame(LinkId link, wire::Frame& frame);
-  // Valid after the frames of the slice are filled.
-  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Both are valid after the frames of the slice are filled. Only a full slice meets the second.
+  [[nodiscard]] TimePoint get_urgent_deadline() const;
+  [[nodiscard]] TimePoint get_deferrable_deadline() const;
 
   [[nodiscard]] const Graph& get_graph() const;
   [[nodiscard]] NodeIndex get_own_node() const;

@@ -42,13 +42,22 @@ struct Output {
   std::vector<Event> events;
   // The host starts the next slice at this time at the latest. A time in the past means that work remains.
   TimePoint next_deadline = kNever;
+  // The same for the work of an urgent slice alone. It is never earlier than `next_deadline`.
+  TimePoint urgent_deadline = kNever;
 };
+
+// An urgent slice renews leases, reports failures and applies what it receives to the ledger. It starts no
+// search or plan, installs no received record, and lets other signaling only join frames that are due.
+enum class SliceKind : std::uint8_t { kFull, kUrgent };
 
 struct Context {
   Instant now;
+  SliceKind slice_kind = SliceKind::kFull;
   std::mt19937_64 random;
   Output output;
   std::uint64_t last_storage_sequence = 0;
+
+  [[nodiscard]] bool is_deferring() const { return slice_kind == SliceKind::kUrgent; }
 
   // Queues one atomic write. Returns the sequence that Router::handle_storage_synced later reports.
   std::uint64_t write_storage(std::vector<StorageMutation> mutations) {

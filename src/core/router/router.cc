@@ -5,12 +5,11 @@
 namespace pomona {
 namespace {
 
-// Plans and bandwidth records are only hints, so they outwait a pause. Bandwidth records give way while one
-// pause follows another. Plans, whose steps are the longest slices, stop while any keepalive tick causes a
-// pause.
-constexpr int kBandwidthRecordPauseFactor = 12;
+// Plans and bandwidth records are only hints. Plans, whose steps are the longest slices, stop while any
+// keepalive tick has an urgent slice. Bandwidth records give way while one delay follows another.
 constexpr Duration kPlanningDelay = std::chrono::milliseconds(500);
-constexpr Duration kMinStaleDatabasePause = std::chrono::milliseconds(100);
+constexpr int kBandwidthRecordDelayFactor = 8;
+constexpr Duration kMinStaleDatabaseDelay = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -20,12 +19,16 @@ Router::Router(RouterSettings settings, const StoredState& stored_state, std::ui
 Router::~Router() = default;
 
 void Router::preview_link_frame(Instant now, LinkId link, std::string_view bytes) {
-  modules_->link_state.extend_expiring_lease(link, bytes, now.monotonic);
+  modules_->preview_frame(link, bytes, now.monotonic);
 }
 
-void Router::begin_slice(Instant now) {
+void Router::begin_slice(Instant now, SliceKind kind) {
   modules_->context.now = now;
-  if (now.monotonic >= modules_->next_deadline) {
+  modules_->context.slice_kind = kind;
+  if (kind == SliceKind::kUrgent) {
+    modules_->planning.defer_until(now.monotonic + kPlanningDelay);
+  }
+  if (now.monotonic >= (kind == SliceKind::kUrgent ? modules_->urgent_deadline : modules_->next_deadline)) {
     modules_->begin_input();
   }
 }
@@ -34,25 +37,19 @@ Output Router::finish_slice() {
   if (std::exchange(modules_->has_work, false)) {
     modules_->run_timers();
     modules_->send_frames();
-    modules_->next_deadline = modules_->get_next_deadline();
+    modules_->update_deadlines();
   }
   modules_->context.output.next_deadline = modules_->next_deadline;
+  modules_->context.output.urgent_deadline = modules_->urgent_deadline;
   return std::exchange(modules_->context.output, {});
 }
 
-void Router::defer_work_until(TimePoint time) {
-  if (std::exchange(modules_->resume_time, time) == time) {
-    return;
-  }
-  modules_->link_state.defer_flooding_until(time);
-  modules_->planning.defer_until(time + kPlanningDelay);
-  const Duration pause = std::max(time - modules_->context.now.monotonic, Duration{});
-  modules_->link_state.defer_bandwidth_record_until(time + kBandwidthRecordPauseFactor * pause);
-  // Records wait for a pause at every hop, so after long pauses the database is no evidence for a refusal.
-  // `pause` counts from the last slice, which may have run a keepalive interval before the pause began.
-  const Timers& timers = modules_->settings.timers;
-  if (pause >= kMinStaleDatabasePause + timers.keepalive_interval) {
-    modules_->head_end.defer_refusals_until(time + get_refusal_delay(timers));
+void Router::handle_work_delay(Duration delay) {
+  const TimePoint now = modules_->context.now.monotonic;
+  modules_->link_state.defer_bandwidth_record_until(now + kBandwidthRecordDelayFactor * delay);
+  // Records may wait as long at every hop, so the database is no evidence for a refusal.
+  if (delay >= kMinStaleDatabaseDelay) {
+    modules_->head_end.defer_refusals_until(now + get_refusal_delay(modules_->settings.timers));
   }
 }
 

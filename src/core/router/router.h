@@ -25,13 +25,12 @@ class Router {
   // A frame that waited for a late router may prove that its lease is still valid. So the host shows each
   // frame that the next slice will handle before it begins that slice, with the same `now`.
   void preview_link_frame(Instant now, LinkId link, std::string_view bytes);
-  void begin_slice(Instant now);
+  // A host that is short of CPU time runs urgent slices, and a full one when the machine has room for it.
+  void begin_slice(Instant now, SliceKind kind = SliceKind::kFull);
   [[nodiscard]] Output finish_slice();
 
-  // A host that is short of CPU time calls this between slices. Until `time`, the router renews leases,
-  // reports failures and forwards signaling with its keepalives, but starts no search, plan or flood that can
-  // wait. `time` never decreases from one call to the next.
-  void defer_work_until(TimePoint time);
+  // The work of this full slice has been due for `delay`, for lack of CPU time.
+  void handle_work_delay(Duration delay);
 
   // Each link is one authenticated, ordered stream of frames, opened by the end with the smaller name. A new
   // connection replaces the previous one. A malformed frame closes its connection and raises an alarm.

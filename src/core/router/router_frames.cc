@@ -16,6 +16,11 @@ class ScratchFrame {
       : arena_(buffer_.data(), buffer_.size()),
         frame_(google::protobuf::Arena::CreateMessage<wire::Frame>(&arena_)) {}
 
+  bool decode(std::string_view bytes) {
+    return bytes.size() <= kMaxFrameBytes &&
+           frame_->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  }
+
   wire::Frame& operator*() { return *frame_; }
   wire::Frame* operator->() { return frame_; }
 
@@ -33,10 +38,18 @@ bool is_keepalive(const wire::Frame& frame) {
 
 }  // namespace
 
+void Router::Modules::preview_frame(LinkId link, std::string_view bytes, TimePoint now) {
+  if (!link_state.is_lease_expiring(link, now)) {
+    return;
+  }
+  if (ScratchFrame frame; frame.decode(bytes)) {
+    link_state.extend_lease(link, frame->lease(), now);
+  }
+}
+
 void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
   ScratchFrame frame;
-  const bool is_decoded =
-      bytes.size() <= kMaxFrameBytes && frame->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  const bool is_decoded = frame.decode(bytes);
   if (is_decoded && is_keepalive(*frame) && link_state.is_adjacency_up(link)) {
     // An invalid lease ends the adjacency, and a late one is answered at once.
     if (!link_state.handle_frame(link, *frame) || link_state.needs_frame(link)) {
@@ -67,18 +80,16 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
 TimePoint Router::Modules::get_payload_time(LinkId link) const {
   const TimePoint time =
       signaling.has_messages_for(link) ? context.now.monotonic : planning.get_forwarder().get_send_time(link);
-  if (time == kNever || !link_state.is_writable(link)) {
-    return kNever;
-  }
-  // P3's deadline does not wait for the CPU.
-  return time < resume_time && !signaling.has_failure_notice_for(link) ? resume_time : time;
+  return time != kNever && link_state.is_writable(link) ? time : kNever;
 }
 
 void Router::Modules::send_frames() {
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
     const TimePoint payload_time = get_payload_time(link);
-    const bool has_payload = payload_time <= context.now.monotonic;
+    // P3's deadline does not wait for the CPU.
+    const bool has_payload = payload_time <= context.now.monotonic &&
+                             (!context.is_deferring() || signaling.has_failure_notice_for(link));
     if (!has_payload && !link_state.needs_frame(link)) {
       continue;
     }

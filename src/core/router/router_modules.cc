@@ -128,7 +128,6 @@ void Router::Modules::run_deferrable_work() {
   head_end.run_due_work();
   head_end.handle_messages();
   run_congestion_control();
-  network.rebuild_indexes_if_due();
   planning.run_due_work();
 }
 
@@ -141,7 +140,8 @@ void Router::Modules::run_timers() {
   link_state.process_backlog();
   link_state.run_timers();
   propagate_changes();
-  if (resume_time <= context.now.monotonic) {
+  // A rebuild takes all of a slice.
+  if (!context.is_deferring() && !network.rebuild_index_if_due()) {
     run_deferrable_work();
   }
   // The second run schedules the advertisement of what this slice reserved and released.
@@ -151,17 +151,18 @@ void Router::Modules::run_timers() {
   log.flush();
 }
 
-TimePoint Router::Modules::get_next_deadline() const {
-  const TimePoint deferrable_deadline =
-      std::min({network.get_next_deadline(), planning.get_next_deadline(), head_end.get_next_deadline(),
-                congestion.get_next_deadline()});
-  TimePoint deadline =
-      std::min({link_state.get_next_deadline(), log.get_next_deadline(), drains.get_next_deadline(),
-                disk_fallback_time, std::max(deferrable_deadline, resume_time)});
+void Router::Modules::update_deadlines() {
+  urgent_deadline =
+      std::min({link_state.get_urgent_deadline(), log.get_next_deadline(), head_end.get_request_deadline(),
+                drains.get_next_deadline(), disk_fallback_time});
+  next_deadline =
+      std::min({link_state.get_deferrable_deadline(), network.get_next_deadline(),
+                planning.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
   for (const LinkLedger& link : ledger.get_links()) {
+    TimePoint& deadline = signaling.has_failure_notice_for(link.get_id()) ? urgent_deadline : next_deadline;
     deadline = std::min(deadline, get_payload_time(link.get_id()));
   }
-  return deadline;
+  next_deadline = std::min(next_deadline, urgent_deadline);
 }
 
 }  // namespace pomona

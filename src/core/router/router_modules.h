@@ -29,9 +29,10 @@ struct Router::Modules {
   void run_deferrable_work();
   // What each slice does after its inputs.
   void run_timers();
-  [[nodiscard]] TimePoint get_next_deadline() const;
+  void update_deadlines();
 
   // In router_frames.cc.
+  void preview_frame(LinkId link, std::string_view bytes, TimePoint now);
   void receive_frame(LinkId link, std::string_view bytes);
   void send_frames();
   // When `link` next has signaling or plan messages to send.
@@ -63,7 +64,7 @@ struct Router::Modules {
   // Most slices of an idle router only receive keepalives. They touch no other module, whose memory is cold.
   bool has_work = false;
   TimePoint next_deadline = TimePoint::min();
-  TimePoint resume_time = TimePoint::min();  // See Router::defer_work_until.
+  TimePoint urgent_deadline = TimePoint::min();
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the own disk's tunnels, if catch-up has not finished.
 };

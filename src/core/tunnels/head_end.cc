@@ -112,13 +112,15 @@ void HeadEnd::handle_messages() {
 
 void HeadEnd::run_due_work() {
   tracer_.expire_probes();
-  moves_.run_due_work();
-  engine_.run_due_work();
+  if (network_.get_loading_end_time() <= context_.now.monotonic) {
+    moves_.run_due_work();
+    engine_.run_due_work();
+  }
 }
 
 TimePoint HeadEnd::get_next_deadline() const {
-  return std::min({engine_.get_next_deadline(), moves_.get_next_deadline(), requests_.get_next_deadline(),
-                   tracer_.get_next_deadline()});
+  const TimePoint search_time = std::min(engine_.get_next_deadline(), moves_.get_next_deadline());
+  return std::min(std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline());
 }
 
 void HeadEnd::fill_status(StatusView& status) const {

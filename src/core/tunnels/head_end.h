@@ -36,6 +36,8 @@ class HeadEnd : private SetupListener {
   // Starts the searches and moves that are due.
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // When handle_messages next answers a request with a timeout.
+  [[nodiscard]] TimePoint get_request_deadline() const { return requests_.get_next_deadline(); }
   void fill_status(StatusView& status) const;
 
  private:

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <thread>
 
 #include "daemon/transport/clock.h"
 
@@ -45,10 +46,9 @@ Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, 
     : config_file_(std::move(config_file)),
       config_(std::move(configuration.router)),
       log_(log),
-      overload_control_(
-          {.read_cpu_time = read_thread_cpu_time,
-           .read_run_queue_time = std::bind_front(&RunQueueClock::read_time, &run_queue_clock_)},
-          std::random_device()()),
+      overload_control_({.read_wait_time = std::bind_front(&RunQueueMonitor::read_wait_time, &run_queue_),
+                         .read_length = std::bind_front(&RunQueueMonitor::read_length, &run_queue_)},
+                        std::random_device()()),
       signal_watch_(
           loop_.get_poller(), signals.get_descriptor(),
           [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal().value_or(0)); }),
@@ -77,17 +77,24 @@ void Daemon::serve_until_stopped() {
 }
 
 void Daemon::run_iteration() {
-  overload_control_.set_network_size(host_.get_network_size());
-  host_.defer_work_until(overload_control_.begin_work(WorkKind::kRouting, read_monotonic_clock()));
-  host_.run_ready_work();
+  const bool is_overloaded =
+      overload_control_.detect_overload(read_monotonic_clock(), host_.get_network_size());
+  slice_kind_ = is_overloaded ? SliceKind::kUrgent : SliceKind::kFull;
+  host_.run_ready_work(slice_kind_);
 
-  const TimePoint deadline = is_stopping_ ? TimePoint() : host_.get_next_deadline();
   const TimePoint now = read_monotonic_clock();
-  if (const TimePoint resume_time = overload_control_.begin_work(WorkKind::kApi, now); now < resume_time) {
-    loop_.wait_for_poller(std::min(deadline, resume_time));
+  if (!is_overloaded || (now < host_.get_next_deadline() && !loop_.has_remaining_handlers())) {
+    overload_control_.cancel_wait();
+  } else if (const auto work_delay = overload_control_.admit_work(now)) {
+    host_.run_ready_work(SliceKind::kFull, *work_delay);
   } else {
-    loop_.wait_until(deadline);
+    loop_.run_handlers();
+    // Frames and requests that arrive meanwhile share one wake-up.
+    const TimePoint resume_time = std::min(overload_control_.get_retry_time(), host_.get_urgent_deadline());
+    std::this_thread::sleep_for(resume_time - read_monotonic_clock());
+    return;
   }
+  loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline());
 }
 
 void Daemon::handle_signal(int number) {

@@ -54,13 +54,14 @@ class Daemon : private ApiBackend {
   std::filesystem::path config_file_;
   RouterConfig config_;
   Log& log_;
-  RunQueueClock run_queue_clock_;
+  RunQueueMonitor run_queue_;
   OverloadControl overload_control_;
   EventLoop loop_;
   Poller::Watch signal_watch_;
   Transport transport_;
   RouterHost host_;
   std::unique_ptr<HttpServer> http_;
+  SliceKind slice_kind_ = SliceKind::kFull;  // For the slices that the API starts.
   bool is_stopping_ = false;
   // One reload runs at a time. Requests that arrive meanwhile share the next one, which reads the file again.
   std::vector<ReplyHandler> running_reload_handlers_;

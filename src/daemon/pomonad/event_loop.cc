@@ -2,8 +2,6 @@
 
 #include <utility>  // Asio 1.74 needs it first.
 
-#include <poll.h>
-
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
@@ -34,7 +32,7 @@ void EventLoop::wait_until(TimePoint deadline) {
         boost::asio::posix::descriptor_base::wait_read,
         [this](const boost::system::error_code& /*error*/) { is_poller_awaited_ = false; });
   }
-  if (deadline > read_monotonic_clock()) {
+  if (!has_remaining_handlers_ && deadline > read_monotonic_clock()) {
     poller_.set_wakeup_time(deadline);
     io.run_one();
     ++wakeup_count_;
@@ -42,18 +40,14 @@ void EventLoop::wait_until(TimePoint deadline) {
       return;  // Handlers run in order of readiness, so the API is served by the next call at the latest.
     }
   }
-  const TimePoint budget_end = read_monotonic_clock() + kApiBudget;
-  while (io.poll_one() > 0 && read_monotonic_clock() < budget_end) {
-  }
+  run_handlers();
 }
 
-void EventLoop::wait_for_poller(TimePoint deadline) {
-  if (deadline > read_monotonic_clock()) {
-    poller_.set_wakeup_time(deadline);
-    pollfd request{.fd = poller_.get_descriptor(), .events = POLLIN};
-    poll(&request, 1, -1);
-    ++wakeup_count_;
-  }
+void EventLoop::run_handlers() {
+  const TimePoint budget_end = read_monotonic_clock() + kApiBudget;
+  do {
+    has_remaining_handlers_ = reactor_->io.poll_one() > 0;
+  } while (has_remaining_handlers_ && read_monotonic_clock() < budget_end);
 }
 
 boost::asio::io_context& EventLoop::get_io_context() {

@@ -22,8 +22,10 @@ class EventLoop {
   // Runs API handlers. If there are none, it waits for one, for the poller, or for `deadline`.
   void wait_until(TimePoint deadline);
 
-  // Waits for the poller or for `deadline`, and runs no handler.
-  void wait_for_poller(TimePoint deadline);
+  // Runs the API handlers that are ready, for one time budget.
+  void run_handlers();
+  // Whether the last budget ran out.
+  [[nodiscard]] bool has_remaining_handlers() const { return has_remaining_handlers_; }
 
   [[nodiscard]] Poller& get_poller() { return poller_; }
   [[nodiscard]] boost::asio::io_context& get_io_context();
@@ -35,6 +37,7 @@ class EventLoop {
   Poller poller_;
   std::unique_ptr<Reactor> reactor_;
   bool is_poller_awaited_ = false;
+  bool has_remaining_handlers_ = false;
   std::uint64_t wakeup_count_ = 0;
 };
 

@@ -17,68 +17,65 @@ constexpr Duration kDecayTime = 500ms;
 constexpr Duration kMinToleratedDelay = 22ms;
 constexpr Duration kMaxToleratedDelay = 50ms;
 constexpr Duration kToleratedDelayPerRouter = 15us;
-// At this fraction more, a pause is as long as its work. The ratio grows with the cube of the excess.
-constexpr double kUnitExcess = 2.0 / 11;
+// Admission shortens every wait. Without this, the routers that it helps most would stop taking part.
+constexpr Duration kOverloadHoldTime = 2s;
 
-struct PauseLimits {
-  Duration min_debt;
-  Duration max_pause;
-};
+// New work starts if at most this many threads wait for each core. The limit rises by one for each
+// kAgingInterval that the work has waited, so the oldest work on the machine goes first and none starves.
+constexpr double kBaseQueueLength = 8;
+constexpr Duration kAgingInterval = 25ms;
+// A longer queue delay means long slices, and lowers the limit in proportion.
+constexpr Duration kTargetDelay = 70ms;
+// One admission covers the slices and API handlers that start within this time.
+constexpr Duration kAdmissionTime = 3ms;
 
-constexpr PauseLimits kRoutingLimits{.min_debt = 0us, .max_pause = 1500ms};
-// Such a pause always ends with a wake-up, which less debt is not worth. A request and its answer may each
-// wait for one, on top of the request's timeout.
-constexpr PauseLimits kApiLimits{.min_debt = 700us, .max_pause = 400ms};
+// A retry follows when the queue may have drained, and backs off exponentially.
+constexpr Duration kRetryIntervalPerThread = 2ms;
+constexpr Duration kMaxRetryInterval = 100ms;
 
-}  // namespace
-
-TimePoint OverloadControl::begin_work(WorkKind kind, TimePoint now) {
-  update_queue_delay(now);
-  const std::optional<WorkKind> finished_kind = std::exchange(running_kind_, std::nullopt);
-  const Account& account = get_account(kind);
-  if (queue_delay_ <= get_tolerated_delay() || (!finished_kind && now < account.resume_time)) {
-    return account.resume_time;
-  }
-  const Duration cpu_time = clocks_.read_cpu_time();
-  if (finished_kind) {
-    charge_work(*finished_kind, cpu_time - start_cpu_time_, now);
-  }
-  if (account.resume_time <= now) {
-    running_kind_ = kind;
-    start_cpu_time_ = cpu_time;
-  }
-  return account.resume_time;
-}
-
-Duration OverloadControl::get_tolerated_delay() const {
-  return std::clamp(kToleratedDelayPerRouter * static_cast<Duration::rep>(router_count_), kMinToleratedDelay,
+Duration get_tolerated_delay(std::size_t router_count) {
+  return std::clamp(kToleratedDelayPerRouter * static_cast<Duration::rep>(router_count), kMinToleratedDelay,
                     kMaxToleratedDelay);
 }
 
-void OverloadControl::update_queue_delay(TimePoint now) {
-  if (now < last_sample_time_ + kSampleInterval) {
-    return;
+}  // namespace
+
+bool OverloadControl::detect_overload(TimePoint now, std::size_t router_count) {
+  if (now >= last_sample_time_ + kSampleInterval) {
+    const Duration wait_time = run_queue_.read_wait_time();
+    const Duration wait = wait_time - std::exchange(last_wait_time_, wait_time);
+    const Seconds elapsed = now - std::exchange(last_sample_time_, now);
+    queue_delay_ *= std::exp(-elapsed / kDecayTime);
+    queue_delay_ = std::max<Seconds>(queue_delay_, (queue_delay_ + wait) / 2);
+    if (queue_delay_ > get_tolerated_delay(router_count)) {
+      overloaded_until_ = now + kOverloadHoldTime;
+    }
   }
-  const Duration run_queue_time = clocks_.read_run_queue_time();
-  const Duration wait = run_queue_time - std::exchange(last_run_queue_time_, run_queue_time);
-  const Seconds elapsed = now - std::exchange(last_sample_time_, now);
-  queue_delay_ *= std::exp(-elapsed / kDecayTime);
-  queue_delay_ = std::max<Seconds>(queue_delay_, (queue_delay_ + wait) / 2);
+  return now < overloaded_until_;
 }
 
-void OverloadControl::charge_work(WorkKind kind, Duration cpu_time, TimePoint now) {
-  const PauseLimits& limits = kind == WorkKind::kApi ? kApiLimits : kRoutingLimits;
-  Account& account = get_account(kind);
-  account.debt += cpu_time;
-  if (account.debt <= limits.min_debt) {
-    return;
+std::optional<Duration> OverloadControl::admit_work(TimePoint now) {
+  if (now < admitted_until_) {
+    return Duration{};
   }
-  const double ratio = std::pow((queue_delay_ / get_tolerated_delay() - 1) / kUnitExcess, 3);
-  const auto pause = std::min<Seconds>(std::exchange(account.debt, {}) * ratio, limits.max_pause);
-  // Routers that reach the limit together must not resume together.
-  const double jitter = std::uniform_real_distribution(0.7, 1.3)(random_);
-  account.resume_time = now + std::chrono::floor<Duration>(pause * jitter);
-  ++pause_count_;
+  const Duration delay = now - waiting_since_.value_or(now);
+  const double length = run_queue_.read_length();
+  const double limit =
+      (kBaseQueueLength + Seconds(delay) / kAgingInterval) / std::max(1.0, queue_delay_ / kTargetDelay);
+  if (length <= limit) {
+    waiting_since_.reset();
+    admitted_until_ = now + kAdmissionTime;
+    return delay;
+  }
+  if (!waiting_since_) {
+    waiting_since_ = now;
+    ++pause_count_;
+  }
+  const auto interval =
+      std::min<Seconds>(std::max<Seconds>(delay, length * kRetryIntervalPerThread), kMaxRetryInterval);
+  const double jitter = std::uniform_real_distribution(0.5, 1.5)(random_);
+  retry_time_ = now + std::chrono::floor<Duration>(interval * jitter);
+  return std::nullopt;
 }
 
 }  // namespace pomona

@@ -1,12 +1,11 @@
-// Decides when a router on an overloaded machine postpones the work that can wait.
+// Decides when a router on an overloaded machine may do the work that can wait.
 //
 // A keepalive waits in the kernel's run queue behind every other runnable process. If all routers of a
 // machine have work, that wait exceeds the hold time, and each lost adjacency causes more work. So a router
-// that finds the queue long follows such work with a pause, in proportion to the CPU time that it took. The
-// queue then holds few processes besides those that renew leases. See journal/overload.md.
+// that has waited long for a core starts such work only while the run queue is short, and sleeps otherwise.
+// The queue then stays short, yet never empty while work remains. See journal/overload.md.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <optional>
 #include <random>
@@ -15,50 +14,41 @@
 
 namespace pomona {
 
-// Each kind pauses for its own CPU time only, so a long search does not delay an answer.
-enum class WorkKind : std::uint8_t { kRouting, kApi };
-
 class OverloadControl {
  public:
-  // Both return a total since the start of the event loop's thread.
-  struct Clocks {
-    std::function<Duration()> read_cpu_time;
-    std::function<Duration()> read_run_queue_time;
+  struct RunQueue {
+    // The total time for which the event loop's thread has waited for a core.
+    std::function<Duration()> read_wait_time;
+    // The number of threads that wait for each core at this moment.
+    std::function<double()> read_length;
   };
 
-  OverloadControl(Clocks clocks, std::uint64_t seed) : clocks_(std::move(clocks)), random_(seed) {}
+  OverloadControl(RunQueue run_queue, std::uint64_t seed) : run_queue_(std::move(run_queue)), random_(seed) {}
 
-  void set_network_size(std::size_t router_count) { router_count_ = router_count; }
+  // Returns whether work that can wait needs admission. `router_count` is the size of the network.
+  bool detect_overload(TimePoint now, std::size_t router_count);
 
-  // Returns when work of `kind` may run. Unless that is after `now`, the CPU time until the next call counts
-  // for `kind`.
-  TimePoint begin_work(WorkKind kind, TimePoint now);
+  // Returns how long the work has waited, or nothing if it must wait until get_retry_time().
+  std::optional<Duration> admit_work(TimePoint now);
+  // No work waits for admission.
+  void cancel_wait() { waiting_since_.reset(); }
 
+  [[nodiscard]] TimePoint get_retry_time() const { return retry_time_; }
   [[nodiscard]] std::uint64_t get_pause_count() const { return pause_count_; }
 
  private:
   using Seconds = std::chrono::duration<double>;
 
-  struct Account {
-    Duration debt{};  // CPU time for which no pause has been taken.
-    TimePoint resume_time = TimePoint::min();
-  };
-
-  Account& get_account(WorkKind kind) { return accounts_[static_cast<std::size_t>(kind)]; }
-  [[nodiscard]] Duration get_tolerated_delay() const;
-  void update_queue_delay(TimePoint now);
-  void charge_work(WorkKind kind, Duration cpu_time, TimePoint now);
-
-  Clocks clocks_;
+  RunQueue run_queue_;
   std::minstd_rand random_;
-  std::size_t router_count_ = 0;
   TimePoint last_sample_time_{};
-  Duration last_run_queue_time_{};
+  Duration last_wait_time_{};
   Seconds queue_delay_{};  // Follows the longer waits, and decays with time.
-  std::array<Account, 2> accounts_;
-  // The work that is being timed. The start of the process counts too, which delays its handshakes.
-  std::optional<WorkKind> running_kind_ = WorkKind::kRouting;
-  Duration start_cpu_time_{};
+  TimePoint overloaded_until_{};
+
+  std::optional<TimePoint> waiting_since_;
+  TimePoint retry_time_{};
+  TimePoint admitted_until_{};
   std::uint64_t pause_count_ = 0;
 };
 

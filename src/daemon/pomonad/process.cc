@@ -1,6 +1,7 @@
 #include "daemon/pomonad/process.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -14,11 +15,17 @@
 namespace pomona {
 namespace {
 
-Duration read_cpu_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::floor<Duration>(std::chrono::seconds(time.tv_sec) +
-                                      std::chrono::nanoseconds(time.tv_nsec));
+// Returns the integer that starts field `index` of a one-line file in /proc, or 0.
+std::int64_t read_field(const FileDescriptor& file, int index) {
+  std::array<char, 128> buffer;
+  const ssize_t size = pread(file.get(), buffer.data(), buffer.size(), 0);
+  std::string_view text(buffer.data(), std::max<ssize_t>(size, 0));
+  for (int field = 0; field < index; ++field) {
+    text.remove_prefix(text.find(' ') + 1);
+  }
+  std::int64_t value = 0;
+  std::from_chars(text.data(), text.data() + text.size(), value);
+  return value;
 }
 
 }  // namespace
@@ -58,24 +65,28 @@ void notify_service_manager(std::string_view state) {
 }
 
 Duration read_process_cpu_time() {
-  return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::floor<Duration>(std::chrono::seconds(time.tv_sec) +
+                                      std::chrono::nanoseconds(time.tv_nsec));
 }
 
-Duration read_thread_cpu_time() {
-  return read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+RunQueueMonitor::RunQueueMonitor()
+    : schedstat_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)),
+      loadavg_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)),
+      online_core_count_(sysconf(_SC_NPROCESSORS_ONLN)) {}
+
+// The second field is that time in nanoseconds (Documentation/scheduler/sched-stats.rst).
+Duration RunQueueMonitor::read_wait_time() const {
+  return std::chrono::floor<Duration>(std::chrono::nanoseconds(read_field(schedstat_, 1)));
 }
 
-RunQueueClock::RunQueueClock() : descriptor_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
-
-// The second number of the file is that time in nanoseconds (Documentation/scheduler/sched-stats.rst).
-Duration RunQueueClock::read_time() const {
-  std::array<char, 64> buffer;
-  const ssize_t size = pread(descriptor_.get(), buffer.data(), buffer.size(), 0);
-  std::string_view text(buffer.data(), std::max<ssize_t>(size, 0));
-  text.remove_prefix(text.find(' ') + 1);
-  std::int64_t time_ns = 0;
-  std::from_chars(text.data(), text.data() + text.size(), time_ns);
-  return std::chrono::floor<Duration>(std::chrono::nanoseconds(time_ns));
+// The fourth field starts with the number of runnable threads on all cores (proc_loadavg(5)).
+double RunQueueMonitor::read_length() const {
+  cpu_set_t cores;
+  const auto core_count =
+      sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : online_core_count_;
+  return static_cast<double>(read_field(loadavg_, 3) - online_core_count_) / static_cast<double>(core_count);
 }
 
 }  // namespace pomona

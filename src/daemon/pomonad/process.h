@@ -27,18 +27,21 @@ class SignalReceiver {
 void notify_service_manager(std::string_view state);
 
 Duration read_process_cpu_time();
-Duration read_thread_cpu_time();
 
-// Counts the time for which the thread that created it was runnable, but had no core.
-class RunQueueClock {
+// Reads how the kernel's run queues affect the thread that created it.
+class RunQueueMonitor {
  public:
-  RunQueueClock();
+  RunQueueMonitor();
 
-  // Returns 0 on a kernel without CONFIG_SCHED_INFO.
-  [[nodiscard]] Duration read_time() const;
+  // The total time for which the thread was runnable, but had no core. It is 0 without CONFIG_SCHED_INFO.
+  [[nodiscard]] Duration read_wait_time() const;
+  // The threads that now wait for a core, for each core that this thread may use.
+  [[nodiscard]] double read_length() const;
 
  private:
-  FileDescriptor descriptor_;
+  FileDescriptor schedstat_;
+  FileDescriptor loadavg_;
+  std::int64_t online_core_count_;
 };
 
 }  // namespace pomona

@@ -39,43 +39,41 @@ void RouterHost::submit_command(Command command, ReplyHandler handle_reply) {
   reply_handlers_[request] = std::move(handle_reply);
 }
 
-void RouterHost::defer_work_until(TimePoint time) {
-  router_.defer_work_until(time);
-  transport_.defer_dialing_until(time);
-  resume_time_ = time;
-  submit_deferred_writes();
-}
-
-void RouterHost::submit_deferred_writes() {
-  if (!deferred_writes_.empty() && resume_time_ <= read_monotonic_clock()) {
-    storage_.submit_writes(std::exchange(deferred_writes_, {}));
-  }
-}
-
 void RouterHost::read_links() {
   poller_.run_ready_handlers();
   transport_.run_timers(read_monotonic_clock());
 }
 
-void RouterHost::run_ready_work() {
+void RouterHost::run_ready_work(SliceKind kind, Duration work_delay) {
   read_links();
-  if (has_inputs() || read_monotonic_clock() >= router_deadline_) {
-    begin_slice();
-    finish_slice();
+  const bool is_full = kind == SliceKind::kFull;
+  if (is_full) {
+    transport_.run_dialers(read_monotonic_clock());
+  }
+  if (has_inputs() || read_monotonic_clock() >= (is_full ? next_deadline_ : urgent_deadline_)) {
+    begin_slice(kind);
+    if (work_delay > Duration{}) {
+      router_.handle_work_delay(work_delay);
+    }
+    finish_slice(kind);
   }
 }
 
 TimePoint RouterHost::get_next_deadline() const {
-  const TimePoint write_time = deferred_writes_.empty() ? kNever : resume_time_;
-  return has_inputs() ? TimePoint()
-                      : std::min({router_deadline_, transport_.get_next_deadline(), write_time});
+  return has_inputs()
+             ? TimePoint()
+             : std::min({next_deadline_, transport_.get_next_deadline(), transport_.get_dial_deadline()});
+}
+
+TimePoint RouterHost::get_urgent_deadline() const {
+  return std::min(urgent_deadline_, transport_.get_next_deadline());
 }
 
 bool RouterHost::has_inputs() const {
   return transport_.has_events() || !commands_.empty() || storage_results_.has_values();
 }
 
-void RouterHost::begin_slice() {
+void RouterHost::begin_slice(SliceKind kind) {
   ++slice_count_;
   const Instant now = read_clocks();
   const std::vector<StreamEvent> events = transport_.take_events();
@@ -85,7 +83,7 @@ void RouterHost::begin_slice() {
       router_.preview_link_frame(now, *link, event.data);
     }
   }
-  router_.begin_slice(now);
+  router_.begin_slice(now, kind);
   for (const StreamEvent& event : events) {
     if (const auto* link = std::get_if<LinkId>(&event.stream)) {
       deliver_link_event(*link, event);
@@ -134,15 +132,20 @@ void RouterHost::deliver_session_event(const SessionId& session, const StreamEve
   }
 }
 
-void RouterHost::finish_slice() {
+void RouterHost::finish_slice(SliceKind kind) {
   Output output = router_.finish_slice();
-  router_deadline_ = output.next_deadline;
+  next_deadline_ = output.next_deadline;
+  urgent_deadline_ = output.urgent_deadline;
   // Read before any frame leaves, so that no event of a neighbor precedes the event that caused it.
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.
   send_frames(output);
   std::ranges::move(output.storage_writes, std::back_inserter(deferred_writes_));
-  submit_deferred_writes();
+  if (kind == SliceKind::kFull) {
+    storage_.submit_writes(std::exchange(deferred_writes_, {}));
+  } else if (!deferred_writes_.empty()) {
+    next_deadline_ = TimePoint();
+  }
   if (!output.events.empty()) {
     publish_events_(output.events, end_time);
   }

@@ -132,9 +132,6 @@ void Transport::run_connection_timers(TimePoint now) {
 void Transport::run_timers(TimePoint now) {
   flush_frames();
   run_connection_timers(now);
-  if (now >= get_dial_deadline()) {
-    run_dialers(now);
-  }
   if (now >= accept_resume_time_) {
     accept_resume_time_ = kNever;
     listener_watch_.set_events(EPOLLIN);
@@ -142,7 +139,7 @@ void Transport::run_timers(TimePoint now) {
 }
 
 TimePoint Transport::get_next_deadline() const {
-  TimePoint deadline = std::min(get_dial_deadline(), accept_resume_time_);
+  TimePoint deadline = accept_resume_time_;
   TimePoint delivery_deadline = kNever;
   for (Connection* connection : scheduled_connections_) {
     deadline = std::min(deadline, connection->get_timeout_time());

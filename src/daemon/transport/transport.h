@@ -52,7 +52,9 @@ class Transport : private Connection::Listener {
   // Hands the queued frames to their links. The emulated delay counts from this call.
   void flush_frames();
 
-  void defer_dialing_until(TimePoint time) { dial_resume_time_ = time; }
+  // Dials one connection at most, if that is due. A handshake can wait for the CPU, unlike run_timers.
+  void run_dialers(TimePoint now);
+  [[nodiscard]] TimePoint get_dial_deadline() const { return next_dial_time_; }
   void run_timers(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
@@ -87,11 +89,8 @@ class Transport : private Connection::Listener {
   void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) override;
   void handle_failure(Connection& connection, std::string_view cause) override;
 
-  [[nodiscard]] TimePoint get_dial_deadline() const { return std::max(next_dial_time_, dial_resume_time_); }
-
   // transport_handshakes.cc
   Connection& add_connection(FileDescriptor socket, Connection::Peer peer);
-  void run_dialers(TimePoint now);
   void dial_stream(const StreamId& id, Stream& stream, TimePoint now);
   void report_dial_failure(Stream& stream, std::string_view cause);
   void accept_connection();
@@ -104,7 +103,6 @@ class Transport : private Connection::Listener {
   FileDescriptor listener_;
   Poller::Watch listener_watch_;
   TimePoint accept_resume_time_ = kNever;
-  TimePoint dial_resume_time_{};
   TimePoint next_dial_time_{};  // At most the next attempt time of every dialer that has no connection.
   std::map<StreamId, Stream> streams_;
   std::vector<std::unique_ptr<Connection>> connections_;  // Oldest first.

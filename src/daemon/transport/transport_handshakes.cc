@@ -15,6 +15,9 @@ Connection& Transport::add_connection(FileDescriptor socket, Connection::Peer pe
 }
 
 void Transport::run_dialers(TimePoint now) {
+  if (now < next_dial_time_) {
+    return;
+  }
   const auto is_waiting = [](const Stream& stream) { return stream.dialer && stream.connection == nullptr; };
   TimePoint next_dial_time = kNever;
   // A handshake costs as much as dozens of frames, so the host gets control between two.

@@ -72,7 +72,8 @@ class SimulatedHost {
   [[nodiscard]] Instant read_clocks() const;
   void schedule_slice(TimePoint time);
   void run_slice();
-  void draw_overload_pause();
+  // Returns how long the work of a full slice has waited, or nothing if this slice is to be urgent.
+  std::optional<Duration> admit_work();
   void perform_output(Output& output);
   void record_event(Event event);
   RequestId open_call(ReplyHandler handler);
@@ -93,7 +94,11 @@ class SimulatedHost {
   std::vector<PostedInput> inputs_;
   TimePoint next_slice_time_ = kNever;
   TimePoint busy_until_{};
-  std::optional<TimePoint> overloaded_until_;
+  struct Overload {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+  std::optional<Overload> overload_;  // While only urgent slices run.
   std::size_t idle_slice_count_ = 0;  // Consecutive slices without input that asked for another at once.
 
   std::map<RequestId, ReplyHandler> open_calls_;

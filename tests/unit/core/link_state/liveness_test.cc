@@ -92,11 +92,11 @@ TEST_F(LivenessTest, PeerThatWasLateGetsItsEchoBeforeTheNextTick) {
 }
 
 TEST_F(LivenessTest, DeferredRecordsWaitWhileLeasesAreRenewed) {
-  network.call_router(
-      1, [&](LinkState& link_state) { link_state.defer_flooding_until(network.get_time() + 3s); });
+  network.get_router(1).context.slice_kind = SliceKind::kUrgent;
   network.set_free_bandwidth(0, link, 1);
   network.run_for(2900ms);
   EXPECT_NE(network.get_status(0).database_digest, network.get_status(1).database_digest);
+  network.get_router(1).context.slice_kind = SliceKind::kFull;
   EXPECT_TRUE(network.run_until_converged(200ms));
   EXPECT_EQ(network.sum_counter("adjacency_losses"), 0);
 }

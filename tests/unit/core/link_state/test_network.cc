@@ -253,7 +253,10 @@ void TestNetwork::run_slice(int index) {
     }
   }
   apply_output(index);
-  schedule_slice(index, std::max(link_state.get_next_deadline(), now_) + kWakeUpLatency);
+  const TimePoint deadline =
+      std::min(link_state.get_urgent_deadline(),
+               router.context.is_deferring() ? kNever : link_state.get_deferrable_deadline());
+  schedule_slice(index, std::max(deadline, now_) + kWakeUpLatency);
 }
 
 void TestNetwork::send_frame(int router, LinkId id) {

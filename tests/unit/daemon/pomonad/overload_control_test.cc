@@ -9,86 +9,97 @@ using namespace std::chrono_literals;
 
 class OverloadControlTest : public testing::Test {
  protected:
-  void SetUp() override { control.begin_work(WorkKind::kRouting, now); }
+  void SetUp() override { control.detect_overload(now, router_count); }
 
-  void wait_for_core(Duration duration) {
+  // Returns whether the control then reports overload.
+  bool wait_for_core(Duration duration) {
     now += duration;
-    run_queue_time += duration;
+    wait_time += duration;
+    return control.detect_overload(now, router_count);
   }
 
-  // Returns the pause that follows `duration` of CPU time for `kind`.
-  Duration run_work(WorkKind kind, Duration duration) {
-    EXPECT_LE(control.begin_work(kind, now), now);
-    now += duration;
-    cpu_time += duration;
-    return std::max(control.begin_work(kind, now), now) - now;
+  // Retries as the daemon does. Returns the delay that the admission reports.
+  Duration wait_for_admission() {
+    std::optional<Duration> delay;
+    while (!(delay = control.admit_work(now))) {
+      now = control.get_retry_time();
+    }
+    return *delay;
   }
 
   TimePoint now{1h};
-  Duration cpu_time{};
-  Duration run_queue_time{};
-  int cpu_clock_read_count = 0;
-  OverloadControl control{{.read_cpu_time =
-                               [this] {
-                                 ++cpu_clock_read_count;
-                                 return cpu_time;
-                               },
-                           .read_run_queue_time = [this] { return run_queue_time; }},
-                          1};
+  std::size_t router_count = 600;
+  Duration wait_time{};
+  double queue_length = 0;
+  OverloadControl control{
+      {.read_wait_time = [this] { return wait_time; }, .read_length = [this] { return queue_length; }}, 1};
 };
 
-TEST_F(OverloadControlTest, ShortQueueCausesNoPauseAndNoTiming) {
+TEST_F(OverloadControlTest, ShortWaitsAreNoOverload) {
   for (int slice = 0; slice < 100; ++slice) {
-    wait_for_core(10ms);
-    EXPECT_EQ(run_work(WorkKind::kRouting, 10ms), 0ms);
+    now += 10ms;
+    EXPECT_FALSE(wait_for_core(15ms));
   }
-  EXPECT_EQ(cpu_clock_read_count, 0);
+}
+
+TEST_F(OverloadControlTest, LargeNetworkToleratesLongerWaitsUpToLimit) {
+  router_count = 60'000;
+  EXPECT_FALSE(wait_for_core(90ms));
+  EXPECT_TRUE(wait_for_core(150ms));
+}
+
+TEST_F(OverloadControlTest, OverloadOutlastsItsLastLongWaitAndThenEnds) {
+  EXPECT_TRUE(wait_for_core(60ms));
+  now += 1500ms;
+  EXPECT_TRUE(wait_for_core(0ms));
+  now += 600ms;
+  EXPECT_FALSE(wait_for_core(0ms));
+}
+
+TEST_F(OverloadControlTest, ShortQueueAdmitsWorkAtOnce) {
+  queue_length = 5;
+  EXPECT_EQ(control.admit_work(now), 0ms);
   EXPECT_EQ(control.get_pause_count(), 0);
 }
 
-TEST_F(OverloadControlTest, PauseGrowsWithQueueDelay) {
-  wait_for_core(80ms);
-  const Duration short_pause = run_work(WorkKind::kRouting, 500us);
-  EXPECT_GT(short_pause, 10ms);
-  now += short_pause;
-  wait_for_core(160ms);
-  EXPECT_GT(run_work(WorkKind::kRouting, 500us), 10 * short_pause);
+TEST_F(OverloadControlTest, WorkWaitsUntilQueueHasDrained) {
+  const TimePoint start = now;
+  queue_length = 150;
+  EXPECT_EQ(control.admit_work(now), std::nullopt);
+  now = control.get_retry_time();
+  EXPECT_GE(now - start, 50ms);
+  EXPECT_LE(now - start, 150ms);
+  queue_length = 2;
+  EXPECT_EQ(control.admit_work(now), now - start);
+  EXPECT_EQ(control.get_pause_count(), 1);
 }
 
-TEST_F(OverloadControlTest, LargeNetworkToleratesLongerQueueUpToLimit) {
-  control.set_network_size(60'000);
-  wait_for_core(90ms);
-  EXPECT_EQ(run_work(WorkKind::kRouting, 1ms), 0ms);
-  wait_for_core(150ms);
-  EXPECT_GT(run_work(WorkKind::kRouting, 1ms), 10ms);
+TEST_F(OverloadControlTest, QueueThatNeverDrainsStarvesNoWork) {
+  queue_length = 48;
+  const Duration delay = wait_for_admission();
+  EXPECT_GE(delay, 1s);
+  EXPECT_LE(delay, 1150ms);
 }
 
-TEST_F(OverloadControlTest, RoutingWorkDoesNotDelayApi) {
-  wait_for_core(200ms);
-  EXPECT_GT(run_work(WorkKind::kRouting, 5ms), 1s);
-  EXPECT_EQ(run_work(WorkKind::kApi, 100us), 0ms);
+TEST_F(OverloadControlTest, NewWorkDoesNotInheritAgeOfCanceledWork) {
+  queue_length = 20;
+  EXPECT_EQ(control.admit_work(now), std::nullopt);
+  control.cancel_wait();
+  now += 10s;
+  EXPECT_EQ(control.admit_work(now), std::nullopt);
 }
 
-TEST_F(OverloadControlTest, PausesAreLimited) {
-  wait_for_core(10s);
-  EXPECT_LT(run_work(WorkKind::kRouting, 1s), 2s);
-  EXPECT_LT(run_work(WorkKind::kApi, 1s), 600ms);
+TEST_F(OverloadControlTest, AdmissionCoversOnlyFewMilliseconds) {
+  EXPECT_EQ(control.admit_work(now), 0ms);
+  queue_length = 150;
+  EXPECT_EQ(control.admit_work(now + 1ms), 0ms);
+  EXPECT_EQ(control.admit_work(now + 5ms), std::nullopt);
 }
 
-TEST_F(OverloadControlTest, KeepalivesDuringPauseDoNotExtendIt) {
-  wait_for_core(200ms);
-  const Duration pause = run_work(WorkKind::kRouting, 1ms);
-  const TimePoint resume_time = now + pause;
-  now += 200ms;
-  cpu_time += 5ms;
-  EXPECT_EQ(control.begin_work(WorkKind::kRouting, now), resume_time);
-}
-
-TEST_F(OverloadControlTest, PausesEndWithOverload) {
-  wait_for_core(500ms);
-  EXPECT_GT(run_work(WorkKind::kRouting, 1ms), 0ms);
-  now += 2s;
-  EXPECT_EQ(run_work(WorkKind::kRouting, 10ms), 0ms);
+TEST_F(OverloadControlTest, LongWaitsLowerAdmittedQueueLength) {
+  queue_length = 5;
+  EXPECT_TRUE(wait_for_core(400ms));
+  EXPECT_EQ(control.admit_work(now), std::nullopt);
 }
 
 }  // namespace

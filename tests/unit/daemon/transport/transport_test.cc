@@ -40,6 +40,7 @@ struct TestHost {
       events.push_back(kPrefixes.at(static_cast<std::size_t>(event.kind)) + event.data);
     }
     transport->run_timers(read_monotonic_clock());
+    transport->run_dialers(read_monotonic_clock());
   }
 
   void send_frame(const StreamId& stream, std::string_view frame) {
@@ -276,7 +277,7 @@ TEST_F(TransportPair, ClosesALinkThatIsRemovedFromTheSettings) {
   run_until([&] { return !b.events.empty(); });
   EXPECT_THAT(b.events, ElementsAre("closed: the peer closed the connection"));
   EXPECT_THAT(a.events, IsEmpty());
-  EXPECT_EQ(a.transport->get_next_deadline(), kNever);
+  EXPECT_EQ(std::min(a.transport->get_next_deadline(), a.transport->get_dial_deadline()), kNever);
 }
 
 TEST(EventQueue, EndsABatchBeforeTheSuccessorOfAClosedConnection) {
