@@ -207,3 +207,74 @@ from start to end, probably for the site plans.
 
 `pomona-600` did not move. A profile of the cut of `-tight` is flat: the kernel has 32%, TLS 15% and the C library 14%, and no
 function of signaling, tunnels or feedback has more than 1%.
+
+## Outdated plans
+
+The second cut of `-tight` had a metric ratio of 1.15 in 4 of 6 runs. Wrong guess: the order under shortage gave the large tunnels long paths.
+A trace of one such run showed hints that had been computed during the first cut. The planner is a hub with several large plans, and its search
+budget (4% of a core) stretched each to between 2 and 5 s. The replacement started 40 ms before the second cut. A plan that is paced also combines
+the tunnels of its start with the bandwidth of its end.
+
+| Change | Gain by itself |
+| --- | --- |
+| A plan starts only with half of the search budget in reserve, the oldest first. The budget refills twice as fast | After a repair, a plan of that hub takes 0.2 to 0.4 s. The rate was not measured apart from the reserve |
+| A shortage ends the largest-first pass at once | 560,000 expansions for a plan of `-overloaded`, from 1,010,000 |
+| A hop costs half of the mean link metric, and the distance bounds are inflated by half | 41,700 hops in a plan of `-tight`, from 46,500; 5% fewer expansions; its metric rose by 0.7% |
+| Inventories count changed tunnels by number too | Tunnels without a hint: 20 on `-overloaded`, from 114. Small tunnels had stayed below 1% of the bandwidth |
+| A retry may still use the hint | Tunnels that never used a plan because their first attempt preceded the second failure: 10 to 16, from 89 to 206 |
+
+| Real processes | Before (`093ec9c`, `aaf04df`) | After (`db9e208`) |
+| --- | --- | --- |
+| `-tight`, second cut: metric ratio | 1.15, 1.15, 1.05, 1.15, 1.03, 1.15 | 1.04, 1.04 |
+| Its p99, ms | 179, 244, 155, 229; 174 and 301 with a slow trace | 144, 171 |
+| Its detours | 360 to 1,993 | 159, 373 |
+| `-tight`, first cut: p99, ms | 164, 140, 118, 145; 241 and 239 with a slow trace | 132, 133 |
+| Expansions of all plans in a run, millions: `-tight`; `-overloaded` | 290; 693 | 272; 462 |
+
+The runs did not alternate, and the total CPU time of a run did not measurably change. The slowest 1% of `-tight` now follow the plan, and spend
+80 to 135 ms on one Path and Resv of about 20 hops: the [CPU limit](#what-limits-real-processes) of `pomona-600` with longer paths. Two cuts of
+`pomona-600` on a noisy host took 93 and 164 ms after the changes, and 273 and 162 ms before. Their metric ratio rose from 1.01 to 1.02.
+
+Tried for cheaper plans, on one plan of `-tight` (530,000 expansions), and not adopted:
+
+| Option | Expansions | Why not |
+| --- | --- | --- |
+| Bounds inflated by 15%; 30%, without a hop cost | 443,000; 387,000 | 5% more hops, and 1 to 2.5% more metric |
+| Landmarks recomputed without the full links (a prototype) | 239,000 | No gain under shortage, where plans cost the most |
+| The same with directed landmarks | 347,000 | The same |
+| The smallest tunnels first, up to a quarter of a priority's bandwidth | 340,000 | 16% fewer hops and 22% fewer expansions in a whole run, but a p99 of 189 to 259 ms in four real cuts, against 132 to 171 in five. The host's speed varied as much, so this is unproven rather than refuted |
+
+## The tail under overload
+
+Nearly all of the slowest 1% are tunnels that the plan had no room for. They get room that did not exist at the cut:
+
+- **The first cut.** Priorities 1 and 4 alone exceed one minimum cut by 47 Gbit/s, so preemption is unavoidable: placing the leftovers first, five times
+  over, still left 50 Gbit/s. The victims free their whole paths, and 10 to 40 tunnels take that room after their wait of 300 ms.
+- **The second cut.** In both simulated runs, a tunnel is preempted 0.6 s after the cut, when no restoration is signaling. The workload requests two
+  tunnels of priority 4 at 0.3 s. The victim's path reaches the databases with the next bandwidth records, and about 35 small tunnels come up between
+  0.7 and 1.3 s. Before that, only 6 or 7 had been late. No policy restores them sooner, and only leaving them down would lower the p99.
+
+A local patch forked the simulator at each cut, so that all variants start from the same state: four first cuts and two second cuts. "Late" counts
+the restored tunnels that the plan had no room for.
+
+| Variant | p99 of the first cuts, ms | Second cuts | Late, mean | Attempts | Net Gbit/s |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 343, 187, 112, 114 | 991, 892 | 28 | 3,777 | 872 |
+| A refusal reports an error of 25% (G) | 111, 310, 109, 111 | 991, 891 | 24 | 3,394 | 867 |
+| Searches without room avoid links with under 3 Gbit/s to spare (S) | 339, 166, 107, 114 | 992, 870 | 28 | 3,217 | 873 |
+| They prefer fewer hops | 342, 318, 109, 110 | 996, 865 | 28 | 3,512 | 872 |
+| They may take detours (D) | 325, 181, 205, 110 | 996, 869 | 29 | 3,182 | 873 |
+| Planned tunnels take no detours | 148, 329, 270, 144 | 978, 821 | 27 | 3,978 | 869 |
+| A victim counts its released path as free | 323, 311, 103, 114 | 996, 867 | 24 | 3,515 | 871 |
+| 30 retries without backoff | 357, 181, 107, 114 | 989, 874 | 26 | 3,796 | 872 |
+| Feedback lasts 100 ms | 346, 184, 109, 109 | 999, 871 | 27 | 4,560 | 872 |
+| Up to 60 ms of jitter when the map improves | 352, 181, 121, 110 | 1,008, 324 | 25 | 3,453 | 873 |
+| A wait of 200 to 300 ms, the largest first | 338, 302, 106, 110 | 989, 887 | 29 | 3,719 | 871 |
+| The same, the smallest first | 315, 298, 109, 125 | 918, 872 | 35 | 3,668 | 871 |
+| A wait of 130 ms (W) | 264, 216, 174, 130 | 992, 871 | 36 | 4,374 | 872 |
+| G, S and W | 172, 215, 178, 127 | 993, 865 | 34 | 3,662 | 866 |
+| G, D and W, S with 10 Gbit/s, and 40 ms of jitter | 168, 212, 171, 157 | 991, 268 | 33 | 3,014 | 866 |
+
+None was adopted. No variant is better in every cut, and G costs bandwidth. A wait of 130 ms would also start among the planned setups on real processes,
+which last about 200 ms there. G with the wait of 200 to 300 ms, the largest first, gave 390 and 850 ms on real processes, against 309 and 786 ms at
+`aaf04df`.
