@@ -233,7 +233,9 @@ the tunnels of its start with the bandwidth of its end.
 
 The runs did not alternate, and the total CPU time of a run did not measurably change. The slowest 1% of `-tight` now follow the plan, and spend
 80 to 135 ms on one Path and Resv of about 20 hops: the [CPU limit](#what-limits-real-processes) of `pomona-600` with longer paths. Two cuts of
-`pomona-600` on a noisy host took 93 and 164 ms after the changes, and 273 and 162 ms before. Their metric ratio rose from 1.01 to 1.02.
+`pomona-600` on a noisy host took 93 and 164 ms after the changes, and 273 and 162 ms before. Their metric ratio rose from 1.01 to 1.02. In the
+simulator, two fresh workloads on that topology (`--seed 51 --fill 70`, `--seed 52 --fill 85`) stayed at 1.2x the floor with all bandwidth restored, and their
+metric ratio rose from 1.01 to 1.03 and 1.02.
 
 Tried for cheaper plans, on one plan of `-tight` (530,000 expansions), and not adopted:
 
