@@ -12,6 +12,7 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using asio::ip::tcp;
 using boost::system::error_code;
+using Clock = std::chrono::steady_clock;
 
 std::string format_request(const ApiRequest& request, const ApiUrl& url, const std::string& token) {
   http::request_header<> header;
@@ -73,6 +74,12 @@ SocketStream::Handler ClientConnection::continue_with(Step next_step) {
   };
 }
 
+// A router can answer before it has a request. The limit keeps that time from counting in two steps.
+Duration ClientConnection::measure_input_delay() {
+  const Duration step_time = std::chrono::floor<Duration>(Clock::now() - step_start_time_);
+  return std::min<Duration>(stream_->measure_input_age(), step_time);
+}
+
 // An IP address bypasses the resolver, which would start a thread.
 void ClientConnection::resolve_host() {
   error_code error;
@@ -92,6 +99,7 @@ void ClientConnection::resolve_host() {
 }
 
 void ClientConnection::connect_socket() {
+  step_start_time_ = Clock::now();
   asio::async_connect(connecting_socket_, endpoints_,
                       [handler = continue_with(&ClientConnection::start_stream)](
                           error_code error, const tcp::endpoint& /*endpoint*/) { handler(error); });
@@ -100,7 +108,8 @@ void ClientConnection::connect_socket() {
 void ClientConnection::start_stream() {
   stream_.emplace(std::move(connecting_socket_));
   if (url_.uses_tls) {
-    send_delay_ += stream_->measure_input_age();
+    send_delay_ += measure_input_delay();
+    step_start_time_ = Clock::now();
     stream_->connect_tls(*tls_context_, url_.host, continue_with(&ClientConnection::write_first_request));
   } else {
     write_first_request();
@@ -108,11 +117,12 @@ void ClientConnection::start_stream() {
 }
 
 void ClientConnection::write_first_request() {
-  send_delay_ += stream_->measure_input_age();
+  send_delay_ += measure_input_delay();
   write_request();
 }
 
 void ClientConnection::write_request() {
+  step_start_time_ = Clock::now();
   stream_->write_all(std::move(request_bytes_), continue_with(&ClientConnection::read_response));
   parser_.emplace();
   parser_->body_limit(std::numeric_limits<std::uint64_t>::max());

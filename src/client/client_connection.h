@@ -32,7 +32,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // For an idle connection: false if the router has closed it since.
   [[nodiscard]] bool is_usable() { return stream_->is_open_without_input(); }
   // For a request that has input; see ApiClient::get_client_delay.
-  [[nodiscard]] Duration measure_client_delay() { return send_delay_ + stream_->measure_input_age(); }
+  [[nodiscard]] Duration measure_client_delay() { return send_delay_ + measure_input_delay(); }
   void close();
 
  private:
@@ -40,6 +40,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   // Returns a completion handler that runs `next_step`, or reports the error.
   SocketStream::Handler continue_with(Step next_step);
+  // How long the socket's last input has waited for this client, within the step that awaits it.
+  Duration measure_input_delay();
   void resolve_host();
   void connect_socket();
   void start_stream();
@@ -60,6 +62,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
 
   std::string request_bytes_;
   Duration send_delay_{};  // For which a new connection was ready before the request was written.
+  std::chrono::steady_clock::time_point step_start_time_;  // Of the connect, the handshake or the request.
   std::weak_ptr<Observer> observer_;
   std::optional<MessageParser</*IsRequest=*/false>> parser_;
 };

@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <thread>
 
 #include "daemon/http/server.h"
@@ -250,6 +251,27 @@ TEST_F(Client, ItsDelayCountsAnUnreadResponseButNotASlowRouter) {
   client->run_until([&] { return client_delay.has_value(); });
   EXPECT_GT(client_delay, kStall * 3 / 2);
   EXPECT_LE(client_delay, Clock::now() - send_time - kStall);
+}
+
+// A router at its limit of connections answers before it has read a request.
+TEST_F(Client, ItsDelayCountsAnEarlyResponseOnce) {
+  using boost::asio::ip::tcp;
+  using Clock = std::chrono::steady_clock;
+  constexpr milliseconds kStall(100);
+  tcp::acceptor acceptor(io, {boost::asio::ip::address_v4::loopback(), 0});
+  const std::string url = fmt::format("http://127.0.0.1:{}", acceptor.local_endpoint().port());
+  client = ApiClient::create(io, {.routers = {{"r0", url}}}).value();
+  std::optional<Duration> client_delay;
+  const Clock::time_point send_time = Clock::now();
+  client->submit_command("r0", ReoptimizeTunnels{},
+                         [&](const Reply& /*reply*/) { client_delay = client->get_client_delay(); });
+  std::this_thread::sleep_for(kStall);  // The router is slow.
+  tcp::socket socket = acceptor.accept();
+  socket.send(boost::asio::buffer(std::string_view("HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n")));
+  std::this_thread::sleep_for(2 * kStall);  // The request is unsent, and the response is unread.
+  client->run_until([&] { return client_delay.has_value(); });
+  EXPECT_GT(client_delay, kStall);
+  EXPECT_LE(client_delay, Clock::now() - send_time - kStall / 2);
 }
 
 TEST_F(Client, CallsNoHandlerAfterItsDestruction) {
