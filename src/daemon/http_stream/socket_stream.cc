@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 
@@ -22,6 +23,9 @@ constexpr std::chrono::milliseconds kMaxKernelTick{10};
 
 struct SocketStream::TlsLayer : asio::ssl::stream<asio::ip::tcp::socket&> {
   using stream::stream;
+
+  // SSL_get_error(3) forbids further I/O after a protocol error, so each later operation only repeats it.
+  error_code fatal_error;
 };
 
 SocketStream::SocketStream(asio::ip::tcp::socket socket) : socket_(std::move(socket)) {
@@ -45,7 +49,18 @@ void SocketStream::connect_tls(asio::ssl::context& context, const std::string& h
   tls_->async_handshake(TlsLayer::client, std::move(handler));
 }
 
+bool SocketStream::report_fatal_error(Handler& handler) {
+  if (!tls_ || !tls_->fatal_error) {
+    return false;
+  }
+  asio::post(socket_.get_executor(), std::bind_front(std::move(handler), tls_->fatal_error));
+  return true;
+}
+
 void SocketStream::read_some(Handler handler) {
+  if (report_fatal_error(handler)) {
+    return;
+  }
   if (!was_last_read_full_ && input_.size() == 0 && input_.capacity() > kSmallReadBytes) {
     input_.shrink_to_fit();
   }
@@ -54,6 +69,8 @@ void SocketStream::read_some(Handler handler) {
     input_.commit(byte_count);
     if (tls_ && !error) {
       byte_count += read_buffered_records();
+    } else if (error.category() == asio::error::get_ssl_category()) {
+      tls_->fatal_error = error;
     }
     was_last_read_full_ = byte_count >= kSmallReadBytes;
     handler(error);
@@ -66,16 +83,19 @@ void SocketStream::read_some(Handler handler) {
 }
 
 // A TLS read returns one record, although Asio has taken up to 17 KiB from the socket. A peer that writes
-// each line as a record would get one line through in each turn of the event loop. An error stays in the
-// session, so the next read reports it.
+// each line as a record would get one line through in each turn of the event loop. The next operation
+// reports an error, so the valid records before it are not lost.
 std::size_t SocketStream::read_buffered_records() {
   SSL* const session = tls_->native_handle();
   const std::size_t start_size = input_.size();
   while (const std::size_t pending_bytes = SSL_pending(session) + BIO_ctrl_pending(SSL_get_rbio(session))) {
     const asio::mutable_buffer space = input_.prepare(pending_bytes);
     std::size_t byte_count = 0;
+    ERR_clear_error();
     if (SSL_read_ex(session, space.data(), space.size(), &byte_count) != 1) {
-      ERR_clear_error();
+      if (SSL_get_error(session, 0) == SSL_ERROR_SSL) {
+        tls_->fatal_error.assign(static_cast<int>(ERR_get_error()), asio::error::get_ssl_category());
+      }
       break;
     }
     input_.commit(byte_count);
@@ -84,6 +104,9 @@ std::size_t SocketStream::read_buffered_records() {
 }
 
 void SocketStream::write_all(std::string bytes, Handler handler) {
+  if (report_fatal_error(handler)) {
+    return;
+  }
   output_ = std::move(bytes);
   auto handle_write = [this, handler = std::move(handler)](error_code error, std::size_t /*byte_count*/) {
     std::string().swap(output_);

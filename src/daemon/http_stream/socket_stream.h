@@ -48,6 +48,8 @@ class SocketStream {
  private:
   struct TlsLayer;
 
+  // If the TLS session has failed, posts `handler` with that error and returns true.
+  bool report_fatal_error(Handler& handler);
   // Returns the number of bytes that it appended to the input. It makes no system call.
   std::size_t read_buffered_records();
 

@@ -1,6 +1,6 @@
 #include "daemon/http_stream/socket_stream.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ssl/context.hpp>
@@ -82,13 +82,19 @@ TEST_F(TlsStreamTest, ABacklogOfSmallRecordsTakesFewReads) {
   EXPECT_LE(read_count, kLineCount / 5);  // The kernel may hold some back until it has an acknowledgment.
 }
 
-TEST_F(TlsStreamTest, AnInvalidRecordFailsTheReadAfterTheValidOnes) {
+TEST_F(TlsStreamTest, AnInvalidRecordFailsEveryOperationAfterTheValidRecordsWithItsCause) {
   write_record("valid");
   const std::string record_header{"\x17\x03\x03\x00\x20", 5};
   asio::write(raw_server, asio::buffer(record_header + std::string(0x20, 'x')));
   EXPECT_FALSE(read_once());
-  EXPECT_TRUE(read_once());
   EXPECT_EQ(get_received_text(), "valid");
+  const error_code read_error = read_once();
+  EXPECT_THAT(read_error.message(), testing::HasSubstr("bad record mac"));
+
+  error_code write_error;
+  client->write_all("request", [&](error_code error) { write_error = error; });
+  run_handlers();
+  EXPECT_EQ(write_error, read_error);
 }
 
 }  // namespace
