@@ -29,7 +29,7 @@ class BatchSource final : public BodySource, public std::enable_shared_from_this
     }
     for (; !finished_.empty() && slice.size() < kMaxAnswerBytesPerSlice; finished_.pop_front()) {
       append_json(slice,
-                  encode_batch_line(std::move(finished_.front().line), std::move(finished_.front().name)));
+                  make_batch_line_body(std::move(finished_.front().line), std::move(finished_.front().name)));
       slice += '\n';
       --unsent_line_count_;
     }

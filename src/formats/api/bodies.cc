@@ -88,7 +88,7 @@ Json encode_reply(const Reply& reply) {
   return text.empty() ? Json() : Json::parse(text);
 }
 
-BatchLineBody encode_batch_line(BatchLine line, std::string name) {
+BatchLineBody make_batch_line_body(BatchLine line, std::string name) {
   BatchLineBody body{.index = line.index, .name = std::move(name), .status = get_http_status(line.reply)};
   if (line.reply) {
     body.tunnel = std::get<TunnelResult>(std::move(*line.reply));

@@ -72,7 +72,7 @@ struct BatchLineBody {
 };
 
 // `line.reply` is a TunnelResult or an error.
-BatchLineBody encode_batch_line(BatchLine line, std::string name);
+BatchLineBody make_batch_line_body(BatchLine line, std::string name);
 Decoded<BatchLine> decode_batch_line(BatchLineBody body);
 
 }  // namespace pomona

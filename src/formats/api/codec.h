@@ -25,8 +25,10 @@ Decoded<Value> decode_json(const Json& json) {
 
 }  // namespace pomona
 
-// Provides the conversions of `Value` to the code that includes only json.h.
-#define POMONA_INSTANTIATE_JSON(Value)                                       \
+// These provide the conversions of `Value` to the code that includes only json.h.
+#define POMONA_INSTANTIATE_JSON_ENCODER(Value)                               \
   template void append_json<Value>(std::string&, const Value&, EmptyFields); \
-  template Json encode_json<Value>(const Value&);                            \
+  template Json encode_json<Value>(const Value&)
+#define POMONA_INSTANTIATE_JSON(Value)    \
+  POMONA_INSTANTIATE_JSON_ENCODER(Value); \
   template Decoded<Value> decode_json<Value>(const Json&)

@@ -24,7 +24,7 @@ std::string format_json(const Json& json, int indent = -1);
 // Whether an optional field is written if it is null, an empty string or an empty array.
 enum class EmptyFields : std::uint8_t { kInclude, kOmit };
 
-// Value is a view, a result, a request or an event of core/model, or a vector of one; schema.cc lists them.
+// Value is a view, a result, a request or an event of core/model; schema.cc lists them.
 // The text is one line, and invalid UTF-8 is replaced.
 template <typename Value>
 void append_json(std::string& text, const Value& value, EmptyFields empty_fields = EmptyFields::kInclude);
@@ -40,8 +40,7 @@ std::string format_as_json(const Value& value, EmptyFields empty_fields = EmptyF
 template <typename Value>
 Json encode_json(const Value& value);
 
-// Request types refuse unknown fields. Response types ignore them, so that a client can talk to a newer
-// router.
+// Value is a request, which refuses unknown fields. response_json.h decodes responses.
 template <typename Value>
 Decoded<Value> decode_json(const Json& json);
 

@@ -6,6 +6,7 @@
 
 #include "core/model/events.h"
 #include "formats/api/bodies.h"
+#include "formats/api/response_json.h"
 
 namespace pomona {
 namespace {
@@ -82,10 +83,22 @@ TEST(Tunnel, SurvivesARoundTripAndIgnoresUnknownFields) {
   Json json = encode_json(tunnel);
   EXPECT_EQ(json["state"], "down");
   json["field_of_a_later_version"] = 1;
-  const TunnelView decoded = decode_json<TunnelView>(json).value();
+  const TunnelView decoded = parse_response_json<TunnelView>(format_json(json)).value();
   EXPECT_EQ(decoded.spec, tunnel.spec);
   EXPECT_EQ(decoded.reason, tunnel.reason);
   EXPECT_THAT(decoded.last_path, ElementsAre("ab"));
+}
+
+TEST(Tunnel, AnyTextIsWrittenAsTheTreeWouldWriteItAndReadBackByBothParsers) {
+  for (int first_byte = 0; first_byte <= UINT8_MAX; ++first_byte) {
+    for (const std::string_view suffix : {"", "\"", "\\", "\x80", "\xa0\x80", "\x90\x80\x80", "u0000"}) {
+      const std::string description = static_cast<char>(first_byte) + std::string(suffix);
+      const std::string text = format_as_json(TunnelView{.spec = {.description = description}});
+      const Json expected = parse_json(format_json(description)).value();
+      EXPECT_EQ(parse_json(text).value()["description"], expected);
+      EXPECT_EQ(parse_response_json<TunnelView>(text).value().spec.description, expected.get<std::string>());
+    }
+  }
 }
 
 TEST(Events, KeepTheirKindAndAllIdentifierBits) {
@@ -98,7 +111,7 @@ TEST(Events, KeepTheirKindAndAllIdentifierBits) {
   const Json json = encode_json(page);
   EXPECT_EQ(json["events"][1]["kind"], "ledger");
   EXPECT_EQ(json["events"][1]["link_id"], "fffffffffffffffe");
-  EXPECT_EQ(encode_json(decode_json<EventPage>(json).value()), json);
+  EXPECT_EQ(encode_json(parse_response_json<EventPage>(format_json(json)).value()), json);
 }
 
 TEST(Errors, ARefusalCarriesItsReasonAsTheCode) {
@@ -108,8 +121,9 @@ TEST(Errors, ARefusalCarriesItsReasonAsTheCode) {
   const Json error = encode_reply(reply)["error"];
   EXPECT_EQ(get_http_status(reply), 409);
   EXPECT_EQ(error["code"], "insufficient_bandwidth");
-  EXPECT_EQ(decode_error(409, decode_json<ErrorBody>(error).value()).code, ErrorCode::kRefused);
-  EXPECT_EQ(decode_error(409, decode_json<ErrorBody>(error).value()).reason, reason);
+  const CommandError decoded = decode_error(409, parse_response_json<ErrorBody>(format_json(error)).value());
+  EXPECT_EQ(decoded.code, ErrorCode::kRefused);
+  EXPECT_EQ(decoded.reason, reason);
 }
 
 TEST(Errors, AnUnreadableServerErrorHasAnUnknownOutcome) {
