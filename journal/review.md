@@ -106,6 +106,63 @@ These were found by reading, not reproduced, and left:
   third may precede the second and be refused, which the report shows.
 - The reference search has no limit of 255 hops, so the audit would report a tunnel as wrongly down if only a longer path existed.
 
+## Third review: urgent slices, the replay thread and the JSON codec
+
+A reviewer who wrote none of the code read everything since `aaf04df`, and the design of the HTTP endpoints and connections, the client
+and the store, which no earlier design review had covered.
+
+| Finding | Consequence | Fix |
+| --- | --- | --- |
+| A response that preceded its request counted in two steps of the client's delay | A mock router was excused 388 ms of a latency of 301 ms. A real one answers that early only at its limit of connections | Each step's delay is limited to the step's duration |
+| After an invalid record, `read_buffered_records` cleared the error and let Asio read again, which `SSL_get_error(3)` forbids | The cause became "unspecified system error". Reproduced | The stream keeps the error, and fails each later operation with it |
+| Every response type also had a decoder on the tree, which only tests called | Three tests checked a path that no client takes | Each type has one decoder, and the tests use it |
+| The guarantees said that a pause does not affect P3 | It does on a long path; see below | The page states the limit |
+| The API's page gave a slow client 10 s for 8 KiB | A slice is now 15 kB, and up to 256 KiB in a batch | Corrected |
+
+### P2's deadline is as strict as before
+
+The checker subtracts the time for which a reply lay unread ([driver.md](driver.md#on-4-cores-the-kernel-times-the-replies)). In a ring of
+four, a head-end and the driver were stopped with SIGSTOP, unknown to the checker, while a deletion was outstanding. `test_answer_deadline.py`
+repeats this.
+
+| The router answers after | The driver reads it after | Excluded | Verdict |
+| --- | --- | --- | --- |
+| 8.5 s | 8.5 s | 0 | Violation, 8,507 ms |
+| 0.5 s | 8.5 s | 7,986 ms | None |
+| 7.5 s | 11.5 s | 3,986 ms | Violation, 7,515 ms |
+
+The age of the input belongs to the last segment, so a line of a batch is never dated before its arrival. A timeout or a closed connection
+excludes nothing, and neither does the wait for a connection of the pool.
+
+### Pauses delay failure notices
+
+A preloaded library made real routers read a long run queue, while the CPU was in fact free. In a ring of 60, the last link of a
+tunnel was cut, 28 hops from its head-end. The times are until the head-end reported the tunnel down, one for each run.
+
+| Waiting threads for each core | Loss of signal, ms | Silent cut, ms |
+| --- | --- | --- |
+| No overload | 21 | 696 |
+| 20 | 839 | |
+| 60 | 33, 1,041, 1,303 | 721, 1,911, 1,915, **2,043** |
+
+A router with deferred work sleeps without watching its links, which costs the notice up to 45 ms a hop on average. The simulator does not model
+that sleep: its urgent slices start at each input. Waking for every frame is the cost that the pause avoids, and a receiver cannot tell a
+notice from other frames before it wakes. TCP's urgent flag could tell it; that was not tried.
+
+The same library found no busy loop and no lost wake-up. At 500 threads a core, a router woke 9 times a second, answered a request with 503
+after 5.0 s, and stopped within 0.1 s of SIGTERM. `pomona-60` ran a cut, a burst, a hot spot, a drain and 15 faults with a queue that changed
+each second between 1 and 19: 8,311 pauses, no adjacency lost, no violation. A driver under TSan ran the same workload without a finding.
+
+### Left as it is
+
+- **Two JSON libraries.** One list of fields drives the writer and the one decoder, and each library only supplies nodes. The writer leaves every
+  string to the library, and the API has no floating-point field. Requests need the tree's refusal of repeated keys and its error positions;
+  responses need simdjson's speed. Responses now list their keys in the schema's order, not alphabetically.
+- **`/proc/loadavg` counts the whole machine.** For routers confined to a few cores, the queue length is too low if the other cores are idle, and
+  too high if they have queues of their own. Linux has no cheap count for a set of cores.
+- `make test-tsan` instruments only the daemon, so it does not cover the replay thread.
+- `count_elements` saturates at 16,777,215 with simdjson. No list of the API comes near that.
+
 ## Assumptions that hold
 
 | Library | Assumption | Why it holds |
@@ -119,6 +176,8 @@ These were found by reading, not reproduced, and left:
 | Asio | Another thread may post to an `io_context` with concurrency hint 1 | Only the `UNSAFE` hints remove locking |
 | Asio | The client checks IP addresses as well as names | `host_name_verification` calls `X509_check_ip_asc` for an address |
 | Beast | `body_limit` covers both framings | The parser compares `Content-Length` at the end of the header, and each chunk's size. Chunk extensions are bounded by `MessageParser` |
+| simdjson | A response needs no padding, and may be freed after the call | `parse` copies it by default, and the decoder copies each string before the parser's next document |
+| Linux | `tcpi_last_data_recv` is at most one tick too high | It is a difference of two tick counts, and starts when the connection is established. The client subtracts 10 ms for that tick |
 | protobuf | No `string` field fails UTF-8 validation | Each holds a validated ASCII name. Descriptions are `bytes` |
 | protobuf | Sizes fit `int`, and enum values are in range | Frames are limited to 1 MiB before parsing; signaling checks each numeric code |
 
