@@ -9,7 +9,54 @@ The kernel shares a core evenly among runnable processes. With 150 of them, 3 ms
 in the run queue, either in the middle of its slice or at its next wake-up. A lost lease is a topology change for 600
 routers and a new handshake, so each loss causes more.
 
-## Method
+`docs/architecture.md` describes the design, and `docs/performance.md` has the current figures.
+
+## The design: look at the queue before the work
+
+The [first design](#first-design-pause-after-the-work) followed work with a pause. So when all routers got requests at once, each did its
+first piece of work before its first pause, and the waits reached the hold time. Its pauses were also open-loop, and ignored idle cores.
+
+`/proc/loadavg` gives the number of runnable threads at this moment. A router that is overloaded starts deferrable work only while that number
+is small, as a station in CSMA senses the carrier. The limit grows with the time that the work has waited, which orders the routers roughly by age
+without any shared state. Its own wait in the run queue still decides whether a router takes part, so a router alone on its machine never reads that file.
+
+All runs below have 600 routers **and the driver** on 4 cores, the case that the first design failed. They ran on virtual machines with 4 cores,
+and on 4 cores of a larger one. A fixed loop was 2.4 times as slow on the slowest of them as on the fastest, and each figure is one run.
+
+| Change | Result |
+| --- | --- |
+| Admit up to 3 waiting threads a core, and one more for each 50 ms of age | Waits of at most 184 ms after the cold start on five of seven machines, and no adjacency lost there. 6 late answers in the one run that finished in 100 s |
+| A router that is refused sleeps, and ignores its sockets | From about 21,000 to about 15,000 turns of the loop a second. No violation in the five runs that finished |
+| Stay overloaded for 2 s after the last long wait | Before, only 20 to 70% of the routers counted as overloaded, and the others planned: 350,000 to 920,000 searches in four of those five runs. Now over 90% do, and the whole of `pomona-600` takes about 210,000 |
+| 8 threads a core, 25 ms of age, and 3 ms for each admission | Changed together with the previous row, and not measured by itself |
+| The API gets 0.5 ms at each wake-up, and request timeouts are urgent. Bandwidth records start no frame in an urgent slice | The whole of `pomona-600`: from 0, 78 and 1,927 late answers to none in five runs. The driver [changed](driver.md) at the same time |
+| The limit falls once the own wait exceeds 70 ms | For the long slices of 6,000 routers; not measured by itself |
+| The limit rises to 20 while the own wait is short | With 8, heavy cuts on 32 cores caused up to 1,720 pauses. On 4 cores, 136 and 182 requests of the burst got 503, against 105 with 8 |
+
+When to sleep was compared on a workload of 4,000 tunnels and the burst. Each machine ran each variant once; the two on oversubscribed
+hosts finished none within 70 s. The figures are the other five, in the same order.
+
+| A router sleeps | Cold start, s | Burst, s | A request's median time over its round trip, ms |
+| --- | --- | --- | --- |
+| Never | 39, 24, 32, 36, 15 | no report, 2.9, 6.2, no report, 2.0 | no report, 13, 26, no report, 6 |
+| **When its work is refused** | 17, 21, 21, 25, 10 | 2.4, 3.2, 3.6, 4.3, 1.8 | 9, 88, 132, 22, 6 |
+| Also without work, while the queue is long | 18, 17, 20, 16, 18 | 3.3, 3.1, 3.6, 2.9, 2.9 | 257, 281, 354, 152, 65 |
+
+Considered, and not built:
+
+- **A semaphore shared by the routers of a machine**, like the job server of `make`. It would need no retries, but a paused router would keep
+  its token, and routers would depend on state that they share.
+- **A thread under `SCHED_IDLE` that grants admission** when it gets a core. It works only if all routers share one scheduler group, and depends on
+  how the scheduler places a thread that wakes.
+
+### What remains
+
+- Signaling moves at one or two hops for each keepalive, so 2 to 6% of the burst's requests reach their timeout of 5 s and get 503. On the slower
+  machines up to 48% did.
+- A sleeping router reads a failure notice up to 150 ms late, at every hop. The cuts of `pomona-600` kept P3 in those five runs.
+- The control needs CPU time beyond the keepalives. On the two oversubscribed hosts, the initial load had not finished after 200 s, and about 20 to 35 leases had expired.
+
+## First design: pause after the work
 
 `pomona-600` with its burst, routers confined to 4 cores of a 32-core virtual machine on which builds were running. Each
 row is one run, and rows add up from top to bottom. The counts are expired leases.
@@ -41,11 +88,7 @@ each a single wait of 600 to 700 ms:
 | A router that had used almost no CPU time. Presumably its storage thread held the process's scheduler weight | That thread runs at nice 10 |
 | 3.7 ms of the API's work, probably 32 KiB of JSON | Responses are encoded 8 KiB at a time |
 
-`docs/performance.md` has the current figures.
-
-## The design
-
-The signal is the thread's own time in the run queue, from `/proc/thread-self/schedstat`. Up to 22 ms nothing changes
+The signal was the thread's own time in the run queue, from `/proc/thread-self/schedstat`. Up to 22 ms nothing changes
 ([more in a large network](scale.md#growth)). Above
 that, each piece of deferrable work is followed by a pause of its CPU time multiplied by ((delay - 22 ms) / 4 ms)³. A
 fixed ratio would fit one density only; a steep curve settles wherever the routers together just fill the machine. The two
@@ -54,7 +97,7 @@ signaled cuts of `pomona-600` at 19 routers a core caused no pause.
 Never deferred: reading links, keepalives, failure notices, and what a received signaling message does to the ledger. So P1
 and P3 do not depend on the pauses.
 
-## What failed
+### What failed
 
 - **Sensing before each piece of work**, and backing off at random if the wake-up was late, as CSMA does: 17,000 expired
   leases in 20 s. Waits vary so much that some router always finds a short one.
@@ -72,7 +115,7 @@ and P3 do not depend on the pauses.
 A thread that only renews leases was not built. P3 relies on a lease ending when its router stops forwarding failure
 notices, and a second thread would add a wake-up to every hop of a restoration.
 
-## What remains
+### Where it ended
 
 - Signaling then moves at about one hop for each keepalive, so some requests of the burst reach their timeout of 5 s and get 503.
 - If the driver shares the 4 cores, it gets one router's share, falls seconds behind, and reports late answers (492 in one run).
@@ -82,7 +125,7 @@ notices, and a second thread would add a wake-up to every hop of a restoration.
 - The control needs spare CPU time beyond the keepalives. On slower virtual machines with the driver on the same 4 cores, an
   earlier version lost 5,200 to 9,100 leases, and did not finish the initial load in 150 s.
 
-## Smaller slices, not yet adopted
+### Smaller slices, not adopted
 
 On the idle machine, the routers of `093ec9c` loaded their tunnels on 32 cores and were confined to 4 for the burst. The variants took turns.
 None of the ten runs lost an adjacency or broke a promise, so the waits are the finer measure. They favor smaller slices, but the runs are few, and

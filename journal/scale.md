@@ -68,7 +68,7 @@ apart, beyond the checker's 40 ms. That is the probable cause, but the run showe
 
 The workloads have 4 links and 67 tunnels for each router, and a burst of an eighth of the tunnels.
 
-| | 600 | 2,000 | 6,000, two runs | 6,000 |
+| | 600 | 2,000 | 6,000, runs 11 and 12 | 6,000 |
 | --- | --- | --- | --- | --- |
 | Commit | `8ff46b8` and `a652945` | `94e2c20` | `94e2c20` | `61e38a6` |
 | Machines; routers a core | 4; 19 | 13; 19 | 40; 19 | 77; 9.7 |
@@ -82,7 +82,25 @@ The workloads have 4 links and 67 tunnels for each router, and a burst of an eig
 
 ### 6,000 routers at 19 a core
 
-**The lab no longer collapses, but it does not reliably keep P4, and no run reached 3 times the floor.** Each run has the initial
+These runs have [admission by the run queue's length](overload.md) and the [threaded driver](driver.md), on 40 machines. The workload is that of the
+[earlier runs](#earlier-runs-at-19-a-core): a machine with 150 routers loses power as the burst starts, and restarts 9 s later.
+
+| Run | Change | Tunnels over the lost machine | Two cuts: p99, ms | 17 conduits: p99, ms; the planner's bandwidth in 2 s | Unexpected adjacency losses | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 13 | | 20,709 | 235, 215 | over 2,000; 94.8% | 312 | 1, P4 |
+| 14 | No searches while the database loads; a lower limit after long waits | 20,724 | 241, 253 | 1,414; 100% | 7 | **0** |
+| 15 | One index in a slice; another machine is lost | 36,217 | 225, 237 | 1,180; 99.8% | 1 | **0** |
+
+Run 13 showed why P4 had been missed. The restarted machine was saturated for 30 s, and the others for a few seconds. In a profile of its first 6 s,
+40% went to path searches and their distance tables. Each head-end signals its saved tunnels at once, and every batch of records woke them all to search
+a graph that did not yet hold their tail-ends. That took the CPU time from the loading, which prolonged the searching. With searches held back, the
+machine was saturated for about 8 s.
+
+The longest slices in run 14 took 41 to 66 ms of CPU time, when the loading ended: the SRLG index, the distance table and the first searches all fell into one.
+
+### Earlier runs at 19 a core
+
+These have the first design of overload control or none, and did not reliably keep P4. Each run has the initial
 load, three cuts, the burst of 50,000, and at 66 s a cut of 17 conduits with 36,000 tunnels. From run 2 on, a machine with 150 routers
 loses power as the burst starts, and restarts 9 s later. All ran on the same 40 machines.
 
@@ -115,8 +133,8 @@ known to be better. What the profiles showed:
 
 The last row probably also explains the P2 violation of the second run below.
 
-**Open.** In run 11 the databases still differed 14.5 s after the machine's restart, and in run 12 they differed 19 s after the repair of the 17
-conduits. Neither was traced. The restarted machine needs about 7 s of all its cores to load 150 databases. Restoration, reoptimization, up to
+In run 11 the databases still differed 14.5 s after the machine's restart, and in run 12 they differed 19 s after the repair of the 17
+conduits. The restarted machine needs about 7 s of all its cores to load 150 databases. Restoration, reoptimization, up to
 3 s for a minor change and the pauses of overload control all come after that. Only 32 to 49% of the planner's bandwidth was back 2 s after the machine's loss.
 
 Overload control was also run with `pomona-600` and its driver on 4 cores of these machines (`7c52879`, `taskset -c 0-3`), eight times for each of
@@ -137,9 +155,8 @@ One run of `093ec9c` on 75 machines, with the same workload and the loss of a ma
 
 P4 held, so its misses at 19 a core come with the density. The ten examples all concern one head-end whose links are full: one in the
 initial load, and nine of its batch of 263 in the burst, 30 to 60 ms apart. No request got the router's own 503 after 5 s, and the slowest
-acknowledgment took 4.3 s, so these were refusals that were decided in time and then written or read slowly. Two causes fit, and neither was
-confirmed. The driver may read one line between two replay steps, each of which checks up to 8 refusals on the whole graph. Or the router may
-write one line between two slices of searches.
+acknowledgment took 4.3 s, so these were refusals that were decided in time and then written or read slowly. The driver read one TLS record between two
+replay steps ([driver.md](driver.md)).
 
 ### 6,000 routers at 9.7 a core
 

@@ -20,12 +20,15 @@ constexpr Duration kToleratedDelayPerRouter = 15us;
 // Admission shortens every wait. Without this, the routers that it helps most would stop taking part.
 constexpr Duration kOverloadHoldTime = 2s;
 
-// New work starts if at most this many threads wait for each core. The limit rises by one for each
-// kAgingInterval that the work has waited, so the oldest work on the machine goes first and none starves.
-constexpr double kBaseQueueLength = 8;
-constexpr Duration kAgingInterval = 25ms;
-// A longer queue delay means long slices, and lowers the limit in proportion.
+// At a queue delay of kTargetDelay, new work starts if at most kTargetLength threads wait for each core. A
+// longer delay means longer slices, and lowers that limit in proportion. A shorter one raises it, up to a
+// length that a restoration at 19 routers a core does not reach.
 constexpr Duration kTargetDelay = 70ms;
+constexpr double kTargetLength = 8;
+constexpr double kMaxLength = 20;
+// The limit rises by one for each such interval that the work has waited, so the oldest work on the machine
+// goes first and none starves.
+constexpr Duration kAgingInterval = 25ms;
 // One admission covers the slices and API handlers that start within this time.
 constexpr Duration kAdmissionTime = 3ms;
 
@@ -54,15 +57,19 @@ bool OverloadControl::detect_overload(TimePoint now, std::size_t router_count) {
   return now < overloaded_until_;
 }
 
+double OverloadControl::compute_length_limit(Duration work_delay) const {
+  const double load = queue_delay_ / kTargetDelay;
+  return kTargetLength / std::max(load, kTargetLength / kMaxLength) +
+         Seconds(work_delay) / kAgingInterval / std::max(load, 1.0);
+}
+
 std::optional<Duration> OverloadControl::admit_work(TimePoint now) {
   if (now < admitted_until_) {
     return Duration{};
   }
   const Duration delay = now - waiting_since_.value_or(now);
   const double length = run_queue_.read_length();
-  const double limit =
-      (kBaseQueueLength + Seconds(delay) / kAgingInterval) / std::max(1.0, queue_delay_ / kTargetDelay);
-  if (length <= limit) {
+  if (length <= compute_length_limit(delay)) {
     waiting_since_.reset();
     admitted_until_ = now + kAdmissionTime;
     return delay;

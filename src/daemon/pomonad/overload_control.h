@@ -39,6 +39,8 @@ class OverloadControl {
  private:
   using Seconds = std::chrono::duration<double>;
 
+  [[nodiscard]] double compute_length_limit(Duration work_delay) const;
+
   RunQueue run_queue_;
   std::minstd_rand random_;
   TimePoint last_sample_time_{};

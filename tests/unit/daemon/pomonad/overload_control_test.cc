@@ -56,8 +56,9 @@ TEST_F(OverloadControlTest, OverloadOutlastsItsLastLongWaitAndThenEnds) {
   EXPECT_FALSE(wait_for_core(0ms));
 }
 
-TEST_F(OverloadControlTest, ShortQueueAdmitsWorkAtOnce) {
-  queue_length = 5;
+TEST_F(OverloadControlTest, RestorationAtNormalDensityIsAdmittedAtOnce) {
+  EXPECT_TRUE(wait_for_core(50ms));
+  queue_length = 18;
   EXPECT_EQ(control.admit_work(now), 0ms);
   EXPECT_EQ(control.get_pause_count(), 0);
 }
@@ -75,14 +76,14 @@ TEST_F(OverloadControlTest, WorkWaitsUntilQueueHasDrained) {
 }
 
 TEST_F(OverloadControlTest, QueueThatNeverDrainsStarvesNoWork) {
-  queue_length = 48;
+  queue_length = 60;
   const Duration delay = wait_for_admission();
   EXPECT_GE(delay, 1s);
   EXPECT_LE(delay, 1150ms);
 }
 
 TEST_F(OverloadControlTest, NewWorkDoesNotInheritAgeOfCanceledWork) {
-  queue_length = 20;
+  queue_length = 30;
   EXPECT_EQ(control.admit_work(now), std::nullopt);
   control.cancel_wait();
   now += 10s;
