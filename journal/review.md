@@ -109,12 +109,13 @@ These were found by reading, not reproduced, and left:
 ## Third review: urgent slices, the replay thread and the JSON codec
 
 A reviewer who wrote none of the code read everything since `aaf04df`, and the design of the HTTP endpoints and connections, the client
-and the store, which no earlier design review had covered.
+and the store, and the readers of events and inventories, which no earlier design review had covered.
 
 | Finding | Consequence | Fix |
 | --- | --- | --- |
 | A response that preceded its request counted in two steps of the client's delay | A mock router was excused 388 ms of a latency of 301 ms. A real one answers that early only at its limit of connections | Each step's delay is limited to the step's duration |
 | After an invalid record, `read_buffered_records` cleared the error and let Asio read again, which `SSL_get_error(3)` forbids | The cause became "unspecified system error". Reproduced | The stream keeps the error, and fails each later operation with it |
+| nlohmann's lexer takes a null byte for the end of the input | Whatever followed one in a request or in a line of events was ignored. Reproduced | `parse_json` refuses a null byte |
 | Every response type also had a decoder on the tree, which only tests called | Three tests checked a path that no client takes | Each type has one decoder, and the tests use it |
 | The guarantees said that a pause does not affect P3 | It does on a long path; see below | The page states the limit |
 | The API's page gave a slow client 10 s for 8 KiB | A slice is now 15 kB, and up to 256 KiB in a batch | Corrected |

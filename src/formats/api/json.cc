@@ -64,6 +64,10 @@ class StructureChecker final : public nlohmann::json_sax<Json> {
 }  // namespace
 
 Decoded<Json> parse_json(std::string_view text) {
+  // The library takes a null byte for the end of the text, and would ignore the rest.
+  if (const std::size_t index = text.find('\0'); index != std::string_view::npos) {
+    return tl::unexpected(fmt::format("invalid JSON: byte {} is a null byte", index + 1));
+  }
   StructureChecker checker;
   if (!Json::sax_parse(text, &checker)) {
     return tl::unexpected(checker.get_problem());

@@ -32,6 +32,12 @@ TEST(ParseJson, RefusesSyntaxErrorsWithTheirPosition) {
   EXPECT_THAT(parse_json("1e999").error(), HasSubstr("overflow"));
 }
 
+TEST(ParseJson, RefusesTextAfterANullByte) {
+  const Decoded<Json> json = parse_json(std::string("[1]") + '\0' + "[2]");
+  ASSERT_FALSE(json.has_value());
+  EXPECT_EQ(json.error(), "invalid JSON: byte 4 is a null byte");
+}
+
 TEST(ParseJson, RefusesDeepNestingAndRepeatedKeys) {
   EXPECT_THAT(parse_json(std::string(1'000'000, '[')).error(), HasSubstr("nested deeper than 32"));
   EXPECT_THAT(parse_json(R"({"a": {"b": 1, "b": 2}})").error(), HasSubstr("\"b\" appears twice"));
