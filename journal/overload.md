@@ -42,6 +42,12 @@ hosts finished none within 70 s. The figures are the other five, in the same ord
 | **When its work is refused** | 17, 21, 21, 25, 10 | 2.4, 3.2, 3.6, 4.3, 1.8 | 9, 88, 132, 22, 6 |
 | Also without work, while the queue is long | 18, 17, 20, 16, 18 | 3.3, 3.1, 3.6, 2.9, 2.9 | 257, 281, 354, 152, 65 |
 
+At first a sleeping router read failure notices late too, about 45 ms at each hop. The cuts of `pomona-600` kept P3 in those runs, but two independent checks
+broke it: with a path of 28 hops, and with a silent cut during the burst. A write with a notice now carries TCP's urgent mark, and the sleep waits for `SIGURG`. The mark is
+only a hint: if something on the path clears it, the notice is read when the sleep ends.
+
+The queue's length at first excluded one thread for each core of the machine. Routers on one core of a large idle machine then never paused.
+
 Considered, and not built:
 
 - **A semaphore shared by the routers of a machine**, like the job server of `make`. It would need no retries, but a paused router would keep
@@ -53,7 +59,6 @@ Considered, and not built:
 
 - Signaling moves at one or two hops for each keepalive, so 2 to 6% of the burst's requests reach their timeout of 5 s and get 503. On the slower
   machines up to 48% did.
-- A sleeping router reads a failure notice up to 150 ms late, at every hop. The cuts of `pomona-600` kept P3 in those five runs.
 - The control needs CPU time beyond the keepalives. On the two oversubscribed hosts, the initial load had not finished after 200 s, and about 20 to 35 leases had expired.
 
 ## First design: pause after the work

@@ -10,11 +10,16 @@
 
 namespace pomona {
 
+enum class FramePriority : std::uint8_t {
+  kKeepalive,  // Only renews the lease, so a host may send it a few milliseconds late to share a wake-up.
+  kNormal,
+  kFailureNotice,  // P3's deadline depends on it, so it wakes even a peer that pauses under overload.
+};
+
 struct LinkFrame {
   LinkId link{};
   std::string bytes;
-  // The frame only renews the lease, so a host may send it a few milliseconds late to share a wake-up.
-  bool is_keepalive = false;
+  FramePriority priority = FramePriority::kNormal;
 };
 
 // A replica session joins the owner of a request log with one of its replicas. The owner connects.

@@ -88,8 +88,8 @@ void Router::Modules::send_frames() {
     const LinkId link = link_ledger.get_id();
     const TimePoint payload_time = get_payload_time(link);
     // P3's deadline does not wait for the CPU.
-    const bool has_payload = payload_time <= context.now.monotonic &&
-                             (!context.is_deferring() || signaling.has_failure_notice_for(link));
+    const bool has_notice = payload_time != kNever && signaling.has_failure_notice_for(link);
+    const bool has_payload = payload_time <= context.now.monotonic && (!context.is_deferring() || has_notice);
     if (!has_payload && !link_state.needs_frame(link)) {
       continue;
     }
@@ -105,7 +105,9 @@ void Router::Modules::send_frames() {
     } else if (has_payload) {
       planning.get_forwarder().fill_frame(link, *frame);
     }
-    context.output.link_frames.push_back({link, frame->SerializeAsString(), is_lease_only});
+    const FramePriority priority = has_notice ? FramePriority::kFailureNotice : FramePriority::kNormal;
+    context.output.link_frames.push_back(
+        {link, frame->SerializeAsString(), is_lease_only ? FramePriority::kKeepalive : priority});
   }
 }
 

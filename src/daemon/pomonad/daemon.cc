@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <csignal>
-#include <thread>
 
 #include "daemon/transport/clock.h"
 
@@ -89,9 +88,7 @@ void Daemon::run_iteration() {
     host_.run_ready_work(SliceKind::kFull, *work_delay);
   } else {
     loop_.run_handlers();
-    // Frames and requests that arrive meanwhile share one wake-up.
-    const TimePoint resume_time = std::min(overload_control_.get_retry_time(), host_.get_urgent_deadline());
-    std::this_thread::sleep_for(resume_time - read_monotonic_clock());
+    loop_.sleep_until(std::min(overload_control_.get_retry_time(), host_.get_urgent_deadline()));
     return;
   }
   loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline());

@@ -6,6 +6,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "daemon/transport/clock.h"
+#include "daemon/transport/sockets.h"
 
 namespace pomona {
 namespace {
@@ -41,6 +42,13 @@ void EventLoop::wait_until(TimePoint deadline) {
     }
   }
   run_handlers();
+}
+
+void EventLoop::sleep_until(TimePoint time) {
+  if (wait_for_urgent_signal(time - read_monotonic_clock())) {
+    poller_.run_ready_handlers();
+  }
+  ++wakeup_count_;
 }
 
 void EventLoop::run_handlers() {

@@ -22,6 +22,9 @@ class EventLoop {
   // Runs API handlers. If there are none, it waits for one, for the poller, or for `deadline`.
   void wait_until(TimePoint deadline);
 
+  // Ends early only for a failure notice. Other frames and requests that arrive meanwhile share one wake-up.
+  void sleep_until(TimePoint time);
+
   // Runs the API handlers that are ready, for one time budget.
   void run_handlers();
   // Whether the last budget ran out.

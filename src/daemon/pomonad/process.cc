@@ -37,9 +37,10 @@ SignalReceiver::SignalReceiver() {
   for (const int number : {SIGHUP, SIGINT, SIGTERM}) {
     sigaddset(&signals, number);
   }
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
   POMONA_CHECK(descriptor_.is_open(), "signalfd: {}", format_system_error());
+  sigaddset(&signals, SIGURG);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
 }
@@ -73,20 +74,20 @@ Duration read_process_cpu_time() {
 
 RunQueueMonitor::RunQueueMonitor()
     : schedstat_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)),
-      loadavg_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)),
-      online_core_count_(sysconf(_SC_NPROCESSORS_ONLN)) {}
+      loadavg_(open("/proc/loadavg", O_RDONLY | O_CLOEXEC)) {}
 
 // The second field is that time in nanoseconds (Documentation/scheduler/sched-stats.rst).
 Duration RunQueueMonitor::read_wait_time() const {
   return std::chrono::floor<Duration>(std::chrono::nanoseconds(read_field(schedstat_, 1)));
 }
 
-// The fourth field starts with the number of runnable threads on all cores (proc_loadavg(5)).
+// The fourth field starts with the number of runnable threads on all cores (proc_loadavg(5)). Threads on
+// cores that this one may not use count too, which errs toward pausing.
 double RunQueueMonitor::read_length() const {
   cpu_set_t cores;
   const auto core_count =
-      sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : online_core_count_;
-  return static_cast<double>(read_field(loadavg_, 3) - online_core_count_) / static_cast<double>(core_count);
+      sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : sysconf(_SC_NPROCESSORS_ONLN);
+  return static_cast<double>(read_field(loadavg_, 3) - core_count) / static_cast<double>(core_count);
 }
 
 }  // namespace pomona

@@ -9,8 +9,9 @@
 
 namespace pomona {
 
-// Delivers SIGHUP, SIGINT and SIGTERM through a descriptor, and ignores SIGPIPE and SIGXFSZ. Create it before
-// any thread, and before the first read of the configuration, so that no reload request is lost.
+// Delivers SIGHUP, SIGINT and SIGTERM through a descriptor, blocks SIGURG, and ignores SIGPIPE and SIGXFSZ.
+// Create it before any thread, and before the first read of the configuration, so that no reload request is
+// lost.
 class SignalReceiver {
  public:
   SignalReceiver();
@@ -41,7 +42,6 @@ class RunQueueMonitor {
  private:
   FileDescriptor schedstat_;
   FileDescriptor loadavg_;
-  std::int64_t online_core_count_;
 };
 
 }  // namespace pomona

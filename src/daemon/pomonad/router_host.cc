@@ -158,7 +158,7 @@ void RouterHost::finish_slice(SliceKind kind) {
 
 void RouterHost::send_frames(const Output& output) {
   for (const LinkFrame& frame : output.link_frames) {
-    transport_.queue_frame(frame.link, frame.bytes, frame.is_keepalive);
+    transport_.queue_frame(frame.link, frame.bytes, frame.priority);
   }
   for (const SessionFrame& frame : output.session_frames) {
     transport_.queue_frame(frame.session, frame.bytes);

@@ -52,6 +52,7 @@ Connection::Connection(const Environment& environment, FileDescriptor socket, Pe
              [this](std::uint32_t events) { handle_socket_events(events); }),
       peer_(std::move(peer)) {
   watch_.set_events(EPOLLIN);
+  enable_urgent_signal(socket_);
 }
 
 void Connection::start_dialing(const TlsContext& context, const Preamble& preamble, const NetworkKey& key) {
@@ -64,16 +65,18 @@ void Connection::start_accepting(const TlsContext& context, TlsChannel::KeySelec
   tls_.emplace(context, std::move(select_key));
 }
 
-void Connection::queue_frame(std::string_view frame, bool is_keepalive) {
+void Connection::queue_frame(std::string_view frame, FramePriority priority) {
   append_frame(queued_plaintext_, frame);
-  has_urgent_frame_ = has_urgent_frame_ || !is_keepalive;
+  queued_priority_ = std::max(queued_priority_, priority);
   ++environment_.counters.frames_sent;
 }
 
 void Connection::flush_frames(TimePoint now) {
   const bool has_frames = !queued_plaintext_.empty();
-  const bool is_urgent = std::exchange(has_urgent_frame_, false) || !has_frames;
-  const Marker::Kind kind = is_urgent ? Marker::Kind::kFramesDue : Marker::Kind::kKeepalivesDue;
+  const FramePriority priority = std::exchange(queued_priority_, FramePriority::kKeepalive);
+  has_unwritten_notice_ |= priority == FramePriority::kFailureNotice;
+  const Marker::Kind kind = has_frames && priority == FramePriority::kKeepalive ? Marker::Kind::kKeepalivesDue
+                                                                                : Marker::Kind::kFramesDue;
   const bool is_held_by_peer = has_frames && has_common_clock_ && outgoing_.get_delay() > Duration::zero() &&
                                outgoing_.is_empty() && outgoing_.is_passing();
   if (is_held_by_peer) {
@@ -260,7 +263,8 @@ void Connection::send_ciphertext(std::string ciphertext) {
 
 void Connection::write_socket() {
   const std::string_view unsent = std::string_view(unsent_ciphertext_).substr(sent_prefix_size_);
-  const ssize_t size = send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+  const ssize_t size =
+      send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL | (has_unwritten_notice_ ? MSG_OOB : 0));
   ++environment_.counters.write_calls;
   if (size < 0 && errno != EAGAIN) {
     fail(format_system_error());
@@ -277,6 +281,7 @@ void Connection::write_socket() {
     return;
   }
   const bool is_blocked = !unsent_ciphertext_.empty();
+  has_unwritten_notice_ &= is_blocked || !outgoing_.is_empty();
   watch_.set_events(is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   if (phase_ == Phase::kEstablished && std::exchange(is_blocked_, is_blocked) != is_blocked) {
     environment_.listener.handle_event(

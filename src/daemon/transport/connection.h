@@ -54,7 +54,7 @@ class Connection {
   void start_accepting(const TlsContext& context, TlsChannel::KeySelector select_key);
 
   // Requires kEstablished. All frames up to the next flush_frames() share one write.
-  void queue_frame(std::string_view frame, bool is_keepalive);
+  void queue_frame(std::string_view frame, FramePriority priority);
   void flush_frames(TimePoint now);
 
   // Delivers the segments that are due, and applies the timeout of the current phase.
@@ -96,7 +96,8 @@ class Connection {
 
   Environment environment_;
   Phase phase_ = Phase::kHandshaking;
-  bool has_urgent_frame_ = false;
+  FramePriority queued_priority_ = FramePriority::kKeepalive;  // The highest among the queued frames.
+  bool has_unwritten_notice_ = false;
   bool is_blocked_ = false;
   TimePoint timeout_time_;
   bool has_common_clock_ = false;

@@ -1,5 +1,6 @@
 #include "daemon/transport/sockets.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <netdb.h>
 #include <netinet/in.h>
@@ -7,6 +8,7 @@
 #include <sys/resource.h>
 
 #include <array>
+#include <csignal>
 #include <cstring>
 
 namespace pomona {
@@ -22,6 +24,8 @@ struct SocketOption {
 constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {SOL_SOCKET, SO_REUSEADDR, 1},
     {IPPROTO_TCP, TCP_NODELAY, 1},
+    // The urgent mark only raises a signal, and takes no byte out of the stream (RFC 6093 section 6).
+    {SOL_SOCKET, SO_OOBINLINE, 1},
     // A backlog stays in the router, which can still reorder and merge it.
     {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 * 1024},
     // A replica session has no lease, so TCP detects a machine that is gone.
@@ -116,6 +120,19 @@ tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& add
     return tl::unexpected(format_system_error());
   }
   return result;
+}
+
+void enable_urgent_signal(const FileDescriptor& socket) {
+  fcntl(socket.get(), F_SETOWN, getpid());
+}
+
+bool wait_for_urgent_signal(Duration timeout) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGURG);
+  const std::chrono::nanoseconds time = std::max(timeout, Duration{});
+  const timespec limit{.tv_sec = time.count() / std::nano::den, .tv_nsec = time.count() % std::nano::den};
+  return sigtimedwait(&signals, nullptr, &limit) == SIGURG;
 }
 
 void raise_descriptor_limit() {

@@ -78,9 +78,9 @@ void Transport::set_emulation_state(LinkId link, EmulationState state) {
   }
 }
 
-void Transport::queue_frame(const StreamId& stream, std::string_view frame, bool is_keepalive) {
+void Transport::queue_frame(const StreamId& stream, std::string_view frame, FramePriority priority) {
   if (Connection* connection = find_announced_connection(stream)) {
-    connection->queue_frame(frame, is_keepalive);
+    connection->queue_frame(frame, priority);
     unflushed_connections_.push_back(connection);
   }
 }

@@ -47,7 +47,8 @@ class Transport : private Connection::Listener {
   [[nodiscard]] std::vector<StreamEvent> take_events() { return events_.take_batch(); }
 
   // These apply to the connection that the taken events describe, and do nothing if it is gone.
-  void queue_frame(const StreamId& stream, std::string_view frame, bool is_keepalive = false);
+  void queue_frame(const StreamId& stream, std::string_view frame,
+                   FramePriority priority = FramePriority::kNormal);
   void close_stream(const StreamId& stream);
   // Hands the queued frames to their links. The emulated delay counts from this call.
   void flush_frames();

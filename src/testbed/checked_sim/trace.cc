@@ -111,8 +111,9 @@ void Trace::write_frames(const std::string& router, const Output& output) const 
     return;
   }
   for (const LinkFrame& frame : output.link_frames) {
-    write_line(router, fmt::format("{} {} {}", frame.is_keepalive ? "keepalive" : "frame",
-                                   get_link_name(frame.link), absl::BytesToHexString(frame.bytes)));
+    write_line(router,
+               fmt::format("{} {} {}", frame.priority == FramePriority::kKeepalive ? "keepalive" : "frame",
+                           get_link_name(frame.link), absl::BytesToHexString(frame.bytes)));
   }
   for (const SessionFrame& frame : output.session_frames) {
     write_line(router, fmt::format("session {}>{} {}", frame.session.owner, frame.session.replica,

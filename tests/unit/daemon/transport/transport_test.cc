@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <thread>
 
 #include "daemon/transport/clock.h"
@@ -121,6 +122,29 @@ TEST_F(TransportPair, DeliversFramesInOrderWithOneWrite) {
   EXPECT_EQ(b.transport->get_counters().write_calls, write_calls + 1);
   run_until([&] { return a.events.size() == 2; });
   EXPECT_THAT(a.events, ElementsAre("first", "second"));
+}
+
+TEST_F(TransportPair, OnlyFailureNoticeRaisesUrgentSignalAndNoByteIsLost) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGURG);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  connect_hosts();
+  for (auto [sender, receiver] : {std::pair(&a, &b), std::pair(&b, &a)}) {
+    sender->send_frame(link, "before");
+    EXPECT_FALSE(wait_for_urgent_signal(20ms));
+    for (const char* notice : {"first notice", "second notice"}) {
+      sender->transport->queue_frame(link, notice, FramePriority::kFailureNotice);
+      sender->transport->flush_frames();
+      EXPECT_TRUE(wait_for_urgent_signal(10s));
+    }
+    sender->send_frame(link, "after");
+    EXPECT_FALSE(wait_for_urgent_signal(20ms));
+    receiver->poller.run_ready_handlers();
+    receiver->run_once();
+    EXPECT_THAT(receiver->events, ElementsAre("before", "first notice", "second notice", "after"));
+  }
+  sigprocmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
 TEST_F(TransportPair, ResolvesAHostNameAndOpensAReplicaSession) {
