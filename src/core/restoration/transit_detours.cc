@@ -8,8 +8,9 @@ namespace {
 
 // One detour may lengthen the whole path by this much. Beyond it, the head-end likely knows a better one.
 constexpr std::uint64_t kMaxStretchPercent = 40;
-// About 16 ms. A bottleneck may receive thousands of blocked setups at once, and searching for all would
-// outlast its leases. The remaining ones return to their head-ends, which share that work.
+// A bottleneck may receive thousands of blocked setups at once, and searching for all would outlast its
+// leases. These limits take about 16 ms. The remaining setups return to their head-ends, which share that
+// work.
 constexpr int kMaxSearchesPerSlice = 4096;
 constexpr std::uint64_t kMaxExpansionsPerSlice = 65'536;
 
