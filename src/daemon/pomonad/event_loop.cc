@@ -45,9 +45,7 @@ void EventLoop::wait_until(TimePoint deadline) {
 }
 
 void EventLoop::sleep_until(TimePoint time) {
-  if (wait_for_urgent_signal(time - read_monotonic_clock())) {
-    poller_.run_ready_handlers();
-  }
+  wait_for_urgent_signal(time - read_monotonic_clock());
   ++wakeup_count_;
 }
 

@@ -9,6 +9,7 @@
 namespace pomona {
 namespace {
 
+constexpr std::uint32_t kInputEvents = EPOLLIN | EPOLLPRI;
 // One read for each wake-up bounds what a single peer adds to a slice.
 constexpr std::size_t kMaxReadBytes = std::size_t{64} << 10U;
 // A replica session has no flow control, so a peer that stops reading is disconnected at this backlog.
@@ -51,7 +52,7 @@ Connection::Connection(const Environment& environment, FileDescriptor socket, Pe
       watch_(environment.poller, socket_.get(),
              [this](std::uint32_t events) { handle_socket_events(events); }),
       peer_(std::move(peer)) {
-  watch_.set_events(EPOLLIN);
+  watch_.set_events(kInputEvents);
   enable_urgent_signal(socket_);
 }
 
@@ -169,6 +170,11 @@ void Connection::handle_socket_events(std::uint32_t events) {
   if ((events & ~static_cast<std::uint32_t>(EPOLLOUT)) != 0) {
     read_socket();
   }
+  // A read stops before the urgent mark, which is the last byte of a failure notice. Without the rest, the
+  // slice would miss that notice, and the later echoes that keep the lease of a late router valid.
+  if ((events & EPOLLPRI) != 0 && is_active()) {
+    read_socket();
+  }
   if ((events & EPOLLOUT) != 0 && is_active() && !unsent_ciphertext_.empty()) {
     write_socket();
   }
@@ -282,7 +288,7 @@ void Connection::write_socket() {
   }
   const bool is_blocked = !unsent_ciphertext_.empty();
   has_unwritten_notice_ &= is_blocked || !outgoing_.is_empty();
-  watch_.set_events(is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  watch_.set_events(is_blocked ? kInputEvents | EPOLLOUT : kInputEvents);
   if (phase_ == Phase::kEstablished && std::exchange(is_blocked_, is_blocked) != is_blocked) {
     environment_.listener.handle_event(
         *this, is_blocked ? StreamEvent::Kind::kBlocked : StreamEvent::Kind::kWritable, {});

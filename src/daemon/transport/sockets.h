@@ -35,7 +35,6 @@ tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& add
 // A write with a failure notice carries TCP's urgent mark, for which `socket` then raises SIGURG.
 void enable_urgent_signal(const FileDescriptor& socket);
 // Sleeps without watching any socket. Returns whether SIGURG, which all threads must block, ended the sleep.
-// A read stops just before the mark, so the notice is complete after the second one.
 bool wait_for_urgent_signal(Duration timeout);
 
 // Raises the soft limit on open descriptors to the hard limit.

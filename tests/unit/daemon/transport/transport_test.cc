@@ -140,8 +140,7 @@ TEST_F(TransportPair, OnlyFailureNoticeRaisesUrgentSignalAndNoByteIsLost) {
     }
     sender->send_frame(link, "after");
     EXPECT_FALSE(wait_for_urgent_signal(20ms));
-    receiver->poller.run_ready_handlers();
-    receiver->run_once();
+    receiver->run_once();  // One pass reads beyond the mark, where the echo that renews a lease may lie.
     EXPECT_THAT(receiver->events, ElementsAre("before", "first notice", "second notice", "after"));
   }
   sigprocmask(SIG_UNBLOCK, &signals, nullptr);
