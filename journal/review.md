@@ -117,7 +117,8 @@ and the store, and the readers of events and inventories, which no earlier desig
 | After an invalid record, `read_buffered_records` cleared the error and let Asio read again, which `SSL_get_error(3)` forbids | The cause became "unspecified system error". Reproduced | The stream keeps the error, and fails each later operation with it |
 | nlohmann's lexer takes a null byte for the end of the input | Whatever followed one in a request or in a line of events was ignored. Reproduced | `parse_json` refuses a null byte |
 | Every response type also had a decoder on the tree, which only tests called | Three tests checked a path that no client takes | Each type has one decoder, and the tests use it |
-| The guarantees said that a pause does not affect P3 | It does on a long path; see below | The page states the limit |
+| A pausing router held a failure notice until its next wake-up | P3 was missed on a long path; see below | The notice carries TCP's urgent mark, which ends the sleep |
+| A read stops before that mark, and only a sleeping router read again | Any other slice lacked the notice, and the later echoes that keep a late router's lease valid. The short read was reproduced, a lost lease was not | `EPOLLPRI` causes a second read |
 | The API's page gave a slow client 10 s for 8 KiB | A slice is now 15 kB, and up to 256 KiB in a batch | Corrected |
 
 ### P2's deadline is as strict as before
@@ -145,10 +146,10 @@ tunnel was cut, 28 hops from its head-end. The times are until the head-end repo
 | No overload | 21 | 696 |
 | 20 | 839 | |
 | 60 | 33, 1,041, 1,303 | 721, 1,911, 1,915, **2,043** |
+| 60, with the urgent mark | | 666, 696, 721, 735 |
 
-A router with deferred work sleeps without watching its links, which costs the notice up to 45 ms a hop on average. The simulator does not model
-that sleep: its urgent slices start at each input. Waking for every frame is the cost that the pause avoids, and a receiver cannot tell a
-notice from other frames before it wakes. TCP's urgent flag could tell it; that was not tried.
+A router with deferred work sleeps without watching its links, which cost the notice about 45 ms a hop. Exploration could not find that: the
+simulator's urgent slices start at each input. The [urgent mark](overload.md) removed the delay.
 
 The same library found no busy loop and no lost wake-up. At 500 threads a core, a router woke 9 times a second, answered a request with 503
 after 5.0 s, and stopped within 0.1 s of SIGTERM. `pomona-60` ran a cut, a burst, a hot spot, a drain and 15 faults with a queue that changed
@@ -159,8 +160,8 @@ each second between 1 and 19: 8,311 pauses, no adjacency lost, no violation. A d
 - **Two JSON libraries.** One list of fields drives the writer and the one decoder, and each library only supplies nodes. The writer leaves every
   string to the library, and the API has no floating-point field. Requests need the tree's refusal of repeated keys and its error positions;
   responses need simdjson's speed. Responses now list their keys in the schema's order, not alphabetically.
-- **`/proc/loadavg` counts the whole machine.** For routers confined to a few cores, the queue length is too low if the other cores are idle, and
-  too high if they have queues of their own. Linux has no cheap count for a set of cores.
+- **`/proc/loadavg` counts the whole machine.** For routers confined to a few cores, the queue length is too high while the other cores are busy,
+  so they pause more than they need to. Linux has no cheap count for a set of cores.
 - `make test-tsan` instruments only the daemon, so it does not cover the replay thread.
 - `count_elements` saturates at 16,777,215 with simdjson. No list of the API comes near that.
 
@@ -179,6 +180,7 @@ each second between 1 and 19: 8,311 pauses, no adjacency lost, no violation. A d
 | Beast | `body_limit` covers both framings | The parser compares `Content-Length` at the end of the header, and each chunk's size. Chunk extensions are bounded by `MessageParser` |
 | simdjson | A response needs no padding, and may be freed after the call | `parse` copies it by default, and the decoder copies each string before the parser's next document |
 | Linux | `tcpi_last_data_recv` is at most one tick too high | It is a difference of two tick counts, and starts when the connection is established. The client subtracts 10 ms for that tick |
+| Linux | The urgent mark takes no byte out of a link | `SO_OOBINLINE`, which an accepted socket inherits. Checked on loopback |
 | protobuf | No `string` field fails UTF-8 validation | Each holds a validated ASCII name. Descriptions are `bytes` |
 | protobuf | Sizes fit `int`, and enum values are in range | Frames are limited to 1 MiB before parsing; signaling checks each numeric code |
 
