@@ -34,6 +34,11 @@ std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessa
 }  // namespace
 
 bool TransitDetours::replace_route(PathMessage& path) {
+  // An urgent slice has no admission, so a search could cost the router its leases. The head-end searches
+  // once it is admitted.
+  if (context_.is_deferring()) {
+    return false;
+  }
   if (std::exchange(slice_time_, context_.now.monotonic) != context_.now.monotonic) {
     search_budget_.emplace(network_.get_finder(), kMaxSearchesPerSlice, kMaxExpansionsPerSlice);
   }

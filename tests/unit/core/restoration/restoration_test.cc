@@ -98,6 +98,12 @@ TEST_F(RestorationTest, DetourSearchesOfOneSliceAreBounded) {
   EXPECT_NE(find_detour(0, {}), "none");
 }
 
+TEST_F(RestorationTest, UrgentSliceSearchesNoDetour) {
+  context.slice_kind = SliceKind::kUrgent;
+  EXPECT_EQ(find_detour(100, {}), "none");
+  EXPECT_EQ(network.get_finder().get_search_count(), 0);
+}
+
 TEST_F(RestorationTest, PlannedPathsFitTogether) {
   EXPECT_THAT(compute_plan({{700, 7}, {600, 7}, {200, 7}}),
               UnorderedElementsAre(Pair(700, "near"), Pair(600, "far"), Pair(200, "near")));
