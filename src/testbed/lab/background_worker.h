@@ -1,4 +1,4 @@
-// Runs blocking work (files, processes) on a second thread, so that the event loop keeps a workload's timing.
+// Runs blocking work (files, processes) on other threads, so that the event loop keeps a workload's timing.
 #pragma once
 
 #include <utility>
@@ -13,16 +13,17 @@ namespace pomona {
 
 class BackgroundWorker {
  public:
-  explicit BackgroundWorker(boost::asio::io_context& io) : io_(&io) {}
+  explicit BackgroundWorker(boost::asio::io_context& io, std::size_t thread_count = 1)
+      : io_(&io), threads_(thread_count) {}
   // Finishes the jobs that are queued.
-  ~BackgroundWorker() { thread_.join(); }
+  ~BackgroundWorker() { threads_.join(); }
   BackgroundWorker(const BackgroundWorker&) = delete;
   BackgroundWorker& operator=(const BackgroundWorker&) = delete;
 
-  // Jobs run one at a time, in order. `handler` then runs on the event loop, with the job's exception as the
-  // error.
+  // With one thread, jobs run one at a time, in order. `handler` then runs on the event loop, with the job's
+  // exception as the error.
   void submit_job(std::function<void()> job, ActionHandler handler) {
-    post(thread_, [this, job = std::move(job), handler = std::move(handler)]() mutable {
+    post(threads_, [this, job = std::move(job), handler = std::move(handler)]() mutable {
       tl::expected<void, std::string> result;
       try {
         job();
@@ -35,7 +36,7 @@ class BackgroundWorker {
 
  private:
   boost::asio::io_context* io_;
-  boost::asio::thread_pool thread_{1};
+  boost::asio::thread_pool threads_;
 };
 
 }  // namespace pomona

@@ -40,7 +40,7 @@ std::uint64_t measure_directory_bytes(const std::filesystem::path& directory) {
 }  // namespace
 
 ProcessControl::ProcessControl(boost::asio::io_context& io, const Lab& lab, BackgroundWorker& worker)
-    : lab_(&lab), worker_(&worker), pause_worker_(io) {
+    : lab_(&lab), worker_(&worker), pause_worker_(io), spawn_worker_(io, kSpawnThreadCount) {
   for (const InventoryRouter& router : lab.inventory.routers) {
     process_ids_.emplace(router.name, router.pid);
   }
@@ -76,16 +76,33 @@ void ProcessControl::kill_router(const std::string& router, ActionHandler handle
 
 void ProcessControl::start_router(const std::string& router, DiskChoice disk, ActionHandler handler) {
   states_.erase(router);
-  const auto start = [this, router, disk] {
-    const RouterFiles files = lab_->directory.get_router_files(router);
-    if (const auto process = RouterProcess::find(files)) {
-      return process->get_id();
+  const auto prepare_and_spawn = [this, router, disk, handler] {
+    if (const RouterFiles files = lab_->directory.get_router_files(router); !RouterProcess::find(files)) {
+      record_unexpected_exit(router);
+      replace_data_directory(router, files, disk);
     }
-    record_unexpected_exit(router);
-    replace_data_directory(router, files, disk);
-    return RouterProcess::spawn(find_daemon_executable(), files);
+    spawn_router(router, handler);
   };
-  change_process(router, start, std::move(handler));
+  worker_->submit_job(prepare_and_spawn, [handler = std::move(handler)](const auto& result) {
+    if (!result) {
+      handler(result);
+    }
+  });
+}
+
+void ProcessControl::spawn_router(const std::string& router, ActionHandler handler) {
+  const auto id = std::make_shared<pid_t>();
+  const auto spawn = [files = lab_->directory.get_router_files(router), id] {
+    const auto process = RouterProcess::find(files);
+    *id = process ? process->get_id() : RouterProcess::spawn(find_daemon_executable(), files);
+  };
+  spawn_worker_.submit_job(spawn, [this, router, id, handler = std::move(handler)](const auto& result) {
+    if (result) {
+      change_process(router, [id] { return *id; }, handler);
+    } else {
+      handler(result);
+    }
+  });
 }
 
 void ProcessControl::pause_router(const std::string& router, ActionHandler handler) {

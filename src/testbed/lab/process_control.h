@@ -32,6 +32,8 @@ class ProcessControl {
   // Runs `job`, which returns the router's new process ID, and then updates the inventory.
   void change_process(const std::string& router, std::function<std::optional<std::int64_t>()> job,
                       ActionHandler handler);
+  // May be called from any thread.
+  void spawn_router(const std::string& router, ActionHandler handler);
   void record_unexpected_exit(const std::string& router);
 
   const Lab* lab_;
@@ -46,6 +48,7 @@ class ProcessControl {
 
   // Pauses and resumptions do not queue behind file writes, so a slow disk cannot lengthen a pause.
   BackgroundWorker pause_worker_;
+  BackgroundWorker spawn_worker_;
 };
 
 }  // namespace pomona

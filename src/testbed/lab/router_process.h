@@ -12,6 +12,10 @@
 
 namespace pomona {
 
+// RouterProcess::spawn blocks until the child has had a core and called exec, so many routers start in
+// parallel.
+constexpr std::size_t kSpawnThreadCount = 8;
+
 class RouterProcess {
  public:
   static std::optional<RouterProcess> find(const RouterFiles& files);

@@ -43,16 +43,14 @@ void require_free_port(const std::string& router, const Endpoint& endpoint) {
   }
 }
 
-// Each spawn blocks its thread until the child has called exec.
 void run_in_parallel(const RouterConfigs& configs, const std::function<void(const RouterConfig&)>& work) {
-  constexpr std::size_t kThreadCount = 8;
   std::vector<std::future<void>> workers;
-  workers.reserve(kThreadCount);
-  for (std::size_t worker = 0; worker < kThreadCount; ++worker) {
+  workers.reserve(kSpawnThreadCount);
+  for (std::size_t worker = 0; worker < kSpawnThreadCount; ++worker) {
     workers.push_back(std::async(std::launch::async, [&, worker] {
       std::size_t index = 0;
       for (const auto& [name, config] : configs) {
-        if (index++ % kThreadCount == worker && !is_interrupted()) {
+        if (index++ % kSpawnThreadCount == worker && !is_interrupted()) {
           work(config);
         }
       }
