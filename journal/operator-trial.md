@@ -114,3 +114,27 @@ on two loopback addresses, and the separate client on 8 routers. The benchmarks 
 | --- | --- |
 | The examples create `lab`, `restored` and `network` in the checkout, and `git add -A` would have committed their keys | Git ignores them |
 | The demo printed a burst with a median latency of 138 ms as "done in 83.6 ms", because that time starts at the last request | The summary says so |
+
+## The same check at ca10a66
+
+A third model repeated it after simdjson and the admission by run queue length were added. It used a new minimal chroot of 89 packages, as root and
+without a compiler cache, on 2 of a machine's 32 cores. Other jobs ran labs of 600 routers on all 32, so the times are upper bounds. Each row is one run.
+`make` installed the missing packages, and everything else ran in a network namespace with the manual's own ports.
+
+| Commit | Command | Time | Result |
+| --- | --- | --- | --- |
+| bfffec8 | `make build` | 772 s | No warning |
+| bfffec8 | `make demo` | 55 s | No violation, no unexpected adjacency loss |
+| ca10a66 | `make test`, built incrementally | 23 s and 362 s for the two suites | All 636 unit and scenario tests and 186 lab tests passed |
+| ca10a66 | `make demo` | 60 s | No violation, no unexpected adjacency loss |
+
+The Debian package depends on `libsimdjson14`, and `apt install` of it worked in a second minimal chroot. `pomonad` does not load that library.
+With the package's programs, the `sh` examples of the README, the tutorial, and the CLI, API, monitoring, import, workload, report and lab pages ran as written.
+Those with placeholders ran with values: several machines as two loopback addresses, and the separate client on 8 routers at bfffec8.
+The examples that need systemd, `ssh` or 600 routers, and the lint, sanitizer, fuzz and mutation targets, were not run.
+
+| Problem | Fix |
+| --- | --- |
+| `test_overload.py` failed while the machine was idle. The queue length subtracted all 32 cores from the runnable threads, so 30 busy loops on one core caused no pause | It subtracts only the cores that the router may use. The test then passed with 34 to 38 runnable threads |
+| The Prometheus example changed directory, and so lost a relative `POMONA_LAB` such as that of the CLI page | It resolves the path first |
+| The simulator page uses `xxd`, which the manual did not list among its tools | It is listed |
