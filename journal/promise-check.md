@@ -2,6 +2,7 @@
 
 The product's checkers and the routers could share a misreading of a promise. So a second client, `tests/lab/promise_client.py`, was
 written from the documents and the API alone. [docs/guarantees.md](../docs/guarantees.md) lists the promises.
+[The third check](#the-third-check) has the results for the current code.
 
 ## Method
 
@@ -179,3 +180,137 @@ advertised bandwidth.
 
 Under churn the databases never all agree, so a `lab up` that restarts a host times out, and then stops what it started. The manual now says
 `--timeout 0` for that case. The one violation of that run was a call in flight to a router that this stopped: the router's log has the same time.
+
+## The third check
+
+It followed admission by the run queue's length, the wait for a database that is being loaded, and changes to the plans. A first round looked for
+faults, and everything was repeated on `769b5f5`, the last change to the code. The rules are the same. They cover what the design and the guarantees promise a client:
+P1 to P4, a reason for each refusal and each tunnel that is down, no uncommitted entry in a response, `If-Match`, and an answer in time. "Overload
+drops no adjacency" is judged from the routers' logs. Preemption's order and the bounds on moves are left to `lab run` and the simulator.
+
+Virtual machines had 8 vCPUs, and those of the driver and the client 4. Their speed varied from minute to minute. The external audit followed each run.
+
+### Mixed faults
+
+```sh
+pomona workload generate workloads/pomona-600 --keep-tunnels --phases faults --faults 200 --seed SEED --output faults
+promise_client.py /tmp/lab faults --report report.json
+```
+
+On five machines the workload has more faults, and is [filtered as before](#five-machines). The client's 32 writers are its churn.
+
+| Commit | Machines | Faults | The client's acknowledged writes | Result |
+| --- | --- | --- | --- | --- |
+| `7093d2c` | One, 32 cores | 200, seed 3101 | 11,094 | **No violation in either checker**, no unexpected adjacency loss |
+| `7093d2c` | Five | 190 cuts, 51 pauses, 193 kills, then a kill of each router | 25,886 | No violation. The last starts took so long that the final digests were not judged |
+| `1e031a7` | One, 32 cores | 200, seed 3205 | 8,160 | None in the client. 36 in `lab run`, from a restart of all that took 18 s: finding 13. 7 adjacency losses, after flaps that the lab seems to have applied 3 s late |
+| `769b5f5` | Five | 144 cuts, 56 pauses, 129 kills (64 empty disks, 27 old ones), with a head-end and its replica together; then all 600 routers killed within 0.15 s | 28,244 | **No violation**, once one start was dated correctly (finding 14). All 2,345 logged adjacency ends were within 2 s of a fault on their link. Slowest response 4.0 s; no tunnel seen up later than 755 ms after a fault |
+| `7093d2c` | One, 8 vCPUs for routers and checkers | 200, seed 3101 | 2,707 | Two answers after 6.7 s, and P4 late after the restart of all |
+| `769b5f5` | The same | 200, seed 3205 | 3,653 | None in the client. 1,686 in `lab run`, and 20 adjacency losses. The lab took up to 6.8 s for a cut and 6.1 s for a start; the one cut that was traced reached the routers 2.9 s late |
+
+`769b5f5` was not run with this workload on the 32-core machine. For the plans, the shortage workload of the second check (seed 3206) ran on it with the
+client, and `sim run` ran `pomona-600-tight` and `pomona-600-overloaded`. None had a violation.
+
+### Machine faults
+
+Five machines, with 100 requests a second from `lab run --attach --may-fail` and `promise_hosts.py DIR record W ORIGIN calls.gz --writers 32`. The
+whole sequence is a power loss of one machine, a partition of another for 16 s, a power loss of all five, and the replacement of one by an empty one.
+
+| Commit | Faults | Acknowledged writes: client, `lab run` | Result |
+| --- | --- | --- | --- |
+| `7093d2c` | The whole sequence | 16,757; 15,529 | No write lost, and no violation in `lab run`. Three calls were refused within 0.2 s after the return of `lab up`, which stood in for the routers' start times |
+| `769b5f5` | Another order, which ran past the workload's end | Not counted | Void: the last power loss hit the final reads. `lab run` showed finding 15 |
+| `769b5f5` | The whole sequence | 16,637; 15,253 | **No violation in either checker.** Slowest response 5.2 s; no tunnel seen up later than 697 ms after a fault |
+| `769b5f5` | The partition alone | 5,049; not counted | None in the client. 13,820 in `lab run`: finding 15 |
+
+### The whole lab on 4 cores
+
+```sh
+pomona workload generate workloads/pomona-600 --keep-tunnels --phases burst --output burst
+taskset -c 0-3 pomona --lab /tmp/lab lab run burst --keep --report report.json
+```
+
+These are all runs of `769b5f5`. None had a violation, a needless refusal, or an adjacency end in any log. The idle cost, measured after the
+run, shows the machine's speed.
+
+| Machine | Idle cost, cores | Initial load, s | Burst, s | Its requests with 503, of 5,000 |
+| --- | --- | --- | --- | --- |
+| 1 | 1.61; 1.35 | 48; 43 | 4.9; 5.0 | 16; 121 |
+| 2 | 1.50; 1.45 | 38; 37 | 4.8; 4.9 | 6; 2 |
+| 3 | 1.52; 1.55 | 40; 37 | 5.0; 5.0 | 36; 42 |
+
+Seven runs of `7093d2c` (one on the 32-core machine) and six of `1e031a7` were as clean, at idle costs of 1.13 to 1.82 cores and with up to 2,116 requests
+answered with 503. One of 11 runs of experimental builds lost an adjacency in the cold start, which the report does not count. No machine was as slow as those on which
+keepalives alone take nearly 4 cores.
+
+### Faults under overload
+
+The routers are confined to 4 cores from time 0, and the checkers are not. The workload is the first 24 s of `--phases burst-cut,burst-kill --churn 100`, with
+two silent cuts of busy conduits and a pause added to each burst, so 5,000 requests meet four faults within 1.5 s. These are all runs of `769b5f5`:
+
+| Machine | Adjacency losses | Violations in `lab run` | In the client; latest that it saw a tunnel up, ms |
+| --- | --- | --- | --- |
+| 1 | 0; 2 | None; none | None; 1,378 |
+| 2, with 26 s of stolen time in each run | 0; 0 | One of P3; none | None; 1,304 |
+| 3 | 8; 0 | P4, and 50 more findings of an audit that came before the network was at rest; one of P3 and one of P4 | None; 1,339 |
+
+Between 25% and all of a burst got 503. So P3 and P4 can be late there. In about 80 such runs of all builds, neither checker showed an overbooked link, and the
+client no lost write. The external audit found nothing, except in three runs, in which the killed router or one of its links had not returned; in the two that were traced, the lab had failed to start or to reach it.
+Kills took up to 40 s in the worst runs, and the lab's cuts queued behind them. One run on the 32-core machine, during a disk stall and before finding 12 was fixed, was still losing
+adjacencies after four minutes, and was stopped.
+
+### Seeds and fuzzers
+
+| Check on `769b5f5` | Result |
+| --- | --- |
+| `pomona sim explore --first-seed 12000000 --seed-count 100000`, in two halves | None failed |
+| `scripts/fuzz build-asan 10 -max_total_time=480`, all ten fuzzers | 3,482 (`link_frame`) to 7.8 million runs, no failure |
+| The two frame fuzzers again, 4 processes for 8 minutes each | 23,127 and 37,030 runs, no failure |
+
+The simulator models urgent slices, but not the sleep between them or the wait for a core. So only real processes showed findings 11 and 12.
+
+### 11. Failure notices waited for a sleep at each hop (fixed)
+
+With faults under overload, the same tunnels broke P3 on several machines. Paths have up to 23 hops, and each sleeping router held the notice for about 45 ms.
+A notice now [ends the sleep](overload.md). With one fault in each burst:
+
+| A sleep ends | Runs | Last down report after the first expired lease, s: a pause; a silent cut | Requests with 503, of 10,000 |
+| --- | --- | --- | --- |
+| After up to 150 ms | 4 | 0.83 to 1.01; 0.98 to 1.18 | 530 to 760 |
+| After up to 60 ms | 1 | 0.59; 1.02 | 2,100 |
+| On any frame | 1 | 0.18; 0.84 | 2,000 |
+| On any frame, after at least 10 or 25 ms | 1 each | 0.57 and 0.61; 0.91 and 0.81 | 5,200 |
+| **On a failure notice** | 3 | 0.17 to 0.31; 0.39 to 0.53 | 570 to 2,000 |
+
+A fourth run of the last row and a fifth of the first, both on the machine with the most stolen time, lost 30 and 4 adjacencies and are left out. With four faults in each
+burst, of the runs that lost fewer than 10 adjacencies, 5 of 5 broke P3 before and 0 of 5 after. Spacing such wake-ups by 40 ms made no visible difference.
+
+### 12. Detours ran in urgent slices (fixed)
+
+About half of those runs still lost dozens of adjacencies, several of them at one router beside a fault. Such a router searched detours for up to 16 ms in a slice that no admission had
+paced, and presumably then waited longer than the hold time for a core. An urgent slice now returns a blocked setup to its head-end. `1e031a7` ran with and without `--no-detours` on
+each of 11 machines, in both orders:
+
+| | Adjacency losses on each machine |
+| --- | --- |
+| With detours | 0, 12, 135, 123, 207, 131, 111, 99, 0, 134, 98 |
+| Without | 0, 0, 5, 7, 0, 57, 0, 0, 0, 0, 5 |
+
+A smaller budget in place of none was not tried, and the cost to restoration on a machine that is only briefly overloaded was not measured.
+
+### 13. The lab restarted routers one at a time (reduced)
+
+Each spawn waits until the child has had a core. Once 320 routers were back and had saturated the machine, 16 more started each second, and the history checker blamed routers
+that did not run yet. Spawns now run on 8 threads. On 8 vCPUs the restart of all took 6.1 s in place of 10.5 s, one run each, which is still above the checker's
+allowance of 5 s. It dates a start or a cut from its issue, so a saturated machine can still give false violations.
+
+### 14. The client dated a start too early (fixed)
+
+`promise_hosts.py inject` read a router's log right after spawning it, found no start there, and used the time of the spawn. Two calls in between counted as
+unanswered. With the logged time, 58 ms later, the same record has no violation. It now waits before it reads the logs.
+
+### 15. `lab run --may-fail` misjudges a healed partition (open, documented)
+
+It counts a host that it cannot reach as killed, and afterwards ignores the events of processes that have not restarted. So it reports the tunnels that
+return there as unreserved. A later power loss of that host hides this, as it did in every run of the whole sequence, and presumably in the second check. What is known about a healed
+partition of machines therefore comes from the separate client and the external audit.

@@ -21,6 +21,8 @@ from promise_client import (FAULT_TYPES, PromiseClient, RecordingApi, date_start
                             read_final_state, report_violations, run_client)
 from promise_record import Fault
 
+START_TIMEOUT_S = 5
+
 
 def read_router_hosts(lab_directory):
     plan = json.loads((lab_directory / "plan.json").read_text())
@@ -50,6 +52,7 @@ def inject_faults(lab_directory, events, origin, host):
     with ThreadPoolExecutor(len(events_by_target) + 1) as pool:
         results = [pool.submit(inject_events, lab_directory, target_events, origin)
                    for target_events in events_by_target.values()]
+    time.sleep(START_TIMEOUT_S)  # The last router to be spawned may not have logged its start yet.
     return [date_start(fault, lab_directory) for result in results for fault in result.result()]
 
 
