@@ -239,6 +239,9 @@ run, shows the machine's speed.
 | 2 | 1.50; 1.45 | 38; 37 | 4.8; 4.9 | 6; 2 |
 | 3 | 1.52; 1.55 | 40; 37 | 5.0; 5.0 | 36; 42 |
 
+Three runs of the same code on the 32-core machine, made for [the manual](../docs/performance.md#overload), also had no loss and no violation. In two of them, initial answers
+reached the driver after up to 8.2 s, and met P2's deadline only because the driver's own delay is subtracted.
+
 Seven runs of `7093d2c` (one on the 32-core machine) and six of `1e031a7` were as clean, at idle costs of 1.13 to 1.82 cores and with up to 2,116 requests
 answered with 503. One of 11 runs of experimental builds lost an adjacency in the cold start, which the report does not count. No machine was as slow as those on which
 keepalives alone take nearly 4 cores.
@@ -254,8 +257,8 @@ two silent cuts of busy conduits and a pause added to each burst, so 5,000 reque
 | 2, with 26 s of stolen time in each run | 0; 0 | One of P3; none | None; 1,304 |
 | 3 | 8; 0 | P4, and 50 more findings of an audit that came before the network was at rest; one of P3 and one of P4 | None; 1,339 |
 
-Between 25% and all of a burst got 503. So P3 and P4 can be late there. In about 80 such runs of all builds, neither checker showed an overbooked link, and the
-client no lost write. The external audit found nothing, except in three runs, in which the killed router or one of its links had not returned; in the two that were traced, the lab had failed to start or to reach it.
+Between 25% and all of a burst got 503. So P3 and P4 can be late there. In these runs and the 22 of finding 12, the client saw no overbooked link and no lost write.
+Of about 80 runs of all builds, the external audit failed in three, all before finding 12 was fixed. Two were traced: the lab had failed to start the killed router, or to repair its link.
 Kills took up to 40 s in the worst runs, and the lab's cuts queued behind them. One run on the 32-core machine, during a disk stall and before finding 12 was fixed, was still losing
 adjacencies after four minutes, and was stopped.
 
@@ -272,7 +275,7 @@ The simulator models urgent slices, but not the sleep between them or the wait f
 ### 11. Failure notices waited for a sleep at each hop (fixed)
 
 With faults under overload, the same tunnels broke P3 on several machines. Paths have up to 23 hops, and each sleeping router held the notice for about 45 ms.
-A notice now [ends the sleep](overload.md). With one fault in each burst:
+A notice now [ends the sleep](overload.md). Prototypes were compared with one fault in each burst:
 
 | A sleep ends | Runs | Last down report after the first expired lease, s: a pause; a silent cut | Requests with 503, of 10,000 |
 | --- | --- | --- | --- |
