@@ -90,6 +90,9 @@ These runs have [admission by the run queue's length](overload.md) and the [thre
 | 13 | | 20,709 | 235, 215 | over 2,000; 94.8% | 312 | 1, P4 |
 | 14 | No searches while the database loads; a lower limit after long waits | 20,724 | 241, 253 | 1,414; 100% | 7 | **0** |
 | 15 | One index in a slice; another machine is lost | 36,217 | 225, 237 | 1,180; 99.8% | 1 | **0** |
+| 16 | `769b5f5`: up to 20 waiting threads a core are admitted, and notices end a sleep. A new set of machines | 20,705 | 208, 161 | 1,248; 100% | 90 | **0** |
+| 17 | Another machine is lost | 36,272 | 263, 210 | 1,067; 100% | 175 | **0** |
+| 18 | At this size, at most 9 waiting threads are admitted | 36,222 | 223, 174 | 1,254; 99.9% | 42 | **0** |
 
 Run 13 showed why P4 had been missed. The restarted machine was saturated for 30 s, and the others for a few seconds. In a profile of its first 6 s,
 40% went to path searches and their distance tables. Each head-end signals its saved tunnels at once, and every batch of records woke them all to search
@@ -97,6 +100,10 @@ a graph that did not yet hold their tail-ends. That took the CPU time from the l
 machine was saturated for about 8 s.
 
 The longest slices in run 14 took 41 to 66 ms of CPU time, when the loading ended: the SRLG index, the distance table and the first searches all fell into one.
+
+The listed adjacency losses of runs 16 to 18 all came 8 to 10 s after the machine's restart, about when its routers finish loading. They were not traced further, and
+one run does not show that the lower limit helps. Only 31 to 88% of the planner's bandwidth was back 2 s after the machine's loss in runs 14 to 18. The burst took 3.1 to 5.0 s. After run 16,
+the mean PSS was 19.6 MB, and the largest 32.3 MB. A cold start took 13 to 19 s.
 
 ### Earlier runs at 19 a core
 

@@ -22,7 +22,8 @@ constexpr Duration kOverloadHoldTime = 2s;
 
 // At a queue delay of kTargetDelay, new work starts if at most kTargetLength threads wait for each core. A
 // longer delay means longer slices, and lowers that limit in proportion. A shorter one raises it, up to a
-// length that a restoration at 19 routers a core does not reach.
+// length that a restoration at 19 routers a core does not reach. That maximum is lower in a large network,
+// where many routers may start a long slice at once.
 constexpr Duration kTargetDelay = 70ms;
 constexpr double kTargetLength = 8;
 constexpr double kMaxLength = 20;
@@ -50,7 +51,8 @@ bool OverloadControl::detect_overload(TimePoint now, std::size_t router_count) {
     const Seconds elapsed = now - std::exchange(last_sample_time_, now);
     queue_delay_ *= std::exp(-elapsed / kDecayTime);
     queue_delay_ = std::max<Seconds>(queue_delay_, (queue_delay_ + wait) / 2);
-    if (queue_delay_ > get_tolerated_delay(router_count)) {
+    tolerated_delay_ = get_tolerated_delay(router_count);
+    if (queue_delay_ > tolerated_delay_) {
       overloaded_until_ = now + kOverloadHoldTime;
     }
   }
@@ -59,7 +61,8 @@ bool OverloadControl::detect_overload(TimePoint now, std::size_t router_count) {
 
 double OverloadControl::compute_length_limit(Duration work_delay) const {
   const double load = queue_delay_ / kTargetDelay;
-  return kTargetLength / std::max(load, kTargetLength / kMaxLength) +
+  const double min_load = kTargetLength / kMaxLength * (Seconds(tolerated_delay_) / kMinToleratedDelay);
+  return kTargetLength / std::max(load, min_load) +
          Seconds(work_delay) / kAgingInterval / std::max(load, 1.0);
 }
 

@@ -46,6 +46,7 @@ class OverloadControl {
   TimePoint last_sample_time_{};
   Duration last_wait_time_{};
   Seconds queue_delay_{};  // Follows the longer waits, and decays with time.
+  Duration tolerated_delay_{};
   TimePoint overloaded_until_{};
 
   std::optional<TimePoint> waiting_since_;

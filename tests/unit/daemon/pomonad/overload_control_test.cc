@@ -63,6 +63,13 @@ TEST_F(OverloadControlTest, RestorationAtNormalDensityIsAdmittedAtOnce) {
   EXPECT_EQ(control.get_pause_count(), 0);
 }
 
+TEST_F(OverloadControlTest, LargeNetworkAdmitsShorterQueue) {
+  router_count = 6000;
+  EXPECT_FALSE(wait_for_core(50ms));
+  queue_length = 18;
+  EXPECT_EQ(control.admit_work(now), std::nullopt);
+}
+
 TEST_F(OverloadControlTest, WorkWaitsUntilQueueHasDrained) {
   const TimePoint start = now;
   queue_length = 150;
