@@ -57,8 +57,10 @@ Considered, and not built:
 
 ### What remains
 
-- Signaling moves at one or two hops for each keepalive, so 2 to 6% of the burst's requests reach their timeout of 5 s and get 503. On the slower
+- Signaling moves at one or two hops for each keepalive, so up to 6% of the burst's requests reach their timeout of 5 s and get 503. On the slower
   machines up to 48% did.
+- Plans wait until 2.5 s after the last long wait, so a cut that closely follows a heavy load can find none. One did on a busy host, and took 10.6 times the floor.
+- The [third promise check](promise-check.md#faults-under-overload) has the results of faults under overload, and removed detours from urgent slices.
 - The control needs CPU time beyond the keepalives. On the two oversubscribed hosts, the initial load had not finished after 200 s, and about 20 to 35 leases had expired.
 
 ## First design: pause after the work
