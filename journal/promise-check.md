@@ -184,7 +184,7 @@ Under churn the databases never all agree, so a `lab up` that restarts a host ti
 ## The third check
 
 It followed admission by the run queue's length, the wait for a database that is being loaded, and changes to the plans. A first round looked for
-faults, and everything was repeated on `769b5f5`, the last change to the code. The rules are the same. They cover what the design and the guarantees promise a client:
+faults, and everything was repeated on `769b5f5`. The rules are the same. They cover what the design and the guarantees promise a client:
 P1 to P4, a reason for each refusal and each tunnel that is down, no uncommitted entry in a response, `If-Match`, and an answer in time. "Overload
 drops no adjacency" is judged from the routers' logs. Preemption's order and the bounds on moves are left to `lab run` and the simulator.
 
@@ -208,7 +208,10 @@ On five machines the workload has more faults, and is [filtered as before](#five
 | `7093d2c` | One, 8 vCPUs for routers and checkers | 200, seed 3101 | 2,707 | Two answers after 6.7 s, and P4 late after the restart of all |
 | `769b5f5` | The same | 200, seed 3205 | 3,653 | None in the client. 1,686 in `lab run`, and 20 adjacency losses. The lab took up to 6.8 s for a cut and 6.1 s for a start; the one cut that was traced reached the routers 2.9 s late |
 
-`769b5f5` was not run with this workload on the 32-core machine. For the plans, the shortage workload of the second check (seed 3206) ran on it with the
+`24ee471` differs from `769b5f5` only in networks of over 1,466 routers. Its author ran seed 3205 again on the 32-core machine: no violation in either checker,
+no unexpected adjacency loss, and 20,416 acknowledged writes. The external audit did not follow that run.
+
+For the plans, the shortage workload of the second check (seed 3206) ran on `769b5f5` with the
 client, and `sim run` ran `pomona-600-tight` and `pomona-600-overloaded`. None had a violation.
 
 ### Machine faults
