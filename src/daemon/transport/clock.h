@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ctime>
+
 #include "core/model/units.h"
 
 namespace pomona {
@@ -14,6 +16,11 @@ inline UnixTime read_wall_clock() {
 
 inline Instant read_clocks() {
   return {.monotonic = read_monotonic_clock(), .wall = read_wall_clock()};
+}
+
+// `duration` is not negative.
+inline timespec convert_to_timespec(std::chrono::nanoseconds duration) {
+  return {.tv_sec = duration.count() / std::nano::den, .tv_nsec = duration.count() % std::nano::den};
 }
 
 }  // namespace pomona

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "core/model/invariant.h"
+#include "daemon/transport/clock.h"
 
 namespace pomona {
 
@@ -57,9 +58,7 @@ void Poller::set_wakeup_time(TimePoint time) {
   itimerspec setting{};
   if (time != kNever) {
     // A value of zero would disable the timer.
-    const std::chrono::nanoseconds since_epoch = std::max(time.time_since_epoch(), Duration(1));
-    setting.it_value = {.tv_sec = since_epoch.count() / std::nano::den,
-                        .tv_nsec = since_epoch.count() % std::nano::den};
+    setting.it_value = convert_to_timespec(std::max(time.time_since_epoch(), Duration(1)));
   }
   POMONA_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0, "{}",
                format_system_error());

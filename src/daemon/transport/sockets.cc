@@ -11,6 +11,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "daemon/transport/clock.h"
+
 namespace pomona {
 namespace {
 
@@ -130,8 +132,7 @@ bool wait_for_urgent_signal(Duration timeout) {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGURG);
-  const std::chrono::nanoseconds time = std::max(timeout, Duration{});
-  const timespec limit{.tv_sec = time.count() / std::nano::den, .tv_nsec = time.count() % std::nano::den};
+  const timespec limit = convert_to_timespec(std::max(timeout, Duration{}));
   return sigtimedwait(&signals, nullptr, &limit) == SIGURG;
 }
 
