@@ -159,8 +159,10 @@ void Router::Modules::update_deadlines() {
       std::min({link_state.get_deferrable_deadline(), network.get_next_deadline(),
                 planning.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
   for (const LinkLedger& link : ledger.get_links()) {
-    TimePoint& deadline = signaling.has_failure_notice_for(link.get_id()) ? urgent_deadline : next_deadline;
-    deadline = std::min(deadline, get_payload_time(link.get_id()));
+    if (const TimePoint time = get_payload_time(link.get_id()); time != kNever) {
+      TimePoint& deadline = signaling.has_failure_notice_for(link.get_id()) ? urgent_deadline : next_deadline;
+      deadline = std::min(deadline, time);
+    }
   }
   next_deadline = std::min(next_deadline, urgent_deadline);
 }
