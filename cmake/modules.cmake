@@ -34,7 +34,7 @@ function(pomona_add_module name)
   add_library(${name} STATIC ${sources})
   set_target_properties(${name} PROPERTIES LINKER_LANGUAGE CXX)
   # The router's machine code must not depend on this option, because the measured figures do not name it.
-  if(module_path MATCHES "^(core|emulation|daemon)")
+  if(module_path MATCHES "^(core|emulation|daemon|http)")
     set_target_properties(${name} PROPERTIES UNITY_BUILD OFF)
   endif()
   target_include_directories(${name} PUBLIC ${include_root})

@@ -1,18 +1,9 @@
 // The `pomona` command.
-#include "cli/apply/apply_command.h"
-#include "cli/check/check_command.h"
 #include "cli/common/application.h"
-#include "cli/dashboard/dashboard_command.h"
-#include "cli/drain/drain_commands.h"
-#include "cli/export/export_command.h"
-#include "cli/generate/generate_commands.h"
-#include "cli/import/import_command.h"
-#include "cli/lab/lab_commands.h"
+#include "cli/deployment/deployment_commands.h"
 #include "cli/manual/manual_commands.h"
-#include "cli/plan/plan_command.h"
-#include "cli/query/query_commands.h"
-#include "cli/replicas/replica_commands.h"
-#include "cli/sim/sim_commands.h"
+#include "cli/network/network_commands.h"
+#include "cli/testbed/testbed_commands.h"
 #include "cli/tunnel/tunnel_commands.h"
 
 int main(int argument_count, char** arguments) {

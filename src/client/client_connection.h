@@ -1,7 +1,7 @@
 // One connection to a router's API. It carries one request at a time, and connects with the first.
 #pragma once
 
-#include "daemon/http_stream/message_parser.h"
+#include "http/stream/message_parser.h"
 
 #include <boost/asio/io_context.hpp>
 

@@ -6,7 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/context.hpp>
 
-#include "daemon/http_stream/deadline_timer.h"
+#include "http/stream/deadline_timer.h"
 
 namespace pomona {
 namespace {

@@ -4,9 +4,9 @@
 // expires with the process, so that the machine's other users cannot read the network through loopback.
 #pragma once
 
-#include "daemon/http_server/service.h"
 #include "dashboard/network_poller.h"
 #include "formats/workload/topology.h"
+#include "http/server/service.h"
 
 namespace pomona {
 

@@ -6,7 +6,7 @@ namespace pomona {
 
 void run_input(std::string_view input) {
   const auto parse = [](std::string_view text) {
-    return parse_tunnel_table(text).map([](const TunnelTable& table) {
+    return parse_tunnel_table(text).map([](const TunnelRequestTable& table) {
       std::vector<TunnelRequest> requests(table.rows.size());
       std::ranges::transform(table.rows, requests.begin(), &TunnelRow::request);
       return requests;

@@ -58,7 +58,7 @@ TEST_P(ParallelLinks, FailureMovesOnlyTheTunnelsOfThatLink) {
 
 INSTANTIATE_TEST_SUITE_P(Pitfalls, ParallelLinks,
                          testing::Values(CutMode::kSignal, CutMode::kSilent, CutMode::kOneWay),
-                         [](const auto& instance) { return std::string(get_enum_name(instance.param)); });
+                         [](const auto& lsp) { return std::string(get_enum_name(lsp.param)); });
 
 TEST_F(Pitfalls, LinkOf400GbpsFillsExactlyAndRefusesOneMoreUnit) {
   start_network({{.name = "ab", .capacity_mbps = 400'000}});
@@ -136,11 +136,11 @@ TEST_F(Pitfalls, LateResvDoesNotReportABrokenPathAsUp) {
   EXPECT_THAT(get_events("a/t"), IsEmpty());
 }
 
-TEST_F(Pitfalls, LateTeardownDoesNotAffectANewerInstance) {
+TEST_F(Pitfalls, LateTeardownDoesNotAffectANewerLsp) {
   start_network({{.name = "ab", .delay = 50ms}, {.name = "ac"}, {.name = "cb"}, {.name = "bd"}});
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1000});
 
-  // The new instance overtakes the teardown on its way to the link that both use.
+  // The new LSP overtakes the teardown on its way to the link that both use.
   ASSERT_EQ(get_outcome(delete_tunnel("a/t")), "ok");
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1000, .constraints = {.max_delay = 10ms}});
   run_for(1s);
@@ -171,7 +171,7 @@ TEST_P(CrashDuringSetup, LeaksNoReservation) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Pitfalls, CrashDuringSetup, testing::Values("a", "b", "c", "d"),
-                         [](const auto& instance) { return std::string(instance.param); });
+                         [](const auto& lsp) { return std::string(lsp.param); });
 
 TEST_F(Pitfalls, RerouteOf3000TunnelsTakesFewAttemptsAndExplainsEachLoss) {
   constexpr int kTunnelCount = 3000;

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "formats/placement/router_settings.h"
-#include "testbed/interface/fan_out.h"
+#include "verify/access/fan_out.h"
 
 namespace pomona {
 namespace {

@@ -49,9 +49,7 @@ TEST_P(Draining, MovesTheTunnelAwayAndBackWithoutTakingItDown) {
 INSTANTIATE_TEST_SUITE_P(Steering, Draining,
                          testing::Values(Drain{DrainKind::kLink, "bd"}, Drain{DrainKind::kRouter, "b"},
                                          Drain{DrainKind::kSrlg, "conduit"}),
-                         [](const auto& instance) {
-                           return std::string(get_enum_name(instance.param.kind));
-                         });
+                         [](const auto& lsp) { return std::string(get_enum_name(lsp.param.kind)); });
 
 TEST_F(Steering, OverlappingDrainsClearIndependently) {
   set_drain({DrainKind::kLink, "bd"}, true);

@@ -1,1 +1,1 @@
-pomona_add_module(cli_tunnel DEPENDS cli_common PRIVATE_DEPENDS units workload)
+pomona_add_module(cli_tunnel DEPENDS cli_common workload PRIVATE_DEPENDS backup files units)

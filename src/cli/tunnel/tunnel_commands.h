@@ -14,5 +14,8 @@ void add_tunnel_add_command(Application& application);
 void add_tunnel_change_commands(Application& application);
 // list, show and trace
 void add_tunnel_query_commands(Application& application);
+// `tunnel apply`, which is also `apply`
+void add_apply_commands(Application& application);
+void add_export_command(Application& application);
 
 }  // namespace pomona

@@ -53,14 +53,14 @@ tl::expected<Admission, ReasonCode> Ledger::reserve(LinkId link, const ReserveRe
   return admission;
 }
 
-void Ledger::release(LinkId link, const InstanceId& instance) {
+void Ledger::release(LinkId link, const LspId& lsp) {
   const auto index = indexes_.find(link);
   if (index == indexes_.end()) {
     return;
   }
   is_changed_[index->second] = true;
-  std::erase(granted_claims_, GrantedClaim{link, instance});
-  if (const auto granted = links_[index->second].release(instance)) {
+  std::erase(granted_claims_, GrantedClaim{link, lsp});
+  if (const auto granted = links_[index->second].release(lsp)) {
     granted_claims_.push_back({link, *granted});
   }
 }

@@ -22,11 +22,11 @@ class Ledger {
   void set_load(LinkId link, Mbps load_mbps, Mbps admission_load_mbps);
 
   // Refuses with kInsufficientBandwidth, kCongested, or kLinkDown for an unknown link. A refusal changes
-  // nothing. It also refuses a repeated instance, a new instance of a victim or of a claimant, and a tunnel
+  // nothing. It also refuses a repeated LSP, a new LSP of a victim or of a claimant, and a tunnel
   // whose ID collides with that of another name.
   tl::expected<Admission, ReasonCode> reserve(LinkId link, const ReserveRequest& request);
-  // Ends the reservation or the claim of `instance`. Does nothing if it has neither.
-  void release(LinkId link, const InstanceId& instance);
+  // Ends the reservation or the claim of `lsp`. Does nothing if it has neither.
+  void release(LinkId link, const LspId& lsp);
 
   // Returns nullptr for an unknown link. References stay valid until the next configure().
   [[nodiscard]] const LinkLedger* find_link(LinkId link) const;

@@ -37,9 +37,9 @@ tl::expected<Admission, ReasonCode> LinkLedger::reserve(const ReserveRequest& re
   POMONA_CHECK(
       request.bandwidth_mbps > 0 && request.bandwidth_mbps <= kMaxMbps && request.priority <= kLowestPriority,
       "bandwidth_mbps {} or priority {} is out of range", request.bandwidth_mbps, request.priority);
-  const auto found = entries_.find(request.instance.tunnel);
+  const auto found = entries_.find(request.lsp.tunnel);
   const bool is_new = found == entries_.end();
-  if (!is_new && !accepts_instance(found->second, request)) {
+  if (!is_new && !accepts_lsp(found->second, request)) {
     return tl::unexpected(ReasonCode::kInsufficientBandwidth);
   }
 
@@ -59,45 +59,45 @@ tl::expected<Admission, ReasonCode> LinkLedger::reserve(const ReserveRequest& re
   }
 
   Entry& entry = is_new ? add_entry(request) : found->second;
-  entry.instances.push_back(
-      {request.instance.serial, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority});
+  entry.lsps.push_back(
+      {request.lsp.lsp_id, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority});
   if (request.mode == ReserveMode::kUncongestedOnly) {
     entry.last_move = MoveRecord{context_->now.monotonic, load_mbps_};
   }
-  update_share(request.instance.tunnel, entry);
+  update_share(request.lsp.tunnel, entry);
   return Admission::kReserved;
 }
 
-std::optional<InstanceId> LinkLedger::release(const InstanceId& instance) {
-  const auto found = entries_.find(instance.tunnel);
+std::optional<LspId> LinkLedger::release(const LspId& lsp) {
+  const auto found = entries_.find(lsp.tunnel);
   if (found == entries_.end()) {
     return std::nullopt;
   }
   Entry& entry = found->second;
   if (entry.role == Role::kClaimant) {
-    const auto claim = std::ranges::find(claims_, instance.tunnel, &Claim::tunnel);
-    if (claim->instance.serial == instance.serial) {
+    const auto claim = std::ranges::find(claims_, lsp.tunnel, &Claim::tunnel);
+    if (claim->lsp.lsp_id == lsp.lsp_id) {
       cancel_claim(claim);
-      report_change(instance.tunnel, entry.share_mbps);
+      report_change(lsp.tunnel, entry.share_mbps);
     }
   }
-  auto* const held = std::ranges::find(entry.instances, instance.serial, &Instance::serial);
-  if (held != entry.instances.end()) {
-    entry.instances.erase(held);
-    update_share(instance.tunnel, entry);
+  auto* const held = std::ranges::find(entry.lsps, lsp.lsp_id, &Lsp::lsp_id);
+  if (held != entry.lsps.end()) {
+    entry.lsps.erase(held);
+    update_share(lsp.tunnel, entry);
   }
-  if (!entry.instances.empty() || entry.role == Role::kClaimant) {
+  if (!entry.lsps.empty() || entry.role == Role::kClaimant) {
     return std::nullopt;
   }
   const bool is_victim = entry.role == Role::kVictim;
   entries_.erase(found);
-  return is_victim ? remove_victim(instance.tunnel) : std::nullopt;
+  return is_victim ? remove_victim(lsp.tunnel) : std::nullopt;
 }
 
 Mbps LinkLedger::get_committed_mbps() const {
   Mbps committed_mbps = reserved_mbps_;
   for (const Claim& claim : claims_) {
-    Mbps shortfall_mbps = claim.instance.bandwidth_mbps - get_share_mbps(claim.tunnel);
+    Mbps shortfall_mbps = claim.lsp.bandwidth_mbps - get_share_mbps(claim.tunnel);
     for (const TunnelId victim : claim.victims) {
       shortfall_mbps -= get_share_mbps(victim);
     }
@@ -142,14 +142,14 @@ std::vector<TunnelShare> LinkLedger::get_shares() const {
   return shares;
 }
 
-std::vector<InstanceId> LinkLedger::get_instances(TunnelId tunnel) const {
-  std::vector<InstanceId> instances;
+std::vector<LspId> LinkLedger::get_lsps(TunnelId tunnel) const {
+  std::vector<LspId> lsps;
   if (const auto found = entries_.find(tunnel); found != entries_.end()) {
-    for (const Instance& instance : found->second.instances) {
-      instances.push_back({tunnel, instance.serial});
+    for (const Lsp& lsp : found->second.lsps) {
+      lsps.push_back({tunnel, lsp.lsp_id});
     }
   }
-  return instances;
+  return lsps;
 }
 
 const TunnelName& LinkLedger::get_tunnel_name(TunnelId tunnel) const {
@@ -161,12 +161,12 @@ std::optional<MoveRecord> LinkLedger::get_last_move(TunnelId tunnel) const {
   return found == entries_.end() ? std::nullopt : found->second.last_move;
 }
 
-std::vector<Victim> LinkLedger::get_victims(const InstanceId& claimant) const {
+std::vector<Victim> LinkLedger::get_victims(const LspId& claimant) const {
   std::vector<Victim> victims;
   const auto claim = std::ranges::find(claims_, claimant.tunnel, &Claim::tunnel);
-  if (claim != claims_.end() && claim->instance.serial == claimant.serial) {
+  if (claim != claims_.end() && claim->lsp.lsp_id == claimant.lsp_id) {
     for (const TunnelId victim : claim->victims) {
-      victims.push_back({get_tunnel_name(victim), get_instances(victim)});
+      victims.push_back({get_tunnel_name(victim), get_lsps(victim)});
     }
   }
   return victims;
@@ -197,14 +197,14 @@ std::size_t LinkLedger::count_reservations() const {
   return std::ranges::count_if(entries_, [](const auto& entry) { return entry.second.share_mbps > 0; });
 }
 
-bool LinkLedger::accepts_instance(const Entry& entry, const ReserveRequest& request) {
+bool LinkLedger::accepts_lsp(const Entry& entry, const ReserveRequest& request) {
   return entry.role == Role::kNone && entry.name.name == request.name &&
          entry.name.head_end == request.head_end &&
-         std::ranges::count(entry.instances, request.instance.serial, &Instance::serial) == 0;
+         std::ranges::count(entry.lsps, request.lsp.lsp_id, &Lsp::lsp_id) == 0;
 }
 
 LinkLedger::Entry& LinkLedger::add_entry(const ReserveRequest& request) {
-  Entry& entry = entries_[request.instance.tunnel];
+  Entry& entry = entries_[request.lsp.tunnel];
   entry.name.head_end = request.head_end;
   entry.name.name = request.name;
   return entry;
@@ -214,13 +214,13 @@ tl::expected<Admission, ReasonCode> LinkLedger::claim_victims(const ReserveReque
                                                               Mbps missing_mbps) {
   // A claim takes over the whole missing amount, so it must not start while the link is above its admission
   // limit: its victims would also pay for the capacity change.
-  const Mbps obtainable_mbps = get_unreserved()[request.priority] + get_share_mbps(request.instance.tunnel);
+  const Mbps obtainable_mbps = get_unreserved()[request.priority] + get_share_mbps(request.lsp.tunnel);
   if (!can_shrink_to(admission_limit_mbps_) || obtainable_mbps < request.bandwidth_mbps) {
     return tl::unexpected(ReasonCode::kInsufficientBandwidth);
   }
   std::vector<TunnelShare> candidates;
   for (const auto& [tunnel, entry] : entries_) {
-    if (entry.role == Role::kNone && entry.priority > request.priority && tunnel != request.instance.tunnel) {
+    if (entry.role == Role::kNone && entry.priority > request.priority && tunnel != request.lsp.tunnel) {
       candidates.push_back({tunnel, entry.share_mbps, entry.priority});
     }
   }
@@ -233,10 +233,10 @@ tl::expected<Admission, ReasonCode> LinkLedger::claim_victims(const ReserveReque
   }
   set_role(add_entry(request), Role::kClaimant);
   claims_.push_back(
-      {request.instance.tunnel,
-       {request.instance.serial, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority},
+      {request.lsp.tunnel,
+       {request.lsp.lsp_id, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority},
        std::move(victims)});
-  report_change(request.instance.tunnel, get_share_mbps(request.instance.tunnel));
+  report_change(request.lsp.tunnel, get_share_mbps(request.lsp.tunnel));
   return Admission::kClaimed;
 }
 
@@ -248,12 +248,12 @@ void LinkLedger::cancel_claim(ClaimIterator claim) {
   claims_.erase(claim);
 }
 
-std::optional<InstanceId> LinkLedger::remove_victim(TunnelId victim) {
+std::optional<LspId> LinkLedger::remove_victim(TunnelId victim) {
   for (auto claim = claims_.begin(); claim != claims_.end(); ++claim) {
     if (std::erase(claim->victims, victim) > 0 && claim->victims.empty()) {
-      const InstanceId granted{claim->tunnel, claim->instance.serial};
+      const LspId granted{claim->tunnel, claim->lsp.lsp_id};
       Entry& entry = entries_.at(granted.tunnel);
-      entry.instances.push_back(claim->instance);
+      entry.lsps.push_back(claim->lsp);
       cancel_claim(claim);
       update_share(granted.tunnel, entry);
       return granted;
@@ -274,9 +274,9 @@ void LinkLedger::update_share(TunnelId tunnel, Entry& entry) {
   add_preemptible(entry, -1);
   entry.share_mbps = 0;
   entry.priority = kLowestPriority;
-  for (const Instance& instance : entry.instances) {
-    entry.share_mbps = std::max(entry.share_mbps, instance.bandwidth_mbps);
-    entry.priority = std::min(entry.priority, static_cast<std::uint8_t>(instance.priority));
+  for (const Lsp& lsp : entry.lsps) {
+    entry.share_mbps = std::max(entry.share_mbps, lsp.bandwidth_mbps);
+    entry.priority = std::min(entry.priority, static_cast<std::uint8_t>(lsp.priority));
   }
   add_preemptible(entry, 1);
   if (entry.share_mbps == old_share_mbps) {

@@ -1,6 +1,6 @@
 // The reservations of one link direction. This class alone keeps promise P1.
 //
-// Reservations are shared-explicit (RFC 3209 section 2.5): the instances of one tunnel count once.
+// Reservations are shared-explicit (RFC 3209 section 2.5): the LSPs of one tunnel count once.
 //
 // A claim is charged max(its demand, its tunnel's share + its remaining victims) against admissions. No
 // release can raise that charge, so a claim can always be granted, and can always be cancelled.
@@ -31,7 +31,7 @@ class LinkLedger {
 
   tl::expected<Admission, ReasonCode> reserve(const ReserveRequest& request);
   // Returns the claim that this release granted, if any.
-  std::optional<InstanceId> release(const InstanceId& instance);
+  std::optional<LspId> release(const LspId& lsp);
 
   [[nodiscard]] LinkId get_id() const { return id_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -53,13 +53,13 @@ class LinkLedger {
   [[nodiscard]] Mbps get_share_mbps(TunnelId tunnel) const;
   // Sorted by tunnel ID.
   [[nodiscard]] std::vector<TunnelShare> get_shares() const;
-  // The instances that hold a reservation, oldest first.
-  [[nodiscard]] std::vector<InstanceId> get_instances(TunnelId tunnel) const;
+  // The LSPs that hold a reservation, oldest first.
+  [[nodiscard]] std::vector<LspId> get_lsps(TunnelId tunnel) const;
   // Requires a share or a claim of `tunnel`.
   [[nodiscard]] const TunnelName& get_tunnel_name(TunnelId tunnel) const;
   [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;
   // The victims that `claimant` still waits for. Empty unless it has a claim.
-  [[nodiscard]] std::vector<Victim> get_victims(const InstanceId& claimant) const;
+  [[nodiscard]] std::vector<Victim> get_victims(const LspId& claimant) const;
   // Fills the name, the bandwidths and `is_congested`.
   [[nodiscard]] LinkView get_view() const;
   // Sorted by name.
@@ -67,8 +67,8 @@ class LinkLedger {
   [[nodiscard]] std::size_t count_reservations() const;
 
  private:
-  struct Instance {
-    std::uint64_t serial = 0;
+  struct Lsp {
+    std::uint64_t lsp_id = 0;
     std::int32_t bandwidth_mbps = 0;
     Priority priority = kLowestPriority;
   };
@@ -76,7 +76,7 @@ class LinkLedger {
   enum class Role : std::uint8_t { kNone, kClaimant, kVictim };
 
   struct Entry {
-    absl::InlinedVector<Instance, 2> instances;
+    absl::InlinedVector<Lsp, 2> lsps;
     std::int32_t share_mbps = 0;
     std::uint8_t priority = kLowestPriority;
     Role role = Role::kNone;
@@ -86,17 +86,17 @@ class LinkLedger {
 
   struct Claim {
     TunnelId tunnel{};
-    Instance instance;
+    Lsp lsp;
     std::vector<TunnelId> victims;
   };
 
   using ClaimIterator = std::vector<Claim>::iterator;
 
-  [[nodiscard]] static bool accepts_instance(const Entry& entry, const ReserveRequest& request);
+  [[nodiscard]] static bool accepts_lsp(const Entry& entry, const ReserveRequest& request);
   Entry& add_entry(const ReserveRequest& request);
   tl::expected<Admission, ReasonCode> claim_victims(const ReserveRequest& request, Mbps missing_mbps);
   void cancel_claim(ClaimIterator claim);
-  std::optional<InstanceId> remove_victim(TunnelId victim);
+  std::optional<LspId> remove_victim(TunnelId victim);
   void set_role(Entry& entry, Role role);
   void update_share(TunnelId tunnel, Entry& entry);
   void report_change(TunnelId tunnel, Mbps share_mbps) const;

@@ -43,17 +43,17 @@ struct TunnelName {
   auto operator<=>(const TunnelName&) const = default;
 };
 
-// One signaled path of a tunnel. A head-end counts `serial` up from its random boot ID, so a message from an
+// One signaled path of a tunnel. A head-end counts `lsp_id` up from its random boot ID, so a message from an
 // earlier boot or an earlier attempt matches no current state.
-struct InstanceId {
+struct LspId {
   TunnelId tunnel{};
-  std::uint64_t serial = 0;
+  std::uint64_t lsp_id = 0;
 
-  auto operator<=>(const InstanceId&) const = default;
+  auto operator<=>(const LspId&) const = default;
 
   template <typename Hash>
-  friend Hash AbslHashValue(Hash hash, const InstanceId& id) {
-    return Hash::combine(std::move(hash), id.tunnel, id.serial);
+  friend Hash AbslHashValue(Hash hash, const LspId& id) {
+    return Hash::combine(std::move(hash), id.tunnel, id.lsp_id);
   }
 };
 

@@ -35,22 +35,22 @@ EdgeFilter::EdgeFilter(const BandwidthView& view, const PathQuery& query)
 }
 
 Mbps EdgeFilter::get_available_mbps(EdgeIndex index) const {
-  Mbps room_mbps = view_.get_free_mbps(index);
+  Mbps residual_mbps = view_.get_free_mbps(index);
   switch (query_.level) {
     case AdmissionLevel::kUncongested:
-      room_mbps += std::min(graph_.get_edge(index).congestion_offset_mbps, 0);
+      residual_mbps += std::min(graph_.get_edge(index).congestion_offset_mbps, 0);
       break;
-    case AdmissionLevel::kAnyRoom:
+    case AdmissionLevel::kUnreservedOnly:
       break;
     case AdmissionLevel::kPreempt:
-      room_mbps = std::max(room_mbps, view_.get_unreserved_mbps(index, query_.priority));
+      residual_mbps = std::max(residual_mbps, view_.get_unreserved_mbps(index, query_.priority));
       break;
     case AdmissionLevel::kEmptyNetwork:
       return graph_.get_details(index).reservable_mbps;
     case AdmissionLevel::kIgnoreBandwidth:
       return std::numeric_limits<Mbps>::max();
   }
-  return std::max<Mbps>(room_mbps, 0) + get_credit_mbps(index);
+  return std::max<Mbps>(residual_mbps, 0) + get_credit_mbps(index);
 }
 
 std::optional<ReasonCode> EdgeFilter::find_restriction(EdgeIndex index) const {

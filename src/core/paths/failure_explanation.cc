@@ -35,7 +35,7 @@ class RelaxedQuery {
   bool drop_requirement(ReasonCode requirement) {
     switch (requirement) {
       case ReasonCode::kCongested:
-        return raise_level(AdmissionLevel::kAnyRoom);
+        return raise_level(AdmissionLevel::kUnreservedOnly);
       case ReasonCode::kInsufficientBandwidth:
         return raise_level(AdmissionLevel::kEmptyNetwork);
       case ReasonCode::kExceedsCapacity:

@@ -19,7 +19,7 @@ namespace pomona {
 // levels before it.
 enum class AdmissionLevel : std::uint8_t {
   kUncongested,
-  kAnyRoom,
+  kUnreservedOnly,
   kPreempt,
   kEmptyNetwork,  // Only the reservable bandwidth counts.
   kIgnoreBandwidth,
@@ -43,7 +43,7 @@ struct PathQuery {
   NodeIndex destination = kNoNode;
   Mbps bandwidth_mbps = 0;
   Priority priority = kLowestPriority;
-  AdmissionLevel level = AdmissionLevel::kAnyRoom;
+  AdmissionLevel level = AdmissionLevel::kUnreservedOnly;
   const ResolvedConstraints* constraints = nullptr;
 
   std::span<const Credit> credits;  // Of several credits for one edge, the largest counts.

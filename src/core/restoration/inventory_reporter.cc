@@ -15,17 +15,17 @@ constexpr Duration kQuietTime = std::chrono::milliseconds(400);
 constexpr Duration kMaxReportDelay = std::chrono::milliseconds(1500);
 constexpr Mbps kReportThresholdPercent = 1;
 
-void encode_tunnels(const NetworkView& network, std::vector<const PathMessage*> paths,
+void encode_tunnels(const TeDatabase& network, std::vector<const PathMessage*> paths,
                     wire::LinkInventory& inventory) {
   std::ranges::stable_sort(paths, std::greater{}, &PathMessage::bandwidth_mbps);
   std::size_t byte_count = 0;
   for (const PathMessage* path : paths) {
-    const EdgeList edges = network.resolve_route(path->head_end, path->route);
-    if (edges.size() != path->route.size()) {
+    const EdgeList edges = network.resolve_route(path->head_end, path->explicit_route);
+    if (edges.size() != path->explicit_route.size()) {
       continue;
     }
     wire::LinkInventory::Tunnel& tunnel = *inventory.add_tunnels();
-    tunnel.set_tunnel(to_integer(path->instance.tunnel));
+    tunnel.set_tunnel(to_integer(path->lsp.tunnel));
     tunnel.set_head_end(to_integer(path->head_end));
     tunnel.set_bandwidth_mbps(static_cast<std::uint32_t>(path->bandwidth_mbps));
     tunnel.set_priority(path->priority);
@@ -42,7 +42,7 @@ void encode_tunnels(const NetworkView& network, std::vector<const PathMessage*> 
 
 }  // namespace
 
-InventoryReporter::InventoryReporter(Context& context, NetworkView& network, const HopTable& hops,
+InventoryReporter::InventoryReporter(Context& context, TeDatabase& network, const HopTable& hops,
                                      PlanForwarder& forwarder)
     : context_(context), network_(network), hops_(hops), forwarder_(forwarder) {}
 
@@ -79,21 +79,21 @@ void InventoryReporter::run_due_work() {
 
 void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage*> paths,
                                    LinkReport& report) {
-  std::vector<ReportedInstance> instances;
-  instances.reserve(paths.size());
+  std::vector<ReportedLsp> lsps;
+  lsps.reserve(paths.size());
   for (const PathMessage* path : paths) {
-    instances.push_back({path->instance.serial, path->bandwidth_mbps});
+    lsps.push_back({path->lsp.lsp_id, path->bandwidth_mbps});
   }
-  std::ranges::sort(instances);
-  std::vector<ReportedInstance> changes;
-  std::ranges::set_symmetric_difference(instances, report.instances, std::back_inserter(changes));
-  const auto sum_bandwidth = [](const std::vector<ReportedInstance>& list) {
+  std::ranges::sort(lsps);
+  std::vector<ReportedLsp> changes;
+  std::ranges::set_symmetric_difference(lsps, report.lsps, std::back_inserter(changes));
+  const auto sum_bandwidth = [](const std::vector<ReportedLsp>& list) {
     return std::transform_reduce(list.begin(), list.end(), Mbps{0}, std::plus{},
-                                 std::mem_fn(&ReportedInstance::bandwidth_mbps));
+                                 std::mem_fn(&ReportedLsp::bandwidth_mbps));
   };
   // Restoration time is a percentile of the tunnels, so a change of many small ones counts by their number.
-  const Mbps total_mbps = sum_bandwidth(instances);
-  const Mbps mean_mbps = total_mbps / std::max<Mbps>(std::ssize(instances), 1);
+  const Mbps total_mbps = sum_bandwidth(lsps);
+  const Mbps mean_mbps = total_mbps / std::max<Mbps>(std::ssize(lsps), 1);
   const Mbps changed_mbps = std::max(sum_bandwidth(changes), std::ssize(changes) * mean_mbps);
 
   const Graph& graph = network_.get_graph();
@@ -103,10 +103,10 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
     planner_identities[srlg] = get_identity(*elect_planner(network_, srlg), srlg);
   }
   if (changed_mbps * 100 <= total_mbps * kReportThresholdPercent &&
-      (instances.empty() || planner_identities == report.planner_identities)) {
+      (lsps.empty() || planner_identities == report.planner_identities)) {
     return;
   }
-  report = {std::move(instances), std::move(planner_identities)};
+  report = {std::move(lsps), std::move(planner_identities)};
 
   wire::PlanPayload payload;
   wire::LinkInventory& inventory = *payload.mutable_inventory();

@@ -9,7 +9,7 @@ namespace pomona {
 
 class InventoryReporter {
  public:
-  InventoryReporter(Context& context, NetworkView& network, const HopTable& hops, PlanForwarder& forwarder);
+  InventoryReporter(Context& context, TeDatabase& network, const HopTable& hops, PlanForwarder& forwarder);
 
   // Reservations changed, or planners may have.
   void schedule_check();
@@ -17,15 +17,15 @@ class InventoryReporter {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
-  struct ReportedInstance {
-    std::uint64_t serial;
+  struct ReportedLsp {
+    std::uint64_t lsp_id;
     Mbps bandwidth_mbps;
 
-    auto operator<=>(const ReportedInstance&) const = default;
+    auto operator<=>(const ReportedLsp&) const = default;
   };
 
   struct LinkReport {
-    std::vector<ReportedInstance> instances;  // Sorted.
+    std::vector<ReportedLsp> lsps;  // Sorted.
     std::map<GroupId, std::uint64_t> planner_identities;
   };
 
@@ -33,7 +33,7 @@ class InventoryReporter {
   [[nodiscard]] std::uint64_t get_identity(RouterId planner, GroupId srlg) const;
 
   Context& context_;
-  NetworkView& network_;
+  TeDatabase& network_;
   const HopTable& hops_;
   PlanForwarder& forwarder_;
   std::map<LinkId, LinkReport> reports_;

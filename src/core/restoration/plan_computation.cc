@@ -16,7 +16,7 @@ constexpr std::ptrdiff_t kShortagePercent = 2;
 // of a path. The distance bounds count only metrics, and are inflated by the same share.
 constexpr std::uint32_t kHopCostPercent = 50;
 
-std::uint32_t compute_hop_cost(const NetworkView& network, std::span<const PlannedTunnel> tunnels) {
+std::uint32_t compute_hop_cost(const TeDatabase& network, std::span<const PlannedTunnel> tunnels) {
   std::uint64_t metric = 0;
   std::uint64_t hop_count = 0;
   for (const PlannedTunnel& tunnel : tunnels) {
@@ -28,7 +28,7 @@ std::uint32_t compute_hop_cost(const NetworkView& network, std::span<const Plann
 
 }  // namespace
 
-PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector<PlannedTunnel> tunnels)
+PlanComputation::PlanComputation(TeDatabase& network, GroupId srlg, std::vector<PlannedTunnel> tunnels)
     : network_(network),
       srlg_(srlg),
       tunnels_(std::move(tunnels)),
@@ -64,7 +64,7 @@ PlanComputation::PlanComputation(NetworkView& network, GroupId srlg, std::vector
 bool PlanComputation::run_step() {
   SearchBudget budget(network_.get_finder(), kSearchesPerStep);
   while (budget.take_step()) {
-    if (pass_ == Pass::kLargestFirst && is_short_of_room()) {
+    if (pass_ == Pass::kLargestFirst && lacks_capacity()) {
       restart_smallest_first();
     } else if (!pass_tunnels_.empty()) {
       place_tunnel(*pass_tunnels_.back());
@@ -128,7 +128,7 @@ void PlanComputation::start_pass(Pass pass) {
   }
 }
 
-bool PlanComputation::is_short_of_room() const {
+bool PlanComputation::lacks_capacity() const {
   return 100 * pass_failure_count_ > kShortagePercent * std::ssize(priority_tunnels_);
 }
 
@@ -143,16 +143,17 @@ void PlanComputation::set_margins(bool has_margins) {
 void PlanComputation::place_tunnel(PlannedTunnel& tunnel) {
   const Graph& graph = network_.get_graph();
   std::optional<Path> path = network_.get_finder().find_path(
-      bandwidth_, {.source = graph.get_edge(tunnel.current_edges.front()).from,
-                   .destination = graph.get_edge(tunnel.current_edges.back()).to,
-                   .bandwidth_mbps = tunnel.bandwidth_mbps,
-                   .priority = tunnel.priority,
-                   .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kAnyRoom,
-                   .constraints = tunnel.constraints.get(),
-                   .hop_cost = hop_cost_,
-                   .bound_weight_percent = 100 + kHopCostPercent,
-                   .honors_avoided = true,
-                   .allows_drained = true});
+      bandwidth_,
+      {.source = graph.get_edge(tunnel.current_edges.front()).from,
+       .destination = graph.get_edge(tunnel.current_edges.back()).to,
+       .bandwidth_mbps = tunnel.bandwidth_mbps,
+       .priority = tunnel.priority,
+       .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly,
+       .constraints = tunnel.constraints.get(),
+       .hop_cost = hop_cost_,
+       .bound_weight_percent = 100 + kHopCostPercent,
+       .honors_avoided = true,
+       .allows_drained = true});
   if (path) {
     tunnel.planned_edges = std::move(path->edges);
     tunnel.needs_preemption = path->needs_preemption;

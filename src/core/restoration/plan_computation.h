@@ -6,7 +6,7 @@
 // and the few that remain are too large to race for every fragment. See journal/restoration.md.
 #pragma once
 
-#include "core/feedback/network_view.h"
+#include "core/feedback/te_database.h"
 
 namespace pomona {
 
@@ -35,7 +35,7 @@ struct EdgeAssumption {
 class PlanComputation {
  public:
   // Valid while the graph's structure stays the same. Each tunnel has a complete current path.
-  PlanComputation(NetworkView& network, GroupId srlg, std::vector<PlannedTunnel> tunnels);
+  PlanComputation(TeDatabase& network, GroupId srlg, std::vector<PlannedTunnel> tunnels);
 
   // Runs a bounded number of searches. Returns whether the plan is complete.
   bool run_step();
@@ -59,12 +59,12 @@ class PlanComputation {
   // Returns false if the plan is complete.
   bool start_next_pass();
   void start_pass(Pass pass);
-  [[nodiscard]] bool is_short_of_room() const;
+  [[nodiscard]] bool lacks_capacity() const;
   void set_margins(bool has_margins);
   void place_tunnel(PlannedTunnel& tunnel);
   void add_reservation(std::span<const EdgeIndex> edges, Mbps delta_mbps);
 
-  NetworkView& network_;
+  TeDatabase& network_;
   GroupId srlg_;
   std::vector<PlannedTunnel> tunnels_;  // By priority, then the largest first.
   std::uint32_t hop_cost_;

@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "core/feedback/network_view.h"
+#include "core/feedback/te_database.h"
 #include "core/wire/frame.pb.h"
 
 namespace pomona {
@@ -18,7 +18,7 @@ class PlanForwarder {
   // Receives each encoded PlanPayload whose destination is this router.
   using PayloadHandler = std::function<void(std::string)>;
 
-  PlanForwarder(Context& context, NetworkView& network, PayloadHandler payload_handler)
+  PlanForwarder(Context& context, TeDatabase& network, PayloadHandler payload_handler)
       : context_(context), network_(network), payload_handler_(std::move(payload_handler)) {}
 
   // Returns false if the database has no path to `destination`, which may be this router.
@@ -40,7 +40,7 @@ class PlanForwarder {
   };
 
   Context& context_;
-  NetworkView& network_;
+  TeDatabase& network_;
   PayloadHandler payload_handler_;
   std::map<LinkId, TimePoint> next_send_times_;  // One for each adjacency that is up.
   std::map<LinkId, Outbox> outboxes_;            // None is empty.

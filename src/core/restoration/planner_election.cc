@@ -2,7 +2,7 @@
 
 namespace pomona {
 
-std::optional<RouterId> elect_planner(NetworkView& network, GroupId srlg) {
+std::optional<RouterId> elect_planner(TeDatabase& network, GroupId srlg) {
   const Graph& graph = network.get_graph();
   // Both identifiers are hashes already, so their exclusive or orders the routers differently for each SRLG.
   const auto get_weight = [srlg](RouterId router) { return to_integer(router) ^ to_integer(srlg); };

@@ -2,12 +2,12 @@
 
 #include <optional>
 
-#include "core/feedback/network_view.h"
+#include "core/feedback/te_database.h"
 
 namespace pomona {
 
 // Returns the router that plans for `srlg`: one end of its usable links, chosen by rendezvous hashing.
 // Routers with the same database agree, and the conduits of a site spread over its routers.
-std::optional<RouterId> elect_planner(NetworkView& network, GroupId srlg);
+std::optional<RouterId> elect_planner(TeDatabase& network, GroupId srlg);
 
 }  // namespace pomona

@@ -31,7 +31,7 @@ constexpr Mbps kShortfallWeight = 4;
 
 }  // namespace
 
-SrlgPlanner::SrlgPlanner(Context& context, NetworkView& network, PlanForwarder& forwarder)
+SrlgPlanner::SrlgPlanner(Context& context, TeDatabase& network, PlanForwarder& forwarder)
     : context_(context),
       network_(network),
       forwarder_(forwarder),
@@ -208,15 +208,15 @@ void SrlgPlanner::finish_computation(Plan& plan) {
     total_mbps += tunnel.bandwidth_mbps;
     largest_mbps = std::max(largest_mbps, tunnel.bandwidth_mbps);
   }
-  Mbps least_room_mbps = total_mbps + largest_mbps;
+  Mbps least_residual_mbps = total_mbps + largest_mbps;
   bool fills_link = false;
   for (const EdgeAssumption& assumption : plan.assumptions) {
-    const Mbps room_mbps = assumption.free_mbps - assumption.added_mbps;
-    least_room_mbps = std::min(least_room_mbps, room_mbps);
-    fills_link |= room_mbps < assumption.margin_mbps + 2 * largest_mbps;
+    const Mbps residual_mbps = assumption.free_mbps - assumption.added_mbps;
+    least_residual_mbps = std::min(least_residual_mbps, residual_mbps);
+    fills_link |= residual_mbps < assumption.margin_mbps + 2 * largest_mbps;
   }
   plan.drift_tolerance_mbps =
-      std::max({total_mbps * kDriftTolerancePercent / 100, largest_mbps, least_room_mbps});
+      std::max({total_mbps * kDriftTolerancePercent / 100, largest_mbps, least_residual_mbps});
   // If no link fills up, each head-end's own search succeeds at once, and hints would gain nothing.
   send_hints(plan, fills_link);
 }

@@ -10,7 +10,7 @@ namespace pomona {
 
 class SrlgPlanner {
  public:
-  SrlgPlanner(Context& context, NetworkView& network, PlanForwarder& forwarder);
+  SrlgPlanner(Context& context, TeDatabase& network, PlanForwarder& forwarder);
 
   // `payload` is the encoded PlanPayload that holds `inventory`.
   void handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload);
@@ -56,7 +56,7 @@ class SrlgPlanner {
   void send_hints(Plan& plan, bool is_contended);
 
   Context& context_;
-  NetworkView& network_;
+  TeDatabase& network_;
   PlanForwarder& forwarder_;
   std::map<GroupId, Plan> plans_;
   std::optional<PlanComputation> computation_;

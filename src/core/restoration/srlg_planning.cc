@@ -8,7 +8,7 @@ namespace {
 // Planning leaves the CPU to restoration for this long after a link failure.
 constexpr Duration kFailurePause = std::chrono::seconds(1);
 
-std::vector<PlanHint> decode_hints(const NetworkView& network, const wire::HintList& list) {
+std::vector<PlanHint> decode_hints(const TeDatabase& network, const wire::HintList& list) {
   std::vector<PlanHint> hints;
   hints.reserve(static_cast<std::size_t>(list.hints_size()));
   for (const wire::HintList::Hint& hint : list.hints()) {
@@ -25,7 +25,7 @@ std::vector<PlanHint> decode_hints(const NetworkView& network, const wire::HintL
 
 }  // namespace
 
-SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, NetworkView& network,
+SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, TeDatabase& network,
                            const HopTable& hops)
     : context_(context),
       settings_(settings),

@@ -10,7 +10,7 @@ namespace pomona {
 
 class SrlgPlanning {
  public:
-  SrlgPlanning(Context& context, const RouterSettings& settings, NetworkView& network, const HopTable& hops);
+  SrlgPlanning(Context& context, const RouterSettings& settings, TeDatabase& network, const HopTable& hops);
 
   [[nodiscard]] PlanForwarder& get_forwarder() { return forwarder_; }
   [[nodiscard]] const PlanForwarder& get_forwarder() const { return forwarder_; }
@@ -32,7 +32,7 @@ class SrlgPlanning {
 
   Context& context_;
   const RouterSettings& settings_;
-  const NetworkView& network_;
+  const TeDatabase& network_;
   PlanForwarder forwarder_;
   InventoryReporter reporter_;
   SrlgPlanner planner_;

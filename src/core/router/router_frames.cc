@@ -64,7 +64,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
     link_state.close_link(link, *error);
   } else if (link_state.handle_frame(link, *frame)) {
     propagate_changes();  // A detour must know the failures that this frame reports.
-    if (frame->has_scarcity_reports() && gossip.handle_reports(frame->scarcity_reports())) {
+    if (frame->has_scarcity_reports() && reports.handle_reports(frame->scarcity_reports())) {
       head_end.handle_bandwidth_improved();
     }
     signaling.handle_batch(link, frame->signaling());
@@ -99,8 +99,8 @@ void Router::Modules::send_frames() {
     const bool is_lease_only = link_state.fill_frame(link, *frame) && !has_payload && !has_signaling;
     if (has_signaling) {
       signaling.fill_batch(link, *frame->mutable_signaling());
-      if (gossip.has_reports_for(link)) {
-        gossip.fill_reports(link, *frame->mutable_scarcity_reports());
+      if (reports.has_reports_for(link)) {
+        reports.fill_reports(link, *frame->mutable_scarcity_reports());
       }
     } else if (has_payload) {
       planning.get_forwarder().fill_frame(link, *frame);

@@ -30,7 +30,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       ledger(make_ledger(context, settings)),
       link_state(context, settings, stored_state, make_link_source(ledger)),
       network(context, settings, link_state.get_graph(), ledger),
-      gossip(context, settings, network),
+      reports(context, settings, network),
       detours(context, network),
       signaling(settings, ledger, detours),
       log(context, settings, stored_state),
@@ -81,12 +81,12 @@ void Router::Modules::propagate_ledger_changes() {
     congestion.handle_move_declined(decline.link, decline.tunnel);
   }
   for (const LinkId link : signaling.take_refusing_links()) {
-    gossip.handle_refusal(ledger.get_link(link));
+    reports.handle_refusal(ledger.get_link(link));
   }
   const std::vector<LinkId> changed_links = ledger.take_changed_links();
   for (const LinkId link : changed_links) {
     congestion.handle_link_changed(link);
-    gossip.handle_link_changed(ledger.get_link(link));
+    reports.handle_link_changed(ledger.get_link(link));
   }
   if (!changed_links.empty()) {
     link_state.handle_bandwidth_changed();

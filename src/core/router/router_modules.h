@@ -3,10 +3,10 @@
 
 #include "core/congestion/congestion_control.h"
 #include "core/drains/drain_table.h"
-#include "core/feedback/scarcity_gossip.h"
+#include "core/feedback/low_bandwidth_reports.h"
 #include "core/link_state/link_state.h"
+#include "core/restoration/crankback.h"
 #include "core/restoration/srlg_planning.h"
-#include "core/restoration/transit_detours.h"
 #include "core/router/router.h"
 #include "core/tunnels/head_end.h"
 
@@ -49,9 +49,9 @@ struct Router::Modules {
   const std::uint64_t boot_id;
   Ledger ledger;
   LinkState link_state;
-  NetworkView network;
-  ScarcityGossip gossip;
-  TransitDetours detours;
+  TeDatabase network;
+  LowBandwidthReports reports;
+  Crankback detours;
   Signaling signaling;
   RequestLog log;
   DrainTable drains;

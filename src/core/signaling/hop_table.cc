@@ -11,8 +11,8 @@ Hop& HopTable::insert(PathMessage path, LinkId in_link, LinkId out_link) {
   }
   const std::uint32_t slot_index = free_slot_indexes_.front();
   free_slot_indexes_.pop_front();
-  const bool is_new = slot_indexes_.emplace(path.instance, slot_index).second;
-  POMONA_CHECK(is_new, "instance {} of {}/{} already has a hop", path.instance.serial, path.name.head_end,
+  const bool is_new = slot_indexes_.emplace(path.lsp, slot_index).second;
+  POMONA_CHECK(is_new, "LSP {} of {}/{} already has a hop", path.lsp.lsp_id, path.name.head_end,
                path.name.name);
   return slots_[slot_index] = {.phase = HopPhase::kPathQueued,
                                .in_label = slot_index + kFirstLabel,
@@ -22,13 +22,13 @@ Hop& HopTable::insert(PathMessage path, LinkId in_link, LinkId out_link) {
 }
 
 void HopTable::erase(Hop& hop) {
-  slot_indexes_.erase(hop.path.instance);
+  slot_indexes_.erase(hop.path.lsp);
   free_slot_indexes_.push_back(hop.in_label - kFirstLabel);
   hop = {};
 }
 
-Hop* HopTable::find(InstanceId instance) {
-  const auto match = slot_indexes_.find(instance);
+Hop* HopTable::find(LspId lsp) {
+  const auto match = slot_indexes_.find(lsp);
   return match == slot_indexes_.end() ? nullptr : &slots_[match->second];
 }
 

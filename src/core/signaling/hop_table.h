@@ -1,4 +1,4 @@
-// The state of every instance that crosses this router. It is also the label table: a hop's incoming label
+// The state of every LSP that crosses this router. It is also the label table: a hop's incoming label
 // is derived from its slot.
 #pragma once
 
@@ -18,7 +18,7 @@ enum class HopPhase : std::uint8_t {
   kEstablished,
 };
 
-// An instance visits a router at most once, because a route is simple and a detour avoids the routers passed.
+// An LSP visits a router at most once, because a route is simple and a detour avoids the routers passed.
 struct Hop {
   HopPhase phase = HopPhase::kUnused;
   bool has_claim = false;
@@ -36,11 +36,11 @@ class HopTable {
   static constexpr std::uint32_t kFirstLabel = 16;
   static constexpr std::size_t kMaxHopStates = (std::size_t{1} << 20U) - kFirstLabel;
 
-  // Requires that path.instance is absent and that the table is not full. References stay valid until erase.
+  // Requires that path.LSP is absent and that the table is not full. References stay valid until erase.
   Hop& insert(PathMessage path, LinkId in_link, LinkId out_link);
   void erase(Hop& hop);
 
-  [[nodiscard]] Hop* find(InstanceId instance);
+  [[nodiscard]] Hop* find(LspId lsp);
   [[nodiscard]] Hop* find_by_label(std::uint32_t in_label);
   [[nodiscard]] std::size_t size() const { return slot_indexes_.size(); }
 
@@ -51,7 +51,7 @@ class HopTable {
  private:
   std::deque<Hop> slots_;
   std::deque<std::uint32_t> free_slot_indexes_;  // First in, first out, so a label is reused late.
-  absl::flat_hash_map<InstanceId, std::uint32_t> slot_indexes_;
+  absl::flat_hash_map<LspId, std::uint32_t> slot_indexes_;
 };
 
 }  // namespace pomona

@@ -55,19 +55,19 @@ bool LinkOutbox::has_failure_notice() const {
 
 std::size_t LinkOutbox::fill_batch(HopTable& hops, wire::SignalingBatch& batch) {
   BatchFiller filler;
-  filler.drain(path_tears_, [&](InstanceId instance) {
-    batch.add_path_tears(to_integer(instance.tunnel));
-    batch.add_path_tears(instance.serial);
-    return sizeof(instance);
+  filler.drain(path_tears_, [&](LspId lsp) {
+    batch.add_path_tears(to_integer(lsp.tunnel));
+    batch.add_path_tears(lsp.lsp_id);
+    return sizeof(lsp);
   });
   filler.drain(path_errors_, [&](const PathErrMessage& error) {
     return encode_and_measure(error, batch.add_path_errors());
   });
   filler.drain(resvs_, [&](const ResvMessage& resv) {
-    return hops.find(resv.instance) != nullptr ? encode_and_measure(resv, batch.add_resvs()) : 0;
+    return hops.find(resv.lsp) != nullptr ? encode_and_measure(resv, batch.add_resvs()) : 0;
   });
-  filler.drain(paths_, [&](InstanceId instance) -> std::size_t {
-    Hop* hop = hops.find(instance);
+  filler.drain(paths_, [&](LspId lsp) -> std::size_t {
+    Hop* hop = hops.find(lsp);
     if (hop == nullptr || hop->phase != HopPhase::kPathQueued) {
       return 0;
     }

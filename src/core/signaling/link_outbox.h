@@ -13,8 +13,8 @@ namespace pomona {
 
 class LinkOutbox {
  public:
-  void add_path(InstanceId instance) { paths_.push_back(instance); }
-  void add_path_tear(InstanceId instance) { path_tears_.push_back(instance); }
+  void add_path(LspId lsp) { paths_.push_back(lsp); }
+  void add_path_tear(LspId lsp) { path_tears_.push_back(lsp); }
   void add(ResvMessage message) { resvs_.push_back(std::move(message)); }
   void add(PathErrMessage message) { path_errors_.push_back(std::move(message)); }
   void add(NoticeMessage message) { notices_.push_back(std::move(message)); }
@@ -27,10 +27,10 @@ class LinkOutbox {
   std::size_t fill_batch(HopTable& hops, wire::SignalingBatch& batch);
 
  private:
-  std::vector<InstanceId> path_tears_;
+  std::vector<LspId> path_tears_;
   std::vector<PathErrMessage> path_errors_;
   std::vector<ResvMessage> resvs_;
-  std::vector<InstanceId> paths_;
+  std::vector<LspId> paths_;
   std::vector<NoticeMessage> notices_;
   std::vector<ProbeMessage> probes_;
 };

@@ -8,17 +8,17 @@ namespace pomona {
 namespace {
 
 constexpr int kMaxRouteSize = kMaxHopCount;
-constexpr std::uint32_t kMaxDetourCount = 16;
+constexpr std::uint32_t kMaxCrankbackCount = 16;
 
 template <typename Encoded>
-void encode_instance(InstanceId instance, Encoded& encoded) {
-  encoded.set_tunnel(to_integer(instance.tunnel));
-  encoded.set_serial(instance.serial);
+void encode_lsp(LspId lsp, Encoded& encoded) {
+  encoded.set_tunnel(to_integer(lsp.tunnel));
+  encoded.set_lsp_id(lsp.lsp_id);
 }
 
 template <typename Encoded>
-InstanceId decode_instance(const Encoded& encoded) {
-  return {TunnelId{encoded.tunnel()}, encoded.serial()};
+LspId decode_lsp(const Encoded& encoded) {
+  return {TunnelId{encoded.tunnel()}, encoded.lsp_id()};
 }
 
 void encode_name(const TunnelName& name, wire::TunnelName& encoded) {
@@ -41,15 +41,16 @@ bool is_valid_path(const wire::Path& path, LinkId link) {
   return is_valid_name(path.head_end()) && is_valid_name(path.tunnel_name()) && path.bandwidth_mbps() > 0 &&
          path.bandwidth_mbps() <= kMaxMbps && path.priority() <= kLowestPriority &&
          path.admission() <= static_cast<std::uint32_t>(ReserveMode::kPreempt) &&
-         path.route_size() <= kMaxRouteSize && std::cmp_less(path.hop_index(), path.route_size()) &&
-         LinkId{path.route(static_cast<int>(path.hop_index()))} == link &&
-         path.detour_budget() <= kMaxDetourCount && path.detour_count() <= kMaxDetourCount &&
+         path.explicit_route_size() <= kMaxRouteSize &&
+         std::cmp_less(path.hop_index(), path.explicit_route_size()) &&
+         LinkId{path.explicit_route(static_cast<int>(path.hop_index()))} == link &&
+         path.crankback_budget() <= kMaxCrankbackCount && path.crankback_count() <= kMaxCrankbackCount &&
          has_bounded_lists(path.constraints());
 }
 
 template <typename Reply>
 bool has_valid_feedback(const Reply& reply) {
-  return reply.route_size() <= kMaxRouteSize && reply.free_mbps_size() <= kMaxRouteSize &&
+  return reply.recorded_route_size() <= kMaxRouteSize && reply.free_mbps_size() <= kMaxRouteSize &&
          std::ranges::all_of(reply.free_mbps(), [](std::uint32_t value) { return value <= kMaxMbps; });
 }
 
@@ -120,15 +121,15 @@ std::shared_ptr<const ResolvedConstraints> decode_constraints(const wire::PathCo
 void encode_message(const PathMessage& message, wire::Path& encoded) {
   encoded.set_head_end(message.name.head_end);
   encoded.set_tunnel_name(message.name.name);
-  encoded.set_serial(message.instance.serial);
+  encoded.set_lsp_id(message.lsp.lsp_id);
   encoded.set_tail_end(to_integer(message.tail_end));
   encoded.set_bandwidth_mbps(static_cast<std::uint32_t>(message.bandwidth_mbps));
   encoded.set_priority(message.priority);
   encoded.set_admission(static_cast<std::uint32_t>(message.admission));
-  encode_ids(message.route, *encoded.mutable_route());
+  encode_ids(message.explicit_route, *encoded.mutable_explicit_route());
   encoded.set_hop_index(message.hop_index);
-  encoded.set_detour_budget(message.detour_budget);
-  encoded.set_detour_count(message.detour_count);
+  encoded.set_crankback_budget(message.crankback_budget);
+  encoded.set_crankback_count(message.crankback_count);
   encoded.set_is_head_end_routed(message.is_head_end_routed);
   if (message.constraints) {
     encode_constraints(*message.constraints, *encoded.mutable_constraints());
@@ -137,7 +138,7 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
 
 PathMessage decode_message(const wire::Path& encoded) {
   const RouterId head_end = make_router_id(encoded.head_end());
-  return {.instance = {make_tunnel_id(head_end, encoded.tunnel_name()), encoded.serial()},
+  return {.lsp = {make_tunnel_id(head_end, encoded.tunnel_name()), encoded.lsp_id()},
           .name = {encoded.head_end(), encoded.tunnel_name()},
           .head_end = head_end,
           .tail_end = RouterId{encoded.tail_end()},
@@ -146,29 +147,29 @@ PathMessage decode_message(const wire::Path& encoded) {
           .admission = static_cast<ReserveMode>(encoded.admission()),
           .is_head_end_routed = encoded.is_head_end_routed(),
           .hop_index = encoded.hop_index() + 1,
-          .detour_budget = encoded.detour_budget(),
-          .detour_count = encoded.detour_count(),
-          .route = decode_ids<Route>(encoded.route()),
+          .crankback_budget = encoded.crankback_budget(),
+          .crankback_count = encoded.crankback_count(),
+          .explicit_route = decode_ids<Route>(encoded.explicit_route()),
           .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr};
 }
 
 void encode_message(const ResvMessage& message, wire::Resv& encoded) {
-  encode_instance(message.instance, encoded);
+  encode_lsp(message.lsp, encoded);
   encoded.set_label(message.label);
-  encoded.set_detour_count(message.detour_count);
+  encoded.set_crankback_count(message.crankback_count);
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
-  encode_ids(message.detoured_route, *encoded.mutable_route());
+  encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
   for (const TunnelName& victim : message.victims) {
     encode_name(victim, *encoded.add_victims());
   }
 }
 
 ResvMessage decode_message(const wire::Resv& encoded) {
-  ResvMessage message{.instance = decode_instance(encoded),
+  ResvMessage message{.lsp = decode_lsp(encoded),
                       .label = encoded.label(),
-                      .detour_count = encoded.detour_count(),
+                      .crankback_count = encoded.crankback_count(),
                       .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
-                      .detoured_route = decode_ids<Route>(encoded.route())};
+                      .recorded_route = decode_ids<Route>(encoded.recorded_route())};
   for (const wire::TunnelName& victim : encoded.victims()) {
     message.victims.push_back({victim.head_end(), victim.name()});
   }
@@ -176,23 +177,23 @@ ResvMessage decode_message(const wire::Resv& encoded) {
 }
 
 void encode_message(const PathErrMessage& message, wire::PathErr& encoded) {
-  encode_instance(message.instance, encoded);
+  encode_lsp(message.lsp, encoded);
   encoded.set_reason(static_cast<std::uint32_t>(message.reason));
   encoded.set_hop_index(message.hop_index);
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
-  encode_ids(message.detoured_route, *encoded.mutable_route());
+  encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
 }
 
 PathErrMessage decode_message(const wire::PathErr& encoded) {
-  return {.instance = decode_instance(encoded),
+  return {.lsp = decode_lsp(encoded),
           .reason = static_cast<ReasonCode>(encoded.reason()),
           .hop_index = encoded.hop_index(),
           .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
-          .detoured_route = decode_ids<Route>(encoded.route())};
+          .recorded_route = decode_ids<Route>(encoded.recorded_route())};
 }
 
 void encode_message(const NoticeMessage& message, wire::Notice& encoded) {
-  encode_instance(message.instance, encoded);
+  encode_lsp(message.lsp, encoded);
   encoded.set_kind(static_cast<std::uint32_t>(message.kind));
   encoded.set_link(to_integer(message.link));
   if (!message.preemptor.name.empty()) {
@@ -201,14 +202,14 @@ void encode_message(const NoticeMessage& message, wire::Notice& encoded) {
 }
 
 NoticeMessage decode_message(const wire::Notice& encoded) {
-  return {.instance = decode_instance(encoded),
+  return {.lsp = decode_lsp(encoded),
           .kind = static_cast<NoticeKind>(encoded.kind()),
           .link = LinkId{encoded.link()},
           .preemptor = {encoded.preemptor().head_end(), encoded.preemptor().name()}};
 }
 
 void encode_message(const ProbeMessage& message, wire::Probe& encoded) {
-  encode_instance(message.instance, encoded);
+  encode_lsp(message.lsp, encoded);
   encoded.set_probe_id(message.probe_id);
   encoded.set_label(message.label);
   encoded.set_is_returning(message.is_returning);
@@ -223,7 +224,7 @@ void encode_message(const ProbeMessage& message, wire::Probe& encoded) {
 }
 
 ProbeMessage decode_message(const wire::Probe& encoded) {
-  ProbeMessage message{.instance = decode_instance(encoded),
+  ProbeMessage message{.lsp = decode_lsp(encoded),
                        .probe_id = encoded.probe_id(),
                        .label = encoded.label(),
                        .is_returning = encoded.is_returning(),

@@ -20,40 +20,40 @@ using Route = std::vector<LinkId>;
 using BandwidthSamples = absl::InlinedVector<std::uint32_t, 16>;
 
 struct PathMessage {
-  InstanceId instance;
+  LspId lsp;
   TunnelName name;
   RouterId head_end{};
   RouterId tail_end{};
   Mbps bandwidth_mbps = 0;
   Priority priority = kLowestPriority;
-  ReserveMode admission = ReserveMode::kAnyRoom;
+  ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
-  std::uint32_t hop_index = 0;  // The index in `route` of the link that the holder of this message sends on.
-  std::uint32_t detour_budget = 0;
-  std::uint32_t detour_count = 0;
-  Route route;
+  std::uint32_t hop_index = 0;  // Of the link in `explicit_route` that the holder of this message sends on.
+  std::uint32_t crankback_budget = 0;
+  std::uint32_t crankback_count = 0;
+  Route explicit_route;
   std::shared_ptr<const ResolvedConstraints> constraints;  // Null if there are none.
 };
 
 struct ResvMessage {
-  InstanceId instance;
+  LspId lsp;
   std::uint32_t label = 0;
-  std::uint32_t detour_count = 0;
+  std::uint32_t crankback_count = 0;
   BandwidthSamples samples;
-  Route detoured_route;
+  Route recorded_route;
   std::vector<TunnelName> victims;
 };
 
 struct PathErrMessage {
-  InstanceId instance;
+  LspId lsp;
   ReasonCode reason = ReasonCode::kLinkDown;
   std::uint32_t hop_index = 0;
   BandwidthSamples samples;
-  Route detoured_route;
+  Route recorded_route;
 };
 
 enum class NoticeKind : std::uint8_t {
-  kPreempted,           // Upstream: `preemptor` takes this instance's bandwidth on `link`.
+  kPreempted,           // Upstream: `preemptor` takes this LSP's bandwidth on `link`.
   kCongestionMove,      // Upstream: the owner of `link` asks the tunnel to leave it.
   kCapacityChangeMove,  // Upstream: the same for MoveCause::kCapacityChange.
   kMoveDeclined,        // Downstream, as far as the owner of `link`: the tunnel stays.
@@ -65,7 +65,7 @@ inline constexpr std::array kMoveNoticeKinds{NoticeKind::kLoadNoiseMove, NoticeK
                                              NoticeKind::kCapacityChangeMove};
 
 struct NoticeMessage {
-  InstanceId instance;
+  LspId lsp;
   NoticeKind kind = NoticeKind::kPreempted;
   LinkId link{};
   TunnelName preemptor;
@@ -79,7 +79,7 @@ struct ProbeHop {
 };
 
 struct ProbeMessage {
-  InstanceId instance;
+  LspId lsp;
   std::uint64_t probe_id = 0;
   std::uint32_t label = 0;
   bool is_returning = false;

@@ -11,24 +11,24 @@ namespace {
 // Keeps a Resv within one frame. Further victims are preempted all the same, and their histories say so.
 constexpr std::size_t kMaxListedVictims = 2048;
 
-Route get_detoured_route(const PathMessage& path) {
-  return path.detour_count > 0 ? path.route : Route{};
+Route get_recorded_route(const PathMessage& path) {
+  return path.crankback_count > 0 ? path.explicit_route : Route{};
 }
 
 }  // namespace
 
-Signaling::Signaling(const RouterSettings& settings, Ledger& ledger, DetourFinder& detour_finder)
+Signaling::Signaling(const RouterSettings& settings, Ledger& ledger, CrankbackRouter& crankback_router)
     : settings_(settings),
       own_id_(make_router_id(settings.name)),
       ledger_(ledger),
-      detour_finder_(detour_finder) {}
+      crankback_router_(crankback_router) {}
 
 void Signaling::start_setup(PathMessage path) {
   handle_path(std::move(path), kNoLink);
 }
 
-void Signaling::tear_down(InstanceId instance) {
-  if (Hop* hop = find_hop_by_in_link(instance, kNoLink)) {
+void Signaling::tear_down(LspId lsp) {
+  if (Hop* hop = find_hop_by_in_link(lsp, kNoLink)) {
     tear_down_hop(*hop);
     confirm_granted_claims();
   }
@@ -64,8 +64,8 @@ void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
     }
   };
   for (int index = 0; index < batch.path_tears_size(); index += 2) {
-    const InstanceId instance{TunnelId{batch.path_tears(index)}, batch.path_tears(index + 1)};
-    if (Hop* hop = find_hop_by_in_link(instance, link)) {
+    const LspId lsp{TunnelId{batch.path_tears(index)}, batch.path_tears(index + 1)};
+    if (Hop* hop = find_hop_by_in_link(lsp, link)) {
       tear_down_hop(*hop);
     }
   }
@@ -96,11 +96,11 @@ void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch) {
 void Signaling::fill_status(StatusView& status) const {
   status.counters["signaling_messages_sent"] = sent_message_count_;
   status.counters["paths_refused"] = refused_path_count_;
-  status.counters["detours"] = detour_count_;
+  status.counters["detours"] = crankback_count_;
 }
 
 void Signaling::handle_path(PathMessage path, LinkId in_link) {
-  if (hops_.find(path.instance) != nullptr) {
+  if (hops_.find(path.lsp) != nullptr) {
     refuse_path(path, in_link, ReasonCode::kUnreachable);  // The route has a loop.
     return;
   }
@@ -108,25 +108,26 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
     refuse_path(path, in_link, ReasonCode::kInsufficientBandwidth);
     return;
   }
-  if (path.hop_index == path.route.size()) {
+  if (path.hop_index == path.explicit_route.size()) {
     terminate_path(std::move(path), in_link);
     return;
   }
 
   tl::expected<Admission, ReasonCode> admission = reserve_next_link(path);
   // Crankback (RFC 4920): repair the route here instead of paying a round trip to the head-end.
-  if (!admission && path.detour_budget > 0 && in_link != kNoLink && detour_finder_.replace_route(path)) {
-    --path.detour_budget;
-    ++path.detour_count;
-    ++detour_count_;
+  if (!admission && path.crankback_budget > 0 && in_link != kNoLink &&
+      crankback_router_.replace_route(path)) {
+    --path.crankback_budget;
+    ++path.crankback_count;
+    ++crankback_count_;
     admission = reserve_next_link(path);
   }
   if (!admission) {
     refuse_path(path, in_link, admission.error());
     return;
   }
-  const LinkId out_link = path.route[path.hop_index];
-  outboxes_.at(out_link).add_path(path.instance);
+  const LinkId out_link = path.explicit_route[path.hop_index];
+  outboxes_.at(out_link).add_path(path.lsp);
   hops_.insert(std::move(path), in_link, out_link).has_claim = *admission == Admission::kClaimed;
 }
 
@@ -135,31 +136,30 @@ void Signaling::terminate_path(PathMessage path, LinkId in_link) {
     refuse_path(path, in_link, ReasonCode::kUnreachable);
     return;
   }
-  ResvMessage resv{.instance = path.instance,
-                   .detour_count = path.detour_count,
-                   .detoured_route = get_detoured_route(path)};
+  ResvMessage resv{
+      .lsp = path.lsp, .crankback_count = path.crankback_count, .recorded_route = get_recorded_route(path)};
   confirm_hop(hops_.insert(std::move(path), in_link, kNoLink), std::move(resv));
 }
 
 void Signaling::refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason) {
   ++refused_path_count_;
-  PathErrMessage error{.instance = path.instance,
+  PathErrMessage error{.lsp = path.lsp,
                        .reason = reason,
                        .hop_index = path.hop_index,
-                       .detoured_route = get_detoured_route(path)};
-  if (reason != ReasonCode::kLinkDown && path.hop_index < path.route.size() &&
-      outboxes_.contains(path.route[path.hop_index])) {
-    append_sample(error.samples, path.route[path.hop_index]);
+                       .recorded_route = get_recorded_route(path)};
+  if (reason != ReasonCode::kLinkDown && path.hop_index < path.explicit_route.size() &&
+      outboxes_.contains(path.explicit_route[path.hop_index])) {
+    append_sample(error.samples, path.explicit_route[path.hop_index]);
   }
   send_upstream(in_link, std::move(error));
 }
 
 tl::expected<Admission, ReasonCode> Signaling::reserve_next_link(const PathMessage& path) {
-  const LinkId link = path.route[path.hop_index];
+  const LinkId link = path.explicit_route[path.hop_index];
   if (!outboxes_.contains(link)) {
     return tl::unexpected(ReasonCode::kLinkDown);
   }
-  auto admission = ledger_.reserve(link, {.instance = path.instance,
+  auto admission = ledger_.reserve(link, {.lsp = path.lsp,
                                           .head_end = path.name.head_end,
                                           .name = path.name.name,
                                           .bandwidth_mbps = path.bandwidth_mbps,
@@ -172,13 +172,13 @@ tl::expected<Admission, ReasonCode> Signaling::reserve_next_link(const PathMessa
 }
 
 void Signaling::handle_message(ResvMessage resv, LinkId link) {
-  Hop* hop = find_hop_by_out_link(resv.instance, link);
+  Hop* hop = find_hop_by_out_link(resv.lsp, link);
   if (hop == nullptr || hop->phase != HopPhase::kPathSent) {
     return;
   }
   hop->out_label = resv.label;
-  if (resv.detoured_route.size() > hop->path.hop_index) {
-    hop->path.route = resv.detoured_route;
+  if (resv.recorded_route.size() > hop->path.hop_index) {
+    hop->path.explicit_route = resv.recorded_route;
   }
   if (hop->has_claim) {
     preempt_victims(*hop, std::move(resv));
@@ -187,12 +187,12 @@ void Signaling::handle_message(ResvMessage resv, LinkId link) {
   }
 }
 
-// Every link downstream has admitted the instance, so only now do the victims learn of the claim.
+// Every link downstream has admitted the LSP, so only now do the victims learn of the claim.
 void Signaling::preempt_victims(Hop& hop, ResvMessage resv) {
-  for (const Victim& victim : ledger_.get_link(hop.out_link).get_victims(resv.instance)) {
-    for (const InstanceId instance : victim.instances) {
-      send_upstream(hops_.find(instance)->in_link,
-                    NoticeMessage{instance, NoticeKind::kPreempted, hop.out_link, hop.path.name});
+  for (const Victim& victim : ledger_.get_link(hop.out_link).get_victims(resv.lsp)) {
+    for (const LspId lsp : victim.lsps) {
+      send_upstream(hops_.find(lsp)->in_link,
+                    NoticeMessage{lsp, NoticeKind::kPreempted, hop.out_link, hop.path.name});
     }
     if (resv.victims.size() < kMaxListedVictims && std::ranges::count(resv.victims, victim.name) == 0) {
       resv.victims.push_back(victim.name);
@@ -213,7 +213,7 @@ void Signaling::confirm_hop(Hop& hop, ResvMessage resv) {
 
 void Signaling::confirm_granted_claims() {
   for (const GrantedClaim& claim : ledger_.take_granted_claims()) {
-    Hop* hop = find_hop_by_out_link(claim.instance, claim.link);
+    Hop* hop = find_hop_by_out_link(claim.lsp, claim.link);
     if (hop == nullptr) {
       continue;
     }
@@ -225,7 +225,7 @@ void Signaling::confirm_granted_claims() {
 }
 
 void Signaling::handle_message(PathErrMessage error, LinkId link) {
-  Hop* hop = find_hop_by_out_link(error.instance, link);
+  Hop* hop = find_hop_by_out_link(error.lsp, link);
   if (hop == nullptr) {
     return;
   }
@@ -239,34 +239,34 @@ void Signaling::handle_message(PathErrMessage error, LinkId link) {
 
 void Signaling::fail_hop(Hop& hop) {
   // The Resv of an established hop may still wait in an outbox, so the head-end may not know a detour yet.
-  send_upstream(hop.in_link, PathErrMessage{.instance = hop.path.instance,
+  send_upstream(hop.in_link, PathErrMessage{.lsp = hop.path.lsp,
                                             .reason = ReasonCode::kLinkDown,
                                             .hop_index = hop.path.hop_index,
-                                            .detoured_route = get_detoured_route(hop.path)});
+                                            .recorded_route = get_recorded_route(hop.path)});
   release_hop(hop);
 }
 
 void Signaling::tear_down_hop(Hop& hop) {
   if (hop.out_link != kNoLink && hop.phase != HopPhase::kPathQueued) {
-    outboxes_.at(hop.out_link).add_path_tear(hop.path.instance);
+    outboxes_.at(hop.out_link).add_path_tear(hop.path.lsp);
   }
   release_hop(hop);
 }
 
 void Signaling::release_hop(Hop& hop) {
   if (hop.out_link != kNoLink) {
-    ledger_.release(hop.out_link, hop.path.instance);
+    ledger_.release(hop.out_link, hop.path.lsp);
   }
   hops_.erase(hop);
 }
 
-Hop* Signaling::find_hop_by_out_link(InstanceId instance, LinkId link) {
-  Hop* hop = hops_.find(instance);
+Hop* Signaling::find_hop_by_out_link(LspId lsp, LinkId link) {
+  Hop* hop = hops_.find(lsp);
   return hop != nullptr && hop->out_link == link ? hop : nullptr;
 }
 
-Hop* Signaling::find_hop_by_in_link(InstanceId instance, LinkId link) {
-  Hop* hop = hops_.find(instance);
+Hop* Signaling::find_hop_by_in_link(LspId lsp, LinkId link) {
+  Hop* hop = hops_.find(lsp);
   return hop != nullptr && hop->in_link == link ? hop : nullptr;
 }
 

@@ -15,9 +15,9 @@
 
 namespace pomona {
 
-class DetourFinder {
+class CrankbackRouter {
  public:
-  virtual ~DetourFinder() = default;
+  virtual ~CrankbackRouter() = default;
 
   // Replaces path.route from path.hop_index on, whose link is down or full. Returns false if it finds no way.
   virtual bool replace_route(PathMessage& path) = 0;
@@ -25,13 +25,13 @@ class DetourFinder {
 
 class Signaling {
  public:
-  Signaling(const RouterSettings& settings, Ledger& ledger, DetourFinder& detour_finder);
+  Signaling(const RouterSettings& settings, Ledger& ledger, CrankbackRouter& crankback_router);
 
   // Head-end calls. Every answer, even an immediate refusal, arrives through take_head_end_messages().
   void start_setup(PathMessage path);
-  void tear_down(InstanceId instance);
-  void decline_move(InstanceId instance, LinkId link);
-  void send_probe(InstanceId instance, std::uint64_t probe_id);
+  void tear_down(LspId lsp);
+  void decline_move(LspId lsp, LinkId link);
+  void send_probe(LspId lsp, std::uint64_t probe_id);
   [[nodiscard]] std::vector<UpstreamMessage> take_head_end_messages();
   [[nodiscard]] bool has_head_end_messages() const { return !head_end_messages_.empty(); }
 
@@ -75,8 +75,8 @@ class Signaling {
   void forward_decline(const Hop& hop, NoticeMessage notice);
   void forward_probe(const Hop& hop, ProbeMessage probe);
 
-  [[nodiscard]] Hop* find_hop_by_out_link(InstanceId instance, LinkId link);
-  [[nodiscard]] Hop* find_hop_by_in_link(InstanceId instance, LinkId link);
+  [[nodiscard]] Hop* find_hop_by_out_link(LspId lsp, LinkId link);
+  [[nodiscard]] Hop* find_hop_by_in_link(LspId lsp, LinkId link);
   void append_sample(BandwidthSamples& samples, LinkId link) const;
 
   // Sends `message` on `in_link`, or to the local head-end if that is kNoLink.
@@ -92,7 +92,7 @@ class Signaling {
   const RouterSettings& settings_;
   const RouterId own_id_;
   Ledger& ledger_;
-  DetourFinder& detour_finder_;
+  CrankbackRouter& crankback_router_;
   HopTable hops_;
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
@@ -101,7 +101,7 @@ class Signaling {
 
   std::uint64_t sent_message_count_ = 0;
   std::uint64_t refused_path_count_ = 0;
-  std::uint64_t detour_count_ = 0;
+  std::uint64_t crankback_count_ = 0;
 };
 
 }  // namespace pomona

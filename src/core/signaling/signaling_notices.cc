@@ -1,12 +1,12 @@
-// Notices and probes: the messages that follow an instance without changing its state.
+// Notices and probes: the messages that follow an LSP without changing its state.
 #include "core/signaling/signaling.h"
 
 namespace pomona {
 
 void Signaling::request_move(LinkId link, TunnelId tunnel, MoveCause cause) {
   const NoticeKind kind = kMoveNoticeKinds.at(static_cast<std::size_t>(cause));
-  for (const InstanceId instance : ledger_.get_link(link).get_instances(tunnel)) {
-    send_upstream(hops_.find(instance)->in_link, NoticeMessage{instance, kind, link, {}});
+  for (const LspId lsp : ledger_.get_link(link).get_lsps(tunnel)) {
+    send_upstream(hops_.find(lsp)->in_link, NoticeMessage{lsp, kind, link, {}});
   }
 }
 
@@ -23,14 +23,14 @@ std::vector<TunnelName> Signaling::list_incoming_tunnels(LinkId link) const {
 void Signaling::request_incoming_moves(LinkId link) {
   for (const Hop& hop : hops_.get_slots()) {
     if (hop.in_link == link) {
-      send_upstream(link, NoticeMessage{hop.path.instance, NoticeKind::kCapacityChangeMove, link, {}});
+      send_upstream(link, NoticeMessage{hop.path.lsp, NoticeKind::kCapacityChangeMove, link, {}});
     }
   }
 }
 
-void Signaling::decline_move(InstanceId instance, LinkId link) {
-  if (const Hop* hop = find_hop_by_in_link(instance, kNoLink)) {
-    forward_decline(*hop, {instance, NoticeKind::kMoveDeclined, link, {}});
+void Signaling::decline_move(LspId lsp, LinkId link) {
+  if (const Hop* hop = find_hop_by_in_link(lsp, kNoLink)) {
+    forward_decline(*hop, {lsp, NoticeKind::kMoveDeclined, link, {}});
   }
 }
 
@@ -40,10 +40,10 @@ std::vector<MoveDecline> Signaling::take_move_declines() {
 
 void Signaling::handle_message(NoticeMessage notice, LinkId link) {
   if (notice.kind != NoticeKind::kMoveDeclined) {
-    if (const Hop* hop = find_hop_by_out_link(notice.instance, link)) {
+    if (const Hop* hop = find_hop_by_out_link(notice.lsp, link)) {
       send_upstream(hop->in_link, std::move(notice));
     }
-  } else if (const Hop* hop = find_hop_by_in_link(notice.instance, link)) {
+  } else if (const Hop* hop = find_hop_by_in_link(notice.lsp, link)) {
     forward_decline(*hop, std::move(notice));
   }
 }
@@ -53,28 +53,28 @@ void Signaling::forward_decline(const Hop& hop, NoticeMessage notice) {
     return;
   }
   if (hop.out_link == notice.link) {
-    move_declines_.push_back({notice.link, notice.instance.tunnel});
+    move_declines_.push_back({notice.link, notice.lsp.tunnel});
   } else {
     outboxes_.at(hop.out_link).add(std::move(notice));
   }
 }
 
-void Signaling::send_probe(InstanceId instance, std::uint64_t probe_id) {
-  if (const Hop* hop = find_hop_by_in_link(instance, kNoLink)) {
-    forward_probe(*hop, {.instance = instance, .probe_id = probe_id});
+void Signaling::send_probe(LspId lsp, std::uint64_t probe_id) {
+  if (const Hop* hop = find_hop_by_in_link(lsp, kNoLink)) {
+    forward_probe(*hop, {.lsp = lsp, .probe_id = probe_id});
   }
 }
 
 void Signaling::handle_message(ProbeMessage probe, LinkId link) {
   if (probe.is_returning) {
-    if (const Hop* hop = find_hop_by_out_link(probe.instance, link)) {
+    if (const Hop* hop = find_hop_by_out_link(probe.lsp, link)) {
       send_upstream(hop->in_link, std::move(probe));
     }
     return;
   }
-  // Like a packet, the probe is forwarded by its label alone. The instance only verifies the result.
+  // Like a packet, the probe is forwarded by its label alone. The LSP only verifies the result.
   const Hop* hop = hops_.find_by_label(probe.label);
-  if (hop == nullptr || hop->in_link != link || hop->path.instance != probe.instance ||
+  if (hop == nullptr || hop->in_link != link || hop->path.lsp != probe.lsp ||
       probe.hops.size() > kMaxHopCount) {
     probe.is_returning = true;
     send_upstream(link, std::move(probe));

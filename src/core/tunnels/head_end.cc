@@ -8,7 +8,7 @@
 
 namespace pomona {
 
-HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, NetworkView& network, Signaling& signaling,
+HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
                  RequestLog& log, const PlanHints& hints, std::uint64_t boot_id)
     : context_(context),
       settings_(settings),
@@ -151,27 +151,27 @@ void HeadEnd::handle_no_path(Tunnel& tunnel, SetupPurpose purpose) {
   }
 }
 
-HeadEnd::InstanceOwner HeadEnd::find_owner(InstanceId instance) {
-  Tunnel* tunnel = table_.find(instance.tunnel);
+HeadEnd::LspOwner HeadEnd::find_owner(LspId lsp) {
+  Tunnel* tunnel = table_.find(lsp.tunnel);
   if (tunnel == nullptr) {
     return {};
   }
   for (Setup* setup : {tunnel->reroute.get(), tunnel->change.get()}) {
-    if (setup != nullptr && setup->instance && setup->instance->id == instance) {
+    if (setup != nullptr && setup->lsp && setup->lsp->id == lsp) {
       return {tunnel, setup};
     }
   }
-  return {tunnel->active && tunnel->active->id == instance ? tunnel : nullptr, nullptr};
+  return {tunnel->active && tunnel->active->id == lsp ? tunnel : nullptr, nullptr};
 }
 
 void HeadEnd::handle_message(ResvMessage resv) {
-  if (const auto [tunnel, setup] = find_owner(resv.instance); setup != nullptr) {
+  if (const auto [tunnel, setup] = find_owner(resv.lsp); setup != nullptr) {
     engine_.handle_resv(*tunnel, *setup, std::move(resv));
   }
 }
 
 void HeadEnd::handle_message(const PathErrMessage& error) {
-  const auto [tunnel, setup] = find_owner(error.instance);
+  const auto [tunnel, setup] = find_owner(error.lsp);
   if (setup != nullptr) {
     engine_.handle_path_error(*tunnel, *setup, error);
   } else if (tunnel != nullptr) {
@@ -180,7 +180,7 @@ void HeadEnd::handle_message(const PathErrMessage& error) {
 }
 
 void HeadEnd::handle_message(const NoticeMessage& notice) {
-  const auto [tunnel, setup] = find_owner(notice.instance);
+  const auto [tunnel, setup] = find_owner(notice.lsp);
   if (tunnel == nullptr) {
     return;
   }
@@ -189,9 +189,9 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
         static_cast<MoveCause>(std::ranges::find(kMoveNoticeKinds, notice.kind) - kMoveNoticeKinds.begin());
     moves_.handle_move_request(*tunnel, {notice.link, cause});
   } else if (setup != nullptr) {
-    engine_.handle_instance_lost(*tunnel, *setup);
+    engine_.handle_lsp_lost(*tunnel, *setup);
   } else {
-    const Instance& active = *tunnel->active;
+    const Lsp& active = *tunnel->active;
     const auto hop_index =
         static_cast<std::size_t>(std::ranges::find(active.route, notice.link) - active.route.begin());
     const EdgeIndex edge = hop_index < active.edges.size() ? active.edges[hop_index] : kNoEdge;
@@ -206,16 +206,15 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
 // too.
 void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
   std::ranges::sort(lost_edges);
-  const auto find_lost_edge = [&](const Instance& instance) {
-    const auto edge = std::ranges::find_if(instance.edges, [&](EdgeIndex candidate) {
-      return std::ranges::binary_search(lost_edges, candidate);
-    });
-    return edge == instance.edges.end() ? kNoEdge : *edge;
+  const auto find_lost_edge = [&](const Lsp& lsp) {
+    const auto edge = std::ranges::find_if(
+        lsp.edges, [&](EdgeIndex candidate) { return std::ranges::binary_search(lost_edges, candidate); });
+    return edge == lsp.edges.end() ? kNoEdge : *edge;
   };
   for (auto& [id, tunnel] : table_.get_all()) {
     for (Setup* setup : {tunnel.reroute.get(), tunnel.change.get()}) {
-      if (setup != nullptr && setup->instance && find_lost_edge(*setup->instance) != kNoEdge) {
-        engine_.handle_instance_lost(tunnel, *setup);
+      if (setup != nullptr && setup->lsp && find_lost_edge(*setup->lsp) != kNoEdge) {
+        engine_.handle_lsp_lost(tunnel, *setup);
       }
     }
     if (const EdgeIndex edge = tunnel.active ? find_lost_edge(*tunnel.active) : kNoEdge; edge != kNoEdge) {

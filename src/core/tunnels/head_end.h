@@ -9,7 +9,7 @@ namespace pomona {
 
 class HeadEnd : private SetupListener {
  public:
-  HeadEnd(Context& context, const RouterSettings& settings, NetworkView& network, Signaling& signaling,
+  HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
           RequestLog& log, const PlanHints& hints, std::uint64_t boot_id);
 
   // Takes on the tunnels of the request log, and drops all others. Called with the own disk's entries if
@@ -41,8 +41,8 @@ class HeadEnd : private SetupListener {
   void fill_status(StatusView& status) const;
 
  private:
-  // Where an instance belongs. `setup` is null for the active instance, and `tunnel` for an unknown one.
-  struct InstanceOwner {
+  // Where an LSP belongs. `setup` is null for the active LSP, and `tunnel` for an unknown one.
+  struct LspOwner {
     Tunnel* tunnel = nullptr;
     Setup* setup = nullptr;
   };
@@ -50,7 +50,7 @@ class HeadEnd : private SetupListener {
   void handle_established(Tunnel& tunnel, SetupPurpose purpose) override;
   void handle_no_path(Tunnel& tunnel, SetupPurpose purpose) override;
 
-  [[nodiscard]] InstanceOwner find_owner(InstanceId instance);
+  [[nodiscard]] LspOwner find_owner(LspId lsp);
   void handle_message(ResvMessage resv);
   void handle_message(const PathErrMessage& error);
   void handle_message(const NoticeMessage& notice);
@@ -60,7 +60,7 @@ class HeadEnd : private SetupListener {
 
   Context& context_;
   const RouterSettings& settings_;
-  NetworkView& network_;
+  TeDatabase& network_;
   Signaling& signaling_;
   RequestLog& log_;
   TunnelTable table_;

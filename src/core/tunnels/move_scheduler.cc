@@ -30,7 +30,7 @@ bool is_idle(const Tunnel& tunnel) {
 
 }  // namespace
 
-MoveScheduler::MoveScheduler(Context& context, const NetworkView& network, Signaling& signaling,
+MoveScheduler::MoveScheduler(Context& context, const TeDatabase& network, Signaling& signaling,
                              TunnelTable& table, PathSelector& selector, SetupEngine& engine,
                              TunnelLifecycle& lifecycle)
     : context_(context),
@@ -51,7 +51,7 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
   if (is_trigger) {
     schedule_reoptimization();
   }
-  has_map_improved_ |= is_trigger || changes.has_bandwidth_increase;
+  has_ted_improved_ |= is_trigger || changes.has_bandwidth_increase;
 }
 
 void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
@@ -81,7 +81,7 @@ void MoveScheduler::handle_move_failed(Tunnel& tunnel) {
   std::vector<LinkId> links = std::move(tunnel.reroute->links_to_leave);
   lifecycle_.cancel_move(tunnel);
   if (cause == ChangeCause::kDrain) {
-    undrained_tunnels_.insert(tunnel.id);
+    drain_blocked_tunnels_.insert(tunnel.id);
   } else if (links.size() > 1) {  // It cannot leave them all, so it tries the first alone.
     start_move(tunnel, cause, {links.front()});
   } else if (links.size() == 1) {
@@ -91,12 +91,12 @@ void MoveScheduler::handle_move_failed(Tunnel& tunnel) {
 
 void MoveScheduler::run_due_work() {
   const TimePoint now = context_.now.monotonic;
-  if (undrained_tunnels_.empty()) {
-    has_map_improved_ = false;
+  if (drain_blocked_tunnels_.empty()) {
+    has_ted_improved_ = false;
   } else if (get_drain_retry_time() <= now) {
-    has_map_improved_ = false;
+    has_ted_improved_ = false;
     last_drain_retry_ = now;
-    due_reviews_.merge(std::exchange(undrained_tunnels_, {}));
+    due_reviews_.merge(std::exchange(drain_blocked_tunnels_, {}));
   }
   const auto review_each = [this](const auto& ids) {
     for (const TunnelId id : ids) {
@@ -120,10 +120,10 @@ TimePoint MoveScheduler::get_next_deadline() const {
 }
 
 TimePoint MoveScheduler::get_drain_retry_time() const {
-  if (undrained_tunnels_.empty()) {
+  if (drain_blocked_tunnels_.empty()) {
     return kNever;
   }
-  return last_drain_retry_ + (has_map_improved_ ? kMinDrainRetryInterval : kMaxDrainRetryInterval);
+  return last_drain_retry_ + (has_ted_improved_ ? kMinDrainRetryInterval : kMaxDrainRetryInterval);
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {
@@ -137,7 +137,8 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     start_move(tunnel, ChangeCause::kConstraintViolation);
   } else if (!tunnel.move_requests.empty()) {
     start_requested_move(tunnel);
-  } else if (network_.count_drained(tunnel.active->edges) > 0 && !undrained_tunnels_.contains(tunnel.id)) {
+  } else if (network_.count_drained(tunnel.active->edges) > 0 &&
+             !drain_blocked_tunnels_.contains(tunnel.id)) {
     start_move(tunnel, ChangeCause::kDrain);
   }
 }
@@ -172,7 +173,7 @@ void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<Li
   engine_.start_setup(tunnel, {.purpose = SetupPurpose::kMove,
                                .cause = cause,
                                .demand = tunnel.saved,
-                               .give_up_at = context_.now.monotonic + kMoveTimeout,
+                               .deadline = context_.now.monotonic + kMoveTimeout,
                                .links_to_leave = std::move(links_to_leave)});
 }
 

@@ -11,7 +11,7 @@ namespace pomona {
 
 class MoveScheduler {
  public:
-  MoveScheduler(Context& context, const NetworkView& network, Signaling& signaling, TunnelTable& table,
+  MoveScheduler(Context& context, const TeDatabase& network, Signaling& signaling, TunnelTable& table,
                 PathSelector& selector, SetupEngine& engine, TunnelLifecycle& lifecycle);
 
   void handle_graph_changes(const GraphChanges& changes);
@@ -35,7 +35,7 @@ class MoveScheduler {
   void continue_reoptimization();
 
   Context& context_;
-  const NetworkView& network_;
+  const TeDatabase& network_;
   Signaling& signaling_;
   TunnelTable& table_;
   PathSelector& selector_;
@@ -44,8 +44,8 @@ class MoveScheduler {
 
   std::set<TunnelId> due_reviews_;
 
-  std::set<TunnelId> undrained_tunnels_;  // They found no way off a drained element.
-  bool has_map_improved_ = false;
+  std::set<TunnelId> drain_blocked_tunnels_;  // They found no way off a drained element.
+  bool has_ted_improved_ = false;
   TimePoint last_drain_retry_;
 
   std::size_t unvisited_count_ = 0;  // The tunnels that the reoptimization pass has yet to visit.

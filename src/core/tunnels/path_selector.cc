@@ -12,7 +12,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::uint32_t kDetourBudget = 3;
+constexpr std::uint32_t kCrankbackBudget = 3;
 constexpr std::uint32_t kMaxPartnerMoves = 2;
 // An optional move must shorten the path by more than this, so equal paths never trade tunnels.
 constexpr std::uint64_t kHysteresisPercent = 1;
@@ -44,7 +44,7 @@ bool is_optional(const Setup& setup) {
 
 }  // namespace
 
-PathSelector::PathSelector(Context& context, const RouterSettings& settings, NetworkView& network,
+PathSelector::PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network,
                            TunnelTable& table, const PlanHints& hints)
     : context_(context),
       settings_(settings),
@@ -60,7 +60,8 @@ Selection PathSelector::select_path(const Tunnel& tunnel, Setup& setup) {
   TunnelQuery query(network_, tunnel, *setup.demand);
   add_diversity(query, tunnel);
   apply_purpose(query, tunnel, setup);
-  const ReserveMode admission = is_optional(setup) ? ReserveMode::kUncongestedOnly : ReserveMode::kAnyRoom;
+  const ReserveMode admission =
+      is_optional(setup) ? ReserveMode::kUncongestedOnly : ReserveMode::kUnreservedOnly;
 
   if (EdgeList edges = std::exchange(setup.suggested_edges, {});
       !edges.empty() && is_permitted(query.get(), edges)) {
@@ -91,12 +92,12 @@ Selection PathSelector::select_path(const Tunnel& tunnel, Setup& setup) {
   return NoPath{};
 }
 
-bool PathSelector::is_permitted(const Tunnel& tunnel, const Instance& instance) {
-  TunnelQuery query(network_, tunnel, *instance.demand);
+bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp) {
+  TunnelQuery query(network_, tunnel, *lsp.demand);
   add_diversity(query, tunnel);
   query.get().allows_drained = true;
-  query.get().excluded_edges = {};  // The instance itself may be newer evidence than a failure notice.
-  return is_permitted(query.get(), instance.edges);
+  query.get().excluded_edges = {};  // The LSP itself may be newer evidence than a failure notice.
+  return is_permitted(query.get(), lsp.edges);
 }
 
 bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) {
@@ -154,7 +155,7 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
   if (setup.purpose != SetupPurpose::kMove) {
     return;
   }
-  const Instance& active = *tunnel.active;
+  const Lsp& active = *tunnel.active;
   for (std::size_t index = 0; index < active.route.size(); ++index) {
     if (std::ranges::count(setup.links_to_leave, active.route[index]) > 0) {
       query.exclude_edges(std::span(active.edges).subspan(index, 1));
@@ -201,7 +202,7 @@ std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup&
   setup.trace.used_plan = true;
   return make_selected(
       tunnel, setup, hint->edges,
-      hint->needs_preemption && may_preempt(setup) ? ReserveMode::kPreempt : ReserveMode::kAnyRoom);
+      hint->needs_preemption && may_preempt(setup) ? ReserveMode::kPreempt : ReserveMode::kUnreservedOnly);
 }
 
 std::optional<Path> PathSelector::search_path(Setup& setup, PathQuery query) {
@@ -250,10 +251,10 @@ SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setu
                                          ReserveMode admission) {
   const bool is_head_end_routed = !setup.demand->spec.constraints.explicit_hops.empty() ||
                                   !table_.find_partners(tunnel.id, setup.demand->diverse_from).empty();
-  const bool allows_detours = settings_.restoration.detours && setup.purpose == SetupPurpose::kRestore &&
-                              admission == ReserveMode::kAnyRoom && !is_head_end_routed &&
-                              !setup.is_unplanned;
-  return {std::move(edges), admission, is_head_end_routed, allows_detours ? kDetourBudget : 0};
+  const bool allows_crankback = settings_.restoration.detours && setup.purpose == SetupPurpose::kRestore &&
+                                admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&
+                                !setup.is_unplanned;
+  return {std::move(edges), admission, is_head_end_routed, allows_crankback ? kCrankbackBudget : 0};
 }
 
 // Tunnels from the own disk may never have been committed, so they preempt nothing before catch-up.

@@ -13,9 +13,9 @@ namespace pomona {
 
 struct SelectedPath {
   EdgeList edges;
-  ReserveMode admission = ReserveMode::kAnyRoom;
+  ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
-  std::uint32_t detour_budget = 0;
+  std::uint32_t crankback_budget = 0;
 };
 
 // The tunnel has a diverse path, `own_edges`, once `partner` has moved to `edges`.
@@ -35,13 +35,13 @@ using Selection = std::variant<SelectedPath, PartnerMove, Postponement, NoPath>;
 
 class PathSelector {
  public:
-  PathSelector(Context& context, const RouterSettings& settings, NetworkView& network, TunnelTable& table,
+  PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network, TunnelTable& table,
                const PlanHints& hints);
 
   [[nodiscard]] Selection select_path(const Tunnel& tunnel, Setup& setup);
 
-  // Whether `instance` runs over usable links and meets its constraints.
-  [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Instance& instance);
+  // Whether `lsp` runs over usable links and meets its constraints.
+  [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Lsp& lsp);
   // Whether no path could hold the request even when empty, and no returning link is likely to change that.
   [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup);
   [[nodiscard]] Reason explain_failure(const Tunnel& tunnel, const Setup& setup);
@@ -61,7 +61,7 @@ class PathSelector {
 
   Context& context_;
   const RouterSettings& settings_;
-  NetworkView& network_;
+  TeDatabase& network_;
   TunnelTable& table_;
   const PlanHints& hints_;
   const TimePoint start_time_;

@@ -107,7 +107,7 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
               .cause = ChangeCause::kRequest,
               .demand = operation.demand,
               .preempt_from = now + kPreemptionDelay,
-              .give_up_at = now + get_refusal_delay(settings_.timers)};
+              .deadline = now + get_refusal_delay(settings_.timers)};
   if (tunnel.active && operation.demand->spec.bandwidth_mbps <= tunnel.saved->spec.bandwidth_mbps) {
     setup.suggested_edges = tunnel.active->edges;
   }
@@ -208,7 +208,7 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
   const auto make_timeout = [&](std::string_view cause) {
     return make_error(
         ErrorCode::kTimeout,
-        fmt::format("no verdict after {}: {}",
+        fmt::format("request timed out after {}: {}",
                     duration_cast<std::chrono::milliseconds>(settings_.timers.request_timeout), cause));
   };
   switch (operation->phase) {

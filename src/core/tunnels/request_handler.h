@@ -1,6 +1,6 @@
 // Clients' writes to tunnels, one at a time for each tunnel (promise P2).
 //
-// An add or a change signals first, then saves, and only then tears down the old instance and replies. So a
+// An add or a change signals first, then saves, and only then tears down the old LSP and replies. So a
 // refused request writes nothing. A deletion saves first, then tears down.
 #pragma once
 

@@ -31,7 +31,7 @@ constexpr Duration kExplanationDelay = milliseconds(250);
 
 }  // namespace
 
-SetupEngine::SetupEngine(Context& context, const RouterSettings& settings, NetworkView& network,
+SetupEngine::SetupEngine(Context& context, const RouterSettings& settings, TeDatabase& network,
                          Signaling& signaling, TunnelTable& table, PathSelector& selector,
                          SetupListener& listener, std::uint64_t boot_id)
     : context_(context),
@@ -41,7 +41,7 @@ SetupEngine::SetupEngine(Context& context, const RouterSettings& settings, Netwo
       table_(table),
       selector_(selector),
       listener_(listener),
-      last_serial_(boot_id) {}
+      last_lsp_id_(boot_id) {}
 
 void SetupEngine::start_setup(Tunnel& tunnel, Setup setup) {
   setup.started = context_.now.monotonic;
@@ -53,10 +53,10 @@ void SetupEngine::start_setup(Tunnel& tunnel, Setup setup) {
 
 void SetupEngine::cancel_setup(Tunnel& tunnel, SetupPurpose purpose) {
   if (const std::unique_ptr<Setup> setup = std::move(tunnel.get_setup(purpose))) {
-    if (setup->instance) {
+    if (setup->lsp) {
       wake_partners(tunnel);
     }
-    release_instance(*setup);
+    release_lsp(*setup);
     set_phase(tunnel, *setup, SetupPhase::kFinished);
   }
 }
@@ -65,20 +65,20 @@ void SetupEngine::handle_resv(Tunnel& tunnel, Setup& setup, ResvMessage resv) {
   if (setup.phase != SetupPhase::kSignaling) {
     return;
   }
-  Instance& instance = *setup.instance;
+  Lsp& lsp = *setup.lsp;
   clear_pending(setup);
-  if (!resv.detoured_route.empty()) {
-    instance.route = std::move(resv.detoured_route);
-    instance.edges = network_.resolve_route(table_.get_own_id(), instance.route);
+  if (!resv.recorded_route.empty()) {
+    lsp.route = std::move(resv.recorded_route);
+    lsp.edges = network_.resolve_route(table_.get_own_id(), lsp.route);
   }
   // A detour was computed from another router's database, and constraints may have changed since the search.
-  if (instance.edges.size() != instance.route.size() || !selector_.is_permitted(tunnel, instance)) {
+  if (lsp.edges.size() != lsp.route.size() || !selector_.is_permitted(tunnel, lsp)) {
     retry_setup(tunnel, setup);
     return;
   }
-  network_.record_samples(instance.edges, resv.samples);
+  network_.record_samples(lsp.edges, resv.samples);
   setup.victims = std::move(resv.victims);
-  setup.trace.detour_count += resv.detour_count;
+  setup.trace.crankback_count += resv.crankback_count;
   setup.trace.queueing = setup.first_attempt - setup.started;
   setup.trace.retrying = setup.last_attempt - setup.first_attempt;
   setup.trace.signaling = context_.now.monotonic - setup.last_attempt;
@@ -87,7 +87,7 @@ void SetupEngine::handle_resv(Tunnel& tunnel, Setup& setup, ResvMessage resv) {
 }
 
 void SetupEngine::handle_path_error(Tunnel& tunnel, Setup& setup, const PathErrMessage& error) {
-  const EdgeIndex edge = network_.record_path_error(setup.instance->edges, error);
+  const EdgeIndex edge = network_.record_path_error(setup.lsp->edges, error);
   const bool is_explained_by_feedback =
       error.reason == ReasonCode::kLinkDown ||
       (!error.samples.empty() && error.samples.front() < setup.demand->spec.bandwidth_mbps &&
@@ -95,13 +95,13 @@ void SetupEngine::handle_path_error(Tunnel& tunnel, Setup& setup, const PathErrM
   if (edge != kNoEdge && !is_explained_by_feedback) {
     setup.refusing_edges.push_back(edge);
   }
-  handle_instance_lost(tunnel, setup);
+  handle_lsp_lost(tunnel, setup);
 }
 
-void SetupEngine::handle_instance_lost(Tunnel& tunnel, Setup& setup) {
+void SetupEngine::handle_lsp_lost(Tunnel& tunnel, Setup& setup) {
   wake_partners(tunnel);
   if (setup.phase == SetupPhase::kFinished) {
-    release_instance(setup);
+    release_lsp(setup);
   } else {
     retry_setup(tunnel, setup);
   }
@@ -172,7 +172,7 @@ void SetupEngine::set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, Time
 }
 
 void SetupEngine::attempt_setup(Tunnel& tunnel, Setup& setup) {
-  if (setup.purpose == SetupPurpose::kMove && context_.now.monotonic > setup.give_up_at) {
+  if (setup.purpose == SetupPurpose::kMove && context_.now.monotonic > setup.deadline) {
     listener_.handle_no_path(tunnel, setup.purpose);
     return;
   }
@@ -196,17 +196,17 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   setup.admission = path.admission;
   setup.lost_edges.clear();
 
-  // The own link needs no estimate, and a link shared with the active instance takes little or nothing more.
+  // The own link needs no estimate, and a link shared with the active LSP takes little or nothing more.
   std::copy_if(
       path.edges.begin() + 1, path.edges.end(), std::back_inserter(setup.pending_edges),
       [&](EdgeIndex edge) { return !tunnel.active || std::ranges::count(tunnel.active->edges, edge) == 0; });
   network_.add_pending(setup.pending_edges, demand.spec.bandwidth_mbps);
 
   const Duration round_trip = 2 * network_.measure_path(path.edges).delay;
-  setup.instance = {{tunnel.id, ++last_serial_}, setup.demand, path.edges, network_.make_route(path.edges)};
+  setup.lsp = {{tunnel.id, ++last_lsp_id_}, setup.demand, path.edges, network_.make_route(path.edges)};
   const Duration timeout = path.admission == ReserveMode::kPreempt ? kClaimTimeout : kSetupTimeout;
   set_phase(tunnel, setup, SetupPhase::kSignaling, now + round_trip + timeout);
-  signaling_.start_setup({.instance = setup.instance->id,
+  signaling_.start_setup({.lsp = setup.lsp->id,
                           .name = {settings_.name, tunnel.name},
                           .head_end = table_.get_own_id(),
                           .tail_end = demand.tail_end,
@@ -214,8 +214,8 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                           .priority = demand.spec.priority,
                           .admission = path.admission,
                           .is_head_end_routed = path.is_head_end_routed,
-                          .detour_budget = path.detour_budget,
-                          .route = setup.instance->route,
+                          .crankback_budget = path.crankback_budget,
+                          .explicit_route = setup.lsp->route,
                           .constraints = demand.constraints});
 }
 
@@ -224,7 +224,7 @@ void SetupEngine::move_partner(Tunnel& tunnel, Setup& setup, PartnerMove move) {
   start_setup(*move.partner, {.purpose = SetupPurpose::kMove,
                               .cause = ChangeCause::kDiversity,
                               .demand = move.partner->saved,
-                              .give_up_at = context_.now.monotonic + kPartnerMoveTimeout,
+                              .deadline = context_.now.monotonic + kPartnerMoveTimeout,
                               .suggested_edges = std::move(move.edges)});
   set_phase(tunnel, setup, SetupPhase::kBackingOff, context_.now.monotonic + kPartnerMoveWait);
 }
@@ -232,9 +232,9 @@ void SetupEngine::move_partner(Tunnel& tunnel, Setup& setup, PartnerMove move) {
 void SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   const TimePoint now = context_.now.monotonic;
   if (setup.purpose == SetupPurpose::kRequest) {
-    setup.give_up_at = std::max(setup.give_up_at, refusals_deferred_until_);
+    setup.deadline = std::max(setup.deadline, refusals_deferred_until_);
   }
-  if (setup.purpose == SetupPurpose::kMove || now >= setup.give_up_at ||
+  if (setup.purpose == SetupPurpose::kMove || now >= setup.deadline ||
       (setup.purpose == SetupPurpose::kRequest && selector_.can_never_fit(tunnel, setup))) {
     listener_.handle_no_path(tunnel, setup.purpose);
     return;
@@ -251,7 +251,7 @@ void SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
     // No advertisement need follow such a refusal, so only time lifts it.
     setup.refusing_edges.clear();
     set_phase(tunnel, setup, SetupPhase::kBackingOff,
-              std::min(now + kMaxBackoff / 2 + context_.draw_jitter(kMaxBackoff), setup.give_up_at));
+              std::min(now + kMaxBackoff / 2 + context_.draw_jitter(kMaxBackoff), setup.deadline));
   }
 }
 
@@ -259,11 +259,11 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
   const bool will_preempt =
       setup.preempt_from > context_.now.monotonic && setup.demand->spec.priority < kLowestPriority;
   set_phase(tunnel, setup, SetupPhase::kBlocked,
-            std::min({setup.give_up_at, setup.explain_at, will_preempt ? setup.preempt_from : kNever}));
+            std::min({setup.deadline, setup.explain_at, will_preempt ? setup.preempt_from : kNever}));
 }
 
 void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
-  release_instance(setup);
+  release_lsp(setup);
   const std::uint32_t failure_count = ++setup.consecutive_failure_count;
   Duration backoff{};
   if (!settings_.restoration.feedback) {
@@ -284,7 +284,7 @@ void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
 void SetupEngine::handle_timer(Tunnel& tunnel, Setup& setup) {
   if (setup.phase == SetupPhase::kSignaling) {
     ++timeout_count_;
-    handle_instance_lost(tunnel, setup);
+    handle_lsp_lost(tunnel, setup);
     return;
   }
   const bool is_only_explanation =
@@ -310,11 +310,11 @@ void SetupEngine::explain_outage(Tunnel& tunnel, Setup& setup) {
   }
 }
 
-void SetupEngine::release_instance(Setup& setup) {
-  if (setup.instance) {
+void SetupEngine::release_lsp(Setup& setup) {
+  if (setup.lsp) {
     clear_pending(setup);
-    signaling_.tear_down(setup.instance->id);
-    setup.instance.reset();
+    signaling_.tear_down(setup.lsp->id);
+    setup.lsp.reset();
   }
 }
 

@@ -22,18 +22,18 @@ class SetupListener {
 
 class SetupEngine {
  public:
-  SetupEngine(Context& context, const RouterSettings& settings, NetworkView& network, Signaling& signaling,
+  SetupEngine(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
               TunnelTable& table, PathSelector& selector, SetupListener& listener, std::uint64_t boot_id);
 
   // Requires that the tunnel has no setup in the slot of setup.purpose.
   void start_setup(Tunnel& tunnel, Setup setup);
-  // Ends the setup in the slot of `purpose`, if there is one, and tears down its instance.
+  // Ends the setup in the slot of `purpose`, if there is one, and tears down its LSP.
   void cancel_setup(Tunnel& tunnel, SetupPurpose purpose);
 
-  // These concern the instance of `setup`.
+  // These concern the LSP of `setup`.
   void handle_resv(Tunnel& tunnel, Setup& setup, ResvMessage resv);
   void handle_path_error(Tunnel& tunnel, Setup& setup, const PathErrMessage& error);
-  void handle_instance_lost(Tunnel& tunnel, Setup& setup);
+  void handle_lsp_lost(Tunnel& tunnel, Setup& setup);
 
   // Some link may have more room than before.
   void handle_bandwidth_improved() { is_bandwidth_improved_ = true; }
@@ -72,7 +72,7 @@ class SetupEngine {
   void retry_setup(Tunnel& tunnel, Setup& setup);
   void handle_timer(Tunnel& tunnel, Setup& setup);
   void explain_outage(Tunnel& tunnel, Setup& setup);
-  void release_instance(Setup& setup);
+  void release_lsp(Setup& setup);
   void clear_pending(Setup& setup);
   void wake_blocked_setups();
   [[nodiscard]] TimePoint get_search_time() const;
@@ -80,7 +80,7 @@ class SetupEngine {
 
   Context& context_;
   const RouterSettings& settings_;
-  NetworkView& network_;
+  TeDatabase& network_;
   Signaling& signaling_;
   TunnelTable& table_;
   PathSelector& selector_;
@@ -93,7 +93,7 @@ class SetupEngine {
   bool is_topology_changed_ = false;
   TimePoint next_wake_time_;
   TimePoint refusals_deferred_until_;
-  std::uint64_t last_serial_;
+  std::uint64_t last_lsp_id_;
   std::uint64_t attempt_count_ = 0;
   std::uint64_t timeout_count_ = 0;
 };

@@ -23,9 +23,9 @@ struct Demand {
 
 std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec);
 
-// A path that has been signaled. Its edges are usable: an instance ends when one of them leaves the database.
-struct Instance {
-  InstanceId id;
+// A path that has been signaled. Its edges are usable: an LSP ends when one of them leaves the database.
+struct Lsp {
+  LspId id;
   std::shared_ptr<const Demand> demand;
   EdgeList edges;
   Route route;
@@ -46,13 +46,13 @@ enum class SetupPhase : std::uint8_t {
   kFinished,    // Needs no more attempts. That of a request stays while the request is being saved.
 };
 
-// The attempts to signal one new instance.
+// The attempts to signal one new LSP.
 struct Setup {
   SetupPurpose purpose = SetupPurpose::kRestore;
   ChangeCause cause = ChangeCause::kRequest;
   std::shared_ptr<const Demand> demand;
   TimePoint preempt_from = kNever;  // Before this time a search may not preempt.
-  TimePoint give_up_at = kNever;
+  TimePoint deadline = kNever;
   std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
   EdgeList suggested_edges;            // Tried once, before any search.
   EdgeList lost_edges;                 // For a restoration: the path that failed, until the first attempt.
@@ -60,14 +60,14 @@ struct Setup {
 
   SetupPhase phase = SetupPhase::kQueued;
   TimePoint timer = kNever;
-  std::optional<Instance> instance;
-  EdgeList pending_edges;                 // Where the view counts `instance` until its answer arrives.
+  std::optional<Lsp> lsp;
+  EdgeList pending_edges;                 // Where the view counts `lsp` until its answer arrives.
   std::vector<EdgeIndex> refusing_edges;  // Refusals that free bandwidth does not explain (RFC 4920).
   std::uint32_t consecutive_failure_count = 0;
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
   bool is_unplanned = false;             // The plan has no room for it, so a detour would find none either.
   TimePoint explain_at = kNever;         // When to compute the reason for which the tunnel stays down.
-  ReserveMode admission = ReserveMode::kAnyRoom;  // That of the last attempt.
+  ReserveMode admission = ReserveMode::kUnreservedOnly;  // That of the last attempt.
   std::vector<TunnelName> victims;
 
   TimePoint started;
@@ -88,7 +88,7 @@ struct Tunnel {
   std::shared_ptr<const Demand> saved;  // Null until the first request is committed.
   std::uint64_t revision = 0;
 
-  std::optional<Instance> active;  // The tunnel is up exactly while it has one.
+  std::optional<Lsp> active;       // The tunnel is up exactly while it has one.
   std::unique_ptr<Setup> reroute;  // A restoration or a move, for `saved`.
   std::unique_ptr<Setup> change;   // A client's request.
   std::vector<MoveRequest> move_requests;
@@ -104,15 +104,15 @@ struct Tunnel {
     return purpose == SetupPurpose::kRequest ? change : reroute;
   }
 
-  // Calls `visit` with the active instance and with those of both setups.
+  // Calls `visit` with the active LSP and with those of both setups.
   template <typename Visit>
-  void for_each_instance(const Visit& visit) const {
+  void for_each_lsp(const Visit& visit) const {
     if (active) {
       visit(*active);
     }
     for (const Setup* setup : {reroute.get(), change.get()}) {
-      if (setup != nullptr && setup->instance) {
-        visit(*setup->instance);
+      if (setup != nullptr && setup->lsp) {
+        visit(*setup->lsp);
       }
     }
   }

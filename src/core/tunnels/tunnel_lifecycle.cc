@@ -10,7 +10,7 @@ constexpr Duration kPreemptionDelayAfterStart = std::chrono::seconds(2);
 
 }  // namespace
 
-TunnelLifecycle::TunnelLifecycle(Context& context, NetworkView& network, Signaling& signaling,
+TunnelLifecycle::TunnelLifecycle(Context& context, TeDatabase& network, Signaling& signaling,
                                  TunnelTable& table, SetupEngine& engine)
     : context_(context), network_(network), signaling_(signaling), table_(table), engine_(engine) {}
 
@@ -31,9 +31,9 @@ void TunnelLifecycle::commit_change(Tunnel& tunnel, std::shared_ptr<const Demand
   tunnel.revision = revision;
   if (!tunnel.change) {
     table_.record_change(tunnel, ChangeCause::kRequest, "description changed");
-  } else if (tunnel.change->instance) {
+  } else if (tunnel.change->lsp) {
     engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
-    activate_instance(tunnel, SetupPurpose::kRequest);
+    activate_lsp(tunnel, SetupPurpose::kRequest);
   } else {
     engine_.cancel_setup(tunnel, SetupPurpose::kRequest);
     take_down(tunnel, ChangeCause::kRequest,
@@ -58,7 +58,7 @@ void TunnelLifecycle::remove_tunnel(Tunnel& tunnel) {
 }
 
 void TunnelLifecycle::finish_reroute(Tunnel& tunnel) {
-  activate_instance(tunnel, tunnel.reroute->purpose);
+  activate_lsp(tunnel, tunnel.reroute->purpose);
 }
 
 void TunnelLifecycle::cancel_move(Tunnel& tunnel) {
@@ -90,17 +90,17 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
   engine_.start_setup(tunnel, std::move(setup));
 }
 
-// Make-before-break (RFC 3209 section 2.5): the old instance is torn down only now that the new one is up.
-void TunnelLifecycle::activate_instance(Tunnel& tunnel, SetupPurpose purpose) {
+// Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
+void TunnelLifecycle::activate_lsp(Tunnel& tunnel, SetupPurpose purpose) {
   const std::unique_ptr<Setup> setup = std::move(tunnel.get_setup(purpose));
-  if (!tunnel.active || tunnel.active->route != setup->instance->route) {
+  if (!tunnel.active || tunnel.active->route != setup->lsp->route) {
     tunnel.path_changed = context_.now.wall;
   }
   if (setup->cause == ChangeCause::kCongestion) {
     tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), context_.now.monotonic};
   }
   release_active(tunnel);
-  tunnel.active = std::move(setup->instance);
+  tunnel.active = std::move(setup->lsp);
   tunnel.last_route = {};
   tunnel.reason.reset();
   const PathCost cost = network_.measure_path(tunnel.active->edges);

@@ -1,5 +1,5 @@
 // Every change of what a tunnel reports (promise P3): it comes up, goes down, takes a new request or is
-// removed. A saved tunnel always has either an active instance or a restoration.
+// removed. A saved tunnel always has either an active LSP or a restoration.
 #pragma once
 
 #include "core/tunnels/setup_engine.h"
@@ -8,19 +8,19 @@ namespace pomona {
 
 class TunnelLifecycle {
  public:
-  TunnelLifecycle(Context& context, NetworkView& network, Signaling& signaling, TunnelTable& table,
+  TunnelLifecycle(Context& context, TeDatabase& network, Signaling& signaling, TunnelTable& table,
                   SetupEngine& engine);
 
   // Takes on a request that the log holds at the start.
   void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
 
-  // The log has committed `demand`. The instance of tunnel.change, if it still has one, becomes active.
+  // The log has committed `demand`. The LSP of tunnel.change, if it still has one, becomes active.
   void commit_change(Tunnel& tunnel, std::shared_ptr<const Demand> demand, std::uint64_t revision);
   // Leaves the tunnel as it was before the request, which removes one that was never saved.
   void abandon_change(Tunnel& tunnel);
   void remove_tunnel(Tunnel& tunnel);
 
-  // The instance of tunnel.reroute becomes active.
+  // The LSP of tunnel.reroute becomes active.
   void finish_reroute(Tunnel& tunnel);
   void cancel_move(Tunnel& tunnel);
 
@@ -32,11 +32,11 @@ class TunnelLifecycle {
   [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }
 
  private:
-  void activate_instance(Tunnel& tunnel, SetupPurpose purpose);
+  void activate_lsp(Tunnel& tunnel, SetupPurpose purpose);
   void release_active(Tunnel& tunnel);
 
   Context& context_;
-  NetworkView& network_;
+  TeDatabase& network_;
   Signaling& signaling_;
   TunnelTable& table_;
   SetupEngine& engine_;

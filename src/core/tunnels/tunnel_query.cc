@@ -2,7 +2,7 @@
 
 namespace pomona {
 
-TunnelQuery::TunnelQuery(NetworkView& network, const Tunnel& tunnel, const Demand& demand)
+TunnelQuery::TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand& demand)
     : graph_(network.get_graph()),
       tunnel_(tunnel.id),
       demand_(demand),
@@ -31,9 +31,9 @@ void TunnelQuery::exclude_edges(std::span<const EdgeIndex> edges) {
 }
 
 void TunnelQuery::require_diversity(const Tunnel& partner) {
-  partner.for_each_instance([&](const Instance& instance) {
-    if (demand_.diverse_from == partner.id || instance.demand->diverse_from == tunnel_) {
-      const Risks risks = collect_risks(graph_, instance.edges);
+  partner.for_each_lsp([&](const Lsp& lsp) {
+    if (demand_.diverse_from == partner.id || lsp.demand->diverse_from == tunnel_) {
+      const Risks risks = collect_risks(graph_, lsp.edges);
       risks_.links.insert(risks_.links.end(), risks.links.begin(), risks.links.end());
       risks_.srlgs.insert(risks_.srlgs.end(), risks.srlgs.begin(), risks.srlgs.end());
     }

@@ -8,14 +8,14 @@ namespace pomona {
 
 class TunnelQuery {
  public:
-  // Asks for any room for `demand`. It credits the tunnel's active instance, and excludes failed edges.
-  TunnelQuery(NetworkView& network, const Tunnel& tunnel, const Demand& demand);
+  // Asks for any room for `demand`. It credits the tunnel's active LSP, and excludes failed edges.
+  TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand& demand);
   TunnelQuery(const TunnelQuery&) = delete;
   TunnelQuery& operator=(const TunnelQuery&) = delete;
 
   void add_credits(std::span<const EdgeIndex> edges, Mbps bandwidth_mbps);
   void exclude_edges(std::span<const EdgeIndex> edges);
-  // Excludes the links and SRLGs of each instance of `partner` that must be diverse from this tunnel.
+  // Excludes the links and SRLGs of each LSP of `partner` that must be diverse from this tunnel.
   void require_diversity(const Tunnel& partner);
 
   [[nodiscard]] std::optional<TunnelId> get_diverse_from() const { return demand_.diverse_from; }

@@ -21,7 +21,7 @@ bool has_diverse_from(const Tunnel& tunnel, TunnelId partner) {
 
 }  // namespace
 
-TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const NetworkView& network)
+TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& network)
     : context_(context), settings_(settings), network_(network), own_id_(make_router_id(settings.name)) {}
 
 Tunnel* TunnelTable::find(TunnelId id) {

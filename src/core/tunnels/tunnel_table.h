@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "core/feedback/network_view.h"
+#include "core/feedback/te_database.h"
 #include "core/model/context.h"
 #include "core/tunnels/tunnel.h"
 
@@ -12,7 +12,7 @@ namespace pomona {
 
 class TunnelTable {
  public:
-  TunnelTable(Context& context, const RouterSettings& settings, const NetworkView& network);
+  TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& network);
 
   [[nodiscard]] TunnelId make_id(std::string_view name) const { return make_tunnel_id(own_id_, name); }
   [[nodiscard]] RouterId get_own_id() const { return own_id_; }
@@ -46,7 +46,7 @@ class TunnelTable {
 
   Context& context_;
   const RouterSettings& settings_;
-  const NetworkView& network_;
+  const TeDatabase& network_;
   const RouterId own_id_;
   std::map<TunnelId, Tunnel> tunnels_;
   std::map<TunnelId, std::set<TunnelId>> partners_;

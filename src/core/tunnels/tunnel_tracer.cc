@@ -9,7 +9,7 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-TunnelTracer::TunnelTracer(Context& context, const NetworkView& network, Signaling& signaling)
+TunnelTracer::TunnelTracer(Context& context, const TeDatabase& network, Signaling& signaling)
     : context_(context), network_(network), signaling_(signaling) {}
 
 void TunnelTracer::start_trace(RequestId request, const Tunnel& tunnel) {

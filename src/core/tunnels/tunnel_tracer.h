@@ -8,7 +8,7 @@ namespace pomona {
 
 class TunnelTracer {
  public:
-  TunnelTracer(Context& context, const NetworkView& network, Signaling& signaling);
+  TunnelTracer(Context& context, const TeDatabase& network, Signaling& signaling);
 
   void start_trace(RequestId request, const Tunnel& tunnel);
   void handle_probe(const ProbeMessage& probe);
@@ -23,7 +23,7 @@ class TunnelTracer {
   };
 
   Context& context_;
-  const NetworkView& network_;
+  const TeDatabase& network_;
   Signaling& signaling_;
   std::map<std::uint64_t, PendingProbe> probes_;  // By probe ID, which is the order of their deadlines.
   std::uint64_t last_probe_id_ = 0;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/model/commands.h"
-#include "daemon/http_server/messages.h"
+#include "http/server/messages.h"
 
 namespace pomona {
 

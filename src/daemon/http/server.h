@@ -5,7 +5,7 @@
 
 #include "core/model/events.h"
 #include "daemon/http/backend.h"
-#include "daemon/http_server/listener.h"
+#include "http/server/listener.h"
 
 namespace pomona {
 

@@ -115,7 +115,7 @@ tl::expected<BackupRequests, std::string> read_backup_requests(const fs::path& d
       .map_error([](const std::string& error) { return "not a complete backup: " + error; })
       .and_then([&] { return find_workload_file(directory, kTunnelsFileName); })
       .and_then([](const std::filesystem::path& path) { return read_tunnel_table(path); })
-      .map([&](TunnelTable table) {
+      .map([&](TunnelRequestTable table) {
         requests.tunnels = std::move(table);
         return std::move(requests);
       });

@@ -16,7 +16,7 @@ struct Backup {
 
 // What `apply` restores from a backup. Routers take the topology from their configuration files.
 struct BackupRequests {
-  TunnelTable tunnels;
+  TunnelRequestTable tunnels;
   std::set<Drain> drains;
   std::set<std::string> missing_routers;
 };

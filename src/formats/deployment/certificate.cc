@@ -25,12 +25,12 @@ bool add_extension(X509* certificate, int identifier, const std::string& value) 
 
 bool fill_certificate(X509* certificate, EVP_PKEY* key, const Host& host) {
   constexpr int kValidityDays = 3650;
-  constexpr int kSerialBits = 127;
-  const Owner<BIGNUM> serial(BN_new(), BN_free);
+  constexpr int kLspIdBits = 127;
+  const Owner<BIGNUM> lsp_id(BN_new(), BN_free);
   X509_NAME* name = X509_get_subject_name(certificate);
   // The validity starts a day early, for hosts whose clocks are behind.
-  return serial && BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
-         BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)) != nullptr &&
+  return lsp_id && BN_rand(lsp_id.get(), kLspIdBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+         BN_to_ASN1_INTEGER(lsp_id.get(), X509_get_serialNumber(certificate)) != nullptr &&
          X509_set_version(certificate, X509_VERSION_3) == 1 &&
          X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr &&
          X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) != nullptr &&

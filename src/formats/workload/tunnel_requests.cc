@@ -156,12 +156,13 @@ tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<
   return request;
 }
 
-tl::expected<TunnelTable, std::string> convert_table(CsvTable cells, std::optional<char> decimal_mark) {
+tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells,
+                                                            std::optional<char> decimal_mark) {
   std::vector<NumberFormat> formats(cells.header_names.size());
   std::ranges::transform(cells.header_names, formats.begin(), [&](const std::string& header_name) {
     return NumberFormat{decimal_mark, find_header_unit(header_name)};
   });
-  TunnelTable table{.ignored_columns = std::move(cells.ignored_columns)};
+  TunnelRequestTable table{.ignored_columns = std::move(cells.ignored_columns)};
   table.rows.reserve(cells.rows.size());
   std::map<TunnelName, std::size_t> row_numbers;
   std::vector<std::string> errors;
@@ -196,8 +197,8 @@ std::string format_explicit_hop(const ExplicitHop& hop) {
   return fmt::format("{}{}", hop.router, hop.strict ? "" : kLooseSuffix);
 }
 
-tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text,
-                                                          std::optional<char> decimal_mark) {
+tl::expected<TunnelRequestTable, std::string> parse_tunnel_table(std::string_view text,
+                                                                 std::optional<char> decimal_mark) {
   std::array<CsvColumn, kTunnelColumns.size()> columns;
   std::ranges::transform(kTunnelColumns, columns.begin(), &TunnelColumn::column);
   return parse_csv_table(text, columns).and_then([&](CsvTable cells) {
@@ -205,8 +206,8 @@ tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text,
   });
 }
 
-tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path,
-                                                         std::optional<char> decimal_mark) {
+tl::expected<TunnelRequestTable, std::string> read_tunnel_table(const std::filesystem::path& path,
+                                                                std::optional<char> decimal_mark) {
   return parse_file(path, [&](std::string_view text) { return parse_tunnel_table(text, decimal_mark); });
 }
 

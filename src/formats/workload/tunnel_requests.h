@@ -27,7 +27,7 @@ struct TunnelRow {
   TunnelRequest request;
 };
 
-struct TunnelTable {
+struct TunnelRequestTable {
   std::vector<TunnelRow> rows;
   std::vector<std::string> ignored_columns;  // Show them to the user, since one may be a misspelling.
 };
@@ -38,12 +38,12 @@ std::string format_explicit_hop(const ExplicitHop& hop);
 
 // Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
 // The error lists the invalid rows. Without `decimal_mark`, a number such as "2,500" is invalid.
-tl::expected<TunnelTable, std::string> parse_tunnel_table(std::string_view text,
-                                                          std::optional<char> decimal_mark = std::nullopt);
+tl::expected<TunnelRequestTable, std::string> parse_tunnel_table(
+    std::string_view text, std::optional<char> decimal_mark = std::nullopt);
 
 // `path` may be gzip-compressed. An error names the file and the row.
-tl::expected<TunnelTable, std::string> read_tunnel_table(const std::filesystem::path& path,
-                                                         std::optional<char> decimal_mark = std::nullopt);
+tl::expected<TunnelRequestTable, std::string> read_tunnel_table(
+    const std::filesystem::path& path, std::optional<char> decimal_mark = std::nullopt);
 
 struct ExtraColumn {
   std::string name;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/model/invariant.h"
-#include "testbed/verify/path_search.h"
+#include "verify/checks/path_search.h"
 
 namespace pomona {
 

@@ -4,8 +4,8 @@
 
 #include "testbed/checked_sim/exemptions.h"
 #include "testbed/checked_sim/trace.h"
-#include "testbed/verify/history_checker.h"
-#include "testbed/verify/snapshot.h"
+#include "verify/checks/history_checker.h"
+#include "verify/checks/snapshot.h"
 
 namespace pomona {
 

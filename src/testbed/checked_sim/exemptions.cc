@@ -1,7 +1,7 @@
 #include "testbed/checked_sim/exemptions.h"
 
 #include "core/model/overloaded.h"
-#include "testbed/verify/history.h"
+#include "verify/checks/history.h"
 
 namespace pomona {
 namespace {

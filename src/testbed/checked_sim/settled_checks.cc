@@ -2,9 +2,9 @@
 #include <fmt/core.h>
 
 #include "testbed/checked_sim/checked_simulator.h"
-#include "testbed/interface/fan_out.h"
-#include "testbed/verify/audit.h"
-#include "testbed/verify/tunnel_set.h"
+#include "verify/access/fan_out.h"
+#include "verify/checks/audit.h"
+#include "verify/checks/tunnel_set.h"
 
 namespace pomona {
 namespace {

@@ -1,6 +1,6 @@
 #include "testbed/driver/congestion_recorder.h"
 
-#include "testbed/verify/parallel.h"
+#include "verify/checks/parallel.h"
 
 namespace pomona {
 namespace {

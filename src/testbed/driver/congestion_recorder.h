@@ -4,7 +4,7 @@
 #pragma once
 
 #include "testbed/driver/report.h"
-#include "testbed/verify/history_checker.h"
+#include "verify/checks/history_checker.h"
 
 namespace pomona {
 

@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "testbed/driver/report.h"
-#include "testbed/verify/history_checker.h"
+#include "verify/checks/history_checker.h"
 
 namespace pomona {
 

@@ -5,8 +5,8 @@
 #include "testbed/driver/cut_evaluation.h"
 #include "testbed/driver/event_player.h"
 #include "testbed/driver/initial_load.h"
-#include "testbed/verify/convergence.h"
-#include "testbed/verify/parallel.h"
+#include "verify/checks/convergence.h"
+#include "verify/checks/parallel.h"
 
 namespace pomona {
 namespace {

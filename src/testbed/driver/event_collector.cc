@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "testbed/interface/fan_out.h"
+#include "verify/access/fan_out.h"
 
 namespace pomona {
 namespace {

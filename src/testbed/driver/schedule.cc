@@ -1,6 +1,6 @@
 #include "testbed/driver/schedule.h"
 
-#include "testbed/verify/history.h"
+#include "verify/checks/history.h"
 
 namespace pomona {
 namespace {

@@ -1,6 +1,6 @@
 #include "testbed/driver/status_sampler.h"
 
-#include "testbed/interface/fan_out.h"
+#include "verify/access/fan_out.h"
 
 namespace pomona {
 

@@ -1,4 +1,4 @@
 pomona_add_module(workload_generator
-  DEPENDS testbed_sim testbed_verify workload
+  DEPENDS testbed_sim checks workload
   PRIVATE_DEPENDS load_patterns placement
   TEST_DEPENDS placement test_support)

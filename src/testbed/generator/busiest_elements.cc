@@ -4,7 +4,7 @@
 #include <numeric>
 #include <set>
 
-#include "testbed/verify/path_search.h"
+#include "verify/checks/path_search.h"
 
 namespace pomona {
 namespace {

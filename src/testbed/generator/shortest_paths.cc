@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "testbed/verify/path_search.h"
+#include "verify/checks/path_search.h"
 
 namespace pomona {
 namespace {

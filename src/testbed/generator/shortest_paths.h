@@ -3,7 +3,7 @@
 
 #include "formats/workload/workload.h"
 #include "testbed/sim/random.h"
-#include "testbed/verify/network_graph.h"
+#include "verify/checks/network_graph.h"
 
 namespace pomona {
 

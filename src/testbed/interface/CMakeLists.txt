@@ -1,1 +1,1 @@
-pomona_add_module(testbed_interface DEPENDS model workload)
+pomona_add_module(testbed_interface DEPENDS router_access)

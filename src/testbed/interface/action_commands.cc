@@ -1,6 +1,6 @@
 #include "testbed/interface/action_commands.h"
 
-#include "testbed/interface/fault_state.h"
+#include "verify/access/fault_state.h"
 
 namespace pomona {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "formats/workload/workload.h"
-#include "testbed/interface/router_access.h"
+#include "verify/access/router_access.h"
 
 namespace pomona {
 

@@ -3,8 +3,8 @@
 
 #include "client/api_client.h"
 #include "formats/deployment/deployment_plan.h"
-#include "testbed/interface/fault_state.h"
 #include "testbed/lab/lab_directory.h"
+#include "verify/access/fault_state.h"
 
 namespace pomona {
 

@@ -1,9 +1,9 @@
 // A lab of real processes as a Testbed: queries and commands go over the routers' HTTP APIs.
 #pragma once
 
-#include "testbed/api_access/api_router_access.h"
 #include "testbed/interface/testbed.h"
 #include "testbed/lab/lab.h"
+#include "verify/api_access/api_router_access.h"
 
 namespace pomona {
 

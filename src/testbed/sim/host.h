@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "core/router/router.h"
-#include "testbed/interface/fault_state.h"
 #include "testbed/interface/testbed.h"
 #include "testbed/sim/disk.h"
+#include "verify/access/fault_state.h"
 
 namespace pomona {
 

@@ -24,7 +24,7 @@ class CongestionControlTest : public ::testing::Test {
   CongestionControlTest() { ledger.configure(links); }
 
   bool reserve(std::uint64_t tunnel, Mbps bandwidth_mbps, Priority priority = 7,
-               LinkId link = make_link_id("a"), ReserveMode mode = ReserveMode::kAnyRoom) {
+               LinkId link = make_link_id("a"), ReserveMode mode = ReserveMode::kUnreservedOnly) {
     const std::string name = "t" + std::to_string(tunnel);
     return ledger.reserve(link, {{TunnelId{tunnel}, 0}, "head", name, bandwidth_mbps, priority, mode})
         .has_value();

@@ -25,38 +25,38 @@ class LedgerModel {
   }
 
   void reserve(const ReserveRequest& request) {
-    const Mbps growth_mbps = request.bandwidth_mbps - get_link().get_share_mbps(request.instance.tunnel);
+    const Mbps growth_mbps = request.bandwidth_mbps - get_link().get_share_mbps(request.lsp.tunnel);
     const bool must_fit = claims_.empty() && growth_mbps <= get_link().get_free_mbps();
     const auto admission = ledger_.reserve(link_, request);
     RC_ASSERT(!must_fit || admission == Admission::kReserved);
     if (admission) {
-      (*admission == Admission::kReserved ? held_ : claims_)[request.instance] = request;
+      (*admission == Admission::kReserved ? held_ : claims_)[request.lsp] = request;
     }
   }
 
-  void release(InstanceId instance) {
-    ledger_.release(link_, instance);
-    held_.erase(instance);
-    claims_.erase(instance);
+  void release(LspId lsp) {
+    ledger_.release(link_, lsp);
+    held_.erase(lsp);
+    claims_.erase(lsp);
     for (const GrantedClaim& claim : ledger_.take_granted_claims()) {
-      RC_ASSERT(held_.insert(claims_.extract(claim.instance)).inserted);
+      RC_ASSERT(held_.insert(claims_.extract(claim.lsp)).inserted);
     }
   }
 
-  [[nodiscard]] std::vector<InstanceId> list_instances() const {
-    std::vector<InstanceId> instances;
+  [[nodiscard]] std::vector<LspId> list_lsps() const {
+    std::vector<LspId> lsps;
     for (const auto* requests : {&held_, &claims_}) {
-      for (const auto& [instance, request] : *requests) {
-        instances.push_back(instance);
+      for (const auto& [lsp, request] : *requests) {
+        lsps.push_back(lsp);
       }
     }
-    return instances;
+    return lsps;
   }
 
   void check_invariants() const {
     std::map<TunnelId, TunnelShare> shares;
-    for (const auto& [instance, request] : held_) {
-      TunnelShare& share = shares[instance.tunnel];
+    for (const auto& [lsp, request] : held_) {
+      TunnelShare& share = shares[lsp.tunnel];
       share.bandwidth_mbps = std::max(share.bandwidth_mbps, request.bandwidth_mbps);
       share.priority = std::min(share.priority, request.priority);
     }
@@ -76,7 +76,7 @@ class LedgerModel {
       RC_ASSERT(!victims.empty());
       for (const Victim& victim : victims) {
         // Extracting the share also shows that no tunnel is a victim twice.
-        const auto share = shares.extract(victim.instances.at(0).tunnel);
+        const auto share = shares.extract(victim.lsps.at(0).tunnel);
         RC_ASSERT(!share.empty() && share.mapped().priority > request.priority);
       }
     }
@@ -88,26 +88,26 @@ class LedgerModel {
   const LinkId link_ = make_link_id("link");
   Context context_;
   Ledger ledger_{context_};
-  std::map<InstanceId, ReserveRequest> held_;
-  std::map<InstanceId, ReserveRequest> claims_;
+  std::map<LspId, ReserveRequest> held_;
+  std::map<LspId, ReserveRequest> claims_;
 };
 
 RC_GTEST_PROP(LedgerProperty, NeverOverbooksAndLeaksNothing, ()) {
   LedgerModel model;
-  for (std::uint64_t serial = 0; serial < 200; ++serial) {
-    const std::vector<InstanceId> instances = model.list_instances();
-    if (!instances.empty() && draw_below(5) < 2) {
-      model.release(instances[draw_below(instances.size())]);
+  for (std::uint64_t lsp_id = 0; lsp_id < 200; ++lsp_id) {
+    const std::vector<LspId> lsps = model.list_lsps();
+    if (!lsps.empty() && draw_below(5) < 2) {
+      model.release(lsps[draw_below(lsps.size())]);
     } else {
-      model.reserve({.instance = {TunnelId{draw_below(12U)}, serial},
+      model.reserve({.lsp = {TunnelId{draw_below(12U)}, lsp_id},
                      .bandwidth_mbps = 1 + draw_below<Mbps>(50),
                      .priority = draw_below<Priority>(kPriorityCount),
                      .mode = static_cast<ReserveMode>(draw_below(3))});
     }
     model.check_invariants();
   }
-  for (const InstanceId instance : model.list_instances()) {
-    model.release(instance);
+  for (const LspId lsp : model.list_lsps()) {
+    model.release(lsp);
     model.check_invariants();
   }
   RC_ASSERT(model.get_link().get_free_mbps() == kLimitMbps);

@@ -19,23 +19,24 @@ class LedgerTest : public ::testing::Test {
     ledger.configure({&settings, 1});
   }
 
-  static InstanceId make_instance(std::string_view name, std::uint64_t serial = 1) {
-    return {make_tunnel_id(make_router_id("a"), name), serial};
+  static LspId make_lsp(std::string_view name, std::uint64_t lsp_id = 1) {
+    return {make_tunnel_id(make_router_id("a"), name), lsp_id};
   }
 
   tl::expected<Admission, ReasonCode> reserve(std::string_view name, Mbps bandwidth_mbps,
-                                              Priority priority = 7, ReserveMode mode = ReserveMode::kAnyRoom,
-                                              std::uint64_t serial = 1) {
-    return ledger.reserve(link_id, {make_instance(name, serial), "a", name, bandwidth_mbps, priority, mode});
+                                              Priority priority = 7,
+                                              ReserveMode mode = ReserveMode::kUnreservedOnly,
+                                              std::uint64_t lsp_id = 1) {
+    return ledger.reserve(link_id, {make_lsp(name, lsp_id), "a", name, bandwidth_mbps, priority, mode});
   }
 
-  void release(std::string_view name, std::uint64_t serial = 1) {
-    ledger.release(link_id, make_instance(name, serial));
+  void release(std::string_view name, std::uint64_t lsp_id = 1) {
+    ledger.release(link_id, make_lsp(name, lsp_id));
   }
 
   [[nodiscard]] std::vector<std::string> get_victim_names(std::string_view claimant) const {
     std::vector<std::string> names;
-    for (const Victim& victim : get_link().get_victims(make_instance(claimant))) {
+    for (const Victim& victim : get_link().get_victims(make_lsp(claimant))) {
       names.push_back(victim.name.name);
     }
     return names;
@@ -68,7 +69,7 @@ TEST_F(LedgerTest, SumsBeyond32BitsDoNotWrap) {
 
 TEST_F(LedgerTest, MakeBeforeBreakCountsOnceOnAFullLink) {
   ASSERT_EQ(reserve("t", 400'000), Admission::kReserved);
-  EXPECT_EQ(reserve("t", 400'000, 7, ReserveMode::kAnyRoom, 2), Admission::kReserved);
+  EXPECT_EQ(reserve("t", 400'000, 7, ReserveMode::kUnreservedOnly, 2), Admission::kReserved);
   release("t", 1);
   EXPECT_EQ(get_link().get_reserved_mbps(), 400'000);
   release("t", 1);
@@ -79,15 +80,15 @@ TEST_F(LedgerTest, MakeBeforeBreakCountsOnceOnAFullLink) {
 
 TEST_F(LedgerTest, FailedResizeKeepsTheOldReservation) {
   ASSERT_TRUE(reserve("t", 100'000) && reserve("other", 200'000));
-  EXPECT_EQ(reserve("t", 200'001, 7, ReserveMode::kAnyRoom, 2), insufficient);
-  ASSERT_TRUE(reserve("t", 200'000, 7, ReserveMode::kAnyRoom, 3));
+  EXPECT_EQ(reserve("t", 200'001, 7, ReserveMode::kUnreservedOnly, 2), insufficient);
+  ASSERT_TRUE(reserve("t", 200'000, 7, ReserveMode::kUnreservedOnly, 3));
   release("t", 3);
-  EXPECT_EQ(get_link().get_share_mbps(make_instance("t").tunnel), 100'000);
+  EXPECT_EQ(get_link().get_share_mbps(make_lsp("t").tunnel), 100'000);
   EXPECT_EQ(get_link().get_peak_reserved_mbps(), 400'000);
 }
 
 TEST_F(LedgerTest, ReportsEachChangeOfAShareOnce) {
-  ASSERT_TRUE(reserve("t", 100) && reserve("t", 50, 7, ReserveMode::kAnyRoom, 2));
+  ASSERT_TRUE(reserve("t", 100) && reserve("t", 50, 7, ReserveMode::kUnreservedOnly, 2));
   release("t", 1);
   release("t", 2);
   std::vector<Mbps> shares_mbps;
@@ -116,12 +117,11 @@ TEST_F(LedgerTest, ReportsTheBandwidthThatAClaimHolds) {
   EXPECT_EQ(get_link().get_reserved_mbps(), 900);
 }
 
-TEST_F(LedgerTest, RefusesARepeatedInstanceACollidingNameAndAnUnknownLink) {
+TEST_F(LedgerTest, RefusesARepeatedLspACollidingNameAndAnUnknownLink) {
   ASSERT_TRUE(reserve("t", 100));
   EXPECT_EQ(reserve("t", 100), insufficient);
-  EXPECT_EQ(ledger.reserve(link_id, {make_instance("t", 2), "a", "colliding", 100}), insufficient);
-  EXPECT_EQ(ledger.reserve(make_link_id("x"), {make_instance("u"), "a", "u", 1}).error(),
-            ReasonCode::kLinkDown);
+  EXPECT_EQ(ledger.reserve(link_id, {make_lsp("t", 2), "a", "colliding", 100}), insufficient);
+  EXPECT_EQ(ledger.reserve(make_link_id("x"), {make_lsp("u"), "a", "u", 1}).error(), ReasonCode::kLinkDown);
 }
 
 TEST_F(LedgerTest, AdmitsAnOptionalMoveOnlyBelowTheThresholdOrWithoutGrowth) {
@@ -155,21 +155,21 @@ TEST_F(LedgerTest, GrantsAClaimWhenItsLastVictimIsReleased) {
   EXPECT_THAT(ledger.take_granted_claims(), IsEmpty());
   EXPECT_EQ(reserve("opportunist", 51), insufficient);
   release("second");
-  EXPECT_THAT(ledger.take_granted_claims(), ElementsAre(GrantedClaim{link_id, make_instance("claimant")}));
+  EXPECT_THAT(ledger.take_granted_claims(), ElementsAre(GrantedClaim{link_id, make_lsp("claimant")}));
   EXPECT_EQ(get_link().get_reserved_mbps(), 950);
 }
 
-TEST_F(LedgerTest, VictimsAndClaimantsGetNoNewInstanceUntilTheClaimEnds) {
+TEST_F(LedgerTest, VictimsAndClaimantsGetNoNewLspUntilTheClaimEnds) {
   configure_link(1000, 1000);
   ASSERT_TRUE(reserve("victim", 1000));
   ASSERT_EQ(reserve("claimant", 10, 3, ReserveMode::kPreempt), Admission::kClaimed);
-  EXPECT_EQ(reserve("victim", 10, 7, ReserveMode::kAnyRoom, 2), insufficient);
+  EXPECT_EQ(reserve("victim", 10, 7, ReserveMode::kUnreservedOnly, 2), insufficient);
   EXPECT_EQ(reserve("claimant", 10, 3, ReserveMode::kPreempt, 2), insufficient);
   EXPECT_EQ(reserve("rival", 10, 0, ReserveMode::kPreempt), insufficient);
 
   release("claimant");
   EXPECT_EQ(get_link().get_reserved_mbps(), 1000);
-  EXPECT_EQ(reserve("victim", 10, 7, ReserveMode::kAnyRoom, 2), Admission::kReserved);
+  EXPECT_EQ(reserve("victim", 10, 7, ReserveMode::kUnreservedOnly, 2), Admission::kReserved);
 }
 
 TEST_F(LedgerTest, PreemptsTheLowestAndFewestTunnelsAndNoEqualPriority) {
@@ -191,7 +191,7 @@ TEST_F(LedgerTest, AdmissionLimitStopsGrowthAndALowerLimitResetsThePeak) {
   ASSERT_TRUE(reserve("stays", 100) && reserve("leaves", 900));
   ledger.set_admission_limit(link_id, 500);
   EXPECT_EQ(reserve("new", 1, 0, ReserveMode::kPreempt), insufficient);
-  EXPECT_EQ(reserve("stays", 100, 7, ReserveMode::kAnyRoom, 2), Admission::kReserved);
+  EXPECT_EQ(reserve("stays", 100, 7, ReserveMode::kUnreservedOnly, 2), Admission::kReserved);
   release("leaves");
   configure_link(500, 500);
   EXPECT_EQ(get_link().get_peak_reserved_mbps(), 100);

@@ -1,4 +1,4 @@
-// Runs LinkState instances in virtual time, joined by in-memory links that carry serialized frames.
+// Runs LinkState LSPs in virtual time, joined by in-memory links that carry serialized frames.
 #pragma once
 
 #include <map>

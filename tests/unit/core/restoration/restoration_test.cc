@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "core/restoration/compact_route.h"
+#include "core/restoration/crankback.h"
 #include "core/restoration/plan_computation.h"
 #include "core/restoration/srlg_planning.h"
-#include "core/restoration/transit_detours.h"
 
 namespace pomona {
 namespace {
@@ -65,15 +65,15 @@ class RestorationTest : public testing::Test {
   }
 
   // Returns the link of b's detour, or "none".
-  std::string find_detour(Mbps bandwidth_mbps, const ResolvedConstraints& constraints) {
+  std::string find_crankback_route(Mbps bandwidth_mbps, const ResolvedConstraints& constraints) {
     PathMessage path{.head_end = make_router_id("a"),
                      .tail_end = make_router_id("c"),
                      .bandwidth_mbps = bandwidth_mbps,
                      .hop_index = 1,
-                     .route = blocked_route,
+                     .explicit_route = blocked_route,
                      .constraints = std::make_shared<ResolvedConstraints>(constraints)};
     return detours.replace_route(path)
-               ? network.get_link_names(network.resolve_route(path.head_end, path.route)).back()
+               ? network.get_link_names(network.resolve_route(path.head_end, path.explicit_route)).back()
                : "none";
   }
 
@@ -82,25 +82,25 @@ class RestorationTest : public testing::Test {
   Context context;
   Graph graph;
   Ledger ledger{context};
-  NetworkView network{context, settings, graph, ledger};
-  TransitDetours detours{context, network};
+  TeDatabase network{context, settings, graph, ledger};
+  Crankback detours{context, network};
 };
 
 TEST_F(RestorationTest, DetourSearchesOfOneSliceAreBounded) {
-  ASSERT_NE(find_detour(0, {}), "none");
-  int detour_count = 1;
-  while (detour_count < 100'000 && find_detour(0, {}) != "none") {
-    ++detour_count;
+  ASSERT_NE(find_crankback_route(0, {}), "none");
+  int crankback_count = 1;
+  while (crankback_count < 100'000 && find_crankback_route(0, {}) != "none") {
+    ++crankback_count;
   }
-  EXPECT_GT(detour_count, 1000);
-  EXPECT_LT(detour_count, 100'000);
+  EXPECT_GT(crankback_count, 1000);
+  EXPECT_LT(crankback_count, 100'000);
   context.now.monotonic += Duration(1);
-  EXPECT_NE(find_detour(0, {}), "none");
+  EXPECT_NE(find_crankback_route(0, {}), "none");
 }
 
 TEST_F(RestorationTest, UrgentSliceSearchesNoDetour) {
   context.slice_kind = SliceKind::kUrgent;
-  EXPECT_EQ(find_detour(100, {}), "none");
+  EXPECT_EQ(find_crankback_route(100, {}), "none");
   EXPECT_EQ(network.get_finder().get_search_count(), 0);
 }
 
@@ -172,14 +172,14 @@ TEST_F(RestorationTest, CompactRouteDistinguishesMoreLinksThanOneByteHolds) {
 }
 
 TEST_F(RestorationTest, DetourTakesTheBestOtherLink) {
-  EXPECT_EQ(find_detour(100, {}), "near");
+  EXPECT_EQ(find_crankback_route(100, {}), "near");
 }
 
 TEST_F(RestorationTest, DetourObeysWhatRemainsOfTheConstraints) {
-  EXPECT_EQ(find_detour(100, {.max_delay = Duration(599)}), "far");
-  EXPECT_EQ(find_detour(100, {.exclude_srlgs = {make_group_id("near")}}), "far");
-  EXPECT_EQ(find_detour(100, {.max_hops = 1}), "none");
-  EXPECT_EQ(find_detour(1001, {}), "none");
+  EXPECT_EQ(find_crankback_route(100, {.max_delay = Duration(599)}), "far");
+  EXPECT_EQ(find_crankback_route(100, {.exclude_srlgs = {make_group_id("near")}}), "far");
+  EXPECT_EQ(find_crankback_route(100, {.max_hops = 1}), "none");
+  EXPECT_EQ(find_crankback_route(1001, {}), "none");
 }
 
 }  // namespace

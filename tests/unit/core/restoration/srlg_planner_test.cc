@@ -73,7 +73,7 @@ class SrlgPlannerTest : public testing::Test {
   Context context;
   Graph graph;
   Ledger ledger{context};
-  NetworkView network{context, settings, graph, ledger};
+  TeDatabase network{context, settings, graph, ledger};
   PlanForwarder forwarder{context, network, [](const std::string& /*payload*/) {}};
   SrlgPlanner planner{context, network, forwarder};
 };

@@ -13,7 +13,7 @@ using testing::IsEmpty;
 const LinkId link_ab = make_link_id("ab");
 const LinkId link_bc = make_link_id("bc");
 
-class NoDetours : public DetourFinder {
+class NoDetours : public CrankbackRouter {
  public:
   bool replace_route(PathMessage& /*path*/) override { return false; }
 };
@@ -41,17 +41,17 @@ struct TestRouter {
 // The chain a - b - c. Link ab holds 1000 Mbit/s and link bc 500.
 class SignalingTest : public testing::Test {
  protected:
-  InstanceId start_setup(const std::string& name, Mbps bandwidth_mbps, Priority priority = kLowestPriority) {
-    const InstanceId instance{make_tunnel_id(make_router_id("a"), name), ++last_serial};
-    a.signaling->start_setup({.instance = instance,
+  LspId start_setup(const std::string& name, Mbps bandwidth_mbps, Priority priority = kLowestPriority) {
+    const LspId lsp{make_tunnel_id(make_router_id("a"), name), ++last_lsp_id};
+    a.signaling->start_setup({.lsp = lsp,
                               .name = {"a", name},
                               .head_end = make_router_id("a"),
                               .tail_end = make_router_id("c"),
                               .bandwidth_mbps = bandwidth_mbps,
                               .priority = priority,
                               .admission = ReserveMode::kPreempt,
-                              .route = {link_ab, link_bc}});
-    return instance;
+                              .explicit_route = {link_ab, link_bc}});
+    return lsp;
   }
 
   static bool deliver(TestRouter& sender, LinkId link, TestRouter& receiver) {
@@ -79,7 +79,7 @@ class SignalingTest : public testing::Test {
   TestRouter a{"a", {"ab"}};
   TestRouter b{"b", {"ab", "bc"}};
   TestRouter c{"c", {"bc"}};
-  std::uint64_t last_serial = 0;
+  std::uint64_t last_lsp_id = 0;
 };
 
 TEST_F(SignalingTest, ResvReportsTheFreeBandwidthOfEachLink) {
@@ -116,26 +116,26 @@ TEST_F(SignalingTest, LostAdjacencyReleasesBothSides) {
 }
 
 TEST_F(SignalingTest, MessageOnAnotherAdjacencyChangesNothing) {
-  const InstanceId instance = start_setup("t", 100);
+  const LspId lsp = start_setup("t", 100);
   deliver_all();
   wire::SignalingBatch tear;
-  tear.add_path_tears(to_integer(instance.tunnel));
-  tear.add_path_tears(instance.serial);
+  tear.add_path_tears(to_integer(lsp.tunnel));
+  tear.add_path_tears(lsp.lsp_id);
   b.signaling->handle_batch(link_bc, tear);
   wire::SignalingBatch error;
-  encode_message(PathErrMessage{.instance = instance}, *error.add_path_errors());
+  encode_message(PathErrMessage{.lsp = lsp}, *error.add_path_errors());
   b.signaling->handle_batch(link_ab, error);
   EXPECT_THAT(deliver_all(), IsEmpty());
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(100, 100));
 }
 
 TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
-  const InstanceId victim = start_setup("victim", 400);
+  const LspId victim = start_setup("victim", 400);
   deliver_all();
   start_setup("claimant", 300, 0);
   const std::vector<UpstreamMessage> messages = deliver_all();
   ASSERT_EQ(messages.size(), 1);
-  EXPECT_EQ(std::get<NoticeMessage>(messages[0]).instance, victim);
+  EXPECT_EQ(std::get<NoticeMessage>(messages[0]).lsp, victim);
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(700, 400));
 
   a.signaling->tear_down(victim);
@@ -144,9 +144,9 @@ TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
 }
 
 TEST_F(SignalingTest, ProbeFollowsTheLabels) {
-  const InstanceId instance = start_setup("t", 100);
+  const LspId lsp = start_setup("t", 100);
   deliver_all();
-  a.signaling->send_probe(instance, 1);
+  a.signaling->send_probe(lsp, 1);
   const auto probe = std::get<ProbeMessage>(deliver_all().at(0));
   EXPECT_TRUE(probe.is_complete);
   ASSERT_EQ(probe.hops.size(), 3);
@@ -156,7 +156,7 @@ TEST_F(SignalingTest, ProbeFollowsTheLabels) {
 
 TEST(SignalingBatch, PathForAnotherLinkIsInvalid) {
   wire::SignalingBatch batch;
-  encode_message(PathMessage{.name = {"a", "t"}, .bandwidth_mbps = 1, .route = {link_ab}},
+  encode_message(PathMessage{.name = {"a", "t"}, .bandwidth_mbps = 1, .explicit_route = {link_ab}},
                  *batch.add_paths());
   EXPECT_EQ(find_batch_error(batch, link_ab), std::nullopt);
   EXPECT_NE(find_batch_error(batch, link_bc), std::nullopt);

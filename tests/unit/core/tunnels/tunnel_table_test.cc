@@ -27,7 +27,7 @@ class TunnelTableTest : public testing::Test {
   RouterSettings settings{.name = "a"};
   Graph graph;
   Ledger ledger{context};
-  NetworkView network{context, settings, graph, ledger};
+  TeDatabase network{context, settings, graph, ledger};
   TunnelTable table{context, settings, network};
 };
 

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "formats/placement/router_settings.h"
-#include "testbed/interface/fan_out.h"
 #include "tests/support/diamond_topology.h"
+#include "verify/access/fan_out.h"
 
 namespace pomona {
 namespace {

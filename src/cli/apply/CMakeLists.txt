@@ -1,1 +1,0 @@
-pomona_add_module(cli_apply DEPENDS cli_common cli_tunnel workload PRIVATE_DEPENDS backup files units)

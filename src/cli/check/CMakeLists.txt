@@ -1,1 +1,0 @@
-pomona_add_module(cli_check DEPENDS cli_common PRIVATE_DEPENDS testbed_api_access testbed_verify)

@@ -1,0 +1,1 @@
+pomona_add_module(cli_deployment DEPENDS cli_common PRIVATE_DEPENDS config deployment files lab topology_import units)

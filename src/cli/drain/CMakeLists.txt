@@ -1,1 +1,0 @@
-pomona_add_module(cli_drain DEPENDS cli_common cli_live_network)

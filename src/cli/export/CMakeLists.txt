@@ -1,1 +1,0 @@
-pomona_add_module(cli_export DEPENDS cli_common PRIVATE_DEPENDS backup)

@@ -1,1 +1,0 @@
-pomona_add_module(cli_generate DEPENDS cli_common PRIVATE_DEPENDS files units workload_generator)

@@ -1,1 +1,0 @@
-pomona_add_module(cli_import DEPENDS cli_common PRIVATE_DEPENDS files topology_import units)

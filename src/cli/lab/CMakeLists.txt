@@ -1,1 +1,0 @@
-pomona_add_module(cli_lab DEPENDS cli_common PRIVATE_DEPENDS cli_policy cli_report_output files lab load_patterns testbed_verify units)

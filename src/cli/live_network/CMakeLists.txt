@@ -1,1 +1,0 @@
-pomona_add_module(cli_live_network DEPENDS cli_common testbed_verify PRIVATE_DEPENDS testbed_api_access)

@@ -1,0 +1,128 @@
+#include <fmt/core.h>
+
+#include "cli/common/router_query.h"
+#include "cli/network/network_commands.h"
+
+namespace pomona {
+namespace {
+
+// Following must not slow down a restoration, so routers send their events in groups.
+constexpr std::chrono::milliseconds kBatchingInterval(100);
+
+struct EventOptions {
+  std::string router;
+  std::optional<std::uint64_t> after;
+  std::vector<std::string> kinds = {"tunnel", "adjacency", "congestion", "alarm"};
+  bool is_following = false;
+};
+
+EventQuery make_query(const EventOptions& options, std::uint64_t default_after) {
+  EventQuery query{.after = options.after.value_or(default_after)};
+  for (const std::string& kind : options.kinds) {
+    query.kinds.push_back(parse_enum<EventKind>(kind).value());
+  }
+  return query;
+}
+
+Json encode_event(const std::string& router, const RecordedEvent& event) {
+  Json json = encode_json(event);
+  json["router"] = router;
+  return json;
+}
+
+void print_event(Json event) {
+  std::string line;
+  for (const char* key : {"time_unix_us", "router", "number", "kind"}) {
+    line += format_field(key, event[key]) + "  ";
+    event.erase(key);
+  }
+  event.erase("setup");
+  print_line(escape_for_terminal(line + format_field("", event)));
+}
+
+void print_gap(const std::string& router, std::uint64_t missed_count) {
+  print_error_line(fmt::format("pomona: {} has already dropped {} events", router, missed_count));
+}
+
+ExitStatus list_events(Application& application, const EventOptions& options) {
+  RouterErrors unanswered;
+  Json::array_t events;
+  Json routers = Json::array();
+  for (const auto& [router, page] : query_routers(application, select_routers(application, options.router),
+                                                  make_events_call(make_query(options, 0)), unanswered)) {
+    routers.push_back({{"router", router},
+                       {"boot_id", format_hex(page.boot_id)},
+                       {"missed_count", page.missed_count},
+                       {"last_number", page.last_number}});
+    for (const RecordedEvent& event : page.events) {
+      events.push_back(encode_event(router, event));
+    }
+  }
+  std::ranges::stable_sort(events, {},
+                           [](const Json& event) { return event["time_unix_us"].get<std::int64_t>(); });
+  return print_answers(application, {{"routers", routers}, {"events", std::move(events)}}, unanswered,
+                       [](const Json& document) {
+                         std::ranges::for_each(document["events"], print_event);
+                         for (const Json& router : document["routers"]) {
+                           if (router["missed_count"] != 0) {
+                             print_gap(router["router"], router["missed_count"]);
+                           }
+                         }
+                       });
+}
+
+void print_page(const std::string& router, const EventPage& page, bool is_json) {
+  if (page.missed_count > 0) {
+    print_gap(router, page.missed_count);
+  }
+  for (const RecordedEvent& event : page.events) {
+    if (is_json) {
+      print_line(format_json(encode_event(router, event)));
+    } else {
+      print_event(encode_event(router, event));
+    }
+  }
+}
+
+// Runs until it is interrupted, or until every router has ended its stream.
+ExitStatus follow_events(Application& application, const EventOptions& options) {
+  const std::vector<std::string> routers = select_routers(application, options.router);
+  std::size_t stream_count = routers.size();
+  for (const std::string& router : routers) {
+    const auto handle_page = [&, router](const ApiResult<EventPage>& page) {
+      if (page) {
+        print_page(router, *page, application.get_options().is_json);
+      } else {
+        print_error_line("pomona: " + page.error().message);
+        --stream_count;
+      }
+    };
+    application.get_client().follow_events(router, make_query(options, UINT64_MAX), kBatchingInterval,
+                                           handle_page);
+  }
+  application.get_client().run_until([&] { return stream_count == 0; });
+  return ExitStatus::kFailed;
+}
+
+}  // namespace
+
+void add_events_command(Application& application) {
+  const auto options = std::make_shared<EventOptions>();
+  CLI::App& events = application.add_command(
+      application.get_root(), "events", "List recent state changes", [&application, options] {
+        return options->is_following ? follow_events(application, *options)
+                                     : list_events(application, *options);
+      });
+  CLI::Option* router = events.add_option("ROUTER", options->router, "Default: every router");
+  events.add_option("--after", options->after, "Only the events after this number")
+      ->needs(router)
+      ->type_name("N");
+  const auto kind_names = get_enum_names(EventKind{});
+  events.add_option("--kind", options->kinds, "Default: all but ledger")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember(std::vector<std::string>(kind_names.begin(), kind_names.end())));
+  events.add_flag("--follow", options->is_following, "Print new events as they happen, one a line");
+}
+
+}  // namespace pomona

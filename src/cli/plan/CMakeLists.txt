@@ -1,1 +1,0 @@
-pomona_add_module(cli_plan DEPENDS cli_common PRIVATE_DEPENDS cli_live_network)

@@ -1,1 +1,0 @@
-pomona_add_module(cli_policy DEPENDS model CLI11::CLI11)

@@ -1,1 +1,0 @@
-pomona_add_module(cli_query DEPENDS cli_common)

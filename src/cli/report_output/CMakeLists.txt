@@ -1,1 +1,0 @@
-pomona_add_module(cli_report_output DEPENDS cli_common testbed_driver PRIVATE_DEPENDS files)

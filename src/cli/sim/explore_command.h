@@ -1,9 +1,0 @@
-#pragma once
-
-#include "cli/common/application.h"
-
-namespace pomona {
-
-void add_explore_command(Application& application, CLI::App& group);
-
-}  // namespace pomona

@@ -1,0 +1,96 @@
+// `lab prepare`, `lab up`, `lab apply` and `lab down`.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/common/output.h"
+#include "cli/testbed/command_groups.h"
+#include "cli/testbed/lab_launch.h"
+#include "testbed/lab/reconfiguration.h"
+
+namespace pomona {
+namespace {
+
+struct LifecycleOptions {
+  std::string topology_path;
+  LaunchOptions launch;
+};
+
+ExitStatus run_prepare(const Application& application, const LifecycleOptions& options) {
+  const LabDirectory directory(application.get_lab_directory());
+  Topology topology = require_value(read_topology(options.topology_path));
+  create_directories(directory.get_root());
+  const FileDescriptor lock = directory.lock_commands();
+  const Lab lab = prepare_lab(directory, std::move(topology), options.launch.plan, {});
+  const auto crosses_hosts = [&](const TopologyLink& link) {
+    return lab.plan.routers.at(link.a).host != lab.plan.routers.at(link.b).host;
+  };
+  return print_result(
+      application,
+      {{"routers", lab.topology.routers.size()},
+       {"hosts", lab.plan.hosts.size()},
+       {"links", lab.topology.links.size()},
+       {"links_between_hosts", std::ranges::count_if(lab.topology.links, crosses_hosts)}},
+      "Prepared {routers} routers on {hosts} hosts; {links_between_hosts} of {links} links join two hosts.");
+}
+
+ExitStatus run_up(const Application& application, const LifecycleOptions& options) {
+  const LabDirectory directory(application.get_lab_directory());
+  LabLaunch launch(directory, require_value(read_topology(options.topology_path)), options.launch);
+  launch.keep_running();
+  return print_result(application,
+                      {{"routers", list_local_routers(launch.get_lab()).size()},
+                       {"duration_s", std::round(launch.get_duration_s() * 1000) / 1000}},
+                      "Started {routers} routers in {duration_s} s.");
+}
+
+ExitStatus run_apply(const Application& application, const LifecycleOptions& options) {
+  Topology topology = require_value(read_topology(options.topology_path));
+  const FileDescriptor lock = lock_existing_lab(application);
+  const ReconfigurationResult result = reconfigure_lab(load_lab(application), std::move(topology));
+  if (result.refusals.empty()) {
+    return print_result(application,
+                        {{"added", result.added_routers.size()},
+                         {"changed", result.changed_routers.size()},
+                         {"removed", result.removed_routers.size()}},
+                        "Routers: {added} added, {changed} changed, {removed} removed.");
+  }
+  CommandError error{.code = ErrorCode::kRefused, .message = "the topology is unchanged"};
+  for (const auto& [router, refusal] : result.refusals) {
+    error.message += fmt::format("; {} refused: {}", router, refusal.message);
+    std::ranges::copy(refusal.blocking_tunnels, std::back_inserter(error.blocking_tunnels));
+  }
+  throw CliError(std::move(error));
+}
+
+ExitStatus run_down(const Application& application) {
+  const LabDirectory directory(application.get_lab_directory());
+  if (!is_directory(directory.get_root())) {
+    throw CliError(ExitStatus::kUsage, directory.get_root().string() + " is not a directory");
+  }
+  return print_result(application, {{"routers", stop_lab(directory)}}, "Stopped {routers} routers.");
+}
+
+}  // namespace
+
+void add_lifecycle_commands(Application& application, CLI::App& group) {
+  const auto options = std::make_shared<LifecycleOptions>();
+  const auto add_topology_command = [&](const char* name, const char* description, auto* run) -> CLI::App& {
+    CLI::App& command = add_lab_command(application, group, name, description,
+                                        [&application, options, run] { return run(application, *options); });
+    command.add_option("TOPOLOGY", options->topology_path, "A topology file or a workload directory")
+        ->required();
+    return command;
+  };
+  add_launch_options(add_topology_command("up", "Start the routers, and wait until they agree", run_up),
+                     options->launch);
+  add_plan_options(
+      add_topology_command("prepare", "Write the plan and the secrets that all hosts of a lab share",
+                           run_prepare),
+      options->launch.plan);
+  add_topology_command("apply", "Change the topology of the running lab", run_apply);
+  add_lab_command(application, group, "down", "Stop the routers; their data directories stay",
+                  [&application] { return run_down(application); });
+}
+
+}  // namespace pomona

@@ -1,0 +1,60 @@
+#include "cli/testbed/testbed_commands.h"
+
+#include <fmt/core.h>
+
+#include "cli/common/output.h"
+#include "cli/testbed/policy_options.h"
+#include "cli/testbed/report_output.h"
+#include "formats/placement/router_settings.h"
+#include "testbed/driver/driver.h"
+#include "testbed/sim/simulator.h"
+
+namespace pomona {
+namespace {
+
+struct RunOptions {
+  std::string workload_directory;
+  std::string report_file;
+  RouterSettings router_defaults;
+  SimulatorOptions simulator;
+};
+
+ExitStatus run_simulation(const RunOptions& options, bool is_json) {
+  const Workload workload = require_value(read_workload(options.workload_directory));
+  std::ranges::for_each(workload.warnings, print_error_line);
+  require_writable_report(options.report_file);
+  std::vector<RouterSettings> settings = make_router_settings(workload.topology, options.router_defaults);
+  for (const RouterSettings& router : settings) {
+    if (const auto error = find_settings_error(router)) {
+      throw CliError(ExitStatus::kUsage, fmt::format("router {}: {}", router.name, *error));
+    }
+  }
+  Simulator simulator(workload.topology, std::move(settings), options.simulator);
+  const Report report = require_value(
+      run_workload(simulator, workload, {.report_progress = print_error_line}), ExitStatus::kFailed);
+  return deliver_report(report, options.report_file, is_json);
+}
+
+void add_run_command(Application& application, CLI::App& group) {
+  auto options = std::make_shared<RunOptions>();
+  CLI::App& command = application.add_command(
+      group, "run", "Run a workload in virtual time",
+      [&application, options] { return run_simulation(*options, application.get_options().is_json); });
+  command.add_option("WORKLOAD", options->workload_directory, "The workload's directory")->required();
+  command.add_option("--seed", options->simulator.seed, "Determines every random choice of the run")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_option("--report", options->report_file, "Write the report to this file, as JSON");
+  command.add_flag("!--no-delay", options->simulator.has_link_delay, "Ignore the links' propagation delay");
+  add_policy_options(command, options->router_defaults);
+}
+
+}  // namespace
+
+void add_sim_commands(Application& application) {
+  CLI::App& group = application.add_group("sim", "Run networks in virtual time");
+  add_run_command(application, group);
+  add_explore_command(application, group);
+}
+
+}  // namespace pomona

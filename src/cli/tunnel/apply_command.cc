@@ -1,0 +1,165 @@
+#include "cli/tunnel/tunnel_commands.h"
+
+#include <fmt/format.h>
+
+#include "cli/common/decimal_mark_option.h"
+#include "cli/tunnel/change_report.h"
+#include "cli/tunnel/change_submitter.h"
+#include "cli/tunnel/drain_changes.h"
+#include "formats/backup/backup.h"
+#include "formats/files/files.h"
+#include "formats/units/quantities.h"
+
+namespace pomona {
+namespace {
+
+// The columns that --refused adds. A corrected file of refused rows can be applied as it is.
+constexpr std::string_view kRowColumn = "original_row";
+constexpr std::string_view kRefusalColumn = "refusal";
+
+struct ApplyOptions {
+  std::string path;
+  std::string refused_path;
+  std::optional<char> decimal_mark;
+  bool is_dry_run = false;
+  ChangeOptions changes;
+};
+
+TunnelRequestTable read_input_table(const ApplyOptions& options) {
+  return require_value(read_tunnel_table(options.path, options.decimal_mark).map_error([](std::string error) {
+    if (error.find(kAmbiguousNumberError) != std::string::npos) {
+      error += "\nPass --decimal-mark point if 2,500 means 2500, or --decimal-mark comma if it means 2.5";
+    }
+    return error;
+  }));
+}
+
+BackupRequests read_input(const ApplyOptions& options) {
+  BackupRequests input = options.changes.is_backup ? require_value(read_backup_requests(options.path))
+                                                   : BackupRequests{.tunnels = read_input_table(options)};
+  if (options.changes.prunes && !input.missing_routers.empty()) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("--prune needs a complete backup; {} lacks the tunnels of {}", options.path,
+                               fmt::join(input.missing_routers, ", ")));
+  }
+  if (options.changes.prunes && !options.changes.is_backup && input.tunnels.rows.empty()) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("{} has no rows, so --prune would delete every tunnel", options.path));
+  }
+  std::error_code ignored;
+  const std::filesystem::path table_path = options.changes.is_backup
+                                               ? options.path / std::filesystem::path("tunnels.csv")
+                                               : std::filesystem::path(options.path);
+  if (equivalent(table_path, options.refused_path, ignored)) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("--refused would replace the input, {}", table_path.string()));
+  }
+  return input;
+}
+
+NetworkState read_network_state(Application& application, const LinksByRouter& links,
+                                RouterErrors& unanswered) {
+  NetworkState network{.names = read_network_names(application, links)};
+  for (auto& [head_end, tunnels] :
+       query_routers(application, select_routers(application), make_tunnels_call(), unanswered)) {
+    for (TunnelView& tunnel : tunnels) {
+      TunnelName name{head_end, tunnel.name};
+      network.tunnels.emplace(std::move(name), std::move(tunnel));
+    }
+  }
+  return network;
+}
+
+std::vector<std::string> list_input_warnings(const BackupRequests& input) {
+  std::vector<std::string> warnings;
+  for (const std::string& column : input.tunnels.ignored_columns) {
+    if (column != kRowColumn && column != kRefusalColumn) {
+      warnings.push_back(fmt::format("the unknown column \"{:.80}\" is ignored", column));
+    }
+  }
+  for (const std::string& router : input.missing_routers) {
+    warnings.push_back(fmt::format("the backup is partial, and lacks the tunnels of {}", router));
+  }
+  return warnings;
+}
+
+void write_refused_rows(const std::string& path, std::span<const TunnelRow> rows,
+                        const ChangeResults& results) {
+  std::vector<TunnelRequest> requests;
+  std::array<ExtraColumn, 2> columns{ExtraColumn{std::string(kRowColumn)},
+                                     ExtraColumn{std::string(kRefusalColumn)}};
+  for (const auto& [index, error] : results.row_errors) {
+    requests.push_back(rows[index].request);
+    columns[0].cells.push_back(std::to_string(rows[index].row_number));
+    columns[1].cells.push_back(
+        fmt::format("{}: {}", format_field("", encode_error(error)["code"]), error.message));
+  }
+  if (!path.empty()) {
+    require_value(write_file(path, format_tunnel_requests(requests, columns)), ExitStatus::kFailed);
+  }
+}
+
+ExitStatus run_apply(Application& application, ApplyOptions options) {
+  std::error_code ignored;
+  options.changes.is_backup = std::filesystem::is_directory(options.path, ignored);
+  const BackupRequests input = read_input(options);
+  const std::vector<TunnelRow>& rows = input.tunnels.rows;
+  RouterErrors unanswered;
+  const LinksByRouter links =
+      query_routers(application, select_routers(application), make_links_call(false), unanswered);
+  const NetworkState network = read_network_state(application, links, unanswered);
+  const ChangePlan plan =
+      require_value(plan_changes(rows, network, options.changes).map_error([&](const std::string& error) {
+        return fmt::format("{}: {}", options.path, error);
+      }));
+  const DrainPlan drains = options.changes.is_backup ? plan_drain_changes(application, input.drains, links,
+                                                                          options.changes.prunes, unanswered)
+                                                     : DrainPlan();
+  std::vector<std::string> warnings = list_input_warnings(input);
+  warnings.insert(warnings.end(), plan.warnings.begin(), plan.warnings.end());
+  warnings.insert(warnings.end(), drains.warnings.begin(), drains.warnings.end());
+  for (const std::string& warning : warnings) {
+    print_error_line(escape_for_terminal("pomona: warning: " + warning));
+  }
+  write_refused_rows(options.refused_path, rows, {});  // Finds an unwritable path before anything changes.
+
+  // Drains are saved last, since a tunnel that could not leave a drained link needs that link again.
+  if (!options.is_dry_run) {
+    submit_drain_changes(application, drains.removals, /*is_drained=*/false, unanswered);
+  }
+  const ChangeResults results =
+      submit_changes(application.get_client(), rows, plan, options.is_dry_run, unanswered);
+  if (!options.is_dry_run) {
+    submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
+  }
+  write_refused_rows(options.refused_path, rows, results);
+
+  Json document = describe_changes(rows, network, plan, results);
+  document.update({{"dry_run", options.is_dry_run}, {"warnings", warnings}});
+  if (options.changes.is_backup) {
+    document.update({{"drains_saved", drains.additions.size()}, {"drains_cleared", drains.removals.size()}});
+  }
+  const ExitStatus status = print_answers(application, std::move(document), unanswered, print_changes);
+  return results.row_errors.empty() && results.deletion_errors.empty() ? status : ExitStatus::kFailed;
+}
+
+}  // namespace
+
+void add_apply_commands(Application& application) {
+  for (CLI::App* parent : {&add_tunnel_group(application), &application.get_root()}) {
+    const auto options = std::make_shared<ApplyOptions>();
+    CLI::App& command = application.add_command(
+        *parent, "apply", "Add and change tunnels from a CSV file, or restore a backup",
+        [&application, options] { return run_apply(application, *options); });
+    command.add_option("FILE", options->path, "A table of tunnels, or a directory that export wrote")
+        ->required();
+    command.add_flag("--dry-run", options->is_dry_run, "Show what would change, and change nothing");
+    command.add_flag("--prune", options->changes.prunes, "First delete every tunnel that FILE lacks");
+    command
+        .add_option("--refused", options->refused_path, "Write the refused rows, with their reasons, as CSV")
+        ->type_name("FILE");
+    add_decimal_mark_option(command, options->decimal_mark);
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,168 @@
+#include "cli/tunnel/change_plan.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+struct Change {
+  Submission submission;
+  Priority priority = kLowestPriority;  // The highest of the tunnel and of all that wait for it.
+  std::size_t depth = 0;                // The length of the chain of tunnels that it waits for.
+  Mbps bandwidth_mbps = 0;
+  std::optional<std::size_t> prerequisite;  // The change that creates its partner.
+};
+
+// Sets each depth, and breaks each cycle by adding one change.
+void resolve_prerequisites(std::vector<Change>& changes) {
+  enum class Visit : std::uint8_t { kNew, kOpen, kDone };
+  std::vector<Visit> visits(changes.size());
+  for (std::size_t start = 0; start < visits.size(); ++start) {
+    std::vector<std::size_t> chain;
+    std::optional<std::size_t> next = start;
+    for (; next && visits[*next] == Visit::kNew; next = changes[*next].prerequisite) {
+      visits[chain.emplace_back(*next)] = Visit::kOpen;
+    }
+    if (next && visits[*next] == Visit::kOpen) {
+      Change first_step = changes[*next];
+      first_step.submission.omits_partner = true;
+      first_step.prerequisite.reset();
+      changes[chain.back()].prerequisite = changes.size();
+      changes.push_back(first_step);
+    }
+    for (; !chain.empty(); chain.pop_back()) {
+      Change& change = changes[chain.back()];
+      change.depth = change.prerequisite ? changes[*change.prerequisite].depth + 1 : 0;
+      visits[chain.back()] = Visit::kDone;
+    }
+  }
+}
+
+void inherit_priorities(std::vector<Change>& changes) {
+  for (const Change& change : changes) {
+    for (auto index = change.prerequisite; index && changes[*index].priority > change.priority;
+         index = changes[*index].prerequisite) {
+      changes[*index].priority = change.priority;
+    }
+  }
+}
+
+std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> changes) {
+  std::ranges::stable_sort(changes, {}, [](const Change& change) {
+    return std::tuple(change.priority, change.depth, -change.bandwidth_mbps);
+  });
+  std::vector<std::vector<Submission>> waves;
+  const Change* previous = nullptr;
+  for (const Change& change : changes) {
+    if (previous == nullptr || previous->priority != change.priority || previous->depth != change.depth ||
+        waves.back().size() == kMaxWaveSize) {
+      waves.emplace_back();
+    }
+    waves.back().push_back(change.submission);
+    previous = &change;
+  }
+  return waves;
+}
+
+class ChangePlanner {
+ public:
+  ChangePlanner(std::span<const TunnelRow> rows, const NetworkState& network, const ChangeOptions& options)
+      : rows_(rows), network_(network), options_(options) {}
+
+  tl::expected<ChangePlan, std::string> make_plan() {
+    for (std::size_t index = 0; index < rows_.size(); ++index) {
+      add_row(index);
+    }
+    for (Change& change : changes_) {
+      check_names(rows_[change.submission.row_index]);
+      link_partner(change);
+    }
+    if (!errors_.empty()) {
+      return tl::unexpected(join_row_errors(errors_));
+    }
+    for (const auto& [name, tunnel] : network_.tunnels) {
+      if (!is_kept(name)) {
+        plan_.deletions.push_back(name);
+      }
+    }
+    resolve_prerequisites(changes_);
+    inherit_priorities(changes_);
+    plan_.waves = split_into_waves(std::move(changes_));
+    return std::move(plan_);
+  }
+
+ private:
+  void add_row(std::size_t index) {
+    const TunnelRequest& request = rows_[index].request;
+    const TunnelName name{request.head_end, request.name};
+    listed_names_.insert(name);
+    const auto existing = network_.tunnels.find(name);
+    if (existing == network_.tunnels.end()) {
+      creations_.emplace(name, changes_.size());
+    } else if (existing->second.spec == request.spec) {
+      return;
+    }
+    changes_.push_back({.submission = {.row_index = index},
+                        .priority = request.spec.priority,
+                        .bandwidth_mbps = request.spec.bandwidth_mbps});
+  }
+
+  [[nodiscard]] bool is_kept(const TunnelName& name) const {
+    return network_.tunnels.contains(name) && (!options_.prunes || listed_names_.contains(name));
+  }
+
+  void check_names(const TunnelRow& row) {
+    for (const auto& [column, router] :
+         {std::pair("head_end", row.request.head_end), std::pair("tail_end", row.request.spec.tail_end)}) {
+      if (!network_.names.routers.contains(router)) {
+        add_problem(row, format_unknown_name(column, router));
+      }
+    }
+    for (const std::string& message : list_unknown_names(network_.names, row.request.spec.constraints)) {
+      add_problem(row, message);
+    }
+  }
+
+  void link_partner(Change& change) {
+    const TunnelRow& row = rows_[change.submission.row_index];
+    const TunnelName partner{row.request.head_end, row.request.spec.constraints.diverse_from};
+    const auto existing = network_.tunnels.find({row.request.head_end, row.request.name});
+    if (const auto creation = creations_.find(partner); creation != creations_.end()) {
+      change.prerequisite = creation->second;
+      return;
+    }
+    const bool is_saved =
+        existing != network_.tunnels.end() && existing->second.spec.constraints.diverse_from == partner.name;
+    if (!partner.name.empty() && !is_saved && !is_kept(partner)) {
+      change.submission.omits_partner = true;
+      add_problem(row, fmt::format("diverse_from names \"{}\", which is not a tunnel of {}{}", partner.name,
+                                   partner.head_end, options_.is_backup ? ", and is left out" : ""));
+    }
+  }
+
+  void add_problem(const TunnelRow& row, std::string_view message) {
+    (options_.is_backup ? plan_.warnings : errors_)
+        .push_back(fmt::format("row {}: {}", row.row_number, message));
+  }
+
+  std::span<const TunnelRow> rows_;
+  const NetworkState& network_;
+  const ChangeOptions& options_;
+  std::set<TunnelName> listed_names_;
+  std::map<TunnelName, std::size_t> creations_;  // The index of the change that creates each new tunnel.
+  std::vector<Change> changes_;
+  std::vector<std::string> errors_;
+  ChangePlan plan_;
+};
+
+}  // namespace
+
+tl::expected<ChangePlan, std::string> plan_changes(std::span<const TunnelRow> rows,
+                                                   const NetworkState& network,
+                                                   const ChangeOptions& options) {
+  return ChangePlanner(rows, network, options).make_plan();
+}
+
+}  // namespace pomona

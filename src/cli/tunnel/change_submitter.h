@@ -1,0 +1,23 @@
+// Sends the requests of a ChangePlan, and collects what became of them.
+#pragma once
+
+#include "cli/common/router_query.h"
+#include "cli/tunnel/change_plan.h"
+
+namespace pomona {
+
+struct ChangeResults {
+  std::map<std::size_t, CommandError> row_errors;  // By row index.
+  std::map<TunnelName, CommandError> deletion_errors;
+  std::set<TunnelName> victims;  // Preempted by the new tunnels.
+};
+
+// Deletes first, so that the freed bandwidth is available. A request whose outcome is unknown is repeated. A
+// head-end that is in `unanswered`, or stops answering, gets no further requests. Progress goes to standard
+// error.
+//
+// With `is_dry_run` nothing changes, and each tunnel is previewed by itself against the network as it is.
+ChangeResults submit_changes(ApiClient& client, std::span<const TunnelRow> rows, const ChangePlan& plan,
+                             bool is_dry_run, RouterErrors& unanswered);
+
+}  // namespace pomona

@@ -1,0 +1,144 @@
+#include "cli/tunnel/tunnel_commands.h"
+
+#include <fmt/format.h>
+
+#include "cli/common/router_query.h"
+#include "formats/backup/backup.h"
+
+namespace pomona {
+namespace {
+
+struct ExportOptions {
+  std::string directory;
+  bool replaces = false;
+  bool is_partial_accepted = false;
+};
+
+TopologyLink make_topology_link(const std::string& router, const LinkView& view) {
+  return {.name = view.name,
+          .a = std::min(router, view.neighbor),
+          .b = std::max(router, view.neighbor),
+          .capacity_mbps = view.capacity_mbps,
+          .reservable_mbps = view.reservable_mbps,
+          .metric = view.metric,
+          .delay = view.delay,
+          .srlgs = view.srlgs,
+          .admin_groups = view.admin_groups};
+}
+
+// The routers' own link lists include the links that are down, which a database lacks.
+Topology read_live_topology(Application& application, RouterErrors& unanswered) {
+  std::vector<std::string> routers = select_routers(application);
+  std::set<std::string> known_routers(routers.begin(), routers.end());
+  std::map<std::string, TopologyLink> links;
+  for (const auto& [router, views] :
+       query_routers(application, routers, make_links_call(false), unanswered)) {
+    for (const LinkView& view : views) {
+      const TopologyLink link = make_topology_link(router, view);
+      if (links.emplace(link.name, link).first->second != link) {
+        print_error_line(
+            fmt::format("pomona: the ends of {} are configured differently; the backup has {}'s values",
+                        link.name, link.a));
+      }
+      if (known_routers.insert(view.neighbor).second) {
+        routers.push_back(view.neighbor);
+        unanswered.emplace(view.neighbor,
+                           CommandError{ErrorCode::kUnavailable, "it is not in the inventory"});
+      }
+    }
+  }
+  Topology topology;
+  for (const std::string& router : routers) {
+    topology.routers.push_back({.name = router});
+  }
+  for (auto& [name, link] : links) {
+    topology.links.push_back(std::move(link));
+  }
+  return topology;
+}
+
+// Routers know neither sites nor positions, nor which end of a link is `a`. A lab's topology file does.
+void add_annotations(Topology& topology, const Topology& lab_topology) {
+  const TopologyIndex index(lab_topology);
+  topology.name = lab_topology.name;
+  for (TopologyRouter& router : topology.routers) {
+    if (const auto match = index.find_router(router.name)) {
+      router = lab_topology.routers[*match];
+    }
+  }
+  for (TopologyLink& link : topology.links) {
+    if (const auto match = index.find_link(link.name); match && lab_topology.links[*match].a == link.b) {
+      std::swap(link.a, link.b);
+    }
+  }
+}
+
+Backup read_live_backup(Application& application, RouterErrors& unanswered) {
+  const std::vector<std::string> routers = select_routers(application);
+  Backup backup{.topology = read_live_topology(application, unanswered)};
+  if (const GlobalOptions& global = application.get_options();
+      global.inventory_file.empty() && global.api_url.empty()) {
+    add_annotations(backup.topology,
+                    require_value(read_topology(application.get_lab_directory()), ExitStatus::kFailed));
+  }
+  // A router answers for its tunnels only once it has caught up, so its drains are read after them.
+  for (auto& [head_end, tunnels] : query_routers(application, routers, make_tunnels_call(), unanswered)) {
+    std::ranges::sort(tunnels, {}, &TunnelView::name);
+    for (TunnelView& tunnel : tunnels) {
+      backup.tunnels.push_back({std::move(tunnel.name), head_end, std::move(tunnel.spec)});
+    }
+  }
+  for (const auto& [router, drains] : query_routers(application, routers, make_drains_call(), unanswered)) {
+    backup.drains.insert(drains.begin(), drains.end());
+  }
+  for (const auto& [router, error] : unanswered) {
+    backup.missing_routers.insert(router);
+  }
+  return backup;
+}
+
+ExitStatus run_export(Application& application, const ExportOptions& options) {
+  std::error_code error;
+  if (!options.replaces && !std::filesystem::is_empty(options.directory, error) && !error) {
+    throw CliError(
+        ExitStatus::kUsage,
+        fmt::format("{} is not empty; choose a new directory, or pass --replace", options.directory));
+  }
+  RouterErrors unanswered;
+  const Backup backup = read_live_backup(application, unanswered);
+  const bool is_written = unanswered.empty() || options.is_partial_accepted;
+  if (is_written) {
+    require_value(write_backup(backup, options.directory), ExitStatus::kFailed);
+  }
+  const Json summary{{"directory", options.directory},
+                     {"written", is_written},
+                     {"routers", backup.topology.routers.size()},
+                     {"links", backup.topology.links.size()},
+                     {"tunnels", backup.tunnels.size()},
+                     {"drains", backup.drains.size()}};
+  return print_answers(application, summary, unanswered, [&](const Json& document) {
+    if (!is_written) {
+      print_line("Wrote nothing, because the backup would be incomplete. --partial writes it anyway.");
+      return;
+    }
+    print_fields(document, {{"Backup", "/directory"},
+                            {"Routers", "/routers"},
+                            {"Links", "/links"},
+                            {"Tunnels", "/tunnels"},
+                            {"Drains", "/drains"}});
+  });
+}
+
+}  // namespace
+
+void add_export_command(Application& application) {
+  const auto options = std::make_shared<ExportOptions>();
+  CLI::App& command = application.add_command(
+      application.get_root(), "export", "Save the topology, tunnels and drains as a backup",
+      [&application, options] { return run_export(application, *options); });
+  command.add_option("DIR", options->directory, "A new or empty directory")->required();
+  command.add_flag("--replace", options->replaces, "Replace the backup that DIR holds");
+  command.add_flag("--partial", options->is_partial_accepted, "Write it even if some routers do not answer");
+}
+
+}  // namespace pomona

@@ -1,0 +1,278 @@
+#include "core/feedback/te_database.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Longer than a keepalive interval, over which the links of a silently cut conduit are detected.
+constexpr Duration kFeedbackLifetime = milliseconds(300);
+constexpr Duration kExpirySweepInterval = milliseconds(50);
+constexpr Duration kPrepareDelay = milliseconds(300);
+// For each router that the graph has gained. So a database that is being loaded must stop growing for a
+// while, and one new router delays nothing.
+constexpr Duration kSearchDelayPerNewRouter = std::chrono::microseconds(50);
+// More failures at once than any conduit explains. It bounds the cost of a diagnosis.
+constexpr std::size_t kMaxFailureCount = 128;
+
+}  // namespace
+
+TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const Graph& graph,
+                       const Ledger& ledger)
+    : context_(context),
+      settings_(settings),
+      graph_(graph),
+      ledger_(ledger),
+      own_id_(make_router_id(settings.name)),
+      bandwidth_(graph),
+      finder_(graph, own_id_),
+      srlg_index_(graph) {}
+
+const BandwidthView& TeDatabase::get_bandwidth() {
+  update_diagnosis();
+  for (const EdgeIndex edge : graph_.get_node(get_own_node()).out_edges) {
+    const LinkLedger* link = ledger_.find_link(graph_.get_details(edge).link);
+    record_observation(edge, link != nullptr ? link->get_free_mbps() : 0);
+  }
+  return bandwidth_;
+}
+
+bool TeDatabase::has_all_own_links() const {
+  return std::ranges::all_of(graph_.get_node(get_own_node()).out_edges,
+                             [this](EdgeIndex edge) { return graph_.get_edge(edge).is_usable; });
+}
+
+EdgeList TeDatabase::resolve_route(RouterId source, const Route& route) const {
+  EdgeList edges;
+  NodeIndex node = graph_.find_node(source);
+  for (const LinkId link : route) {
+    const EdgeIndex edge = node == kNoNode ? kNoEdge : graph_.find_edge(node, link);
+    if (edge == kNoEdge) {
+      break;
+    }
+    edges.push_back(edge);
+    node = graph_.get_edge(edge).to;
+  }
+  return edges;
+}
+
+Route TeDatabase::make_route(std::span<const EdgeIndex> edges) const {
+  Route route(edges.size());
+  std::ranges::transform(edges, route.begin(),
+                         [this](EdgeIndex edge) { return graph_.get_details(edge).link; });
+  return route;
+}
+
+std::vector<std::string> TeDatabase::get_link_names(std::span<const EdgeIndex> edges) const {
+  std::vector<std::string> names(edges.size());
+  std::ranges::transform(edges, names.begin(), [this](EdgeIndex edge) { return graph_.get_link_name(edge); });
+  return names;
+}
+
+std::string TeDatabase::describe_link(EdgeIndex edge) const {
+  const std::string_view name = edge == kNoEdge ? "" : graph_.get_link_name(edge);
+  return name.empty() ? "a link that has left the database" : fmt::format("link {}", name);
+}
+
+PathCost TeDatabase::measure_path(std::span<const EdgeIndex> edges) const {
+  PathCost cost;
+  for (const EdgeIndex edge : edges) {
+    cost.metric += graph_.get_edge(edge).metric;
+    cost.delay += Duration(graph_.get_edge(edge).delay_us);
+  }
+  return cost;
+}
+
+std::size_t TeDatabase::count_drained(std::span<const EdgeIndex> edges) const {
+  std::size_t count = 0;
+  for (const EdgeIndex index : edges) {
+    const Edge& edge = graph_.get_edge(index);
+    count += edge.is_drained ? 1 : 0;
+    count += index != edges.back() && graph_.get_node(edge.to).is_drained ? 1 : 0;
+  }
+  return count;
+}
+
+void TeDatabase::add_pending(std::span<const EdgeIndex> edges, Mbps delta_mbps) {
+  for (const EdgeIndex edge : edges) {
+    bandwidth_.add_pending(edge, delta_mbps);
+  }
+}
+
+void TeDatabase::assume_reserved(std::span<const EdgeIndex> edges, Mbps bandwidth_mbps) {
+  for (const EdgeIndex edge : edges) {
+    record_observation(edge, bandwidth_.get_free_mbps(edge) - bandwidth_mbps);
+  }
+}
+
+void TeDatabase::record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples) {
+  if (settings_.restoration.feedback && samples.size() == edges.size()) {
+    for (std::size_t index = 0; index < samples.size(); ++index) {
+      record_observation(edges[edges.size() - 1 - index], samples[index]);
+    }
+  }
+}
+
+bool TeDatabase::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
+  const NodeIndex node = graph_.find_node(owner);
+  const EdgeIndex edge = node == kNoNode ? kNoEdge : graph_.find_edge(node, link);
+  if (edge == kNoEdge) {
+    return false;
+  }
+  const Mbps assumed_mbps = bandwidth_.get_free_mbps(edge);
+  record_observation(edge, free_mbps);
+  return bandwidth_.get_free_mbps(edge) > assumed_mbps;
+}
+
+EdgeIndex TeDatabase::record_path_error(EdgeList edges, const PathErrMessage& error) {
+  if (!error.recorded_route.empty()) {
+    edges = resolve_route(own_id_, error.recorded_route);
+  }
+  if (error.hop_index >= edges.size()) {
+    return kNoEdge;
+  }
+  record_samples(std::span(edges).first(error.hop_index + 1), error.samples);
+  if (error.reason == ReasonCode::kLinkDown) {
+    record_failure(edges[error.hop_index]);
+  }
+  return edges[error.hop_index];
+}
+
+void TeDatabase::handle_graph_changes(const GraphChanges& changes) {
+  if (!changes.lost_edges.empty() || !changes.gained_edges.empty()) {
+    last_link_change_time_ = context_.now.monotonic;
+  }
+  for (const EdgeIndex edge : changes.lost_edges) {
+    record_failure(edge);
+  }
+  const bool is_structure_changed =
+      std::exchange(structure_version_, graph_.get_structure_version()) != graph_.get_structure_version();
+  if (is_structure_changed) {
+    prepare_time_ = context_.now.monotonic + kPrepareDelay;
+    if (const auto count = std::ssize(graph_.get_nodes()); std::exchange(node_count_, count) != count) {
+      loading_end_time_ = context_.now.monotonic + kSearchDelayPerNewRouter * (count - prepared_node_count_);
+    }
+  } else if (changes.lost_edges.empty() && changes.gained_edges.empty()) {
+    return;
+  }
+  is_diagnosis_current_ = false;
+  std::erase_if(failures_, [&](const LinkFailure& failure) {
+    return graph_.get_edge(failure.edge).is_usable &&
+           std::ranges::count(changes.gained_edges, failure.edge) > 0;
+  });
+}
+
+std::span<const EdgeIndex> TeDatabase::get_failed_edges() {
+  update_diagnosis();
+  return failed_edges_;
+}
+
+const FailureDiagnosis& TeDatabase::get_diagnosis() {
+  update_diagnosis();
+  return diagnosis_;
+}
+
+bool TeDatabase::has_avoided_edges() {
+  update_diagnosis();
+  return !avoided_edges_.empty();
+}
+
+void TeDatabase::expire_feedback() {
+  const TimePoint now = context_.now.monotonic;
+  if (now < next_expiry_) {
+    return;
+  }
+  absl::erase_if(observation_expiries_, [&](const auto& observation) {
+    const auto [edge, expiry] = observation;
+    if (expiry > now) {
+      return false;
+    }
+    const Mbps observed_mbps = bandwidth_.get_free_mbps(edge);
+    bandwidth_.clear_observed(edge);
+    has_feedback_expired_ |= bandwidth_.get_free_mbps(edge) > observed_mbps;
+    return true;
+  });
+  if (std::erase_if(failures_, [&](const LinkFailure& failure) {
+        return failure.time + kFeedbackLifetime <= now;
+      }) > 0) {
+    is_diagnosis_current_ = false;
+    has_feedback_expired_ = true;
+  }
+  // An expiry wakes blocked setups. Without jitter, two that blocked each other would collide again each
+  // time.
+  next_expiry_ = observation_expiries_.empty() && failures_.empty()
+                     ? kNever
+                     : now + kExpirySweepInterval / 2 + context_.draw_jitter(kExpirySweepInterval);
+}
+
+bool TeDatabase::rebuild_index_if_due() {
+  if (context_.now.monotonic < prepare_time_) {
+    return false;
+  }
+  if (!srlg_index_.update_members()) {
+    finder_.prepare_searches();
+    prepare_time_ = kNever;
+    prepared_node_count_ = node_count_;
+  }
+  return true;
+}
+
+void TeDatabase::record_observation(EdgeIndex edge, Mbps free_mbps) {
+  const TimePoint expiry = context_.now.monotonic + kFeedbackLifetime;
+  bandwidth_.set_observed(edge, free_mbps);
+  observation_expiries_[edge] = expiry;
+  next_expiry_ = std::min(next_expiry_, expiry);
+}
+
+void TeDatabase::record_failure(EdgeIndex edge) {
+  const TimePoint now = context_.now.monotonic;
+  last_failure_time_ = now;
+  const auto is_same_link = [&](const LinkFailure& failure) {
+    return failure.edge == edge || failure.edge == graph_.get_edge(edge).reverse;
+  };
+  if (std::ranges::any_of(failures_, is_same_link)) {
+    return;
+  }
+  if (failures_.size() == kMaxFailureCount) {
+    failures_.erase(failures_.begin());
+  }
+  failures_.push_back({edge, now});
+  is_diagnosis_current_ = false;
+  next_expiry_ = std::min(next_expiry_, now + kFeedbackLifetime);
+}
+
+void TeDatabase::update_diagnosis() {
+  if (std::exchange(is_diagnosis_current_, true)) {
+    return;
+  }
+  const auto is_usable = [this](EdgeIndex edge) {
+    return edge != kNoEdge && graph_.get_edge(edge).is_usable;
+  };
+  failed_edges_.clear();
+  for (const LinkFailure& failure : failures_) {
+    const std::array directions{failure.edge, graph_.get_edge(failure.edge).reverse};
+    std::ranges::copy_if(directions, std::back_inserter(failed_edges_), is_usable);
+  }
+  for (const EdgeIndex edge : std::exchange(avoided_edges_, {})) {
+    bandwidth_.set_avoided(edge, false);
+  }
+  const bool needs_diagnosis = settings_.restoration.feedback || settings_.restoration.plans;
+  diagnosis_ = needs_diagnosis ? diagnose_failures(graph_, srlg_index_, failures_) : FailureDiagnosis{};
+  for (const GroupId srlg : diagnosis_.suspects) {
+    std::ranges::copy_if(srlg_index_.find_edges(srlg), std::back_inserter(avoided_edges_), is_usable);
+  }
+  for (const NodeIndex router : diagnosis_.suspected_routers) {
+    if (router != get_own_node()) {  // Without its outgoing edges, a router can still be a tail-end.
+      std::ranges::copy_if(graph_.get_node(router).out_edges, std::back_inserter(avoided_edges_), is_usable);
+    }
+  }
+  for (const EdgeIndex edge : avoided_edges_) {
+    bandwidth_.set_avoided(edge, true);
+  }
+}
+
+}  // namespace pomona

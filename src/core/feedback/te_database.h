@@ -1,0 +1,110 @@
+// The network as this router believes it to be right now: the database, corrected by its own ledger, by what
+// signaling replies reported and by its own pending setups. Feedback lives outside the database and expires.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "core/feedback/failure_diagnosis.h"
+#include "core/ledger/ledger.h"
+#include "core/paths/path_finder.h"
+#include "core/signaling/messages.h"
+
+namespace pomona {
+
+struct PathCost {
+  std::uint64_t metric = 0;
+  Duration delay{};
+};
+
+class TeDatabase {
+ public:
+  TeDatabase(Context& context, const RouterSettings& settings, const Graph& graph, const Ledger& ledger);
+
+  [[nodiscard]] const Graph& get_graph() const { return graph_; }
+  [[nodiscard]] NodeIndex get_own_node() const { return graph_.find_node(own_id_); }
+  [[nodiscard]] PathFinder& get_finder() { return finder_; }
+  [[nodiscard]] SrlgIndex& get_srlg_index() { return srlg_index_; }
+  // Brings the own links and the avoided marks up to date, so call it for each search.
+  [[nodiscard]] const BandwidthView& get_bandwidth();
+  // Whether the database shows every own link as usable, and so holds what all neighbors know.
+  [[nodiscard]] bool has_all_own_links() const;
+
+  // Returns the edges of the longest prefix of `route` that the database knows.
+  [[nodiscard]] EdgeList resolve_route(RouterId source, const Route& route) const;
+  [[nodiscard]] Route make_route(std::span<const EdgeIndex> edges) const;
+  [[nodiscard]] std::vector<std::string> get_link_names(std::span<const EdgeIndex> edges) const;
+  [[nodiscard]] std::string describe_link(EdgeIndex edge) const;
+  [[nodiscard]] PathCost measure_path(std::span<const EdgeIndex> edges) const;
+  // Counts the drained links and transit routers of a path.
+  [[nodiscard]] std::size_t count_drained(std::span<const EdgeIndex> edges) const;
+
+  void add_pending(std::span<const EdgeIndex> edges, Mbps delta_mbps);
+  // Assumes for as long as feedback lasts that a setup whose reply this router will not read takes `edges`.
+  void assume_reserved(std::span<const EdgeIndex> edges, Mbps bandwidth_mbps);
+  // `samples` belong to `edges` from the last one backwards.
+  void record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples);
+  // Returns whether `free_mbps` is more than this router had assumed.
+  bool record_report(RouterId owner, LinkId link, Mbps free_mbps);
+  // Learns from a PathErr for the own path `edges`. Returns the edge that it names, or kNoEdge if that is
+  // unknown.
+  EdgeIndex record_path_error(EdgeList edges, const PathErrMessage& error);
+  void handle_graph_changes(const GraphChanges& changes);
+
+  // Edges that have failed although the database still shows them as usable.
+  [[nodiscard]] std::span<const EdgeIndex> get_failed_edges();
+  [[nodiscard]] const FailureDiagnosis& get_diagnosis();
+  // Whether PathQuery::honors_avoided prunes any usable edge.
+  [[nodiscard]] bool has_avoided_edges();
+  [[nodiscard]] TimePoint get_last_failure_time() const { return last_failure_time_; }
+  // When an edge last became or stopped being usable, or else when the router started.
+  [[nodiscard]] TimePoint get_last_link_change_time() const { return last_link_change_time_; }
+
+  // Call at the start of each slice. Expiry needs no wake-up of its own unless a setup waits for it.
+  void expire_feedback();
+  [[nodiscard]] TimePoint get_next_expiry() const { return next_expiry_; }
+  // Returns whether feedback expired since the last call, which counts as a change of the map.
+  [[nodiscard]] bool take_feedback_expiry() { return std::exchange(has_feedback_expired_, false); }
+
+  // Rebuilds search indexes a moment after the topology changed, so that a cut finds them ready. Each covers
+  // the whole graph, so one call rebuilds one. Returns whether it did.
+  bool rebuild_index_if_due();
+  [[nodiscard]] TimePoint get_next_deadline() const { return prepare_time_; }
+  // Until then the database counts as being loaded. Most searches would fail, each after visiting the whole
+  // graph, and take the CPU time from the loading.
+  [[nodiscard]] TimePoint get_loading_end_time() const { return loading_end_time_; }
+
+ private:
+  void record_observation(EdgeIndex edge, Mbps free_mbps);
+  void record_failure(EdgeIndex edge);
+  void update_diagnosis();
+
+  Context& context_;
+  const RouterSettings& settings_;
+  const Graph& graph_;
+  const Ledger& ledger_;
+  const RouterId own_id_;
+  BandwidthView bandwidth_;
+  PathFinder finder_;
+  SrlgIndex srlg_index_;
+
+  absl::flat_hash_map<EdgeIndex, TimePoint> observation_expiries_;
+  std::vector<LinkFailure> failures_;
+  TimePoint last_failure_time_ = TimePoint::min();
+  TimePoint last_link_change_time_ = context_.now.monotonic;
+  TimePoint next_expiry_ = kNever;
+  bool has_feedback_expired_ = false;
+
+  // Derived from failures_.
+  bool is_diagnosis_current_ = true;
+  FailureDiagnosis diagnosis_;
+  std::vector<EdgeIndex> failed_edges_;
+  std::vector<EdgeIndex> avoided_edges_;
+
+  TimePoint prepare_time_ = kNever;
+  TimePoint loading_end_time_ = TimePoint::min();
+  std::ptrdiff_t node_count_ = 0;
+  std::ptrdiff_t prepared_node_count_ = 0;  // As of the last rebuild of the indexes.
+  std::uint64_t structure_version_ = 0;
+};
+
+}  // namespace pomona

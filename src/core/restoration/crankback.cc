@@ -1,0 +1,89 @@
+#include "core/restoration/crankback.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pomona {
+namespace {
+
+// One detour may lengthen the whole path by this much. Beyond it, the head-end likely knows a better one.
+constexpr std::uint64_t kMaxStretchPercent = 40;
+// A bottleneck may receive thousands of blocked setups at once, and searching for all would outlast its
+// leases. These limits take about 16 ms. The remaining setups return to their head-ends, which share that
+// work.
+constexpr int kMaxSearchesPerSlice = 4096;
+constexpr std::uint64_t kMaxExpansionsPerSlice = 65'536;
+
+// Returns what `path`'s bounds leave after `passed_edges`, or nullopt if they leave nothing.
+std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessage& path,
+                                                                 Duration passed_delay) {
+  ResolvedConstraints remaining = path.constraints ? *path.constraints : ResolvedConstraints{};
+  if ((remaining.max_hops && *remaining.max_hops <= path.hop_index) ||
+      (remaining.max_delay && *remaining.max_delay < passed_delay)) {
+    return std::nullopt;
+  }
+  if (remaining.max_hops) {
+    *remaining.max_hops -= path.hop_index;
+  }
+  if (remaining.max_delay) {
+    *remaining.max_delay -= passed_delay;
+  }
+  return remaining;
+}
+
+}  // namespace
+
+bool Crankback::replace_route(PathMessage& path) {
+  // An urgent slice has no admission, so a search could cost the router its leases. The head-end searches
+  // once it is admitted.
+  if (context_.is_deferring()) {
+    return false;
+  }
+  if (std::exchange(slice_time_, context_.now.monotonic) != context_.now.monotonic) {
+    search_budget_.emplace(network_.get_finder(), kMaxSearchesPerSlice, kMaxExpansionsPerSlice);
+  }
+  if (!search_budget_->take_step()) {
+    return false;
+  }
+  const Graph& graph = network_.get_graph();
+  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
+  if (edges.size() != path.explicit_route.size() ||
+      graph.get_edge(edges[path.hop_index]).from != network_.get_own_node()) {
+    return false;
+  }
+  const auto passed_edges = std::span(edges).first(path.hop_index);
+  const PathCost passed = network_.measure_path(passed_edges);
+  const std::optional<ResolvedConstraints> constraints = compute_remaining_constraints(path, passed.delay);
+  if (!constraints) {
+    return false;
+  }
+
+  absl::InlinedVector<NodeIndex, 16> passed_nodes;
+  for (const EdgeIndex edge : passed_edges) {
+    passed_nodes.push_back(graph.get_edge(edge).from);
+  }
+  const auto failed_edges = network_.get_failed_edges();
+  absl::InlinedVector<EdgeIndex, 32> excluded_edges(failed_edges.begin(), failed_edges.end());
+  excluded_edges.push_back(edges[path.hop_index]);
+  const PathQuery query{
+      .source = network_.get_own_node(),
+      .destination = graph.find_node(path.tail_end),
+      .bandwidth_mbps = path.bandwidth_mbps,
+      .priority = path.priority,
+      .constraints = path.constraints ? &*constraints : nullptr,
+      .excluded_edges = excluded_edges,
+      .excluded_nodes = passed_nodes,
+      .max_metric = network_.measure_path(edges).metric * (100 + kMaxStretchPercent) / 100 - passed.metric,
+      .honors_avoided = true};
+  const std::optional<Path> detour = network_.get_finder().find_path(network_.get_bandwidth(), query);
+  if (!detour || detour->edges.empty() || path.hop_index + detour->edges.size() > kMaxHopCount) {
+    return false;
+  }
+  network_.assume_reserved(detour->edges, path.bandwidth_mbps);
+  const Route suffix = network_.make_route(detour->edges);
+  path.explicit_route.resize(path.hop_index);
+  path.explicit_route.insert(path.explicit_route.end(), suffix.begin(), suffix.end());
+  return true;
+}
+
+}  // namespace pomona

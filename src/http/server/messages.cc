@@ -1,0 +1,13 @@
+#include "http/server/messages.h"
+
+#include <nlohmann/json.hpp>
+
+#include "formats/api/json.h"
+
+namespace pomona {
+
+HttpResponse make_error_response(unsigned status, std::string_view code, std::string_view message) {
+  return {.status = status, .body = format_json({{"error", {{"code", code}, {"message", message}}}}) + '\n'};
+}
+
+}  // namespace pomona

@@ -1,1 +1,0 @@
-pomona_add_module(testbed_api_access DEPENDS client testbed_interface PRIVATE_DEPENDS Boost::headers Threads::Threads)

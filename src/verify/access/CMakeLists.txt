@@ -1,0 +1,1 @@
+pomona_add_module(router_access DEPENDS model workload)

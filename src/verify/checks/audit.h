@@ -1,0 +1,34 @@
+// Checks the promises on one snapshot. Its queries are not simultaneous, so a finding is certain only if the
+// network was quiet meanwhile.
+#pragma once
+
+#include "verify/checks/network_mirror.h"
+#include "verify/checks/snapshot.h"
+#include "verify/checks/violations.h"
+
+namespace pomona::verify {
+
+struct AuditOptions {
+  std::vector<bool> is_router_expected;  // By router: it must answer.
+  std::vector<bool> is_link_expected;    // By link: whether it must be up or down. Empty if that is unknown.
+  bool requires_exact_databases = true;  // false: bandwidth records may be in flight.
+};
+
+// A router may be unable to become ready while any of its replicas is away.
+bool can_become_ready(const NetworkGraph& graph, const StatusView& status, const AuditOptions& options);
+
+void audit_snapshot(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
+                    ViolationLog& log);
+
+// P1, P3, constraints, leaks, and P2's demand that a tunnel is down only with a reason and without a path.
+void audit_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log);
+
+// P4: each partition has one database, which matches the ledgers, and routes follow all shortest paths.
+void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
+                     bool requires_exact_databases, ViolationLog& log);
+
+// Checks that the routers' events add up to the state that their queries return. Otherwise the history
+// checker has not seen every change.
+void audit_mirror(const NetworkMirror& mirror, const NetworkSnapshot& snapshot, ViolationLog& log);
+
+}  // namespace pomona::verify

@@ -1,0 +1,92 @@
+// The entries of a run's history: what clients sent and got back, what was injected, and what routers
+// reported.
+#pragma once
+
+#include <memory>
+
+#include "core/model/commands.h"
+#include "core/model/events.h"
+#include "formats/workload/workload_events.h"
+#include "verify/checks/network_graph.h"
+
+namespace pomona::verify {
+
+struct RouterEvent {
+  RouterIndex router = 0;
+  Event event;
+};
+
+// Faults, loads and drains that a workload schedules for the same time. Entered just before the first is
+// sent.
+struct InjectedActions {
+  Duration at{};
+  std::vector<WorkloadAction> actions;
+};
+
+// A write of one tunnel. With neither `spec` nor `patch`, it is a deletion.
+struct ClientCall {
+  std::uint64_t number = 0;  // Unique in the history.
+  RouterIndex head_end = 0;
+  std::string name;
+  std::shared_ptr<const TunnelSpec> spec;
+  std::shared_ptr<const TunnelPatch> patch;
+};
+
+struct ClientReply {
+  std::uint64_t number = 0;
+  std::optional<ErrorCode> error;
+  std::string reason;  // For kRefused.
+  bool is_created = false;
+  std::shared_ptr<const TunnelSpec> spec;  // Of the tunnel in an acknowledgment.
+  Duration client_delay{};                 // The part of the latency that the client itself provably caused.
+};
+
+// Returns nullopt unless `command` writes a tunnel.
+std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex head_end,
+                                           const Command& command);
+ClientReply make_client_reply(std::uint64_t number, const Reply& reply);
+
+// Events of the router from now on were lost. Its state is unknown until its next snapshots or its death.
+struct EventGap {
+  RouterIndex router = 0;
+};
+
+// A snapshot is entered at the time of the query, and shows the state at some time up to `answered`. Events
+// state absolute values, so replaying the later ones on top of it gives the exact state from `answered` on.
+struct LinksSnapshot {
+  RouterIndex router = 0;
+  UnixTime answered;
+  std::vector<LinkView> links;
+};
+
+struct TunnelsSnapshot {
+  RouterIndex router = 0;
+  UnixTime answered;
+  std::vector<TunnelView> tunnels;
+  bool is_baseline = false;  // These tunnels were saved before the history began.
+};
+
+struct RouterDigests {
+  std::uint64_t database = 0;
+  std::uint64_t topology = 0;
+};
+
+// Entered when the last router has answered.
+struct DigestSweep {
+  UnixTime started;
+  std::vector<std::optional<RouterDigests>> digests;  // By router; nullopt without an answer.
+};
+
+using HistoryItem = std::variant<RouterEvent, InjectedActions, ClientCall, ClientReply, EventGap,
+                                 LinksSnapshot, TunnelsSnapshot, DigestSweep>;
+
+inline constexpr UnixTime kEndOfTime = UnixTime::max();
+
+// The deadlines of the promises.
+inline constexpr Duration kRerouteDeadline = std::chrono::seconds(2);
+inline constexpr Duration kConvergenceDeadline = std::chrono::seconds(10);
+
+// Returns whether `action` changes which links are live or drained.
+bool changes_topology(const WorkloadAction& action);
+
+}  // namespace pomona::verify

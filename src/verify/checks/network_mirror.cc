@@ -1,0 +1,218 @@
+#include "verify/checks/network_mirror.h"
+
+namespace pomona::verify {
+
+NetworkMirror::NetworkMirror(const NetworkGraph& graph)
+    : graph_(graph),
+      faults_(graph.get_topology()),
+      routers_(graph.get_router_count()),
+      links_(graph.get_link_count()),
+      directions_(graph.get_direction_count()),
+      head_end_tunnels_(graph.get_router_count()),
+      drain_ends_(graph.get_link_count()) {}
+
+void NetworkMirror::apply_actions(UnixTime time, std::span<const WorkloadAction> actions) {
+  for (const WorkloadAction& action : actions) {
+    faults_.apply_action(action);
+    if (const auto* load = std::get_if<SetLoadAction>(&action)) {
+      const DirectionIndex direction =
+          graph_.find_direction(graph_.find_router(load->from).value(), load->link).value();
+      set_totals(direction, directions_[direction].reserved_mbps, load->load_mbps);
+    } else if (const auto* drain = std::get_if<DrainAction>(&action)) {
+      apply_drain(time, *drain);
+    } else {
+      update_process_states(time);
+      for (LinkIndex index = 0; index < links_.size(); ++index) {
+        if (MirroredLink& link = links_[index]; link.is_live != faults_.is_link_live(index)) {
+          link.is_live = !link.is_live;
+          link.live_changed = time;
+          link.last_failure = link.is_live ? link.last_failure : time;
+        }
+      }
+    }
+  }
+}
+
+void NetworkMirror::apply_gap(RouterIndex router) {
+  routers_[router].links_exact_after = kEndOfTime;
+  routers_[router].tunnels_exact_after = kEndOfTime;
+}
+
+void NetworkMirror::apply_snapshot(UnixTime time, const LinksSnapshot& snapshot) {
+  routers_[snapshot.router].links_exact_after = snapshot.answered;
+  for (const LinkView& link : snapshot.links) {
+    const auto direction = graph_.find_direction(snapshot.router, link.name);
+    if (!direction) {
+      continue;
+    }
+    MirroredDirection& state = directions_[*direction];
+    state.reservations.clear();
+    for (const ReservationView& reservation : link.reservations) {
+      const TunnelId id =
+          make_tunnel_id(make_router_id(reservation.tunnel.head_end), reservation.tunnel.name);
+      state.reservations[id] = reservation.bandwidth_mbps;
+    }
+    set_committed(time, *direction, link.reserved_mbps, 0);
+    state.adjacency_up_since = link.is_up ? time : kEndOfTime;
+  }
+}
+
+void NetworkMirror::apply_snapshot(const TunnelsSnapshot& snapshot) {
+  routers_[snapshot.router].tunnels_exact_after = snapshot.answered;
+  remove_tunnels(snapshot.router);
+  for (const TunnelView& view : snapshot.tunnels) {
+    set_tunnel(graph_.get_tunnel_id(snapshot.router, view.name),
+               {.name = view.name,
+                .head_end = snapshot.router,
+                .bandwidth_mbps = view.spec.bandwidth_mbps,
+                .priority = view.spec.priority,
+                .cause = ChangeCause::kStart,
+                .changed = view.path_changed,
+                .path = graph_.resolve_path(snapshot.router, view.path).value_or(Path())});
+  }
+}
+
+void NetworkMirror::apply_ledger_event(UnixTime time, DirectionIndex direction, const LedgerEvent& event) {
+  MirroredDirection& state = directions_[direction];
+  set_committed(time, direction,
+                state.reserved_mbps + event.bandwidth_mbps - get_reservation(direction, event.tunnel),
+                event.claimed_mbps);
+  if (event.bandwidth_mbps == 0) {
+    state.reservations.erase(event.tunnel);
+  } else {
+    state.reservations[event.tunnel] = event.bandwidth_mbps;
+  }
+}
+
+void NetworkMirror::set_adjacency(UnixTime time, DirectionIndex direction, bool is_up) {
+  directions_[direction].adjacency_up_since = is_up ? time : kEndOfTime;
+  if (!is_up) {
+    links_[get_link_index(direction)].last_failure = time;
+  }
+}
+
+void NetworkMirror::set_tunnel(TunnelId id, MirroredTunnel tunnel) {
+  head_end_tunnels_[tunnel.head_end].insert(id);
+  tunnels_[id] = std::move(tunnel);
+}
+
+void NetworkMirror::remove_tunnel(TunnelId id) {
+  if (const auto node = tunnels_.extract(id)) {
+    head_end_tunnels_[node.mapped().head_end].erase(id);
+  }
+}
+
+const MirroredTunnel* NetworkMirror::find_tunnel(TunnelId id) const {
+  const auto match = tunnels_.find(id);
+  return match == tunnels_.end() ? nullptr : &match->second;
+}
+
+bool NetworkMirror::is_outage(TunnelId id, const TunnelEvent& event) const {
+  const MirroredTunnel* tunnel = find_tunnel(id);
+  return event.state == TunnelState::kDown && tunnel != nullptr && !tunnel->path.empty();
+}
+
+Mbps NetworkMirror::get_reservation(DirectionIndex direction, TunnelId tunnel) const {
+  const auto& reservations = directions_[direction].reservations;
+  const auto match = reservations.find(tunnel);
+  return match == reservations.end() ? 0 : match->second;
+}
+
+LinkUsage NetworkMirror::get_usage() const {
+  LinkUsage usage;
+  for (const MirroredLink& link : links_) {
+    usage.is_live.push_back(link.is_live);
+  }
+  for (const MirroredDirection& direction : directions_) {
+    usage.reserved_mbps.push_back(direction.reserved_mbps);
+    usage.load_mbps.push_back(direction.load_mbps);
+  }
+  return usage;
+}
+
+bool NetworkMirror::has_had_capacity(DirectionIndex direction, UnixTime start, Mbps bandwidth_mbps) const {
+  const MirroredDirection& state = directions_[direction];
+  const LinkIndex link = get_link_index(direction);
+  const UnixTime usable_since =
+      std::max({links_[link].is_live ? links_[link].live_changed : kEndOfTime, state.adjacency_up_since,
+                directions_[get_reverse_direction(direction)].adjacency_up_since,
+                routers_[graph_.get_direction(direction).from].links_exact_after});
+  if (usable_since > start ||
+      std::ranges::any_of(drain_ends_[link], [&](const auto& drain) { return drain.second >= start; })) {
+    return false;
+  }
+  const auto peak = std::ranges::lower_bound(state.recent_peaks, std::pair(start, Mbps{0}));
+  const Mbps peak_mbps =
+      std::max(state.reserved_mbps + state.claimed_mbps, peak == state.recent_peaks.end() ? 0 : peak->second);
+  return peak_mbps + bandwidth_mbps <= graph_.get_direction(direction).reservable_mbps;
+}
+
+void NetworkMirror::update_process_states(UnixTime time) {
+  for (RouterIndex index = 0; index < routers_.size(); ++index) {
+    if (MirroredRouter& router = routers_[index]; router.state != faults_.get_process_state(index)) {
+      router.state = faults_.get_process_state(index);
+      router.state_changed = time;
+      if (router.state == ProcessState::kDead) {
+        clear_router(time, index);
+      }
+    }
+  }
+}
+
+void NetworkMirror::clear_router(UnixTime time, RouterIndex router) {
+  routers_[router].links_exact_after = time;
+  routers_[router].tunnels_exact_after = time;
+  remove_tunnels(router);
+  for (const DirectionIndex direction : graph_.get_outgoing(router)) {
+    directions_[direction].reservations.clear();
+    directions_[direction].adjacency_up_since = kEndOfTime;
+    set_committed(time, direction, 0, 0);
+  }
+}
+
+void NetworkMirror::remove_tunnels(RouterIndex head_end) {
+  for (const TunnelId id : std::exchange(head_end_tunnels_[head_end], {})) {
+    tunnels_.erase(id);
+  }
+}
+
+void NetworkMirror::set_committed(UnixTime time, DirectionIndex direction, Mbps reserved_mbps,
+                                  Mbps claimed_mbps) {
+  MirroredDirection& state = directions_[direction];
+  if (const Mbps previous_mbps = state.reserved_mbps + state.claimed_mbps;
+      reserved_mbps + claimed_mbps < previous_mbps) {
+    auto& peaks = state.recent_peaks;
+    while (!peaks.empty() && peaks.back().second <= previous_mbps) {
+      peaks.pop_back();
+    }
+    peaks.erase(peaks.begin(), std::ranges::lower_bound(peaks, std::pair(time - kPeakRetention, Mbps{0})));
+    peaks.emplace_back(time, previous_mbps);
+  }
+  state.claimed_mbps = claimed_mbps;
+  set_totals(direction, reserved_mbps, state.load_mbps);
+}
+
+void NetworkMirror::set_totals(DirectionIndex direction, Mbps reserved_mbps, Mbps load_mbps) {
+  MirroredDirection& state = directions_[direction];
+  total_excess_mbps_ += graph_.compute_excess(direction, reserved_mbps + load_mbps) -
+                        graph_.compute_excess(direction, state.reserved_mbps + state.load_mbps);
+  total_load_mbps_ += load_mbps - state.load_mbps;
+  state.reserved_mbps = reserved_mbps;
+  state.load_mbps = load_mbps;
+}
+
+void NetworkMirror::apply_drain(UnixTime time, const DrainAction& action) {
+  // An undrain that a dead or paused router misses leaves its drain in force.
+  const auto is_running = [&](const std::string& name) {
+    return routers_[graph_.find_router(name).value()].state == ProcessState::kRunning;
+  };
+  const TopologyIndex& index = faults_.get_index();
+  const bool has_ended =
+      !action.is_drained &&
+      std::ranges::all_of(find_drain_routers(action.drain, graph_.get_topology(), index), is_running);
+  for (const std::size_t link : find_drain_links(action.drain, index)) {
+    drain_ends_[link][action.drain] = has_ended ? time : kEndOfTime;
+  }
+}
+
+}  // namespace pomona::verify

@@ -1,0 +1,110 @@
+#include "verify/checks/path_checker.h"
+
+#include <fmt/core.h>
+
+namespace pomona::verify {
+
+void PathChecker::check_tunnel(UnixTime time, TunnelId id) {
+  const auto suspect = suspects_.find(id);
+  if (suspect != suspects_.end() && suspect->second.deadline == kEndOfTime) {
+    return;
+  }
+  const UnixTime broken_since = suspect == suspects_.end() ? time : suspect->second.broken_since;
+  reset_tunnel(id);
+  if (const auto defect = find_defect(id, broken_since)) {
+    suspects_[id] = {broken_since, defect->deadline};
+    deadlines_.emplace(defect->deadline, id);
+  }
+}
+
+void PathChecker::check_after_faults(UnixTime time) {
+  for (const auto& [id, tunnel] : mirror_.get_tunnels()) {
+    // Testing the links first avoids a ledger lookup for each hop of the unaffected majority.
+    if (mirror_.get_router(tunnel.head_end).state_changed == time ||
+        std::ranges::any_of(tunnel.path, [&](DirectionIndex direction) {
+          return mirror_.get_link(get_link_index(direction)).live_changed == time;
+        })) {
+      check_tunnel(time, id);
+    }
+  }
+}
+
+void PathChecker::reset_tunnel(TunnelId id) {
+  if (const auto suspect = suspects_.extract(id)) {
+    deadlines_.erase({suspect.mapped().deadline, id});
+  }
+}
+
+void PathChecker::run_deadlines(UnixTime time) {
+  while (!deadlines_.empty() && deadlines_.begin()->first < time) {
+    const auto [deadline, id] = *deadlines_.begin();
+    check_tunnel(deadline, id);
+    if (const auto suspect = suspects_.find(id);
+        suspect != suspects_.end() && suspect->second.deadline <= deadline) {
+      report_defect(deadline, id, find_defect(id, suspect->second.broken_since).value().direction);
+      deadlines_.erase({std::exchange(suspect->second.deadline, kEndOfTime), id});
+    }
+  }
+}
+
+std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTime broken_since) const {
+  const MirroredTunnel* tunnel = mirror_.find_tunnel(id);
+  if (tunnel == nullptr) {
+    return std::nullopt;
+  }
+  const MirroredRouter& head_end = mirror_.get_router(tunnel->head_end);
+  if (head_end.state != ProcessState::kRunning || head_end.tunnels_exact_after == kEndOfTime) {
+    return std::nullopt;
+  }
+  UnixTime last_failure;
+  for (const DirectionIndex direction : tunnel->path) {
+    last_failure = std::max(last_failure, mirror_.get_link(get_link_index(direction)).last_failure);
+    // A lost event may have been the loss of an adjacency.
+    const UnixTime exact_after =
+        mirror_.get_router(mirror_.get_graph().get_direction(direction).to).links_exact_after;
+    last_failure = std::max(last_failure, exact_after == kEndOfTime ? broken_since : UnixTime());
+  }
+  // Only a recent failure on the path excuses a missing reservation, and later failures do not extend the
+  // excuse.
+  const UnixTime reservation_deadline =
+      std::max(broken_since, std::min(last_failure, broken_since) + kRerouteDeadline);
+
+  std::optional<Defect> earliest;
+  for (const DirectionIndex direction : tunnel->path) {
+    const MirroredLink& link = mirror_.get_link(get_link_index(direction));
+    const UnixTime owner_exact_after =
+        mirror_.get_router(mirror_.get_graph().get_direction(direction).from).links_exact_after;
+    UnixTime deadline = kEndOfTime;
+    if (!link.is_live) {
+      deadline = std::max(broken_since, link.live_changed + kRerouteDeadline);
+    } else if (mirror_.get_reservation(direction, id) < tunnel->bandwidth_mbps) {
+      deadline = std::max(reservation_deadline, owner_exact_after);
+    }
+    if (deadline < (earliest ? earliest->deadline : kEndOfTime)) {
+      earliest = {direction, deadline};
+    }
+  }
+  if (earliest) {
+    earliest->deadline = std::max({earliest->deadline, head_end.tunnels_exact_after,
+                                   head_end.state_changed + options_.resume_delay}) +
+                         options_.timestamp_tolerance;
+  }
+  return earliest;
+}
+
+void PathChecker::report_defect(UnixTime time, TunnelId id, DirectionIndex direction) {
+  const NetworkGraph& graph = mirror_.get_graph();
+  const MirroredTunnel& tunnel = *mirror_.find_tunnel(id);
+  const MirroredLink& link = mirror_.get_link(get_link_index(direction));
+  const std::string defect =
+      link.is_live
+          ? fmt::format("reserves {} Mbit/s for it", mirror_.get_reservation(direction, id))
+          : fmt::format("failed {} ms ago", (time - link.live_changed) / std::chrono::milliseconds(1));
+  log_.add_violation(kUpMeansUp,
+                     fmt::format("{} is reported up with {} Mbit/s, but {} {}",
+                                 graph.format_tunnel(tunnel.head_end, tunnel.name), tunnel.bandwidth_mbps,
+                                 graph.format_direction(direction), defect),
+                     time);
+}
+
+}  // namespace pomona::verify

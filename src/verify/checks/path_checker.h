@@ -1,0 +1,52 @@
+// P3: a tunnel that is reported up has its reservation on every hop, over live links. After a link on its
+// path fails, its head-end has kRerouteDeadline to reroute it or report it down.
+#pragma once
+
+#include "verify/checks/checker_options.h"
+#include "verify/checks/network_mirror.h"
+#include "verify/checks/violations.h"
+
+namespace pomona::verify {
+
+// The caller names each tunnel that a change may have broken. A broken tunnel gets a deadline, and is a
+// violation if it is still broken then.
+class PathChecker {
+ public:
+  // All arguments must outlive the checker.
+  PathChecker(const NetworkMirror& mirror, const CheckerOptions& options, ViolationLog& log)
+      : mirror_(mirror), options_(options), log_(log) {}
+
+  void check_tunnel(UnixTime time, TunnelId id);
+
+  // Checks the tunnels whose head-end or links the faults injected at `time` affect.
+  void check_after_faults(UnixTime time);
+
+  // The head-end replaced the tunnel's path or removed it, which meets any deadline.
+  void reset_tunnel(TunnelId id);
+
+  // Judges the deadlines before `time`. Call it before the mirror applies an entry of that time.
+  void run_deadlines(UnixTime time);
+
+ private:
+  struct Defect {
+    DirectionIndex direction = 0;
+    UnixTime deadline;
+  };
+
+  // `broken_since` is when the tunnel was first found broken on its current path.
+  [[nodiscard]] std::optional<Defect> find_defect(TunnelId id, UnixTime broken_since) const;
+  void report_defect(UnixTime time, TunnelId id, DirectionIndex direction);
+
+  struct Suspect {
+    UnixTime broken_since;
+    UnixTime deadline;  // kEndOfTime once reported.
+  };
+
+  const NetworkMirror& mirror_;
+  const CheckerOptions& options_;
+  ViolationLog& log_;
+  absl::flat_hash_map<TunnelId, Suspect> suspects_;
+  std::set<std::pair<UnixTime, TunnelId>> deadlines_;
+};
+
+}  // namespace pomona::verify

@@ -1,0 +1,90 @@
+#include "cli/tunnel/change_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace pomona {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+std::vector<TunnelRow> parse_rows(const std::string& text) {
+  return parse_tunnel_table("name,head_end,tail_end,bandwidth,priority,diverse_from,exclude_srlgs\n" + text)
+      .value()
+      .rows;
+}
+
+NetworkState make_network(const std::string& tunnels = "") {
+  NetworkState network{.names = {.routers = {"a", "b"}, .srlgs = {"north"}}};
+  for (const TunnelRow& row : parse_rows(tunnels)) {
+    network.tunnels[{row.request.head_end, row.request.name}].spec = row.request.spec;
+  }
+  return network;
+}
+
+// Returns the names of each wave as one string, with "*" after a tunnel that is submitted without its
+// partner.
+std::vector<std::string> plan_waves(const std::string& table, const std::string& existing = "",
+                                    const ChangeOptions& options = {}) {
+  const std::vector<TunnelRow> rows = parse_rows(table);
+  const ChangePlan plan = plan_changes(rows, make_network(existing), options).value();
+  std::vector<std::string> waves;
+  for (const auto& wave : plan.waves) {
+    std::string& names = waves.emplace_back();
+    for (const Submission& submission : wave) {
+      names += rows[submission.row_index].request.name + (submission.omits_partner ? "*" : "");
+    }
+  }
+  return waves;
+}
+
+TEST(ChangePlan, OrdersByPriorityThenSize) {
+  EXPECT_THAT(plan_waves("p,a,b,1,7\nq,a,b,9,7\nr,a,b,1,0\n"), ElementsAre("r", "qp"));
+}
+
+TEST(ChangePlan, PutsAPartnerFirstWhateverItsPriority) {
+  EXPECT_THAT(plan_waves("p,a,b,1,0,q\nq,a,b,1,7,r\nr,a,b,1,7\ns,a,b,1,3\n"),
+              ElementsAre("r", "q", "p", "s"));
+}
+
+TEST(ChangePlan, BreaksACycleOfPartners) {
+  EXPECT_THAT(plan_waves("p,a,b,1,7,q\nq,a,b,1,0,p\n"), ElementsAre("p*", "q", "p"));
+}
+
+TEST(ChangePlan, SkipsUnchangedTunnels) {
+  EXPECT_THAT(plan_waves("p,a,b,1\nq,a,b,2\nr,a,b,1,7,p\n", "p,a,b,1\nq,a,b,1\n"), ElementsAre("qr"));
+}
+
+TEST(ChangePlan, LimitsTheSizeOfAWave) {
+  std::string table;
+  for (std::size_t index = 0; index <= kMaxWaveSize; ++index) {
+    table += "t" + std::to_string(index) + ",a,b,1\n";
+  }
+  EXPECT_THAT(plan_changes(parse_rows(table), make_network(), {})->waves,
+              ElementsAre(SizeIs(kMaxWaveSize), SizeIs(1)));
+}
+
+TEST(ChangePlan, DeletesOnlyWithPrune) {
+  const NetworkState network = make_network("p,a,b,1\np,b,a,1\n");
+  EXPECT_THAT(plan_changes(parse_rows("p,a,b,1\n"), network, {})->deletions, IsEmpty());
+  EXPECT_THAT(plan_changes(parse_rows("p,a,b,1\n"), network, {.prunes = true})->deletions,
+              ElementsAre(TunnelName{"b", "p"}));
+}
+
+TEST(ChangePlan, ListsEveryUnknownNameWithItsRow) {
+  const auto plan = plan_changes(parse_rows("p,x,b,1\nq,a,b,1,7,old\nr,a,b,1,7,,nort\n"),
+                                 make_network("old,a,b,1\n"), {.prunes = true});
+  EXPECT_THAT(plan.error(),
+              AllOf(HasSubstr("row 2: head_end names \"x\""), HasSubstr("row 3: diverse_from names \"old\""),
+                    HasSubstr("row 4: exclude_srlgs names \"nort\"")));
+}
+
+TEST(ChangePlan, RestoresATunnelWhosePartnerWasDeleted) {
+  EXPECT_THAT(plan_waves("p,a,b,1,7,gone\n", "", {.is_backup = true}), ElementsAre("p*"));
+}
+
+}  // namespace
+}  // namespace pomona

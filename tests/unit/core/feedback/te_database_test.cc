@@ -1,0 +1,61 @@
+#include "core/feedback/te_database.h"
+
+#include <gtest/gtest.h>
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TeDatabaseTest : public testing::Test {
+ protected:
+  TeDatabaseTest() { graph.set_router("a", {}); }
+
+  // Returns how long searches then wait.
+  Duration add_routers(int count) {
+    for (int index = 0; index < count; ++index) {
+      graph.set_router("r" + std::to_string(graph.get_nodes().size()), {});
+    }
+    network.handle_graph_changes(graph.take_changes());
+    return network.get_loading_end_time() - context.now.monotonic;
+  }
+
+  // Returns the number of slices that the rebuild took.
+  int rebuild_indexes() {
+    context.now.monotonic = network.get_next_deadline();
+    int slice_count = 0;
+    while (network.rebuild_index_if_due()) {
+      ++slice_count;
+    }
+    return slice_count;
+  }
+
+  RouterSettings settings{.name = "a"};
+  Context context;
+  Graph graph;
+  Ledger ledger{context};
+  TeDatabase network{context, settings, graph, ledger};
+};
+
+TEST_F(TeDatabaseTest, SearchesWaitLongerAsDatabaseLoads) {
+  const Duration first_delay = add_routers(1000);
+  EXPECT_GT(first_delay, 10ms);
+  context.now.monotonic += 10ms;
+  EXPECT_GT(add_routers(10), first_delay);
+}
+
+TEST_F(TeDatabaseTest, OneNewRouterInLoadedDatabaseDelaysNoSearch) {
+  add_routers(1000);
+  rebuild_indexes();
+  EXPECT_LT(add_routers(1), 1ms);
+}
+
+TEST_F(TeDatabaseTest, EachIndexIsRebuiltInSliceOfItsOwn) {
+  add_routers(10);
+  EXPECT_FALSE(network.rebuild_index_if_due());
+  EXPECT_EQ(rebuild_indexes(), 2);
+  EXPECT_EQ(network.get_next_deadline(), kNever);
+}
+
+}  // namespace
+}  // namespace pomona

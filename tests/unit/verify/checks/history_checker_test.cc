@@ -1,0 +1,427 @@
+// Each checker accepts a correct history, and rejects the same history with one defect.
+#include "verify/checks/history_checker.h"
+
+#include "tests/support/diamond_topology.h"
+#include "violation_matchers.h"
+
+namespace pomona::verify {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr RouterIndex kRouterA = 0;
+constexpr RouterIndex kRouterB = 1;
+
+// Writes histories of the tunnel a/t to d.
+class HistoryTest : public testing::Test {
+ protected:
+  HistoryTest() {
+    for (DirectionIndex direction = 0; direction < graph.get_direction_count(); ++direction) {
+      add_event(graph.get_direction(direction).from, AdjacencyEvent{graph.get_link(direction).name, true});
+    }
+    now += 60s;
+  }
+
+  void add_item(const HistoryItem& item) {
+    now += 1ms;
+    checker.process_item(now, item);
+  }
+  void add_event(RouterIndex router, const Event& event) { add_item(RouterEvent{router, event}); }
+  void inject_action(const WorkloadAction& action) { add_item(InjectedActions{.actions = {action}}); }
+  void cut_link(const std::string& link) { inject_action(CutAction{{CutTargetKind::kLink, link}}); }
+
+  // The owner of a link's first direction is the router that its name starts with.
+  void set_reservation(const std::string& link, Mbps bandwidth_mbps, const std::string& tunnel = "t") {
+    Mbps& total_mbps = totals_mbps[link];
+    total_mbps += bandwidth_mbps - std::exchange(reservations_mbps[{link, tunnel}], bandwidth_mbps);
+    add_event(graph.find_router(link.substr(0, 1)).value(),
+              LedgerEvent{make_link_id(link), graph.get_tunnel_id(kRouterA, tunnel), bandwidth_mbps,
+                          total_mbps, 1000});
+  }
+
+  void report_up(const std::vector<std::string>& path, Mbps bandwidth_mbps = 100) {
+    add_event(
+        kRouterA,
+        TunnelEvent{.name = "t", .state = TunnelState::kUp, .bandwidth_mbps = bandwidth_mbps, .path = path});
+  }
+  void report_down() { add_event(kRouterA, TunnelEvent{.name = "t", .bandwidth_mbps = 100}); }
+
+  void bring_up(const std::vector<std::string>& path = {"ab", "bd"}) {
+    for (const std::string& link : path) {
+      set_reservation(link, 100);
+    }
+    report_up(path);
+  }
+
+  static TunnelSpec make_spec(Mbps bandwidth_mbps) {
+    return {.tail_end = "d", .bandwidth_mbps = bandwidth_mbps};
+  }
+
+  std::uint64_t send_command(const Command& command) {
+    add_item(make_client_call(++call_count, kRouterA, command).value());
+    return call_count;
+  }
+  std::uint64_t send_put(Mbps bandwidth_mbps) {
+    return send_command(PutTunnel{"t", make_spec(bandwidth_mbps)});
+  }
+  std::uint64_t send_resize(Mbps bandwidth_mbps) {
+    return send_command(PatchTunnel{"t", {.bandwidth_mbps = bandwidth_mbps}});
+  }
+  std::uint64_t send_delete() { return send_command(DeleteTunnel{"t"}); }
+
+  void acknowledge_write(std::uint64_t call, Mbps bandwidth_mbps, bool is_created = false) {
+    add_item(make_client_reply(call, TunnelResult{{.spec = make_spec(bandwidth_mbps)}, is_created}));
+  }
+  void acknowledge_delete(std::uint64_t call) { add_item(make_client_reply(call, Done{})); }
+  void fail_call(std::uint64_t call, ErrorCode code) {
+    add_item(make_client_reply(call, make_error(code, "error")));
+  }
+  void refuse_call(std::uint64_t call) {
+    add_item(make_client_reply(
+        call, tl::unexpected(CommandError{ErrorCode::kRefused, "refused", Reason{.message = "full"}})));
+  }
+  void save_tunnel(Mbps bandwidth_mbps) { acknowledge_write(send_put(bandwidth_mbps), bandwidth_mbps, true); }
+
+  // 0 lists no tunnel.
+  void list_tunnels(Mbps bandwidth_mbps, bool is_baseline = false) {
+    add_item(TunnelsSnapshot{
+        kRouterA, now + 1ms,
+        std::vector(bandwidth_mbps == 0 ? 0 : 1, TunnelView{.name = "t", .spec = make_spec(bandwidth_mbps)}),
+        is_baseline});
+  }
+
+  void sweep_digests(RouterDigests digests_of_b) {
+    add_item(DigestSweep{now, {RouterDigests{1, 1}, digests_of_b, RouterDigests{1, 1}, std::nullopt}});
+  }
+
+  std::vector<Violation> finish_history() {
+    checker.finish_history(now + 60s);
+    return log.get_violations();
+  }
+
+  const NetworkGraph graph{make_diamond_topology()};
+  ViolationLog log;
+  HistoryChecker checker{graph, {}, log};
+  UnixTime now{1000s};
+  std::uint64_t call_count = 0;
+  std::map<std::string, Mbps> totals_mbps;
+  std::map<std::pair<std::string, std::string>, Mbps> reservations_mbps;
+};
+
+using OverbookingTest = HistoryTest;
+using UpMeansUpTest = HistoryTest;
+using SavedRequestsTest = HistoryTest;
+using OneMapTest = HistoryTest;
+
+TEST_F(OverbookingTest, FindsATransientExcess) {
+  set_reservation("ab", 600, "first");
+  set_reservation("ab", 400, "second");
+  EXPECT_THAT(log.get_violations(), IsEmpty());
+  set_reservation("ab", 401, "second");
+  set_reservation("ab", 0, "first");
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P1", "sum to 1001")));
+}
+
+TEST_F(OverbookingTest, DoesNotTrustTheReportedTotal) {
+  set_reservation("ab", 600, "first");
+  totals_mbps["ab"] = 0;
+  set_reservation("ab", 600, "second");
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P1", "sum to 1200")));
+}
+
+TEST_F(OverbookingTest, ResumesItsSumsFromTheSnapshotAfterAGap) {
+  add_item(EventGap{kRouterA});
+  totals_mbps["ab"] = 500;
+  set_reservation("ab", 100);
+  add_item(LinksSnapshot{
+      kRouterA,
+      now + 1ms,
+      {{.name = "ab", .reserved_mbps = 600, .reservations = {{{"a", "lost"}, 500}, {{"a", "t"}, 100}}}}});
+  set_reservation("ab", 200);
+  EXPECT_THAT(log.get_violations(), IsEmpty());
+  totals_mbps["ab"] -= 500;
+  set_reservation("ab", 300);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P1", "sum to 800")));
+}
+
+TEST_F(UpMeansUpTest, AcceptsMakeBeforeBreak) {
+  bring_up();
+  bring_up({"ac", "cd"});
+  set_reservation("ab", 0);
+  set_reservation("bd", 0);
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(UpMeansUpTest, FindsBreakBeforeMake) {
+  bring_up();
+  set_reservation("bd", 0);
+  bring_up({"ac", "cd"});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "bd from b reserves 0")));
+}
+
+TEST_F(UpMeansUpTest, FindsATunnelReportedUpBeforeItsLastReservation) {
+  set_reservation("ab", 100);
+  report_up({"ab", "bd"});
+  set_reservation("bd", 100);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "bd from b reserves 0")));
+}
+
+TEST_F(UpMeansUpTest, FindsAPathThatIsNotConnected) {
+  report_up({"ab", "cd"});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "form no path")));
+}
+
+TEST_F(UpMeansUpTest, AllowsTwoSecondsAfterACut) {
+  bring_up();
+  cut_link("bd");
+  set_reservation("bd", 0);
+  now += 1990ms;
+  report_down();
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(UpMeansUpTest, FindsALateReaction) {
+  bring_up();
+  cut_link("bd");
+  now += 2010ms;
+  report_down();
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "failed 2000 ms ago")));
+}
+
+TEST_F(UpMeansUpTest, FlappingDoesNotExtendTheDeadline) {
+  bring_up();
+  for (int flap = 0; flap < 4; ++flap) {
+    cut_link("bd");
+    set_reservation("bd", 0);
+    inject_action(RepairAction{{CutTargetKind::kLink, "bd"}});
+    now += 1s;
+  }
+  report_down();
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "bd from b reserves 0")));
+}
+
+TEST_F(UpMeansUpTest, RestartOfATransitRouterLosesItsReservations) {
+  bring_up();
+  inject_action(KillRouterAction{"b"});
+  inject_action(StartRouterAction{"b"});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "bd from b reserves 0")));
+}
+
+TEST_F(UpMeansUpTest, PausedHeadEndMustReportRightAfterItResumes) {
+  for (const Duration reaction_time : {Duration(10ms), Duration(700ms)}) {
+    EXPECT_THAT(log.get_violations(), IsEmpty());
+    bring_up();
+    inject_action(PauseRouterAction{"a"});
+    now += 1s;
+    set_reservation("bd", 0);
+    now += 9s;
+    inject_action(ResumeRouterAction{"a"});
+    now += reaction_time;
+    report_down();
+  }
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "bd from b reserves 0")));
+}
+
+TEST_F(UpMeansUpTest, DoesNotJudgeAHopWhoseEventsWereLost) {
+  add_item(EventGap{kRouterB});
+  set_reservation("ab", 100);
+  report_up({"ab", "bd"});
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(UpMeansUpTest, ToleratesOnlyTheConfiguredClockSkew) {
+  HistoryChecker tolerant(graph, {.timestamp_tolerance = 5ms}, log);
+  const TunnelId id = graph.get_tunnel_id(kRouterA, "t");
+  for (const auto& [link, skew] : {std::pair("ab", 4ms), std::pair("ac", 6ms)}) {
+    now += 1s;
+    tolerant.process_item(
+        now, RouterEvent{
+                 kRouterA,
+                 TunnelEvent{.name = "t", .state = TunnelState::kUp, .bandwidth_mbps = 100, .path = {link}}});
+    tolerant.process_item(now + skew,
+                          RouterEvent{kRouterA, LedgerEvent{make_link_id(link), id, 100, 100, 1000}});
+  }
+  EXPECT_THAT(log.get_violations(), ElementsAre(is_violation("P3", "ac from a")));
+}
+
+TEST_F(UpMeansUpTest, FindsARerouteThatBreaksAConstraint) {
+  const auto call = send_command(
+      PutTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"south"}}}});
+  bring_up();
+  fail_call(call, ErrorCode::kTimeout);
+  bring_up({"ac", "cd"});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("constraint", "exclude_srlgs")));
+}
+
+TEST_F(SavedRequestsTest, FindsALostAdd) {
+  save_tunnel(100);
+  list_tunnels(100);
+  list_tunnels(0);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "a/t is absent")));
+}
+
+TEST_F(SavedRequestsTest, FindsALostAddThatALaterDeletionWouldHide) {
+  save_tunnel(100);
+  fail_call(send_delete(), ErrorCode::kNotFound);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "found the tunnel absent")));
+}
+
+TEST_F(SavedRequestsTest, FindsALostResize) {
+  save_tunnel(100);
+  acknowledge_write(send_resize(200), 200);
+  list_tunnels(100);
+  EXPECT_THAT(finish_history(),
+              ElementsAre(is_violation("P2",
+                                       "a/t is saved with bandwidth_mbps 100, but the calls imply that it is "
+                                       "saved with bandwidth_mbps 200")));
+}
+
+TEST_F(SavedRequestsTest, NamesTheFieldsThatDiffer) {
+  save_tunnel(100);
+  TunnelSpec spec = make_spec(100);
+  spec.constraints.max_hops = 3;
+  spec.description = "old";
+  add_item(TunnelsSnapshot{kRouterA, now + 1ms, {{.name = "t", .spec = spec}}});
+  EXPECT_THAT(finish_history(),
+              ElementsAre(is_violation(
+                  "P2", R"(a/t is saved with description "old", max_hops 3, but the calls imply )"
+                        R"(that it is saved with description "", max_hops null)")));
+}
+
+TEST_F(SavedRequestsTest, KeepsALateViolationAfterManyOfAnotherKind) {
+  save_tunnel(100);
+  for (int count = 0; count < 60; ++count) {
+    fail_call(send_put(5000), ErrorCode::kRefused);
+  }
+  list_tunnels(0);
+  ASSERT_THAT(finish_history(), SizeIs(ViolationLog::kDefaultLimitPerKind + 1));
+  EXPECT_THAT(log.get_violations().back(), is_violation("P2", "a/t is absent"));
+  EXPECT_EQ(log.get_total_count(), 61);
+}
+
+TEST_F(SavedRequestsTest, FindsAnUndoneDeletion) {
+  list_tunnels(100, true);
+  acknowledge_delete(send_delete());
+  list_tunnels(100);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "imply that it is absent")));
+}
+
+TEST_F(SavedRequestsTest, UnknownOutcomeMayGoEitherWayUntilALaterWrite) {
+  save_tunnel(100);
+  fail_call(send_resize(200), ErrorCode::kTimeout);
+  list_tunnels(100);
+  list_tunnels(200);
+  acknowledge_write(send_resize(300), 300);
+  EXPECT_THAT(log.get_violations(), IsEmpty());
+  list_tunnels(200);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "a/t is saved with bandwidth_mbps 200")));
+}
+
+TEST_F(SavedRequestsTest, ConcurrentCallsMayApplyInEitherOrder) {
+  const auto resize = send_resize(200);
+  const auto put = send_put(100);
+  acknowledge_write(resize, 200);
+  acknowledge_write(put, 100, true);
+  list_tunnels(200);
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(SavedRequestsTest, FindsARefusalThatTookEffect) {
+  save_tunnel(100);
+  const auto resize = send_resize(200);
+  set_reservation("ab", 200);
+  set_reservation("bd", 200);
+  report_up({"ab", "bd"}, 200);
+  refuse_call(resize);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "refused, but took effect")));
+}
+
+TEST_F(SavedRequestsTest, FindsARefusalWithoutAReason) {
+  fail_call(send_put(5000), ErrorCode::kRefused);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "without a reason")));
+}
+
+TEST_F(SavedRequestsTest, FindsARequestLeftWaitingUnlessItsHeadEndIsPaused) {
+  const auto call = send_put(100);
+  inject_action(PauseRouterAction{"a"});
+  now += 20s;
+  inject_action(ResumeRouterAction{"a"});
+  acknowledge_write(call, 100, true);
+  send_resize(200);
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "the change of a/t got no answer")));
+}
+
+TEST_F(SavedRequestsTest, AnAnswerIsLateOnlyByTheTimeThatTheClientDidNotCause) {
+  for (const Duration client_delay : {3001ms, 3000ms}) {
+    const auto call = send_delete();
+    now += 10s;
+    add_item(ClientReply{.number = call, .error = ErrorCode::kNotFound, .client_delay = client_delay});
+  }
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "got its answer after 7001 ms")));
+}
+
+TEST_F(SavedRequestsTest, BandwidthThatAPreemptionHoldsIsNotRoom) {
+  const auto set_claim = [&](Mbps claimed_mbps) {
+    add_event(kRouterB, LedgerEvent{make_link_id("bd"), TunnelId{1}, 0, 500, 1000, claimed_mbps});
+  };
+  cut_link("cd");
+  set_reservation("bd", 500, "victim");
+  set_claim(500);
+  const auto call = send_put(100);
+  set_claim(0);
+  refuse_call(call);
+  EXPECT_THAT(checker.get_requests().get_needless_refusals(), IsEmpty());
+  refuse_call(send_put(100));
+  EXPECT_THAT(checker.get_requests().get_needless_refusals(), SizeIs(1));
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(SavedRequestsTest, CountsOnlyRefusalsOfRequestsThatFitThroughout) {
+  cut_link("cd");
+  const auto call = send_put(600);
+  set_reservation("bd", 500, "other");
+  set_reservation("bd", 0, "other");
+  refuse_call(call);
+  EXPECT_THAT(checker.get_requests().get_needless_refusals(), IsEmpty());
+  refuse_call(send_put(600));
+  EXPECT_THAT(checker.get_requests().get_needless_refusals(), SizeIs(1));
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(OneMapTest, FindsDifferentDatabasesAfterTenQuietSeconds) {
+  cut_link("ab");
+  now += 9s;
+  sweep_digests({2, 2});
+  now += 1s;
+  sweep_digests({2, 1});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P4", "2 database digests")));
+}
+
+TEST_F(OneMapTest, RequiresOnlyOneTopologyUnderChurn) {
+  save_tunnel(100);
+  sweep_digests({2, 1});
+  sweep_digests({2, 2});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P4", "2 topology digests")));
+}
+
+TEST_F(OneMapTest, PartitionsMayDiffer) {
+  inject_action(CutAction{{CutTargetKind::kSrlg, "north"}});
+  now += 11s;
+  sweep_digests({2, 2});
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(HistoryTest, CountsEachAdjacencyLossWithoutAFaultOnce) {
+  cut_link("ac");
+  add_event(kRouterA, AdjacencyEvent{"ac", false, "loss of signal"});
+  add_event(kRouterA, AdjacencyEvent{"ab", false, "lease expired"});
+  add_event(kRouterB, AdjacencyEvent{"ab", false, "closed"});
+  EXPECT_THAT(checker.get_findings().unexpected_adjacency_losses,
+              ElementsAre(testing::Field(&Finding::message, "ab from a: lease expired")));
+}
+
+}  // namespace
+}  // namespace pomona::verify
