@@ -132,6 +132,7 @@ std::optional<std::string> find_link_error(std::string_view router, const LinkSe
 std::optional<std::string> find_settings_error(const RouterSettings& settings) {
   if (ErrorMessage error = find_first_error({
           find_name_error("name", settings.name),
+          settings.network_id.empty() ? std::nullopt : find_name_error("network_id", settings.network_id),
           find_range_error("the number of links", std::ssize(settings.links), 0, kMaxLinkCount),
           find_range_error("max_tunnels", static_cast<std::int64_t>(settings.max_tunnels), 0,
                            kMaxTunnelCount),

@@ -55,6 +55,8 @@ struct RestorationPolicy {
 
 struct RouterSettings {
   std::string name;
+  std::string network_id;        // The same for all routers of a network, or empty. Stored copies carry it.
+  std::uint64_t generation = 0;  // Exceeds that of every retired router of this name.
   std::vector<LinkSettings> links;
   std::vector<std::string> replicas;  // The routers that store a copy of this router's request log.
   Timers timers;

@@ -84,6 +84,8 @@ void bind_fields(auto& binder, RootTable& root) {
   RouterConfig& config = root.config;
   LimitsTable limits{config.limits, config.settings.max_tunnels};
   binder.bind_required("name", config.settings.name);
+  binder.bind_optional("network_id", config.settings.network_id);
+  binder.bind_optional("generation", config.settings.generation);
   binder.bind_required("data_directory", config.data_directory);
   binder.bind_optional("listen", config.listen);
   binder.bind_required("network_key_file", config.network_key_file);
