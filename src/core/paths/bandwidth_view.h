@@ -26,6 +26,12 @@ class BandwidthView {
     overlay.pending_mbps = static_cast<std::int32_t>(overlay.pending_mbps + delta_mbps);
   }
 
+  // Corrects the advertised preemptible bandwidth, for reservations that a plan treats as released.
+  void add_preemptible(EdgeIndex edge, Mbps delta_mbps) {
+    preemptible_deltas_mbps_.resize(graph_->get_edges().size());
+    preemptible_deltas_mbps_[edge] += delta_mbps;
+  }
+
   // An avoided edge is suspected of a cut that the database does not show yet.
   void set_avoided(EdgeIndex edge, bool is_avoided) {
     if (edge >= is_avoided_.size()) {
@@ -37,6 +43,7 @@ class BandwidthView {
   // Removes all feedback, pending bandwidth and marks.
   void clear() {
     overlays_.clear();
+    preemptible_deltas_mbps_.clear();
     is_avoided_.clear();
   }
 
@@ -59,7 +66,8 @@ class BandwidthView {
   // The free bandwidth plus what a tunnel of `priority` could preempt.
   [[nodiscard]] Mbps get_unreserved_mbps(EdgeIndex edge, Priority priority) const {
     return get_free_mbps(edge) + graph_->get_details(edge).unreserved_mbps[priority] -
-           graph_->get_edge(edge).free_mbps;
+           graph_->get_edge(edge).free_mbps +
+           (edge < preemptible_deltas_mbps_.size() ? preemptible_deltas_mbps_[edge] : 0);
   }
 
  private:
@@ -79,6 +87,7 @@ class BandwidthView {
 
   const Graph* graph_;
   std::vector<Overlay> overlays_;
+  std::vector<Mbps> preemptible_deltas_mbps_;
   std::vector<bool> is_avoided_;
 };
 

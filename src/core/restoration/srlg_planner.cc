@@ -29,6 +29,17 @@ constexpr Mbps kDriftTolerancePercent = 2;
 // tunnel.
 constexpr Mbps kShortfallWeight = 4;
 
+FailureScenario describe_cut(TeDatabase& network, GroupId srlg) {
+  const std::span<const EdgeIndex> edges = network.get_srlg_index().find_edges(srlg);
+  FailureScenario failure{.edges = {edges.begin(), edges.end()}};
+  for (NodeIndex node = 0; node < network.get_graph().get_nodes().size(); ++node) {
+    if (network.get_srlg_index().encloses(srlg, node)) {
+      failure.enclosed_nodes.push_back(node);
+    }
+  }
+  return failure;
+}
+
 }  // namespace
 
 SrlgPlanner::SrlgPlanner(Context& context, TeDatabase& network, PlanForwarder& forwarder)
@@ -73,7 +84,7 @@ void SrlgPlanner::run_due_work() {
 }
 
 void SrlgPlanner::continue_computation() {
-  Plan& plan = plans_.at(computation_->get_srlg());
+  Plan& plan = plans_.at(computation_srlg_);
   if (plan.structure_version != network_.get_graph().get_structure_version()) {
     computation_.reset();  // The next drift check starts it again.
     return;
@@ -175,7 +186,8 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
   plan.structure_version = graph.get_structure_version();
   plan.changed_mbps = 0;
   plan.assumptions.clear();
-  computation_.emplace(network_, srlg, std::move(tunnels));
+  computation_srlg_ = srlg;
+  computation_.emplace(graph, network_.get_finder(), describe_cut(network_, srlg), std::move(tunnels));
 }
 
 void SrlgPlanner::append_tunnels(const std::string& payload, std::vector<PlannedTunnel>& tunnels) const {
@@ -244,7 +256,7 @@ void SrlgPlanner::send_hints(Plan& plan, bool is_contended) {
   }
   const std::map<RouterId, std::size_t> old_hashes = std::exchange(plan.sent_hint_hashes, {});
   for (auto& [head_end, list] : lists) {
-    list.payload.set_srlg(to_integer(computation_->get_srlg()));
+    list.payload.set_srlg(to_integer(computation_srlg_));
     const std::size_t hash = std::hash<std::string>{}(list.payload.mutable_hints()->SerializeAsString());
     const auto old_hash = old_hashes.find(head_end);
     const bool is_current = (old_hash != old_hashes.end() && old_hash->second == hash) ||

@@ -2,7 +2,8 @@
 // computed again when its tunnels, or the free bandwidth that it counts on, have drifted.
 #pragma once
 
-#include "core/restoration/plan_computation.h"
+#include "core/feedback/te_database.h"
+#include "core/placement/placement.h"
 #include "core/restoration/plan_forwarder.h"
 #include "core/restoration/token_bucket.h"
 
@@ -59,7 +60,8 @@ class SrlgPlanner {
   TeDatabase& network_;
   PlanForwarder& forwarder_;
   std::map<GroupId, Plan> plans_;
-  std::optional<PlanComputation> computation_;
+  std::optional<Placement> computation_;
+  GroupId computation_srlg_{};
   TokenBucket expansion_budget_;  // For the searches of all plans.
   TimePoint next_drift_check_;
   std::uint64_t plan_count_ = 0;

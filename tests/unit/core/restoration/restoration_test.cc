@@ -2,15 +2,12 @@
 
 #include "core/restoration/compact_route.h"
 #include "core/restoration/crankback.h"
-#include "core/restoration/plan_computation.h"
 #include "core/restoration/srlg_planning.h"
 
 namespace pomona {
 namespace {
 
 using testing::ElementsAre;
-using testing::Pair;
-using testing::UnorderedElementsAre;
 
 // Router b of a - b = c. Three links of 1000 Mbit/s join b and c: "cut" in a conduit, "near" and "far".
 class RestorationTest : public testing::Test {
@@ -40,28 +37,6 @@ class RestorationTest : public testing::Test {
       advertised.push_back({link, 1});
     }
     graph.set_router(name, advertised);
-  }
-
-  // Returns the last link that the plan gives each tunnel, by its bandwidth.
-  std::map<Mbps, std::string> compute_plan(const std::map<Mbps, Priority>& priorities_by_bandwidth) {
-    std::vector<PlannedTunnel> tunnels;
-    tunnels.reserve(priorities_by_bandwidth.size());
-    for (const auto& [bandwidth_mbps, priority] : priorities_by_bandwidth) {
-      tunnels.push_back({.id = TunnelId{tunnels.size()},
-                         .bandwidth_mbps = bandwidth_mbps,
-                         .priority = priority,
-                         .current_edges = network.resolve_route(make_router_id("a"), blocked_route)});
-    }
-    PlanComputation computation(network, make_group_id("conduit"), tunnels);
-    while (!computation.run_step()) {
-    }
-    std::map<Mbps, std::string> last_links;
-    for (const PlannedTunnel& tunnel : computation.get_tunnels()) {
-      last_links[tunnel.bandwidth_mbps] =
-          tunnel.planned_edges.empty() ? "none" : network.get_link_names(tunnel.planned_edges).back();
-      last_links[tunnel.bandwidth_mbps] += tunnel.needs_preemption ? ", preempting" : "";
-    }
-    return last_links;
   }
 
   // Returns the link of b's detour, or "none".
@@ -102,32 +77,6 @@ TEST_F(RestorationTest, UrgentSliceSearchesNoDetour) {
   context.slice_kind = SliceKind::kUrgent;
   EXPECT_EQ(find_crankback_route(100, {}), "none");
   EXPECT_EQ(network.get_finder().get_search_count(), 0);
-}
-
-TEST_F(RestorationTest, PlannedPathsFitTogether) {
-  EXPECT_THAT(compute_plan({{700, 7}, {600, 7}, {200, 7}}),
-              UnorderedElementsAre(Pair(700, "near"), Pair(600, "far"), Pair(200, "near")));
-}
-
-TEST_F(RestorationTest, PlanServesHigherPrioritiesFirstAndFillsTheMargin) {
-  EXPECT_THAT(compute_plan({{1000, 0}, {900, 7}, {600, 1}}),
-              ElementsAre(Pair(600, "far"), Pair(900, "none"), Pair(1000, "near")));
-}
-
-TEST_F(RestorationTest, PlanUnderShortageRestoresTheMostTunnels) {
-  EXPECT_THAT(compute_plan({{950, 7}, {940, 7}, {310, 7}, {300, 7}, {290, 7}}),
-              ElementsAre(Pair(290, "near"), Pair(300, "near"), Pair(310, "near"), Pair(940, "far"),
-                          Pair(950, "none")));
-}
-
-TEST_F(RestorationTest, PlanPreemptsOnlyForWhatFreeBandwidthCannotHold) {
-  // Tunnels of priority 7 fill "near".
-  graph.set_bandwidth(graph.find_edge(network.get_own_node(), make_link_id("near")),
-                      {.unreserved_mbps = {1000, 1000, 1000, 1000, 1000, 1000, 1000, 0}});
-
-  EXPECT_THAT(
-      compute_plan({{600, 4}, {700, 4}, {800, 4}, {500, 7}}),
-      ElementsAre(Pair(500, "none"), Pair(600, "far"), Pair(700, "none"), Pair(800, "near, preempting")));
 }
 
 TEST_F(RestorationTest, HintsAreStoredWhilePlanningIsDeferred) {

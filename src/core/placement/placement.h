@@ -1,12 +1,13 @@
-// Computes paths that fit together for the tunnels of one SRLG, supposing that it is cut. It runs in steps,
-// so that the router stays responsive.
+// Computes paths that fit together for the tunnels that a failure takes down. The result depends only on the
+// graph, the tunnels and the failure, so the routers' plans and `pomona plan` agree. It runs in steps, so
+// that a router stays responsive.
 //
 // Tunnels are placed by priority. Within one, the largest go first, which packs best. If many are left over,
 // the priority is placed again with the smallest first: the same bandwidth then restores the most tunnels,
 // and the few that remain are too large to race for every fragment. See journal/restoration.md.
 #pragma once
 
-#include "core/feedback/te_database.h"
+#include "core/paths/path_finder.h"
 
 namespace pomona {
 
@@ -32,15 +33,23 @@ struct EdgeAssumption {
   std::int32_t margin_mbps = 0;
 };
 
-class PlanComputation {
+// What fails together.
+struct FailureScenario {
+  std::vector<EdgeIndex> edges;  // Both directions of each link.
+  // The routers that it separates from all others. A tunnel with one end among them is only released.
+  std::vector<NodeIndex> enclosed_nodes;
+};
+
+class Placement {
  public:
-  // Valid while the graph's structure stays the same. Each tunnel has a complete current path.
-  PlanComputation(TeDatabase& network, GroupId srlg, std::vector<PlannedTunnel> tunnels);
+  // Valid while the structure of `graph` stays the same. Each tunnel has a complete current path, whose
+  // reservations `graph` still shows. `finder` supplies only the memory and the distance bounds of searches.
+  Placement(const Graph& graph, PathFinder& finder, const FailureScenario& failure,
+            std::vector<PlannedTunnel> tunnels);
 
   // Runs a bounded number of searches. Returns whether the plan is complete.
   bool run_step();
 
-  [[nodiscard]] GroupId get_srlg() const { return srlg_; }
   [[nodiscard]] const std::vector<PlannedTunnel>& get_tunnels() const { return tunnels_; }
   // Whether the tunnels of some priority had to be placed smallest first.
   [[nodiscard]] bool has_shortage() const { return has_shortage_; }
@@ -58,15 +67,18 @@ class PlanComputation {
   void restart_smallest_first();
   // Returns false if the plan is complete.
   bool start_next_pass();
+  void start_priority(std::span<PlannedTunnel> tunnels);
   void start_pass(Pass pass);
   [[nodiscard]] bool lacks_capacity() const;
   void set_margins(bool has_margins);
   void place_tunnel(PlannedTunnel& tunnel);
   void add_reservation(std::span<const EdgeIndex> edges, Mbps delta_mbps);
 
-  TeDatabase& network_;
-  GroupId srlg_;
+  const Graph& graph_;
+  PathFinder& finder_;
   std::vector<PlannedTunnel> tunnels_;  // By priority, then the largest first.
+  // By priority, the bandwidth that the failure releases and that the graph still shows as preemptible.
+  std::array<std::vector<Credit>, kPriorityCount> releases_;
   std::uint32_t hop_cost_;
   BandwidthView bandwidth_;
   std::vector<std::int32_t> margins_mbps_;  // By edge.

@@ -1,6 +1,7 @@
-#include "core/restoration/plan_computation.h"
+#include "core/placement/placement.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/paths/search_budget.h"
 
@@ -16,11 +17,13 @@ constexpr std::ptrdiff_t kShortagePercent = 2;
 // of a path. The distance bounds count only metrics, and are inflated by the same share.
 constexpr std::uint32_t kHopCostPercent = 50;
 
-std::uint32_t compute_hop_cost(const TeDatabase& network, std::span<const PlannedTunnel> tunnels) {
+std::uint32_t compute_hop_cost(const Graph& graph, std::span<const PlannedTunnel> tunnels) {
   std::uint64_t metric = 0;
   std::uint64_t hop_count = 0;
   for (const PlannedTunnel& tunnel : tunnels) {
-    metric += network.measure_path(tunnel.current_edges).metric;
+    for (const EdgeIndex edge : tunnel.current_edges) {
+      metric += graph.get_edge(edge).metric;
+    }
     hop_count += tunnel.current_edges.size();
   }
   return hop_count == 0 ? 0 : static_cast<std::uint32_t>(metric * kHopCostPercent / 100 / hop_count);
@@ -28,12 +31,13 @@ std::uint32_t compute_hop_cost(const TeDatabase& network, std::span<const Planne
 
 }  // namespace
 
-PlanComputation::PlanComputation(TeDatabase& network, GroupId srlg, std::vector<PlannedTunnel> tunnels)
-    : network_(network),
-      srlg_(srlg),
+Placement::Placement(const Graph& graph, PathFinder& finder, const FailureScenario& failure,
+                     std::vector<PlannedTunnel> tunnels)
+    : graph_(graph),
+      finder_(finder),
       tunnels_(std::move(tunnels)),
-      hop_cost_(compute_hop_cost(network, tunnels_)),
-      bandwidth_(network.get_graph()) {
+      hop_cost_(compute_hop_cost(graph, tunnels_)),
+      bandwidth_(graph) {
   std::ranges::sort(tunnels_, {}, [](const PlannedTunnel& tunnel) {
     return std::tuple(tunnel.priority, -tunnel.bandwidth_mbps, tunnel.id);
   });
@@ -41,17 +45,19 @@ PlanComputation::PlanComputation(TeDatabase& network, GroupId srlg, std::vector<
   const auto duplicates = std::ranges::unique(tunnels_, {}, &PlannedTunnel::id);
   tunnels_.erase(duplicates.begin(), duplicates.end());
 
-  for (const EdgeIndex edge : network.get_srlg_index().find_edges(srlg)) {
+  for (const EdgeIndex edge : failure.edges) {
     bandwidth_.set_avoided(edge, true);
   }
   for (const PlannedTunnel& tunnel : tunnels_) {
     add_reservation(tunnel.current_edges, -tunnel.bandwidth_mbps);
+    for (const EdgeIndex edge : tunnel.current_edges) {
+      bandwidth_.add_preemptible(edge, -tunnel.bandwidth_mbps);
+      releases_[tunnel.priority].push_back({edge, tunnel.bandwidth_mbps});
+    }
   }
-  // The cut of a site releases the tunnels that have one end in it, and nothing can restore them.
-  const Graph& graph = network.get_graph();
   std::erase_if(tunnels_, [&](const PlannedTunnel& tunnel) {
-    return network.get_srlg_index().encloses(srlg, graph.get_edge(tunnel.current_edges.front()).from) !=
-           network.get_srlg_index().encloses(srlg, graph.get_edge(tunnel.current_edges.back()).to);
+    return std::ranges::count(failure.enclosed_nodes, graph.get_edge(tunnel.current_edges.front()).from) !=
+           std::ranges::count(failure.enclosed_nodes, graph.get_edge(tunnel.current_edges.back()).to);
   });
   priority_tunnels_ = std::span(tunnels_).first(0);
   margins_mbps_.resize(graph.get_edges().size());
@@ -61,8 +67,8 @@ PlanComputation::PlanComputation(TeDatabase& network, GroupId srlg, std::vector<
   }
 }
 
-bool PlanComputation::run_step() {
-  SearchBudget budget(network_.get_finder(), kSearchesPerStep);
+bool Placement::run_step() {
+  SearchBudget budget(finder_, kSearchesPerStep);
   while (budget.take_step()) {
     if (pass_ == Pass::kLargestFirst && lacks_capacity()) {
       restart_smallest_first();
@@ -76,9 +82,9 @@ bool PlanComputation::run_step() {
   return false;
 }
 
-std::vector<EdgeAssumption> PlanComputation::list_assumptions() const {
+std::vector<EdgeAssumption> Placement::list_assumptions() const {
   std::vector<EdgeAssumption> assumptions;
-  const auto edges = network_.get_graph().get_edges();
+  const auto edges = graph_.get_edges();
   for (EdgeIndex edge = 0; edge < edges.size(); ++edge) {
     if (const Mbps added_mbps = edges[edge].free_mbps - bandwidth_.get_free_mbps(edge); added_mbps > 0) {
       assumptions.push_back(
@@ -88,7 +94,7 @@ std::vector<EdgeAssumption> PlanComputation::list_assumptions() const {
   return assumptions;
 }
 
-void PlanComputation::restart_smallest_first() {
+void Placement::restart_smallest_first() {
   for (PlannedTunnel& tunnel : priority_tunnels_) {
     add_reservation(std::exchange(tunnel.planned_edges, {}), -tunnel.bandwidth_mbps);
   }
@@ -96,7 +102,7 @@ void PlanComputation::restart_smallest_first() {
   start_pass(Pass::kSmallestFirst);
 }
 
-bool PlanComputation::start_next_pass() {
+bool Placement::start_next_pass() {
   if (pass_ < Pass::kFillMargins) {
     start_pass(Pass::kFillMargins);
   } else if (pass_ == Pass::kFillMargins && priority_tunnels_.front().priority < kLowestPriority) {
@@ -106,14 +112,24 @@ bool PlanComputation::start_next_pass() {
     if (remaining.empty()) {
       return false;
     }
-    priority_tunnels_ =
-        std::ranges::equal_range(remaining, remaining.front().priority, {}, &PlannedTunnel::priority);
-    start_pass(Pass::kLargestFirst);
+    start_priority(
+        std::ranges::equal_range(remaining, remaining.front().priority, {}, &PlannedTunnel::priority));
   }
   return true;
 }
 
-void PlanComputation::start_pass(Pass pass) {
+void Placement::start_priority(std::span<PlannedTunnel> tunnels) {
+  // The graph counts only lower priorities as preemptible, so the other releases need no correction.
+  for (std::vector<Credit>& releases : std::span(releases_).first(tunnels.front().priority + 1)) {
+    for (const Credit& release : std::exchange(releases, {})) {
+      bandwidth_.add_preemptible(release.edge, release.bandwidth_mbps);
+    }
+  }
+  priority_tunnels_ = tunnels;
+  start_pass(Pass::kLargestFirst);
+}
+
+void Placement::start_pass(Pass pass) {
   pass_ = pass;
   pass_failure_count_ = 0;
   pass_tunnels_.clear();
@@ -128,11 +144,11 @@ void PlanComputation::start_pass(Pass pass) {
   }
 }
 
-bool PlanComputation::lacks_capacity() const {
+bool Placement::lacks_capacity() const {
   return 100 * pass_failure_count_ > kShortagePercent * std::ssize(priority_tunnels_);
 }
 
-void PlanComputation::set_margins(bool has_margins) {
+void Placement::set_margins(bool has_margins) {
   if (std::exchange(has_margins_, has_margins) != has_margins) {
     for (EdgeIndex edge = 0; edge < margins_mbps_.size(); ++edge) {
       bandwidth_.add_pending(edge, has_margins ? margins_mbps_[edge] : -margins_mbps_[edge]);
@@ -140,12 +156,11 @@ void PlanComputation::set_margins(bool has_margins) {
   }
 }
 
-void PlanComputation::place_tunnel(PlannedTunnel& tunnel) {
-  const Graph& graph = network_.get_graph();
-  std::optional<Path> path = network_.get_finder().find_path(
+void Placement::place_tunnel(PlannedTunnel& tunnel) {
+  std::optional<Path> path = finder_.find_path(
       bandwidth_,
-      {.source = graph.get_edge(tunnel.current_edges.front()).from,
-       .destination = graph.get_edge(tunnel.current_edges.back()).to,
+      {.source = graph_.get_edge(tunnel.current_edges.front()).from,
+       .destination = graph_.get_edge(tunnel.current_edges.back()).to,
        .bandwidth_mbps = tunnel.bandwidth_mbps,
        .priority = tunnel.priority,
        .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly,
@@ -163,7 +178,7 @@ void PlanComputation::place_tunnel(PlannedTunnel& tunnel) {
   }
 }
 
-void PlanComputation::add_reservation(std::span<const EdgeIndex> edges, Mbps delta_mbps) {
+void Placement::add_reservation(std::span<const EdgeIndex> edges, Mbps delta_mbps) {
   for (const EdgeIndex edge : edges) {
     bandwidth_.add_pending(edge, delta_mbps);
   }

@@ -1,0 +1,1 @@
+pomona_add_module(lsp_placement DEPENDS model database paths)
