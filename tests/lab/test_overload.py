@@ -26,13 +26,13 @@ def sum_counter(lab, name):
     return sum(lab.fetch(router["name"], "status")["counters"][name] for router in routers)
 
 
-def test_routers_on_a_saturated_core_pause_work_and_keep_their_adjacencies(ring):
+def test_routers_on_a_saturated_core_keep_their_adjacencies(ring):
     core = max(os.sched_getaffinity(0))
     for process_id in ring.list_process_ids():
         os.sched_setaffinity(process_id, {core})
-    initial_pause_count = sum_counter(ring, "overload_pauses")
     with saturate_core(core):
-        wait_until(lambda: sum_counter(ring, "overload_pauses") > initial_pause_count + 10)
+        keepalive_count = sum_counter(ring, "keepalives_sent")
+        wait_until(lambda: sum_counter(ring, "keepalives_sent") > keepalive_count + 100)
         ring.add_tunnel("r0", "video", "r2", 100)
     assert ring.fetch("r0", "tunnels/video")["state"] == "up"
     assert sum_counter(ring, "adjacency_losses") == 0

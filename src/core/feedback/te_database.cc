@@ -29,7 +29,7 @@ TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const G
       ledger_(ledger),
       own_id_(make_router_id(settings.name)),
       bandwidth_(graph),
-      finder_(graph, own_id_),
+      finder_(graph, own_id_, &context.budget),
       srlg_index_(graph) {}
 
 const BandwidthView& TeDatabase::get_bandwidth() {

@@ -23,6 +23,7 @@ class TeDatabase {
   [[nodiscard]] const Graph& get_graph() const { return graph_; }
   [[nodiscard]] NodeIndex get_own_node() const { return graph_.find_node(own_id_); }
   [[nodiscard]] PathFinder& get_finder() { return finder_; }
+  [[nodiscard]] WorkBudget& get_budget() { return context_.budget; }
   [[nodiscard]] SrlgIndex& get_srlg_index() { return srlg_index_; }
   // Brings the own links and the avoided marks up to date, so call it for each search.
   [[nodiscard]] const BandwidthView& get_bandwidth();

@@ -18,9 +18,6 @@ constexpr Duration kRestorationTime = std::chrono::milliseconds(50);
 // Keeps the search for the flooding topology to a fixed share of the CPU time while links keep changing.
 constexpr Duration kFloodingTopologyHoldPerRouter = std::chrono::microseconds(150);
 
-// The sender's window does not count requests, and allows hundreds of small messages.
-constexpr std::size_t kMaxBacklogMessageCount = 64;
-
 bool can_send_records(const FloodingNeighbor& neighbor) {
   return neighbor.is_writable && neighbor.flow_control.is_window_open();
 }
@@ -60,43 +57,6 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
   if (!message.has_topology() && !message.has_bandwidth()) {
     return {};
   }
-  if (!context_.is_deferring() && neighbor.backlog.empty()) {
-    return handle_batches(neighbor, message);
-  }
-  neighbor.backlog.push_back(message);
-  return neighbor.backlog.size() > kMaxBacklogMessageCount ? handle_oldest_message(neighbor)
-                                                           : tl::expected<void, std::string>();
-}
-
-bool Flooder::has_backlog() const {
-  return std::ranges::any_of(synchronizer_.get_neighbors(),
-                             [](const FloodingNeighbor& neighbor) { return !neighbor.backlog.empty(); });
-}
-
-std::optional<Flooder::BacklogError> Flooder::process_backlog() {
-  const auto neighbors = synchronizer_.get_neighbors();
-  std::uint64_t cost = 0;
-  for (std::size_t step = 0;
-       step < neighbors.size() && !context_.is_deferring() && cost < FlowControl::kWindow; ++step) {
-    FloodingNeighbor& neighbor = neighbors[++backlog_cursor_ % neighbors.size()];
-    while (!neighbor.backlog.empty() && cost < FlowControl::kWindow) {
-      cost += FlowControl::compute_cost(neighbor.backlog.front());
-      if (auto result = handle_oldest_message(neighbor); !result) {
-        return BacklogError{neighbor.link, std::move(result.error())};
-      }
-    }
-  }
-  return std::nullopt;
-}
-
-tl::expected<void, std::string> Flooder::handle_oldest_message(FloodingNeighbor& neighbor) {
-  const wire::FloodingBatch message = std::move(neighbor.backlog.front());
-  neighbor.backlog.erase(neighbor.backlog.begin());
-  return handle_batches(neighbor, message);
-}
-
-tl::expected<void, std::string> Flooder::handle_batches(FloodingNeighbor& neighbor,
-                                                        const wire::FloodingBatch& message) {
   neighbor.flow_control.record_processed(message);
   tl::expected<void, std::string> result;
   if (message.has_topology()) {
@@ -146,8 +106,7 @@ bool Flooder::needs_frame(LinkId link) const {
   if (match == neighbors.end()) {
     return false;
   }
-  return has_urgent_frame(*match) ||
-         (match->is_flush_due.bandwidth && can_send_records(*match) && !context_.is_deferring());
+  return has_urgent_frame(*match) || (match->is_flush_due.bandwidth && can_send_records(*match));
 }
 
 bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
@@ -169,29 +128,16 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
   return is_urgent;
 }
 
-TimePoint Flooder::get_urgent_deadline() const {
-  TimePoint deadline = kNever;
+TimePoint Flooder::get_next_deadline() const {
+  TimePoint deadline = flooding_topology_update_at_ != kNever && has_pending_bandwidth()
+                           ? flooding_topology_update_at_
+                           : kNever;
   for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
     if (has_urgent_frame(neighbor)) {
       return context_.now.monotonic;
     }
     if (can_send_records(neighbor)) {
-      deadline = std::min(deadline, get_topology_flush_time(neighbor));
-    }
-  }
-  return deadline;
-}
-
-TimePoint Flooder::get_deferrable_deadline() const {
-  if (has_backlog()) {
-    return context_.now.monotonic;
-  }
-  TimePoint deadline = flooding_topology_update_at_ != kNever && has_pending_bandwidth()
-                           ? flooding_topology_update_at_
-                           : kNever;
-  for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    if (can_send_records(neighbor)) {
-      deadline = std::min(deadline, get_bandwidth_flush_time(neighbor));
+      deadline = std::min({deadline, get_topology_flush_time(neighbor), get_bandwidth_flush_time(neighbor)});
     }
   }
   return deadline;
@@ -242,7 +188,7 @@ void Flooder::update_flooding_topology() {
     const Duration delay = std::max(kRestorationTime, flooding_topology_held_until_ - now.monotonic);
     flooding_topology_update_at_ = get_next_tick({now.monotonic + delay, now.wall + delay}, round_interval_);
   }
-  if (now.monotonic < flooding_topology_update_at_ || context_.is_deferring() || !has_pending_bandwidth()) {
+  if (now.monotonic < flooding_topology_update_at_ || !has_pending_bandwidth()) {
     return;
   }
   flooding_topology_ = compute_flooding_topology(graph, graph.find_node(database_.get_own_router()), policy_);

@@ -19,11 +19,6 @@ struct FloodingCounters {
 
 class Flooder {
  public:
-  struct BacklogError {
-    LinkId link{};
-    std::string message;
-  };
-
   Flooder(const Context& context, Database& database, const RouterSettings& settings);
   void reconfigure(const RouterSettings& settings);
 
@@ -36,23 +31,13 @@ class Flooder {
   void handle_keepalive_tick();
   void set_writable(LinkId link, bool is_writable);
 
-  // Records that an urgent slice receives wait in a backlog. They earn no credit there, so the senders stop
-  // too.
-  [[nodiscard]] bool has_backlog() const;
-  // Handles about one window of the backlog in a full slice. After an error the caller ends that adjacency.
-  std::optional<BacklogError> process_backlog();
-
   void run_timers();
   [[nodiscard]] bool needs_frame(LinkId link) const;
   // Returns whether it added more than digests.
   bool fill_frame(LinkId link, wire::Frame& frame);
-  [[nodiscard]] TimePoint get_urgent_deadline() const;
-  [[nodiscard]] TimePoint get_deferrable_deadline() const;
+  [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
-  tl::expected<void, std::string> handle_batches(FloodingNeighbor& neighbor,
-                                                 const wire::FloodingBatch& message);
-  tl::expected<void, std::string> handle_oldest_message(FloodingNeighbor& neighbor);
   void schedule_topology();
   void schedule_bandwidth(bool has_records_from_parent);
   void update_flooding_topology();
@@ -71,7 +56,6 @@ class Flooder {
 
   TopologyThrottle topology_throttle_;
   TimePoint restoration_ends_at_ = TimePoint::min();
-  std::size_t backlog_cursor_ = 0;
 
   FloodingTopology flooding_topology_;
   std::optional<std::uint64_t> flooding_topology_version_;  // The graph's routing version that it describes.

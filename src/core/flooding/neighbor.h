@@ -20,7 +20,6 @@ struct FloodingNeighbor {
   PerKind<SendQueue> queues;
   PerKind<DigestMonitor> digest_monitors;
   FlowControl flow_control;
-  std::vector<wire::FloodingBatch> backlog;  // Received while the router deferred its work. Oldest first.
 };
 
 }  // namespace pomona

@@ -54,7 +54,7 @@ struct LinkState::Modules {
     const Graph& graph = database.get_graph();
     const TimePoint now = context.now.monotonic;
     const bool has_changed = graph.get_routing_version() != tick_routing_version;
-    if (!is_tick_due() || (context.is_deferring() && (has_changed || flooder.has_backlog()))) {
+    if (!is_tick_due()) {
       return;
     }
     is_tick_pending = false;
@@ -158,16 +158,6 @@ std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
   return modules_->adjacencies.get_adjacency_id(link);
 }
 
-void LinkState::defer_bandwidth_record_until(TimePoint time) {
-  modules_->originator.defer_bandwidth_record_until(time);
-}
-
-void LinkState::process_backlog() {
-  if (const auto error = modules_->flooder.process_backlog()) {
-    close_link(error->link, error->message);
-  }
-}
-
 void LinkState::run_timers() {
   modules_->is_tick_pending |= modules_->adjacencies.run_timers();
   modules_->run_pending_tick();
@@ -210,15 +200,9 @@ bool LinkState::fill_frame(LinkId link, wire::Frame& frame) {
   return is_keepalive;
 }
 
-TimePoint LinkState::get_urgent_deadline() const {
+TimePoint LinkState::get_next_deadline() const {
   return std::min({modules_->adjacencies.get_next_deadline(), modules_->originator.get_next_deadline(),
-                   modules_->flooder.get_urgent_deadline()});
-}
-
-TimePoint LinkState::get_deferrable_deadline() const {
-  return modules_->context.is_deferring() && modules_->is_tick_due()
-             ? modules_->context.now.monotonic
-             : modules_->flooder.get_deferrable_deadline();
+                   modules_->flooder.get_next_deadline()});
 }
 
 const Graph& LinkState::get_graph() const {

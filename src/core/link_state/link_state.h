@@ -50,11 +50,6 @@ class LinkState {
   // Returns 0 while the adjacency is down.
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
 
-  // See Originator::defer_bandwidth_record_until.
-  void defer_bandwidth_record_until(TimePoint time);
-  // In a full slice, handles a part of the records that urgent slices received. An invalid message ends its
-  // adjacency.
-  void process_backlog();
   // May change the graph, but never an adjacency.
   void run_timers();
   // While a link is not writable, it carries only keepalives. A new connection is writable.
@@ -64,9 +59,8 @@ class LinkState {
   // Adds under 256 KiB to `frame`, which the caller must send. `link` needs a frame, or its adjacency is up.
   // Returns whether the added part is only a keepalive.
   bool fill_frame(LinkId link, wire::Frame& frame);
-  // Both are valid after the frames of the slice are filled. Only a full slice meets the second.
-  [[nodiscard]] TimePoint get_urgent_deadline() const;
-  [[nodiscard]] TimePoint get_deferrable_deadline() const;
+  // Valid after the frames of the slice are filled.
+  [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] const Graph& get_graph() const;
   [[nodiscard]] NodeIndex get_own_node() const;

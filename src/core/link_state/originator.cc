@@ -66,7 +66,7 @@ void Originator::run_timers() {
   if (now >= bandwidth_check_at_) {
     check_bandwidth();
   }
-  if (now >= get_bandwidth_record_time() || is_replacement_due(RecordKind::kBandwidth)) {
+  if (now >= bandwidth_due_at_ || is_replacement_due(RecordKind::kBandwidth)) {
     update_bandwidth();
   }
   if (has_unchecked_bandwidth_ && bandwidth_check_at_ == kNever) {
@@ -76,8 +76,8 @@ void Originator::run_timers() {
 }
 
 TimePoint Originator::get_next_deadline() const {
-  return std::min({link_up_due_at_, bandwidth_check_at_, get_bandwidth_record_time(), replace_at_.topology,
-                   replace_at_.bandwidth});
+  return std::min(
+      {link_up_due_at_, bandwidth_check_at_, bandwidth_due_at_, replace_at_.topology, replace_at_.bandwidth});
 }
 
 bool Originator::has_unadvertised_changes() const {
@@ -101,12 +101,6 @@ TimePoint Originator::get_due_time(Urgency urgency) const {
                                 database_.get_graph().get_nodes().size());
 }
 
-TimePoint Originator::get_bandwidth_record_time() const {
-  return has_freed_bandwidth_ || bandwidth_deferred_until_ <= bandwidth_due_at_
-             ? bandwidth_due_at_
-             : std::min(bandwidth_deferred_until_, bandwidth_due_at_ + 2 * timers_.bandwidth_pacing_interval);
-}
-
 void Originator::check_bandwidth() {
   has_unchecked_bandwidth_ = false;
   bandwidth_check_at_ = kNever;
@@ -116,8 +110,6 @@ void Originator::check_bandwidth() {
     const EdgeDetails& advertised = graph.get_details(edge);
     const LocalLinkState current = source_(advertised.link);
     urgency = std::max(urgency, classify_change(advertised, current, graph.get_edge(edge).is_usable));
-    has_freed_bandwidth_ |=
-        !std::ranges::equal(current.unreserved_mbps, advertised.unreserved_mbps, std::less_equal{});
   }
   if (urgency == Urgency::kUrgent || !is_advertised(make_bandwidth_content())) {
     bandwidth_due_at_ = std::min(bandwidth_due_at_, get_due_time(urgency));
@@ -139,7 +131,7 @@ void Originator::update_topology() {
 }
 
 void Originator::update_bandwidth() {
-  has_unchecked_bandwidth_ = has_freed_bandwidth_ = false;
+  has_unchecked_bandwidth_ = false;
   bandwidth_check_at_ = bandwidth_due_at_ = kNever;
   const auto has_new_reservable = [this](const AdvertisedLink& link) {
     return source_(make_link_id(link.settings.name)).reservable_mbps != link.settings.reservable_mbps;

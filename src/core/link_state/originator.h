@@ -26,11 +26,6 @@ class Originator {
   void handle_bandwidth_changed() { has_unchecked_bandwidth_ = true; }
   // The network holds `version` of an own record, which is newer than the database's.
   void handle_conflicting_version(RecordKind kind, const RecordVersion& version);
-  // A record that falls due before `time` waits for it, but for two pacing intervals at most. One that frees
-  // bandwidth does not wait, since a head-end without it could refuse a request that fits.
-  void defer_bandwidth_record_until(TimePoint time) {
-    bandwidth_deferred_until_ = std::max(bandwidth_deferred_until_, time);
-  }
 
   void run_timers();
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -41,7 +36,6 @@ class Originator {
  private:
   void schedule_link_up();
   [[nodiscard]] TimePoint get_due_time(Urgency urgency) const;
-  [[nodiscard]] TimePoint get_bandwidth_record_time() const;
   void check_bandwidth();
   // These originate a record only if its content changed, or if it must replace a conflicting one.
   void update_topology();
@@ -70,11 +64,9 @@ class Originator {
   Duration link_up_delay_{};
 
   bool has_unchecked_bandwidth_ = false;
-  bool has_freed_bandwidth_ = false;
   Instant bandwidth_changed_at_;           // The first change since the last check.
   TimePoint bandwidth_check_at_ = kNever;  // The next round, at which the changes are classified.
   TimePoint bandwidth_due_at_ = kNever;
-  TimePoint bandwidth_deferred_until_ = TimePoint::min();
 };
 
 }  // namespace pomona

@@ -1,4 +1,5 @@
-// What the modules of one router share: the current time, the random source and the batch of outputs.
+// What the modules of one router share: the current time, the work budget, the random source and the batch of
+// outputs.
 #pragma once
 
 #include <random>
@@ -7,13 +8,13 @@
 #include "core/model/commands.h"
 #include "core/model/events.h"
 #include "core/model/storage.h"
+#include "core/model/work_budget.h"
 
 namespace pomona {
 
 enum class FramePriority : std::uint8_t {
   kKeepalive,  // Only renews the lease, so a host may send it a few milliseconds late to share a wake-up.
   kNormal,
-  kFailureNotice,  // P3's deadline depends on it, so it wakes even a peer that pauses under overload.
 };
 
 struct LinkFrame {
@@ -47,22 +48,15 @@ struct Output {
   std::vector<Event> events;
   // The host starts the next slice at this time at the latest. A time in the past means that work remains.
   TimePoint next_deadline = kNever;
-  // The same for the work of an urgent slice alone. It is never earlier than `next_deadline`.
-  TimePoint urgent_deadline = kNever;
+  WorkUnits work_units = 0;  // What the slice has spent. The simulator's CPU model reads it.
 };
-
-// An urgent slice renews leases, reports failures and applies what it receives to the ledger. It starts no
-// search or plan, installs no received record, and lets other signaling only join frames that are due.
-enum class SliceKind : std::uint8_t { kFull, kUrgent };
 
 struct Context {
   Instant now;
-  SliceKind slice_kind = SliceKind::kFull;
+  WorkBudget budget;
   std::mt19937_64 random;
   Output output;
   std::uint64_t last_storage_sequence = 0;
-
-  [[nodiscard]] bool is_deferring() const { return slice_kind == SliceKind::kUrgent; }
 
   // Queues one atomic write. Returns the sequence that Router::handle_storage_synced later reports.
   std::uint64_t write_storage(std::vector<StorageMutation> mutations) {

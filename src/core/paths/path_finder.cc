@@ -5,8 +5,9 @@
 
 namespace pomona {
 
-PathFinder::PathFinder(const Graph& graph, RouterId home)
-    : bounds_(std::make_unique<DistanceBounds>(graph, home)),
+PathFinder::PathFinder(const Graph& graph, RouterId home, WorkBudget* budget)
+    : budget_(budget),
+      bounds_(std::make_unique<DistanceBounds>(graph, home)),
       search_(std::make_unique<LabelSearch>(graph, *bounds_)) {}
 
 PathFinder::~PathFinder() = default;
@@ -14,6 +15,7 @@ PathFinder::~PathFinder() = default;
 void PathFinder::prepare_searches() {
   bounds_->prepare_home_distances();
   search_->allocate_memory();
+  charge_new_expansions();
 }
 
 std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQuery& query,
@@ -27,6 +29,7 @@ std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQ
       .view = view, .query = query, .waypoints = *waypoints, .discouraged = discouraged};
   const auto result =
       waypoints->size() == 1 ? search_->run_search(request) : find_explicit_route(*search_, request);
+  charge_new_expansions();
   if (!result) {
     return std::nullopt;
   }
@@ -42,8 +45,15 @@ std::uint64_t PathFinder::get_expansion_count() const {
   return search_->get_expansion_count();
 }
 
-std::uint64_t PathFinder::get_total_expansion_count() const {
-  return get_expansion_count() + bounds_->get_table_expansion_count() + other_expansion_count_;
+void PathFinder::record_other_search(std::uint64_t expansion_count) {
+  if (budget_ != nullptr) {
+    budget_->charge(expansion_count);
+  }
+}
+
+void PathFinder::charge_new_expansions() {
+  const std::uint64_t expansion_count = get_expansion_count() + bounds_->get_table_expansion_count();
+  record_other_search(expansion_count - std::exchange(charged_expansion_count_, expansion_count));
 }
 
 }  // namespace pomona

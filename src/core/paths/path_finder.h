@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "core/model/work_budget.h"
 #include "core/paths/bandwidth_view.h"
 #include "core/paths/path_query.h"
 
@@ -14,8 +15,9 @@ class LabelSearch;
 
 class PathFinder {
  public:
-  // Searches from `home`, the router itself, are the fastest.
-  PathFinder(const Graph& graph, RouterId home);
+  // Searches from `home`, the router itself, are the fastest. Each search is charged to `budget`, unless that
+  // is null.
+  PathFinder(const Graph& graph, RouterId home, WorkBudget* budget = nullptr);
   ~PathFinder();
   PathFinder(const PathFinder&) = delete;
   PathFinder& operator=(const PathFinder&) = delete;
@@ -33,16 +35,17 @@ class PathFinder {
   [[nodiscard]] std::uint64_t get_search_count() const { return search_count_; }
   // The number of labels that all searches have expanded: their cost, independent of the machine.
   [[nodiscard]] std::uint64_t get_expansion_count() const;
-  // Includes the searches that prepare distance bounds, and those of record_other_search.
-  [[nodiscard]] std::uint64_t get_total_expansion_count() const;
-  // Makes a search that did not use this class count against each SearchBudget.
-  void record_other_search(std::uint64_t expansion_count) { other_expansion_count_ += expansion_count; }
+  // Charges a search that did not use this class.
+  void record_other_search(std::uint64_t expansion_count);
 
  private:
+  void charge_new_expansions();
+
+  WorkBudget* budget_;
   std::unique_ptr<DistanceBounds> bounds_;
   std::unique_ptr<LabelSearch> search_;
   std::uint64_t search_count_ = 0;
-  std::uint64_t other_expansion_count_ = 0;
+  std::uint64_t charged_expansion_count_ = 0;
 };
 
 }  // namespace pomona

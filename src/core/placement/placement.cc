@@ -3,12 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/paths/search_budget.h"
-
 namespace pomona {
 namespace {
 
-constexpr int kSearchesPerStep = 24;
 // Room for the requests that arrive between the plan and the cut.
 constexpr Mbps kMarginPercent = 2;
 // Up to this share of a priority's tunnels may be left over before the order of placement changes.
@@ -67,9 +64,9 @@ Placement::Placement(const Graph& graph, PathFinder& finder, const FailureScenar
   }
 }
 
-bool Placement::run_step() {
-  SearchBudget budget(finder_, kSearchesPerStep);
-  while (budget.take_step()) {
+bool Placement::run_step(WorkBudget& budget) {
+  WorkShare share(budget);
+  while (share.take_step()) {
     if (pass_ == Pass::kLargestFirst && lacks_capacity()) {
       restart_smallest_first();
     } else if (!pass_tunnels_.empty()) {

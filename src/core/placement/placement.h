@@ -47,8 +47,8 @@ class Placement {
   Placement(const Graph& graph, PathFinder& finder, const FailureScenario& failure,
             std::vector<PlannedTunnel> tunnels);
 
-  // Runs a bounded number of searches. Returns whether the plan is complete.
-  bool run_step();
+  // Searches while `budget` lasts. Returns whether the plan is complete.
+  bool run_step(WorkBudget& budget);
 
   [[nodiscard]] const std::vector<PlannedTunnel>& get_tunnels() const { return tunnels_; }
   // Whether the tunnels of some priority had to be placed smallest first.

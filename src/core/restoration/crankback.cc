@@ -1,18 +1,15 @@
 #include "core/restoration/crankback.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace pomona {
 namespace {
 
 // One detour may lengthen the whole path by this much. Beyond it, the head-end likely knows a better one.
 constexpr std::uint64_t kMaxStretchPercent = 40;
-// A bottleneck may receive thousands of blocked setups at once, and searching for all would outlast its
-// leases. These limits take about 16 ms. The remaining setups return to their head-ends, which share that
-// work.
-constexpr int kMaxSearchesPerSlice = 4096;
-constexpr std::uint64_t kMaxExpansionsPerSlice = 65'536;
+// A bottleneck may receive thousands of blocked setups at once. Beyond this much work in one slice, about
+// 2 ms, they return to their head-ends, which share the searches.
+constexpr WorkUnits kMaxSliceUnits = 8 * WorkBudget::kSliceUnits;
 
 // Returns what `path`'s bounds leave after `passed_edges`, or nullopt if they leave nothing.
 std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessage& path,
@@ -34,15 +31,7 @@ std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessa
 }  // namespace
 
 bool Crankback::replace_route(PathMessage& path) {
-  // An urgent slice has no admission, so a search could cost the router its leases. The head-end searches
-  // once it is admitted.
-  if (context_.is_deferring()) {
-    return false;
-  }
-  if (std::exchange(slice_time_, context_.now.monotonic) != context_.now.monotonic) {
-    search_budget_.emplace(network_.get_finder(), kMaxSearchesPerSlice, kMaxExpansionsPerSlice);
-  }
-  if (!search_budget_->take_step()) {
+  if (network_.get_budget().get_spent_units() >= kMaxSliceUnits) {
     return false;
   }
   const Graph& graph = network_.get_graph();

@@ -3,22 +3,18 @@
 #pragma once
 
 #include "core/feedback/te_database.h"
-#include "core/paths/search_budget.h"
 #include "core/signaling/signaling.h"
 
 namespace pomona {
 
 class Crankback : public CrankbackRouter {
  public:
-  Crankback(const Context& context, TeDatabase& network) : context_(context), network_(network) {}
+  explicit Crankback(TeDatabase& network) : network_(network) {}
 
   bool replace_route(PathMessage& path) override;
 
  private:
-  const Context& context_;
   TeDatabase& network_;
-  TimePoint slice_time_ = kNever;
-  std::optional<SearchBudget> search_budget_;  // For the slice at slice_time_.
 };
 
 }  // namespace pomona

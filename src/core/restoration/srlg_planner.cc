@@ -90,7 +90,7 @@ void SrlgPlanner::continue_computation() {
     return;
   }
   const std::uint64_t first_expansion = network_.get_finder().get_expansion_count();
-  const bool is_complete = computation_->run_step();
+  const bool is_complete = computation_->run_step(context_.budget);
   const std::uint64_t expansion_count = network_.get_finder().get_expansion_count() - first_expansion;
   expansion_budget_.take_tokens(context_.now.monotonic, static_cast<std::int64_t>(expansion_count));
   if (is_complete) {

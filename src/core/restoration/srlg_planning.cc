@@ -74,7 +74,7 @@ void SrlgPlanning::handle_payload(std::string bytes) {
 // While a database fills, each election would rebuild the SRLG index, and each plan would be discarded.
 TimePoint SrlgPlanning::get_resume_time() const {
   const TimePoint prepare_time = network_.get_next_deadline();
-  return std::max({network_.get_last_failure_time() + kFailurePause, deferred_until_,
+  return std::max({network_.get_last_failure_time() + kFailurePause,
                    prepare_time == kNever ? TimePoint::min() : prepare_time});
 }
 

@@ -20,8 +20,6 @@ class SrlgPlanning {
   void handle_reservations_changed() { reporter_.schedule_check(); }
   void handle_graph_changes(const GraphChanges& changes);
 
-  // Until `time`, the router takes what arrives for it, but neither reports nor plans.
-  void defer_until(TimePoint time) { deferred_until_ = time; }
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
@@ -37,7 +35,6 @@ class SrlgPlanning {
   InventoryReporter reporter_;
   SrlgPlanner planner_;
   PlanHints hints_;
-  TimePoint deferred_until_ = TimePoint::min();
 };
 
 }  // namespace pomona

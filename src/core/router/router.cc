@@ -3,15 +3,6 @@
 #include "core/router/router_modules.h"
 
 namespace pomona {
-namespace {
-
-// Plans and bandwidth records are only hints. Plans, whose steps are the longest slices, stop while any
-// keepalive tick has an urgent slice. Bandwidth records give way while one delay follows another.
-constexpr Duration kPlanningDelay = std::chrono::milliseconds(500);
-constexpr int kBandwidthRecordDelayFactor = 8;
-constexpr Duration kMinStaleDatabaseDelay = std::chrono::milliseconds(100);
-
-}  // namespace
 
 Router::Router(RouterSettings settings, const StoredState& stored_state, std::uint64_t seed, Instant now)
     : modules_(std::make_unique<Modules>(std::move(settings), stored_state, seed, now)) {}
@@ -22,13 +13,10 @@ void Router::preview_link_frame(Instant now, LinkId link, std::string_view bytes
   modules_->preview_frame(link, bytes, now.monotonic);
 }
 
-void Router::begin_slice(Instant now, SliceKind kind) {
+void Router::begin_slice(Instant now) {
   modules_->context.now = now;
-  modules_->context.slice_kind = kind;
-  if (kind == SliceKind::kUrgent) {
-    modules_->planning.defer_until(now.monotonic + kPlanningDelay);
-  }
-  if (now.monotonic >= (kind == SliceKind::kUrgent ? modules_->urgent_deadline : modules_->next_deadline)) {
+  modules_->context.budget.begin_slice();
+  if (now.monotonic >= modules_->next_deadline) {
     modules_->begin_input();
   }
 }
@@ -37,20 +25,11 @@ Output Router::finish_slice() {
   if (std::exchange(modules_->has_work, false)) {
     modules_->run_timers();
     modules_->send_frames();
-    modules_->update_deadlines();
+    modules_->update_deadline();
   }
   modules_->context.output.next_deadline = modules_->next_deadline;
-  modules_->context.output.urgent_deadline = modules_->urgent_deadline;
+  modules_->context.output.work_units = modules_->context.budget.get_spent_units();
   return std::exchange(modules_->context.output, {});
-}
-
-void Router::handle_work_delay(Duration delay) {
-  const TimePoint now = modules_->context.now.monotonic;
-  modules_->link_state.defer_bandwidth_record_until(now + kBandwidthRecordDelayFactor * delay);
-  // Records may wait as long at every hop, so the database is no evidence for a refusal.
-  if (delay >= kMinStaleDatabaseDelay) {
-    modules_->head_end.defer_refusals_until(now + get_refusal_delay(modules_->settings.timers));
-  }
 }
 
 void Router::handle_link_connected(LinkId link) {
@@ -174,10 +153,6 @@ StatusView Router::get_status() {
 
 const RouterSettings& Router::get_settings() const {
   return modules_->settings;
-}
-
-std::size_t Router::get_network_size() const {
-  return modules_->link_state.get_graph().get_nodes().size();
 }
 
 std::uint64_t Router::get_boot_id() const {

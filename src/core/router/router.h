@@ -25,12 +25,8 @@ class Router {
   // A frame that waited for a late router may prove that its lease is still valid. So the host shows each
   // frame that the next slice will handle before it begins that slice, with the same `now`.
   void preview_link_frame(Instant now, LinkId link, std::string_view bytes);
-  // A host that is short of CPU time runs urgent slices, and a full one when the machine has room for it.
-  void begin_slice(Instant now, SliceKind kind = SliceKind::kFull);
+  void begin_slice(Instant now);
   [[nodiscard]] Output finish_slice();
-
-  // The work of this full slice has been due for `delay`, for lack of CPU time.
-  void handle_work_delay(Duration delay);
 
   // Each link is one authenticated, ordered stream of frames, opened by the end with the smaller name. A new
   // connection replaces the previous one. A malformed frame closes its connection and raises an alarm.
@@ -64,8 +60,6 @@ class Router {
   [[nodiscard]] StatusView get_status();
   [[nodiscard]] const RouterSettings& get_settings() const;
   [[nodiscard]] std::uint64_t get_boot_id() const;
-  // The number of routers in the graph, reachable or not. It needs no slice.
-  [[nodiscard]] std::size_t get_network_size() const;
 
  private:
   struct Modules;

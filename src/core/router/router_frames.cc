@@ -86,17 +86,13 @@ TimePoint Router::Modules::get_payload_time(LinkId link) const {
 void Router::Modules::send_frames() {
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
-    const TimePoint payload_time = get_payload_time(link);
-    // P3's deadline does not wait for the CPU.
-    const bool has_notice = payload_time != kNever && signaling.has_failure_notice_for(link);
-    const bool has_payload = payload_time <= context.now.monotonic && (!context.is_deferring() || has_notice);
+    const bool has_payload = get_payload_time(link) <= context.now.monotonic;
     if (!has_payload && !link_state.needs_frame(link)) {
       continue;
     }
-    // Deferred signaling starts no frame, but joins one.
-    const bool has_signaling = payload_time != kNever && signaling.has_messages_for(link);
+    const bool has_signaling = has_payload && signaling.has_messages_for(link);
     ScratchFrame frame;
-    const bool is_lease_only = link_state.fill_frame(link, *frame) && !has_payload && !has_signaling;
+    const bool is_lease_only = link_state.fill_frame(link, *frame) && !has_payload;
     if (has_signaling) {
       signaling.fill_batch(link, *frame->mutable_signaling());
       if (reports.has_reports_for(link)) {
@@ -105,9 +101,9 @@ void Router::Modules::send_frames() {
     } else if (has_payload) {
       planning.get_forwarder().fill_frame(link, *frame);
     }
-    const FramePriority priority = has_notice ? FramePriority::kFailureNotice : FramePriority::kNormal;
     context.output.link_frames.push_back(
-        {link, frame->SerializeAsString(), is_lease_only ? FramePriority::kKeepalive : priority});
+        {link, frame->SerializeAsString(),
+         is_lease_only ? FramePriority::kKeepalive : FramePriority::kNormal});
   }
 }
 

@@ -31,8 +31,8 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       link_state(context, settings, stored_state, make_link_source(ledger)),
       network(context, settings, link_state.get_graph(), ledger),
       reports(context, settings, network),
-      detours(context, network),
-      signaling(settings, ledger, detours),
+      crankback(network),
+      signaling(settings, ledger, crankback),
       log(context, settings, stored_state),
       drains(context, settings, log),
       planning(context, settings, network, signaling.get_hops()),
@@ -137,11 +137,10 @@ void Router::Modules::run_timers() {
     head_end.load_saved_tunnels();
   }
   propagate_log_changes();
-  link_state.process_backlog();
   link_state.run_timers();
   propagate_changes();
   // A rebuild takes all of a slice.
-  if (!context.is_deferring() && !network.rebuild_index_if_due()) {
+  if (!network.rebuild_index_if_due()) {
     run_deferrable_work();
   }
   // The second run schedules the advertisement of what this slice reserved and released.
@@ -151,20 +150,14 @@ void Router::Modules::run_timers() {
   log.flush();
 }
 
-void Router::Modules::update_deadlines() {
-  urgent_deadline =
-      std::min({link_state.get_urgent_deadline(), log.get_next_deadline(), head_end.get_request_deadline(),
-                drains.get_next_deadline(), disk_fallback_time});
+void Router::Modules::update_deadline() {
   next_deadline =
-      std::min({link_state.get_deferrable_deadline(), network.get_next_deadline(),
-                planning.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
+      std::min({link_state.get_next_deadline(), log.get_next_deadline(), drains.get_next_deadline(),
+                disk_fallback_time, network.get_next_deadline(), planning.get_next_deadline(),
+                head_end.get_next_deadline(), congestion.get_next_deadline()});
   for (const LinkLedger& link : ledger.get_links()) {
-    if (const TimePoint time = get_payload_time(link.get_id()); time != kNever) {
-      TimePoint& deadline = signaling.has_failure_notice_for(link.get_id()) ? urgent_deadline : next_deadline;
-      deadline = std::min(deadline, time);
-    }
+    next_deadline = std::min(next_deadline, get_payload_time(link.get_id()));
   }
-  next_deadline = std::min(next_deadline, urgent_deadline);
 }
 
 }  // namespace pomona

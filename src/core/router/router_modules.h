@@ -29,7 +29,7 @@ struct Router::Modules {
   void run_deferrable_work();
   // What each slice does after its inputs.
   void run_timers();
-  void update_deadlines();
+  void update_deadline();
 
   // In router_frames.cc.
   void preview_frame(LinkId link, std::string_view bytes, TimePoint now);
@@ -51,7 +51,7 @@ struct Router::Modules {
   LinkState link_state;
   TeDatabase network;
   LowBandwidthReports reports;
-  Crankback detours;
+  Crankback crankback;
   Signaling signaling;
   RequestLog log;
   DrainTable drains;
@@ -64,7 +64,6 @@ struct Router::Modules {
   // Most slices of an idle router only receive keepalives. They touch no other module, whose memory is cold.
   bool has_work = false;
   TimePoint next_deadline = TimePoint::min();
-  TimePoint urgent_deadline = TimePoint::min();
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the own disk's tunnels, if catch-up has not finished.
 };

@@ -1,7 +1,5 @@
 #include "core/signaling/link_outbox.h"
 
-#include <algorithm>
-
 #include "core/signaling/message_codec.h"
 
 namespace pomona {
@@ -46,11 +44,6 @@ std::size_t encode_and_measure(const Message& message, Encoded* encoded) {
 bool LinkOutbox::empty() const {
   return path_tears_.empty() && path_errors_.empty() && resvs_.empty() && paths_.empty() &&
          notices_.empty() && probes_.empty();
-}
-
-bool LinkOutbox::has_failure_notice() const {
-  return std::ranges::find(path_errors_, ReasonCode::kLinkDown, &PathErrMessage::reason) !=
-         path_errors_.end();
 }
 
 std::size_t LinkOutbox::fill_batch(HopTable& hops, wire::SignalingBatch& batch) {

@@ -21,7 +21,6 @@ class LinkOutbox {
   void add(ProbeMessage message) { probes_.push_back(std::move(message)); }
 
   [[nodiscard]] bool empty() const;
-  [[nodiscard]] bool has_failure_notice() const;
 
   // Moves as many messages into `batch` as one frame may carry, releases first. Returns their number.
   std::size_t fill_batch(HopTable& hops, wire::SignalingBatch& batch);

@@ -84,11 +84,6 @@ bool Signaling::has_messages_for(LinkId link) const {
   return outbox != outboxes_.end() && !outbox->second.empty();
 }
 
-bool Signaling::has_failure_notice_for(LinkId link) const {
-  const auto outbox = outboxes_.find(link);
-  return outbox != outboxes_.end() && outbox->second.has_failure_notice();
-}
-
 void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch) {
   sent_message_count_ += outboxes_.at(link).fill_batch(hops_, batch);
 }

@@ -50,7 +50,6 @@ class Signaling {
   void handle_batch(LinkId link, const wire::SignalingBatch& batch);
 
   [[nodiscard]] bool has_messages_for(LinkId link) const;
-  [[nodiscard]] bool has_failure_notice_for(LinkId link) const;
   void fill_batch(LinkId link, wire::SignalingBatch& batch);
 
   [[nodiscard]] const HopTable& get_hops() const { return hops_; }

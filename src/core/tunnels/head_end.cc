@@ -120,7 +120,8 @@ void HeadEnd::run_due_work() {
 
 TimePoint HeadEnd::get_next_deadline() const {
   const TimePoint search_time = std::min(engine_.get_next_deadline(), moves_.get_next_deadline());
-  return std::min(std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline());
+  return std::min({std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline(),
+                   requests_.get_next_deadline()});
 }
 
 void HeadEnd::fill_status(StatusView& status) const {

@@ -31,13 +31,9 @@ class HeadEnd : private SetupListener {
   // Reacts to what signaling has delivered, and to commits. This alone changes what tunnels report.
   void handle_messages();
 
-  void defer_refusals_until(TimePoint time) { engine_.defer_refusals_until(time); }
-
   // Starts the searches and moves that are due.
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
-  // When handle_messages next answers a request with a timeout.
-  [[nodiscard]] TimePoint get_request_deadline() const { return requests_.get_next_deadline(); }
   void fill_status(StatusView& status) const;
 
  private:

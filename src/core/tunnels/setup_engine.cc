@@ -3,16 +3,12 @@
 #include <algorithm>
 
 #include "core/model/overloaded.h"
-#include "core/paths/search_budget.h"
 #include "core/paths/widest_paths.h"
 
 namespace pomona {
 namespace {
 
 using std::chrono::milliseconds;
-
-constexpr int kMaxSearchesPerSlice = 64;
-constexpr int kMaxTimersPerSlice = 32;
 
 // No message is lost while its adjacencies live, so a setup without an answer is either a claim whose victims
 // do not leave, or is slowed by overloaded routers, to whose load a retry would add.
@@ -119,8 +115,8 @@ void SetupEngine::wake_partners(const Tunnel& tunnel) {
 
 void SetupEngine::run_due_work() {
   const TimePoint now = context_.now.monotonic;
-  SearchBudget timer_budget(network_.get_finder(), kMaxTimersPerSlice);
-  while (!timers_.empty() && timers_.begin()->first <= now && timer_budget.take_step()) {
+  WorkShare timer_share(context_.budget);
+  while (!timers_.empty() && timers_.begin()->first <= now && timer_share.take_step()) {
     const SetupKey key = timers_.begin()->second;
     Tunnel& tunnel = *table_.find(key.tunnel);
     handle_timer(tunnel, *tunnel.get_setup(key.purpose));
@@ -131,8 +127,8 @@ void SetupEngine::run_due_work() {
   } else if (get_wake_time() <= now) {
     wake_blocked_setups();
   }
-  SearchBudget search_budget(network_.get_finder(), kMaxSearchesPerSlice);
-  while (get_search_time() <= now && search_budget.take_step()) {
+  WorkShare search_share(context_.budget);
+  while (get_search_time() <= now && search_share.take_step()) {
     const SetupKey key = *queue_.begin();
     Tunnel& tunnel = *table_.find(key.tunnel);
     attempt_setup(tunnel, *tunnel.get_setup(key.purpose));
@@ -231,9 +227,6 @@ void SetupEngine::move_partner(Tunnel& tunnel, Setup& setup, PartnerMove move) {
 
 void SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   const TimePoint now = context_.now.monotonic;
-  if (setup.purpose == SetupPurpose::kRequest) {
-    setup.deadline = std::max(setup.deadline, refusals_deferred_until_);
-  }
   if (setup.purpose == SetupPurpose::kMove || now >= setup.deadline ||
       (setup.purpose == SetupPurpose::kRequest && selector_.can_never_fit(tunnel, setup))) {
     listener_.handle_no_path(tunnel, setup.purpose);

@@ -42,10 +42,7 @@ class SetupEngine {
   // The path of `tunnel` no longer blocks the tunnels that are diverse from it.
   void wake_partners(const Tunnel& tunnel);
 
-  // Until `time`, a request without a path keeps waiting, unless it can never fit.
-  void defer_refusals_until(TimePoint time) { refusals_deferred_until_ = time; }
-
-  // Handles timers, then a bounded number of searches, so that a slice stays short.
+  // Handles timers, then searches, while the slice's budget lasts.
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const { return !queue_.empty() || !timers_.empty(); }
@@ -92,7 +89,6 @@ class SetupEngine {
   bool is_bandwidth_improved_ = false;
   bool is_topology_changed_ = false;
   TimePoint next_wake_time_;
-  TimePoint refusals_deferred_until_;
   std::uint64_t last_lsp_id_;
   std::uint64_t attempt_count_ = 0;
   std::uint64_t timeout_count_ = 0;

@@ -45,9 +45,6 @@ Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, 
     : config_file_(std::move(config_file)),
       config_(std::move(configuration.router)),
       log_(log),
-      overload_control_({.read_wait_time = std::bind_front(&RunQueueMonitor::read_wait_time, &run_queue_),
-                         .read_length = std::bind_front(&RunQueueMonitor::read_length, &run_queue_)},
-                        std::random_device()()),
       signal_watch_(
           loop_.get_poller(), signals.get_descriptor(),
           [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal().value_or(0)); }),
@@ -69,29 +66,11 @@ void Daemon::serve_until_stopped() {
                   format_endpoint(config_.listen), format_endpoint(config_.api.listen)));
   notify_service_manager("READY=1");
   while (!is_stopping_) {
-    run_iteration();
+    host_.run_ready_work();
+    loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline());
   }
   notify_service_manager("STOPPING=1");
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");
-}
-
-void Daemon::run_iteration() {
-  const bool is_overloaded =
-      overload_control_.detect_overload(read_monotonic_clock(), host_.get_network_size());
-  slice_kind_ = is_overloaded ? SliceKind::kUrgent : SliceKind::kFull;
-  host_.run_ready_work(slice_kind_);
-
-  const TimePoint now = read_monotonic_clock();
-  if (!is_overloaded || (now < host_.get_next_deadline() && !loop_.has_remaining_handlers())) {
-    overload_control_.cancel_wait();
-  } else if (const auto work_delay = overload_control_.admit_work(now)) {
-    host_.run_ready_work(SliceKind::kFull, *work_delay);
-  } else {
-    loop_.run_handlers();
-    loop_.sleep_until(std::min(overload_control_.get_retry_time(), host_.get_urgent_deadline()));
-    return;
-  }
-  loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline());
 }
 
 void Daemon::handle_signal(int number) {

@@ -4,7 +4,6 @@
 #include "daemon/pomonad/configuration.h"
 #include "daemon/pomonad/event_loop.h"
 #include "daemon/pomonad/log.h"
-#include "daemon/pomonad/overload_control.h"
 #include "daemon/pomonad/process.h"
 #include "daemon/pomonad/router_host.h"
 
@@ -30,7 +29,6 @@ class Daemon : private ApiBackend {
          const SignalReceiver& signals, Log& log);
 
   void serve_until_stopped();
-  void run_iteration();
   void handle_signal(int number);
   void publish_events(const std::vector<Event>& events, UnixTime time);
   void submit_configured_loads();
@@ -54,14 +52,11 @@ class Daemon : private ApiBackend {
   std::filesystem::path config_file_;
   RouterConfig config_;
   Log& log_;
-  RunQueueMonitor run_queue_;
-  OverloadControl overload_control_;
   EventLoop loop_;
   Poller::Watch signal_watch_;
   Transport transport_;
   RouterHost host_;
   std::unique_ptr<HttpServer> http_;
-  SliceKind slice_kind_ = SliceKind::kFull;  // For the slices that the API starts.
   bool is_stopping_ = false;
   // One reload runs at a time. Requests that arrive meanwhile share the next one, which reads the file again.
   std::vector<ReplyHandler> running_reload_handlers_;

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "daemon/pomonad/daemon.h"
+#include "daemon/transport/clock.h"
 
 namespace pomona {
 
@@ -23,41 +24,40 @@ Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes) {
     transport_.set_emulation_state(make_link_id(change.link), change.state);
   }
   // The router reacts to a loss of signal before the response is written.
-  host_.run_ready_work(slice_kind_);
+  host_.run_ready_work();
   return Done{};
 }
 
 tl::expected<std::vector<TunnelView>, CommandError> Daemon::get_tunnels() {
-  return host_.run_query(slice_kind_, std::mem_fn(&Router::get_tunnels));
+  return host_.run_query(std::mem_fn(&Router::get_tunnels));
 }
 
 tl::expected<TunnelView, CommandError> Daemon::get_tunnel(std::string_view name) {
-  return host_.run_query(slice_kind_, [name](const Router& router) { return router.get_tunnel(name); });
+  return host_.run_query([name](const Router& router) { return router.get_tunnel(name); });
 }
 
 std::vector<LinkView> Daemon::get_links() {
-  return host_.run_query(slice_kind_, std::mem_fn(&Router::get_links));
+  return host_.run_query(std::mem_fn(&Router::get_links));
 }
 
 std::vector<LinkSummary> Daemon::get_link_summaries() {
-  return host_.run_query(slice_kind_, std::mem_fn(&Router::get_link_summaries));
+  return host_.run_query(std::mem_fn(&Router::get_link_summaries));
 }
 
 DatabaseView Daemon::get_database() {
-  return host_.run_query(slice_kind_, std::mem_fn(&Router::get_database));
+  return host_.run_query(std::mem_fn(&Router::get_database));
 }
 
 std::vector<RouteView> Daemon::get_routes() {
-  return host_.run_query(slice_kind_, std::mem_fn(&Router::get_routes));
+  return host_.run_query(std::mem_fn(&Router::get_routes));
 }
 
 StatusView Daemon::get_status() {
-  StatusView status = host_.run_query(slice_kind_, std::mem_fn(&Router::get_status));
+  StatusView status = host_.run_query(std::mem_fn(&Router::get_status));
   const TransportCounters& transport = transport_.get_counters();
   status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
                           {"slices", host_.get_slice_count()},
-                          {"cpu_time_us", read_process_cpu_time().count()},
-                          {"overload_pauses", overload_control_.get_pause_count()},
+                          {"cpu_time_us", read_clock(CLOCK_PROCESS_CPUTIME_ID).count()},
                           {"read_calls", transport.read_calls},
                           {"write_calls", transport.write_calls},
                           {"frames_received", transport.frames_received},

@@ -1,17 +1,18 @@
 #include "daemon/pomonad/event_loop.h"
 
+#include <sched.h>
+
 #include <utility>  // Asio 1.74 needs it first.
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "daemon/transport/clock.h"
-#include "daemon/transport/sockets.h"
 
 namespace pomona {
 namespace {
 
-constexpr Duration kApiBudget = std::chrono::microseconds(500);
+constexpr Duration kApiBudget = std::chrono::microseconds(250);
 
 }  // namespace
 
@@ -33,10 +34,14 @@ void EventLoop::wait_until(TimePoint deadline) {
         boost::asio::posix::descriptor_base::wait_read,
         [this](const boost::system::error_code& /*error*/) { is_poller_awaited_ = false; });
   }
-  if (!has_remaining_handlers_ && deadline > read_monotonic_clock()) {
+  if (const TimePoint now = read_monotonic_clock(); has_remaining_handlers_ || deadline <= now) {
+    sched_yield();
+    record_lag(now);
+  } else {
     poller_.set_wakeup_time(deadline);
     io.run_one();
     ++wakeup_count_;
+    record_lag(deadline);
     if (!is_poller_awaited_) {
       return;  // Handlers run in order of readiness, so the API is served by the next call at the latest.
     }
@@ -44,9 +49,10 @@ void EventLoop::wait_until(TimePoint deadline) {
   run_handlers();
 }
 
-void EventLoop::sleep_until(TimePoint time) {
-  wait_for_urgent_signal(time - read_monotonic_clock());
-  ++wakeup_count_;
+void EventLoop::record_lag(TimePoint due_time) {
+  if (const TimePoint now = read_monotonic_clock(); now >= due_time) {
+    lags_ = {lags_[1], now - due_time};
+  }
 }
 
 void EventLoop::run_handlers() {

@@ -9,7 +9,7 @@
 
 namespace pomona {
 
-// Delivers SIGHUP, SIGINT and SIGTERM through a descriptor, blocks SIGURG, and ignores SIGPIPE and SIGXFSZ.
+// Delivers SIGHUP, SIGINT and SIGTERM through a descriptor, and ignores SIGPIPE and SIGXFSZ.
 // Create it before any thread, and before the first read of the configuration, so that no reload request is
 // lost.
 class SignalReceiver {
@@ -26,22 +26,5 @@ class SignalReceiver {
 
 // Sends a state such as "READY=1" as in sd_notify(3), if systemd started this process.
 void notify_service_manager(std::string_view state);
-
-Duration read_process_cpu_time();
-
-// Reads how the kernel's run queues affect the thread that created it.
-class RunQueueMonitor {
- public:
-  RunQueueMonitor();
-
-  // The total time for which the thread was runnable, but had no core. It is 0 without CONFIG_SCHED_INFO.
-  [[nodiscard]] Duration read_wait_time() const;
-  // The threads that now wait for a core, for each core that this thread may use.
-  [[nodiscard]] double read_length() const;
-
- private:
-  FileDescriptor schedstat_;
-  FileDescriptor loadavg_;
-};
 
 }  // namespace pomona

@@ -44,18 +44,12 @@ void RouterHost::read_links() {
   transport_.run_timers(read_monotonic_clock());
 }
 
-void RouterHost::run_ready_work(SliceKind kind, Duration work_delay) {
+void RouterHost::run_ready_work() {
   read_links();
-  const bool is_full = kind == SliceKind::kFull;
-  if (is_full) {
-    transport_.run_dialers(read_monotonic_clock());
-  }
-  if (has_inputs() || read_monotonic_clock() >= (is_full ? next_deadline_ : urgent_deadline_)) {
-    begin_slice(kind);
-    if (work_delay > Duration{}) {
-      router_.handle_work_delay(work_delay);
-    }
-    finish_slice(kind);
+  transport_.run_dialers(read_monotonic_clock());
+  if (has_inputs() || read_monotonic_clock() >= next_deadline_) {
+    begin_slice();
+    finish_slice();
   }
 }
 
@@ -65,15 +59,11 @@ TimePoint RouterHost::get_next_deadline() const {
              : std::min({next_deadline_, transport_.get_next_deadline(), transport_.get_dial_deadline()});
 }
 
-TimePoint RouterHost::get_urgent_deadline() const {
-  return std::min(urgent_deadline_, transport_.get_next_deadline());
-}
-
 bool RouterHost::has_inputs() const {
   return transport_.has_events() || !commands_.empty() || storage_results_.has_values();
 }
 
-void RouterHost::begin_slice(SliceKind kind) {
+void RouterHost::begin_slice() {
   ++slice_count_;
   const Instant now = read_clocks();
   const std::vector<StreamEvent> events = transport_.take_events();
@@ -83,7 +73,7 @@ void RouterHost::begin_slice(SliceKind kind) {
       router_.preview_link_frame(now, *link, event.data);
     }
   }
-  router_.begin_slice(now, kind);
+  router_.begin_slice(now);
   for (const StreamEvent& event : events) {
     if (const auto* link = std::get_if<LinkId>(&event.stream)) {
       deliver_link_event(*link, event);
@@ -132,20 +122,14 @@ void RouterHost::deliver_session_event(const SessionId& session, const StreamEve
   }
 }
 
-void RouterHost::finish_slice(SliceKind kind) {
+void RouterHost::finish_slice() {
   Output output = router_.finish_slice();
   next_deadline_ = output.next_deadline;
-  urgent_deadline_ = output.urgent_deadline;
   // Read before any frame leaves, so that no event of a neighbor precedes the event that caused it.
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.
   send_frames(output);
-  std::ranges::move(output.storage_writes, std::back_inserter(deferred_writes_));
-  if (kind == SliceKind::kFull) {
-    storage_.submit_writes(std::exchange(deferred_writes_, {}));
-  } else if (!deferred_writes_.empty()) {
-    next_deadline_ = TimePoint();
-  }
+  storage_.submit_writes(std::move(output.storage_writes));
   if (!output.events.empty()) {
     publish_events_(output.events, end_time);
   }

@@ -26,28 +26,24 @@ class RouterHost {
   // The next slice takes the command. `handle_reply` may submit commands, and must not run a slice.
   void submit_command(Command command, ReplyHandler handle_reply);
 
-  // Reads the links, and runs a slice if the router has an input or a due timer. Dialing and storage
-  // writes wait for a full slice. See Router::handle_work_delay for `work_delay`.
-  void run_ready_work(SliceKind kind, Duration work_delay = {});
+  // Reads the links, and runs a slice if the router has an input or a due timer.
+  void run_ready_work();
 
   // Returns the result of `query(router)`, from a slice of its own.
   template <typename Query>
-  auto run_query(SliceKind kind, const Query& query) {
+  auto run_query(const Query& query) {
     read_links();
-    begin_slice(kind);
+    begin_slice();
     auto result = query(router_);
-    finish_slice(kind);
+    finish_slice();
     return result;
   }
 
-  // When a full run_ready_work is due, unless a link becomes ready earlier. It is in the past if work
+  // When run_ready_work is due, unless a link becomes ready earlier. It is in the past if work
   // remains.
   [[nodiscard]] TimePoint get_next_deadline() const;
-  // The first timer that cannot wait for a full slice.
-  [[nodiscard]] TimePoint get_urgent_deadline() const;
 
   [[nodiscard]] std::uint64_t get_boot_id() const { return router_.get_boot_id(); }
-  [[nodiscard]] std::size_t get_network_size() const { return router_.get_network_size(); }
   [[nodiscard]] std::uint64_t get_slice_count() const { return slice_count_; }
 
  private:
@@ -57,10 +53,10 @@ class RouterHost {
   [[nodiscard]] bool has_inputs() const;
   StorageCallbacks make_storage_callbacks();
   void read_links();
-  void begin_slice(SliceKind kind);
+  void begin_slice();
   void deliver_link_event(LinkId link, const StreamEvent& event);
   void deliver_session_event(const SessionId& session, const StreamEvent& event);
-  void finish_slice(SliceKind kind);
+  void finish_slice();
   void send_frames(const Output& output);
 
   Poller& poller_;
@@ -68,12 +64,10 @@ class RouterHost {
   EventHandler publish_events_;
   Router router_;
   TimePoint next_deadline_{};
-  TimePoint urgent_deadline_{};
   std::uint64_t slice_count_ = 0;
   std::uint64_t last_request_number_ = 0;
   std::deque<std::pair<RequestId, Command>> commands_;
   absl::flat_hash_map<RequestId, ReplyHandler> reply_handlers_;
-  std::vector<StorageWrite> deferred_writes_;
   Mailbox<StorageResult> storage_results_{poller_};
   StorageThread storage_;  // Last, so that its thread ends first.
 };

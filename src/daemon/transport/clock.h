@@ -6,8 +6,18 @@
 
 namespace pomona {
 
+// Counts the time for which the machine was suspended, so that no lease or evidence outlasts a suspension.
+inline constexpr clockid_t kMonotonicClock = CLOCK_BOOTTIME;
+
+inline Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::floor<Duration>(std::chrono::seconds(time.tv_sec) +
+                                      std::chrono::nanoseconds(time.tv_nsec));
+}
+
 inline TimePoint read_monotonic_clock() {
-  return std::chrono::floor<Duration>(std::chrono::steady_clock::now());
+  return TimePoint(read_clock(kMonotonicClock));
 }
 
 inline UnixTime read_wall_clock() {

@@ -9,7 +9,6 @@
 namespace pomona {
 namespace {
 
-constexpr std::uint32_t kInputEvents = EPOLLIN | EPOLLPRI;
 // One read for each wake-up bounds what a single peer adds to a slice.
 constexpr std::size_t kMaxReadBytes = std::size_t{64} << 10U;
 // A replica session has no flow control, so a peer that stops reading is disconnected at this backlog.
@@ -52,8 +51,7 @@ Connection::Connection(const Environment& environment, FileDescriptor socket, Pe
       watch_(environment.poller, socket_.get(),
              [this](std::uint32_t events) { handle_socket_events(events); }),
       peer_(std::move(peer)) {
-  watch_.set_events(kInputEvents);
-  enable_urgent_signal(socket_);
+  watch_.set_events(EPOLLIN);
 }
 
 void Connection::start_dialing(const TlsContext& context, const Preamble& preamble, const NetworkKey& key) {
@@ -75,7 +73,6 @@ void Connection::queue_frame(std::string_view frame, FramePriority priority) {
 void Connection::flush_frames(TimePoint now) {
   const bool has_frames = !queued_plaintext_.empty();
   const FramePriority priority = std::exchange(queued_priority_, FramePriority::kKeepalive);
-  has_unwritten_notice_ |= priority == FramePriority::kFailureNotice;
   const Marker::Kind kind = has_frames && priority == FramePriority::kKeepalive ? Marker::Kind::kKeepalivesDue
                                                                                 : Marker::Kind::kFramesDue;
   const bool is_held_by_peer = has_frames && has_common_clock_ && outgoing_.get_delay() > Duration::zero() &&
@@ -168,11 +165,6 @@ void Connection::finish() {
 
 void Connection::handle_socket_events(std::uint32_t events) {
   if ((events & ~static_cast<std::uint32_t>(EPOLLOUT)) != 0) {
-    read_socket();
-  }
-  // A read stops before the urgent mark, which is the last byte of a failure notice. Without the rest, the
-  // slice would miss that notice, and the later echoes that keep the lease of a late router valid.
-  if ((events & EPOLLPRI) != 0 && is_active()) {
     read_socket();
   }
   if ((events & EPOLLOUT) != 0 && is_active() && !unsent_ciphertext_.empty()) {
@@ -269,8 +261,7 @@ void Connection::send_ciphertext(std::string ciphertext) {
 
 void Connection::write_socket() {
   const std::string_view unsent = std::string_view(unsent_ciphertext_).substr(sent_prefix_size_);
-  const ssize_t size =
-      send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL | (has_unwritten_notice_ ? MSG_OOB : 0));
+  const ssize_t size = send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
   ++environment_.counters.write_calls;
   if (size < 0 && errno != EAGAIN) {
     fail(format_system_error());
@@ -287,8 +278,7 @@ void Connection::write_socket() {
     return;
   }
   const bool is_blocked = !unsent_ciphertext_.empty();
-  has_unwritten_notice_ &= is_blocked || !outgoing_.is_empty();
-  watch_.set_events(is_blocked ? kInputEvents | EPOLLOUT : kInputEvents);
+  watch_.set_events(is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   if (phase_ == Phase::kEstablished && std::exchange(is_blocked_, is_blocked) != is_blocked) {
     environment_.listener.handle_event(
         *this, is_blocked ? StreamEvent::Kind::kBlocked : StreamEvent::Kind::kWritable, {});

@@ -97,7 +97,6 @@ class Connection {
   Environment environment_;
   Phase phase_ = Phase::kHandshaking;
   FramePriority queued_priority_ = FramePriority::kKeepalive;  // The highest among the queued frames.
-  bool has_unwritten_notice_ = false;
   bool is_blocked_ = false;
   TimePoint timeout_time_;
   bool has_common_clock_ = false;

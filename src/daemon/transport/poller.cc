@@ -32,7 +32,7 @@ void Poller::Watch::set_events(std::uint32_t events) {
 
 Poller::Poller()
     : epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
+      timer_(timerfd_create(kMonotonicClock, TFD_CLOEXEC | TFD_NONBLOCK)),
       // The expiry is never read, because setting the next wake-up time clears it.
       timer_watch_(*this, timer_.get(), [](std::uint32_t /*events*/) {}) {
   POMONA_CHECK(epoll_.is_open() && timer_.is_open(), "{}", format_system_error());

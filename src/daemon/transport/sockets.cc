@@ -1,6 +1,5 @@
 #include "daemon/transport/sockets.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <netdb.h>
 #include <netinet/in.h>
@@ -8,10 +7,7 @@
 #include <sys/resource.h>
 
 #include <array>
-#include <csignal>
 #include <cstring>
-
-#include "daemon/transport/clock.h"
 
 namespace pomona {
 namespace {
@@ -26,8 +22,6 @@ struct SocketOption {
 constexpr auto kSocketOptions = std::to_array<SocketOption>({
     {SOL_SOCKET, SO_REUSEADDR, 1},
     {IPPROTO_TCP, TCP_NODELAY, 1},
-    // The urgent mark only raises a signal, and takes no byte out of the stream (RFC 6093 section 6).
-    {SOL_SOCKET, SO_OOBINLINE, 1},
     // A backlog stays in the router, which can still reorder and merge it.
     {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 * 1024},
     // A replica session has no lease, so TCP detects a machine that is gone.
@@ -122,18 +116,6 @@ tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& add
     return tl::unexpected(format_system_error());
   }
   return result;
-}
-
-void enable_urgent_signal(const FileDescriptor& socket) {
-  fcntl(socket.get(), F_SETOWN, getpid());
-}
-
-bool wait_for_urgent_signal(Duration timeout) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGURG);
-  const timespec limit = convert_to_timespec(std::max(timeout, Duration{}));
-  return sigtimedwait(&signals, nullptr, &limit) == SIGURG;
 }
 
 void raise_descriptor_limit() {

@@ -32,11 +32,6 @@ bool is_peer_on_this_machine(const FileDescriptor& socket);
 // The socket becomes writable once it is connected. A failure appears on its first read or write.
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address);
 
-// A write with a failure notice carries TCP's urgent mark, for which `socket` then raises SIGURG.
-void enable_urgent_signal(const FileDescriptor& socket);
-// Sleeps without watching any socket. Returns whether SIGURG, which all threads must block, ended the sleep.
-bool wait_for_urgent_signal(Duration timeout);
-
 // Raises the soft limit on open descriptors to the hard limit.
 void raise_descriptor_limit();
 

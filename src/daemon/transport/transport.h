@@ -53,7 +53,7 @@ class Transport : private Connection::Listener {
   // Hands the queued frames to their links. The emulated delay counts from this call.
   void flush_frames();
 
-  // Dials one connection at most, if that is due. A handshake can wait for the CPU, unlike run_timers.
+  // Dials one connection at most, if that is due.
   void run_dialers(TimePoint now);
   [[nodiscard]] TimePoint get_dial_deadline() const { return next_dial_time_; }
   void run_timers(TimePoint now);

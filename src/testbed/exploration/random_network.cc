@@ -86,9 +86,7 @@ SimulatorOptions generate_simulator_options(Random& random) {
           .management_delay = random.draw_log_duration(20us, 20ms),
           .max_wall_clock_offset = random.draw_element(std::array<Duration, 3>{0s, 1s, 24h}),
           .send_buffer_bytes = random.draw_chance(0.25) ? 100 : SimulatorOptions{}.send_buffer_bytes,
-          .power_loss_probability = random.draw_element(std::array{0.0, 0.5}),
-          .overload_probability = random.draw_element(std::array{0.0, 0.0, 0.02, 0.2}),
-          .overload_pause = random.draw_log_duration(1ms, 50ms)};
+          .power_loss_probability = random.draw_element(std::array{0.0, 0.5})};
 }
 
 }  // namespace pomona

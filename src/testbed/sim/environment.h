@@ -21,9 +21,6 @@ struct SimulatorOptions {
   Duration call_timeout = std::chrono::seconds(10);
   std::size_t send_buffer_bytes = std::size_t{256} << 10U;  // A link with more unread bytes is not writable.
   double power_loss_probability = 0;  // That a kill closes no connection, so that peers learn nothing.
-  // That a slice starts a pause of the router's deferrable work, as on an overloaded machine.
-  double overload_probability = 0;
-  Duration overload_pause = std::chrono::milliseconds(100);
 };
 
 // Each callback may be empty. It runs inside a slice, so of the simulator it may call only post_input.

@@ -131,24 +131,18 @@ void SimulatedHost::run_slice() {
   busy_until_ = environment_.scheduler.get_time() + options.slice_time +
                 options.input_time * static_cast<Duration::rep>(inputs.size());
 
-  const std::optional<Duration> work_delay = admit_work();
   for (const PostedInput& posted : inputs) {
     if (posted.preview) {
       posted.preview(*router_, now);
     }
   }
-  router_->begin_slice(now, work_delay ? SliceKind::kFull : SliceKind::kUrgent);
-  if (work_delay > Duration{}) {
-    router_->handle_work_delay(*work_delay);
-  }
+  router_->begin_slice(now);
   for (const PostedInput& posted : inputs) {
     posted.input(*router_);
   }
   Output output = router_->finish_slice();
 
-  const TimePoint deadline = overload_ ? std::clamp(overload_->end_time + monotonic_clock_offset_,
-                                                    output.next_deadline, output.urgent_deadline)
-                                       : output.next_deadline;
+  const TimePoint deadline = output.next_deadline;
   idle_slice_count_ = inputs.empty() && deadline <= now.monotonic ? idle_slice_count_ + 1 : 0;
   POMONA_CHECK(idle_slice_count_ < kMaxIdleSliceCount,
                "router {} returned a past deadline in {} slices in a row", settings_.name, idle_slice_count_);
@@ -156,26 +150,6 @@ void SimulatedHost::run_slice() {
     schedule_slice(std::max(deadline, now.monotonic) - monotonic_clock_offset_);
   }
   perform_output(output);
-}
-
-void SimulatedHost::defer_work_for(Duration duration) {
-  const TimePoint now = environment_.scheduler.get_time();
-  overload_ = {.start_time = overload_ ? overload_->start_time : now, .end_time = now + duration};
-}
-
-std::optional<Duration> SimulatedHost::admit_work() {
-  const SimulatorOptions& options = environment_.options;
-  const TimePoint now = environment_.scheduler.get_time();
-  // As in the daemon, each delay is followed by a full slice.
-  if (overload_ && now >= overload_->end_time) {
-    const Overload ended = *std::exchange(overload_, std::nullopt);
-    return ended.end_time - ended.start_time;
-  }
-  if (!overload_ && options.overload_probability > 0 &&
-      environment_.random.draw_chance(options.overload_probability)) {
-    defer_work_for(environment_.draw_latency(options.overload_pause));
-  }
-  return overload_ ? std::nullopt : std::optional(Duration{});
 }
 
 void SimulatedHost::perform_output(Output& output) {

@@ -33,7 +33,6 @@ class SimulatedHost {
   void pause_process() { state_ = ProcessState::kPaused; }
   void resume_process();
   void jump_wall_clock(Duration amount) { wall_clock_offset_ += amount; }
-  void defer_work_for(Duration duration);
 
   // Inputs with the same `source` keep their order. A dead host ignores the input.
   void post_input(std::uint64_t source, Input input, Preview preview = {});
@@ -72,8 +71,6 @@ class SimulatedHost {
   [[nodiscard]] Instant read_clocks() const;
   void schedule_slice(TimePoint time);
   void run_slice();
-  // Returns how long the work of a full slice has waited, or nothing if this slice is to be urgent.
-  std::optional<Duration> admit_work();
   void perform_output(Output& output);
   void record_event(Event event);
   RequestId open_call(ReplyHandler handler);
@@ -94,11 +91,6 @@ class SimulatedHost {
   std::vector<PostedInput> inputs_;
   TimePoint next_slice_time_ = kNever;
   TimePoint busy_until_{};
-  struct Overload {
-    TimePoint start_time;
-    TimePoint end_time;
-  };
-  std::optional<Overload> overload_;  // While only urgent slices run.
   std::size_t idle_slice_count_ = 0;  // Consecutive slices without input that asked for another at once.
 
   std::map<RequestId, ReplyHandler> open_calls_;

@@ -101,10 +101,6 @@ void Simulator::jump_wall_clock(const std::string& router, Duration amount) {
   get_host(router).jump_wall_clock(amount);
 }
 
-void Simulator::defer_work_for(const std::string& router, Duration duration) {
-  get_host(router).defer_work_for(duration);
-}
-
 void Simulator::set_disk_health(const std::string& router, DiskHealth health) {
   get_host(router).get_disk().set_health(health);
 }

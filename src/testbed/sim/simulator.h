@@ -38,8 +38,6 @@ class Simulator final : public Testbed {
 
   // Faults that a lab of real processes cannot inject.
   void jump_wall_clock(const std::string& router, Duration amount);
-  // The router runs only urgent slices for `duration`, as on an overloaded machine.
-  void defer_work_for(const std::string& router, Duration duration);
   void set_disk_health(const std::string& router, DiskHealth health);
   // Separates `side` from the other routers on the management network. An empty set heals the partition.
   void partition_management_network(std::set<std::string> side);

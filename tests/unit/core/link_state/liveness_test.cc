@@ -91,16 +91,6 @@ TEST_F(LivenessTest, PeerThatWasLateGetsItsEchoBeforeTheNextTick) {
   EXPECT_EQ(echo_count, 1);
 }
 
-TEST_F(LivenessTest, DeferredRecordsWaitWhileLeasesAreRenewed) {
-  network.get_router(1).context.slice_kind = SliceKind::kUrgent;
-  network.set_free_bandwidth(0, link, 1);
-  network.run_for(2900ms);
-  EXPECT_NE(network.get_status(0).database_digest, network.get_status(1).database_digest);
-  network.get_router(1).context.slice_kind = SliceKind::kFull;
-  EXPECT_TRUE(network.run_until_converged(200ms));
-  EXPECT_EQ(network.sum_counter("adjacency_losses"), 0);
-}
-
 TEST_F(LivenessTest, WallClockJumpsKeepAdjacency) {
   for (const Duration offset : {Duration(-1h - 30ms), Duration(24h + 170ms), Duration(-24h * 365 * 60)}) {
     network.get_router(0).clock_offset = offset;

@@ -243,7 +243,6 @@ void TestNetwork::run_slice(int index) {
   for (const auto& input : std::exchange(router.inputs, {})) {
     input(link_state);
   }
-  link_state.process_backlog();
   link_state.run_timers();
   std::ranges::copy(link_state.take_adjacency_changes(), std::back_inserter(router.adjacency_changes));
   link_state.take_graph_changes();
@@ -253,9 +252,7 @@ void TestNetwork::run_slice(int index) {
     }
   }
   apply_output(index);
-  const TimePoint deadline =
-      std::min(link_state.get_urgent_deadline(),
-               router.context.is_deferring() ? kNever : link_state.get_deferrable_deadline());
+  const TimePoint deadline = link_state.get_next_deadline();
   schedule_slice(index, std::max(deadline, now_) + kWakeUpLatency);
 }
 

@@ -28,9 +28,10 @@ class SquareTest : public ::testing::Test {
 TEST_F(SquareTest, ExplanationCountsItsSearchOfTheWholeGraph) {
   network.set_free(0, 0);
   network.set_free(2, 0);
-  ASSERT_FALSE(explain().blocking_links.empty());
-  EXPECT_GE(network.finder.get_total_expansion_count() - network.finder.get_expansion_count(),
-            network.graph.get_nodes().size());
+  WorkBudget budget;
+  PathFinder finder(network.graph, network.graph.get_node(0).id, &budget);
+  ASSERT_FALSE(explain_failure(finder, network.view, query).blocking_links.empty());
+  EXPECT_GE(budget.get_spent_units() - finder.get_expansion_count(), network.graph.get_nodes().size());
 }
 
 TEST_F(SquareTest, FeedbackAndPendingSetupsOverrideTheAdvertisement) {

@@ -58,7 +58,7 @@ class RestorationTest : public testing::Test {
   Graph graph;
   Ledger ledger{context};
   TeDatabase network{context, settings, graph, ledger};
-  Crankback detours{context, network};
+  Crankback detours{network};
 };
 
 TEST_F(RestorationTest, DetourSearchesOfOneSliceAreBounded) {
@@ -69,30 +69,8 @@ TEST_F(RestorationTest, DetourSearchesOfOneSliceAreBounded) {
   }
   EXPECT_GT(crankback_count, 1000);
   EXPECT_LT(crankback_count, 100'000);
-  context.now.monotonic += Duration(1);
+  context.budget.begin_slice();
   EXPECT_NE(find_crankback_route(0, {}), "none");
-}
-
-TEST_F(RestorationTest, UrgentSliceSearchesNoDetour) {
-  context.slice_kind = SliceKind::kUrgent;
-  EXPECT_EQ(find_crankback_route(100, {}), "none");
-  EXPECT_EQ(network.get_finder().get_search_count(), 0);
-}
-
-TEST_F(RestorationTest, HintsAreStoredWhilePlanningIsDeferred) {
-  const HopTable hops;
-  SrlgPlanning planning(context, settings, network, hops);
-  const GroupId srlg{1};
-  wire::PlanPayload payload;
-  payload.set_srlg(to_integer(srlg));
-  payload.mutable_hints()->add_hints()->set_tunnel(1);
-  wire::PlanMessage message;
-  message.set_payload(payload.SerializeAsString());
-
-  planning.defer_until(context.now.monotonic + std::chrono::seconds(1));
-  planning.handle_message(message);
-
-  EXPECT_NE(planning.get_hints().find(std::array{srlg}, TunnelId{1}), nullptr);
 }
 
 TEST_F(RestorationTest, CompactRouteTakesOneByteForALink) {

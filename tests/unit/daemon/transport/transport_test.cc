@@ -124,28 +124,6 @@ TEST_F(TransportPair, DeliversFramesInOrderWithOneWrite) {
   EXPECT_THAT(a.events, ElementsAre("first", "second"));
 }
 
-TEST_F(TransportPair, OnlyFailureNoticeRaisesUrgentSignalAndNoByteIsLost) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGURG);
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
-  connect_hosts();
-  for (auto [sender, receiver] : {std::pair(&a, &b), std::pair(&b, &a)}) {
-    sender->send_frame(link, "before");
-    EXPECT_FALSE(wait_for_urgent_signal(20ms));
-    for (const char* notice : {"first notice", "second notice"}) {
-      sender->transport->queue_frame(link, notice, FramePriority::kFailureNotice);
-      sender->transport->flush_frames();
-      EXPECT_TRUE(wait_for_urgent_signal(10s));
-    }
-    sender->send_frame(link, "after");
-    EXPECT_FALSE(wait_for_urgent_signal(20ms));
-    receiver->run_once();  // One pass reads beyond the mark, where the echo that renews a lease may lie.
-    EXPECT_THAT(receiver->events, ElementsAre("before", "first notice", "second notice", "after"));
-  }
-  sigprocmask(SIG_UNBLOCK, &signals, nullptr);
-}
-
 TEST_F(TransportPair, ResolvesAHostNameAndOpensAReplicaSession) {
   a.settings.links.clear();
   a.settings.replicas = {{"b", {"localhost", convert_to_endpoint(b.address).port}}};
