@@ -41,7 +41,7 @@ class PlacementTest : public testing::Test {
                          .current_edges = {find_edge("a", "ab"), find_edge("b", "cut")}});
     }
     Placement placement(graph, finder, failure, tunnels);
-    while (!placement.run_step()) {
+    for (WorkBudget budget; !placement.run_step(budget); budget.begin_slice()) {
     }
     std::map<Mbps, std::string> last_links;
     for (const PlannedTunnel& tunnel : placement.get_tunnels()) {
@@ -96,7 +96,7 @@ TEST_F(PlacementTest, ReleasedBandwidthIsNotAlsoPreemptible) {
                        {.id = TunnelId{2},
                         .bandwidth_mbps = 700,
                         .current_edges = {find_edge("a", "ab"), find_edge("b", "near")}}});
-  while (!placement.run_step()) {
+  for (WorkBudget budget; !placement.run_step(budget); budget.begin_slice()) {
   }
 
   EXPECT_TRUE(placement.get_tunnels().front().is_unplaced());
