@@ -185,6 +185,12 @@ class Decoder {
 
   static void decode(Node node, std::string& text) { text = get_string(node); }
 
+  static void decode(Node node, double& real) {
+    const std::optional<Number> number = node.get_number();
+    require(number.has_value(), node, "a number");
+    real = std::visit([](auto value) { return static_cast<double>(value); }, *number);
+  }
+
   static void decode(Node node, bool& flag) {
     const std::optional<bool> value = node.get_flag();
     require(value.has_value(), node, "true or false");

@@ -1,18 +1,17 @@
 #include "formats/workload/topology.h"
 
+#include <cmath>
 #include <set>
 
 #include "core/model/field_checks.h"
 #include "core/model/settings.h"
-#include "formats/workload/json_fields.h"
+#include "formats/api/codec.h"
 #include "formats/workload/workload_files.h"
 
 namespace pomona {
 namespace {
 
 using NameSet = std::set<std::string_view>;
-
-constexpr Duration kMaxLinkDelay = std::chrono::seconds(2);
 
 ErrorMessage find_new_name_error(std::string_view field, std::string_view name, NameSet& earlier_names) {
   if (ErrorMessage error = find_name_error(field, name)) {
@@ -41,63 +40,76 @@ ErrorMessage find_topology_link_error(const TopologyLink& link, const NameSet& r
   };
   for (const ErrorMessage& error :
        {find_end_error(link.a), find_end_error(link.b), find_group_error("srlgs", link.srlgs),
-        find_group_error("admin_groups", link.admin_groups)}) {
+        find_group_error("admin_groups", link.admin_groups),
+        find_group_error("admin_groups", get_link_direction(link, link.b).admin_groups)}) {
     if (error) {
       return fmt::format("link \"{}\": {}", link.name, *error);
     }
   }
-  return find_link_error(link.a, make_link_settings(link, link.a));
+  if (ErrorMessage error = find_link_error(link.a, make_link_settings(link, link.a))) {
+    return error;
+  }
+  const ErrorMessage error =
+      link.b_to_a ? find_link_error(link.b, make_link_settings(link, link.b)) : std::nullopt;
+  return error ? ErrorMessage("b_to_a of " + *error) : std::nullopt;
 }
 
-// Other fields of a router are annotations, which change no behavior.
-Decoded<TopologyRouter> decode_router(const Json& object) {
-  JsonFields fields(object);
-  return fields.make_result(TopologyRouter{.name = fields.take_text("name"),
-                                           .site = fields.take_text("site", ""),
-                                           .latitude = fields.take_optional_number("latitude", -90, 90),
-                                           .longitude = fields.take_optional_number("longitude", -360, 360)});
+// A direction as the file states it. A null field counts as missing.
+struct DirectionFields {
+  std::optional<Mbps> capacity_mbps;
+  std::optional<Mbps> reservable_mbps;
+  std::optional<std::uint32_t> metric;
+  std::optional<Duration> delay;
+  std::optional<std::vector<std::string>> admin_groups;
+};
+
+LinkDirection complete_direction(const DirectionFields& fields, const LinkDirection& defaults) {
+  return {fields.capacity_mbps.value_or(defaults.capacity_mbps),
+          fields.reservable_mbps.value_or(fields.capacity_mbps.value_or(defaults.reservable_mbps)),
+          fields.metric.value_or(defaults.metric), fields.delay.value_or(defaults.delay),
+          fields.admin_groups.value_or(defaults.admin_groups)};
 }
 
-Decoded<TopologyLink> decode_link(const Json& object) {
-  JsonFields fields(object);
-  TopologyLink link;
-  link.name = fields.take_text("name");
-  link.a = fields.take_text("a");
-  link.b = fields.take_text("b");
-  link.capacity_mbps = fields.take_integer("capacity_mbps", kMaxMbps);
-  link.reservable_mbps = fields.take_integer("reservable_mbps", kMaxMbps, link.capacity_mbps);
-  link.metric = static_cast<std::uint32_t>(fields.take_integer("metric", kMaxMetric, link.metric));
-  link.delay = Duration(fields.take_integer("delay_us", kMaxLinkDelay.count(), 0));
-  link.srlgs = fields.take_text_list("srlgs");
-  link.admin_groups = fields.take_text_list("admin_groups");
-  fields.refuse_remaining_fields();
-  return fields.make_result(std::move(link));
+void visit_optional_direction_fields(auto& fields, DirectionFields& direction) {
+  fields.add_optional("reservable_mbps", direction.reservable_mbps);
+  fields.add_optional("metric", direction.metric);
+  fields.add_optional("delay_us", direction.delay);
+  fields.add_optional("admin_groups", direction.admin_groups);
 }
 
-template <typename Element>
-std::vector<Element> take_elements(JsonFields& fields, std::string_view key,
-                                   Decoded<Element> (*decode)(const Json&)) {
-  std::vector<Element> elements;
-  for (const Json& object : fields.take_array(key)) {
-    Decoded<Element> element = decode(object);
-    if (!element) {
-      fields.add_error(fmt::format("{}[{}]: {}", key, elements.size(), element.error()));
-      break;
+void visit_fields(auto& fields, DirectionFields& direction) {
+  fields.add_optional("capacity_mbps", direction.capacity_mbps);
+  visit_optional_direction_fields(fields, direction);
+  fields.refuse_unknown_fields();
+}
+
+// Leaves `value` unchanged if the field is missing or null.
+template <typename Value>
+void add_nullable_field(auto& fields, std::string_view key, Value& value) {
+  std::optional<Value> field;
+  fields.add_optional(key, field);
+  if (field) {
+    value = std::move(*field);
+  }
+}
+
+ErrorMessage find_position_error(const TopologyRouter& router) {
+  for (const auto& [field, degrees, maximum] :
+       {std::tuple("latitude", router.latitude, 90), std::tuple("longitude", router.longitude, 360)}) {
+    if (std::abs(degrees.value_or(0)) > maximum) {
+      return fmt::format("router \"{}\": {} is {}; expected -{} to {}", router.name, field, *degrees, maximum,
+                         maximum);
     }
-    elements.push_back(std::move(*element));
   }
-  return elements;
+  return std::nullopt;
 }
 
-Decoded<Topology> decode_topology(const Json& object) {
-  JsonFields fields(object);
-  Topology topology{.name = fields.take_text("name", ""),
-                    .routers = take_elements(fields, "routers", decode_router),
-                    .links = take_elements(fields, "links", decode_link)};
-  if (ErrorMessage error = find_topology_error(topology)) {
-    fields.add_error(std::move(*error));
-  }
-  return fields.make_result(std::move(topology));
+nlohmann::ordered_json encode_direction(const LinkDirection& direction) {
+  return {{"capacity_mbps", direction.capacity_mbps},
+          {"reservable_mbps", direction.reservable_mbps},
+          {"metric", direction.metric},
+          {"delay_us", direction.delay.count()},
+          {"admin_groups", direction.admin_groups}};
 }
 
 std::string format_router(const TopologyRouter& router) {
@@ -115,29 +127,76 @@ std::string format_router(const TopologyRouter& router) {
 }
 
 std::string format_link(const TopologyLink& link) {
-  return nlohmann::ordered_json{{"name", link.name},
-                                {"a", link.a},
-                                {"b", link.b},
-                                {"capacity_mbps", link.capacity_mbps},
-                                {"reservable_mbps", link.reservable_mbps},
-                                {"metric", link.metric},
-                                {"delay_us", link.delay.count()},
-                                {"srlgs", link.srlgs},
-                                {"admin_groups", link.admin_groups}}
-      .dump();
+  nlohmann::ordered_json object{{"name", link.name}, {"a", link.a}, {"b", link.b}};
+  object.update(encode_direction(get_link_direction(link, link.a)));
+  object["srlgs"] = link.srlgs;
+  if (link.b_to_a) {
+    object["b_to_a"] = encode_direction(*link.b_to_a);
+  }
+  return object.dump();
 }
 
 }  // namespace
 
+namespace codec {
+
+// Other fields of a router are annotations, which change no behavior.
+void visit_fields(auto& fields, TopologyRouter& router) {
+  fields.add("name", router.name);
+  add_nullable_field(fields, "site", router.site);
+  fields.add_optional("latitude", router.latitude);
+  fields.add_optional("longitude", router.longitude);
+}
+
+void visit_fields(auto& fields, TopologyLink& link) {
+  fields.add("name", link.name);
+  fields.add("a", link.a);
+  fields.add("b", link.b);
+  DirectionFields forward;
+  fields.add("capacity_mbps", forward.capacity_mbps.emplace());
+  visit_optional_direction_fields(fields, forward);
+  add_nullable_field(fields, "srlgs", link.srlgs);
+  DirectionFields reverse;
+  add_nullable_field(fields, "b_to_a", reverse);
+  fields.refuse_unknown_fields();
+  const LinkDirection a_to_b = complete_direction(forward, {});
+  set_link_directions(link, a_to_b, complete_direction(reverse, a_to_b));
+}
+
+void visit_fields(auto& fields, Topology& topology) {
+  add_nullable_field(fields, "name", topology.name);
+  fields.add("routers", topology.routers);
+  fields.add("links", topology.links);
+}
+
+}  // namespace codec
+
+LinkDirection get_link_direction(const TopologyLink& link, std::string_view from) {
+  if (link.b_to_a && from == link.b) {
+    return *link.b_to_a;
+  }
+  return {link.capacity_mbps, link.reservable_mbps, link.metric, link.delay, link.admin_groups};
+}
+
+void set_link_directions(TopologyLink& link, const LinkDirection& a_to_b, const LinkDirection& b_to_a) {
+  link.capacity_mbps = a_to_b.capacity_mbps;
+  link.reservable_mbps = a_to_b.reservable_mbps;
+  link.metric = a_to_b.metric;
+  link.delay = a_to_b.delay;
+  link.admin_groups = a_to_b.admin_groups;
+  link.b_to_a = b_to_a == a_to_b ? std::nullopt : std::optional(b_to_a);
+}
+
 LinkSettings make_link_settings(const TopologyLink& link, const std::string& router) {
+  LinkDirection direction = get_link_direction(link, router);
   return {.name = link.name,
           .neighbor = link.a == router ? link.b : link.a,
-          .capacity_mbps = link.capacity_mbps,
-          .reservable_mbps = link.reservable_mbps,
-          .metric = link.metric,
-          .delay = link.delay,
+          .capacity_mbps = direction.capacity_mbps,
+          .reservable_mbps = direction.reservable_mbps,
+          .metric = direction.metric,
+          .delay = direction.delay,
           .srlgs = link.srlgs,
-          .admin_groups = link.admin_groups};
+          .admin_groups = std::move(direction.admin_groups)};
 }
 
 std::optional<std::string> find_topology_error(const Topology& topology) {
@@ -151,6 +210,9 @@ std::optional<std::string> find_topology_error(const Topology& topology) {
   NameSet routers;
   for (const TopologyRouter& router : topology.routers) {
     if (ErrorMessage error = find_new_name_error("router name", router.name, routers)) {
+      return error;
+    }
+    if (ErrorMessage error = find_position_error(router)) {
       return error;
     }
   }
@@ -167,7 +229,11 @@ std::optional<std::string> find_topology_error(const Topology& topology) {
 }
 
 tl::expected<Topology, std::string> parse_topology(std::string_view text) {
-  return parse_json(text).and_then(decode_topology);
+  Decoded<Topology> topology = parse_json(text).and_then(decode_json<Topology>);
+  if (ErrorMessage error = topology ? find_topology_error(*topology) : std::nullopt) {
+    return tl::unexpected(std::move(*error));
+  }
+  return topology;
 }
 
 tl::expected<Topology, std::string> read_topology(const std::filesystem::path& path) {

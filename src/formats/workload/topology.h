@@ -21,16 +21,29 @@ struct TopologyRouter {
   bool operator==(const TopologyRouter&) const = default;
 };
 
+// The values that the sending end of a link configures.
+struct LinkDirection {
+  Mbps capacity_mbps = 0;
+  Mbps reservable_mbps = 0;
+  std::uint32_t metric = 10;
+  Duration delay{};
+  std::vector<std::string> admin_groups;
+
+  bool operator==(const LinkDirection&) const = default;
+};
+
+// The values are those from a to b. Read a direction with get_link_direction.
 struct TopologyLink {
   std::string name;
   std::string a;
   std::string b;
   Mbps capacity_mbps = 0;
-  Mbps reservable_mbps = 0;  // Of each direction.
+  Mbps reservable_mbps = 0;
   std::uint32_t metric = 10;
   Duration delay{};  // One way.
   std::vector<std::string> srlgs;
   std::vector<std::string> admin_groups;
+  std::optional<LinkDirection> b_to_a;  // Set only if the directions differ.
 
   bool operator==(const TopologyLink&) const = default;
 };
@@ -45,6 +58,10 @@ struct Topology {
 
 inline constexpr std::size_t kMaxTopologyRouters = 100'000;
 inline constexpr std::size_t kMaxTopologyLinks = 1'000'000;
+
+// Returns the direction of `link` that leaves the router `from`.
+LinkDirection get_link_direction(const TopologyLink& link, std::string_view from);
+void set_link_directions(TopologyLink& link, const LinkDirection& a_to_b, const LinkDirection& b_to_a);
 
 // Returns `link` as its end `router` sees it.
 LinkSettings make_link_settings(const TopologyLink& link, const std::string& router);

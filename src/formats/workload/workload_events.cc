@@ -1,7 +1,8 @@
 #include "formats/workload/workload_events.h"
 
+#include "core/model/field_checks.h"
 #include "core/model/overloaded.h"
-#include "formats/workload/json_fields.h"
+#include "formats/api/schema.h"
 
 namespace pomona {
 namespace {
@@ -32,78 +33,105 @@ constexpr auto get_enum_names(EventType /*tag*/) {
 using Milliseconds = std::chrono::duration<double, std::milli>;
 constexpr Milliseconds kMaxEventTime = std::chrono::days(366);
 
-// Takes the one field whose key is a name of `Kind`, such as "link" or "srlg".
-template <typename Target, typename Kind = decltype(Target::kind)>
-Target take_target(JsonFields& fields) {
-  constexpr auto kKeys = get_enum_names(Kind{});
-  const auto is_present = [&](std::string_view key) { return fields.has_field(key); };
-  if (std::ranges::count_if(kKeys, is_present) != 1) {
-    fields.add_error(fmt::format("expected exactly one of the fields {}", fmt::join(kKeys, ", ")));
-    return {};
+void require_no_error(const ErrorMessage& error) {
+  if (error) {
+    throw codec::Failure{*error};
   }
-  const std::string_view key = *std::ranges::find_if(kKeys, is_present);
-  return {*parse_enum<Kind>(key), fields.take_name(key)};
+}
+
+std::string read_name(auto& fields, std::string_view key) {
+  std::string name;
+  fields.add(key, name);
+  require_no_error(find_name_error(key, name));
+  return name;
+}
+
+Mbps read_bandwidth(auto& fields, std::string_view key, Mbps minimum) {
+  Mbps bandwidth_mbps = 0;
+  fields.add(key, bandwidth_mbps);
+  require_no_error(find_range_error(key, bandwidth_mbps, minimum, kMaxMbps));
+  return bandwidth_mbps;
+}
+
+template <typename Value>
+std::optional<Value> read_optional_field(auto& fields, std::string_view key) {
+  std::optional<Value> value;
+  fields.add_optional(key, value);
+  return value;
+}
+
+// Reads the one field whose key is a name of `Kind`, such as "link" or "srlg".
+template <typename Target, typename Kind = decltype(Target::kind)>
+Target read_target(auto& fields) {
+  constexpr auto kKeys = get_enum_names(Kind{});
+  std::vector<Target> targets;
+  for (const std::string_view key : kKeys) {
+    if (const auto name = read_optional_field<std::string>(fields, key)) {
+      require_no_error(find_name_error(key, *name));
+      targets.push_back({*parse_enum<Kind>(key), *name});
+    }
+  }
+  if (targets.size() != 1) {
+    throw codec::Failure{fmt::format("expected exactly one of the fields {}", fmt::join(kKeys, ", "))};
+  }
+  return targets.front();
 }
 
 // The fields beside the name and the head-end are those of the API's PUT call.
-AddTunnelAction take_add_tunnel(JsonFields& fields) {
-  TunnelRequest request{.name = fields.take_name("name"), .head_end = fields.take_name("head_end")};
-  Decoded<TunnelSpec> spec = decode_json<TunnelSpec>(fields.take_remaining_fields());
-  if (auto error = spec ? find_spec_error(request.head_end, request.name, *spec) : spec.error()) {
-    fields.add_error(std::move(*error));
-  }
-  request.spec = std::move(spec).value_or(TunnelSpec{});
+AddTunnelAction read_add_tunnel(auto& fields) {
+  TunnelRequest request{.name = read_name(fields, "name"), .head_end = read_name(fields, "head_end")};
+  codec::visit_spec_fields(fields, request.spec);
+  require_no_error(find_spec_error(request.head_end, request.name, request.spec));
   return {std::move(request)};
 }
 
-WorkloadAction take_action(JsonFields& fields) {
-  switch (const auto type = fields.take_enum<EventType>("type")) {
+WorkloadAction read_action(auto& fields) {
+  EventType type{};
+  fields.add("type", type);
+  switch (type) {
     case EventType::kAddTunnel:
-      return take_add_tunnel(fields);
-    case EventType::kResizeTunnel: {
-      ResizeTunnelAction resize{fields.take_name("name"), fields.take_name("head_end"),
-                                fields.take_integer("bandwidth_mbps", kMaxMbps)};
-      if (resize.bandwidth_mbps == 0) {
-        fields.add_error("bandwidth_mbps is 0; expected at least 1");
-      }
-      return resize;
-    }
+      return read_add_tunnel(fields);
+    case EventType::kResizeTunnel:
+      return ResizeTunnelAction{read_name(fields, "name"), read_name(fields, "head_end"),
+                                read_bandwidth(fields, "bandwidth_mbps", 1)};
     case EventType::kDeleteTunnel:
-      return DeleteTunnelAction{fields.take_name("name"), fields.take_name("head_end")};
+      return DeleteTunnelAction{read_name(fields, "name"), read_name(fields, "head_end")};
     case EventType::kCut:
-      return CutAction{take_target<CutTarget>(fields), fields.take_enum<CutMode>("mode", CutMode::kSignal)};
+      return CutAction{read_target<CutTarget>(fields),
+                       read_optional_field<CutMode>(fields, "mode").value_or(CutMode::kSignal)};
     case EventType::kRepair:
-      return RepairAction{take_target<CutTarget>(fields)};
+      return RepairAction{read_target<CutTarget>(fields)};
     case EventType::kSetLoad:
-      return SetLoadAction{fields.take_name("link"), fields.take_name("from"),
-                           fields.take_integer("load_mbps", kMaxMbps)};
+      return SetLoadAction{read_name(fields, "link"), read_name(fields, "from"),
+                           read_bandwidth(fields, "load_mbps", 0)};
     case EventType::kKillRouter:
-      return KillRouterAction{fields.take_name("router")};
+      return KillRouterAction{read_name(fields, "router")};
     case EventType::kStartRouter:
-      return StartRouterAction{fields.take_name("router"),
-                               fields.take_enum<DiskChoice>("disk", DiskChoice::kKept)};
+      return StartRouterAction{read_name(fields, "router"),
+                               read_optional_field<DiskChoice>(fields, "disk").value_or(DiskChoice::kKept)};
     case EventType::kSnapshotDisk:
-      return SnapshotDiskAction{fields.take_name("router")};
+      return SnapshotDiskAction{read_name(fields, "router")};
     case EventType::kPauseRouter:
-      return PauseRouterAction{fields.take_name("router")};
+      return PauseRouterAction{read_name(fields, "router")};
     case EventType::kResumeRouter:
-      return ResumeRouterAction{fields.take_name("router")};
+      return ResumeRouterAction{read_name(fields, "router")};
     default:
-      return DrainAction{take_target<Drain>(fields), type == EventType::kDrain};
+      return DrainAction{read_target<Drain>(fields), type == EventType::kDrain};
   }
 }
 
-Decoded<WorkloadEvent> parse_event(std::string_view text, bool requires_time) {
-  return parse_json(text).and_then([&](const Json& object) {
-    JsonFields fields(object);
-    const std::optional<double> at_ms = fields.take_optional_number("at_ms", 0, kMaxEventTime.count());
-    if (requires_time && !at_ms) {
-      fields.add_error("at_ms is missing");
-    }
-    WorkloadEvent event{std::chrono::round<Duration>(Milliseconds(at_ms.value_or(0))), take_action(fields)};
-    fields.refuse_remaining_fields();
-    return fields.make_result(std::move(event));
-  });
+struct EventFields {
+  std::optional<double> at_ms;
+  WorkloadAction action;
+};
+
+void visit_fields(auto& fields, EventFields& event) {
+  fields.add_optional("at_ms", event.at_ms);
+  if (event.at_ms && (*event.at_ms < 0 || *event.at_ms > kMaxEventTime.count())) {
+    throw codec::Failure{fmt::format("at_ms is {}; expected 0 to {}", *event.at_ms, kMaxEventTime.count())};
+  }
+  event.action = read_action(fields);
+  fields.refuse_unknown_fields();
 }
 
 template <typename Target>
@@ -161,11 +189,21 @@ std::optional<std::string> get_action_router(const WorkloadAction& action) {
 }
 
 tl::expected<WorkloadEvent, std::string> parse_workload_event(std::string_view text) {
-  return parse_event(text, true);
+  return parse_json(text)
+      .and_then(decode_json<EventFields>)
+      .and_then([](EventFields event) -> Decoded<WorkloadEvent> {
+        if (!event.at_ms) {
+          return tl::make_unexpected("at_ms: the field is required");
+        }
+        return WorkloadEvent{std::chrono::round<Duration>(Milliseconds(*event.at_ms)),
+                             std::move(event.action)};
+      });
 }
 
 tl::expected<WorkloadAction, std::string> parse_workload_action(std::string_view text) {
-  return parse_event(text, false).map([](const WorkloadEvent& event) { return event.action; });
+  return parse_json(text).and_then(decode_json<EventFields>).map([](const EventFields& event) {
+    return event.action;
+  });
 }
 
 std::string format_workload_event(const WorkloadEvent& event) {

@@ -157,8 +157,9 @@ class PhaseWriter {
 
 tl::expected<Workload, std::string> generate_workload(Topology topology, std::vector<TunnelRequest> tunnels,
                                                       const GeneratorOptions& options) {
-  if (std::ranges::all_of(topology.links,
-                          [](const TopologyLink& link) { return link.reservable_mbps == 0; })) {
+  if (std::ranges::all_of(topology.links, [](const TopologyLink& link) {
+        return link.reservable_mbps + get_link_direction(link, link.b).reservable_mbps == 0;
+      })) {
     return tl::make_unexpected("the topology has no link with reservable bandwidth");
   }
   const verify::NetworkGraph graph(topology);

@@ -44,7 +44,7 @@ LoadPattern::LoadPattern(const Topology& topology, LoadPatternOptions options)
       }
       constexpr double kDegreesPerDay = 360;
       directions_.push_back({.action = {link.name, from},
-                             .capacity_mbps = link.capacity_mbps,
+                             .capacity_mbps = get_link_direction(link, from).capacity_mbps,
                              .reaches_peak = options_.kind == LoadPatternKind::kDailyCycle,
                              .phase = topology.routers[from_index].longitude.value_or(0) / kDegreesPerDay});
     }

@@ -19,11 +19,11 @@ constexpr int kHandshakeTraversalCount = 4;  // One round trip each for TCP and 
 }  // namespace
 
 Channel::Channel(Environment& environment, Identity identity, SimulatedHost& initiator,
-                 SimulatedHost& acceptor, Duration delay)
+                 SimulatedHost& acceptor, Delays delays)
     : environment_(environment),
       identity_(std::move(identity)),
       source_(environment.random.draw_bits()),
-      delay_(delay),
+      delays_(delays),
       ends_{End{.host = &initiator}, End{.host = &acceptor}} {}
 
 void Channel::send_frame(const SimulatedHost& host, std::string bytes) {
@@ -82,7 +82,7 @@ void Channel::handle_host_killed(const SimulatedHost& host, bool is_power_loss) 
     }
     // The process may die with segments that it has not yet handed to the kernel.
     if (!direction.line.has_dropped() && environment_.random.draw_chance(0.5)) {
-      direction.line = DelayLine(delay_);
+      direction.line = DelayLine(delays_.at(end_index));
       direction.line.set_state(ends_[end_index].emulation_state);
     }
     close_end(connection, end_index);
@@ -134,7 +134,7 @@ void Channel::schedule_handshake(Duration backoff) {
   }
   is_connecting_ = true;
   const Duration handshake_time =
-      kHandshakeTraversalCount * delay_ + environment_.draw_latency(kHandshakeCpuTime);
+      kHandshakeTraversalCount * std::ranges::max(delays_) + environment_.draw_latency(kHandshakeCpuTime);
   environment_.scheduler.schedule_after(backoff + handshake_time, [this, number = ++handshake_number_] {
     if (number == handshake_number_) {
       finish_handshake();
@@ -149,7 +149,8 @@ void Channel::finish_handshake() {
     return;
   }
   const auto make_direction = [this](std::size_t end_index) {
-    return Direction{.line = DelayLine(delay_), .boot_id = ends_[end_index].host->get_boot_id()};
+    return Direction{.line = DelayLine(delays_.at(end_index)),
+                     .boot_id = ends_[end_index].host->get_boot_id()};
   };
   const Connection connection = std::make_shared<Connection::element_type>(
       std::array{make_direction(kInitiator), make_direction(kAcceptor)});
@@ -252,8 +253,9 @@ void Channel::schedule_keepalive_probes(const Connection& connection, std::size_
 }
 
 void Channel::schedule_delivery(const Connection& connection, std::size_t sender_index) {
-  environment_.scheduler.schedule_after(
-      delay_, [this, connection, sender_index] { deliver_segments(connection, sender_index); });
+  environment_.scheduler.schedule_after(delays_.at(sender_index), [this, connection, sender_index] {
+    deliver_segments(connection, sender_index);
+  });
 }
 
 void Channel::deliver_segments(const Connection& connection, std::size_t sender_index) {

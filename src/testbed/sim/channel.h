@@ -14,9 +14,10 @@ namespace pomona {
 class Channel {
  public:
   using Identity = std::variant<LinkId, SessionId>;
+  using Delays = std::array<Duration, 2>;  // Of what the initiator sends, and of what the acceptor sends.
 
   Channel(Environment& environment, Identity identity, SimulatedHost& initiator, SimulatedHost& acceptor,
-          Duration delay);
+          Delays delays);
 
   // `host` is the end that acts: the initiator or the acceptor.
   void send_frame(const SimulatedHost& host, std::string bytes);
@@ -74,7 +75,7 @@ class Channel {
   Environment& environment_;
   Identity identity_;
   std::uint64_t source_;  // Identifies this channel's inputs at both hosts.
-  Duration delay_;
+  Delays delays_;
   std::array<End, 2> ends_;
   bool is_partitioned_ = false;
   bool is_connecting_ = false;  // A handshake is scheduled, or its result waits in the initiator's inputs.

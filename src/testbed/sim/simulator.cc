@@ -20,8 +20,10 @@ Simulator::Simulator(Topology topology, std::vector<RouterSettings> settings, co
   }
   for (const TopologyLink& link : topology_.links) {
     const LinkId id = make_link_id(link.name);
-    links_[id] = create_channel(id, std::min(link.a, link.b), std::max(link.a, link.b),
-                                options.has_link_delay ? link.delay : Duration::zero());
+    const auto [initiator, acceptor] = std::minmax(link.a, link.b);
+    const Channel::Delays delays{get_link_direction(link, initiator).delay,
+                                 get_link_direction(link, acceptor).delay};
+    links_[id] = create_channel(id, initiator, acceptor, options.has_link_delay ? delays : Channel::Delays{});
   }
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     nodes_[index].host->start_process();
@@ -153,9 +155,9 @@ SimulatedHost& Simulator::get_host(std::string_view router) const {
 }
 
 std::unique_ptr<Channel> Simulator::create_channel(Channel::Identity identity, std::string_view initiator,
-                                                   std::string_view acceptor, Duration delay) {
+                                                   std::string_view acceptor, Channel::Delays delays) {
   auto channel = std::make_unique<Channel>(environment_, std::move(identity), get_host(initiator),
-                                           get_host(acceptor), delay);
+                                           get_host(acceptor), delays);
   for (const std::string_view router : {initiator, acceptor}) {
     nodes_[get_router_index(router)].channels.push_back(channel.get());
   }
@@ -170,8 +172,8 @@ void Simulator::configure_channels(std::size_t router_index) {
     const SessionId session{.owner = settings.name, .replica = replica};
     std::unique_ptr<Channel>& channel = sessions_[session];
     if (!channel) {
-      channel = create_channel(session, settings.name, replica,
-                               environment_.draw_latency(environment_.options.management_delay));
+      const Duration delay = environment_.draw_latency(environment_.options.management_delay);
+      channel = create_channel(session, settings.name, replica, {delay, delay});
       channel->set_configured(get_host(replica), true);
       channel->set_partitioned(is_partitioned(session));
     }

@@ -64,7 +64,7 @@ class Simulator final : public Testbed {
   [[nodiscard]] std::size_t get_router_index(std::string_view router) const;
   [[nodiscard]] SimulatedHost& get_host(std::string_view router) const;
   std::unique_ptr<Channel> create_channel(Channel::Identity identity, std::string_view initiator,
-                                          std::string_view acceptor, Duration delay);
+                                          std::string_view acceptor, Channel::Delays delays);
   void configure_channels(std::size_t router_index);
   void send_frames(const SimulatedHost& host, Output& output);
   void submit_load(std::size_t link_index, const std::string& router);

@@ -79,6 +79,7 @@ NetworkGraph discover_graph(RouterAccess& access, std::span<const std::string> r
     if (direction != nullptr) {
       direction->capacity_mbps = view.capacity_mbps;
       direction->reservable_mbps = view.reservable_mbps;
+      direction->admin_groups = view.admin_groups;
     }
     return direction;
   };

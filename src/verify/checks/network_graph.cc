@@ -18,7 +18,9 @@ NetworkGraph::NetworkGraph(Topology topology)
     const RouterIndex end_b = find_router(link.b).value();
     for (const auto& [from, to] : {std::pair(end_a, end_b), std::pair(end_b, end_a)}) {
       outgoing_[from].push_back(static_cast<DirectionIndex>(directions_.size()));
-      directions_.push_back({from, to, link.metric, link.delay, link.capacity_mbps, link.reservable_mbps});
+      const LinkDirection values = get_link_direction(link, get_router_name(from));
+      directions_.push_back({from, to, values.metric, values.delay, values.capacity_mbps,
+                             values.reservable_mbps, values.admin_groups});
     }
   }
 }

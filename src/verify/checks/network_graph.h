@@ -32,6 +32,7 @@ struct Direction {
   Duration delay{};
   Mbps capacity_mbps = 0;
   Mbps reservable_mbps = 0;
+  std::vector<std::string> admin_groups;
 };
 
 class NetworkGraph {

@@ -15,16 +15,18 @@ bool intersects(const std::vector<std::string>& left, const std::vector<std::str
   return std::ranges::find_first_of(left, right) != left.end();
 }
 
-// Returns the name of the constraint that excludes `link`, or an empty string.
-std::string_view find_excluding_constraint(const TopologyLink& link, const Constraints& constraints) {
+// Returns the name of the constraint that excludes `direction`, or an empty string.
+std::string_view find_excluding_constraint(const NetworkGraph& graph, DirectionIndex direction,
+                                           const Constraints& constraints) {
+  const std::vector<std::string>& admin_groups = graph.get_direction(direction).admin_groups;
   if (!constraints.include_admin_groups.empty() &&
-      !intersects(constraints.include_admin_groups, link.admin_groups)) {
+      !intersects(constraints.include_admin_groups, admin_groups)) {
     return "include_admin_groups";
   }
-  if (intersects(constraints.exclude_admin_groups, link.admin_groups)) {
+  if (intersects(constraints.exclude_admin_groups, admin_groups)) {
     return "exclude_admin_groups";
   }
-  return intersects(constraints.exclude_srlgs, link.srlgs) ? "exclude_srlgs" : "";
+  return intersects(constraints.exclude_srlgs, graph.get_link(direction).srlgs) ? "exclude_srlgs" : "";
 }
 
 struct Waypoint {
@@ -55,8 +57,7 @@ class LabelSearch {
       }
       labels_[index].next_settled = std::exchange(get_state(labels_[index]).first_settled, index);
       for (const DirectionIndex direction : graph_.get_outgoing(labels_[index].router)) {
-        if (is_usable(direction) &&
-            find_excluding_constraint(graph_.get_link(direction), constraints_).empty()) {
+        if (is_usable(direction) && find_excluding_constraint(graph_, direction, constraints_).empty()) {
           extend_label(index, direction);
         }
       }
@@ -255,7 +256,7 @@ std::optional<std::string> find_path_error(const NetworkGraph& graph, const Path
     if (std::ranges::count(routers, attributes.to) > 0) {
       return fmt::format("the path visits {} twice", graph.get_router_name(attributes.to));
     }
-    if (const auto name = find_excluding_constraint(graph.get_link(direction), constraints); !name.empty()) {
+    if (const auto name = find_excluding_constraint(graph, direction, constraints); !name.empty()) {
       return fmt::format("link {} violates {}", graph.get_link(direction).name, name);
     }
     routers.push_back(attributes.to);

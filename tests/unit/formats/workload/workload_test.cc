@@ -68,6 +68,17 @@ TEST_F(WorkloadDirectory, FillsInTheDefaults) {
   EXPECT_THAT(workload.tunnels, ElementsAre(TunnelRequest{"t", "a", {"b", 5, 7}}));
 }
 
+TEST_F(WorkloadDirectory, ReadsAndWritesTheValuesOfEachDirection) {
+  const Workload workload =
+      read_with("topology.json", make_topology_text(R"("capacity_mbps": 80, "delay_us": 5,
+      "metric": null, "b_to_a": {"capacity_mbps": 20, "admin_groups": ["uplink"]})"))
+          .value();
+  const TopologyLink& link = workload.topology.links.at(0);
+  EXPECT_EQ(get_link_direction(link, "a"), (LinkDirection{80, 80, 10, Duration(5), {}}));
+  EXPECT_EQ(get_link_direction(link, "b"), (LinkDirection{20, 20, 10, Duration(5), {"uplink"}}));
+  expect_round_trip(workload);
+}
+
 TEST_F(WorkloadDirectory, ReadsAndWritesEveryTunnelColumn) {
   const Workload workload =
       read_with("tunnels.csv",
@@ -132,9 +143,13 @@ TEST_F(WorkloadDirectory, RefusesAnInvalidTopology) {
           {R"({"routers": [], "links": []})", "routers has 0 entries"},
           {R"({"routers": [{"name": "a"}, {"name": "a"}], "links": []})", "\"a\" occurs twice"},
           {R"({"routers": [{"name": "../a"}], "links": []})", "does not match"},
-          {make_topology_text(R"("metric": 1)"), "links[0]: capacity_mbps is missing"},
-          {make_topology_text(R"("capacity_mbps": "10G")"), "capacity_mbps is \"10G\"; expected an integer"},
+          {make_topology_text(R"("metric": 1)"), "links[0].capacity_mbps: the field is required"},
+          {make_topology_text(R"("capacity_mbps": "10G")"),
+           "capacity_mbps: expected a whole number, got \"10G\""},
           {make_topology_text(R"("capacity_mbps": 1, "metric": 0)"), "link \"ab\": metric is 0"},
+          {make_topology_text(R"("capacity_mbps": 1, "b_to_a": {"metric": 0})"),
+           "b_to_a of link \"ab\": metric is 0"},
+          {R"({"routers": [{"name": "a", "latitude": 91}], "links": []})", "latitude is 91"},
           {make_topology_text(R"("capacity_mbps": 1, "srlg": ["duct"])"), "unknown field \"srlg\""},
           {R"({"routers": [{"name": "a"}], "links": [{"name": "l", "a": "a", "b": "z", "capacity_mbps": 1}]})",
            "\"z\" is not in routers"},
@@ -160,8 +175,8 @@ TEST_F(WorkloadDirectory, RefusesAnInvalidEvent) {
       {
           {first + "{", "line 2: "},
           {first + R"({"at_ms": 4, "type": "repair", "link": "ab"})", "line 2: at_ms is less"},
-          {R"({"type": "cut", "link": "ab"})", "line 1: at_ms is missing"},
-          {R"({"at_ms": 0, "type": "snip"})", "type is \"snip\"; expected one of add_tunnel"},
+          {R"({"type": "cut", "link": "ab"})", "line 1: at_ms: the field is required"},
+          {R"({"at_ms": 0, "type": "snip"})", "type: expected add_tunnel or"},
           {R"({"at_ms": 0, "type": "cut", "link": "ab", "srlg": "duct"})",
            "exactly one of the fields link, srlg"},
           {R"({"at_ms": 0, "type": "cut", "link": "ab", "mod": "silent"})", "unknown field \"mod\""},
