@@ -1,6 +1,8 @@
 """`topology import`, `workload generate`, `tunnel apply`, `export` and `plan`, as an operator uses them."""
 import csv
 import json
+import os
+import pty
 
 from lab_harness import make_link, make_ring, make_topology, run_pomona, wait_until
 
@@ -100,11 +102,105 @@ def test_dry_run_and_prune(ring, tmp_path):
     assert expected_counts.items() <= result.items()
     assert list_tunnels(ring) == before
 
-    result = ring.run_json("tunnel", "apply", table, "--prune", expected_status=1)
+    result = ring.run_json("tunnel", "apply", table, "--prune", "--yes", expected_status=1)
     assert expected_counts.items() <= result.items()
     assert {name: tunnel["bandwidth_mbps"] for name, tunnel in list_tunnels(ring).items()} == {
         "r0/same": 10, "r0/resized": 20, "r1/new": 30}
     ring.run("tunnel", "apply", write_table(tmp_path, ""), "--prune", expected_status=2)
+
+
+def test_apply_keeps_the_fields_of_absent_columns_and_shows_old_and_new(ring, tmp_path):
+    ring.add_tunnel("r0", "first", "r2", 10)
+    ring.add_tunnel("r0", "second", "r2", 10, priority=1, max_delay_us=9000, diverse_from="first")
+    expected = list_requests(ring)
+    table = tmp_path / "resize.csv"
+    table.write_text("name,from,to,bandwidth,max_delay_us\nsecond,r0,r2,20,\n")
+    preview = ring.run("apply", table, "--dry-run").stdout
+    assert "bandwidth_mbps: 10M -> 20M; max_delay_us: 9ms -> -" in preview
+    ring.run("apply", table)
+    expected["r0/second"].update(bandwidth_mbps=20, max_delay_us=None)
+    assert list_requests(ring) == expected
+
+    table.write_text("name,from,to,bandwidth,max_hops\nsecond,r0,r2,1T,\n")
+    ring.run("apply", table, "--refused", tmp_path / "refused.csv", expected_status=1)
+    assert (tmp_path / "refused.csv").read_text().startswith(
+        "name,head_end,tail_end,bandwidth_mbps,max_hops,original_row")
+
+
+def test_prune_names_what_it_deletes_and_asks_at_a_terminal(ring, tmp_path):
+    for name in ("kept", "extra"):
+        ring.add_tunnel("r0", name, "r1", 10)
+    table = write_table(tmp_path, "kept,r0,r1,10\n")
+    controller, terminal = pty.openpty()
+    for answer, status, expected_names in ((b"\n", 1, {"r0/kept", "r0/extra"}), (b"y\n", 0, {"r0/kept"})):
+        os.write(controller, answer)
+        errors = ring.run("apply", table, "--prune", stdin=terminal, expected_status=status).stderr
+        assert errors.index("deletes the tunnel r0/extra") < errors.index("[y/N]")
+        assert set(list_tunnels(ring)) == expected_names
+    ring.add_tunnel("r0", "extra", "r1", 10)
+    assert "r0/extra" in ring.run("apply", table, "--prune", "--yes", stdin=terminal).stderr
+    os.close(controller)
+    os.close(terminal)
+
+
+def test_a_change_names_the_reverse_direction_and_the_diverse_partner(ring):
+    ring.run("tunnel", "add", "r0/both", "--to", "r2", "--bandwidth", 10, "--bidirectional")
+    ring.add_tunnel("r0", "spare", "r2", 10, diverse_from="both")
+    assert "pomona tunnel resize r2/both 20M" in ring.run("tunnel", "resize", "r0/both", 20).stderr
+    assert not ring.run("tunnel", "resize", "r2/both", 20).stderr
+    assert "pomona tunnel set r2/both" in ring.run("tunnel", "set", "r0/both", "--priority", 1).stderr
+    notes = ring.run("tunnel", "delete", "r0/both").stderr
+    assert "pomona tunnel delete r2/both" in notes and "diverse partner r0/spare" in notes
+
+
+def test_an_empty_value_is_a_usage_error(ring):
+    ring.add_tunnel("r0", "t", "r1", 10, description="text")
+    for arguments in (("tunnel", "delete", "r0/t", "--if-revision", ""),
+                      ("tunnel", "delete", "--if-revision=", "r0/t"),
+                      ("tunnel", "set", "r0/t", "--diverse-from", ""),
+                      ("tunnel", "set", "r0/t", "--exclude-srlgs", ""),
+                      ("tunnel", "reoptimize", ""),
+                      ("tunnel", "list", "--srlg", ""),
+                      ("status", "--token-file", "")):
+        assert "the value is empty" in ring.run(*arguments, expected_status=2).stderr
+    assert ring.run_json("tunnel", "set", "r0/t", "--description", "")["description"] == ""
+
+
+def test_an_empty_or_truncated_backup_destroys_nothing(ring, tmp_path):
+    empty, backup = tmp_path / "empty", tmp_path / "backup"
+    ring.run("export", empty)
+    for name in ("first", "second"):
+        ring.add_tunnel("r0", name, "r1", 100)
+    ring.run("export", backup)
+    assert "has no tunnels" in ring.run("apply", empty, "--prune", expected_status=2).stderr
+    text = (backup / "tunnels.csv").read_text()
+    (backup / "tunnels.csv").write_text(text[:text.index("second")])
+    assert "not a complete backup" in ring.run("apply", backup, "--prune", expected_status=2).stderr
+    assert len(list_tunnels(ring)) == 2
+
+    (backup / "tunnels.csv").write_text(text)
+    for name in ("first", "second"):
+        ring.run("tunnel", "delete", f"r0/{name}")
+    assert "the backup is kept" in ring.run("export", backup, "--replace", expected_status=1).stderr
+    assert ring.run_json("apply", backup)["created"] == 2
+
+
+def test_each_direction_keeps_its_values(create_lab, tmp_path):
+    b_to_a = {"capacity_mbps": 20, "metric": 500, "delay_us": 3000, "admin_groups": ["uplink"]}
+    lab = create_lab(make_topology([make_link("remote", "hub", capacity_mbps=80, b_to_a=b_to_a),
+                                    make_link("hub", "other"), make_link("other", "remote", metric=900)]))
+    lab.add_tunnel("remote", "large", "hub", 50, max_hops=1, exclude_admin_groups=["uplink"])
+    lab.add_tunnel("hub", "small", "remote", 15, include_admin_groups=["uplink"])
+    lab.add_tunnel("hub", "detoured", "remote", 50)
+    assert list_tunnels(lab)["hub/detoured"]["path"] == ["hub_other", "other_remote"]
+    lab.run("check", "--wait")
+    backup = tmp_path / "backup"
+    lab.run("export", backup)
+    links = {link["name"]: link for link in json.loads((backup / "topology.json").read_text())["links"]}
+    assert links["remote_hub"]["capacity_mbps"] == 80
+    assert links["remote_hub"]["b_to_a"] == {**b_to_a, "reservable_mbps": 20}
+    run_pomona("sim", "run", backup, "--report", tmp_path / "report.json")
+    assert json.loads((tmp_path / "report.json").read_text())["initial"]["acknowledged"] == 3
 
 
 def test_backup_restores_a_network_completely(create_lab, tmp_path):
@@ -132,7 +228,7 @@ def test_backup_restores_a_network_completely(create_lab, tmp_path):
     restored = create_lab(json.loads((backup / "topology.json").read_text()))
     restored.add_tunnel("c", "stray", "d", 1)
     restored.run("drain", "link", "c_d")
-    restored.run("apply", backup, "--prune")
+    restored.run("apply", backup, "--prune", "--yes")
     assert list_requests(restored) == requests
     assert restored.run_json("drain", "list") == drains
     assert restored.run_json("apply", backup)["unchanged"] == 4

@@ -1,6 +1,9 @@
 #include "cli/tunnel/tunnel_commands.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
 
 #include "cli/common/decimal_mark_option.h"
 #include "cli/tunnel/change_report.h"
@@ -22,6 +25,7 @@ struct ApplyOptions {
   std::string refused_path;
   std::optional<char> decimal_mark;
   bool is_dry_run = false;
+  bool is_confirmed = false;
   ChangeOptions changes;
 };
 
@@ -40,11 +44,7 @@ BackupRequests read_input(const ApplyOptions& options) {
   if (options.changes.prunes && !input.missing_routers.empty()) {
     throw CliError(ExitStatus::kUsage,
                    fmt::format("--prune needs a complete backup; {} lacks the tunnels of {}", options.path,
-                               fmt::join(input.missing_routers, ", ")));
-  }
-  if (options.changes.prunes && !options.changes.is_backup && input.tunnels.rows.empty()) {
-    throw CliError(ExitStatus::kUsage,
-                   fmt::format("{} has no rows, so --prune would delete every tunnel", options.path));
+                               input.missing_routers.begin()->first));
   }
   std::error_code ignored;
   const std::filesystem::path table_path = options.changes.is_backup
@@ -70,21 +70,49 @@ NetworkState read_network_state(Application& application, const LinksByRouter& l
   return network;
 }
 
-std::vector<std::string> list_input_warnings(const BackupRequests& input) {
+std::vector<std::string> list_input_warnings(const ApplyOptions& options, const BackupRequests& input) {
   std::vector<std::string> warnings;
+  if (options.changes.is_backup && !input.is_verified) {
+    warnings.emplace_back(
+        "the backup is from release 0.1.0 and has no checksums, so missing rows are not detected");
+  }
   for (const std::string& column : input.tunnels.ignored_columns) {
     if (column != kRowColumn && column != kRefusalColumn) {
       warnings.push_back(fmt::format("the unknown column \"{:.80}\" is ignored", column));
     }
   }
-  for (const std::string& router : input.missing_routers) {
+  for (const auto& [router, error] : input.missing_routers) {
     warnings.push_back(fmt::format("the backup is partial, and lacks the tunnels of {}", router));
   }
   return warnings;
 }
 
-void write_refused_rows(const std::string& path, std::span<const TunnelRow> rows,
+// Names everything that --prune removes, and at a terminal asks first.
+void confirm_pruning(const ApplyOptions& options, const ChangePlan& plan, const DrainPlan& drains) {
+  for (const TunnelName& tunnel : plan.deletions) {
+    print_error_line(fmt::format("--prune deletes the tunnel {}/{}", tunnel.head_end, tunnel.name));
+  }
+  for (const auto& [drain, routers] : drains.removals) {
+    print_error_line(
+        fmt::format("--prune clears the drain of the {} {}", get_enum_name(drain.kind), drain.name));
+  }
+  if ((plan.deletions.empty() && drains.removals.empty()) || options.is_confirmed ||
+      ::isatty(STDIN_FILENO) == 0) {
+    return;
+  }
+  std::cerr << fmt::format("Delete {} tunnels and clear {} drains? [y/N] ", plan.deletions.size(),
+                           drains.removals.size());
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer != "y" && answer != "Y" && answer != "yes") {
+    throw CliError(ExitStatus::kFailed, "not confirmed, so nothing was changed");
+  }
+}
+
+// The file has the columns of the input, since an absent column differs from an empty one.
+void write_refused_rows(const std::string& path, const TunnelRequestTable& table,
                         const ChangeResults& results) {
+  const std::vector<TunnelRow>& rows = table.rows;
   std::vector<TunnelRequest> requests;
   std::array<ExtraColumn, 2> columns{ExtraColumn{std::string(kRowColumn)},
                                      ExtraColumn{std::string(kRefusalColumn)}};
@@ -95,7 +123,8 @@ void write_refused_rows(const std::string& path, std::span<const TunnelRow> rows
         fmt::format("{}: {}", format_field("", encode_error(error)["code"]), error.message));
   }
   if (!path.empty()) {
-    require_value(write_file(path, format_tunnel_requests(requests, columns)), ExitStatus::kFailed);
+    require_value(write_file(path, format_tunnel_columns(requests, table.columns, columns)),
+                  ExitStatus::kFailed);
   }
 }
 
@@ -103,38 +132,43 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   std::error_code ignored;
   options.changes.is_backup = std::filesystem::is_directory(options.path, ignored);
   const BackupRequests input = read_input(options);
-  const std::vector<TunnelRow>& rows = input.tunnels.rows;
   RouterErrors unanswered;
   const LinksByRouter links =
       query_routers(application, select_routers(application), make_links_call(false), unanswered);
   const NetworkState network = read_network_state(application, links, unanswered);
-  const ChangePlan plan =
-      require_value(plan_changes(rows, network, options.changes).map_error([&](const std::string& error) {
+  const ChangePlan plan = require_value(
+      plan_changes(input.tunnels, network, options.changes).map_error([&](const std::string& error) {
         return fmt::format("{}: {}", options.path, error);
       }));
+  if (plan.rows.empty() && !plan.deletions.empty()) {
+    throw CliError(ExitStatus::kUsage, fmt::format("{} has no tunnels, so --prune would delete all {}",
+                                                   options.path, plan.deletions.size()));
+  }
   const DrainPlan drains = options.changes.is_backup ? plan_drain_changes(application, input.drains, links,
                                                                           options.changes.prunes, unanswered)
                                                      : DrainPlan();
-  std::vector<std::string> warnings = list_input_warnings(input);
+  std::vector<std::string> warnings = list_input_warnings(options, input);
   warnings.insert(warnings.end(), plan.warnings.begin(), plan.warnings.end());
   warnings.insert(warnings.end(), drains.warnings.begin(), drains.warnings.end());
   for (const std::string& warning : warnings) {
     print_error_line(escape_for_terminal("pomona: warning: " + warning));
   }
-  write_refused_rows(options.refused_path, rows, {});  // Finds an unwritable path before anything changes.
+  write_refused_rows(options.refused_path, input.tunnels,
+                     {});  // Finds an unwritable path before anything changes.
 
   // Drains are saved last, since a tunnel that could not leave a drained link needs that link again.
   if (!options.is_dry_run) {
+    confirm_pruning(options, plan, drains);
     submit_drain_changes(application, drains.removals, /*is_drained=*/false, unanswered);
   }
   const ChangeResults results =
-      submit_changes(application.get_client(), rows, plan, options.is_dry_run, unanswered);
+      submit_changes(application.get_client(), plan, options.is_dry_run, unanswered);
   if (!options.is_dry_run) {
     submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
   }
-  write_refused_rows(options.refused_path, rows, results);
+  write_refused_rows(options.refused_path, input.tunnels, results);
 
-  Json document = describe_changes(rows, network, plan, results);
+  Json document = describe_changes(network, plan, results);
   document.update({{"dry_run", options.is_dry_run}, {"warnings", warnings}});
   if (options.changes.is_backup) {
     document.update({{"drains_saved", drains.additions.size()}, {"drains_cleared", drains.removals.size()}});
@@ -155,6 +189,7 @@ void add_apply_commands(Application& application) {
         ->required();
     command.add_flag("--dry-run", options->is_dry_run, "Show what would change, and change nothing");
     command.add_flag("--prune", options->changes.prunes, "First delete every tunnel that FILE lacks");
+    command.add_flag("--yes", options->is_confirmed, "Do not ask before --prune deletes");
     command
         .add_option("--refused", options->refused_path, "Write the refused rows, with their reasons, as CSV")
         ->type_name("FILE");

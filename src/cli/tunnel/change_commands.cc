@@ -2,6 +2,7 @@
 
 #include "cli/common/router_query.h"
 #include "cli/tunnel/network_names.h"
+#include "cli/tunnel/related_tunnels.h"
 #include "cli/tunnel/tunnel_commands.h"
 #include "cli/tunnel/tunnel_options.h"
 #include "cli/tunnel/tunnel_output.h"
@@ -24,20 +25,25 @@ ExitStatus patch_tunnel(Application& application, const ChangeOptions& options) 
   const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
   require_known_names(application, tunnel.head_end, apply_patch({}, options.patch).constraints);
   const PatchTunnel command{tunnel.name, options.patch, options.expected_revision};
-  print_document(application.get_options().is_json,
-                 encode_reply(require_value(submit_command(application, tunnel.head_end, command))),
-                 print_tunnel);
+  const CommandResult result = require_value(submit_command(application, tunnel.head_end, command));
+  print_document(application.get_options().is_json, encode_reply(result), print_tunnel);
+  note_unchanged_reverse(application, std::get<TunnelResult>(result).tunnel);
   return ExitStatus::kDone;
 }
 
 ExitStatus delete_tunnel(Application& application, const ChangeOptions& options) {
   const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
+  const ApiResult<TunnelView> saved =
+      application.get_client().call_router(tunnel.head_end, make_tunnel_call(tunnel.name));
   require_value(
       submit_command(application, tunnel.head_end, DeleteTunnel{tunnel.name, options.expected_revision}));
   print_document(application.get_options().is_json, {{"deleted", encode_json(tunnel)}},
                  [&](const Json& /*document*/) {
                    print_line(fmt::format("Deleted {}/{}", tunnel.head_end, tunnel.name));
                  });
+  if (saved) {
+    note_remaining_partners(application, *saved);
+  }
   return ExitStatus::kDone;
 }
 

@@ -68,8 +68,12 @@ std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> change
 
 class ChangePlanner {
  public:
-  ChangePlanner(std::span<const TunnelRow> rows, const NetworkState& network, const ChangeOptions& options)
-      : rows_(rows), network_(network), options_(options) {}
+  ChangePlanner(const TunnelRequestTable& table, const NetworkState& network, const ChangeOptions& options)
+      : rows_(table.rows),
+        columns_(table.columns),
+        has_all_columns_(columns_ == list_all_tunnel_columns()),
+        network_(network),
+        options_(options) {}
 
   tl::expected<ChangePlan, std::string> make_plan() {
     for (std::size_t index = 0; index < rows_.size(); ++index) {
@@ -87,26 +91,40 @@ class ChangePlanner {
         plan_.deletions.push_back(name);
       }
     }
+    std::ranges::for_each(rows_, std::bind_front(&ChangePlanner::warn_of_deleted_partners, this));
     resolve_prerequisites(changes_);
     inherit_priorities(changes_);
     plan_.waves = split_into_waves(std::move(changes_));
+    plan_.rows = std::move(rows_);
     return std::move(plan_);
   }
 
  private:
   void add_row(std::size_t index) {
-    const TunnelRequest& request = rows_[index].request;
+    TunnelRequest& request = rows_[index].request;
     const TunnelName name{request.head_end, request.name};
     listed_names_.insert(name);
-    const auto existing = network_.tunnels.find(name);
-    if (existing == network_.tunnels.end()) {
+    Submission submission{.row_index = index};
+    if (const TunnelView* saved = find_saved(request); saved == nullptr) {
       creations_.emplace(name, changes_.size());
-    } else if (existing->second.spec == request.spec) {
-      return;
+    } else {
+      request = keep_absent_fields(std::move(request), columns_, saved->spec);
+      if (saved->spec == request.spec) {
+        return;
+      }
+      if (const auto error = find_spec_error(request.head_end, request.name, request.spec)) {
+        add_problem(rows_[index], "with the saved values of the absent columns, " + *error);
+      }
+      submission.expected_revision = has_all_columns_ ? std::nullopt : std::optional(saved->revision);
     }
-    changes_.push_back({.submission = {.row_index = index},
+    changes_.push_back({.submission = submission,
                         .priority = request.spec.priority,
                         .bandwidth_mbps = request.spec.bandwidth_mbps});
+  }
+
+  [[nodiscard]] const TunnelView* find_saved(const TunnelRequest& request) const {
+    const auto saved = network_.tunnels.find({request.head_end, request.name});
+    return saved == network_.tunnels.end() ? nullptr : &saved->second;
   }
 
   [[nodiscard]] bool is_kept(const TunnelName& name) const {
@@ -120,21 +138,43 @@ class ChangePlanner {
         add_problem(row, format_unknown_name(column, router));
       }
     }
+    // A saved tunnel may keep a name that the network has since retired.
+    const TunnelView* saved = find_saved(row.request);
+    const std::vector<std::string> saved_messages =
+        list_unknown_names(network_.names, saved != nullptr ? saved->spec.constraints : Constraints{});
     for (const std::string& message : list_unknown_names(network_.names, row.request.spec.constraints)) {
-      add_problem(row, message);
+      if (std::ranges::count(saved_messages, message) == 0) {
+        add_problem(row, message);
+      }
+    }
+  }
+
+  void warn_of_deleted_partners(const TunnelRow& row) {
+    const TunnelRequest& request = row.request;
+    const auto find_deleted = [&](const TunnelName& name) {
+      return network_.tunnels.contains(name) && !is_kept(name) ? &network_.tunnels.at(name) : nullptr;
+    };
+    if (const std::string& partner = request.spec.constraints.diverse_from;
+        find_deleted({request.head_end, partner})) {
+      plan_.warnings.push_back(fmt::format("row {}: {} is diverse from {}/{}, which --prune deletes",
+                                           row.row_number, request.name, request.head_end, partner));
+    }
+    if (const TunnelView* reverse = find_deleted({request.spec.tail_end, request.name});
+        reverse != nullptr && reverse->spec.tail_end == request.head_end) {
+      plan_.warnings.push_back(fmt::format("row {}: --prune deletes the reverse direction, {}/{}",
+                                           row.row_number, request.spec.tail_end, request.name));
     }
   }
 
   void link_partner(Change& change) {
     const TunnelRow& row = rows_[change.submission.row_index];
     const TunnelName partner{row.request.head_end, row.request.spec.constraints.diverse_from};
-    const auto existing = network_.tunnels.find({row.request.head_end, row.request.name});
+    const TunnelView* saved = find_saved(row.request);
     if (const auto creation = creations_.find(partner); creation != creations_.end()) {
       change.prerequisite = creation->second;
       return;
     }
-    const bool is_saved =
-        existing != network_.tunnels.end() && existing->second.spec.constraints.diverse_from == partner.name;
+    const bool is_saved = saved != nullptr && saved->spec.constraints.diverse_from == partner.name;
     if (!partner.name.empty() && !is_saved && !is_kept(partner)) {
       change.submission.omits_partner = true;
       add_problem(row, fmt::format("diverse_from names \"{}\", which is not a tunnel of {}{}", partner.name,
@@ -147,7 +187,9 @@ class ChangePlanner {
         .push_back(fmt::format("row {}: {}", row.row_number, message));
   }
 
-  std::span<const TunnelRow> rows_;
+  std::vector<TunnelRow> rows_;
+  const TunnelColumnSet& columns_;
+  bool has_all_columns_;
   const NetworkState& network_;
   const ChangeOptions& options_;
   std::set<TunnelName> listed_names_;
@@ -159,10 +201,10 @@ class ChangePlanner {
 
 }  // namespace
 
-tl::expected<ChangePlan, std::string> plan_changes(std::span<const TunnelRow> rows,
+tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,
                                                    const NetworkState& network,
                                                    const ChangeOptions& options) {
-  return ChangePlanner(rows, network, options).make_plan();
+  return ChangePlanner(table, network, options).make_plan();
 }
 
 }  // namespace pomona

@@ -26,11 +26,14 @@ struct Submission {
   std::size_t row_index = 0;
   // diverse_from must name an existing tunnel. So one tunnel of each cycle is first submitted without it.
   bool omits_partner = false;
+  // Set if the row keeps fields of the saved tunnel, which a concurrent change would make stale.
+  std::optional<std::uint64_t> expected_revision;
 
   bool operator==(const Submission&) const = default;
 };
 
 struct ChangePlan {
+  std::vector<TunnelRow> rows;  // Those of the table, with the saved values in the columns that it lacks.
   std::vector<TunnelName> deletions;
   // A wave starts when the one before it has been answered.
   std::vector<std::vector<Submission>> waves;
@@ -42,7 +45,7 @@ inline constexpr std::size_t kMaxWaveSize = 2000;
 
 // Orders the rows that differ from `network`: by priority, then largest first. The target of a diverse_from
 // goes before the tunnel that names it, whatever its priority. The error lists the invalid rows.
-tl::expected<ChangePlan, std::string> plan_changes(std::span<const TunnelRow> rows,
+tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,
                                                    const NetworkState& network, const ChangeOptions& options);
 
 }  // namespace pomona

@@ -1,6 +1,6 @@
 #include "cli/tunnel/change_report.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace pomona {
 namespace {
@@ -17,10 +17,35 @@ void print_first_rows(const Json& rows, const std::vector<Column>& columns) {
                                  : "");
 }
 
+// Returns {"FIELD": {"old", "new"}} for each field that differs.
+Json describe_changed_fields(const TunnelSpec& old_spec, const TunnelSpec& new_spec) {
+  const Json old_fields = encode_json(old_spec);
+  const Json new_fields = encode_json(new_spec);
+  Json fields = Json::object();
+  for (const auto& [key, value] : new_fields.items()) {
+    if (old_fields[key] != value) {
+      fields[key] = {{"old", old_fields[key]}, {"new", value}};
+    }
+  }
+  return fields;
+}
+
+std::string format_change_details(const Json& change) {
+  if (change.contains("error")) {
+    return change["error"]["message"];
+  }
+  std::vector<std::string> parts;
+  const Json fields = change.value("fields", Json::object());
+  for (const auto& [key, values] : fields.items()) {
+    parts.push_back(
+        fmt::format("{}: {} -> {}", key, format_field(key, values["old"]), format_field(key, values["new"])));
+  }
+  return fmt::to_string(fmt::join(parts, "; "));
+}
+
 }  // namespace
 
-Json describe_changes(std::span<const TunnelRow> rows, const NetworkState& network, const ChangePlan& plan,
-                      const ChangeResults& results) {
+Json describe_changes(const NetworkState& network, const ChangePlan& plan, const ChangeResults& results) {
   std::map<std::string, std::size_t> counts{{"created", 0}, {"changed", 0}, {"deleted", 0}, {"refused", 0}};
   Json changes = Json::array();
   const auto add_change = [&](const TunnelName& name, const char* outcome, const auto& errors,
@@ -35,15 +60,20 @@ Json describe_changes(std::span<const TunnelRow> rows, const NetworkState& netwo
     ++counts[outcome];
     return change;
   };
+  const std::vector<TunnelRow>& rows = plan.rows;
   std::size_t unchanged_count = 0;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const TunnelName name{rows[index].request.head_end, rows[index].request.name};
     const auto existing = network.tunnels.find(name);
-    if (existing != network.tunnels.end() && existing->second.spec == rows[index].request.spec) {
+    const bool is_new = existing == network.tunnels.end();
+    if (!is_new && existing->second.spec == rows[index].request.spec) {
       ++unchanged_count;
-    } else {
-      add_change(name, existing == network.tunnels.end() ? "created" : "changed", results.row_errors,
-                 index)["row"] = rows[index].row_number;
+      continue;
+    }
+    Json& change = add_change(name, is_new ? "created" : "changed", results.row_errors, index);
+    change["row"] = rows[index].row_number;
+    if (!is_new) {
+      change["fields"] = describe_changed_fields(existing->second.spec, rows[index].request.spec);
     }
   }
   for (const TunnelName& name : plan.deletions) {
@@ -60,14 +90,17 @@ void print_changes(const Json& document) {
   const bool is_dry_run = document["dry_run"];
   for (const std::string_view outcome : {"changed", "deleted", "refused"}) {
     Json rows = Json::array();
-    std::ranges::copy_if(document["changes"], std::back_inserter(rows), [&](const Json& change) {
-      return change["outcome"] == outcome && (is_dry_run || change.contains("error"));
-    });
+    for (const Json& change : document["changes"]) {
+      // A real run has listed its deletions before it began.
+      if (change["outcome"] == outcome && (is_dry_run || outcome != "deleted")) {
+        rows.emplace_back(change)["details"] = format_change_details(change);
+      }
+    }
     print_first_rows(rows, {{"OUTCOME", "/outcome"},
                             {"ROW", "/row"},
                             {"HEAD-END", "/head_end"},
                             {"NAME", "/name"},
-                            {"REASON", "/error/message"}});
+                            {"DETAILS", "/details"}});
   }
   print_first_rows(document["preempted"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
   print_fields(document, {{"Created", "/created"},

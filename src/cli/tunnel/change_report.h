@@ -6,10 +6,10 @@
 namespace pomona {
 
 // Returns the totals, and under "changes" one entry for each row or deletion that is not a repeat.
-Json describe_changes(std::span<const TunnelRow> rows, const NetworkState& network, const ChangePlan& plan,
-                      const ChangeResults& results);
+Json describe_changes(const NetworkState& network, const ChangePlan& plan, const ChangeResults& results);
 
-// Lists what needs attention: refusals, and in a dry run also what would be deleted or changed.
+// Lists what needs attention: refusals, the old and new value of each changed field, and in a dry run the
+// deletions.
 void print_changes(const Json& document);
 
 }  // namespace pomona

@@ -53,10 +53,14 @@ class ChangeSubmitter {
         tunnel.spec.constraints.diverse_from.clear();
       }
       requests.push_back({tunnel.head_end, is_dry_run_ ? Command(PreviewTunnel{tunnel.name, tunnel.spec})
-                                                       : Command(PutTunnel{tunnel.name, tunnel.spec})});
+                                                       : Command(PutTunnel{tunnel.name, tunnel.spec,
+                                                                           submission.expected_revision})});
     }
     complete_requests(requests);
     for (std::size_t index = 0; index < wave.size(); ++index) {
+      if (is_saved_by_earlier_attempt(requests[index])) {
+        requests[index].reply = Done{};
+      }
       record_reply(wave[index].row_index, requests[index].reply);
     }
   }
@@ -64,6 +68,17 @@ class ChangeSubmitter {
   ChangeResults take_results() { return std::move(results_); }
 
  private:
+  // The repeat of a conditional write fails if the attempt whose outcome was unknown has changed the
+  // revision.
+  bool is_saved_by_earlier_attempt(const Request& request) {
+    if (request.reply || request.reply.error().code != ErrorCode::kRevisionMismatch) {
+      return false;
+    }
+    const auto& command = std::get<PutTunnel>(request.command);
+    const ApiResult<TunnelView> saved = client_.call_router(request.head_end, make_tunnel_call(command.name));
+    return saved && saved->spec == command.spec;
+  }
+
   void record_reply(std::size_t row_index, const Reply& reply) {
     if (!reply) {
       results_.row_errors.emplace(row_index, reply.error());
@@ -143,15 +158,15 @@ class ChangeSubmitter {
 
 }  // namespace
 
-ChangeResults submit_changes(ApiClient& client, std::span<const TunnelRow> rows, const ChangePlan& plan,
-                             bool is_dry_run, RouterErrors& unanswered) {
+ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, bool is_dry_run,
+                             RouterErrors& unanswered) {
   ChangeSubmitter submitter(client, plan, is_dry_run, unanswered);
   const std::span<const TunnelName> deletions = plan.deletions;
   for (std::size_t first = 0; !is_dry_run && first < deletions.size(); first += kMaxWaveSize) {
     submitter.submit_deletions(deletions.subspan(first, std::min(kMaxWaveSize, deletions.size() - first)));
   }
   for (const auto& wave : plan.waves) {
-    submitter.submit_wave(rows, wave);
+    submitter.submit_wave(plan.rows, wave);
   }
   return submitter.take_results();
 }

@@ -17,7 +17,7 @@ struct ChangeResults {
 // error.
 //
 // With `is_dry_run` nothing changes, and each tunnel is previewed by itself against the network as it is.
-ChangeResults submit_changes(ApiClient& client, std::span<const TunnelRow> rows, const ChangePlan& plan,
-                             bool is_dry_run, RouterErrors& unanswered);
+ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, bool is_dry_run,
+                             RouterErrors& unanswered);
 
 }  // namespace pomona

@@ -14,16 +14,27 @@ struct ExportOptions {
   bool is_partial_accepted = false;
 };
 
-TopologyLink make_topology_link(const std::string& router, const LinkView& view) {
-  return {.name = view.name,
-          .a = std::min(router, view.neighbor),
-          .b = std::max(router, view.neighbor),
-          .capacity_mbps = view.capacity_mbps,
-          .reservable_mbps = view.reservable_mbps,
-          .metric = view.metric,
-          .delay = view.delay,
-          .srlgs = view.srlgs,
-          .admin_groups = view.admin_groups};
+// Adds what `router` configures. Until the other end is added, both directions have these values.
+void add_link_end(std::map<std::string, TopologyLink>& links, const std::string& router,
+                  const LinkView& view) {
+  const auto [a, b] = std::minmax(router, view.neighbor);
+  const auto [entry, is_new] = links.try_emplace(view.name, TopologyLink{.name = view.name, .a = a, .b = b});
+  TopologyLink& link = entry->second;
+  if (link.a != a || link.b != b) {
+    print_error_line(
+        fmt::format("pomona: warning: {0} joins {1} and {2}, so the backup lacks the link {0} of {3} to {4}",
+                    link.name, link.a, link.b, router, view.neighbor));
+    return;
+  }
+  const LinkDirection own{view.capacity_mbps, view.reservable_mbps, view.metric, view.delay,
+                          view.admin_groups};
+  const LinkDirection other = is_new ? own : get_link_direction(link, view.neighbor);
+  set_link_directions(link, router == a ? own : other, router == a ? other : own);
+  for (const std::string& srlg : view.srlgs) {
+    if (std::ranges::count(link.srlgs, srlg) == 0) {
+      link.srlgs.push_back(srlg);
+    }
+  }
 }
 
 // The routers' own link lists include the links that are down, which a database lacks.
@@ -34,12 +45,7 @@ Topology read_live_topology(Application& application, RouterErrors& unanswered) 
   for (const auto& [router, views] :
        query_routers(application, routers, make_links_call(false), unanswered)) {
     for (const LinkView& view : views) {
-      const TopologyLink link = make_topology_link(router, view);
-      if (links.emplace(link.name, link).first->second != link) {
-        print_error_line(
-            fmt::format("pomona: the ends of {} are configured differently; the backup has {}'s values",
-                        link.name, link.a));
-      }
+      add_link_end(links, router, view);
       if (known_routers.insert(view.neighbor).second) {
         routers.push_back(view.neighbor);
         unanswered.emplace(view.neighbor,
@@ -68,6 +74,7 @@ void add_annotations(Topology& topology, const Topology& lab_topology) {
   }
   for (TopologyLink& link : topology.links) {
     if (const auto match = index.find_link(link.name); match && lab_topology.links[*match].a == link.b) {
+      set_link_directions(link, get_link_direction(link, link.b), get_link_direction(link, link.a));
       std::swap(link.a, link.b);
     }
   }
@@ -85,6 +92,9 @@ Backup read_live_backup(Application& application, RouterErrors& unanswered) {
   for (auto& [head_end, tunnels] : query_routers(application, routers, make_tunnels_call(), unanswered)) {
     std::ranges::sort(tunnels, {}, &TunnelView::name);
     for (TunnelView& tunnel : tunnels) {
+      if (tunnel.is_up) {
+        backup.paths.emplace(TunnelName{head_end, tunnel.name}, std::move(tunnel.path));
+      }
       backup.tunnels.push_back({std::move(tunnel.name), head_end, std::move(tunnel.spec)});
     }
   }
@@ -92,7 +102,7 @@ Backup read_live_backup(Application& application, RouterErrors& unanswered) {
     backup.drains.insert(drains.begin(), drains.end());
   }
   for (const auto& [router, error] : unanswered) {
-    backup.missing_routers.insert(router);
+    backup.missing_routers.emplace(router, error.message);
   }
   return backup;
 }

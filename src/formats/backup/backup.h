@@ -1,29 +1,42 @@
-// A backup: the files of a workload without events, and drains.csv (docs/import-export.md).
+// A backup: the files of a workload without events, the drains, the paths and their checksums
+// (docs/import-export.md).
 #pragma once
 
+#include <map>
 #include <set>
 
+#include "core/model/identifiers.h"
 #include "formats/workload/workload.h"
 
 namespace pomona {
 
+// The routers that did not answer, each with its error. Their tunnels are not in the backup.
+using MissingRouters = std::map<std::string, std::string>;
+// The link names of each tunnel that was up.
+using TunnelPaths = std::map<TunnelName, std::vector<std::string>>;
+
 struct Backup {
   Topology topology;
   std::vector<TunnelRequest> tunnels;
+  TunnelPaths paths;
   std::set<Drain> drains;
-  std::set<std::string> missing_routers;  // They did not answer, so their tunnels are not in the backup.
+  MissingRouters missing_routers;
 };
 
 // What `apply` restores from a backup. Routers take the topology from their configuration files.
 struct BackupRequests {
   TunnelRequestTable tunnels;
+  TunnelPaths paths;
   std::set<Drain> drains;
-  std::set<std::string> missing_routers;
+  MissingRouters missing_routers;
+  bool is_verified = false;  // A backup of 0.1.0 has no checksums.
 };
 
-// Creates `directory`, and returns once the files are synced to the disk.
+// Creates `directory`, and returns once the files are synced to the disk. It refuses to replace tunnels with
+// no tunnels, or those of a router with the note that it did not answer.
 tl::expected<void, std::string> write_backup(const Backup& backup, const std::filesystem::path& directory);
 
+// Refuses a backup with a missing, truncated or changed file.
 tl::expected<BackupRequests, std::string> read_backup_requests(const std::filesystem::path& directory);
 
 }  // namespace pomona

@@ -25,6 +25,7 @@ struct TunnelColumn {
   CsvColumn column;
   Status (*parse_cell)(const Cell& cell, TunnelRequest& request);
   std::string (*format_cell)(const TunnelRequest& request);
+  void (*copy_field)(const TunnelRequest& source, TunnelRequest& request);
 };
 
 constexpr std::string_view kLooseSuffix = ":loose";
@@ -98,7 +99,10 @@ constexpr TunnelColumn make_column(CsvColumn column) {
           [](const Cell& cell, TunnelRequest& request) {
             return parse_cell_value(cell, (request.*....*Members));
           },
-          [](const TunnelRequest& request) { return format_cell_value((request.*....*Members)); }};
+          [](const TunnelRequest& request) { return format_cell_value((request.*....*Members)); },
+          [](const TunnelRequest& source, TunnelRequest& request) {
+            (request.*....*Members) = (source.*....*Members);
+          }};
 }
 
 template <auto Member>
@@ -163,6 +167,11 @@ tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells,
     return NumberFormat{decimal_mark, find_header_unit(header_name)};
   });
   TunnelRequestTable table{.ignored_columns = std::move(cells.ignored_columns)};
+  for (std::size_t index = 0; index < kTunnelColumns.size(); ++index) {
+    if (!cells.header_names[index].empty()) {
+      table.columns.insert(kTunnelColumns.at(index).column.name);
+    }
+  }
   table.rows.reserve(cells.rows.size());
   std::map<TunnelName, std::size_t> row_numbers;
   std::vector<std::string> errors;
@@ -211,13 +220,42 @@ tl::expected<TunnelRequestTable, std::string> read_tunnel_table(const std::files
   return parse_file(path, [&](std::string_view text) { return parse_tunnel_table(text, decimal_mark); });
 }
 
-std::string format_tunnel_requests(std::span<const TunnelRequest> requests,
-                                   std::span<const ExtraColumn> extra_columns) {
-  std::vector<TunnelColumn> columns;
-  std::ranges::copy_if(kTunnelColumns, std::back_inserter(columns), [&](const TunnelColumn& column) {
+TunnelColumnSet list_all_tunnel_columns() {
+  TunnelColumnSet names;
+  for (const TunnelColumn& column : kTunnelColumns) {
+    names.insert(column.column.name);
+  }
+  return names;
+}
+
+TunnelRequest keep_absent_fields(TunnelRequest request, const TunnelColumnSet& columns,
+                                 const TunnelSpec& saved) {
+  const TunnelRequest source{request.name, request.head_end, saved};
+  for (const TunnelColumn& column : kTunnelColumns) {
+    if (!columns.contains(column.column.name)) {
+      column.copy_field(source, request);
+    }
+  }
+  return request;
+}
+
+std::string format_tunnel_requests(std::span<const TunnelRequest> requests) {
+  TunnelColumnSet names;
+  for (const TunnelColumn& column : kTunnelColumns) {
     const auto has_value = [&](const TunnelRequest& request) { return !column.format_cell(request).empty(); };
-    return column.column.is_required || std::ranges::any_of(requests, has_value);
-  });
+    if (column.column.is_required || std::ranges::any_of(requests, has_value)) {
+      names.insert(column.column.name);
+    }
+  }
+  return format_tunnel_columns(requests, names);
+}
+
+std::string format_tunnel_columns(std::span<const TunnelRequest> requests,
+                                  const TunnelColumnSet& column_names,
+                                  std::span<const ExtraColumn> extra_columns) {
+  std::vector<TunnelColumn> columns;
+  std::ranges::copy_if(kTunnelColumns, std::back_inserter(columns),
+                       [&](const TunnelColumn& column) { return column_names.contains(column.column.name); });
   std::vector<std::string> cells(columns.size() + extra_columns.size());
   const auto first_extra_cell =
       std::ranges::transform(columns, cells.begin(), [](const TunnelColumn& column) {

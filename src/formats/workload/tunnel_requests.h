@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -27,8 +28,12 @@ struct TunnelRow {
   TunnelRequest request;
 };
 
+// Column names as docs/workloads.md spells them first, such as "max_delay_us".
+using TunnelColumnSet = std::set<std::string_view>;
+
 struct TunnelRequestTable {
   std::vector<TunnelRow> rows;
+  TunnelColumnSet columns;  // Those that the header has. The other fields of a row have their defaults.
   std::vector<std::string> ignored_columns;  // Show them to the user, since one may be a misspelling.
 };
 
@@ -45,14 +50,23 @@ tl::expected<TunnelRequestTable, std::string> parse_tunnel_table(
 tl::expected<TunnelRequestTable, std::string> read_tunnel_table(
     const std::filesystem::path& path, std::optional<char> decimal_mark = std::nullopt);
 
+TunnelColumnSet list_all_tunnel_columns();
+
+// Returns `request` with the values of `saved` in the fields that are not among `columns`.
+TunnelRequest keep_absent_fields(TunnelRequest request, const TunnelColumnSet& columns,
+                                 const TunnelSpec& saved);
+
 struct ExtraColumn {
   std::string name;
   std::vector<std::string> cells;  // One for each request.
 };
 
 // Returns the text of tunnels.csv. An optional column appears only if a request uses it.
-std::string format_tunnel_requests(std::span<const TunnelRequest> requests,
-                                   std::span<const ExtraColumn> extra_columns = {});
+std::string format_tunnel_requests(std::span<const TunnelRequest> requests);
+
+std::string format_tunnel_columns(std::span<const TunnelRequest> requests,
+                                  const TunnelColumnSet& column_names,
+                                  std::span<const ExtraColumn> extra_columns = {});
 
 // Returns the first of `errors`, one a line, and the number of the others.
 std::string join_row_errors(std::span<const std::string> errors);

@@ -11,15 +11,14 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-std::vector<TunnelRow> parse_rows(const std::string& text) {
+TunnelRequestTable parse_rows(const std::string& text) {
   return parse_tunnel_table("name,head_end,tail_end,bandwidth,priority,diverse_from,exclude_srlgs\n" + text)
-      .value()
-      .rows;
+      .value();
 }
 
 NetworkState make_network(const std::string& tunnels = "") {
   NetworkState network{.names = {.routers = {"a", "b"}, .srlgs = {"north"}}};
-  for (const TunnelRow& row : parse_rows(tunnels)) {
+  for (const TunnelRow& row : parse_rows(tunnels).rows) {
     network.tunnels[{row.request.head_end, row.request.name}].spec = row.request.spec;
   }
   return network;
@@ -29,13 +28,12 @@ NetworkState make_network(const std::string& tunnels = "") {
 // partner.
 std::vector<std::string> plan_waves(const std::string& table, const std::string& existing = "",
                                     const ChangeOptions& options = {}) {
-  const std::vector<TunnelRow> rows = parse_rows(table);
-  const ChangePlan plan = plan_changes(rows, make_network(existing), options).value();
+  const ChangePlan plan = plan_changes(parse_rows(table), make_network(existing), options).value();
   std::vector<std::string> waves;
   for (const auto& wave : plan.waves) {
     std::string& names = waves.emplace_back();
     for (const Submission& submission : wave) {
-      names += rows[submission.row_index].request.name + (submission.omits_partner ? "*" : "");
+      names += plan.rows[submission.row_index].request.name + (submission.omits_partner ? "*" : "");
     }
   }
   return waves;
@@ -56,6 +54,23 @@ TEST(ChangePlan, BreaksACycleOfPartners) {
 
 TEST(ChangePlan, SkipsUnchangedTunnels) {
   EXPECT_THAT(plan_waves("p,a,b,1\nq,a,b,2\nr,a,b,1,7,p\n", "p,a,b,1\nq,a,b,1\n"), ElementsAre("qr"));
+}
+
+TEST(ChangePlan, KeepsTheSavedValueOfAnAbsentColumnAndClearsThatOfAnEmptyCell) {
+  NetworkState network = make_network("p,a,b,1,0,q,retired\nq,a,b,1\n");
+  network.tunnels[{"a", "p"}].revision = 9;
+  const ChangePlan plan =
+      plan_changes(parse_tunnel_table("name,from,to,bandwidth,diverse_from\np,a,b,5,\n").value(), network, {})
+          .value();
+  EXPECT_EQ(plan.rows.at(0).request.spec, (TunnelSpec{"b", 5, 0, {.exclude_srlgs = {"retired"}}}));
+  EXPECT_THAT(plan.waves, ElementsAre(ElementsAre(Submission{.expected_revision = 9})));
+}
+
+TEST(ChangePlan, WarnsOfAPrunedPartnerOrReverseDirection) {
+  EXPECT_THAT(plan_changes(parse_rows("p,a,b,1,7,q\n"), make_network("p,a,b,1,7,q\nq,a,b,1\np,b,a,1\n"),
+                           {.prunes = true})
+                  ->warnings,
+              ElementsAre(HasSubstr("diverse from a/q"), HasSubstr("reverse direction, b/p")));
 }
 
 TEST(ChangePlan, LimitsTheSizeOfAWave) {

@@ -16,8 +16,9 @@ using testing::HasSubstr;
 
 TEST(Backup, RestoresEveryDescriptionExactly) {
   Backup backup{.topology = make_diamond_topology(),
+                .paths = {{{"a", "t0"}, {"ab", "bd"}}},
                 .drains = {{DrainKind::kSrlg, "north"}, {DrainKind::kRouter, "b"}},
-                .missing_routers = {"c"}};
+                .missing_routers = {{"c", "no answer"}}};
   for (const char* description : {"", " ", "'", "' '", "=1+1", "'=1", " =1", "\t@x", "-a ", "'a '",
                                   "a\r\nb\n", "\"a\"", "a|b;c,d", "Zürich"}) {
     backup.tunnels.push_back({"t" + std::to_string(backup.tunnels.size()),
@@ -27,6 +28,8 @@ TEST(Backup, RestoresEveryDescriptionExactly) {
   const TemporaryDirectory directory;
   ASSERT_TRUE(write_backup(backup, directory.get_path()));
   const BackupRequests requests = read_backup_requests(directory.get_path()).value();
+  EXPECT_TRUE(requests.is_verified);
+  EXPECT_EQ(requests.paths, backup.paths);
   EXPECT_EQ(requests.drains, backup.drains);
   EXPECT_EQ(requests.missing_routers, backup.missing_routers);
   ASSERT_EQ(requests.tunnels.rows.size(), backup.tunnels.size());
@@ -53,13 +56,65 @@ TEST(Backup, AFailedWriteKeepsThePreviousBackup) {
   EXPECT_EQ(read_backup_requests(directory.get_path()).value().drains, backup.drains);
 }
 
-TEST(Backup, RefusesMissingOrInvalidDrains) {
+Backup make_backup_with_tunnels() {
+  return {.topology = make_diamond_topology(),
+          .tunnels = {{"first", "a", {"d", 100}}, {"second", "b", {"d", 100}}},
+          .drains = {{DrainKind::kSrlg, "north"}}};
+}
+
+// Writes the files that release 0.1.0 reads from its own backups.
+void write_unverified_backup(const std::filesystem::path& directory, std::string_view rows,
+                             std::string_view drains) {
+  ASSERT_TRUE(
+      write_file(directory / "tunnels.csv", "name,head_end,tail_end,bandwidth_mbps\n" + std::string(rows)));
+  ASSERT_TRUE(write_file(directory / "missing-routers.csv", "router\n"));
+  ASSERT_TRUE(write_file(directory / "drains.csv", "kind,name\n" + std::string(drains)));
+}
+
+TEST(Backup, RefusesEveryTruncatedOrMissingFile) {
   const TemporaryDirectory directory;
-  ASSERT_TRUE(write_backup({.topology = make_diamond_topology()}, directory.get_path()));
-  ASSERT_TRUE(write_file(directory.get_path() / "drains.csv", "kind,name\nSRLG,north\nsite,x\n"));
+  ASSERT_TRUE(write_backup(make_backup_with_tunnels(), directory.get_path()));
+  for (const char* name :
+       {"tunnels.csv", "drains.csv", "missing-routers.csv", "paths.csv", "topology.json", "SHA256SUMS"}) {
+    const std::filesystem::path path = directory.get_path() / name;
+    const std::string content = read_file(path).value();
+    for (std::size_t size = 0; size < content.size(); ++size) {
+      std::filesystem::resize_file(path, content.size() - size - 1);
+      ASSERT_FALSE(read_backup_requests(directory.get_path())) << name << " without " << size + 1 << " bytes";
+    }
+    remove(path);
+    EXPECT_THAT(read_backup_requests(directory.get_path()).error(), HasSubstr("not a complete backup"));
+    ASSERT_TRUE(write_file(path, content));
+    ASSERT_TRUE(read_backup_requests(directory.get_path()));
+  }
+}
+
+TEST(Backup, ReadsABackupWithoutChecksumsEvenIfItReplacedOneWithThem) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_backup(make_backup_with_tunnels(), directory.get_path()));
+  write_unverified_backup(directory.get_path(), "t,a,d,100\n", "SRLG,north\n");
+  const BackupRequests requests = read_backup_requests(directory.get_path()).value();
+  EXPECT_FALSE(requests.is_verified);
+  EXPECT_EQ(requests.tunnels.rows.size(), 1);
+  EXPECT_EQ(requests.tunnels.columns, list_all_tunnel_columns());
+
+  write_unverified_backup(directory.get_path(), "t,a,d,10", "");
+  EXPECT_THAT(read_backup_requests(directory.get_path()).error(), HasSubstr("tunnels.csv is truncated"));
+  write_unverified_backup(directory.get_path(), "", "SRLG,north\nsite,x\n");
   EXPECT_THAT(read_backup_requests(directory.get_path()).error(), HasSubstr("row 3: kind is \"site\""));
-  remove(directory.get_path() / "drains.csv");
-  EXPECT_THAT(read_backup_requests(directory.get_path()).error(), HasSubstr("not a complete backup"));
+}
+
+TEST(Backup, KeepsTunnelsThatTheNewBackupCouldNotRead) {
+  const TemporaryDirectory directory;
+  Backup backup = make_backup_with_tunnels();
+  ASSERT_TRUE(write_backup(backup, directory.get_path()));
+  backup.tunnels.pop_back();
+  backup.missing_routers = {{"b", "no answer"}};
+  EXPECT_THAT(write_backup(backup, directory.get_path()).error(),
+              HasSubstr("tunnels of b, which did not answer"));
+  EXPECT_THAT(write_backup({.topology = backup.topology}, directory.get_path()).error(),
+              HasSubstr("the network has none"));
+  EXPECT_EQ(read_backup_requests(directory.get_path()).value().tunnels.rows.size(), 2);
 }
 
 }  // namespace
