@@ -677,6 +677,8 @@ components:
         admin_groups: {$ref: "#/components/schemas/Names"}
         metric: {type: integer}
         delay_us: {type: integer}
+        unstable: {type: boolean, description: "The link keeps failing, so optional moves avoid it."}
+        load_age_us: {type: integer, description: "The time since the load feed's last sample. Absent if it has sent none."}
         reservations:
           type: array
           items:

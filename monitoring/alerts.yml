@@ -37,6 +37,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has lost more than 10 adjacencies in 15 minutes"
 
+      - alert: PomonaLinkUnstable
+        expr: pomona_link_unstable == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.link }} of {{ $labels.instance }} keeps failing, and optional moves avoid it"
+
+      - alert: PomonaLoadFeedStopped
+        expr: increase(pomona_load_expirations_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Loads of {{ $labels.instance }} have expired and count as 0"
+
       - alert: PomonaReplicaQuorumLost
         expr: 2 * sum without (replica) (pomona_replica_connected * pomona_replica_caught_up) <= pomona_replicas
         for: 30s

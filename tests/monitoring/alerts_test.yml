@@ -55,6 +55,25 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: r1 has lost more than 10 adjacencies in 15 minutes}
 
+  - name: a link that keeps failing, and a load feed that stops
+    interval: 1m
+    input_series:
+      - {series: 'pomona_link_unstable{instance="r1", link="r1_r3"}', values: 0 0 1}
+      - {series: 'pomona_link_unstable{instance="r2", link="r2_r3"}', values: 0 0 0}
+      - {series: 'pomona_load_expirations_total{instance="r1"}', values: 0 0 4}
+      - {series: 'pomona_load_expirations_total{instance="r2"}', values: 4 4 4}
+    alert_rule_test:
+      - alertname: PomonaLinkUnstable
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1, link: r1_r3}
+            exp_annotations: {summary: "r1_r3 of r1 keeps failing, and optional moves avoid it"}
+      - alertname: PomonaLoadFeedStopped
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: Loads of r1 have expired and count as 0}
+
   - name: two of three replicas are a quorum, and a router without replicas needs none
     interval: 1m
     input_series:

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "core/model/link_state_timing.h"
+
 namespace pomona {
 namespace {
 
@@ -14,6 +16,19 @@ std::string_view get_printable_name(std::string_view name) {
 
 }  // namespace
 
+std::optional<std::string> find_version_error(const wire::Hello& hello) {
+  const int min_version = hello.min_version();
+  const int max_version = hello.max_version();
+  if (std::max<int>(min_version, kMinProtocolVersion) <= std::min<int>(max_version, kMaxProtocolVersion)) {
+    return std::nullopt;
+  }
+  return fmt::format("router {} offers protocol versions {} to {}{}; expected one of {} to {}: upgrade {}",
+                     get_printable_name(hello.router()), min_version, max_version,
+                     max_version == wire::PROTOCOL_VERSION_0_1 ? " (Pomona 0.1.0)" : "",
+                     int{kMinProtocolVersion}, int{kMaxProtocolVersion},
+                     max_version < kMinProtocolVersion ? "that router" : "this router");
+}
+
 Adjacency::Adjacency(std::string router, const LinkSettings& link, const Timers& timers)
     : link_(make_link_id(link.name)),
       timers_(timers),
@@ -23,12 +38,15 @@ Adjacency::Adjacency(std::string router, const LinkSettings& link, const Timers&
       neighbor_(link.neighbor) {}
 
 void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
-  timers_ = timers;
+  if (std::exchange(timers_, timers) != timers && connection_) {
+    connection_->has_sent_timers = false;
+  }
   delay_ = link.delay;
 }
 
 void Adjacency::open_connection(TimePoint now, std::uint64_t nonce) {
-  connection_ = Connection{.lease = Lease(now, timers_), .nonce = nonce};
+  connection_ =
+      Connection{.lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}), .nonce = nonce};
 }
 
 void Adjacency::close_connection(TimePoint now) {
@@ -49,12 +67,15 @@ tl::expected<void, std::string> Adjacency::handle_frame(const wire::Frame& frame
       return result;
     }
     connection.peer_nonce = frame.hello().nonce();
+    connection.protocol_version = std::min<int>(frame.hello().max_version(), kMaxProtocolVersion);
     connection.is_handshake_reply_due = true;
   }
-  if (auto result = connection.lease.handle_message(frame.lease(), now, timers_); !result) {
+  apply_peer_timers(frame.lease());
+  const Timers timers = get_negotiated_timers();
+  if (auto result = connection.lease.handle_message(frame.lease(), now, timers); !result) {
     return result;
   }
-  connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers_);
+  connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
   if (frame.lease().adjacency_id() == 0) {
     return {};  // The peer is not ready.
   }
@@ -74,7 +95,8 @@ tl::expected<void, std::string> Adjacency::handle_frame(const wire::Frame& frame
 }
 
 void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
-  connection_->lease.extend_term(message, now, timers_);
+  apply_peer_timers(message);
+  connection_->lease.extend_term(message, now, get_negotiated_timers());
 }
 
 void Adjacency::handle_keepalive_tick(TimePoint now) {
@@ -109,6 +131,11 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
     hello.set_nonce(connection.nonce);
   }
   connection.lease.fill_message(*frame.mutable_lease(), now);
+  if (!std::exchange(connection.has_sent_timers, true)) {
+    wire::LinkTimers& timers = *frame.mutable_lease()->mutable_timers();
+    timers.set_keepalive_interval_us(static_cast<std::uint32_t>(timers_.keepalive_interval.count()));
+    timers.set_hold_time_us(static_cast<std::uint32_t>(timers_.hold_time.count()));
+  }
   connection.has_sent_ready = is_ready(now);
   frame.mutable_lease()->set_adjacency_id(connection.has_sent_ready ? compute_id() : 0);
   connection.is_handshake_reply_due = false;
@@ -125,12 +152,24 @@ TimePoint Adjacency::get_next_deadline() const {
   return is_damped ? std::min(get_expiry(), damper_.get_release_time()) : get_expiry();
 }
 
+Timers Adjacency::get_negotiated_timers() const {
+  return {.keepalive_interval = std::max(timers_.keepalive_interval, connection_->peer_keepalive_interval),
+          .hold_time = std::max(timers_.hold_time, connection_->peer_hold_time)};
+}
+
+// A change needs no confirmation. Longer timers apply from the frame that announces them, which leaves at
+// once, and shorter ones never shorten a term that the lease already has.
+void Adjacency::apply_peer_timers(const wire::Lease& message) {
+  if (message.has_timers()) {
+    connection_->peer_hold_time = std::min(Duration(message.timers().hold_time_us()), kMaxHoldTime);
+    connection_->peer_keepalive_interval =
+        std::min(Duration(message.timers().keepalive_interval_us()), connection_->peer_hold_time / 2);
+  }
+}
+
 tl::expected<void, std::string> Adjacency::check_hello(const wire::Hello& hello) const {
-  if (std::max(hello.min_version(), kMinProtocolVersion) >
-      std::min(hello.max_version(), kMaxProtocolVersion)) {
-    return tl::unexpected(fmt::format("the hello offers protocol versions {} to {}; expected one of {} to {}",
-                                      hello.min_version(), hello.max_version(), kMinProtocolVersion,
-                                      kMaxProtocolVersion));
+  if (auto error = find_version_error(hello)) {
+    return tl::unexpected(std::move(*error));
   }
   if (hello.router() != neighbor_ || hello.neighbor() != router_ || hello.link() != link_name_) {
     return tl::unexpected(
@@ -151,7 +190,7 @@ bool Adjacency::is_ready(TimePoint now) const {
 }
 
 bool Adjacency::has_handshake_message(TimePoint now) const {
-  return !connection_->has_sent_hello || connection_->is_handshake_reply_due ||
+  return !connection_->has_sent_timers || connection_->is_handshake_reply_due ||
          (!connection_->has_sent_ready && is_ready(now));
 }
 

@@ -14,8 +14,11 @@
 
 namespace pomona {
 
-inline constexpr std::uint32_t kMinProtocolVersion = 1;
-inline constexpr std::uint32_t kMaxProtocolVersion = 1;
+inline constexpr wire::ProtocolVersion kMinProtocolVersion = wire::PROTOCOL_VERSION_0_2;
+inline constexpr wire::ProtocolVersion kMaxProtocolVersion = wire::PROTOCOL_VERSION_0_2;
+
+// Returns a message if the sender of `hello` supports none of these versions.
+std::optional<std::string> find_version_error(const wire::Hello& hello);
 
 class Adjacency {
  public:
@@ -48,12 +51,24 @@ class Adjacency {
     return connection_ ? connection_->lease.get_expiry() : kNever;
   }
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // Returns 0 until the peer's hello has arrived.
+  [[nodiscard]] std::uint32_t get_protocol_version() const {
+    return connection_ ? connection_->protocol_version : 0;
+  }
+  // Each of keepalive_interval and hold_time is the larger of the two ends' values. Requires a connection.
+  [[nodiscard]] Timers get_negotiated_timers() const;
+  // The link is unstable before this time.
+  [[nodiscard]] TimePoint get_stable_time() const { return damper_.get_stable_time(); }
 
  private:
   struct Connection {
     Lease lease;
     std::uint64_t nonce = 0;
     std::optional<std::uint64_t> peer_nonce;  // Set by the peer's hello.
+    std::uint32_t protocol_version = 0;
+    Duration peer_keepalive_interval{};
+    Duration peer_hold_time{};
+    bool has_sent_timers = false;
     bool has_sent_hello = false;
     bool has_sent_ready = false;
     bool is_up = false;
@@ -63,6 +78,7 @@ class Adjacency {
   };
 
   [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
+  void apply_peer_timers(const wire::Lease& message);
   [[nodiscard]] std::uint64_t compute_id() const;
   [[nodiscard]] bool is_ready(TimePoint now) const;
   [[nodiscard]] bool has_handshake_message(TimePoint now) const;

@@ -53,9 +53,10 @@ void AdjacencyTable::handle_closed(LinkId link, std::string_view cause) {
   }
 }
 
-void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause) {
+void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause, std::string alarm_code) {
   if (Adjacency* adjacency = find_adjacency(link); adjacency != nullptr && adjacency->is_connected()) {
-    context_.raise_alarm("protocol_error", fmt::format("link {}: {}", adjacency->get_link_name(), cause));
+    context_.raise_alarm(std::move(alarm_code),
+                         fmt::format("link {}: {}", adjacency->get_link_name(), cause));
     abort_connection(*adjacency, cause);
   }
 }
@@ -67,7 +68,8 @@ bool AdjacencyTable::handle_frame(LinkId link, const wire::Frame& frame) {
   }
   const bool was_up = adjacency->is_up();
   if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic); !result) {
-    handle_protocol_error(link, result.error());
+    const bool is_incompatible = frame.has_hello() && find_version_error(frame.hello());
+    handle_protocol_error(link, result.error(), is_incompatible ? "incompatible_version" : "protocol_error");
   } else if (adjacency->is_up() && !was_up) {
     changes_.push_back({.link = link, .is_up = true});
     context_.output.events.emplace_back(AdjacencyEvent{.link = adjacency->get_link_name(), .is_up = true});
@@ -136,7 +138,16 @@ void AdjacencyTable::end_connection(Adjacency& adjacency, std::string_view cause
     context_.output.events.emplace_back(
         AdjacencyEvent{.link = adjacency.get_link_name(), .is_up = false, .message = std::string(cause)});
   }
-  adjacency.close_connection(context_.now.monotonic);
+  const TimePoint now = context_.now.monotonic;
+  const bool was_stable = adjacency.get_stable_time() <= now;
+  adjacency.close_connection(now);
+  if (was_stable && adjacency.get_stable_time() > now) {
+    context_.raise_alarm(
+        "link_unstable",
+        fmt::format("link {} keeps failing (last cause: {}); optional moves avoid it for at least {} s",
+                    adjacency.get_link_name(), cause,
+                    duration_cast<std::chrono::seconds>(adjacency.get_stable_time() - now).count()));
+  }
 }
 
 void AdjacencyTable::abort_connection(Adjacency& adjacency, std::string_view cause) {

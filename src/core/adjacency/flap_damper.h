@@ -1,9 +1,11 @@
-// Delays link-up after repeated losses, so that a flapping link cannot keep the whole network flooding.
+// Damps a link that keeps failing, on two time scales. For seconds it delays link-up, so that the link cannot
+// keep the whole network flooding. For minutes it marks the link as unstable, so that optional moves avoid
+// it.
 #pragma once
 
 #include <algorithm>
 
-#include "core/model/units.h"
+#include "core/model/decaying_penalty.h"
 
 namespace pomona {
 
@@ -12,20 +14,31 @@ class FlapDamper {
   static constexpr Duration kFirstDelay = std::chrono::milliseconds(400);
   static constexpr Duration kMaxDelay = std::chrono::seconds(3);
   static constexpr Duration kResetInterval = std::chrono::seconds(10);
+  // The third loss within a few minutes makes a link unstable, for at least one half-life.
+  static constexpr double kUnstablePenalty = 2.5;
+  static constexpr double kStablePenalty = kUnstablePenalty / 2;
 
   // An isolated loss adds no delay. Each further one within kResetInterval of the last doubles it.
   void record_loss(TimePoint now) {
     delay_ = now < resets_at_ ? std::clamp(2 * delay_, kFirstDelay, kMaxDelay) : Duration{};
     released_at_ = now + delay_;
     resets_at_ = now + kResetInterval;
+    penalty_.add_event(now);
+    if (now < stable_at_ || penalty_.get_value(now) > kUnstablePenalty) {
+      stable_at_ = penalty_.get_decay_time(kStablePenalty);
+    }
   }
 
   [[nodiscard]] TimePoint get_release_time() const { return released_at_; }
+  // The link is unstable before this time.
+  [[nodiscard]] TimePoint get_stable_time() const { return stable_at_; }
 
  private:
   Duration delay_{};
   TimePoint released_at_ = TimePoint::min();
   TimePoint resets_at_ = TimePoint::min();
+  DecayingPenalty penalty_;
+  TimePoint stable_at_ = TimePoint::min();
 };
 
 }  // namespace pomona

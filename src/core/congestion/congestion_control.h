@@ -16,6 +16,9 @@ class CongestionControl {
       : context_(context), ledger_(ledger), load_feed_(context, ledger), relief_(context, ledger) {}
 
   [[nodiscard]] Reply set_loads(const SetLoads& command);
+  [[nodiscard]] std::optional<Duration> get_load_age(LinkId link) const {
+    return load_feed_.get_sample_age(link);
+  }
 
   // For each link of Ledger::take_changed_links().
   void handle_link_changed(LinkId link) { relief_.handle_link_changed(link); }

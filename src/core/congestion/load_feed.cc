@@ -27,6 +27,7 @@ tl::expected<std::vector<LinkId>, CommandError> LoadFeed::set_loads(const SetLoa
       changed_links.push_back(link);
     }
     LinkState& state = links_[link];
+    state.sampled_at = context_.now.monotonic;
     state.expiry = command.expiry ? context_.now.monotonic + *command.expiry : kNever;
     apply_load(link, state, load.load_mbps);
   }
@@ -42,8 +43,7 @@ std::vector<LinkId> LoadFeed::run_timers() {
   }
   for (auto& [link, state] : links_) {
     if (state.expiry <= now) {
-      state.expiry = kNever;
-      apply_load(link, state, 0);
+      expire_load(link, state);
       expired_links.push_back(link);
     } else if (state.peak_expiry <= now) {
       apply_load(link, state, ledger_.get_link(link).get_load_mbps());
@@ -51,6 +51,12 @@ std::vector<LinkId> LoadFeed::run_timers() {
   }
   update_next_deadline();
   return expired_links;
+}
+
+std::optional<Duration> LoadFeed::get_sample_age(LinkId link) const {
+  const auto entry = links_.find(link);
+  return entry == links_.end() ? std::nullopt
+                               : std::optional(context_.now.monotonic - entry->second.sampled_at);
 }
 
 void LoadFeed::remove_unknown_links() {
@@ -82,6 +88,19 @@ std::optional<CommandError> LoadFeed::find_error(const SetLoads& command) const 
     }
   }
   return std::nullopt;
+}
+
+void LoadFeed::expire_load(LinkId link, LinkState& state) {
+  const LinkLedger& link_ledger = ledger_.get_link(link);
+  ++expiration_count_;
+  context_.raise_alarm(
+      "load_expired",
+      fmt::format("link {}: the load feed has sent no sample for {} ms; load_mbps returns from {} to 0",
+                  link_ledger.get_name(),
+                  (context_.now.monotonic - state.sampled_at) / std::chrono::milliseconds(1),
+                  link_ledger.get_load_mbps()));
+  state.expiry = kNever;
+  apply_load(link, state, 0);
 }
 
 void LoadFeed::apply_load(LinkId link, LinkState& state, Mbps load_mbps) {

@@ -22,15 +22,20 @@ class LoadFeed {
   void remove_unknown_links();
 
   [[nodiscard]] TimePoint get_next_deadline() const { return next_deadline_; }
+  // The time since the feed last set the load of `link`, or nullopt if it never has.
+  [[nodiscard]] std::optional<Duration> get_sample_age(LinkId link) const;
+  [[nodiscard]] std::uint64_t get_expiration_count() const { return expiration_count_; }
 
  private:
   struct LinkState {
+    TimePoint sampled_at;
     TimePoint expiry = kNever;
     Mbps peak_mbps = 0;
     TimePoint peak_expiry = kNever;
   };
 
   [[nodiscard]] std::optional<CommandError> find_error(const SetLoads& command) const;
+  void expire_load(LinkId link, LinkState& state);
   void apply_load(LinkId link, LinkState& state, Mbps load_mbps);
   void update_next_deadline();
 
@@ -38,6 +43,7 @@ class LoadFeed {
   Ledger& ledger_;
   std::map<LinkId, LinkState> links_;
   TimePoint next_deadline_ = kNever;
+  std::uint64_t expiration_count_ = 0;
 };
 
 }  // namespace pomona

@@ -9,6 +9,7 @@
 
 #include "core/database/index_allocation.h"
 #include "core/database/prefetch.h"
+#include "core/model/link_state_timing.h"
 
 namespace pomona {
 namespace {
@@ -56,6 +57,7 @@ tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind k
   Origin& entry = origins_[*origin];
   total_digests_[kind] -= compute_record_digest(entry, kind);
   entry.records[kind].version = version;
+  entry.records[kind].unreachable_since = kNever;
   assign_body(entry.records[kind].body, body);
   total_digests_[kind] += compute_record_digest(entry, kind);
   changed_at_ = now;
@@ -89,15 +91,33 @@ void Database::prefetch_origins(RecordKind kind, std::span<const std::uint64_t> 
   graph_.prefetch_edges({nodes.data(), nodes.size()});
 }
 
-void Database::age_records(TimePoint now, Duration max_age) {
+std::vector<RecordKey> Database::age_records(TimePoint now, Duration max_age) {
   update_unreachable_origins();
+  std::vector<RecordKey> returned_records;
+  for (const OriginIndex index : std::exchange(aging_origins_, unreachable_origins_)) {
+    if (std::ranges::binary_search(unreachable_origins_, index)) {
+      continue;
+    }
+    for (const RecordKind kind : kRecordKinds) {
+      Record& record = origins_[index].records[kind];
+      if (std::exchange(record.unreachable_since, kNever) <= now - get_max_announced_age(kMinRecordMaxAge)) {
+        returned_records.push_back({kind, index});
+      }
+    }
+  }
   for (const OriginIndex index : unreachable_origins_) {
-    TimePoint& unreachable_since = origins_[index].unreachable_since;
-    unreachable_since = std::min(unreachable_since, now);
-    if (unreachable_since <= now - max_age) {
+    TimePoint youngest_since = TimePoint::min();
+    for (const RecordKind kind : kRecordKinds) {
+      if (Record& record = origins_[index].records[kind]; record.is_present()) {
+        record.unreachable_since = std::min(record.unreachable_since, now);
+        youngest_since = std::max(youngest_since, record.unreachable_since);
+      }
+    }
+    if (youngest_since <= now - max_age) {
       remove_origin(index);
     }
   }
+  return returned_records;
 }
 
 OriginIndex Database::find_origin(RouterId router) const {
@@ -220,10 +240,9 @@ void Database::update_unreachable_origins() {
   }
   unreachable_origins_.clear();
   for (OriginIndex index = 0; index < origins_.size(); ++index) {
-    Origin& origin = origins_[index];
-    if (is_reachable(origin.node)) {
-      origin.unreachable_since = kNever;
-    } else if (origin.records.topology.is_present() || origin.records.bandwidth.is_present()) {
+    const Origin& origin = origins_[index];
+    if (!is_reachable(origin.node) &&
+        (origin.records.topology.is_present() || origin.records.bandwidth.is_present())) {
       unreachable_origins_.push_back(index);
     }
   }
@@ -250,6 +269,23 @@ void Database::add_link_views(const Origin& origin, std::vector<DatabaseLinkView
                      .srlgs = settings.srlgs,
                      .admin_groups = settings.admin_groups});
     std::ranges::copy(graph_.get_details(edge).unreserved_mbps, views.back().unreserved_mbps.begin());
+    if (graph_.has_far_end_srlgs(edge)) {
+      add_far_end_srlgs(edge, views.back().srlgs);
+    }
+  }
+}
+
+void Database::add_far_end_srlgs(EdgeIndex edge, std::vector<std::string>& srlgs) const {
+  const Node& far_end = graph_.get_node(graph_.get_edge(edge).to);
+  const auto position =
+      std::ranges::find(far_end.out_edges, graph_.get_edge(edge).reverse) - far_end.out_edges.begin();
+  RecordDecoder decoder;
+  const TopologyContent& content =
+      *decoder.decode_topology(get_record(RecordKind::kTopology, find_origin(far_end.id)).body).value();
+  for (const std::string& srlg : content.links[position].settings.srlgs) {
+    if (std::ranges::count(srlgs, srlg) == 0) {
+      srlgs.push_back(srlg);
+    }
   }
 }
 

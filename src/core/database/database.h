@@ -19,13 +19,17 @@ inline constexpr OriginIndex kNoOrigin = std::numeric_limits<OriginIndex>::max()
 struct Origin {
   RouterId router{};
   NodeIndex node = kNoNode;  // Set by the first topology record.
-  TimePoint unreachable_since = kNever;
   PerKind<Record> records;
 };
 
 struct InstalledRecord {
   OriginIndex origin = kNoOrigin;
   bool is_withdrawal = false;  // The record made a link unusable.
+};
+
+struct RecordKey {
+  RecordKind kind{};
+  OriginIndex origin = kNoOrigin;
 };
 
 class Database {
@@ -44,7 +48,8 @@ class Database {
   // of six dependent cache misses; this overlaps the chains.
   void prefetch_origins(RecordKind kind, std::span<const std::uint64_t> routers) const;
   // Drops the records of routers that calls of this function have seen unreachable for `max_age`.
-  void age_records(TimePoint now, Duration max_age);
+  // Returns the records that are reachable again after so long that other routers may lack them.
+  std::vector<RecordKey> age_records(TimePoint now, Duration max_age);
 
   [[nodiscard]] OriginIndex find_origin(RouterId router) const;
   // Includes unused indexes, which have no record.
@@ -72,6 +77,7 @@ class Database {
   OriginIndex find_or_add_origin(RouterId router);
   void remove_origin(OriginIndex index);
   void update_unreachable_origins();
+  void add_far_end_srlgs(EdgeIndex edge, std::vector<std::string>& srlgs) const;
   void add_link_views(const Origin& origin, std::vector<DatabaseLinkView>& views);
 
   RouterId own_router_;
@@ -84,7 +90,8 @@ class Database {
   UnixTime routing_changed_at_;
 
   Reachability reachability_;
-  PerKind<std::uint64_t> total_digests_;  // Over all records, reachable or not.
+  PerKind<std::uint64_t> total_digests_;    // Over all records, reachable or not.
+  std::vector<OriginIndex> aging_origins_;  // The unreachable ones as of the last age_records.
   std::vector<OriginIndex> unreachable_origins_;
   // The version of `reachability_` that they describe, or nullopt after the set of origins has changed.
   std::optional<std::uint64_t> unreachable_origins_version_;

@@ -52,6 +52,15 @@ std::string_view Graph::get_link_name(EdgeIndex edge) const {
 }
 
 std::span<const GroupId> Graph::get_srlgs(EdgeIndex edge) const {
+  return has_far_end_srlgs(edge) ? merged_srlgs_.at(edge) : get_own_srlgs(edge);
+}
+
+std::span<const EdgeIndex> Graph::find_srlg_edges(GroupId srlg) const {
+  const auto entry = srlg_edges_.find(srlg);
+  return entry == srlg_edges_.end() ? std::span<const EdgeIndex>() : entry->second;
+}
+
+std::span<const GroupId> Graph::get_own_srlgs(EdgeIndex edge) const {
   const EdgeLabels& labels = edge_labels_[edge];
   return std::span(node_labels_[edges_[edge].from].groups).subspan(labels.group_offset, labels.srlg_count);
 }
@@ -99,8 +108,11 @@ NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLin
 
   std::vector<EdgeIndex> edges;
   edges.reserve(links.size());
+  std::vector<bool> needs_indexing(links.size());
   for (const AdvertisedLink& link : links) {
+    const std::uint64_t old_version = structure_version_;
     edges.push_back(find_or_add_edge(node, link.settings));
+    needs_indexing[edges.size() - 1] = structure_version_ != old_version;
   }
   if (edges != nodes_[node].out_edges) {
     for (const EdgeIndex old_edge : std::exchange(nodes_[node].out_edges, edges)) {
@@ -112,13 +124,25 @@ NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLin
 
   NodeLabels new_labels{.names = std::string(name)};
   for (std::size_t index = 0; index < links.size(); ++index) {
-    update_labels(edges[index], links[index].settings, new_labels);
+    if (update_labels(edges[index], links[index].settings, new_labels)) {
+      needs_indexing[index] = true;
+    }
     update_attributes(edges[index], links[index].settings);
     update_state(edges[index], links[index]);
   }
   // A copy reuses the old allocation, or makes one without spare capacity.
   node_labels_[node].names = new_labels.names;
   node_labels_[node].groups = new_labels.groups;
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    if (!needs_indexing[index]) {
+      continue;
+    }
+    add_to_srlg_index(edges[index]);
+    if (const EdgeIndex reverse = edges_[edges[index]].reverse; reverse != kNoEdge) {
+      remove_from_srlg_index(reverse);
+      add_to_srlg_index(reverse);
+    }
+  }
   return node;
 }
 
@@ -202,9 +226,12 @@ EdgeIndex Graph::find_or_add_edge(NodeIndex from, const LinkSettings& settings) 
 
 void Graph::remove_edge(EdgeIndex edge) {
   set_usable(edge, false);
+  remove_from_srlg_index(edge);
   if (const EdgeIndex reverse = std::exchange(edges_[edge].reverse, kNoEdge); reverse != kNoEdge) {
     edges_[reverse].reverse = kNoEdge;
-    edges_[reverse].is_drained = details_[reverse].is_drained_by_owner;
+    update_link_flags(reverse);
+    remove_from_srlg_index(reverse);
+    add_to_srlg_index(reverse);
   }
   details_[edge].adjacency_id = 0;
   edge_labels_[edge] = {};
@@ -238,23 +265,67 @@ void Graph::update_attributes(EdgeIndex edge, const LinkSettings& settings) {
   fields.congestion_offset_mbps = compute_congestion_offset(details);
 }
 
-void Graph::update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels) {
-  const EdgeLabels labels{.name_offset = static_cast<std::uint32_t>(new_labels.names.size()),
-                          .group_offset = static_cast<std::uint32_t>(new_labels.groups.size()),
-                          .name_length = static_cast<std::uint8_t>(settings.name.size()),
-                          .srlg_count = static_cast<std::uint8_t>(settings.srlgs.size()),
-                          .admin_group_count = static_cast<std::uint8_t>(settings.admin_groups.size())};
+bool Graph::update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels) {
+  EdgeLabels labels{.name_offset = static_cast<std::uint32_t>(new_labels.names.size()),
+                    .group_offset = static_cast<std::uint32_t>(new_labels.groups.size()),
+                    .name_length = static_cast<std::uint8_t>(settings.name.size()),
+                    .srlg_count = static_cast<std::uint8_t>(settings.srlgs.size()),
+                    .admin_group_count = static_cast<std::uint8_t>(settings.admin_groups.size())};
   new_labels.names += settings.name;
   std::ranges::transform(settings.srlgs, std::back_inserter(new_labels.groups), make_group_id);
   std::ranges::transform(settings.admin_groups, std::back_inserter(new_labels.groups), make_group_id);
 
   const auto groups = std::span(new_labels.groups).subspan(labels.group_offset);
-  const bool has_new_srlgs = !std::ranges::equal(get_srlgs(edge), groups.first(labels.srlg_count));
+  const bool has_new_srlgs = !std::ranges::equal(get_own_srlgs(edge), groups.first(labels.srlg_count));
   structure_version_ += has_new_srlgs ? 1 : 0;
   changes_.has_attribute_change |=
       edges_[edge].is_usable &&
       (has_new_srlgs || !std::ranges::equal(get_admin_groups(edge), groups.subspan(labels.srlg_count)));
+  if (has_new_srlgs) {
+    remove_from_srlg_index(edge);
+  }
+  labels.has_far_end_srlgs = has_far_end_srlgs(edge);
   edge_labels_[edge] = labels;
+  return has_new_srlgs;
+}
+
+void Graph::add_to_srlg_index(EdgeIndex edge) {
+  if (const EdgeIndex reverse = edges_[edge].reverse; reverse != kNoEdge) {
+    const std::span<const GroupId> own_srlgs = get_own_srlgs(edge);
+    for (const GroupId srlg : get_own_srlgs(reverse)) {
+      if (std::ranges::count(own_srlgs, srlg) == 0) {
+        merged_srlgs_.try_emplace(edge, own_srlgs.begin(), own_srlgs.end()).first->second.push_back(srlg);
+        edge_labels_[edge].has_far_end_srlgs = true;
+      }
+    }
+  }
+  for (const GroupId srlg : get_srlgs(edge)) {
+    auto& members = srlg_edges_[srlg];
+    members.insert(std::ranges::lower_bound(members, edge), edge);
+  }
+}
+
+void Graph::remove_from_srlg_index(EdgeIndex edge) {
+  for (const GroupId srlg : get_srlgs(edge)) {
+    auto& members = srlg_edges_.at(srlg);
+    members.erase(std::ranges::lower_bound(members, edge));
+    if (members.empty()) {
+      srlg_edges_.erase(srlg);
+    }
+  }
+  if (std::exchange(edge_labels_[edge].has_far_end_srlgs, false)) {
+    merged_srlgs_.erase(edge);
+  }
+}
+
+// A flag that either end sets applies to both directions.
+void Graph::update_link_flags(EdgeIndex edge) {
+  const EdgeIndex reverse = edges_[edge].reverse == kNoEdge ? edge : edges_[edge].reverse;
+  edges_[edge].is_drained = edges_[reverse].is_drained =
+      details_[edge].is_drained_by_owner || details_[reverse].is_drained_by_owner;
+  const bool is_unstable = details_[edge].is_unstable_at_owner || details_[reverse].is_unstable_at_owner;
+  changes_.has_stabilized_link |= edges_[edge].is_usable && edges_[edge].is_unstable && !is_unstable;
+  edges_[edge].is_unstable = edges_[reverse].is_unstable = is_unstable;
 }
 
 void Graph::update_state(EdgeIndex edge, const AdvertisedLink& link) {
@@ -262,10 +333,9 @@ void Graph::update_state(EdgeIndex edge, const AdvertisedLink& link) {
     set_usable(edge, false);
   }
   set_drain_flag(details_[edge].is_drained_by_owner, link.is_drained);
-  edges_[edge].is_drained = link.is_drained;
+  details_[edge].is_unstable_at_owner = link.is_unstable;
+  update_link_flags(edge);
   if (const EdgeIndex reverse = edges_[edge].reverse; reverse != kNoEdge) {
-    edges_[edge].is_drained = edges_[reverse].is_drained =
-        link.is_drained || details_[reverse].is_drained_by_owner;
     set_usable(edge, link.adjacency_id != 0 && link.adjacency_id == details_[reverse].adjacency_id);
   }
 }

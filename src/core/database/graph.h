@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <limits>
@@ -36,8 +37,9 @@ struct Edge {
   // The congestion threshold minus load minus reservable bandwidth. A reservation leaves the direction
   // uncongested if it is at most free_mbps + congestion_offset_mbps.
   std::int32_t congestion_offset_mbps = 0;
-  bool is_usable = false;   // Both ends advertise the same adjacency ID.
-  bool is_drained = false;  // Either end drains the link.
+  bool is_usable = false;    // Both ends advertise the same adjacency ID.
+  bool is_drained = false;   // Either end drains the link.
+  bool is_unstable = false;  // Either end reports that the link keeps failing.
 };
 
 // The remaining fields of a link direction.
@@ -50,6 +52,7 @@ struct EdgeDetails {
   std::int32_t peak_load_mbps = 0;  // Since the edge was last reported as relieved.
   std::array<std::int32_t, kPriorityCount> unreserved_mbps{};
   bool is_drained_by_owner = false;
+  bool is_unstable_at_owner = false;
 };
 
 // A router that has a record, or that another router's record names as a neighbor.
@@ -64,6 +67,7 @@ struct AdvertisedLink {
   LinkSettings settings;
   std::uint64_t adjacency_id = 0;  // 0 while the link is down.
   bool is_drained = false;
+  bool is_unstable = false;
 
   bool operator==(const AdvertisedLink&) const = default;
 };
@@ -85,11 +89,14 @@ struct GraphChanges {
   bool has_bandwidth_increase = false;
   bool has_set_drain = false;
   bool has_cleared_drain = false;
+  bool has_stabilized_link = false;
   bool has_attribute_change = false;  // The metric, delay, capacity or groups of a usable edge.
 
-  // Whether a repair, a lower load, an undrain or a reconfiguration may have opened a better path.
+  // Whether a repair, a lower load, an undrain, the end of a penalty or a reconfiguration may have opened a
+  // better path.
   [[nodiscard]] bool has_external_trigger() const {
-    return !gained_edges.empty() || !relieved_edges.empty() || has_cleared_drain || has_attribute_change;
+    return !gained_edges.empty() || !relieved_edges.empty() || has_cleared_drain || has_stabilized_link ||
+           has_attribute_change;
   }
 };
 
@@ -108,7 +115,12 @@ class Graph {
   // Names and groups stay valid until the graph next changes.
   [[nodiscard]] std::string_view get_router_name(NodeIndex node) const;
   [[nodiscard]] std::string_view get_link_name(EdgeIndex edge) const;
+  // The SRLGs that either end of the link lists.
   [[nodiscard]] std::span<const GroupId> get_srlgs(EdgeIndex edge) const;
+  // Whether the far end lists an SRLG that the owner of `edge` does not.
+  [[nodiscard]] bool has_far_end_srlgs(EdgeIndex edge) const { return edge_labels_[edge].has_far_end_srlgs; }
+  // The edges for which get_srlgs lists `srlg`, usable or not, in ascending order.
+  [[nodiscard]] std::span<const EdgeIndex> find_srlg_edges(GroupId srlg) const;
   [[nodiscard]] std::span<const GroupId> get_admin_groups(EdgeIndex edge) const;
 
   // Changes when a node or an edge is added or removed, or its metric, delay or SRLGs change.
@@ -146,6 +158,7 @@ class Graph {
     std::uint8_t name_length = 0;
     std::uint8_t srlg_count = 0;
     std::uint8_t admin_group_count = 0;
+    bool has_far_end_srlgs = false;  // The edge has an entry in merged_srlgs_.
   };
 
   NodeIndex find_or_add_node(std::string_view name);
@@ -153,7 +166,12 @@ class Graph {
   EdgeIndex find_or_add_edge(NodeIndex from, const LinkSettings& settings);
   void remove_edge(EdgeIndex edge);
   void update_attributes(EdgeIndex edge, const LinkSettings& settings);
-  void update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels);
+  // Returns whether the edge's own SRLGs changed. It has then left the index, and needs add_to_srlg_index.
+  bool update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels);
+  [[nodiscard]] std::span<const GroupId> get_own_srlgs(EdgeIndex edge) const;
+  void add_to_srlg_index(EdgeIndex edge);
+  void remove_from_srlg_index(EdgeIndex edge);
+  void update_link_flags(EdgeIndex edge);
   void update_state(EdgeIndex edge, const AdvertisedLink& link);
   void set_usable(EdgeIndex edge, bool is_usable);
   void set_drain_flag(bool& flag, bool is_drained);
@@ -164,6 +182,8 @@ class Graph {
   std::vector<EdgeDetails> details_;
   std::vector<EdgeLabels> edge_labels_;
   absl::flat_hash_map<RouterId, NodeIndex> node_indexes_;
+  absl::flat_hash_map<EdgeIndex, std::vector<GroupId>> merged_srlgs_;  // Only where the ends disagree.
+  absl::flat_hash_map<GroupId, absl::InlinedVector<EdgeIndex, 4>> srlg_edges_;
   // A removed index becomes free in take_changes, so that GraphChanges never names a reused index.
   std::vector<NodeIndex> removed_nodes_;
   std::vector<EdgeIndex> removed_edges_;

@@ -21,6 +21,8 @@ struct RecordVersion {
 struct Record {
   RecordVersion version;
   std::string body;
+  TimePoint unreachable_since =
+      kNever;  // Since when this version has been held without a path to its origin.
 
   [[nodiscard]] bool is_present() const { return version.incarnation != 0; }
 };

@@ -11,7 +11,7 @@
 namespace pomona {
 namespace {
 
-// A field mask has one bit for each priority, then one for the load.
+// A field mask has one bit for each priority, then one for the load. Later versions may define more.
 constexpr std::size_t kUsageFieldCount = kPriorityCount + 1;
 
 auto& get_usage_field(auto& usage, std::size_t field) {
@@ -30,6 +30,7 @@ void encode_link(const AdvertisedLink& link, wire::TopologyLink& message) {
   message.mutable_srlgs()->Assign(settings.srlgs.begin(), settings.srlgs.end());
   message.mutable_admin_groups()->Assign(settings.admin_groups.begin(), settings.admin_groups.end());
   message.set_is_drained(link.is_drained);
+  message.set_is_unstable(link.is_unstable);
 }
 
 void decode_link(const wire::TopologyLink& message, AdvertisedLink& link) {
@@ -44,6 +45,7 @@ void decode_link(const wire::TopologyLink& message, AdvertisedLink& link) {
   settings.admin_groups.assign(message.admin_groups().begin(), message.admin_groups().end());
   link.adjacency_id = message.adjacency_id();
   link.is_drained = message.is_drained();
+  link.is_unstable = message.is_unstable();
 }
 
 ErrorMessage parse_body(const std::string& body, google::protobuf::MessageLite& message) {
@@ -60,17 +62,10 @@ ErrorMessage find_link_count_error(int link_count) {
 ErrorMessage find_bandwidth_error(const wire::BandwidthRecord& message) {
   int field_count = 0;
   for (const std::uint32_t mask : message.field_masks()) {
-    if (std::bit_width(mask) > kUsageFieldCount) {
-      return fmt::format("field mask {:#x} has an undefined bit", mask);
-    }
     field_count += std::popcount(mask);
   }
   if (field_count != message.values_mbps_size()) {
     return fmt::format("values_mbps has {} entries; expected {}", message.values_mbps_size(), field_count);
-  }
-  const std::uint32_t max_value_mbps = field_count == 0 ? 0 : std::ranges::max(message.values_mbps());
-  if (ErrorMessage error = find_range_error("an entry of values_mbps", max_value_mbps, 0, kMaxMbps)) {
-    return error;
   }
   return find_link_count_error(message.field_masks_size());
 }
@@ -178,8 +173,13 @@ tl::expected<const BandwidthContent*, std::string> RecordDecoder::decode_bandwid
   auto value = bandwidth_message_.values_mbps().begin();
   for (std::uint32_t mask : bandwidth_message_.field_masks()) {
     LinkUsage& usage = bandwidth_.links.emplace_back();
-    for (; mask != 0; mask &= mask - 1) {
-      get_usage_field(usage, std::countr_zero(mask)) = *value++;
+    for (; mask != 0; mask &= mask - 1, ++value) {
+      if (const std::size_t field = std::countr_zero(mask); field < kUsageFieldCount) {
+        if (*value > kMaxMbps) {
+          return tl::unexpected(*find_range_error("an entry of values_mbps", *value, 0, kMaxMbps));
+        }
+        get_usage_field(usage, field) = *value;
+      }
     }
   }
   return &bandwidth_;

@@ -1,6 +1,7 @@
 #include "core/feedback/srlg_index.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pomona {
 namespace {
@@ -10,41 +11,18 @@ constexpr std::uint32_t kMaxSiteDelayUs = 25;
 
 }  // namespace
 
-bool SrlgIndex::update_members() {
-  if (structure_version_ == graph_.get_structure_version()) {
-    return false;
-  }
-  structure_version_ = graph_.get_structure_version();
-  std::vector<std::pair<GroupId, EdgeIndex>> members;
-  for (const Node& node : graph_.get_nodes()) {
-    for (const EdgeIndex edge : node.out_edges) {
-      for (const GroupId srlg : list_srlgs(edge)) {
-        members.emplace_back(srlg, edge);
-      }
-    }
-  }
-  std::ranges::sort(members);
-  srlgs_.resize(members.size());
-  edges_.resize(members.size());
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    std::tie(srlgs_[index], edges_[index]) = members[index];
-  }
-  return true;
-}
-
 std::span<const EdgeIndex> SrlgIndex::find_edges(GroupId srlg) {
-  update_members();
-  const auto range = std::ranges::equal_range(srlgs_, srlg);
-  return std::span(edges_).subspan(static_cast<std::size_t>(range.begin() - srlgs_.begin()), range.size());
+  const NodeIndex first_member = graph_.find_node(RouterId{~to_integer(srlg)});
+  return first_member != kNoNode && encloses(srlg, first_member) ? site_edges_.at(srlg)
+                                                                 : graph_.find_srlg_edges(srlg);
 }
 
 SrlgList SrlgIndex::list_site_srlgs(EdgeIndex edge) {
-  update_sites();
   SrlgList srlgs;
-  if (const Edge& ends = graph_.get_edge(edge);
-      ends.reverse != kNoEdge && sites_[ends.from] != sites_[ends.to]) {
-    std::ranges::remove_copy(std::array{sites_[ends.from], sites_[ends.to]}, std::back_inserter(srlgs),
-                             kNoSite);
+  if (const Edge& ends = graph_.get_edge(edge); ends.reverse != kNoEdge) {
+    if (const std::array sites{find_site(ends.from), find_site(ends.to)}; sites.front() != sites.back()) {
+      std::ranges::remove_copy(sites, std::back_inserter(srlgs), kNoSite);
+    }
   }
   return srlgs;
 }
@@ -55,44 +33,56 @@ SrlgList SrlgIndex::list_srlgs(EdgeIndex edge) {
   return srlgs;
 }
 
-bool SrlgIndex::encloses(GroupId srlg, NodeIndex node) {
-  update_sites();
-  return sites_[node] == srlg;
+GroupId SrlgIndex::find_site(NodeIndex node) {
+  if (std::exchange(structure_version_, graph_.get_structure_version()) != graph_.get_structure_version()) {
+    is_visited_.assign(graph_.get_nodes().size(), false);
+    sites_.resize(is_visited_.size());
+    site_edges_.clear();
+  }
+  if (!is_visited_[node]) {
+    add_site(node);
+  }
+  return sites_[node];
 }
 
-// All routers must name a site alike, so its ID derives from its members and not from their indexes.
-void SrlgIndex::update_sites() {
-  if (sites_version_ == graph_.get_structure_version()) {
-    return;
-  }
-  sites_version_ = graph_.get_structure_version();
+// All routers must name a site alike, so its ID is the complement of its members' smallest router ID.
+void SrlgIndex::add_site(NodeIndex start) {
   const auto is_internal = [this](const Edge& edge) {
-    return edge.reverse != kNoEdge &&
-           std::max(edge.delay_us, graph_.get_edge(edge.reverse).delay_us) <= kMaxSiteDelayUs;
+    return edge.reverse != kNoEdge && edge.delay_us <= kMaxSiteDelayUs &&
+           graph_.get_edge(edge.reverse).delay_us <= kMaxSiteDelayUs;
   };
-  sites_.assign(graph_.get_nodes().size(), kNoSite);
-  std::vector<bool> is_visited(sites_.size());
-  std::vector<NodeIndex> members;
-  for (NodeIndex start = 0; start < sites_.size(); ++start) {
-    if (is_visited[start]) {
-      continue;
-    }
-    is_visited[start] = true;
-    members.assign(1, start);
-    std::uint64_t id = 0;
-    for (std::size_t index = 0; index < members.size(); ++index) {
-      id += to_integer(graph_.get_node(members[index]).id);
-      for (const EdgeIndex out_edge : graph_.get_node(members[index]).out_edges) {
-        if (const Edge& edge = graph_.get_edge(out_edge); is_internal(edge) && !is_visited[edge.to]) {
-          is_visited[edge.to] = true;
-          members.push_back(edge.to);
-        }
+  std::vector<NodeIndex> members{start};
+  is_visited_[start] = true;
+  RouterId first_router = graph_.get_node(start).id;
+  std::vector<EdgeIndex> long_edges;
+  for (std::size_t head = 0; head < members.size(); ++head) {
+    graph_.prefetch_queue(members, head);
+    const Node& member = graph_.get_node(members[head]);
+    first_router = std::min(first_router, member.id);
+    for (const EdgeIndex index : member.out_edges) {
+      if (const Edge& edge = graph_.get_edge(index); !is_internal(edge)) {
+        long_edges.push_back(index);
+      } else if (!is_visited_[edge.to]) {
+        is_visited_[edge.to] = true;
+        members.push_back(edge.to);
       }
     }
-    for (const NodeIndex member : members) {
-      sites_[member] = members.size() > 1 ? GroupId{id} : kNoSite;
+  }
+  const GroupId site = members.size() > 1 ? GroupId{~to_integer(first_router)} : kNoSite;
+  for (const NodeIndex member : members) {
+    sites_[member] = site;
+  }
+  if (site == kNoSite) {
+    return;
+  }
+  std::vector<EdgeIndex>& edges = site_edges_[site];
+  for (const EdgeIndex index : long_edges) {
+    const Edge& edge = graph_.get_edge(index);
+    if (edge.reverse != kNoEdge && (!is_visited_[edge.to] || sites_[edge.to] != site)) {
+      edges.insert(edges.end(), {index, edge.reverse});
     }
   }
+  std::ranges::sort(edges);
 }
 
 }  // namespace pomona

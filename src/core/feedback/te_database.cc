@@ -213,11 +213,9 @@ bool TeDatabase::rebuild_index_if_due() {
   if (context_.now.monotonic < prepare_time_) {
     return false;
   }
-  if (!srlg_index_.update_members()) {
-    finder_.prepare_searches();
-    prepare_time_ = kNever;
-    prepared_node_count_ = node_count_;
-  }
+  finder_.prepare_searches();
+  prepare_time_ = kNever;
+  prepared_node_count_ = node_count_;
   return true;
 }
 

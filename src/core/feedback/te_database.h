@@ -66,8 +66,8 @@ class TeDatabase {
   // Returns whether feedback expired since the last call, which counts as a change of the map.
   [[nodiscard]] bool take_feedback_expiry() { return std::exchange(has_feedback_expired_, false); }
 
-  // Rebuilds search indexes a moment after the topology changed, so that a cut finds them ready. Each covers
-  // the whole graph, so one call rebuilds one. Returns whether it did.
+  // Rebuilds the distance bounds a moment after the topology changed, so that a cut finds them ready. Returns
+  // whether it did.
   bool rebuild_index_if_due();
   [[nodiscard]] TimePoint get_next_deadline() const { return prepare_time_; }
   // Until then the database counts as being loaded. Most searches would fail, each after visiting the whole

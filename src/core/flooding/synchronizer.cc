@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/model/link_state_timing.h"
+
 namespace pomona {
 namespace {
 
@@ -159,13 +161,13 @@ void Synchronizer::complete_request(RecordKind kind, RouterId router, RecordVers
 
 void Synchronizer::announce_database(FloodingNeighbor& neighbor, RecordKind kind) {
   // A record that is about to age out is left out. The neighbor would start its age from 0, and could later
-  // hand it back.
-  const TimePoint oldest_announced = context_.now.monotonic - record_max_age_ / 2;
+  // hand it back. If its origin becomes reachable again, Database::age_records returns it for flooding.
+  const TimePoint oldest_announced = context_.now.monotonic - get_max_announced_age(record_max_age_);
   const std::span<const Origin> origins = database_.get_origins();
   for (OriginIndex index = 0; index < origins.size(); ++index) {
     const Origin& origin = origins[index];
     if (origin.records[kind].is_present() &&
-        (origin.unreachable_since > oldest_announced || database_.is_reachable(origin.node))) {
+        (origin.records[kind].unreachable_since > oldest_announced || database_.is_reachable(origin.node))) {
       neighbor.queues[kind].add_pending(index);
     }
   }

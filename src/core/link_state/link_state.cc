@@ -62,7 +62,9 @@ struct LinkState::Modules {
       tick_routing_version = graph.get_routing_version();
       tick_held_until = now + kTickHoldPerRouter * std::ssize(graph.get_nodes());
     }
-    database.age_records(now, record_max_age);
+    for (const auto [kind, origin] : database.age_records(now, record_max_age)) {
+      flooder.get_synchronizer().flood_record(kind, {.origin = origin});
+    }
     flooder.handle_keepalive_tick();
   }
 
@@ -203,6 +205,16 @@ bool LinkState::fill_frame(LinkId link, wire::Frame& frame) {
 TimePoint LinkState::get_next_deadline() const {
   return std::min({modules_->adjacencies.get_next_deadline(), modules_->originator.get_next_deadline(),
                    modules_->flooder.get_next_deadline()});
+}
+
+std::uint32_t LinkState::get_protocol_version(LinkId link) const {
+  const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
+  return adjacency == nullptr ? 0 : adjacency->get_protocol_version();
+}
+
+bool LinkState::is_link_unstable(LinkId link) const {
+  const EdgeIndex edge = get_graph().find_edge(get_own_node(), link);
+  return edge != kNoEdge && get_graph().get_edge(edge).is_unstable;
 }
 
 const Graph& LinkState::get_graph() const {

@@ -60,7 +60,7 @@ void Originator::handle_conflicting_version(RecordKind kind, const RecordVersion
 
 void Originator::run_timers() {
   const TimePoint now = context_.now.monotonic;
-  if (now >= link_up_due_at_ || is_replacement_due(RecordKind::kTopology)) {
+  if (now >= std::min(link_up_due_at_, penalty_ends_at_) || is_replacement_due(RecordKind::kTopology)) {
     update_topology();
   }
   if (now >= bandwidth_check_at_) {
@@ -76,12 +76,16 @@ void Originator::run_timers() {
 }
 
 TimePoint Originator::get_next_deadline() const {
+  return std::min(get_pacing_deadline(), penalty_ends_at_);
+}
+
+TimePoint Originator::get_pacing_deadline() const {
   return std::min(
       {link_up_due_at_, bandwidth_check_at_, bandwidth_due_at_, replace_at_.topology, replace_at_.bandwidth});
 }
 
 bool Originator::has_unadvertised_changes() const {
-  return has_unchecked_bandwidth_ || get_next_deadline() != kNever;
+  return has_unchecked_bandwidth_ || get_pacing_deadline() != kNever;
 }
 
 void Originator::schedule_link_up() {
@@ -117,12 +121,15 @@ void Originator::check_bandwidth() {
 }
 
 void Originator::update_topology() {
-  link_up_due_at_ = kNever;
+  link_up_due_at_ = penalty_ends_at_ = kNever;
   for (AdvertisedLink& link : topology_.links) {
     const LinkId id = make_link_id(link.settings.name);
     link.settings.reservable_mbps = source_(id).reservable_mbps;
     link.adjacency_id = adjacencies_.get_adjacency_id(id);
     link.is_drained = drained_links_.contains(id);
+    const TimePoint stable_time = adjacencies_.find_adjacency(id)->get_stable_time();
+    link.is_unstable = context_.now.monotonic < stable_time;
+    penalty_ends_at_ = std::min(penalty_ends_at_, link.is_unstable ? stable_time : kNever);
   }
   const std::string body = encode_topology(topology_);
   if (body != get_own_record(RecordKind::kTopology).body || is_replacement_due(RecordKind::kTopology)) {

@@ -35,6 +35,8 @@ class Originator {
 
  private:
   void schedule_link_up();
+  // When the changes that have already happened are next checked or advertised.
+  [[nodiscard]] TimePoint get_pacing_deadline() const;
   [[nodiscard]] TimePoint get_due_time(Urgency urgency) const;
   void check_bandwidth();
   // These originate a record only if its content changed, or if it must replace a conflicting one.
@@ -59,6 +61,7 @@ class Originator {
   PerKind<TimePoint> replace_at_{kNever, kNever};
   std::uint64_t record_count_ = 0;
 
+  TimePoint penalty_ends_at_ = kNever;  // The earliest among the links that are advertised as unstable.
   TimePoint link_up_due_at_ = kNever;
   TimePoint last_link_up_at_ = TimePoint::min();
   Duration link_up_delay_{};

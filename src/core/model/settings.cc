@@ -37,9 +37,9 @@ Duration compute_double_detection_time(const Timers& timers) {
 ErrorMessage find_timers_error(const Timers& timers) {
   if (ErrorMessage error = find_first_error({
           find_timer_error("keepalive_interval", timers.keepalive_interval, 5ms, 400ms),
-          find_timer_error("hold_time", timers.hold_time, 10ms, 1s),
+          find_timer_error("hold_time", timers.hold_time, 10ms, kMaxHoldTime),
           find_timer_error("bandwidth_pacing_interval", timers.bandwidth_pacing_interval, 5ms, 2s),
-          find_timer_error("record_max_age", timers.record_max_age, 10s, 24h * 7),
+          find_timer_error("record_max_age", timers.record_max_age, kMinRecordMaxAge, 24h * 7),
           find_timer_error("request_timeout", timers.request_timeout, 100ms, 10min),
       })) {
     return error;

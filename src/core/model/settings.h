@@ -70,6 +70,9 @@ struct RouterSettings {
 // The largest frame that a router sends or accepts, on a link or on a replica session.
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 20U;
 
+inline constexpr Duration kMinRecordMaxAge = std::chrono::seconds(10);
+inline constexpr Duration kMaxHoldTime = std::chrono::seconds(1);
+
 inline constexpr std::size_t kMaxLinkCount = 256;      // For each router.
 inline constexpr std::size_t kMaxLinkGroupCount = 64;  // For each of a link's `srlgs` and `admin_groups`.
 inline constexpr std::size_t kMaxTopologyRecordBytes = std::size_t{128} << 10U;

@@ -77,6 +77,8 @@ struct LinkView {
   std::vector<std::string> admin_groups;
   std::uint32_t metric = 0;
   Duration delay{};
+  bool is_unstable = false;          // The link keeps failing, so optional moves avoid it.
+  std::optional<Duration> load_age;  // Since the feed's last sample.
 };
 
 enum class RecordKind : std::uint8_t { kTopology, kBandwidth };

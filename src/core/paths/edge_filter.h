@@ -34,6 +34,10 @@ class EdgeFilter {
       }
     }
     const Mbps credit_mbps = get_credit_mbps(index);
+    // An optional move puts no tunnel on a link that keeps failing.
+    if (edge.is_unstable && query_.level == AdmissionLevel::kUncongested && credit_mbps == 0) {
+      return {ReasonCode::kLinkDown};
+    }
     EdgeVerdict verdict = assess_bandwidth(index, query_.bandwidth_mbps - credit_mbps);
     verdict.is_drained =
         edge.is_drained || (edge.to != query_.destination && graph_.get_node(edge.to).is_drained);

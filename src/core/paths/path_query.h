@@ -18,7 +18,7 @@ namespace pomona {
 // that would be congested, and the metric. So one search at a level replaces a sequence of searches at the
 // levels before it.
 enum class AdmissionLevel : std::uint8_t {
-  kUncongested,
+  kUncongested,  // For optional moves. It also excludes the unstable links that the tunnel does not use yet.
   kUnreservedOnly,
   kPreempt,
   kEmptyNetwork,  // Only the reservable bandwidth counts.

@@ -118,6 +118,8 @@ std::vector<LinkSummary> Router::get_link_summaries() const {
     view.metric = link.metric;
     view.delay = link.delay;
     view.is_up = modules_->link_state.is_adjacency_up(id);
+    view.is_unstable = modules_->link_state.is_link_unstable(id);
+    view.load_age = modules_->congestion.get_load_age(id);
     view.is_drained = drained_links.contains(id);
     summaries.push_back({std::move(view), ledger.count_reservations()});
   }

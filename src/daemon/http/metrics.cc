@@ -99,6 +99,8 @@ void add_link_metrics(MetricSet& metrics, const std::vector<LinkSummary>& links)
   add_flag("up", "Whether the adjacency is up.", &LinkView::is_up);
   add_flag("congested", "Whether this router's direction is congested.", &LinkView::is_congested);
   add_flag("drained", "Whether the link is drained.", &LinkView::is_drained);
+  add_flag("unstable", "Whether the link keeps failing, so that optional moves avoid it.",
+           &LinkView::is_unstable);
   add_family("reservations", "Tunnels that reserve this router's direction.",
              &LinkSummary::reservation_count);
   add_rate("capacity", "The capacity of each direction.", &LinkView::capacity_mbps);
@@ -106,6 +108,13 @@ void add_link_metrics(MetricSet& metrics, const std::vector<LinkSummary>& links)
   add_rate("reserved", "What tunnels reserve now.", &LinkView::reserved_mbps);
   add_rate("peak_reserved", "The most that tunnels have reserved.", &LinkView::peak_reserved_mbps);
   add_rate("load", "The background load from the load feed.", &LinkView::load_mbps);
+  for (const auto& [link, reservation_count] : links) {
+    if (link.load_age) {
+      metrics.add_gauge("link_load_age_seconds", "The time since the load feed's last sample.",
+                        std::chrono::duration<double>(*link.load_age).count(),
+                        {{"link", link.name}, {"neighbor", link.neighbor}});
+    }
+  }
 }
 
 void add_counters(MetricSet& metrics, const Counters& counters) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/model/link_state_timing.h"
 #include "daemon/transport/sockets.h"
 #include "formats/config/secrets.h"
 
@@ -13,7 +14,7 @@ TransportSettings make_transport_settings(const RouterConfig& config, TlsContext
       .name = config.settings.name,
       .tls = std::move(tls),
       .replicas = config.replica_addresses,
-      .hold_time = config.settings.timers.hold_time,
+      .hold_time = get_handshake_timeout(config.settings.timers),
       .max_unauthenticated_connections = config.limits.max_unauthenticated_connections};
   for (const LinkSettings& link : config.settings.links) {
     const LinkConfig& host = config.links.at(link.name);

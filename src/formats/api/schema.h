@@ -203,6 +203,8 @@ void visit_fields(auto& fields, Is<LinkView> auto& link) {
   fields.add("admin_groups", link.admin_groups);
   fields.add("metric", link.metric);
   fields.add("delay_us", link.delay);
+  fields.add_optional("unstable", link.is_unstable);
+  fields.add_if_set("load_age_us", link.load_age);
   fields.add("reservations", link.reservations);
 }
 

@@ -158,6 +158,10 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
 
 // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
 void CheckedSimulator::check_alarm(const std::string& router, const AlarmEvent& alarm) {
+  // These follow from adjacency losses, each of which needs its own cause, and from the workload's loads.
+  if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
+    return;
+  }
   if (alarm.code != "replica_unresponsive" || !exemptions_.has_had_replication_faults()) {
     add_violation(verify::kLiveness,
                   fmt::format("{} raised the alarm {}: {}", router, alarm.code, alarm.message));

@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
+constexpr auto kLaterVersion = static_cast<wire::ProtocolVersion>(9);
+
 class AdjacencyTest : public testing::Test {
  protected:
   AdjacencyTest() {
@@ -74,15 +76,16 @@ TEST_F(AdjacencyTest, RecentFrameReplacesKeepalive) {
 }
 
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
-  EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(9); }), "");
+  EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(kLaterVersion); }), "");
+  EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);
 }
 
 TEST_F(AdjacencyTest, RefusesDisjointVersionRange) {
   EXPECT_THAT(get_error([](wire::Frame& frame) {
-                frame.mutable_hello()->set_min_version(8);
-                frame.mutable_hello()->set_max_version(9);
+                frame.mutable_hello()->set_min_version(kLaterVersion);
+                frame.mutable_hello()->set_max_version(kLaterVersion);
               }),
-              HasSubstr("versions 8 to 9"));
+              HasSubstr("versions 9 to 9"));
 }
 
 TEST_F(AdjacencyTest, RefusesUnexpectedNeighbor) {

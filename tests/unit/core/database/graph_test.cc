@@ -41,6 +41,28 @@ class GraphTest : public testing::Test {
   EdgeIndex reverse = kNoEdge;
 };
 
+TEST_F(GraphTest, SrlgsOfEitherEndApplyToBothDirections) {
+  const GroupId duct = make_group_id("duct");
+  const GroupId bridge = make_group_id("bridge");
+  links[0].settings.srlgs = {"duct"};
+  EXPECT_TRUE(apply_links().has_attribute_change);
+  AdvertisedLink far_link = make_link("ab", "a");
+  far_link.settings.srlgs = {"bridge"};
+  const NodeIndex far_node = graph.set_router("b", std::vector{far_link});
+  EXPECT_THAT(graph.get_srlgs(edge), UnorderedElementsAre(duct, bridge));
+  EXPECT_THAT(graph.get_srlgs(reverse), UnorderedElementsAre(duct, bridge));
+  EXPECT_THAT(graph.find_srlg_edges(duct), ElementsAre(edge, reverse));
+
+  links[0].settings.srlgs.clear();
+  apply_links();
+  EXPECT_THAT(graph.get_srlgs(edge), ElementsAre(bridge));
+  EXPECT_THAT(graph.find_srlg_edges(duct), ElementsAre());
+
+  graph.remove_router(far_node);
+  EXPECT_THAT(graph.get_srlgs(edge), ElementsAre());
+  EXPECT_THAT(graph.find_srlg_edges(bridge), ElementsAre());
+}
+
 TEST_F(GraphTest, LinkIsUsableOnlyWithSameAdjacencyIdAtBothEnds) {
   const std::uint64_t structure_version = graph.get_structure_version();
   links[0].adjacency_id = 2;

@@ -50,10 +50,10 @@ TEST_F(TeDatabaseTest, OneNewRouterInLoadedDatabaseDelaysNoSearch) {
   EXPECT_LT(add_routers(1), 1ms);
 }
 
-TEST_F(TeDatabaseTest, EachIndexIsRebuiltInSliceOfItsOwn) {
+TEST_F(TeDatabaseTest, DistanceBoundsAreRebuiltOnceAfterADelay) {
   add_routers(10);
   EXPECT_FALSE(network.rebuild_index_if_due());
-  EXPECT_EQ(rebuild_indexes(), 2);
+  EXPECT_EQ(rebuild_indexes(), 1);
   EXPECT_EQ(network.get_next_deadline(), kNever);
 }
 

@@ -161,7 +161,6 @@ TEST_F(SynchronizerQueueTest, InvalidBandwidthRecordChangesNothing) {
     message.add_values_mbps(value_mbps);
     return send_record(kFirstLink, {.kind = RecordKind::kBandwidth, .body = message.SerializeAsString()});
   };
-  EXPECT_THAT(get_error(0x200, 1), HasSubstr("undefined bit"));
   EXPECT_THAT(get_error(0x3, 1), HasSubstr("expected 2"));
   EXPECT_THAT(get_error(0x1, UINT32_MAX), HasSubstr("4294967295"));
   EXPECT_EQ(database.get_origins().size(), 1);

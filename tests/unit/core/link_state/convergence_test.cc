@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/database/record_codec.h"
 #include "test_network.h"
 
 namespace pomona {
@@ -108,7 +109,7 @@ TEST_F(RingTest, DatabasesAgreeWhetherOrNotUnreachableRecordsHaveAgedOut) {
 }
 
 // Router 2 still holds the record of router 4, so it has no reason to flood it when the partition heals.
-TEST_F(RingTest, SummaryExchangeRestoresRecordThatAgedOutOnSomeRouters) {
+TEST_F(RingTest, RecordThatAgedOutOnSomeRoutersReturnsWithItsOrigin) {
   set_max_age(0, 10s);
   set_max_age(1, 10s);
   start_partition();
@@ -116,7 +117,40 @@ TEST_F(RingTest, SummaryExchangeRestoresRecordThatAgedOutOnSomeRouters) {
   network.repair_link(get_test_link(2));
   ASSERT_TRUE(network.run_until_converged(3s));
   EXPECT_EQ(network.get_status(0).reachable_router_count, 6);
-  EXPECT_GT(network.sum_counter("resynchronizations"), 0);
+  EXPECT_EQ(network.sum_counter("resynchronizations"), 0);
+}
+
+TEST_F(RingTest, RouterThatRestartedLateInPartitionGetsBandwidthRecordsUnderChurn) {
+  set_max_age(1, 20s);
+  network.set_free_bandwidth(4, get_test_link(4), 500);
+  ASSERT_TRUE(network.run_until_converged(2s));
+  start_partition();
+  network.run_for(11s);
+  restart_with_empty_disk(0, {});
+  network.run_for(1s);
+  network.repair_link(get_test_link(2));
+  for (int step = 0; step < 12; ++step) {
+    network.set_free_bandwidth(1, get_test_link(1), step % 2 == 0 ? 10 : 5000);
+    network.run_for(250ms);
+  }
+  ASSERT_NE(network.find_edge(0, 4, get_test_link(4)), kNoEdge);
+  EXPECT_EQ(get_seen_free_mbps(network, 0, 4, get_test_link(4)), 500);
+}
+
+TEST(RecordCodecTest, FieldsOfLaterVersionsAreSkipped) {
+  const std::string unknown_field = "\xf8\x07\x01";  // The varint 1 in field 127.
+  RecordDecoder decoder;
+  EXPECT_TRUE(decoder.decode_topology(encode_topology({.router = "r0"}) + unknown_field));
+
+  wire::BandwidthRecord record;
+  record.add_field_masks((1U << 20U) | 1U);
+  record.add_field_masks(1U << kPriorityCount);
+  for (const std::uint32_t value : {10U, UINT32_MAX, 30U}) {
+    record.add_values_mbps(value);
+  }
+  const auto content = decoder.decode_bandwidth(record.SerializeAsString() + unknown_field);
+  ASSERT_TRUE(content);
+  EXPECT_EQ((*content)->links, (std::vector<LinkUsage>{{.reserved_mbps = {10}}, {.load_mbps = 30}}));
 }
 
 // Pitfall: a rejoining router reinstalls what has been withdrawn.

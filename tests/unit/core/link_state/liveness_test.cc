@@ -6,6 +6,7 @@ namespace pomona {
 namespace {
 
 using testing::ElementsAre;
+using testing::Field;
 using testing::HasSubstr;
 
 class LivenessTest : public testing::Test {
@@ -152,6 +153,58 @@ TEST_F(LivenessTest, OwnGraphLosesLinkInSameCall) {
     EXPECT_EQ(link_state.take_graph_changes().lost_edges.size(), 2);
   });
   EXPECT_EQ(network.get_status(0).routes_changed, network.get_router(0).context.now.wall);
+}
+
+TEST_F(LivenessTest, LinkThatKeepsFailingIsUnstableAtBothEndsForMinutes) {
+  for (int restart = 0; restart < 3; ++restart) {
+    EXPECT_FALSE(network.get_link_state(0).is_link_unstable(link));
+    network.stop_router(1);
+    network.start_router(1);
+    network.run_for(20s);
+  }
+  EXPECT_THAT(network.get_router(0).alarms, ElementsAre(Field(&AlarmEvent::code, "link_unstable")));
+  EXPECT_TRUE(network.is_converged());
+  network.run_for(5min);
+  EXPECT_TRUE(network.get_link_state(1).is_link_unstable(link));
+  network.run_for(1min);
+  EXPECT_FALSE(network.get_link_state(1).is_link_unstable(link));
+}
+
+TEST_F(LivenessTest, TimersChangeRouterByRouterWithoutLoss) {
+  const auto set_timers = [&](int router, const Timers& timers) {
+    RouterSettings& settings = network.get_router(router).settings;
+    settings.timers = timers;
+    ASSERT_EQ(find_settings_error(settings), std::nullopt);
+    network.call_router(router, [&](LinkState& link_state) { link_state.reconfigure(settings); });
+    network.run_for(3007ms);
+  };
+  const Timers fast_timers{.keepalive_interval = 20ms, .hold_time = 60ms};
+  for (const Timers& timers : {fast_timers, Timers{}, fast_timers}) {
+    set_timers(0, timers);
+    set_timers(1, timers);
+  }
+  EXPECT_EQ(network.sum_counter("adjacency_losses"), 0);
+
+  network.silence_link(link, 0);
+  network.silence_link(link, 1);
+  network.run_for(61ms);
+  EXPECT_FALSE(is_up(0) || is_up(1));
+}
+
+TEST_F(LivenessTest, PeerOfFirstReleaseIsRefusedWithAlarm) {
+  network.frame_hook = [](int router, LinkId /*link*/, wire::Frame& frame) {
+    if (router == 1 && frame.has_hello()) {
+      frame.mutable_hello()->set_min_version(wire::PROTOCOL_VERSION_0_1);
+      frame.mutable_hello()->set_max_version(wire::PROTOCOL_VERSION_0_1);
+    }
+  };
+  network.stop_router(1);
+  network.start_router(1);
+  network.run_for(1s);
+  EXPECT_FALSE(is_up(0) || is_up(1));
+  const AlarmEvent& alarm = network.get_router(0).alarms.at(0);
+  EXPECT_EQ(alarm.code, "incompatible_version");
+  EXPECT_THAT(alarm.message, HasSubstr("router r1 offers protocol versions 1 to 1 (Pomona 0.1.0)"));
 }
 
 TEST(LongLinkTest, LongestValidDelayKeepsAdjacency) {

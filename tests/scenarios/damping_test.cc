@@ -1,0 +1,69 @@
+// Links that keep failing, and load feeds that stop or mislead.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+class Damping : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network(make_diamond());
+    add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 400});
+  }
+
+  void flap_link(const std::string& link, int flap_count) {
+    for (int flap = 0; flap < flap_count; ++flap) {
+      cut_link(link);
+      run_for(1s);
+      repair_link(link);
+      run_for(4s);
+    }
+  }
+
+  const Path short_path{"ab", "bd"};
+  const Path long_path{"ac", "cd"};
+};
+
+TEST_F(Damping, TunnelAvoidsFlappingLinkUntilThePenaltyHasDecayed) {
+  flap_link("bd", 12);
+  EXPECT_EQ(get_down_count("a/t"), 3);
+  EXPECT_TRUE(get_link("bd").is_unstable);
+
+  run_for(13min);
+  EXPECT_EQ(get_path("a/t"), long_path);
+  run_for(1min);
+  EXPECT_FALSE(get_link("bd").is_unstable);
+  EXPECT_EQ(get_path("a/t"), short_path);
+}
+
+TEST_F(Damping, RestorationUsesUnstableLink) {
+  flap_link("bd", 3);
+  ASSERT_EQ(get_path("a/t"), long_path);
+
+  cut_link("cd");
+  run_for(100ms);
+  EXPECT_EQ(get_path("a/t"), short_path);
+}
+
+TEST_F(Damping, StoppedFeedIsReported) {
+  EXPECT_EQ(get_link("bd").load_age, std::nullopt);
+  ASSERT_EQ(get_outcome(run_command("b", SetLoads{.loads = {{"bd", 100}}, .expiry = 2s})), "ok");
+  run_for(3s);
+  EXPECT_GE(get_link("bd").load_age, 3s);
+  EXPECT_EQ(get_status("b").counters.at("load_expirations"), 1);
+}
+
+using OneSidedSrlg = Scenario;
+
+TEST_F(OneSidedSrlg, TunnelLeavesLinkWhoseReceivingEndJoinsAnExcludedSrlg) {
+  start_network({{"ba1", 1000, 10}, {"ba2", 1000, 20}, {"ba3", 1000, 30, 1ms, {"duct"}}});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 400, .constraints = {.exclude_srlgs = {"duct"}}});
+  ASSERT_EQ(get_path("a/t"), Path{"ba1"});
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ba1", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(1s);
+  EXPECT_EQ(get_path("a/t"), Path{"ba2"});
+}
+
+}  // namespace
+}  // namespace pomona
