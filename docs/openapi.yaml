@@ -43,11 +43,22 @@ paths:
       operationId: putTunnel
       summary: Create or replace a tunnel
       description: >-
-        201 (created) and 200 (replaced) mean that the tunnel is up and saved. A repeat of what is saved gets
-        200, even while the tunnel is down.
+        201 (created) and 200 (replaced) mean that the tunnel is up and saved. Three writes succeed even while
+        the tunnel is down: a repeat of what is saved, a change of only the description, and a restore.
       parameters:
         - $ref: "#/components/parameters/IfMatch"
-      requestBody: {$ref: "#/components/requestBodies/TunnelRequest"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/TunnelFields"
+                - type: object
+                  required: [tail_end, bandwidth_mbps]
+                  properties:
+                    restore: {$ref: "#/components/schemas/Restore"}
+              unevaluatedProperties: false
       responses:
         "200": {$ref: "#/components/responses/Tunnel"}
         "201": {$ref: "#/components/responses/Tunnel"}
@@ -162,6 +173,7 @@ paths:
                     properties:
                       name: {$ref: "#/components/schemas/Name"}
                       expected_revision: {type: integer, description: Acts as If-Match.}
+                      restore: {$ref: "#/components/schemas/Restore"}
       responses:
         "200":
           description: One line for each tunnel, sent as it finishes.
@@ -531,6 +543,14 @@ components:
 
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
+    Restore:
+      description: >-
+        Marks the write as a restore from a backup. It is saved even if it does not fit, and the tunnel is then
+        down with its reason.
+      type: object
+      additionalProperties: false
+      properties:
+        path: {type: array, maxItems: 255, items: {type: string}, description: The links to try first.}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
     NameList: {$ref: "#/components/schemas/Names", maxItems: 64}
     Hex: {type: string, pattern: "^[0-9a-f]{16}$"}

@@ -96,7 +96,9 @@ TEST_F(ConstrainedPaths, DiversePairOnATrapTopologyMovesBothTunnels) {
 }
 
 TEST_F(ConstrainedPaths, TunnelLeavesALinkThatJoinsAnExcludedSrlg) {
-  start_network(make_diamond());
+  std::vector<ScenarioLink> links = make_diamond();
+  links.push_back({.name = "bc", .srlgs = {"coast"}});
+  start_network(links);
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"coast"}}});
 
   ASSERT_EQ(get_outcome(reconfigure_link("bd", [](LinkSettings& link) { link.srlgs = {"coast"}; })), "ok");

@@ -9,10 +9,16 @@
 
 namespace pomona {
 
+// Marks a write as the restore of a tunnel from a backup, which is saved even if it does not fit.
+struct RestoreOptions {
+  std::vector<std::string> path;  // The names of the links to try first, or empty.
+};
+
 struct PutTunnel {
   std::string name;
   TunnelSpec spec;
   std::optional<std::uint64_t> expected_revision;
+  std::optional<RestoreOptions> restore;
 };
 
 struct PatchTunnel {

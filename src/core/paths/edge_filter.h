@@ -18,6 +18,11 @@ struct EdgeVerdict {
   bool is_congested = false;
 };
 
+// Returns whether the usable `edge` is drained, or enters a drained router other than `destination`.
+inline bool is_drained(const Graph& graph, const Edge& edge, NodeIndex destination) {
+  return edge.is_drained || (edge.to != destination && graph.get_node(edge.to).is_drained);
+}
+
 class EdgeFilter {
  public:
   EdgeFilter(const BandwidthView& view, const PathQuery& query);
@@ -39,8 +44,7 @@ class EdgeFilter {
       return {ReasonCode::kLinkDown};
     }
     EdgeVerdict verdict = assess_bandwidth(index, query_.bandwidth_mbps - credit_mbps);
-    verdict.is_drained =
-        edge.is_drained || (edge.to != query_.destination && graph_.get_node(edge.to).is_drained);
+    verdict.is_drained = is_drained(graph_, edge, query_.destination);
     if (verdict.is_drained && !query_.allows_drained &&
         (!query_.allows_credited_drained || credit_mbps == 0)) {
       verdict.rejection = ReasonCode::kDrained;

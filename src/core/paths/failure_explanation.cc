@@ -216,29 +216,41 @@ Reason make_reason(const Graph& graph, ReasonCode code, const PathQuery& query) 
 
 }  // namespace
 
-Reason explain_failure(PathFinder& finder, const BandwidthView& view, const PathQuery& query) {
+ExplanationStep run_explanation_step(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+                                     std::size_t step_index) {
   if (query.source == kNoNode || query.destination == kNoNode) {
-    return {.code = ReasonCode::kUnreachable, .message = "the tail-end is not in the link-state database"};
+    return {Reason{ReasonCode::kUnreachable, "the tail-end is not in the link-state database"}};
   }
   RelaxedQuery relaxed(query);
-  for (const ReasonCode requirement : kRelaxationOrder) {
+  for (std::size_t index = 0; index < kRelaxationOrder.size(); ++index) {
+    const ReasonCode requirement = kRelaxationOrder[index];
     const RelaxedQuery failed = relaxed;
-    if (!relaxed.drop_requirement(requirement)) {
+    if (!relaxed.drop_requirement(requirement) || index < step_index) {
       continue;
     }
-    if (const auto path = finder.find_path(view, relaxed.get_query())) {
-      Reason reason = make_reason(view.get_graph(), requirement, query);
-      // Either branch searches the whole graph.
-      finder.record_other_search(view.get_graph().get_nodes().size());
-      if (requirement == ReasonCode::kMaxDelay || requirement == ReasonCode::kMaxHops) {
-        explain_exceeded_bound(view, failed.get_query(), reason);
-      } else {
-        reason.blocking_links = list_blocking_links(view, failed.get_query(), relaxed.get_query(), *path);
-      }
-      return reason;
+    const auto path = finder.find_path(view, relaxed.get_query());
+    if (!path) {
+      return {.next_index = index + 1};
     }
+    Reason reason = make_reason(view.get_graph(), requirement, query);
+    // Either branch searches the whole graph.
+    finder.record_other_search(view.get_graph().get_nodes().size());
+    if (requirement == ReasonCode::kMaxDelay || requirement == ReasonCode::kMaxHops) {
+      explain_exceeded_bound(view, failed.get_query(), reason);
+    } else {
+      reason.blocking_links = list_blocking_links(view, failed.get_query(), relaxed.get_query(), *path);
+    }
+    return {std::move(reason)};
   }
-  return make_reason(view.get_graph(), ReasonCode::kUnreachable, query);
+  return {make_reason(view.get_graph(), ReasonCode::kUnreachable, query)};
+}
+
+Reason explain_failure(PathFinder& finder, const BandwidthView& view, const PathQuery& query) {
+  ExplanationStep step;
+  while (!step.reason) {
+    step = run_explanation_step(finder, view, query, step.next_index);
+  }
+  return std::move(*step.reason);
 }
 
 bool can_ever_fit(PathFinder& finder, const BandwidthView& view, const PathQuery& query) {

@@ -12,6 +12,16 @@ inline constexpr std::size_t kMaxBlockingLinks = 8;
 // kUncongested.
 Reason explain_failure(PathFinder& finder, const BandwidthView& view, const PathQuery& query);
 
+struct ExplanationStep {
+  std::optional<Reason> reason;
+  std::size_t next_index = 0;  // Without a reason: the `step_index` to continue with.
+};
+
+// The same with one search for each call, for a caller that must stay responsive. The first `step_index` is
+// 0.
+ExplanationStep run_explanation_step(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+                                     std::size_t step_index);
+
 // Returns whether a path would exist if no link had reservations, a drain or an avoided mark. One search.
 bool can_ever_fit(PathFinder& finder, const BandwidthView& view, const PathQuery& query);
 

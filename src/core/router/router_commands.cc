@@ -22,28 +22,27 @@ void Router::Modules::execute_command(RequestId request, Command command) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
-  std::visit(
-      Overloaded{
-          [&](PutTunnel& write) { head_end.submit_write(request, std::move(write)); },
-          [&](PatchTunnel& write) { head_end.submit_write(request, std::move(write)); },
-          [&](DeleteTunnel& write) { head_end.submit_write(request, std::move(write)); },
-          [&](PreviewTunnel& preview) { context.send_reply(request, head_end.preview_tunnel(preview)); },
-          [&](TraceTunnel& trace) { head_end.trace_tunnel(request, trace.name); },
-          [&](ReoptimizeTunnels&) {
-            head_end.reoptimize_tunnels();
-            congestion.handle_external_trigger();
-            context.send_reply(request, Done{});
-          },
-          [&](SetLoads& loads) { context.send_reply(request, congestion.set_loads(loads)); },
-          [&](SetDrain& drain) { drains.submit_command(request, drain); },
-          [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
-          [&](RecoverRequestLog&) {
-            log.recover_accepting_data_loss();
-            propagate_log_changes();
-            context.send_reply(request, Done{});
-          },
-      },
-      command);
+  std::visit(Overloaded{
+                 [&](PutTunnel& write) { head_end.submit_write(request, std::move(write)); },
+                 [&](PatchTunnel& write) { head_end.submit_write(request, std::move(write)); },
+                 [&](DeleteTunnel& write) { head_end.submit_write(request, std::move(write)); },
+                 [&](PreviewTunnel& preview) { head_end.preview_tunnel(request, std::move(preview)); },
+                 [&](TraceTunnel& trace) { head_end.trace_tunnel(request, trace.name); },
+                 [&](ReoptimizeTunnels&) {
+                   head_end.reoptimize_tunnels();
+                   congestion.handle_external_trigger();
+                   context.send_reply(request, Done{});
+                 },
+                 [&](SetLoads& loads) { context.send_reply(request, congestion.set_loads(loads)); },
+                 [&](SetDrain& drain) { drains.submit_command(request, drain); },
+                 [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
+                 [&](RecoverRequestLog&) {
+                   log.recover_accepting_data_loss();
+                   propagate_log_changes();
+                   context.send_reply(request, Done{});
+                 },
+             },
+             command);
 }
 
 void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings new_settings) {

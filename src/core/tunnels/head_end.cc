@@ -16,19 +16,21 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& n
       signaling_(signaling),
       log_(log),
       table_(context, settings, network),
+      groups_(context, settings, network),
       selector_(context, settings, network, table_, hints),
-      engine_(context, settings, network, signaling, table_, selector_, *this, boot_id),
-      lifecycle_(context, network, signaling, table_, engine_),
+      engine_(context, settings, network, signaling, table_, selector_, boot_id),
+      lifecycle_(context, settings, network, signaling, table_, engine_),
       moves_(context, network, signaling, table_, selector_, engine_, lifecycle_),
-      requests_(context, settings, log, table_, engine_, lifecycle_),
+      requests_(context, settings, log, table_, groups_, engine_, lifecycle_),
+      previewer_(context, settings, network, table_, groups_, selector_),
       tracer_(context, network, signaling) {}
 
 void HeadEnd::load_saved_tunnels() {
   const LogEntries& entries = log_.get_entries();
   for (auto next = table_.get_all().begin(); next != table_.get_all().end();) {
-    Tunnel& tunnel = (next++)->second;
+    const Tunnel& tunnel = (next++)->second;
     if (!entries.contains(make_tunnel_key(tunnel.name))) {
-      lifecycle_.remove_tunnel(tunnel);
+      lifecycle_.remove_tunnel(tunnel.id);
     }
   }
   for (const auto& [key, entry] : entries) {
@@ -57,31 +59,6 @@ void HeadEnd::trace_tunnel(RequestId request, const std::string& name) {
   }
 }
 
-Reply HeadEnd::preview_tunnel(const PreviewTunnel& command) {
-  if (auto message = find_spec_error(settings_.name, command.name, command.spec)) {
-    return make_error(ErrorCode::kInvalidRequest, std::move(*message));
-  }
-  const Tunnel unsaved{.id = table_.make_id(command.name), .name = command.name};
-  const Tunnel* saved = table_.find_saved(command.name);
-  const Tunnel& tunnel = saved != nullptr ? *saved : unsaved;
-  Setup setup{.purpose = SetupPurpose::kRequest,
-              .demand = make_demand(table_.get_own_id(), command.spec),
-              .preempt_from = context_.now.monotonic};
-  const Selection selection = selector_.select_path(tunnel, setup);
-  const auto make_preview = [this](const EdgeList& edges, bool needs_preemption) {
-    const PathCost cost = network_.measure_path(edges);
-    return PathPreview{network_.get_link_names(edges), cost.metric, cost.delay, needs_preemption};
-  };
-  if (const auto* path = std::get_if<SelectedPath>(&selection)) {
-    return make_preview(path->edges, path->admission == ReserveMode::kPreempt);
-  }
-  if (const auto* move = std::get_if<PartnerMove>(&selection)) {
-    return make_preview(move->own_edges, false);
-  }
-  const Reason reason = selector_.explain_failure(tunnel, setup);
-  return tl::unexpected(CommandError{ErrorCode::kRefused, reason.message, reason});
-}
-
 tl::expected<TunnelView, CommandError> HeadEnd::get_tunnel(std::string_view name) const {
   if (const Tunnel* tunnel = table_.find_saved(name)) {
     return table_.make_view(*tunnel, true);
@@ -98,6 +75,7 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
   } else if (changes.has_bandwidth_increase) {
     engine_.handle_bandwidth_improved();
   }
+  groups_.handle_graph_changes(changes);
   moves_.handle_graph_changes(changes);
 }
 
@@ -114,12 +92,19 @@ void HeadEnd::run_due_work() {
   tracer_.expire_probes();
   if (network_.get_loading_end_time() <= context_.now.monotonic) {
     moves_.run_due_work();
-    engine_.run_due_work();
+    for (WorkShare share(context_.budget); engine_.has_due_step() && share.take_step();) {
+      finish_setup(engine_.run_next_step());
+    }
+    for (WorkShare share(context_.budget); previewer_.has_pending_work() && share.take_step();) {
+      previewer_.run_next_step();
+    }
   }
 }
 
 TimePoint HeadEnd::get_next_deadline() const {
-  const TimePoint search_time = std::min(engine_.get_next_deadline(), moves_.get_next_deadline());
+  const TimePoint search_time = previewer_.has_pending_work()
+                                    ? context_.now.monotonic
+                                    : std::min(engine_.get_next_deadline(), moves_.get_next_deadline());
   return std::min({std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline(),
                    requests_.get_next_deadline()});
 }
@@ -135,71 +120,63 @@ void HeadEnd::fill_status(StatusView& status) const {
   engine_.fill_status(status);
 }
 
-void HeadEnd::handle_established(Tunnel& tunnel, SetupPurpose purpose) {
-  if (purpose == SetupPurpose::kRequest) {
-    requests_.handle_established(tunnel);
-  } else {
-    lifecycle_.finish_reroute(tunnel);
-    requests_.handle_restored(tunnel);
+void HeadEnd::finish_setup(std::optional<SetupResult> result) {
+  if (!result) {
+    return;
   }
-}
-
-void HeadEnd::handle_no_path(Tunnel& tunnel, SetupPurpose purpose) {
-  if (purpose == SetupPurpose::kRequest) {
-    requests_.handle_refused(tunnel, selector_.explain_failure(tunnel, *tunnel.change));
+  const TunnelId id = result->tunnel;
+  if (result->goal.purpose == SetupPurpose::kRequest) {
+    requests_.finish_setup(std::move(*result));
+  } else if (result->lsp) {
+    lifecycle_.activate_lsp(*table_.find(id), std::move(*result->lsp), result->goal.cause, result->trace);
   } else {
-    moves_.handle_move_failed(tunnel);
+    moves_.handle_move_failed(*table_.find(id), std::move(*result));
   }
 }
 
 HeadEnd::LspOwner HeadEnd::find_owner(LspId lsp) {
   Tunnel* tunnel = table_.find(lsp.tunnel);
-  if (tunnel == nullptr) {
-    return {};
-  }
-  for (Setup* setup : {tunnel->reroute.get(), tunnel->change.get()}) {
-    if (setup != nullptr && setup->lsp && setup->lsp->id == lsp) {
-      return {tunnel, setup};
-    }
-  }
-  return {tunnel->active && tunnel->active->id == lsp ? tunnel : nullptr, nullptr};
+  const std::optional<LspRole> role = tunnel == nullptr ? std::nullopt : tunnel->find_role(lsp);
+  return role ? LspOwner{tunnel, *role} : LspOwner{};
 }
 
 void HeadEnd::handle_message(ResvMessage resv) {
-  if (const auto [tunnel, setup] = find_owner(resv.lsp); setup != nullptr) {
-    engine_.handle_resv(*tunnel, *setup, std::move(resv));
+  if (const auto [tunnel, role] = find_owner(resv.lsp); tunnel != nullptr && is_attempt(role)) {
+    finish_setup(engine_.handle_resv(*tunnel, role, std::move(resv)));
   }
 }
 
 void HeadEnd::handle_message(const PathErrMessage& error) {
-  const auto [tunnel, setup] = find_owner(error.lsp);
-  if (setup != nullptr) {
-    engine_.handle_path_error(*tunnel, *setup, error);
-  } else if (tunnel != nullptr) {
-    handle_link_failure(*tunnel, network_.record_path_error(tunnel->active->edges, error));
+  const auto [tunnel, role] = find_owner(error.lsp);
+  if (tunnel == nullptr) {
+    return;
+  }
+  if (is_attempt(role)) {
+    engine_.handle_path_error(*tunnel, role, error);
+  } else {
+    handle_link_failure(*tunnel, role, network_.record_path_error(tunnel->find_lsp(role)->edges, error));
   }
 }
 
 void HeadEnd::handle_message(const NoticeMessage& notice) {
-  const auto [tunnel, setup] = find_owner(notice.lsp);
+  const auto [tunnel, role] = find_owner(notice.lsp);
   if (tunnel == nullptr) {
     return;
   }
-  if (notice.kind != NoticeKind::kPreempted) {
-    const auto cause =
-        static_cast<MoveCause>(std::ranges::find(kMoveNoticeKinds, notice.kind) - kMoveNoticeKinds.begin());
-    moves_.handle_move_request(*tunnel, {notice.link, cause});
-  } else if (setup != nullptr) {
-    engine_.handle_lsp_lost(*tunnel, *setup);
-  } else {
-    const Lsp& active = *tunnel->active;
-    const auto hop_index =
-        static_cast<std::size_t>(std::ranges::find(active.route, notice.link) - active.route.begin());
-    const EdgeIndex edge = hop_index < active.edges.size() ? active.edges[hop_index] : kNoEdge;
-    lifecycle_.take_down(
-        *tunnel, ChangeCause::kPreemption,
+  // The LSP that the notice followed tells which direction of the link is meant.
+  const Lsp& lsp = *tunnel->find_lsp(role);
+  const auto hop_index =
+      static_cast<std::size_t>(std::ranges::find(lsp.route, notice.link) - lsp.route.begin());
+  const EdgeIndex edge = hop_index < lsp.edges.size() ? lsp.edges[hop_index] : kNoEdge;
+  if (notice.kind == NoticeKind::kPreempted) {
+    handle_lsp_lost(
+        *tunnel, role, ChangeCause::kPreemption,
         {ReasonCode::kPreempted, fmt::format("preempted by {}/{} on {}", notice.preemptor.head_end,
                                              notice.preemptor.name, network_.describe_link(edge))});
+  } else {
+    const auto cause =
+        static_cast<MoveCause>(std::ranges::find(kMoveNoticeKinds, notice.kind) - kMoveNoticeKinds.begin());
+    moves_.handle_move_request(*tunnel, {notice.link, edge, cause});
   }
 }
 
@@ -207,26 +184,30 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
 // too.
 void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
   std::ranges::sort(lost_edges);
-  const auto find_lost_edge = [&](const Lsp& lsp) {
-    const auto edge = std::ranges::find_if(
-        lsp.edges, [&](EdgeIndex candidate) { return std::ranges::binary_search(lost_edges, candidate); });
-    return edge == lsp.edges.end() ? kNoEdge : *edge;
-  };
-  for (auto& [id, tunnel] : table_.get_all()) {
-    for (Setup* setup : {tunnel.reroute.get(), tunnel.change.get()}) {
-      if (setup != nullptr && setup->lsp && find_lost_edge(*setup->lsp) != kNoEdge) {
-        engine_.handle_lsp_lost(tunnel, *setup);
+  const auto is_lost = [&](EdgeIndex edge) { return std::ranges::binary_search(lost_edges, edge); };
+  for (auto& entry : table_.get_all()) {
+    Tunnel& tunnel = entry.second;
+    tunnel.for_each_lsp([&](const Lsp& lsp, LspRole role) {
+      if (const auto edge = std::ranges::find_if(lsp.edges, is_lost); edge != lsp.edges.end()) {
+        handle_link_failure(tunnel, role, *edge);
       }
-    }
-    if (const EdgeIndex edge = tunnel.active ? find_lost_edge(*tunnel.active) : kNoEdge; edge != kNoEdge) {
-      handle_link_failure(tunnel, edge);
-    }
+    });
   }
 }
 
-void HeadEnd::handle_link_failure(Tunnel& tunnel, EdgeIndex edge) {
-  lifecycle_.take_down(tunnel, ChangeCause::kLinkFailure,
-                       {ReasonCode::kLinkDown, network_.describe_link(edge) + " failed"});
+void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason) {
+  if (role == LspRole::kActive) {
+    lifecycle_.take_down(tunnel, cause, std::move(reason));
+  } else if (role == LspRole::kUncommitted) {
+    lifecycle_.release_change(tunnel);
+  } else {
+    engine_.handle_lsp_lost(tunnel, role);
+  }
+}
+
+void HeadEnd::handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge) {
+  handle_lsp_lost(tunnel, role, ChangeCause::kLinkFailure,
+                  {ReasonCode::kLinkDown, network_.describe_link(edge) + " failed"});
 }
 
 }  // namespace pomona

@@ -3,11 +3,12 @@
 
 #include "core/tunnels/move_scheduler.h"
 #include "core/tunnels/request_handler.h"
+#include "core/tunnels/tunnel_previewer.h"
 #include "core/tunnels/tunnel_tracer.h"
 
 namespace pomona {
 
-class HeadEnd : private SetupListener {
+class HeadEnd {
  public:
   HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
           RequestLog& log, const PlanHints& hints, std::uint64_t boot_id);
@@ -21,7 +22,9 @@ class HeadEnd : private SetupListener {
     requests_.submit_write(request, std::move(write));
   }
   void trace_tunnel(RequestId request, const std::string& name);
-  [[nodiscard]] Reply preview_tunnel(const PreviewTunnel& command);
+  void preview_tunnel(RequestId request, PreviewTunnel command) {
+    previewer_.submit_preview(request, std::move(command));
+  }
   [[nodiscard]] std::vector<TunnelView> get_tunnels() const { return table_.make_sorted_views(); }
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
 
@@ -37,14 +40,14 @@ class HeadEnd : private SetupListener {
   void fill_status(StatusView& status) const;
 
  private:
-  // Where an LSP belongs. `setup` is null for the active LSP, and `tunnel` for an unknown one.
+  // `tunnel` is null for an unknown LSP.
   struct LspOwner {
     Tunnel* tunnel = nullptr;
-    Setup* setup = nullptr;
+    LspRole role = LspRole::kActive;
   };
 
-  void handle_established(Tunnel& tunnel, SetupPurpose purpose) override;
-  void handle_no_path(Tunnel& tunnel, SetupPurpose purpose) override;
+  // May erase the tunnel of `result`.
+  void finish_setup(std::optional<SetupResult> result);
 
   [[nodiscard]] LspOwner find_owner(LspId lsp);
   void handle_message(ResvMessage resv);
@@ -52,7 +55,8 @@ class HeadEnd : private SetupListener {
   void handle_message(const NoticeMessage& notice);
   void handle_message(const ProbeMessage& probe) { tracer_.handle_probe(probe); }
   void handle_lost_edges(std::vector<EdgeIndex> lost_edges);
-  void handle_link_failure(Tunnel& tunnel, EdgeIndex edge);
+  void handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason);
+  void handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge);
 
   Context& context_;
   const RouterSettings& settings_;
@@ -60,11 +64,13 @@ class HeadEnd : private SetupListener {
   Signaling& signaling_;
   RequestLog& log_;
   TunnelTable table_;
+  GroupCatalog groups_;
   PathSelector selector_;
   SetupEngine engine_;
   TunnelLifecycle lifecycle_;
   MoveScheduler moves_;
   RequestHandler requests_;
+  TunnelPreviewer previewer_;
   TunnelTracer tracer_;
 };
 

@@ -24,10 +24,6 @@ constexpr Duration kMaxDrainRetryInterval = milliseconds(2000);
 // one.
 constexpr Duration kCongestionMoveWindow = milliseconds(3000);
 
-bool is_idle(const Tunnel& tunnel) {
-  return tunnel.active && !tunnel.reroute && !tunnel.change;
-}
-
 }  // namespace
 
 MoveScheduler::MoveScheduler(Context& context, const TeDatabase& network, Signaling& signaling,
@@ -55,7 +51,7 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
 }
 
 void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
-  const auto existing = std::ranges::find(tunnel.move_requests, request.link, &MoveRequest::link);
+  const auto existing = std::ranges::find(tunnel.move_requests, request.edge, &MoveRequest::edge);
   if (existing == tunnel.move_requests.end()) {
     tunnel.move_requests.push_back(request);
   } else {
@@ -72,14 +68,14 @@ void MoveScheduler::schedule_reoptimization() {
   unvisited_count_ = table_.get_all().size();
 }
 
-void MoveScheduler::handle_move_failed(Tunnel& tunnel) {
-  const ChangeCause cause = tunnel.reroute->cause;
+void MoveScheduler::handle_move_failed(Tunnel& tunnel, SetupResult result) {
+  const ChangeCause cause = result.goal.cause;
   if (cause == ChangeCause::kConstraintViolation) {
-    lifecycle_.take_down(tunnel, cause, selector_.explain_failure(tunnel, *tunnel.reroute));
+    lifecycle_.take_down(tunnel, cause, std::move(*result.reason));
     return;
   }
-  std::vector<LinkId> links = std::move(tunnel.reroute->links_to_leave);
-  lifecycle_.cancel_move(tunnel);
+  const std::vector<LinkId>& links = result.goal.links_to_leave;
+  due_reviews_.insert(tunnel.id);
   if (cause == ChangeCause::kDrain) {
     drain_blocked_tunnels_.insert(tunnel.id);
   } else if (links.size() > 1) {  // It cannot leave them all, so it tries the first alone.
@@ -127,11 +123,11 @@ TimePoint MoveScheduler::get_drain_retry_time() const {
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {
-  if (!is_idle(tunnel)) {
+  if (!tunnel.is_idle()) {
     return;
   }
   std::erase_if(tunnel.move_requests, [&](const MoveRequest& request) {
-    return std::ranges::count(tunnel.active->route, request.link) == 0;
+    return std::ranges::count(tunnel.active->edges, request.edge) == 0;
   });
   if (tunnel.saved->constraints && !selector_.is_permitted(tunnel, *tunnel.active)) {
     start_move(tunnel, ChangeCause::kConstraintViolation);
@@ -170,11 +166,13 @@ void MoveScheduler::decline_move(Tunnel& tunnel, LinkId link) {
 }
 
 void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave) {
-  engine_.start_setup(tunnel, {.purpose = SetupPurpose::kMove,
-                               .cause = cause,
-                               .demand = tunnel.saved,
-                               .deadline = context_.now.monotonic + kMoveTimeout,
-                               .links_to_leave = std::move(links_to_leave)});
+  engine_.start_setup(
+      tunnel, {.purpose = SetupPurpose::kMove,
+               .cause = cause,
+               .demand = tunnel.saved,
+               .deadline = context_.now.monotonic + kMoveTimeout,
+               .links_to_leave = std::move(links_to_leave),
+               .allows_drained = cause == ChangeCause::kDrain || cause == ChangeCause::kConstraintViolation});
 }
 
 void MoveScheduler::continue_reoptimization() {
@@ -188,7 +186,7 @@ void MoveScheduler::continue_reoptimization() {
       entry = tunnels.begin();
     }
     last_visited_ = entry->first;
-    if (is_idle(entry->second)) {
+    if (entry->second.is_idle()) {
       start_move(entry->second, ChangeCause::kReoptimization);
     }
   }

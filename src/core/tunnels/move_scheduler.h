@@ -18,8 +18,7 @@ class MoveScheduler {
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
   void schedule_reoptimization();
 
-  // The outcome of tunnel.reroute, which is a move.
-  void handle_move_failed(Tunnel& tunnel);
+  void handle_move_failed(Tunnel& tunnel, SetupResult result);
 
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/paths/edge_filter.h"
 #include "core/paths/failure_explanation.h"
 #include "core/paths/path_check.h"
 
@@ -16,11 +17,8 @@ constexpr std::uint32_t kCrankbackBudget = 3;
 constexpr std::uint32_t kMaxPartnerMoves = 2;
 // An optional move must shorten the path by more than this, so equal paths never trade tunnels.
 constexpr std::uint64_t kHysteresisPercent = 1;
-// A starting head-end waits this long for its links, so that it does not route from part of the map.
-constexpr Duration kMaxSignalingWait = std::chrono::seconds(1);
 // This long after a link went down or came up, others may still be coming up: link-up is damped by up to 3 s.
 constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
-constexpr Duration kSynchronizationPollInterval = milliseconds(25);
 // A tunnel that the plan has no room for lets the planned ones reserve first. Under shortage it also waits
 // for the next bandwidth records, because it would otherwise try every link that has just filled.
 constexpr Duration kUnplannedWait = milliseconds(60);
@@ -46,61 +44,77 @@ bool is_optional(const Setup& setup) {
 
 PathSelector::PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network,
                            TunnelTable& table, const PlanHints& hints)
-    : context_(context),
-      settings_(settings),
-      network_(network),
-      table_(table),
-      hints_(hints),
-      start_time_(context.now.monotonic) {}
+    : context_(context), settings_(settings), network_(network), table_(table), hints_(hints) {}
 
-Selection PathSelector::select_path(const Tunnel& tunnel, Setup& setup) {
-  if (setup.cause == ChangeCause::kStart && is_synchronizing()) {
-    return Postponement{context_.now.monotonic + kSynchronizationPollInterval};
+Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) const {
+  const SearchStage stage = setup.cursor.stage;
+  if (stage == SearchStage::kExhausted) {
+    return NoPath{};
+  }
+  if (stage == SearchStage::kExplanation) {
+    return explain_failure(tunnel, setup);
   }
   TunnelQuery query(network_, tunnel, *setup.demand);
   add_diversity(query, tunnel);
   apply_purpose(query, tunnel, setup);
+  if (stage == SearchStage::kUnreserved) {
+    return select_unreserved_path(tunnel, setup, query.get());
+  }
+  if (stage == SearchStage::kPartnerMove) {
+    return select_partner_move(tunnel, setup, query);
+  }
+  query.get().level = AdmissionLevel::kPreempt;
+  if (std::optional<Path> path = search_path(setup, query.get())) {
+    return make_selected(tunnel, setup, std::move(path->edges), ReserveMode::kPreempt);
+  }
+  return SearchCursor{SearchStage::kExhausted};
+}
+
+Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup& setup,
+                                               const PathQuery& query) const {
   const ReserveMode admission =
       is_optional(setup) ? ReserveMode::kUncongestedOnly : ReserveMode::kUnreservedOnly;
-
-  if (EdgeList edges = std::exchange(setup.suggested_edges, {});
-      !edges.empty() && is_permitted(query.get(), edges)) {
-    return make_selected(tunnel, setup, std::move(edges), admission);
+  if (!setup.suggested_route.empty() && setup.trace.attempt_count == 0) {
+    EdgeList edges = network_.resolve_route(table_.get_own_id(), setup.suggested_route);
+    if (is_permitted(query, edges)) {
+      return make_selected(tunnel, setup, std::move(edges), admission);
+    }
   }
   if (setup.cause == ChangeCause::kDiversity) {
-    return NoPath{};  // Only the suggested path makes room for the partner.
+    return NoPath{};  // Only the suggested route leaves the partner a diverse path.
   }
-  if (std::optional<Selection> selection = consult_plan(tunnel, setup, query.get())) {
+  if (std::optional<Selection> selection = consult_plan(tunnel, setup, query)) {
     return std::move(*selection);
   }
-  if (std::optional<Path> path = search_path(setup, query.get())) {
+  if (std::optional<Path> path = search_path(setup, query)) {
     if (setup.cause == ChangeCause::kDrain &&
         network_.count_drained(path->edges) >= network_.count_drained(tunnel.active->edges)) {
       return NoPath{};
     }
     return make_selected(tunnel, setup, std::move(path->edges), admission);
   }
-  if (std::optional<PartnerMove> move = find_partner_move(tunnel, setup)) {
-    return std::move(*move);
-  }
-  if (may_preempt(setup)) {
-    query.get().level = AdmissionLevel::kPreempt;
-    if (std::optional<Path> path = search_path(setup, query.get())) {
-      return make_selected(tunnel, setup, std::move(path->edges), ReserveMode::kPreempt);
-    }
-  }
-  return NoPath{};
+  const bool may_move_partner = setup.purpose != SetupPurpose::kMove && !query.diverse_links.empty() &&
+                                setup.partner_move_count < kMaxPartnerMoves;
+  return may_move_partner ? SearchCursor{SearchStage::kPartnerMove} : skip_to_preemption(setup);
 }
 
-bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp) {
+bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp, std::optional<TunnelId> except) const {
   TunnelQuery query(network_, tunnel, *lsp.demand);
-  add_diversity(query, tunnel);
+  const bool is_active = &lsp == tunnel.find_lsp(LspRole::kActive);
+  for (const Tunnel* partner : table_.find_partners(tunnel.id, query.get_diverse_from())) {
+    partner->for_each_lsp([&](const Lsp& other, LspRole role) {
+      // An attempt that is not diverse from an active LSP is the one to fail.
+      if (partner->id != except && (!is_active || role == LspRole::kActive)) {
+        query.require_diversity(other);
+      }
+    });
+  }
   query.get().allows_drained = true;
   query.get().excluded_edges = {};  // The LSP itself may be newer evidence than a failure notice.
   return is_permitted(query.get(), lsp.edges);
 }
 
-bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) {
+bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) const {
   TunnelQuery query(network_, tunnel, *setup.demand);
   query.get().excluded_edges = {};
   return !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get()) &&
@@ -110,7 +124,7 @@ bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) {
 // A link that the database shows as down may already be up again. That is likely while the topology settles.
 // A router that was cut off, or a link that the request needs, may return at any time: no record announces
 // it.
-bool PathSelector::may_gain_path(const PathQuery& query) {
+bool PathSelector::may_gain_path(const PathQuery& query) const {
   const Graph& graph = network_.get_graph();
   const auto has_down_link = [&](const Node& node) {
     return std::ranges::any_of(node.out_edges,
@@ -125,22 +139,30 @@ bool PathSelector::may_gain_path(const PathQuery& query) {
          may_fit_after_repairs(network_.get_bandwidth(), query);
 }
 
-Reason PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup) {
+Selection PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup) const {
   TunnelQuery query(network_, tunnel, *setup.demand);
   if (query.get().destination == kNoNode) {
-    return {ReasonCode::kUnreachable,
-            fmt::format("the database has no router {}", setup.demand->spec.tail_end)};
+    return Reason{ReasonCode::kUnreachable,
+                  fmt::format("the database has no router {}", setup.demand->spec.tail_end)};
   }
   add_diversity(query, tunnel);
   query.get().level = AdmissionLevel::kPreempt;
-  query.get().allows_drained = setup.purpose != SetupPurpose::kRequest;
-  return pomona::explain_failure(network_.get_finder(), network_.get_bandwidth(), query.get());
+  query.get().allows_drained = setup.allows_drained;
+  ExplanationStep step =
+      run_explanation_step(network_.get_finder(), network_.get_bandwidth(), query.get(), setup.cursor.index);
+  if (step.reason) {
+    return std::move(*step.reason);
+  }
+  return SearchCursor{SearchStage::kExplanation, step.next_index};
 }
 
-void PathSelector::add_diversity(TunnelQuery& query, const Tunnel& tunnel, const Tunnel* except) {
-  for (const Tunnel* partner : table_.find_partners(tunnel.id, query.get_diverse_from())) {
-    if (partner != except) {
-      query.require_diversity(*partner);
+void PathSelector::add_diversity(TunnelQuery& query, const Tunnel& tunnel,
+                                 std::optional<TunnelId> except) const {
+  const std::vector<Tunnel*> partners = table_.find_partners(tunnel.id, query.get_diverse_from());
+  network_.get_finder().record_other_search(partners.size());
+  for (const Tunnel* partner : partners) {
+    if (partner->id != except) {
+      partner->for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) { query.require_diversity(lsp); });
     }
   }
 }
@@ -148,11 +170,16 @@ void PathSelector::add_diversity(TunnelQuery& query, const Tunnel& tunnel, const
 void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const {
   PathQuery& fields = query.get();
   query.exclude_edges(setup.refusing_edges);
-  // The lost path is being released, which no advertisement shows yet.
-  query.add_credits(setup.lost_edges, setup.demand->spec.bandwidth_mbps);
-  fields.allows_drained = setup.purpose == SetupPurpose::kRestore || setup.cause == ChangeCause::kDrain ||
-                          setup.cause == ChangeCause::kConstraintViolation;
+  fields.allows_drained = setup.allows_drained;
   if (setup.purpose != SetupPurpose::kMove) {
+    for (const Credit& credit : tunnel.released.get_credits(context_.now.monotonic)) {
+      // A credit would admit the tunnel to a drained element that it has left.
+      const Edge& edge = network_.get_graph().get_edge(credit.edge);
+      if (edge.is_usable &&
+          (setup.allows_drained || !is_drained(network_.get_graph(), edge, fields.destination))) {
+        query.add_credit(credit);
+      }
+    }
     return;
   }
   const Lsp& active = *tunnel.active;
@@ -171,8 +198,9 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
   }
 }
 
-std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup& setup, PathQuery query) {
-  if (!settings_.restoration.plans || !setup.may_use_plan) {
+std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, const Setup& setup,
+                                                    PathQuery query) const {
+  if (!settings_.restoration.plans || !setup.follows_link_failure || setup.plan_use != PlanUse::kUnread) {
     return std::nullopt;
   }
   const FailureDiagnosis& diagnosis = network_.get_diagnosis();
@@ -188,28 +216,23 @@ std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, Setup&
   if (hint == nullptr) {
     return std::nullopt;
   }
-  setup.may_use_plan = false;
   if (hint->edges.empty()) {
-    setup.lost_edges.clear();  // The planned tunnels will have taken what it released.
-    setup.is_unplanned = true;
-    return Postponement{setup.started + (hint->has_shortage ? kShortageSearchWait : kUnplannedWait)};
+    return Postponement{setup.started + (hint->has_shortage ? kShortageSearchWait : kUnplannedWait), true};
   }
   // The plan counts on what the cut releases, which the database does not show, so bandwidth is not checked.
   query.honors_avoided = true;
   if (!is_permitted(query, hint->edges)) {
     return std::nullopt;
   }
-  setup.trace.used_plan = true;
-  return make_selected(
+  SelectedPath path = make_selected(
       tunnel, setup, hint->edges,
       hint->needs_preemption && may_preempt(setup) ? ReserveMode::kPreempt : ReserveMode::kUnreservedOnly);
+  path.is_planned = true;
+  return path;
 }
 
-std::optional<Path> PathSelector::search_path(Setup& setup, PathQuery query) {
-  const auto find_path = [&] {
-    ++setup.trace.search_count;
-    return network_.get_finder().find_path(network_.get_bandwidth(), query);
-  };
+std::optional<Path> PathSelector::search_path(const Setup& setup, PathQuery query) const {
+  const auto find_path = [&] { return network_.get_finder().find_path(network_.get_bandwidth(), query); };
   if (network_.has_avoided_edges()) {
     query.honors_avoided = true;
     if (std::optional<Path> path = find_path(); path || is_optional(setup)) {
@@ -220,40 +243,45 @@ std::optional<Path> PathSelector::search_path(Setup& setup, PathQuery query) {
   return find_path();
 }
 
-std::optional<PartnerMove> PathSelector::find_partner_move(const Tunnel& tunnel, Setup& setup) {
-  if (setup.purpose == SetupPurpose::kMove || setup.partner_move_count >= kMaxPartnerMoves) {
-    return std::nullopt;
+Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& setup,
+                                            const TunnelQuery& query) const {
+  const std::vector<TunnelId> partners = query.list_blocking_partners();
+  if (setup.cursor.index >= partners.size()) {
+    return skip_to_preemption(setup);
   }
-  for (Tunnel* partner : table_.find_partners(tunnel.id, setup.demand->diverse_from)) {
-    if (!partner->active || partner->reroute || partner->change) {
-      continue;
-    }
-    TunnelQuery own_query(network_, tunnel, *setup.demand);
-    add_diversity(own_query, tunnel, partner);
-    apply_purpose(own_query, tunnel, setup);
-    TunnelQuery partner_query(network_, *partner, *partner->saved);
-    add_diversity(partner_query, *partner);
-    auto pair = find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
-                                  partner_query.get());
-    if (pair && pair->second.edges != partner->active->edges) {
-      return PartnerMove{partner, std::move(pair->second.edges), std::move(pair->first.edges)};
-    }
+  const SearchCursor next_partner{SearchStage::kPartnerMove, setup.cursor.index + 1};
+  const Tunnel& partner = *table_.find(partners[setup.cursor.index]);
+  if (!partner.is_idle()) {
+    return next_partner;
   }
-  return std::nullopt;
+  TunnelQuery own_query(network_, tunnel, *setup.demand);
+  add_diversity(own_query, tunnel, partner.id);
+  apply_purpose(own_query, tunnel, setup);
+  TunnelQuery partner_query(network_, partner, *partner.saved);
+  add_diversity(partner_query, partner);
+  auto pair = find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
+                                partner_query.get());
+  if (!pair || pair->second.edges == partner.active->edges) {
+    return next_partner;
+  }
+  SelectedPath path =
+      make_selected(tunnel, setup, std::move(pair->first.edges), ReserveMode::kUnreservedOnly);
+  path.partner_move = {partner.id, network_.make_route(pair->second.edges)};
+  return path;
 }
 
-bool PathSelector::is_permitted(PathQuery query, std::span<const EdgeIndex> edges) {
+bool PathSelector::is_permitted(PathQuery query, std::span<const EdgeIndex> edges) const {
   query.level = AdmissionLevel::kIgnoreBandwidth;
   return !check_path(network_.get_bandwidth(), query, edges);
 }
 
 SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
-                                         ReserveMode admission) {
+                                         ReserveMode admission) const {
   const bool is_head_end_routed = !setup.demand->spec.constraints.explicit_hops.empty() ||
                                   !table_.find_partners(tunnel.id, setup.demand->diverse_from).empty();
   const bool allows_crankback = settings_.restoration.detours && setup.purpose == SetupPurpose::kRestore &&
                                 admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&
-                                !setup.is_unplanned;
+                                setup.plan_use != PlanUse::kHasNoCapacity;
   return {std::move(edges), admission, is_head_end_routed, allows_crankback ? kCrankbackBudget : 0};
 }
 
@@ -263,8 +291,8 @@ bool PathSelector::may_preempt(const Setup& setup) const {
          table_.is_publishing();
 }
 
-bool PathSelector::is_synchronizing() const {
-  return context_.now.monotonic < start_time_ + kMaxSignalingWait && !network_.has_all_own_links();
+Selection PathSelector::skip_to_preemption(const Setup& setup) const {
+  return SearchCursor{may_preempt(setup) ? SearchStage::kPreemption : SearchStage::kExhausted};
 }
 
 }  // namespace pomona

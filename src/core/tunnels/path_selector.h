@@ -1,4 +1,4 @@
-// The head-end's routing policy: which path a setup tries next.
+// The head-end's routing policy: which path a setup tries next. It changes no tunnel and no setup.
 //
 // In order: a path suggested with the setup, the hint of an SRLG plan, a search that avoids the suspected
 // conduit, a search that does not, moving a diverse partner out of the way, and preemption.
@@ -16,55 +16,57 @@ struct SelectedPath {
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
   std::uint32_t crankback_budget = 0;
-};
-
-// The tunnel has a diverse path, `own_edges`, once `partner` has moved to `edges`.
-struct PartnerMove {
-  Tunnel* partner = nullptr;
-  EdgeList edges;
-  EdgeList own_edges;
+  bool is_planned = false;
+  std::optional<PartnerMove> partner_move;
 };
 
 struct Postponement {
   TimePoint until;
+  bool has_no_planned_capacity = false;
 };
 
 struct NoPath {};
 
-using Selection = std::variant<SelectedPath, PartnerMove, Postponement, NoPath>;
+// A SearchCursor is the step to continue with. A Reason ends the stage kExplanation, which the caller enters.
+using Selection = std::variant<SelectedPath, Postponement, NoPath, SearchCursor, Reason>;
 
 class PathSelector {
  public:
   PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network, TunnelTable& table,
                const PlanHints& hints);
 
-  [[nodiscard]] Selection select_path(const Tunnel& tunnel, Setup& setup);
+  // Runs the step at setup.cursor.
+  [[nodiscard]] Selection select_path(const Tunnel& tunnel, const Setup& setup) const;
 
-  // Whether `lsp` runs over usable links and meets its constraints.
-  [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Lsp& lsp);
+  // Whether `lsp` runs over usable links and meets its constraints, except for diversity from `except`.
+  [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Lsp& lsp,
+                                  std::optional<TunnelId> except = {}) const;
   // Whether no path could hold the request even when empty, and no returning link is likely to change that.
-  [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup);
-  [[nodiscard]] Reason explain_failure(const Tunnel& tunnel, const Setup& setup);
+  [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup) const;
 
  private:
-  void add_diversity(TunnelQuery& query, const Tunnel& tunnel, const Tunnel* except = nullptr);
+  void add_diversity(TunnelQuery& query, const Tunnel& tunnel, std::optional<TunnelId> except = {}) const;
   void apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const;
-  [[nodiscard]] std::optional<Selection> consult_plan(const Tunnel& tunnel, Setup& setup, PathQuery query);
-  [[nodiscard]] std::optional<Path> search_path(Setup& setup, PathQuery query);
-  [[nodiscard]] std::optional<PartnerMove> find_partner_move(const Tunnel& tunnel, Setup& setup);
-  [[nodiscard]] bool is_permitted(PathQuery query, std::span<const EdgeIndex> edges);
+  [[nodiscard]] Selection select_unreserved_path(const Tunnel& tunnel, const Setup& setup,
+                                                 const PathQuery& query) const;
+  [[nodiscard]] std::optional<Selection> consult_plan(const Tunnel& tunnel, const Setup& setup,
+                                                      PathQuery query) const;
+  [[nodiscard]] Selection select_partner_move(const Tunnel& tunnel, const Setup& setup,
+                                              const TunnelQuery& query) const;
+  [[nodiscard]] Selection explain_failure(const Tunnel& tunnel, const Setup& setup) const;
+  [[nodiscard]] std::optional<Path> search_path(const Setup& setup, PathQuery query) const;
+  [[nodiscard]] bool is_permitted(PathQuery query, std::span<const EdgeIndex> edges) const;
   [[nodiscard]] SelectedPath make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
-                                           ReserveMode admission);
+                                           ReserveMode admission) const;
   [[nodiscard]] bool may_preempt(const Setup& setup) const;
-  [[nodiscard]] bool may_gain_path(const PathQuery& query);
-  [[nodiscard]] bool is_synchronizing() const;
+  [[nodiscard]] Selection skip_to_preemption(const Setup& setup) const;
+  [[nodiscard]] bool may_gain_path(const PathQuery& query) const;
 
   Context& context_;
   const RouterSettings& settings_;
   TeDatabase& network_;
   TunnelTable& table_;
   const PlanHints& hints_;
-  const TimePoint start_time_;
 };
 
 }  // namespace pomona

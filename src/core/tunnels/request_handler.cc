@@ -2,13 +2,12 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
+
 #include "core/tunnels/saved_tunnel.h"
 
 namespace pomona {
 namespace {
-
-// A link that frees much is advertised within this time, so a stale view alone preempts nobody.
-constexpr Duration kPreemptionDelay = std::chrono::milliseconds(400);
 
 const std::string& get_name(const TunnelWrite& write) {
   return std::visit([](const auto& command) -> const std::string& { return command.name; }, write);
@@ -34,21 +33,26 @@ std::optional<CommandError> find_revision_error(const TunnelWrite& write, const 
 }  // namespace
 
 RequestHandler::RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log,
-                               TunnelTable& table, SetupEngine& engine, TunnelLifecycle& lifecycle)
+                               TunnelTable& table, GroupCatalog& groups, SetupEngine& engine,
+                               TunnelLifecycle& lifecycle)
     : context_(context),
       settings_(settings),
       log_(log),
       table_(table),
+      groups_(groups),
       engine_(engine),
       lifecycle_(lifecycle) {}
 
 void RequestHandler::submit_write(RequestId request, TunnelWrite write) {
   const TunnelId id = table_.make_id(get_name(write));
-  const std::uint64_t number = ++last_operation_number_;
-  timeouts_.emplace_hint(timeouts_.end(), number,
-                         PendingTimeout{context_.now.monotonic + settings_.timers.request_timeout, id});
-  queues_[id].push_back({.number = number, .request = request, .write = std::move(write)});
+  start_timeout(queues_[id].emplace_back(Operation{.request = request, .write = std::move(write)}), id);
   start_queued_operations(id);
+}
+
+void RequestHandler::start_timeout(Operation& operation, TunnelId id) {
+  operation.number = ++last_operation_number_;
+  timeouts_.emplace_hint(timeouts_.end(), operation.number,
+                         PendingTimeout{context_.now.monotonic + settings_.timers.request_timeout, id});
 }
 
 void RequestHandler::start_queued_operations(TunnelId id) {
@@ -74,6 +78,7 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
     return tl::unexpected(std::move(*error));
   }
   if (auto* put = std::get_if<PutTunnel>(&operation.write)) {
+    operation.restore = std::move(put->restore);
     return start_change(operation, name, std::move(put->spec));
   }
   if (const auto* patch = std::get_if<PatchTunnel>(&operation.write)) {
@@ -92,7 +97,11 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
   if (saved != nullptr && saved->saved->spec == spec) {
     return TunnelResult{.tunnel = table_.make_view(*saved, false)};
   }
-  if (auto error = find_admission_error(name, spec)) {
+  if (operation.restore && operation.restore->path.size() > kMaxHopCount) {
+    return make_error(ErrorCode::kInvalidRequest,
+                      fmt::format("restore.path has more than {} links", kMaxHopCount));
+  }
+  if (auto error = find_admission_error(name, spec, operation.restore.has_value())) {
     return tl::unexpected(std::move(*error));
   }
   operation.demand = make_demand(table_.get_own_id(), std::move(spec));
@@ -101,24 +110,32 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
     return std::nullopt;
   }
 
-  Tunnel& tunnel = table_.find_or_insert(name);
-  const TimePoint now = context_.now.monotonic;
-  Setup setup{.purpose = SetupPurpose::kRequest,
-              .cause = ChangeCause::kRequest,
-              .demand = operation.demand,
-              .preempt_from = now + kPreemptionDelay,
-              .deadline = now + get_refusal_delay(settings_.timers)};
-  if (tunnel.active && operation.demand->spec.bandwidth_mbps <= tunnel.saved->spec.bandwidth_mbps) {
-    setup.suggested_edges = tunnel.active->edges;
-  }
-  lifecycle_.cancel_move(tunnel);
-  operation.phase = Phase::kSignaling;
-  engine_.start_setup(tunnel, std::move(setup));
+  operation.needs_lsp = true;
+  start_setup(operation, table_.find_or_insert(name));
   return std::nullopt;
 }
 
+void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
+  const TimePoint now = context_.now.monotonic;
+  SetupGoal goal{.purpose = SetupPurpose::kRequest,
+                 .cause = ChangeCause::kRequest,
+                 .demand = operation.demand,
+                 .preempt_from = now + get_max_ted_lag(settings_.timers),
+                 .deadline = now + get_refusal_delay(settings_.timers),
+                 .allows_drained = operation.restore.has_value()};
+  if (operation.restore && !operation.restore->path.empty()) {
+    std::ranges::transform(operation.restore->path, std::back_inserter(goal.suggested_route), make_link_id);
+  } else if (tunnel.active && operation.demand->spec.bandwidth_mbps <= tunnel.saved->spec.bandwidth_mbps) {
+    goal.suggested_route = tunnel.active->route;
+  }
+  lifecycle_.cancel_move(tunnel);
+  operation.phase = Phase::kSignaling;
+  engine_.start_setup(tunnel, std::move(goal));
+}
+
 std::optional<CommandError> RequestHandler::find_admission_error(const std::string& name,
-                                                                 const TunnelSpec& spec) const {
+                                                                 const TunnelSpec& spec,
+                                                                 bool is_restore) const {
   if (auto message = find_spec_error(settings_.name, name, spec)) {
     return CommandError{ErrorCode::kInvalidRequest, std::move(*message)};
   }
@@ -131,6 +148,12 @@ std::optional<CommandError> RequestHandler::find_admission_error(const std::stri
     return CommandError{ErrorCode::kLimitExceeded,
                         fmt::format("{} has reached max_tunnels, {}", settings_.name, settings_.max_tunnels)};
   }
+  if (is_restore) {  // What the tunnel names may have been retired since it was saved, or be restored later.
+    return log_.find_write_error();
+  }
+  if (auto error = groups_.find_exclusion_error(spec.constraints, existing)) {
+    return error;
+  }
   const std::string& partner = spec.constraints.diverse_from;
   const bool is_new_partner =
       !partner.empty() && (existing == nullptr || existing->saved->spec.constraints.diverse_from != partner);
@@ -141,24 +164,59 @@ std::optional<CommandError> RequestHandler::find_admission_error(const std::stri
   return log_.find_write_error();
 }
 
-void RequestHandler::handle_established(Tunnel& tunnel) {
-  if (auto error = log_.find_write_error()) {
-    abandon_setup(tunnel, tl::unexpected(std::move(*error)));
+void RequestHandler::finish_setup(SetupResult result) {
+  const TunnelId id = result.tunnel;
+  Tunnel& tunnel = *table_.find(id);
+  Operation& operation = queues_.at(id).front();
+  if (result.lsp) {
+    tunnel.uncommitted = std::make_unique<Lsp>(std::move(*result.lsp));
+    operation.trace = result.trace;
+    std::ranges::move(result.victims, std::back_inserter(operation.victims));
+  } else if (operation.restore) {
+    operation.failure = std::move(result.reason);
+  } else if (operation.revision) {
+    fail_committed_change(id, std::move(*result.reason));
+    return;
   } else {
-    save_request(queues_.at(tunnel.id).front(), tunnel);
+    abandon_change(id,
+                   tl::unexpected(CommandError{ErrorCode::kRefused, result.reason->message, result.reason}));
+    return;
+  }
+  if (operation.revision) {
+    apply_change(id);
+  } else if (auto error = log_.find_write_error()) {
+    abandon_change(id, tl::unexpected(std::move(*error)));
+  } else {
+    save_request(operation, tunnel);
   }
 }
 
-void RequestHandler::handle_refused(Tunnel& tunnel, Reason reason) {
-  CommandError error{ErrorCode::kRefused, reason.message};
-  error.reason = std::move(reason);
-  abandon_setup(tunnel, tl::unexpected(std::move(error)));
+void RequestHandler::abandon_change(TunnelId id, Reply reply) {
+  if (Tunnel& tunnel = *table_.find(id); tunnel.saved) {
+    lifecycle_.release_change(tunnel);
+  } else {
+    lifecycle_.remove_tunnel(id);
+  }
+  finish_operation(id, std::move(reply));
 }
 
-void RequestHandler::abandon_setup(Tunnel& tunnel, Reply reply) {
-  const TunnelId id = tunnel.id;
-  lifecycle_.abandon_change(tunnel);
-  finish_operation(id, std::move(reply));
+// The log has committed a change that has no path. A tunnel that is up keeps its LSP and gets its old request
+// back, which a client that was told of an unknown outcome must allow for.
+void RequestHandler::fail_committed_change(TunnelId id, Reason reason) {
+  Tunnel& tunnel = *table_.find(id);
+  Operation& operation = queues_.at(id).front();
+  lifecycle_.release_change(tunnel);
+  send_reply(operation,
+             make_error(ErrorCode::kTimeout,
+                        "the new path was lost while the request was being saved: " + reason.message));
+  if (tunnel.active) {
+    operation.demand = tunnel.saved;
+    operation.needs_lsp = false;
+    save_request(operation, tunnel);
+  } else {
+    operation.failure = std::move(reason);
+    apply_change(id);
+  }
 }
 
 void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
@@ -169,37 +227,43 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
 }
 
 void RequestHandler::finish_commit(const PendingCommit& commit) {
-  Tunnel& tunnel = *table_.find(commit.tunnel);
-  Operation& operation = queues_.at(commit.tunnel).front();
+  const TunnelId id = commit.tunnel;
+  Operation& operation = queues_.at(id).front();
   if (!operation.demand) {
-    lifecycle_.remove_tunnel(tunnel);
-    finish_operation(commit.tunnel, Done{});
+    lifecycle_.remove_tunnel(id);
+    finish_operation(id, Done{});
     return;
   }
-  const bool was_signaled = tunnel.change != nullptr;
-  operation.is_creation = !tunnel.saved;
-  if (was_signaled) {
-    operation.victims = std::move(tunnel.change->victims);
-  }
-  lifecycle_.commit_change(tunnel, operation.demand, commit.index);
-  if (was_signaled && !tunnel.active && operation.request) {
-    operation.phase = Phase::kRestoring;
+  operation.revision = commit.index;
+  Tunnel& tunnel = *table_.find(id);
+  if (operation.needs_lsp && !tunnel.uncommitted && !operation.failure) {
+    // The new LSP is gone. Clients see the change once another one is up.
+    if (!operation.request) {
+      start_timeout(operation, id);
+    }
+    start_setup(operation, tunnel);
   } else {
-    acknowledge_change(tunnel);
+    apply_change(id);
   }
 }
 
-void RequestHandler::handle_restored(const Tunnel& tunnel) {
-  const auto queue = queues_.find(tunnel.id);
-  if (queue != queues_.end() && queue->second.front().phase == Phase::kRestoring) {
-    acknowledge_change(tunnel);
+void RequestHandler::apply_change(TunnelId id) {
+  Tunnel& tunnel = *table_.find(id);
+  Operation& operation = queues_.at(id).front();
+  const bool is_unchanged = tunnel.saved == operation.demand;
+  const bool is_creation = !tunnel.saved;
+  lifecycle_.commit_change(tunnel, operation.demand, *operation.revision);
+  if (!operation.needs_lsp) {
+    table_.record_change(tunnel, ChangeCause::kRequest,
+                         is_unchanged ? "a change without a path was reverted" : "description changed");
+  } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
+    lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
+  } else {
+    lifecycle_.take_down(tunnel, operation.restore ? ChangeCause::kRequest : ChangeCause::kRestoration,
+                         std::move(*operation.failure));
   }
-}
-
-void RequestHandler::acknowledge_change(const Tunnel& tunnel) {
-  Operation& operation = queues_.at(tunnel.id).front();
-  finish_operation(tunnel.id, TunnelResult{table_.make_view(tunnel, false), operation.is_creation,
-                                           std::move(operation.victims)});
+  finish_operation(id,
+                   TunnelResult{table_.make_view(tunnel, false), is_creation, std::move(operation.victims)});
 }
 
 void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
@@ -217,13 +281,15 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
       queue.erase(operation);
       break;
     case Phase::kSignaling:
-      abandon_setup(*table_.find(id), make_timeout("the setup has not finished"));
-      break;
-    case Phase::kRestoring:
-      finish_operation(id, make_timeout("the tunnel is saved, but lost its path and has not been restored"));
+      if (operation->revision) {
+        fail_committed_change(id, {ReasonCode::kSetupTimeout, "the setup has not finished"});
+      } else {
+        abandon_change(id, make_timeout("the setup has not finished"));
+      }
       break;
     case Phase::kSaving:
       // An appended entry cannot be withdrawn, so the operation goes on without its client.
+      lifecycle_.release_change(*table_.find(id));
       send_reply(*operation, tl::unexpected(log_.find_write_error().value_or(
                                  make_timeout("the request log has not committed the write").value())));
       break;
@@ -231,8 +297,8 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
 }
 
 void RequestHandler::send_reply(Operation& operation, Reply reply) {
+  timeouts_.erase(operation.number);
   if (const std::optional<RequestId> request = std::exchange(operation.request, std::nullopt)) {
-    timeouts_.erase(operation.number);
     context_.send_reply(*request, std::move(reply));
   }
 }

@@ -1,35 +1,30 @@
 // Clients' writes to tunnels, one at a time for each tunnel (promise P2).
 //
 // An add or a change signals first, then saves, and only then tears down the old LSP and replies. So a
-// refused request writes nothing. A deletion saves first, then tears down.
+// refused request writes nothing. A deletion saves first, then tears down. A write that times out
+// while it is being saved releases its LSP, and signals another one if the log commits it later.
 #pragma once
 
 #include <deque>
 #include <list>
 
 #include "core/request_log/request_log.h"
+#include "core/tunnels/group_catalog.h"
 #include "core/tunnels/tunnel_lifecycle.h"
 
 namespace pomona {
 
 using TunnelWrite = std::variant<PutTunnel, PatchTunnel, DeleteTunnel>;
 
-// After two pacing intervals every earlier bandwidth change has arrived, so the database is not stale.
-inline Duration get_refusal_delay(const Timers& timers) {
-  return 2 * timers.bandwidth_pacing_interval;
-}
-
 class RequestHandler {
  public:
   RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log, TunnelTable& table,
-                 SetupEngine& engine, TunnelLifecycle& lifecycle);
+                 GroupCatalog& groups, SetupEngine& engine, TunnelLifecycle& lifecycle);
 
   void submit_write(RequestId request, TunnelWrite write);
 
-  // The outcome of the setup that this class started for `tunnel`.
-  void handle_established(Tunnel& tunnel);
-  void handle_refused(Tunnel& tunnel, Reason reason);
-  void handle_restored(const Tunnel& tunnel);
+  // May erase the tunnel, so the caller keeps no reference to it.
+  void finish_setup(SetupResult result);
 
   // Finishes the writes that have been committed, and those that have timed out.
   void finish_writes();
@@ -37,8 +32,7 @@ class RequestHandler {
   [[nodiscard]] bool has_pending_work() const { return !queues_.empty(); }
 
  private:
-  // kRestoring: the request is saved, but its path failed meanwhile. The reply waits until it is up again.
-  enum class Phase : std::uint8_t { kQueued, kSignaling, kSaving, kRestoring };
+  enum class Phase : std::uint8_t { kQueued, kSignaling, kSaving };
 
   struct Operation {
     std::uint64_t number = 0;
@@ -46,7 +40,11 @@ class RequestHandler {
     TunnelWrite write;
     Phase phase = Phase::kQueued;
     std::shared_ptr<const Demand> demand;  // Null for a deletion.
-    bool is_creation = false;
+    std::optional<RestoreOptions> restore;
+    bool needs_lsp = false;
+    std::optional<std::uint64_t> revision;  // Once the log has committed it.
+    std::optional<Reason> failure;          // Why the last setup found no path.
+    SetupTrace trace;
     std::vector<TunnelName> victims;
   };
 
@@ -65,12 +63,16 @@ class RequestHandler {
   std::optional<Reply> start_operation(Operation& operation);
   std::optional<Reply> start_change(Operation& operation, const std::string& name, TunnelSpec spec);
   [[nodiscard]] std::optional<CommandError> find_admission_error(const std::string& name,
-                                                                 const TunnelSpec& spec) const;
+                                                                 const TunnelSpec& spec,
+                                                                 bool is_restore) const;
+  void start_timeout(Operation& operation, TunnelId id);
+  void start_setup(Operation& operation, Tunnel& tunnel);
   void save_request(Operation& operation, const Tunnel& tunnel);
   void finish_commit(const PendingCommit& commit);
-  void acknowledge_change(const Tunnel& tunnel);
+  void apply_change(TunnelId id);
+  void fail_committed_change(TunnelId id, Reason reason);
   void expire_operation(std::uint64_t number, TunnelId id);
-  void abandon_setup(Tunnel& tunnel, Reply reply);
+  void abandon_change(TunnelId id, Reply reply);
   void send_reply(Operation& operation, Reply reply);
   void finish_operation(TunnelId id, Reply reply);
 
@@ -78,6 +80,7 @@ class RequestHandler {
   const RouterSettings& settings_;
   RequestLog& log_;
   TunnelTable& table_;
+  GroupCatalog& groups_;
   SetupEngine& engine_;
   TunnelLifecycle& lifecycle_;
   std::map<TunnelId, std::list<Operation>> queues_;   // Only the front operation has started.

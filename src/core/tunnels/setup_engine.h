@@ -11,47 +11,59 @@
 
 namespace pomona {
 
-// Receives the end of a setup, and removes or keeps it.
-class SetupListener {
- public:
-  virtual ~SetupListener() = default;
-  virtual void handle_established(Tunnel& tunnel, SetupPurpose purpose) = 0;
-  // A request or a move has no path. A restoration never ends this way.
-  virtual void handle_no_path(Tunnel& tunnel, SetupPurpose purpose) = 0;
+// The end of a setup. The engine has already removed it from its tunnel.
+struct SetupResult {
+  TunnelId tunnel{};
+  SetupGoal goal;
+  std::optional<Lsp> lsp;  // Reserved on every hop. Empty if there is no path, which ends no restoration.
+  SetupTrace trace;
+  std::vector<TunnelName> victims;
+  std::optional<Reason> reason;  // Why a request, or a tunnel that breaks a constraint, has no path.
 };
 
+// The owner of every Setup. It calls no other part of the head-end back: a setup that ends is returned.
 class SetupEngine {
  public:
   SetupEngine(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-              TunnelTable& table, PathSelector& selector, SetupListener& listener, std::uint64_t boot_id);
+              TunnelTable& table, const PathSelector& selector, std::uint64_t boot_id);
 
-  // Requires that the tunnel has no setup in the slot of setup.purpose.
-  void start_setup(Tunnel& tunnel, Setup setup);
+  // Requires that the tunnel has no setup in the slot of goal.purpose.
+  void start_setup(Tunnel& tunnel, SetupGoal goal);
   // Ends the setup in the slot of `purpose`, if there is one, and tears down its LSP.
   void cancel_setup(Tunnel& tunnel, SetupPurpose purpose);
 
-  // These concern the LSP of `setup`.
-  void handle_resv(Tunnel& tunnel, Setup& setup, ResvMessage resv);
-  void handle_path_error(Tunnel& tunnel, Setup& setup, const PathErrMessage& error);
-  void handle_lsp_lost(Tunnel& tunnel, Setup& setup);
+  // These concern the LSP of a setup: `role` is kReroute or kChange.
+  [[nodiscard]] std::optional<SetupResult> handle_resv(Tunnel& tunnel, LspRole role, ResvMessage resv);
+  void handle_path_error(Tunnel& tunnel, LspRole role, const PathErrMessage& error);
+  void handle_lsp_lost(Tunnel& tunnel, LspRole role);
 
   // Some link may have more room than before.
-  void handle_bandwidth_improved() { is_bandwidth_improved_ = true; }
-  // Anything may have changed, so every blocked setup searches again.
-  void handle_topology_changed() { is_topology_changed_ = true; }
+  void handle_bandwidth_improved() {
+    ++improvement_count_;
+    is_bandwidth_improved_ = true;
+  }
+  // Anything may have changed, so every blocked setup searches again if its tail-end is reachable.
+  void handle_topology_changed() {
+    ++improvement_count_;
+    is_topology_changed_ = true;
+  }
   // The path of `tunnel` no longer blocks the tunnels that are diverse from it.
   void wake_partners(const Tunnel& tunnel);
 
-  // Handles timers, then searches, while the slice's budget lasts.
-  void run_due_work();
+  // Whether a step is due: a timer, waking a group of blocked setups, or one bounded search.
+  [[nodiscard]] bool has_due_step();
+  // Requires has_due_step().
+  [[nodiscard]] std::optional<SetupResult> run_next_step();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const { return !queue_.empty() || !timers_.empty(); }
   void fill_status(StatusView& status) const;
 
  private:
-  // Orders the queue: restoration first, then by priority, then the largest tunnel first.
+  // Orders the queue: restoration first, then those that return to a known route, then by priority, then the
+  // largest tunnel first.
   struct SetupKey {
     SetupPurpose purpose;
+    bool has_no_suggestion;
     Priority priority;
     Mbps negated_bandwidth_mbps;
     TunnelId tunnel;
@@ -59,19 +71,34 @@ class SetupEngine {
     auto operator<=>(const SetupKey&) const = default;
   };
 
+  // One visit of all blocked setups.
+  struct WakeRound {
+    SetupKey next_key{};
+    bool ignores_bandwidth = false;
+  };
+
+  static std::unique_ptr<Setup>& get_slot(Tunnel& tunnel, SetupPurpose purpose);
+  static Setup& get_setup(Tunnel& tunnel, LspRole role);
   static SetupKey make_key(const Tunnel& tunnel, const Setup& setup);
+  void unschedule_setup(const SetupKey& key, const Setup& setup);
   void set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, TimePoint timer = kNever);
-  void attempt_setup(Tunnel& tunnel, Setup& setup);
+  // Removes the setup from its slot.
+  SetupResult finish_setup(Tunnel& tunnel, SetupPurpose purpose);
+  // These return whether the setup has ended.
+  [[nodiscard]] bool handle_search_failure(Tunnel& tunnel, Setup& setup);
+  [[nodiscard]] bool check_diversity(Tunnel& tunnel, Setup& setup);
+
+  [[nodiscard]] std::optional<SetupResult> run_search_step(Tunnel& tunnel, SetupPurpose purpose);
   void send_path(Tunnel& tunnel, Setup& setup, SelectedPath path);
-  void move_partner(Tunnel& tunnel, Setup& setup, PartnerMove move);
-  void handle_search_failure(Tunnel& tunnel, Setup& setup);
+  void postpone_setup(Tunnel& tunnel, Setup& setup, Postponement postponement);
   void block_setup(Tunnel& tunnel, Setup& setup);
   void retry_setup(Tunnel& tunnel, Setup& setup);
   void handle_timer(Tunnel& tunnel, Setup& setup);
-  void explain_outage(Tunnel& tunnel, Setup& setup);
-  void release_lsp(Setup& setup);
+  void release_lsp(Tunnel& tunnel, Setup& setup);
   void clear_pending(Setup& setup);
   void wake_blocked_setups();
+  [[nodiscard]] bool is_reachable(NodeIndex node);
+  [[nodiscard]] TimePoint get_timer_time() const { return timers_.empty() ? kNever : timers_.begin()->first; }
   [[nodiscard]] TimePoint get_search_time() const;
   [[nodiscard]] TimePoint get_wake_time() const;
 
@@ -80,15 +107,18 @@ class SetupEngine {
   TeDatabase& network_;
   Signaling& signaling_;
   TunnelTable& table_;
-  PathSelector& selector_;
-  SetupListener& listener_;
+  const PathSelector& selector_;
+  const TimePoint start_time_ = context_.now.monotonic;
 
   absl::btree_set<SetupKey> queue_;    // In phase kQueued.
   absl::btree_set<SetupKey> blocked_;  // In phase kBlocked.
   absl::btree_set<std::pair<TimePoint, SetupKey>> timers_;
   bool is_bandwidth_improved_ = false;
   bool is_topology_changed_ = false;
+  std::uint64_t improvement_count_ = 0;
   TimePoint next_wake_time_;
+  std::optional<WakeRound> wake_round_;
+  std::vector<Mbps> reachability_;  // By node: positive if it is reachable. Computed once in a wake round.
   std::uint64_t last_lsp_id_;
   std::uint64_t attempt_count_ = 0;
   std::uint64_t timeout_count_ = 0;

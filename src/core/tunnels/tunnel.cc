@@ -1,5 +1,7 @@
 #include "core/tunnels/tunnel.h"
 
+#include <algorithm>
+
 namespace pomona {
 
 std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec) {
@@ -13,6 +15,40 @@ std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec) {
   }
   demand->spec = std::move(spec);
   return demand;
+}
+
+void ReleasedBandwidth::add_lsp(const Lsp& lsp, TimePoint now, const Timers& timers) {
+  if (expiry_ <= now) {
+    credits_.clear();
+  }
+  expiry_ = now + get_max_ted_lag(timers);
+  credits_.reserve(lsp.edges.size());
+  for (const EdgeIndex edge : lsp.edges) {
+    const auto known = std::ranges::find(credits_, edge, &Credit::edge);
+    Credit& credit = known == credits_.end() ? credits_.emplace_back(Credit{edge}) : *known;
+    credit.bandwidth_mbps = std::max(credit.bandwidth_mbps, lsp.demand->spec.bandwidth_mbps);
+  }
+}
+
+const Lsp* Tunnel::find_lsp(LspRole role) const {
+  if (role == LspRole::kActive) {
+    return active ? &*active : nullptr;
+  }
+  if (role == LspRole::kUncommitted) {
+    return uncommitted.get();
+  }
+  const SetupSlot& setup = role == LspRole::kChange ? change : reroute;
+  return setup && setup->lsp ? &*setup->lsp : nullptr;
+}
+
+std::optional<LspRole> Tunnel::find_role(LspId lsp) const {
+  std::optional<LspRole> match;
+  for_each_lsp([&](const Lsp& own, LspRole role) {
+    if (own.id == lsp) {
+      match = role;
+    }
+  });
+  return match;
 }
 
 }  // namespace pomona

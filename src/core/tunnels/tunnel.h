@@ -38,36 +38,60 @@ enum class SetupPurpose : std::uint8_t {
   kMove,     // The tunnel is up, and stays where it is if the setup fails.
 };
 
-enum class SetupPhase : std::uint8_t {
-  kQueued,      // Waits for its search.
-  kSignaling,   // Waits for a Resv, a PathErr or its timeout.
-  kBackingOff,  // Waits for its timer.
-  kBlocked,     // Found no path, and waits for the map to improve.
-  kFinished,    // Needs no more attempts. That of a request stays while the request is being saved.
-};
-
-// The attempts to signal one new LSP.
-struct Setup {
+// What a setup is asked for. It never changes.
+struct SetupGoal {
   SetupPurpose purpose = SetupPurpose::kRestore;
   ChangeCause cause = ChangeCause::kRequest;
   std::shared_ptr<const Demand> demand;
   TimePoint preempt_from = kNever;  // Before this time a search may not preempt.
   TimePoint deadline = kNever;
   std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
-  EdgeList suggested_edges;            // Tried once, before any search.
-  EdgeList lost_edges;                 // For a restoration: the path that failed, until the first attempt.
-  bool may_use_plan = false;           // For a restoration: until a hint of the failed SRLG has been read.
+  Route suggested_route;               // The first Path takes it, if it meets the constraints.
+  bool allows_drained = false;         // As a last resort.
+  bool follows_link_failure = false;   // So the plan of the failed SRLG may have a hint.
+};
 
+enum class SetupPhase : std::uint8_t {
+  kQueued,           // Waits for its next search step.
+  kSignaling,        // Waits for a Resv, a PathErr or its timeout.
+  kAwaitingPartner,  // Its LSP is reserved, and becomes diverse once the partner has moved.
+  kBackingOff,       // Waits for its timer.
+  kBlocked,          // Found no path, and waits for the TED to improve.
+};
+
+enum class SearchStage : std::uint8_t { kUnreserved, kPartnerMove, kPreemption, kExhausted, kExplanation };
+
+// The next step of a path selection. Each step is a bounded search, so a slice can end between two.
+struct SearchCursor {
+  SearchStage stage = SearchStage::kUnreserved;
+  std::size_t index = 0;  // Of the partner, or of the step of the explanation.
+};
+
+enum class PlanUse : std::uint8_t { kUnread, kRead, kHasNoCapacity };
+
+// A diverse path exists once `partner` has moved to `route`.
+struct PartnerMove {
+  TunnelId partner{};
+  Route route;
+};
+
+// The attempts to signal one new LSP.
+struct Setup : SetupGoal {
   SetupPhase phase = SetupPhase::kQueued;
   TimePoint timer = kNever;
-  std::optional<Lsp> lsp;
-  EdgeList pending_edges;                 // Where the view counts `lsp` until its answer arrives.
+  SearchCursor cursor;
+  std::uint64_t first_step_version = 0;   // SetupEngine's count of improvements when the selection began.
   std::vector<EdgeIndex> refusing_edges;  // Refusals that free bandwidth does not explain (RFC 4920).
   std::uint32_t consecutive_failure_count = 0;
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
-  bool is_unplanned = false;             // The plan has no room for it, so a detour would find none either.
-  TimePoint explain_at = kNever;         // When to compute the reason for which the tunnel stays down.
-  ReserveMode admission = ReserveMode::kUnreservedOnly;  // That of the last attempt.
+  PlanUse plan_use = PlanUse::kUnread;
+  TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.
+
+  // The current attempt.
+  std::optional<Lsp> lsp;
+  EdgeList pending_edges;  // Where the TED counts `lsp` until its answer arrives.
+  ReserveMode admission = ReserveMode::kUnreservedOnly;
+  std::optional<PartnerMove> partner_move;
   std::vector<TunnelName> victims;
 
   TimePoint started;
@@ -76,10 +100,60 @@ struct Setup {
   SetupTrace trace;
 };
 
+// Holds a setup, which only SetupEngine creates, changes and destroys.
+class SetupSlot {
+ public:
+  explicit operator bool() const { return setup_ != nullptr; }
+  const Setup* operator->() const { return setup_.get(); }
+
+ private:
+  friend class SetupEngine;
+
+  std::unique_ptr<Setup> setup_;
+};
+
+enum class LspRole : std::uint8_t {
+  kActive,
+  kUncommitted,
+  kReroute,  // The attempt of Tunnel::reroute.
+  kChange,   // The attempt of Tunnel::change.
+};
+
+inline bool is_attempt(LspRole role) {
+  return role == LspRole::kReroute || role == LspRole::kChange;
+}
+
+// The owner of `link` asks the tunnel to leave its direction `edge`.
 struct MoveRequest {
   LinkId link{};
+  EdgeIndex edge = kNoEdge;
   MoveCause cause = MoveCause::kCongestion;
 };
+
+// The bandwidth of a tunnel's own LSPs that have been torn down, while the TED may still count it.
+class ReleasedBandwidth {
+ public:
+  void add_lsp(const Lsp& lsp, TimePoint now, const Timers& timers);
+  void clear() { credits_ = std::vector<Credit>(); }
+  [[nodiscard]] std::span<const Credit> get_credits(TimePoint now) const {
+    return now < expiry_ ? credits_ : std::span<const Credit>();
+  }
+
+ private:
+  std::vector<Credit> credits_;
+  TimePoint expiry_;
+};
+
+// By this time after a ledger changed, every TED shows it: the change waits up to one pacing interval for its
+// record, and flooding takes less than half of one.
+inline Duration get_max_ted_lag(const Timers& timers) {
+  return timers.bandwidth_pacing_interval * 3 / 2;
+}
+
+// A setup that finds no path for this long has seen a current TED, and has had time to preempt.
+inline Duration get_refusal_delay(const Timers& timers) {
+  return 2 * timers.bandwidth_pacing_interval;
+}
 
 // A client's change and a reroute run side by side, so restoration never waits for a disk or a replica.
 struct Tunnel {
@@ -88,9 +162,11 @@ struct Tunnel {
   std::shared_ptr<const Demand> saved;  // Null until the first request is committed.
   std::uint64_t revision = 0;
 
-  std::optional<Lsp> active;       // The tunnel is up exactly while it has one.
-  std::unique_ptr<Setup> reroute;  // A restoration or a move, for `saved`.
-  std::unique_ptr<Setup> change;   // A client's request.
+  std::optional<Lsp> active;         // The tunnel is up exactly while it has one.
+  std::unique_ptr<Lsp> uncommitted;  // Reserved for a client's request that is being saved.
+  SetupSlot reroute;                 // A restoration or a move, for `saved`.
+  SetupSlot change;                  // A client's request.
+  ReleasedBandwidth released;
   std::vector<MoveRequest> move_requests;
   // Of its last two moves away from congestion, oldest first.
   std::array<TimePoint, 2> congestion_move_times{TimePoint::min(), TimePoint::min()};
@@ -100,19 +176,19 @@ struct Tunnel {
   std::optional<Reason> reason;
   std::vector<HistoryEntry> history;
 
-  [[nodiscard]] std::unique_ptr<Setup>& get_setup(SetupPurpose purpose) {
-    return purpose == SetupPurpose::kRequest ? change : reroute;
-  }
+  // Whether it is up, and no other LSP is on its way.
+  [[nodiscard]] bool is_idle() const { return active && !uncommitted && !reroute && !change; }
+  // Returns nullptr if no LSP has `role`.
+  [[nodiscard]] const Lsp* find_lsp(LspRole role) const;
+  [[nodiscard]] std::optional<LspRole> find_role(LspId lsp) const;
 
-  // Calls `visit` with the active LSP and with those of both setups.
+  // Calls `visit` with each LSP and its role, the active one last. `visit` may end any of them.
   template <typename Visit>
   void for_each_lsp(const Visit& visit) const {
-    if (active) {
-      visit(*active);
-    }
-    for (const Setup* setup : {reroute.get(), change.get()}) {
-      if (setup != nullptr && setup->lsp) {
-        visit(*setup->lsp);
+    for (const LspRole role :
+         {LspRole::kChange, LspRole::kReroute, LspRole::kUncommitted, LspRole::kActive}) {
+      if (const Lsp* lsp = find_lsp(role)) {
+        visit(*lsp, role);
       }
     }
   }

@@ -8,20 +8,23 @@ namespace pomona {
 
 class TunnelLifecycle {
  public:
-  TunnelLifecycle(Context& context, TeDatabase& network, Signaling& signaling, TunnelTable& table,
-                  SetupEngine& engine);
+  TunnelLifecycle(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
+                  TunnelTable& table, SetupEngine& engine);
 
   // Takes on a request that the log holds at the start.
   void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
 
-  // The log has committed `demand`. The LSP of tunnel.change, if it still has one, becomes active.
+  // The log has committed `demand`. Unless only the description differs, the caller goes on with
+  // activate_lsp or take_down.
   void commit_change(Tunnel& tunnel, std::shared_ptr<const Demand> demand, std::uint64_t revision);
-  // Leaves the tunnel as it was before the request, which removes one that was never saved.
-  void abandon_change(Tunnel& tunnel);
-  void remove_tunnel(Tunnel& tunnel);
+  // Ends the setup and the LSP of a client's request.
+  void release_change(Tunnel& tunnel);
+  // Erases the tunnel from the table.
+  void remove_tunnel(TunnelId id);
 
-  // The LSP of tunnel.reroute becomes active.
-  void finish_reroute(Tunnel& tunnel);
+  // Reports the tunnel up on `lsp`, which every hop has admitted for tunnel.saved. It replaces the active
+  // LSP, and ends a restoration or a move that is still running.
+  void activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
   void cancel_move(Tunnel& tunnel);
 
   // Reports the tunnel down, releases its path and starts its restoration.
@@ -32,10 +35,10 @@ class TunnelLifecycle {
   [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }
 
  private:
-  void activate_lsp(Tunnel& tunnel, SetupPurpose purpose);
-  void release_active(Tunnel& tunnel);
+  void release_active(Tunnel& tunnel, ChangeCause cause);
 
   Context& context_;
+  const RouterSettings& settings_;
   TeDatabase& network_;
   Signaling& signaling_;
   TunnelTable& table_;

@@ -1,5 +1,7 @@
 #include "core/tunnels/tunnel_query.h"
 
+#include <set>
+
 namespace pomona {
 
 TunnelQuery::TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand& demand)
@@ -12,16 +14,16 @@ TunnelQuery::TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand
              .priority = demand.spec.priority,
              .constraints = demand.constraints.get(),
              .allows_credited_drained = true} {
-  if (tunnel.active) {
-    add_credits(tunnel.active->edges, tunnel.active->demand->spec.bandwidth_mbps);
-  }
+  tunnel.for_each_lsp([this](const Lsp& lsp, LspRole /*role*/) {
+    for (const EdgeIndex edge : lsp.edges) {
+      add_credit({edge, lsp.demand->spec.bandwidth_mbps});
+    }
+  });
   exclude_edges(network.get_failed_edges());
 }
 
-void TunnelQuery::add_credits(std::span<const EdgeIndex> edges, Mbps bandwidth_mbps) {
-  for (const EdgeIndex edge : edges) {
-    credits_.push_back({edge, bandwidth_mbps});
-  }
+void TunnelQuery::add_credit(Credit credit) {
+  credits_.push_back(credit);
   query_.credits = credits_;
 }
 
@@ -30,16 +32,40 @@ void TunnelQuery::exclude_edges(std::span<const EdgeIndex> edges) {
   query_.excluded_edges = excluded_edges_;
 }
 
-void TunnelQuery::require_diversity(const Tunnel& partner) {
-  partner.for_each_lsp([&](const Lsp& lsp) {
-    if (demand_.diverse_from == partner.id || lsp.demand->diverse_from == tunnel_) {
-      const Risks risks = collect_risks(graph_, lsp.edges);
-      risks_.links.insert(risks_.links.end(), risks.links.begin(), risks.links.end());
-      risks_.srlgs.insert(risks_.srlgs.end(), risks.srlgs.begin(), risks.srlgs.end());
+void TunnelQuery::require_diversity(const Lsp& lsp) {
+  const TunnelId partner = lsp.id.tunnel;
+  if (demand_.diverse_from != partner && lsp.demand->diverse_from != tunnel_) {
+    return;
+  }
+  const auto add_risk = [partner](auto risk, auto& owners, auto& risks) {
+    if (const auto [owner, is_new] = owners.try_emplace(risk, partner); is_new) {
+      risks.push_back(risk);
+    } else if (owner->second != partner) {
+      owner->second.reset();
     }
-  });
+  };
+  for (const EdgeIndex edge : lsp.edges) {
+    add_risk(graph_.get_details(edge).link, link_owners_, risks_.links);
+    for (const GroupId srlg : graph_.get_srlgs(edge)) {
+      add_risk(srlg, srlg_owners_, risks_.srlgs);
+    }
+  }
   query_.diverse_links = risks_.links;
   query_.diverse_srlgs = risks_.srlgs;
+}
+
+std::vector<TunnelId> TunnelQuery::list_blocking_partners() const {
+  std::set<TunnelId> partners;
+  const auto add_owners = [&](const auto& owners) {
+    for (const auto& [risk, owner] : owners) {
+      if (owner) {
+        partners.insert(*owner);
+      }
+    }
+  };
+  add_owners(link_owners_);
+  add_owners(srlg_owners_);
+  return {partners.begin(), partners.end()};
 }
 
 }  // namespace pomona

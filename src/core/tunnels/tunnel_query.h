@@ -8,20 +8,27 @@ namespace pomona {
 
 class TunnelQuery {
  public:
-  // Asks for any room for `demand`. It credits the tunnel's active LSP, and excludes failed edges.
+  // Asks for unreserved bandwidth for `demand`. It credits the tunnel's LSPs, and excludes failed edges.
   TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand& demand);
   TunnelQuery(const TunnelQuery&) = delete;
   TunnelQuery& operator=(const TunnelQuery&) = delete;
 
-  void add_credits(std::span<const EdgeIndex> edges, Mbps bandwidth_mbps);
+  void add_credit(Credit credit);
   void exclude_edges(std::span<const EdgeIndex> edges);
-  // Excludes the links and SRLGs of each LSP of `partner` that must be diverse from this tunnel.
-  void require_diversity(const Tunnel& partner);
+  // Excludes the links and SRLGs of `lsp`, which is a partner's, if it must be diverse from this tunnel.
+  void require_diversity(const Lsp& lsp);
+  // Returns the partners that alone exclude some link or SRLG, in ascending order. Moving another one opens
+  // no path.
+  [[nodiscard]] std::vector<TunnelId> list_blocking_partners() const;
 
   [[nodiscard]] std::optional<TunnelId> get_diverse_from() const { return demand_.diverse_from; }
   [[nodiscard]] PathQuery& get() { return query_; }
 
  private:
+  // The partner that has a risk, or nullopt if several do.
+  template <typename Id>
+  using RiskOwners = absl::flat_hash_map<Id, std::optional<TunnelId>>;
+
   const Graph& graph_;
   const TunnelId tunnel_;
   const Demand& demand_;
@@ -29,6 +36,8 @@ class TunnelQuery {
   absl::InlinedVector<Credit, 16> credits_;
   absl::InlinedVector<EdgeIndex, 32> excluded_edges_;
   Risks risks_;
+  RiskOwners<LinkId> link_owners_;
+  RiskOwners<GroupId> srlg_owners_;
 };
 
 }  // namespace pomona

@@ -16,6 +16,7 @@ TunnelState get_state(const Tunnel& tunnel) {
 // Returns whether the saved request of `tunnel`, or its change in progress, has `partner` as diverse_from.
 bool has_diverse_from(const Tunnel& tunnel, TunnelId partner) {
   return (tunnel.saved && tunnel.saved->diverse_from == partner) ||
+         (tunnel.uncommitted && tunnel.uncommitted->demand->diverse_from == partner) ||
          (tunnel.change && tunnel.change->demand->diverse_from == partner);
 }
 
@@ -78,16 +79,18 @@ void TunnelTable::register_diversity(const Tunnel& tunnel, const Demand& demand)
 }
 
 std::vector<Tunnel*> TunnelTable::find_partners(TunnelId tunnel, std::optional<TunnelId> named) {
-  const auto entry = partners_.find(tunnel);
-  std::set<TunnelId> ids = entry == partners_.end() ? std::set<TunnelId>{} : entry->second;
-  if (named) {
-    ids.insert(*named);
-  }
   std::vector<Tunnel*> partners;
-  for (const TunnelId id : ids) {
+  const auto add_partner = [&](TunnelId id) {
     if (Tunnel* partner = find(id)) {
       partners.push_back(partner);
     }
+  };
+  const auto entry = partners_.find(tunnel);
+  if (entry != partners_.end()) {
+    std::ranges::for_each(entry->second, add_partner);
+  }
+  if (named && (entry == partners_.end() || !entry->second.contains(*named))) {
+    add_partner(*named);
   }
   return partners;
 }

@@ -113,8 +113,11 @@ void get_metrics(const Call& call) {
 // Commands
 
 void put_tunnel(const Call& call) {
-  call.submit_command(
-      PutTunnel{call.get_name(kNameSegment), call.get_body<TunnelSpec>(), call.get_expected_revision()});
+  auto [spec, restore] = call.get_body<TunnelBody>();
+  call.submit_command(PutTunnel{.name = call.get_name(kNameSegment),
+                                .spec = std::move(spec),
+                                .expected_revision = call.get_expected_revision(),
+                                .restore = std::move(restore)});
 }
 
 void patch_tunnel(const Call& call) {

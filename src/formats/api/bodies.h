@@ -10,6 +10,12 @@ namespace pomona {
 // Bounds expiry_ms, so that its conversion to a deadline cannot overflow.
 inline constexpr std::chrono::milliseconds kMaxLoadExpiry = std::chrono::days(365);
 
+// PUT /v1/tunnels/NAME
+struct TunnelBody {
+  TunnelSpec spec;
+  std::optional<RestoreOptions> restore;
+};
+
 // PUT /v1/links/NAME/load
 struct LoadBody {
   Mbps load_mbps = 0;

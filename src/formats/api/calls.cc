@@ -66,7 +66,8 @@ std::string make_tunnel_target(std::string_view name, std::string_view suffix = 
 }
 
 CommandCall make_call(const PutTunnel& put) {
-  return {{"PUT", make_tunnel_target(put.name), format_sparse_object(put.spec), put.expected_revision},
+  return {{"PUT", make_tunnel_target(put.name), format_sparse_object(TunnelBody{put.spec, put.restore}),
+           put.expected_revision},
           decode_result<TunnelResult>};
 }
 

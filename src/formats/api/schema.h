@@ -34,10 +34,22 @@ void visit_fields(auto& fields, Is<TunnelSpec> auto& spec) {
   fields.refuse_unknown_fields();
 }
 
+void visit_fields(auto& fields, Is<RestoreOptions> auto& restore) {
+  fields.add_optional("path", restore.path);
+  fields.refuse_unknown_fields();
+}
+
+void visit_fields(auto& fields, Is<TunnelBody> auto& body) {
+  visit_spec_fields(fields, body.spec);
+  fields.add_if_set("restore", body.restore);
+  fields.refuse_unknown_fields();
+}
+
 void visit_fields(auto& fields, Is<PutTunnel> auto& command) {
   fields.add("name", command.name);
   visit_spec_fields(fields, command.spec);
   fields.add_if_set("expected_revision", command.expected_revision);
+  fields.add_if_set("restore", command.restore);
   fields.refuse_unknown_fields();
 }
 

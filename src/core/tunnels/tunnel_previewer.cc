@@ -1,0 +1,63 @@
+#include "core/tunnels/tunnel_previewer.h"
+
+#include <fmt/chrono.h>
+
+namespace pomona {
+
+TunnelPreviewer::TunnelPreviewer(Context& context, const RouterSettings& settings, const TeDatabase& network,
+                                 const TunnelTable& table, GroupCatalog& groups, const PathSelector& selector)
+    : context_(context),
+      settings_(settings),
+      network_(network),
+      table_(table),
+      groups_(groups),
+      selector_(selector) {}
+
+void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
+  if (auto message = find_spec_error(settings_.name, command.name, command.spec)) {
+    context_.send_reply(request, make_error(ErrorCode::kInvalidRequest, std::move(*message)));
+    return;
+  }
+  if (auto error = groups_.find_exclusion_error(command.spec.constraints, table_.find_saved(command.name))) {
+    context_.send_reply(request, tl::unexpected(std::move(*error)));
+    return;
+  }
+  const TimePoint now = context_.now.monotonic;
+  SetupGoal goal{.purpose = SetupPurpose::kRequest,
+                 .demand = make_demand(table_.get_own_id(), std::move(command.spec)),
+                 .preempt_from = now,
+                 .deadline = now + settings_.timers.request_timeout};
+  previews_.push_back({request, std::move(command.name), Setup{std::move(goal)}});
+}
+
+void TunnelPreviewer::run_next_step() {
+  if (std::optional<Reply> reply = advance_preview(previews_.front())) {
+    context_.send_reply(previews_.front().request, std::move(*reply));
+    previews_.pop_front();
+  }
+}
+
+std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) const {
+  if (preview.setup.deadline <= context_.now.monotonic) {
+    return make_error(
+        ErrorCode::kTimeout,
+        fmt::format("preview timed out after {}: the head-end is busy with other searches",
+                    duration_cast<std::chrono::milliseconds>(settings_.timers.request_timeout)));
+  }
+  const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
+  const Tunnel* saved = table_.find_saved(preview.name);
+  const Selection selection = selector_.select_path(saved != nullptr ? *saved : unsaved, preview.setup);
+  if (const auto* path = std::get_if<SelectedPath>(&selection)) {
+    const PathCost cost = network_.measure_path(path->edges);
+    return PathPreview{network_.get_link_names(path->edges), cost.metric, cost.delay,
+                       path->admission == ReserveMode::kPreempt};
+  }
+  if (const auto* reason = std::get_if<Reason>(&selection)) {
+    return tl::unexpected(CommandError{ErrorCode::kRefused, reason->message, *reason});
+  }
+  const auto* cursor = std::get_if<SearchCursor>(&selection);
+  preview.setup.cursor = cursor != nullptr ? *cursor : SearchCursor{SearchStage::kExplanation};
+  return std::nullopt;
+}
+
+}  // namespace pomona
