@@ -642,12 +642,14 @@ components:
 
     TunnelNames:
       type: array
-      items:
-        type: object
-        required: [head_end, name]
-        properties:
-          head_end: {$ref: "#/components/schemas/Name"}
-          name: {$ref: "#/components/schemas/Name"}
+      items: {$ref: "#/components/schemas/TunnelName"}
+
+    TunnelName:
+      type: object
+      required: [head_end, name]
+      properties:
+        head_end: {$ref: "#/components/schemas/Name"}
+        name: {$ref: "#/components/schemas/Name"}
 
     BlockingLinks:
       type: array
@@ -841,6 +843,7 @@ components:
             priority: {$ref: "#/components/schemas/Priority"}
             revision: {type: integer}
             path: {$ref: "#/components/schemas/Names"}
+            preemptor: {$ref: "#/components/schemas/TunnelName"}
             setup:
               type: object
               description: How the setup that brought the tunnel up spent its time.

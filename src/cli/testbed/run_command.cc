@@ -58,7 +58,7 @@ Report measure_workload(const Lab& lab, const Workload& workload, const RunOptio
     return faults;
   };
   auto report = run_workload(testbed, workload,
-                             {.timers = lab.settings.router_defaults.timers,
+                             {.router_defaults = lab.settings.router_defaults,
                               .report_progress = print_error_line,
                               .is_interrupted = is_interrupted,
                               .take_external_faults = take_host_faults,

@@ -31,7 +31,9 @@ ExitStatus run_simulation(const RunOptions& options, bool is_json) {
   }
   Simulator simulator(workload.topology, std::move(settings), options.simulator);
   const Report report = require_value(
-      run_workload(simulator, workload, {.report_progress = print_error_line}), ExitStatus::kFailed);
+      run_workload(simulator, workload,
+                   {.router_defaults = options.router_defaults, .report_progress = print_error_line}),
+      ExitStatus::kFailed);
   return deliver_report(report, options.report_file, is_json);
 }
 

@@ -35,6 +35,7 @@ struct TunnelEvent {
   std::uint64_t revision = 0;
   std::vector<std::string> path;
   SetupTrace setup;
+  std::optional<TunnelName> preemptor;  // If the tunnel is down by preemption.
 };
 
 // The bandwidth that an own link direction reserves for `tunnel` changed, or `tunnel` began or gave up a

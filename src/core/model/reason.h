@@ -2,11 +2,13 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "core/model/enum_names.h"
+#include "core/model/identifiers.h"
 #include "core/model/units.h"
 
 namespace pomona {
@@ -51,6 +53,7 @@ struct Reason {
   ReasonCode code = ReasonCode::kUnreachable;
   std::string message;
   std::vector<BlockingLink> blocking_links;
+  std::optional<TunnelName> preemptor;  // For kPreempted.
 
   bool operator==(const Reason&) const = default;
 };

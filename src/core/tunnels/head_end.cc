@@ -169,10 +169,12 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
       static_cast<std::size_t>(std::ranges::find(lsp.route, notice.link) - lsp.route.begin());
   const EdgeIndex edge = hop_index < lsp.edges.size() ? lsp.edges[hop_index] : kNoEdge;
   if (notice.kind == NoticeKind::kPreempted) {
-    handle_lsp_lost(
-        *tunnel, role, ChangeCause::kPreemption,
-        {ReasonCode::kPreempted, fmt::format("preempted by {}/{} on {}", notice.preemptor.head_end,
-                                             notice.preemptor.name, network_.describe_link(edge))});
+    handle_lsp_lost(*tunnel, role, ChangeCause::kPreemption,
+                    {ReasonCode::kPreempted,
+                     fmt::format("preempted by {}/{} on {}", notice.preemptor.head_end, notice.preemptor.name,
+                                 network_.describe_link(edge)),
+                     {},
+                     notice.preemptor});
   } else {
     const auto cause =
         static_cast<MoveCause>(std::ranges::find(kMoveNoticeKinds, notice.kind) - kMoveNoticeKinds.begin());

@@ -120,16 +120,17 @@ void TunnelTable::publish_event(const Tunnel& tunnel, TunnelState state, ChangeC
   if (!is_publishing_) {
     return;
   }
-  context_.output.events.emplace_back(TunnelEvent{.name = tunnel.name,
-                                                  .state = state,
-                                                  .cause = cause,
-                                                  .bandwidth_mbps = tunnel.saved->spec.bandwidth_mbps,
-                                                  .priority = tunnel.saved->spec.priority,
-                                                  .revision = tunnel.revision,
-                                                  .path = state == TunnelState::kUp
-                                                              ? network_.get_link_names(tunnel.active->edges)
-                                                              : std::vector<std::string>{},
-                                                  .setup = trace});
+  context_.output.events.emplace_back(
+      TunnelEvent{.name = tunnel.name,
+                  .state = state,
+                  .cause = cause,
+                  .bandwidth_mbps = tunnel.saved->spec.bandwidth_mbps,
+                  .priority = tunnel.saved->spec.priority,
+                  .revision = tunnel.revision,
+                  .path = state == TunnelState::kUp ? network_.get_link_names(tunnel.active->edges)
+                                                    : std::vector<std::string>{},
+                  .setup = trace,
+                  .preemptor = tunnel.reason ? tunnel.reason->preemptor : std::nullopt});
 }
 
 TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) const {

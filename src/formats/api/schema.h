@@ -316,6 +316,7 @@ void visit_fields(auto& fields, Is<TunnelEvent> auto& event) {
   fields.add("revision", event.revision);
   fields.add("path", event.path);
   fields.add("setup", event.setup);
+  fields.add_if_set("preemptor", event.preemptor);
 }
 
 void visit_fields(auto& fields, Is<LedgerEvent> auto& event) {

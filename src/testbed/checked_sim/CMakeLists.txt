@@ -1,4 +1,3 @@
 pomona_add_module(testbed_checked_sim
   DEPENDS testbed_sim checks
-  PRIVATE_DEPENDS api absl::strings
-  TEST_DEPENDS placement test_support)
+  PRIVATE_DEPENDS api absl::strings)

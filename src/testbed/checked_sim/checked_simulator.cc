@@ -3,17 +3,27 @@
 #include <fmt/format.h>
 
 #include "core/model/invariant.h"
-#include "verify/checks/path_search.h"
+#include "verify/access/fan_out.h"
+#include "verify/checks/convergence.h"
+#include "verify/checks/settled_audit.h"
 
 namespace pomona {
+namespace {
+
+// For the adjacencies, the first records and both rounds of catch-up.
+constexpr Duration kStartupTime = std::chrono::seconds(2);
+
+}  // namespace
 
 CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<RouterSettings>& settings,
                                    const SimulatorOptions& options, const TraceOptions& trace)
     : simulator_(topology, settings, options),
       trace_(simulator_, trace),
       graph_(topology),
-      checker_(graph_, {.timers = settings.front().timers}, log_),
-      exemptions_(simulator_) {
+      checker_(graph_,
+               {.timers = settings.front().timers,
+                .get_settings = std::bind_front(&Simulator::get_settings, &simulator_)},
+               log_) {
   simulator_.set_observer(
       {.on_event = [this](const std::string& router,
                           const RecordedEvent& entry) { handle_event(router, entry.event); },
@@ -46,7 +56,6 @@ void CheckedSimulator::submit_command(const std::string& router, Command command
 void CheckedSimulator::submit_listing(const std::string& router) {
   simulator_.post_input(router, [this, index = graph_.find_router(router).value()](Router& core) {
     if (auto tunnels = core.get_tunnels()) {
-      check_diversity(index, *tunnels);
       process_item(verify::TunnelsSnapshot{index, simulator_.get_time(), std::move(*tunnels)});
     }
   });
@@ -54,7 +63,6 @@ void CheckedSimulator::submit_listing(const std::string& router) {
 
 void CheckedSimulator::apply_action(const WorkloadAction& action) {
   trace_.write_action(action);
-  exemptions_.record_action(action);
   process_item(verify::InjectedActions{.actions = {action}});
   simulator_.apply_action(action, [](const tl::expected<void, std::string>& result) {
     POMONA_CHECK(result.has_value(), "{}", result.error());
@@ -64,25 +72,25 @@ void CheckedSimulator::apply_action(const WorkloadAction& action) {
 void CheckedSimulator::jump_wall_clock(const std::string& router, Duration amount) {
   trace_.write_note(fmt::format("wall clock of {} jumps by {} us", router, amount.count()));
   simulator_.jump_wall_clock(router, amount);
-  exemptions_.record_clock_jump(router, amount);
+  update_exemptions().record_clock_jump(router, amount);
 }
 
 void CheckedSimulator::set_disk_health(const std::string& router, DiskHealth health) {
   trace_.write_note(fmt::format("disk of {} is {}", router, get_enum_name(health)));
   simulator_.set_disk_health(router, health);
-  exemptions_.record_disk_health(router, health);
+  update_exemptions().record_disk_health(router, health == DiskHealth::kHealthy);
 }
 
 void CheckedSimulator::partition_management_network(const std::set<std::string>& side) {
   trace_.write_note(fmt::format("management network isolates [{}]", fmt::join(side, ", ")));
   simulator_.partition_management_network(side);
-  exemptions_.record_management_partition(side);
+  update_exemptions().record_management_partition(side);
 }
 
 void CheckedSimulator::reset_sessions(const std::string& router) {
   trace_.write_note(fmt::format("sessions of {} are reset", router));
   simulator_.reset_sessions(router);
-  exemptions_.record_replication_fault();
+  update_exemptions().record_replication_fault();
 }
 
 void CheckedSimulator::run_for(Duration duration) {
@@ -93,6 +101,46 @@ void CheckedSimulator::run_for(Duration duration) {
 
 void CheckedSimulator::wait_for_replies() {
   run_until_done(simulator_, [this] { return open_call_count_ == 0; });
+}
+
+void CheckedSimulator::check_convergence() {
+  wait_for_replies();
+  trace_.write_note("waiting for convergence");
+  run_for(verify::kConvergenceDeadline);
+  update_exemptions().record_convergence();
+  verify::audit_settled_network({simulator_, std::bind_front(&CheckedSimulator::submit_command, this),
+                                 [this](Duration duration) -> verify::HistoryChecker& {
+                                   run_for(duration);
+                                   return checker_;
+                                 }},
+                                verify::make_audit_options(graph_, simulator_.get_faults()), log_);
+  for (const TopologyRouter& router : get_topology().routers) {
+    submit_listing(router.name);
+  }
+  run_for(std::chrono::milliseconds(100));
+}
+
+void CheckedSimulator::check_startup() {
+  run_for(kStartupTime);
+  verify::audit_statuses(simulator_, checker_, log_);
+  collect_violations();
+}
+
+void CheckedSimulator::check_release_of_all_tunnels() {
+  for (const TopologyRouter& router : get_topology().routers) {
+    const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router.name, 1}).front();
+    for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
+      submit_command(router.name, DeleteTunnel{.name = tunnel.name});
+    }
+  }
+  check_convergence();
+  for (verify::DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
+    if (const Mbps reserved_mbps = checker_.get_mirror().get_direction(direction).reserved_mbps;
+        reserved_mbps != 0) {
+      add_violation(verify::kNoLeaks, fmt::format("{} reserves {} Mbit/s after the deletion of every tunnel",
+                                                  graph_.format_direction(direction), reserved_mbps));
+    }
+  }
 }
 
 void CheckedSimulator::process_item(const verify::HistoryItem& item) {
@@ -106,8 +154,9 @@ void CheckedSimulator::collect_violations() {
     // A missed deadline is reported after its time. P3's other violations, such as a broken path, are not.
     const bool is_missed_deadline =
         violation.promise == verify::kUpMeansUp && violation.time && *violation.time < simulator_.get_time();
-    const bool is_exempt = (violation.promise == verify::kConstraints && exemptions_.has_changed_groups()) ||
-                           (is_missed_deadline && exemptions_.may_miss_reroute_deadline(*violation.time));
+    const bool is_exempt =
+        (violation.promise == verify::kConstraints && get_exemptions().has_changed_groups()) ||
+        (is_missed_deadline && get_exemptions().may_miss_reroute_deadline(*violation.time));
     if (!is_exempt) {
       trace_.write_note(fmt::format("VIOLATION {}: {}", violation.promise, violation.message));
       violations_.push_back(violation);
@@ -123,66 +172,54 @@ void CheckedSimulator::add_violation(std::string_view promise, std::string messa
 
 void CheckedSimulator::handle_event(const std::string& router, const Event& event) {
   trace_.write_event(router, event);
-  if (const auto* tunnel = std::get_if<TunnelEvent>(&event)) {
-    check_loss_of_path(router, *tunnel);
-    if (tunnel->state == TunnelState::kDown) {
-      tunnel_calls_[{router, tunnel->name}].last_down_time = simulator_.get_time();
-    }
-    if (tunnel->state == TunnelState::kUp && !checker_.get_requests().get_diverse_pairs().empty()) {
-      submit_listing(router);
-    }
-  } else if (const auto* reservation = std::get_if<LedgerEvent>(&event)) {
-    record_reservation(router, *reservation);
-  } else if (const auto* alarm = std::get_if<AlarmEvent>(&event)) {
-    check_alarm(router, *alarm);
-  } else if (const auto* adjacency = std::get_if<AdjacencyEvent>(&event);
-             adjacency != nullptr && adjacency->is_up) {
-    exemptions_.record_adjacency_up();
+  if (const auto* tunnel = std::get_if<TunnelEvent>(&event);
+      tunnel != nullptr && tunnel->state == TunnelState::kUp &&
+      !checker_.get_requests().get_diverse_pairs().empty()) {
+    submit_listing(router);
   }
-  const auto& losses = checker_.get_findings().unexpected_adjacency_losses;
-  const std::size_t loss_count = losses.size();
   process_item(verify::RouterEvent{graph_.find_router(router).value(), event});
-  if (losses.size() > loss_count && !exemptions_.may_lose_adjacency(std::get<AdjacencyEvent>(event).link)) {
-    add_violation(verify::kLiveness, "no fault explains the loss of " + losses.back().message);
-  }
-  // The checker's limit is the topology's, which a reconfiguration may have lowered.
-  if (const auto* ledger = std::get_if<LedgerEvent>(&event);
-      ledger != nullptr && ledger->reserved_mbps > ledger->reservable_mbps) {
-    add_violation(verify::kNoOverbooking, fmt::format("{} reserves {} of {} Mbit/s on a link", router,
-                                                      ledger->reserved_mbps, ledger->reservable_mbps));
-  }
   if (event_listener_) {
     event_listener_(router, event);
   }
 }
 
-// No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
-void CheckedSimulator::check_alarm(const std::string& router, const AlarmEvent& alarm) {
-  // These follow from adjacency losses, each of which needs its own cause, and from the workload's loads.
-  if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
-    return;
+ReplyHandler CheckedSimulator::record_call(const std::string& router, std::uint64_t number,
+                                           const Command& command) {
+  const verify::RouterIndex index = graph_.find_router(router).value();
+  if (auto call = verify::make_client_call(number, index, command)) {
+    process_item(std::move(*call));
+    return [this, number](const Reply& reply) { process_item(verify::make_client_reply(number, reply)); };
   }
-  if (alarm.code != "replica_unresponsive" || !exemptions_.has_had_replication_faults()) {
-    add_violation(verify::kLiveness,
-                  fmt::format("{} raised the alarm {}: {}", router, alarm.code, alarm.message));
+  if (const auto* drain = std::get_if<SetDrain>(&command)) {
+    const verify::DrainCall call{number, index, *drain};
+    process_item(call);
+    return [this, call](const Reply& reply) { process_item(verify::make_drain_reply(call, reply)); };
   }
+  if (const auto* reconfigure = std::get_if<Reconfigure>(&command)) {
+    return record_reconfiguration(reconfigure->settings);
+  }
+  return [](const Reply& /*reply*/) {};
 }
 
-void CheckedSimulator::check_diversity(verify::RouterIndex head_end, const std::vector<TunnelView>& tunnels) {
-  for (const TunnelView& tunnel : tunnels) {
-    const auto partner = std::ranges::find(tunnels, tunnel.spec.constraints.diverse_from, &TunnelView::name);
-    if (partner == tunnels.end()) {
-      continue;
+ReplyHandler CheckedSimulator::record_reconfiguration(const RouterSettings& settings) {
+  update_exemptions().record_reconfiguration(settings);
+  const verify::RouterIndex router = graph_.find_router(settings.name).value();
+  return [this, router](const Reply& /*reply*/) {
+    for (const LinkSettings& link : simulator_.get_settings(graph_.get_router_name(router)).links) {
+      const verify::DirectionIndex direction = graph_.find_direction(router, link.name).value();
+      if (const Mbps reserved_mbps = checker_.get_mirror().get_direction(direction).reserved_mbps;
+          reserved_mbps > link.reservable_mbps) {
+        add_violation(verify::kNoOverbooking,
+                      fmt::format("{} reserves {} Mbit/s after a reconfiguration to {} Mbit/s",
+                                  graph_.format_direction(direction), reserved_mbps, link.reservable_mbps));
+      }
     }
-    const verify::Path partner_path = graph_.resolve_path(head_end, partner->path).value();
-    if (std::ranges::any_of(graph_.resolve_path(head_end, tunnel.path).value(),
-                            [&](verify::DirectionIndex direction) {
-                              return verify::shares_risk(graph_, direction, partner_path);
-                            })) {
-      add_violation(verify::kConstraints, fmt::format("{}/{} shares a link or an SRLG with {}",
-                                                      tunnel.head_end, tunnel.name, partner->name));
-    }
-  }
+  };
+}
+
+verify::Exemptions& CheckedSimulator::update_exemptions() {
+  checker_.advance_time(simulator_.get_time());
+  return checker_.get_exemptions();
 }
 
 }  // namespace pomona

@@ -2,10 +2,8 @@
 // judged after each step. Scenario tests and fault exploration drive it.
 #pragma once
 
-#include "testbed/checked_sim/exemptions.h"
 #include "testbed/checked_sim/trace.h"
 #include "verify/checks/history_checker.h"
-#include "verify/checks/snapshot.h"
 
 namespace pomona {
 
@@ -40,58 +38,21 @@ class CheckedSimulator {
 
   [[nodiscard]] const std::vector<Violation>& get_violations() const { return violations_; }
   [[nodiscard]] const Topology& get_topology() const { return simulator_.get_topology(); }
-  [[nodiscard]] const Exemptions& get_exemptions() const { return exemptions_; }
+  [[nodiscard]] const verify::Exemptions& get_exemptions() const { return checker_.get_exemptions(); }
   // For queries. The checks would not know of a fault that is injected there.
   [[nodiscard]] Simulator& get_simulator() { return simulator_; }
   void set_event_listener(EventListener listener) { event_listener_ = std::move(listener); }
 
  private:
-  // The latest SetDrain for one drain at one router. A router handles its calls in order.
-  struct DrainCall {
-    std::uint64_t number = 0;
-    std::optional<bool> is_drained;  // nullopt until the call is acknowledged.
-  };
-
-  // The writes of one tunnel, which its head-end runs one at a time.
-  struct TunnelCalls {
-    std::size_t open_count = 0;
-    UnixTime last_down_time;
-    bool has_unknown_outcome = false;  // Of a write that may still wait for its commit.
-  };
-
-  // From the first of a tunnel's overlapping writes on.
-  struct WritePeriod {
-    UnixTime start;
-    std::set<verify::DirectionIndex> reserved_directions;  // At any time since `start`.
-  };
-
   void process_item(const verify::HistoryItem& item);
   void collect_violations();
   void add_violation(std::string_view promise, std::string message,
                      std::source_location check = std::source_location::current());
   void handle_event(const std::string& router, const Event& event);
-  void check_alarm(const std::string& router, const AlarmEvent& alarm);
-  void check_diversity(verify::RouterIndex head_end, const std::vector<TunnelView>& tunnels);
   ReplyHandler record_call(const std::string& router, std::uint64_t number, const Command& command);
-  ReplyHandler record_tunnel_call(verify::ClientCall call);
-  ReplyHandler record_drain(const std::string& router, std::uint64_t number, const SetDrain& command);
-  void record_acknowledged_undrain(const Drain& drain);
   ReplyHandler record_reconfiguration(const RouterSettings& settings);
-
-  void begin_write_period(TunnelId tunnel);
-  void record_reservation(const std::string& router, const LedgerEvent& event);
-  void check_loss_of_path(const std::string& router, const TunnelEvent& event);
-  [[nodiscard]] bool may_lose_path(const verify::MirroredTunnel& tunnel, ChangeCause cause) const;
-  [[nodiscard]] bool may_lose_new_path(TunnelId tunnel, Priority priority) const;
-  [[nodiscard]] bool may_have_failed(verify::DirectionIndex direction, UnixTime since) const;
-
-  [[nodiscard]] std::vector<bool> list_running_routers() const;
-  void audit_network();
-  void mark_uncommitted_tunnels(verify::NetworkSnapshot& snapshot);
-  void check_drained_links(const verify::NetworkSnapshot& snapshot);
-  void check_statuses();
-  void check_status(const StatusView& status);
-  void check_trace(const TunnelView& tunnel);
+  // Returns the exemptions, at the current time.
+  verify::Exemptions& update_exemptions();
 
   Simulator simulator_;
   Trace trace_;
@@ -99,17 +60,12 @@ class CheckedSimulator {
   // Without a limit, so that exempt findings do not displace a later violation.
   verify::ViolationLog log_{std::numeric_limits<std::size_t>::max()};
   verify::HistoryChecker checker_;
-  Exemptions exemptions_;
   EventListener event_listener_;
   std::size_t collected_count_ = 0;  // Of the violations in `log_`.
   std::vector<Violation> violations_;
 
   std::uint64_t last_call_number_ = 0;
   std::size_t open_call_count_ = 0;
-  std::map<std::string, std::map<Drain, DrainCall>> drain_calls_;  // By router.
-  std::map<TunnelName, TunnelCalls> tunnel_calls_;
-  std::map<TunnelId, WritePeriod> write_periods_;
-  std::map<verify::DirectionIndex, UnixTime> last_claim_times_;  // When a preemption last began or gave up.
 };
 
 }  // namespace pomona

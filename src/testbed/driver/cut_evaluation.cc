@@ -1,24 +1,15 @@
 #include "testbed/driver/cut_evaluation.h"
 
+#include "verify/checks/priority_planner.h"
+
 namespace pomona {
 namespace {
 
 using Floors = std::vector<std::optional<Duration>>;
 
-// The bandwidth-weighted mean of path metrics.
-class MetricMean {
- public:
-  void add_path(std::uint64_t metric, Mbps bandwidth_mbps) {
-    weighted_sum_ += static_cast<double>(metric) * static_cast<double>(bandwidth_mbps);
-    total_mbps_ += bandwidth_mbps;
-  }
-  [[nodiscard]] Mbps get_total_bandwidth() const { return total_mbps_; }
-  [[nodiscard]] double get_mean() const { return weighted_sum_ / static_cast<double>(total_mbps_); }
-
- private:
-  double weighted_sum_ = 0;
-  Mbps total_mbps_ = 0;
-};
+constexpr Mbps kRestoredPercent = 97;
+// Below this share of the affected bandwidth, a ratio to the planner's says little.
+constexpr Mbps kMinPlannerPercent = 10;
 
 RestorationBreakdown compute_breakdown(const CutRecord& record, const Floors& floors,
                                        std::span<const std::size_t> indices) {
@@ -47,18 +38,66 @@ RestorationBreakdown compute_breakdown(const CutRecord& record, const Floors& fl
   return mean;
 }
 
-MetricMean run_planner(const verify::NetworkGraph& graph, const CutRecord& record, CutReport& report) {
-  verify::LinkUsage usage = record.usage;
-  MetricMean metrics;
-  for (const verify::Reroute& reroute : verify::plan_restoration(graph, record.tunnels, usage)) {
-    if (reroute.path && record.outcomes[reroute.tunnel_index].is_affected) {
-      ++report.planner_tunnels;
-      metrics.add_path(graph.compute_metric(*reroute.path),
-                       record.tunnels[reroute.tunnel_index].bandwidth_mbps);
+// Where priorities force preemption, the routers must obey them, and may restore less than without it.
+verify::RestorationPlan run_planner(const verify::NetworkGraph& graph, const CutRecord& record) {
+  verify::RestorationPlan plain =
+      verify::plan_by_priority(graph, record.tunnels, record.usage, /*may_preempt=*/false);
+  if (std::ranges::all_of(plain.reroutes,
+                          [](const verify::Reroute& reroute) { return reroute.path.has_value(); })) {
+    return plain;
+  }
+  verify::RestorationPlan preempting =
+      verify::plan_by_priority(graph, record.tunnels, record.usage, /*may_preempt=*/true);
+  return preempting.net_mbps < plain.net_mbps ? preempting : plain;
+}
+
+void compare_with_planner(const verify::NetworkGraph& graph, const CutRecord& record, CutReport& report) {
+  const verify::RestorationPlan plan = run_planner(graph, record);
+  double restored_metric_sum = 0;
+  double planner_metric_sum = 0;
+  for (const verify::Reroute& reroute : plan.reroutes) {
+    const TunnelOutcome& outcome = record.outcomes[reroute.tunnel_index];
+    report.planner_tunnels += reroute.path && outcome.is_affected ? 1 : 0;
+    if (reroute.path && outcome.restore_time) {
+      const auto weight = static_cast<double>(record.tunnels[reroute.tunnel_index].bandwidth_mbps);
+      restored_metric_sum += weight * static_cast<double>(outcome.metric);
+      planner_metric_sum += weight * static_cast<double>(graph.compute_metric(*reroute.path));
     }
   }
-  report.planner_mbps = metrics.get_total_bandwidth();
-  return metrics;
+  report.planner_mbps = plan.net_mbps;
+  if (planner_metric_sum > 0) {
+    report.metric_ratio = restored_metric_sum / planner_metric_sum;
+  }
+  if (plan.net_mbps > 0 && 100 * plan.net_mbps >= kMinPlannerPercent * report.affected_mbps) {
+    report.bandwidth_ratio = static_cast<double>(report.restored_mbps) / static_cast<double>(plan.net_mbps);
+  }
+}
+
+std::optional<Duration> find_bandwidth_restored_time(const CutRecord& record, Mbps planner_mbps) {
+  std::map<Duration, Mbps> changes{{Duration(), 0}};
+  for (const auto& [elapsed, change_mbps] : record.net_changes) {
+    changes[elapsed] += change_mbps;
+  }
+  std::optional<Duration> restored_since;
+  Mbps net_mbps = 0;
+  for (const auto& [elapsed, change_mbps] : changes) {
+    net_mbps += change_mbps;
+    const bool is_restored = 100 * net_mbps >= kRestoredPercent * planner_mbps;
+    restored_since = is_restored ? std::optional(restored_since.value_or(elapsed)) : std::nullopt;
+  }
+  return restored_since;
+}
+
+VictimReport summarize_victims(const std::map<TunnelId, CutVictim>& victims) {
+  VictimReport report{.tunnel_count = victims.size()};
+  std::vector<Duration> outages;
+  for (const auto& [id, victim] : victims) {
+    report.down_mbps += victim.down_mbps;
+    outages.push_back(victim.outage + verify::kRerouteDeadline -
+                      victim.down_since.value_or(verify::kRerouteDeadline));
+  }
+  report.outage = compute_percentiles(std::move(outages));
+  return report;
 }
 
 // `restored` holds indices into the record's tunnels.
@@ -75,6 +114,9 @@ void add_restoration_times(const CutRecord& record, const Floors& floors, std::v
   report.restored_curve = compute_cumulative_curve(times);
   times.resize(std::max(times.size(), report.planner_tunnels), verify::kRerouteDeadline);
   report.restore = compute_percentiles(std::move(times));
+  if (report.planner_mbps > report.restored_mbps) {
+    weighted_times.emplace_back(verify::kRerouteDeadline, report.planner_mbps - report.restored_mbps);
+  }
   report.weighted_p99 = compute_weighted_p99(std::move(weighted_times));
   report.all_restored = compute_breakdown(record, floors, restored);
   report.slowest_percent =
@@ -88,14 +130,20 @@ CutReport evaluate_cut(const verify::NetworkGraph& graph, const CutRecord& recor
                    .target = record.target,
                    .mode = record.mode,
                    .link_count = record.failed_links.size(),
-                   .preempted_tunnels = record.preempted.size(),
+                   .victims = summarize_victims(record.victims),
+                   .request_victims = summarize_victims(record.request_victims),
                    .has_event_gaps = record.has_event_gaps};
-  const Floors floors = has_link_delay ? verify::compute_floors(graph, record.tunnels, record.usage.is_live,
-                                                                record.failed_links)
-                                       : Floors(record.tunnels.size());
+  // The possible victims come last, and need no floor.
+  const auto affected_count = static_cast<std::size_t>(
+      std::find_if(record.outcomes.rbegin(), record.outcomes.rend(), std::mem_fn(&TunnelOutcome::is_affected))
+          .base() -
+      record.outcomes.begin());
+  const Floors floors = has_link_delay
+                            ? verify::compute_floors(graph, std::span(record.tunnels).first(affected_count),
+                                                     record.usage.is_live, record.failed_links)
+                            : Floors(record.tunnels.size());
   std::vector<Duration> floor_times;
   std::vector<std::size_t> restored;
-  MetricMean restored_metrics;
   for (std::size_t index = 0; index < record.tunnels.size(); ++index) {
     const TunnelOutcome& outcome = record.outcomes[index];
     if (!outcome.is_affected) {
@@ -109,22 +157,17 @@ CutReport evaluate_cut(const verify::NetworkGraph& graph, const CutRecord& recor
     }
     if (outcome.restore_time) {
       restored.push_back(index);
-      restored_metrics.add_path(outcome.metric, record.tunnels[index].bandwidth_mbps);
+      report.restored_mbps += record.tunnels[index].bandwidth_mbps;
       report.attempts += outcome.setup.attempt_count;
     }
   }
-  for (const auto& [id, down_mbps] : record.preempted) {
-    report.preempted_down_mbps += down_mbps;
-  }
   report.restored_tunnels = restored.size();
-  report.restored_mbps = restored_metrics.get_total_bandwidth() - report.preempted_down_mbps;
+  report.restored_mbps -= report.victims.down_mbps;
   report.floor_curve = compute_cumulative_curve(floor_times);
   report.floor = compute_percentiles(std::move(floor_times));
 
-  const MetricMean planner_metrics = run_planner(graph, record, report);
-  if (report.restored_tunnels > 0 && report.planner_tunnels > 0) {
-    report.metric_ratio = restored_metrics.get_mean() / planner_metrics.get_mean();
-  }
+  compare_with_planner(graph, record, report);
+  report.bandwidth_restored = find_bandwidth_restored_time(record, report.planner_mbps);
   add_restoration_times(record, floors, std::move(restored), report);
   return report;
 }

@@ -1,5 +1,6 @@
 #include "testbed/driver/cut_recorder.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include "testbed/driver/schedule.h"
@@ -24,6 +25,32 @@ bool has_failed(const CutRecord& record, DirectionIndex direction) {
   return std::ranges::binary_search(record.failed_links, verify::get_link_index(direction));
 }
 
+void set_restore_time(CutRecord& record, std::size_t index, Duration elapsed, bool is_restored) {
+  std::optional<Duration>& restore_time = record.outcomes[index].restore_time;
+  if (restore_time.has_value() != is_restored) {
+    restore_time = is_restored ? std::optional(elapsed) : std::nullopt;
+    record.net_changes.emplace_back(elapsed, record.tunnels[index].bandwidth_mbps * (is_restored ? 1 : -1));
+  }
+}
+
+UnixTime find_last_failure(const verify::NetworkMirror& mirror, TunnelId tunnel) {
+  UnixTime last_failure;
+  for (const DirectionIndex direction : mirror.find_tunnel(tunnel)->path) {
+    last_failure = std::max(last_failure, mirror.get_link(verify::get_link_index(direction)).last_failure);
+  }
+  return last_failure;
+}
+
+// Returns the bandwidth that was down.
+Mbps end_outage(std::map<TunnelId, CutVictim>& victims, TunnelId id, Duration elapsed) {
+  const auto victim = victims.find(id);
+  if (victim == victims.end() || !victim->second.down_since) {
+    return 0;
+  }
+  victim->second.outage += elapsed - *std::exchange(victim->second.down_since, std::nullopt);
+  return std::exchange(victim->second.down_mbps, 0);
+}
+
 }  // namespace
 
 CutRecorder::CutRecorder(const verify::HistoryChecker& checker, const Timers& timers)
@@ -33,14 +60,12 @@ CutRecorder::CutRecorder(const verify::HistoryChecker& checker, const Timers& ti
       faults_(graph_.get_topology()) {}
 
 void CutRecorder::process_item(UnixTime time, const verify::HistoryItem& item) {
-  std::erase_if(open_cuts_, [&](const OpenCut& cut) {
-    return records_[cut.record_index].time + verify::kRerouteDeadline < time;
-  });
+  close_cuts(time);
   if (const auto* actions = std::get_if<verify::InjectedActions>(&item)) {
     handle_actions(time, *actions);
     return;
   }
-  for (const OpenCut& cut : open_cuts_) {
+  for (OpenCut& cut : open_cuts_) {
     if (const auto* entry = std::get_if<verify::RouterEvent>(&item)) {
       if (const auto* event = std::get_if<TunnelEvent>(&entry->event)) {
         handle_tunnel_event(time, cut, entry->router, *event);
@@ -100,12 +125,22 @@ void CutRecorder::open_cut(CutRecord record) {
   };
   record.tunnels = checker_.collect_tunnels(crosses_cut);
   OpenCut cut{.record_index = records_.size()};
+  absl::flat_hash_set<TunnelId> recorded_ids;
+  Priority highest_priority = kLowestPriority;
   for (const verify::RoutedTunnel& tunnel : record.tunnels) {
+    recorded_ids.insert(graph_.get_tunnel_id(tunnel.head_end, tunnel.name));
     if (crosses_cut(tunnel)) {
+      highest_priority = std::min(highest_priority, tunnel.priority);
       cut.affected[graph_.get_tunnel_id(tunnel.head_end, tunnel.name)] = record.outcomes.size();
     }
     record.outcomes.push_back({.is_affected = crosses_cut(tunnel)});
   }
+  cut.possible_victims = checker_.collect_tunnels(
+      [&](const verify::MirroredTunnel& tunnel) { return tunnel.priority > highest_priority; });
+  std::erase_if(cut.possible_victims, [&](const verify::RoutedTunnel& tunnel) {
+    return recorded_ids.contains(graph_.get_tunnel_id(tunnel.head_end, tunnel.name));
+  });
+  record_setups_in_flight(cut);
   records_.push_back(std::move(record));
   open_cuts_.push_back(std::move(cut));
 }
@@ -116,50 +151,111 @@ void CutRecorder::credit_repairs(UnixTime time, const OpenCut& cut) {
   for (const auto& [id, index] : cut.affected) {
     TunnelOutcome& outcome = record.outcomes[index];
     const verify::Path& path = record.tunnels[index].path;
-    if (!outcome.restore_time && !outcome.has_gone_down && checker_.get_mirror().find_tunnel(id) != nullptr &&
-        avoids_cut(record, path)) {
-      outcome.restore_time = time - record.time;
+    const verify::MirroredTunnel* tunnel = checker_.get_mirror().find_tunnel(id);
+    if (!outcome.restore_time && tunnel != nullptr && tunnel->path == path && avoids_cut(record, path)) {
+      set_restore_time(record, index, time - record.time, /*is_restored=*/true);
       outcome.metric = graph_.compute_metric(path);
     }
   }
 }
 
-void CutRecorder::handle_tunnel_event(UnixTime time, const OpenCut& cut, verify::RouterIndex router,
+void CutRecorder::record_setups_in_flight(OpenCut& cut) const {
+  const verify::NetworkMirror& mirror = checker_.get_mirror();
+  for (DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
+    for (const auto& [id, reserved_mbps] : mirror.get_direction(direction).reservations) {
+      const verify::MirroredTunnel* tunnel = mirror.find_tunnel(id);
+      const bool is_on_path = tunnel != nullptr && std::ranges::count(tunnel->path, direction) > 0;
+      if (const Mbps extra_mbps = reserved_mbps - (is_on_path ? tunnel->bandwidth_mbps : 0); extra_mbps > 0) {
+        cut.setups_in_flight[id].emplace_back(direction, extra_mbps);
+      }
+    }
+  }
+}
+
+void CutRecorder::close_cuts(UnixTime time) {
+  while (!open_cuts_.empty() &&
+         records_[open_cuts_.front().record_index].time + verify::kRerouteDeadline < time) {
+    OpenCut& cut = open_cuts_.front();
+    CutRecord& record = records_[cut.record_index];
+    for (const auto& [id, reservations] : cut.setups_in_flight) {
+      for (const auto& [direction, reserved_mbps] : reservations) {
+        record.usage.reserved_mbps[direction] -= reserved_mbps;
+      }
+    }
+    if (!record.victims.empty() || std::ranges::any_of(record.outcomes, [](const TunnelOutcome& outcome) {
+          return outcome.is_affected && !outcome.restore_time;
+        })) {
+      std::ranges::move(cut.possible_victims, std::back_inserter(record.tunnels));
+      record.outcomes.resize(record.tunnels.size());
+    }
+    open_cuts_.erase(open_cuts_.begin());
+  }
+}
+
+void CutRecorder::handle_tunnel_event(UnixTime time, OpenCut& cut, verify::RouterIndex router,
                                       const TunnelEvent& event) {
   CutRecord& record = records_[cut.record_index];
+  const Duration elapsed = time - record.time;
   const TunnelId id = graph_.get_tunnel_id(router, event.name);
+  const bool is_request_victim = record_victim(elapsed, cut, id, event);
+  const verify::Path path = graph_.resolve_path(router, event.path).value_or(verify::Path());
   const auto affected = cut.affected.find(id);
-  const bool is_preempted = event.state == TunnelState::kDown && event.cause == ChangeCause::kPreemption;
-  if (is_preempted) {
-    record.preempted[id] = affected == cut.affected.end() ? event.bandwidth_mbps : 0;
-  } else if (event.state != TunnelState::kDown && record.preempted.contains(id)) {
-    record.preempted[id] = 0;
-  }
   if (affected == cut.affected.end()) {
+    if (const auto setup = cut.setups_in_flight.find(id); setup != cut.setups_in_flight.end()) {
+      std::erase_if(setup->second, [&](const auto& hop) { return std::ranges::count(path, hop.first) > 0; });
+    }
     return;
   }
   TunnelOutcome& outcome = record.outcomes[affected->second];
   if (event.state == TunnelState::kDeleted) {
     outcome.is_deleted = !outcome.restore_time;
-  } else if (event.state == TunnelState::kDown) {
-    // Only a later failure of the new path leaves a restoration standing.
-    if (is_preempted || !outcome.has_gone_down) {
-      outcome.restore_time.reset();
-    }
-    outcome.has_gone_down = true;
-  } else if (const auto path = graph_.resolve_path(router, event.path);
-             !outcome.restore_time && path && avoids_cut(record, *path)) {
-    outcome = {.is_affected = true,
-               .restore_time = time - record.time,
-               .has_gone_down = true,
-               .metric = graph_.compute_metric(*path),
-               .setup = event.setup};
+    return;
   }
+  // A tunnel that loses its path again counts with its last time, unless a request preempted it.
+  if (outcome.restore_time && checker_.get_mirror().is_outage(id, event) && !is_request_victim) {
+    // A switch to a restored LSP reports only the end of the outage.
+    const Duration lost =
+        event.state == TunnelState::kDown
+            ? elapsed
+            : std::max(*outcome.restore_time, find_last_failure(checker_.get_mirror(), id) - record.time);
+    set_restore_time(record, affected->second, lost, /*is_restored=*/false);
+  }
+  if (!outcome.restore_time && !path.empty() && avoids_cut(record, path)) {
+    set_restore_time(record, affected->second, elapsed, /*is_restored=*/true);
+    outcome.metric = graph_.compute_metric(path);
+    outcome.setup = event.setup;
+  }
+}
+
+bool CutRecorder::record_victim(Duration elapsed, OpenCut& cut, TunnelId id, const TunnelEvent& event) {
+  CutRecord& record = records_[cut.record_index];
+  const verify::MirroredTunnel* tunnel = checker_.get_mirror().find_tunnel(id);
+  const bool was_up = cut.was_up.try_emplace(id, tunnel != nullptr && !tunnel->path.empty()).first->second;
+  if (event.state != TunnelState::kDown) {
+    if (const Mbps returned_mbps = end_outage(record.victims, id, elapsed); returned_mbps > 0) {
+      record.net_changes.emplace_back(elapsed, returned_mbps);
+    }
+    end_outage(record.request_victims, id, elapsed);
+    return false;
+  }
+  if (!event.preemptor || !checker_.get_mirror().is_outage(id, event)) {
+    return false;
+  }
+  const TunnelId preemptor = make_tunnel_id(make_router_id(event.preemptor->head_end), event.preemptor->name);
+  const bool is_charged = cut.affected.contains(preemptor) || record.victims.contains(preemptor);
+  CutVictim& victim = (is_charged ? record.victims : record.request_victims)[id];
+  victim.down_since = elapsed;
+  // The outcome of an affected tunnel already counts its outage.
+  victim.down_mbps = is_charged && (!was_up || cut.affected.contains(id)) ? 0 : event.bandwidth_mbps;
+  if (is_charged) {
+    record.net_changes.emplace_back(elapsed, -victim.down_mbps);
+  }
+  return !is_charged;
 }
 
 // A snapshot that replaces lost events shows each tunnel's last change, which is never earlier than its
 // first.
-void CutRecorder::handle_snapshot(const OpenCut& cut, const verify::TunnelsSnapshot& snapshot) {
+void CutRecorder::handle_snapshot(OpenCut& cut, const verify::TunnelsSnapshot& snapshot) {
   CutRecord& record = records_[cut.record_index];
   if (checker_.get_mirror().get_router(snapshot.router).tunnels_exact_after != verify::kEndOfTime) {
     return;

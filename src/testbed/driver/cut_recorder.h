@@ -8,12 +8,18 @@
 namespace pomona {
 
 struct TunnelOutcome {
-  bool is_affected = false;  // false for a tunnel that is recorded only as a diverse partner.
+  bool is_affected = false;  // false for a diverse partner or a possible victim.
   std::optional<Duration> restore_time;
-  bool has_gone_down = false;
   bool is_deleted = false;
   std::uint64_t metric = 0;
   SetupTrace setup;
+};
+
+// A tunnel that was preempted within a cut's 2 s.
+struct CutVictim {
+  Mbps down_mbps = 0;  // While it is down. For the cut's own victims, only what the net bandwidth subtracts.
+  std::optional<Duration> down_since;
+  Duration outage{};  // Without the current one.
 };
 
 // The cuts, kills and pauses that a workload schedules for one time.
@@ -24,11 +30,15 @@ struct CutRecord {
   std::string target;
   std::string mode;
   std::vector<verify::LinkIndex> failed_links;
-  verify::LinkUsage usage;  // The reservations before the failure, and the links that survive it.
+  // The reservations before the failure, less the setups that never came up, and the links that survive it.
+  verify::LinkUsage usage;
+  // The affected tunnels and their diverse partners. Unless the routers have shown that the cut forces no
+  // preemption, the tunnels that it could preempt too.
   std::vector<verify::RoutedTunnel> tunnels;
-  std::vector<TunnelOutcome> outcomes;  // Of `tunnels`.
-  // The value is the bandwidth of an unaffected tunnel that is still down.
-  std::map<TunnelId, Mbps> preempted;
+  std::vector<TunnelOutcome> outcomes;    // Of `tunnels`.
+  std::map<TunnelId, CutVictim> victims;  // Of an affected tunnel, or of a victim of one.
+  std::map<TunnelId, CutVictim> request_victims;
+  std::vector<std::pair<Duration, Mbps>> net_changes;  // Of the net restored bandwidth, which starts at 0.
   bool has_event_gaps = false;
   std::optional<UnixTime> next_topology_change;
 };
@@ -41,20 +51,29 @@ class CutRecorder {
   // Call it before the checker processes the item.
   void process_item(UnixTime time, const verify::HistoryItem& item);
 
+  // Completes the records of the cuts whose 2 s have ended before `time`.
+  void close_cuts(UnixTime time);
+
   [[nodiscard]] const std::vector<CutRecord>& get_records() const { return records_; }
 
  private:
   struct OpenCut {
     std::size_t record_index = 0;
     absl::flat_hash_map<TunnelId, std::size_t> affected;  // To the index in CutRecord::tunnels.
+    absl::flat_hash_map<TunnelId, bool> was_up;           // At the cut, for the tunnels with a later event.
+    // The reservations at the cut that no up tunnel explains, until their tunnel comes up on them.
+    absl::flat_hash_map<TunnelId, std::vector<std::pair<verify::DirectionIndex, Mbps>>> setups_in_flight;
+    std::vector<verify::RoutedTunnel> possible_victims;
   };
 
   void handle_actions(UnixTime time, const verify::InjectedActions& entry);
   void open_cut(CutRecord record);
   void credit_repairs(UnixTime time, const OpenCut& cut);
-  void handle_tunnel_event(UnixTime time, const OpenCut& cut, verify::RouterIndex router,
-                           const TunnelEvent& event);
-  void handle_snapshot(const OpenCut& cut, const verify::TunnelsSnapshot& snapshot);
+  void record_setups_in_flight(OpenCut& cut) const;
+  void handle_tunnel_event(UnixTime time, OpenCut& cut, verify::RouterIndex router, const TunnelEvent& event);
+  // Returns whether `event` reports a preemption that a request caused.
+  bool record_victim(Duration elapsed, OpenCut& cut, TunnelId id, const TunnelEvent& event);
+  void handle_snapshot(OpenCut& cut, const verify::TunnelsSnapshot& snapshot);
   [[nodiscard]] bool avoids_cut(const CutRecord& record, const verify::Path& path) const;
 
   const verify::HistoryChecker& checker_;

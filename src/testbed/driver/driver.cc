@@ -7,6 +7,7 @@
 #include "testbed/driver/initial_load.h"
 #include "verify/checks/convergence.h"
 #include "verify/checks/parallel.h"
+#include "verify/checks/settled_audit.h"
 
 namespace pomona {
 namespace {
@@ -32,6 +33,7 @@ class Driver {
                                         state.disagreement));
     }
     observer_.catch_up();
+    observer_.record_replicas();
 
     report_progress(fmt::format("Requesting {} initial tunnels", workload_.tunnels.size()));
     const UnixTime load_start = testbed_.get_time();
@@ -105,22 +107,16 @@ class Driver {
 
     // The network may look at rest while a timer is still to fire. Only an audit after the deadline is final.
     const UnixTime deadline = get_last_input_time() + verify::kConvergenceDeadline;
-    const auto options = verify::make_audit_options(graph_, observer_.get_faults());
-    UnixTime audit_start = testbed_.get_time();
-    auto snapshot = verify::collect_snapshot(testbed_, graph_, options.is_router_expected);
+    const bool is_final = testbed_.get_time() >= deadline;
     verify::ViolationLog trial_log;
-    verify::audit_snapshot(graph_, snapshot, options, trial_log);
+    verify::NetworkSnapshot snapshot = audit_network(is_final ? observer_.get_log() : trial_log);
     if (trial_log.get_total_count() > 0) {
-      if (audit_start < deadline) {
-        observer_.run_until_time(deadline);
-        database_changed = wait_for_convergence();
-        audit_start = testbed_.get_time();
-        snapshot.clear();
-        snapshot = verify::collect_snapshot(testbed_, graph_, options.is_router_expected);
-      }
-      verify::audit_snapshot(graph_, snapshot, options, observer_.get_log());
+      observer_.run_until_time(deadline);
+      database_changed = wait_for_convergence();
+      snapshot.clear();
+      snapshot = audit_network(observer_.get_log());
     }
-    finish_history(audit_start, std::move(snapshot));
+    finish_history(std::move(snapshot));
     if (database_changed) {
       const UnixTime last_change = wait_for_replay().get_checker().get_findings().last_state_change;
       report_.converged = std::max(Duration(), *database_changed - last_change);
@@ -128,13 +124,21 @@ class Driver {
     }
   }
 
-  void finish_history(UnixTime audit_start, verify::NetworkSnapshot snapshot) {
+  verify::NetworkSnapshot audit_network(verify::ViolationLog& log) {
+    const auto catch_up_after = [this](Duration duration) -> verify::HistoryChecker& {
+      observer_.run_until_time(testbed_.get_time() + duration);
+      observer_.catch_up();
+      return wait_for_replay().get_checker();
+    };
+    return verify::audit_settled_network(
+        {testbed_, std::bind_front(&Testbed::submit_command, &testbed_), catch_up_after},
+        verify::make_audit_options(graph_, observer_.get_faults()), log);
+  }
+
+  void finish_history(verify::NetworkSnapshot snapshot) {
     observer_.catch_up();
     HistoryReplay& replay = wait_for_replay();
     replay.replay_items(verify::kEndOfTime);
-    if (replay.get_checker().get_findings().last_state_change < audit_start) {
-      verify::audit_mirror(replay.get_checker().get_mirror(), snapshot, observer_.get_log());
-    }
     const UnixTime now = testbed_.get_time();
     for (verify::RouterIndex router = 0; router < snapshot.size(); ++router) {
       if (auto& tunnels = snapshot[router].tunnels) {
@@ -187,7 +191,8 @@ class Driver {
     report_.counters = sampler.get_totals();
 
     const verify::HistoryFindings& findings = replay.get_checker().get_findings();
-    report_.unexpected_adjacency_losses = format_findings(findings.unexpected_adjacency_losses);
+    report_.unexpected_adjacency_losses =
+        format_findings(replay.get_checker().get_causes().get_adjacency_losses());
     report_.needless_refusals = format_findings(replay.get_checker().get_requests().get_needless_refusals());
     report_.tunnel_outages = findings.outage_count;
     report_.alarms = findings.alarm_counts;

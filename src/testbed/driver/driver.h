@@ -14,7 +14,7 @@ struct ExternalFault {
 };
 
 struct DriverOptions {
-  Timers timers;  // Those of the routers.
+  RouterSettings router_defaults;  // The timers and policies of the routers.
   // Receives a line of text at each phase and fault, and every few seconds. May be empty.
   std::function<void(std::string_view)> report_progress;
   // The run ends early, with an error, once this returns true. May be empty.

@@ -8,10 +8,23 @@ namespace {
 constexpr Duration kProgressInterval = std::chrono::seconds(10);
 constexpr Duration kResourceSampleInterval = std::chrono::seconds(60);
 
+// Returns the head-end and the name, or nullopt if `action` is no tunnel request.
+std::optional<std::pair<std::string_view, std::string_view>> find_requested_tunnel(
+    const WorkloadAction& action) {
+  if (const auto* add = std::get_if<AddTunnelAction>(&action)) {
+    return {{add->request.head_end, add->request.name}};
+  }
+  if (const auto* resize = std::get_if<ResizeTunnelAction>(&action)) {
+    return {{resize->head_end, resize->name}};
+  }
+  if (const auto* deletion = std::get_if<DeleteTunnelAction>(&action)) {
+    return {{deletion->head_end, deletion->name}};
+  }
+  return std::nullopt;
+}
+
 bool is_tunnel_request(const WorkloadAction& action) {
-  return std::holds_alternative<AddTunnelAction>(action) ||
-         std::holds_alternative<ResizeTunnelAction>(action) ||
-         std::holds_alternative<DeleteTunnelAction>(action);
+  return find_requested_tunnel(action).has_value();
 }
 
 }  // namespace
@@ -44,18 +57,17 @@ void EventPlayer::play_events() {
     if (std::holds_alternative<AddTunnelAction>(event.action)) {
       index += issue_tunnel_adds(index);
     } else if (is_tunnel_request(event.action)) {
-      RouterCommand request = std::move(make_commands(event.action).front());
-      client_.send_command(request.router, std::move(request.command),
-                           [this, index](std::size_t /*single*/, const RequestSample& sample) {
-                             record_sample(index, sample);
-                           });
+      send_request(index);
       ++index;
     } else {
       index += issue_actions(index);
     }
+    issued_count_ = index;
     report_progress(event.at, index);
   }
-  observer_.run_until_done([&] { return client_.get_pending_count() == 0 && pending_action_count_ == 0; });
+  run_until(verify::kEndOfTime, [&] {
+    return client_.get_pending_count() == 0 && pending_action_count_ == 0 && retries_.empty();
+  });
   observer_.run_until_time(origin + observer_.get_schedule().get_end());
   while (const auto sweep_time = observer_.get_sampler().get_next_sweep_time()) {
     observer_.run_until_time(std::max(*sweep_time, testbed_.get_time()) + std::chrono::milliseconds(1));
@@ -65,11 +77,59 @@ void EventPlayer::play_events() {
 void EventPlayer::wait_for_event(Duration at) {
   const UnixTime origin = observer_.get_origin();
   while (next_sample_at_ < at) {
-    observer_.run_until_time(origin + next_sample_at_);
+    run_until(origin + next_sample_at_, [] { return false; });
     sample_resources();
   }
-  observer_.run_until_time(origin + at);
+  run_until(origin + at, [] { return false; });
   max_issue_lag_ = std::max(max_issue_lag_, testbed_.get_time() - origin - at);
+}
+
+void EventPlayer::run_until(UnixTime deadline, const std::function<bool()>& is_done) {
+  const auto get_retry_time = [&] { return retries_.empty() ? verify::kEndOfTime : retries_.begin()->first; };
+  do {
+    const UnixTime retry_time = get_retry_time();
+    observer_.run_until(std::min(deadline, retry_time),
+                        [&] { return is_done() || get_retry_time() < retry_time; });
+    while (get_retry_time() <= testbed_.get_time()) {
+      const Retry retry = retries_.extract(retries_.begin()).mapped();
+      if (is_superseded(retry.event_index)) {
+        record_sample(retry.event_index, retry.sample);
+      } else {
+        send_request(retry.event_index, retry.sample);
+      }
+    }
+  } while (!is_done() && testbed_.get_time() < deadline);
+}
+
+void EventPlayer::send_request(std::size_t event_index, const std::optional<RequestSample>& earlier) {
+  RouterCommand request = std::move(make_commands(workload_.events[event_index].action).front());
+  client_.send_command(request.router, std::move(request.command),
+                       [=, this](std::size_t /*single*/, RequestSample sample) {
+                         if (earlier) {
+                           sample.latency += sample.sent - earlier->sent;
+                           sample.sent = earlier->sent;
+                           sample.retry_count = earlier->retry_count + 1;
+                         }
+                         handle_sample(event_index, sample);
+                       });
+}
+
+// A 503 counts until its retry has a verdict. A router that does not answer at all gets no retry.
+void EventPlayer::handle_sample(std::size_t event_index, const RequestSample& sample) {
+  if (sample.error && is_outcome_unknown(*sample.error) && sample.error != ErrorCode::kUnavailable &&
+      sample.retry_count + 1 < kMaxAttemptCount) {
+    retries_.emplace(testbed_.get_time() + kRetryDelay, Retry{event_index, sample});
+  } else {
+    record_sample(event_index, sample);
+  }
+}
+
+// A retry must not undo a later request for the same tunnel.
+bool EventPlayer::is_superseded(std::size_t event_index) const {
+  const auto tunnel = find_requested_tunnel(workload_.events[event_index].action);
+  return std::ranges::any_of(
+      std::span(workload_.events).first(issued_count_).subspan(event_index + 1),
+      [&](const WorkloadEvent& event) { return find_requested_tunnel(event.action) == tunnel; });
 }
 
 std::size_t EventPlayer::issue_tunnel_adds(std::size_t first_index) {
@@ -88,7 +148,7 @@ std::size_t EventPlayer::issue_tunnel_adds(std::size_t first_index) {
     observer_.set_burst_active(true);
   }
   client_.send_tunnels(requests, [this, first_index](std::size_t offset, const RequestSample& sample) {
-    record_sample(first_index + offset, sample);
+    handle_sample(first_index + offset, sample);
   });
   return requests.size();
 }
@@ -140,13 +200,18 @@ std::vector<RouterCommand> EventPlayer::make_commands(const WorkloadAction& acti
 void EventPlayer::issue_drain(const WorkloadAction& action) {
   for (const RouterCommand& drain : make_commands(action)) {
     ++pending_action_count_;
-    testbed_.submit_command(drain.router, drain.command, [this, router = drain.router](const Reply& reply) {
-      --pending_action_count_;
-      if (!reply && options_.report_progress) {
-        options_.report_progress(
-            fmt::format("{} did not confirm the drain state: {}", router, reply.error().message));
-      }
-    });
+    const verify::DrainCall call{drain_call_count_++, observer_.get_graph().find_router(drain.router).value(),
+                                 std::get<SetDrain>(drain.command)};
+    observer_.get_replay_worker().add_item(testbed_.get_time(), call);
+    testbed_.submit_command(
+        drain.router, drain.command, [this, call, router = drain.router](const Reply& reply) {
+          --pending_action_count_;
+          observer_.get_replay_worker().add_item(testbed_.get_time(), verify::make_drain_reply(call, reply));
+          if (!reply && options_.report_progress) {
+            options_.report_progress(
+                fmt::format("{} did not confirm the drain state: {}", router, reply.error().message));
+          }
+        });
   }
 }
 

@@ -28,7 +28,18 @@ class EventPlayer {
     UnixTime last_acknowledged;
   };
 
+  // A request that got a 503.
+  struct Retry {
+    std::size_t event_index = 0;
+    RequestSample sample;  // Of all its attempts so far.
+  };
+
   void wait_for_event(Duration at);
+  // Like Observer::run_until, and sends the retries that become due.
+  void run_until(UnixTime deadline, const std::function<bool()>& is_done);
+  void send_request(std::size_t event_index, const std::optional<RequestSample>& earlier = std::nullopt);
+  void handle_sample(std::size_t event_index, const RequestSample& sample);
+  [[nodiscard]] bool is_superseded(std::size_t event_index) const;
 
   // These take the events of one time, and return how many they issued.
   std::size_t issue_tunnel_adds(std::size_t first_index);
@@ -49,6 +60,9 @@ class EventPlayer {
   RequestClient& client_;
   std::vector<RequestSample> churn_;
   std::vector<Burst> bursts_;
+  std::multimap<UnixTime, Retry> retries_;  // By the time at which they are due.
+  std::size_t issued_count_ = 0;
+  std::uint64_t drain_call_count_ = 0;
   std::size_t pending_burst_request_count_ = 0;
   std::size_t pending_action_count_ = 0;
   Duration max_issue_lag_{};

@@ -16,6 +16,7 @@ void HistoryReplay::replay_items(UnixTime watermark) {
 
 void HistoryReplay::finish_history(UnixTime time) {
   replay_items(verify::kEndOfTime);
+  cuts_.close_cuts(verify::kEndOfTime);
   checker_.finish_history(std::max(time, replayed_time_));
 }
 

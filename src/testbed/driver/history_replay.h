@@ -27,6 +27,7 @@ class HistoryReplay {
   void finish_history(UnixTime time);
 
   [[nodiscard]] const verify::HistoryChecker& get_checker() const { return checker_; }
+  [[nodiscard]] verify::HistoryChecker& get_checker() { return checker_; }
   [[nodiscard]] const CutRecorder& get_cuts() const { return cuts_; }
   [[nodiscard]] CongestionRecorder& get_congestion() { return congestion_; }
   [[nodiscard]] const DrainRecorder& get_drains() const { return drains_; }

@@ -12,8 +12,6 @@ constexpr std::size_t kMaxWaveSize = 4000;
 constexpr std::size_t kMaxWaveDivisor = 16;
 // A refusal takes seconds, so the next wave does not wait for the last twentieth of the replies.
 constexpr std::size_t kTailDivisor = 20;
-constexpr int kMaxAttemptCount = 5;
-constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
 bool has_unknown_outcome(const RequestSample& sample) {
   return sample.error && is_outcome_unknown(*sample.error);
@@ -90,7 +88,7 @@ InitialLoadReport request_initial_tunnels(Observer& observer, RequestClient& cli
   InitialLoadReport report;
   WaveSender sender(observer, client, tunnels);
   const std::vector<RequestSample>& samples = sender.get_samples();
-  for (int attempt = 1;; ++attempt) {
+  for (std::size_t attempt = 1;; ++attempt) {
     sender.send_waves(indices);
     std::erase_if(indices, [&](std::size_t index) { return !has_unknown_outcome(samples[index]); });
     if (indices.empty() || attempt == kMaxAttemptCount) {

@@ -1,5 +1,7 @@
 #include "testbed/driver/observer.h"
 
+#include "verify/access/fan_out.h"
+
 namespace pomona {
 namespace {
 
@@ -17,13 +19,18 @@ Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t ro
   return properties.is_simulated ? milliseconds(2) : milliseconds(100 + (router_count / 4));
 }
 
-verify::CheckerOptions make_checker_options(const TestbedProperties& properties,
-                                            const DriverOptions& driver) {
-  verify::CheckerOptions options{.timers = driver.timers,
+verify::CheckerOptions make_checker_options(const TestbedProperties& properties, const DriverOptions& driver,
+                                            std::map<std::string, RouterSettings>& settings) {
+  verify::CheckerOptions options{.timers = driver.router_defaults.timers,
+                                 .get_settings = [&](const std::string& router) -> const RouterSettings& {
+                                   return settings.try_emplace(router, driver.router_defaults).first->second;
+                                 },
                                  .timestamp_tolerance = 2 * properties.max_clock_skew,
                                  .other_client_prefix = driver.other_client_prefix};
   if (!properties.is_simulated) {
     options.resume_delay = milliseconds(500);
+    options.recovery_time = milliseconds(5000);
+    options.keeps_call_order = false;
   }
   return options;
 }
@@ -42,8 +49,9 @@ Observer::Observer(Testbed& testbed, const Workload& workload, const DriverOptio
       properties_(testbed.get_properties()),
       graph_(workload.topology),
       faults_(graph_.get_topology()),
-      schedule_(workload.events, options.timers, estimate_sweep_lead(properties_, graph_.get_router_count())),
-      replay_(graph_, workload.events, make_checker_options(properties_, options), log_),
+      schedule_(workload.events, options.router_defaults.timers,
+                estimate_sweep_lead(properties_, graph_.get_router_count())),
+      replay_(graph_, workload.events, make_checker_options(properties_, options, settings_), log_),
       replay_worker_(replay_, /*uses_thread=*/!properties_.is_simulated),
       collector_(testbed, graph_, replay_worker_, log_),
       sampler_(testbed, graph_, faults_, replay_worker_) {}
@@ -76,6 +84,19 @@ void Observer::catch_up() {
   collector_.drain_routers();
   replay_worker_.start_job(collector_.compute_watermark());
   replay_worker_.wait_for_replay();
+}
+
+void Observer::record_replicas() {
+  std::vector<std::string> routers;
+  std::ranges::transform(graph_.get_topology().routers, std::back_inserter(routers), &TopologyRouter::name);
+  verify::HistoryChecker& checker = replay_worker_.wait_for_replay().get_checker();
+  for (const auto& status : query_routers<StatusView>(testbed_, &RouterAccess::fetch_status, routers)) {
+    if (status) {
+      std::ranges::transform(status->replicas, std::back_inserter(settings_.at(status->name).replicas),
+                             &ReplicaView::name);
+      checker.get_exemptions().record_replicas(*status);
+    }
+  }
 }
 
 void Observer::start_schedule() {

@@ -26,6 +26,9 @@ class Observer {
   // no request may be outstanding.
   void catch_up();
 
+  // Learns the replicas of each router, which must all be ready.
+  void record_replicas();
+
   // Makes now the workload's time 0.
   void start_schedule();
 
@@ -57,6 +60,7 @@ class Observer {
   verify::NetworkGraph graph_;
   FaultState faults_;
   Schedule schedule_;
+  std::map<std::string, RouterSettings> settings_;  // By router, without links.
   verify::ViolationLog log_;
   HistoryReplay replay_;
   ReplayWorker replay_worker_;

@@ -12,6 +12,7 @@ struct RequestReport {
   std::size_t acknowledged = 0;
   std::size_t refused = 0;
   std::size_t failed = 0;
+  std::size_t retries = 0;
   Percentiles latency;  // Of acknowledged requests.
   Percentiles refusal_latency;
   std::map<std::string, std::size_t> errors;  // Refusals by reason code, and failures by error code.
@@ -51,6 +52,12 @@ struct RestorationBreakdown {
   double plan_share = 0;
 };
 
+struct VictimReport {
+  std::size_t tunnel_count = 0;
+  Mbps down_mbps = 0;  // At the end of the cut's 2 s.
+  Percentiles outage;  // Within those 2 s.
+};
+
 struct CutReport {
   Duration at{};
   std::string target;
@@ -63,8 +70,10 @@ struct CutReport {
   std::size_t planner_tunnels = 0;
   Mbps planner_mbps = 0;
   std::size_t deleted_tunnels = 0;
-  std::size_t preempted_tunnels = 0;
-  Mbps preempted_down_mbps = 0;
+  VictimReport victims;          // Of the affected tunnels, and of their victims.
+  VictimReport request_victims;  // All others.
+  std::optional<double> bandwidth_ratio;
+  std::optional<Duration> bandwidth_restored;
   Percentiles restore;
   Duration weighted_p99{};
   Percentiles floor;

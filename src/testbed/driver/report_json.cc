@@ -22,6 +22,10 @@ Document encode_ratio(Duration numerator, Duration denominator) {
              : Document();
 }
 
+Document encode_ratio(std::optional<double> ratio) {
+  return ratio ? Document(round_to_thousandths(*ratio)) : Document();
+}
+
 template <typename Item, typename Encoder>
 Document encode_list(const std::vector<Item>& items, Encoder encode_item) {
   Document list = Document::array();
@@ -45,6 +49,7 @@ Document encode_requests(const RequestReport& requests) {
           {"acknowledged", requests.acknowledged},
           {"refused", requests.refused},
           {"failed", requests.failed},
+          {"repeated", requests.retries},
           {"latency_ms", encode_percentiles(requests.latency)},
           {"refusal_latency_ms", encode_percentiles(requests.refusal_latency)},
           {"errors", requests.errors}};
@@ -109,12 +114,18 @@ Document encode_cut(const CutReport& cut) {
           {"planner_tunnels", cut.planner_tunnels},
           {"planner_mbps", cut.planner_mbps},
           {"deleted_tunnels", cut.deleted_tunnels},
-          {"preempted_tunnels", cut.preempted_tunnels},
-          {"preempted_down_mbps", cut.preempted_down_mbps},
+          {"preempted_tunnels", cut.victims.tunnel_count},
+          {"preempted_down_mbps", cut.victims.down_mbps},
+          {"preempted_outage_ms", encode_percentiles(cut.victims.outage)},
+          {"request_victim_tunnels", cut.request_victims.tunnel_count},
+          {"request_victim_down_mbps", cut.request_victims.down_mbps},
+          {"request_victim_outage_ms", encode_percentiles(cut.request_victims.outage)},
+          {"bandwidth_ratio", encode_ratio(cut.bandwidth_ratio)},
+          {"bandwidth_restored_ms", encode_time(cut.bandwidth_restored)},
           {"restore_ms", restore},
           {"floor_ms", encode_percentiles(cut.floor)},
           {"floor_ratio", encode_ratio(cut.restore.p99, cut.floor.p99)},
-          {"metric_ratio", cut.metric_ratio ? Document(round_to_thousandths(*cut.metric_ratio)) : Document()},
+          {"metric_ratio", encode_ratio(cut.metric_ratio)},
           {"attempts", cut.attempts},
           {"routes_converged_ms", encode_time(cut.routes_converged)},
           {"has_event_gaps", cut.has_event_gaps},

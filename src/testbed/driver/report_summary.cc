@@ -3,6 +3,7 @@
 #include <span>
 
 #include "testbed/driver/report.h"
+#include "verify/checks/history.h"
 
 namespace pomona {
 namespace {
@@ -30,17 +31,27 @@ std::string format_burst(const BurstReport& burst) {
 }
 
 std::string format_cut(const CutReport& cut) {
-  std::string text = fmt::format("Cut at {:.1f} s, {} ({}): {} of {} tunnels restored", to_seconds(cut.at),
-                                 cut.target, cut.mode, cut.restored_tunnels, cut.affected_tunnels);
-  if (cut.planner_mbps > 0) {
-    text +=
-        fmt::format(", {:.1f}% of the planner's bandwidth",
-                    100.0 * static_cast<double>(cut.restored_mbps) / static_cast<double>(cut.planner_mbps));
+  std::string text = fmt::format(
+      "Cut at {:.1f} s, {} ({}): {} tunnels restored of {} restorable and {} affected", to_seconds(cut.at),
+      cut.target, cut.mode, cut.restored_tunnels, cut.planner_tunnels, cut.affected_tunnels);
+  text += cut.bandwidth_ratio
+              ? fmt::format(", {:.1f}% of the planner's bandwidth", 100 * *cut.bandwidth_ratio)
+              : fmt::format(", {:.1f} Gbit/s", static_cast<double>(cut.restored_mbps) / 1000);
+  if (cut.bandwidth_ratio && cut.bandwidth_restored) {
+    text += fmt::format(" (97% in {})", format_time(cut.bandwidth_restored));
   }
-  text += fmt::format("; p50 {}, p99 {}", format_time(cut.restore.p50), format_time(cut.restore.p99));
-  if (cut.floor.p99 > Duration::zero()) {
+  const auto format_restore_time = [](Duration time) {
+    return time < verify::kRerouteDeadline ? format_time(time) : "over 2,000 ms";
+  };
+  text += fmt::format("; p50 {}, p99 {}", format_restore_time(cut.restore.p50),
+                      format_restore_time(cut.restore.p99));
+  if (cut.floor.p99 > Duration::zero() && cut.restore.p99 < verify::kRerouteDeadline) {
     text += fmt::format(" = {:.2f}x the floor of {}", to_seconds(cut.restore.p99) / to_seconds(cut.floor.p99),
                         format_time(cut.floor.p99));
+  }
+  if (cut.victims.tunnel_count + cut.request_victims.tunnel_count > 0) {
+    text += fmt::format("; {} victims, and {} of requests", cut.victims.tunnel_count,
+                        cut.request_victims.tunnel_count);
   }
   return text + "\n";
 }

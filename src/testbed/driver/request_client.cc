@@ -7,6 +7,7 @@ RequestReport summarize_requests(std::span<const RequestSample> samples) {
   std::vector<Duration> latencies;
   std::vector<Duration> refusal_latencies;
   for (const RequestSample& sample : samples) {
+    report.retries += sample.retry_count;
     if (!sample.error) {
       latencies.push_back(sample.latency);
       continue;

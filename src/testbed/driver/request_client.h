@@ -6,12 +6,17 @@
 
 namespace pomona {
 
+// For a request with an unknown outcome.
+inline constexpr std::size_t kMaxAttemptCount = 5;
+inline constexpr Duration kRetryDelay = std::chrono::seconds(1);
+
 struct RequestSample {
   UnixTime sent;
   Duration latency{};
   std::optional<Duration> path_delay;  // Of an acknowledged add or resize.
   std::optional<ErrorCode> error;
   std::optional<ReasonCode> reason;
+  std::size_t retry_count = 0;  // `sent` and `latency` include the earlier attempts.
 };
 
 RequestReport summarize_requests(std::span<const RequestSample> samples);

@@ -88,6 +88,12 @@ class TunnelAudit {
         add_violation(kUpMeansUp, fmt::format("up, but {} {}", graph_.format_direction(direction), *error));
       }
     }
+    // An unconfirmed tunnel keeps its reservations.
+    if (!view.is_up && view.reason && get_enum_name(view.reason->code) == "unconfirmed") {
+      for (const DirectionIndex direction : graph_.resolve_path(head_end, view.last_path).value_or(Path())) {
+        unclaimed_[direction].erase(id);
+      }
+    }
     if (const auto tail_end = graph_.find_router(view.spec.tail_end);
         tail_end && view.is_up != path.empty()) {
       tunnels_.push_back({view.name, head_end, *tail_end, view.spec.bandwidth_mbps, view.spec.priority,

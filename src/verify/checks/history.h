@@ -46,6 +46,21 @@ std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex hea
                                            const Command& command);
 ClientReply make_client_reply(std::uint64_t number, const Reply& reply);
 
+struct DrainCall {
+  std::uint64_t number = 0;  // Unique among the drain calls.
+  RouterIndex router = 0;
+  SetDrain command;
+};
+
+struct DrainReply {
+  DrainCall call;
+  std::optional<ErrorCode> error;
+};
+
+inline DrainReply make_drain_reply(const DrainCall& call, const Reply& reply) {
+  return {call, reply ? std::nullopt : std::optional(reply.error().code)};
+}
+
 // Events of the router from now on were lost. Its state is unknown until its next snapshots or its death.
 struct EventGap {
   RouterIndex router = 0;
@@ -77,8 +92,8 @@ struct DigestSweep {
   std::vector<std::optional<RouterDigests>> digests;  // By router; nullopt without an answer.
 };
 
-using HistoryItem = std::variant<RouterEvent, InjectedActions, ClientCall, ClientReply, EventGap,
-                                 LinksSnapshot, TunnelsSnapshot, DigestSweep>;
+using HistoryItem = std::variant<RouterEvent, InjectedActions, ClientCall, ClientReply, DrainCall, DrainReply,
+                                 EventGap, LinksSnapshot, TunnelsSnapshot, DigestSweep>;
 
 inline constexpr UnixTime kEndOfTime = UnixTime::max();
 

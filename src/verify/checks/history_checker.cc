@@ -11,8 +11,11 @@ HistoryChecker::HistoryChecker(const NetworkGraph& graph, const CheckerOptions& 
       options_(options),
       log_(log),
       mirror_(graph),
+      exemptions_(mirror_, options_),
       paths_(mirror_, options_, log),
-      requests_(mirror_, options_, log) {}
+      requests_(mirror_, options_, log),
+      causes_(mirror_, exemptions_, options_, log),
+      drains_(options_) {}
 
 void HistoryChecker::process_item(UnixTime time, const HistoryItem& item) {
   advance_time(time);
@@ -22,10 +25,20 @@ void HistoryChecker::process_item(UnixTime time, const HistoryItem& item) {
                  [&](const ClientCall& call) {
                    last_input_ = time;
                    requests_.handle_call(time, call);
+                   causes_.handle_call(time, call);
                  },
-                 [&](const ClientReply& reply) {
-                   last_input_ = time;
-                   requests_.handle_reply(time, reply);
+                 [&](const ClientReply& reply) { handle_reply(time, reply); },
+                 // A drain is in force from its first call until every router has acknowledged its end.
+                 [&](const DrainCall& call) {
+                   drains_.handle_call(call);
+                   if (call.command.is_drained) {
+                     apply_drain(time, call.command);
+                   }
+                 },
+                 [&](const DrainReply& reply) {
+                   if (drains_.handle_reply(reply)) {
+                     apply_drain(time, reply.call.command);
+                   }
                  },
                  [&](const EventGap& gap) { mirror_.apply_gap(gap.router); },
                  [&](const LinksSnapshot& snapshot) { mirror_.apply_snapshot(time, snapshot); },
@@ -38,6 +51,18 @@ void HistoryChecker::process_item(UnixTime time, const HistoryItem& item) {
 void HistoryChecker::advance_time(UnixTime time) {
   paths_.run_deadlines(time);
   requests_.run_deadlines(time);
+  causes_.run_deadlines(time);
+  if (time > last_pair_move_time_) {
+    check_moved_pairs();
+  }
+  exemptions_.set_time(time);
+}
+
+void HistoryChecker::record_quiet_status(RouterIndex router, const StatusView& status) {
+  exemptions_.record_replicas(status);
+  if (status.is_ready) {
+    causes_.forget_undecided_writes(router);
+  }
 }
 
 void HistoryChecker::finish_history(UnixTime time) {
@@ -82,7 +107,10 @@ void HistoryChecker::handle_router_event(UnixTime time, const RouterEvent& entry
                  [&](const TunnelEvent& event) { handle_tunnel_event(time, entry.router, event); },
                  [&](const LedgerEvent& event) { handle_ledger_event(time, entry.router, event); },
                  [&](const AdjacencyEvent& event) { handle_adjacency_event(time, entry.router, event); },
-                 [&](const AlarmEvent& event) { ++findings_.alarm_counts[event.code]; },
+                 [&](const AlarmEvent& event) {
+                   ++findings_.alarm_counts[event.code];
+                   causes_.handle_alarm(time, entry.router, event);
+                 },
                  [](const CongestionEvent& /*derived from the ledgers instead*/) {},
              },
              entry.event);
@@ -95,6 +123,7 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
     mirror_.remove_tunnel(id);
     return;
   }
+  causes_.handle_tunnel_event(time, router, event);
   findings_.outage_count += mirror_.is_outage(id, event) ? 1 : 0;
   MirroredTunnel tunnel{event.name, router, event.bandwidth_mbps, event.priority, event.cause, time};
   if (event.state == TunnelState::kUp) {
@@ -106,6 +135,10 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
                          time);
     } else {
       check_constraints(time, id, tunnel);
+      if (!requests_.get_diverse_pairs().empty()) {
+        moved_pair_members_.insert(id);
+        last_pair_move_time_ = time;
+      }
     }
   }
   if (const MirroredTunnel* previous = mirror_.find_tunnel(id);
@@ -145,11 +178,14 @@ void HistoryChecker::handle_ledger_event(UnixTime time, RouterIndex router, cons
     return;
   }
   const Mbps previous_mbps = mirror_.get_reservation(*direction, event.tunnel);
+  causes_.handle_ledger_event(time, *direction, event);
   mirror_.apply_ledger_event(time, *direction, event);
   const bool is_exact = mirror_.get_router(router).links_exact_after < time;
   const Mbps sum_mbps = is_exact ? mirror_.get_direction(*direction).reserved_mbps : event.reserved_mbps;
-  const Mbps limit_mbps = options_.allows_reconfiguration ? event.reservable_mbps
-                                                          : graph_.get_direction(*direction).reservable_mbps;
+  const Mbps limit_mbps =
+      options_.allows_reconfiguration
+          ? event.reservable_mbps
+          : std::min(event.reservable_mbps, graph_.get_direction(*direction).reservable_mbps);
   if (sum_mbps > limit_mbps || sum_mbps != event.reserved_mbps) {
     log_.add_violation(
         kNoOverbooking,
@@ -170,22 +206,22 @@ void HistoryChecker::handle_adjacency_event(UnixTime time, RouterIndex router, c
   if (!direction) {
     return;
   }
-  // A connection that dropped anything stays silent after the repair, so each end may still time out.
-  const Duration aftermath = 2 * (options_.timers.hold_time + options_.timers.keepalive_interval);
-  const MirroredLink& link = mirror_.get_link(get_link_index(*direction));
-  const bool was_up =
-      mirror_.get_direction(*direction).adjacency_up_since != kEndOfTime &&
-      mirror_.get_direction(get_reverse_direction(*direction)).adjacency_up_since != kEndOfTime;
-  if (!event.is_up && was_up && link.is_live && time > link.live_changed + aftermath) {
-    findings_.unexpected_adjacency_losses.push_back(
-        {time, fmt::format("{}: {}", graph_.format_direction(*direction), event.message)});
+  const std::size_t loss_count = causes_.get_adjacency_losses().size();
+  causes_.handle_adjacency_event(time, *direction, event);
+  if (causes_.get_adjacency_losses().size() > loss_count) {
     last_topology_input_ = last_input_ = time;
+  }
+  if (event.is_up) {
+    exemptions_.record_adjacency_up();
   }
   mirror_.set_adjacency(time, *direction, event.is_up);
 }
 
 void HistoryChecker::handle_actions(UnixTime time, const InjectedActions& entry) {
   findings_.last_state_change = last_input_ = time;
+  for (const WorkloadAction& action : entry.actions) {
+    exemptions_.record_action(action);
+  }
   mirror_.apply_actions(time, entry.actions);
   if (std::ranges::any_of(entry.actions, changes_topology)) {
     last_topology_input_ = time;
@@ -203,6 +239,56 @@ void HistoryChecker::handle_snapshot(UnixTime time, const TunnelsSnapshot& snaps
     const TunnelId id = graph_.get_tunnel_id(snapshot.router, view.name);
     paths_.reset_tunnel(id);
     paths_.check_tunnel(time, id);
+    check_diversity(time, id, view.spec.constraints.diverse_from);
+  }
+}
+
+void HistoryChecker::handle_reply(UnixTime time, const ClientReply& reply) {
+  last_input_ = time;
+  const std::vector<Finding>& refusals = requests_.get_needless_refusals();
+  const std::size_t refusal_count = refusals.size();
+  requests_.handle_reply(time, reply);
+  if (refusals.size() > refusal_count && !exemptions_.has_restricted_links()) {
+    log_.add_violation(kSavedRequests, "a path had room throughout for " + refusals.back().message, time);
+  }
+  causes_.handle_reply(time, reply);
+}
+
+void HistoryChecker::apply_drain(UnixTime time, const SetDrain& command) {
+  handle_actions(time, {.actions = {DrainAction{command.drain, command.is_drained}}});
+}
+
+void HistoryChecker::check_diversity(UnixTime time, TunnelId id, const std::string& partner_name) {
+  const MirroredTunnel& tunnel = *mirror_.find_tunnel(id);
+  const MirroredTunnel* partner =
+      partner_name.empty() ? nullptr
+                           : mirror_.find_tunnel(graph_.get_tunnel_id(tunnel.head_end, partner_name));
+  if (partner != nullptr && std::ranges::any_of(tunnel.path, [&](DirectionIndex direction) {
+        return shares_risk(graph_, direction, partner->path);
+      })) {
+    log_.add_violation(kConstraints,
+                       fmt::format("{} shares a link or an SRLG with {}",
+                                   graph_.format_tunnel(tunnel.head_end, tunnel.name), partner_name),
+                       time);
+  }
+}
+
+// While a write leaves the partner open, only a listing can tell.
+void HistoryChecker::check_moved_pairs() {
+  if (moved_pair_members_.empty()) {
+    return;
+  }
+  const std::set<TunnelId> moved = std::exchange(moved_pair_members_, {});
+  for (const auto& [id, partner] : requests_.get_diverse_pairs()) {
+    const MirroredTunnel* tunnel =
+        moved.contains(id) || moved.contains(partner) ? mirror_.find_tunnel(id) : nullptr;
+    if (tunnel == nullptr ||
+        mirror_.get_router(tunnel->head_end).tunnels_exact_after >= last_pair_move_time_) {
+      continue;
+    }
+    if (const auto specs = requests_.get_possible_specs(tunnel->head_end, id); specs.size() == 1) {
+      check_diversity(last_pair_move_time_, id, specs.front()->constraints.diverse_from);
+    }
   }
 }
 

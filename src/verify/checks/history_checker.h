@@ -2,6 +2,8 @@
 // the current state and not the history, so its memory does not grow with the length of a run.
 #pragma once
 
+#include "verify/checks/cause_checker.h"
+#include "verify/checks/drain_checker.h"
 #include "verify/checks/path_checker.h"
 #include "verify/checks/request_checker.h"
 
@@ -9,10 +11,9 @@ namespace pomona::verify {
 
 // What the checker saw that breaks no promise.
 struct HistoryFindings {
-  std::vector<Finding> unexpected_adjacency_losses;  // One for each loss that no injected fault explains.
-  std::map<std::string, std::size_t> alarm_counts;   // By code.
+  std::map<std::string, std::size_t> alarm_counts;  // By code.
   std::uint64_t event_count = 0;
-  std::size_t outage_count = 0;  // Transitions of a tunnel from up to down.
+  std::size_t outage_count = 0;  // See NetworkMirror::is_outage.
   UnixTime last_state_change;    // Of a reservation, an adjacency or a load, or the last injected fault.
 };
 
@@ -30,6 +31,14 @@ class HistoryChecker {
   // Also reports the calls that are still unanswered.
   void finish_history(UnixTime time);
 
+  // `status` is from a quiet network.
+  void record_quiet_status(RouterIndex router, const StatusView& status);
+
+  // For the faults and changes that are no entries of a history. Call advance_time first.
+  [[nodiscard]] Exemptions& get_exemptions() { return exemptions_; }
+  [[nodiscard]] const Exemptions& get_exemptions() const { return exemptions_; }
+  [[nodiscard]] const CauseChecker& get_causes() const { return causes_; }
+  [[nodiscard]] const DrainChecker& get_drains() const { return drains_; }
   [[nodiscard]] const NetworkMirror& get_mirror() const { return mirror_; }
   [[nodiscard]] const RequestChecker& get_requests() const { return requests_; }
   [[nodiscard]] const HistoryFindings& get_findings() const { return findings_; }
@@ -46,14 +55,24 @@ class HistoryChecker {
   void handle_actions(UnixTime time, const InjectedActions& entry);
   void handle_snapshot(UnixTime time, const TunnelsSnapshot& snapshot);
   void check_constraints(UnixTime time, TunnelId id, const MirroredTunnel& tunnel);
+  void handle_reply(UnixTime time, const ClientReply& reply);
+  void apply_drain(UnixTime time, const SetDrain& command);
+  void check_diversity(UnixTime time, TunnelId id, const std::string& partner_name);
+  void check_moved_pairs();
   void check_digests(UnixTime time, const DigestSweep& sweep);
 
   const NetworkGraph& graph_;
   CheckerOptions options_;
   ViolationLog& log_;
   NetworkMirror mirror_;
+  Exemptions exemptions_;
   PathChecker paths_;
   RequestChecker requests_;
+  CauseChecker causes_;
+  DrainChecker drains_;
+  // One slice may move both tunnels of a diverse pair, so they are compared after its last event.
+  std::set<TunnelId> moved_pair_members_;
+  UnixTime last_pair_move_time_;
   HistoryFindings findings_;
   // The last changes that came from outside. P4's deadline runs from them.
   UnixTime last_topology_input_;

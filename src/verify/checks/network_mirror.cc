@@ -109,7 +109,14 @@ const MirroredTunnel* NetworkMirror::find_tunnel(TunnelId id) const {
 
 bool NetworkMirror::is_outage(TunnelId id, const TunnelEvent& event) const {
   const MirroredTunnel* tunnel = find_tunnel(id);
-  return event.state == TunnelState::kDown && tunnel != nullptr && !tunnel->path.empty();
+  const bool is_restored =
+      event.cause == ChangeCause::kRestoration || event.cause == ChangeCause::kLinkFailure;
+  return (event.state == TunnelState::kDown || is_restored) && tunnel != nullptr && !tunnel->path.empty();
+}
+
+bool NetworkMirror::is_running(std::string_view router) const {
+  const auto index = graph_.find_router(router);
+  return index && routers_[*index].state == ProcessState::kRunning;
 }
 
 Mbps NetworkMirror::get_reservation(DirectionIndex direction, TunnelId tunnel) const {
@@ -203,13 +210,10 @@ void NetworkMirror::set_totals(DirectionIndex direction, Mbps reserved_mbps, Mbp
 
 void NetworkMirror::apply_drain(UnixTime time, const DrainAction& action) {
   // An undrain that a dead or paused router misses leaves its drain in force.
-  const auto is_running = [&](const std::string& name) {
-    return routers_[graph_.find_router(name).value()].state == ProcessState::kRunning;
-  };
   const TopologyIndex& index = faults_.get_index();
-  const bool has_ended =
-      !action.is_drained &&
-      std::ranges::all_of(find_drain_routers(action.drain, graph_.get_topology(), index), is_running);
+  const bool has_ended = !action.is_drained &&
+                         std::ranges::all_of(find_drain_routers(action.drain, graph_.get_topology(), index),
+                                             [&](const std::string& name) { return is_running(name); });
   for (const std::size_t link : find_drain_links(action.drain, index)) {
     drain_ends_[link][action.drain] = has_ended ? time : kEndOfTime;
   }

@@ -62,6 +62,7 @@ class NetworkMirror {
 
   [[nodiscard]] const NetworkGraph& get_graph() const { return graph_; }
   [[nodiscard]] const MirroredRouter& get_router(RouterIndex router) const { return routers_[router]; }
+  [[nodiscard]] bool is_running(std::string_view router) const;
   [[nodiscard]] const MirroredLink& get_link(LinkIndex link) const { return links_[link]; }
   [[nodiscard]] const MirroredDirection& get_direction(DirectionIndex direction) const {
     return directions_[direction];
@@ -69,7 +70,8 @@ class NetworkMirror {
   // The order of iteration differs between processes.
   [[nodiscard]] const absl::flat_hash_map<TunnelId, MirroredTunnel>& get_tunnels() const { return tunnels_; }
   [[nodiscard]] const MirroredTunnel* find_tunnel(TunnelId id) const;
-  // Returns whether `event`, which the mirror has not applied yet, takes the tunnel from up to down.
+  // Returns whether `event`, which the mirror has not applied yet, ends an LSP of the tunnel by a failure or
+  // a preemption: it reports the tunnel down, or switches it straight to a restored LSP.
   [[nodiscard]] bool is_outage(TunnelId id, const TunnelEvent& event) const;
   [[nodiscard]] Mbps get_reservation(DirectionIndex direction, TunnelId tunnel) const;
   [[nodiscard]] Mbps get_total_excess() const { return total_excess_mbps_; }

@@ -282,7 +282,7 @@ void RequestChecker::check_snapshot(const PendingSnapshot& pending) {
     get_register(router, view.name);
   }
   for (const auto& [id, saved] : head_ends_[router].registers) {
-    if (!options_.other_client_prefix.empty() && saved.name.starts_with(options_.other_client_prefix)) {
+    if (options_.is_other_clients(saved.name)) {
       continue;
     }
     const auto match = listed.find(saved.name);

@@ -30,7 +30,7 @@ struct Violation {
   bool operator==(const Violation&) const = default;
 };
 
-// Something that misses a target but breaks no promise.
+// An example for a report.
 struct Finding {
   UnixTime time;
   std::string message;

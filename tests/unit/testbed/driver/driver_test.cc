@@ -245,6 +245,44 @@ TEST_F(DriverTest, ReportsAnAcknowledgmentWithoutEffect) {
               testing::ElementsAre(Field(&ReportedViolation::promise, "P2")));
 }
 
+TEST_F(DriverTest, ReportsOutagesThatNoFaultExplains) {
+  options.report_progress = [&](std::string_view line) {
+    if (line.find("repair") != std::string_view::npos) {
+      Simulator& simulator = testbed.get_simulator();
+      simulator.apply_action(CutAction{{CutTargetKind::kLink, "ab"}}, [](const auto&) {});
+      simulator.schedule_handler(1s, [&] {
+        simulator.apply_action(RepairAction{{CutTargetKind::kLink, "ab"}}, [](const auto&) {});
+      });
+    }
+  };
+  EXPECT_THAT(
+      run_events({{1s, RepairAction{target}}}).violations,
+      Contains(Field(&ReportedViolation::message, testing::HasSubstr("no fault explains the loss of ab"))));
+}
+
+TEST_F(DriverTest, ReportsALostDrain) {
+  workload.tunnels.clear();
+  std::vector<WorkloadEvent> events{{100ms, DrainAction{{DrainKind::kRouter, "a"}, true}}};
+  for (const char* router : {"a", "b", "c", "d"}) {
+    events.insert(events.begin() + 1, {2s, KillRouterAction{router}});
+    events.push_back({3s, StartRouterAction{router, DiskChoice::kEmpty}});
+  }
+  EXPECT_THAT(run_events(events).violations,
+              Contains(Field(&ReportedViolation::message, "a has lost the acknowledged drain of a")));
+}
+
+TEST_F(DriverTest, RequestThatGets503CountsUntilItsRetryIsAcknowledged) {
+  const Report report =
+      run_without_violation({{1s, PauseRouterAction{"b"}},
+                             {1s, PauseRouterAction{"d"}},
+                             {3s, AddTunnelAction{{"late", "a", {.tail_end = "c", .bandwidth_mbps = 1}}}},
+                             {8500ms, ResumeRouterAction{"b"}},
+                             {8500ms, ResumeRouterAction{"d"}}});
+  EXPECT_EQ(report.churn.requests.acknowledged, 1);
+  EXPECT_GE(report.churn.requests.retries, 1);
+  EXPECT_GE(report.churn.requests.latency.max, 5500ms);
+}
+
 TEST_F(DriverTest, AcceptsAnExternalKillOnlyIfItIsReported) {
   std::vector<ExternalFault> faults;
   options.report_progress = [&](std::string_view line) {
@@ -267,7 +305,8 @@ TEST_F(DriverTest, SlowRoutersGetSmallerWavesAndTheReportCountsTheRetries) {
     workload.tunnels.push_back(make_request("small" + std::to_string(index), 1));
   }
   testbed.set_timed_out_batch_count(2);
-  const Report report = run_without_violation({});
+  const Report report = run_events({});
+  EXPECT_EQ(report.violation_count, 36);  // No fault explains the timeouts.
   EXPECT_THAT(testbed.get_batch_sizes(), testing::ElementsAre(24, 12, 6, 8, 10, 12, 14));
   EXPECT_EQ(report.initial.acknowledged, 50);
   EXPECT_EQ(nlohmann::json::parse(format_report_json(report))["initial"]["retries"],
@@ -277,7 +316,8 @@ TEST_F(DriverTest, SlowRoutersGetSmallerWavesAndTheReportCountsTheRetries) {
 
 TEST_F(DriverTest, AnInitialTunnelFailsAfterItsLastAttempt) {
   testbed.set_timed_out_batch_count(std::numeric_limits<std::size_t>::max());
-  const Report report = run_without_violation({});
+  const Report report = run_events({});
+  EXPECT_EQ(report.violation_count, 5 * 8);
   EXPECT_EQ(report.initial.failed, 8);
   EXPECT_EQ(report.initial_retries.at("timeout"), 4 * 8);
 }

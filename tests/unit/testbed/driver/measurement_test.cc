@@ -51,7 +51,10 @@ class CutMeasurementTest : public testing::Test {
  protected:
   CutMeasurementTest() {
     for (const char* name : {"t0", "t1", "t2"}) {
-      report_tunnel(-1s, name, {"ab", "bd"});
+      report_tunnel(-1s, name, {"ab", "bd"}, ChangeCause::kRequest);
+    }
+    for (const char* name : {"victim", "rerouted"}) {
+      report_tunnel(-1s, name, lower_path, ChangeCause::kRequest);
     }
     replay.add_item(cut_time, verify::InjectedActions{.actions = {CutAction{target}}});
   }
@@ -65,6 +68,20 @@ class CutMeasurementTest : public testing::Test {
         verify::RouterEvent{
             0,
             TunnelEvent{.name = name, .state = state, .cause = cause, .bandwidth_mbps = 100, .path = path}});
+  }
+
+  void report_preemption(Duration after_cut, const std::string& victim, const std::string& preemptor) {
+    replay.add_item(cut_time + after_cut,
+                    verify::RouterEvent{0, TunnelEvent{.name = victim,
+                                                       .cause = ChangeCause::kPreemption,
+                                                       .bandwidth_mbps = 100,
+                                                       .preemptor = TunnelName{"a", preemptor}}});
+  }
+
+  void restore_all(Duration after_cut) {
+    for (const char* name : {"t0", "t1", "t2"}) {
+      report_tunnel(after_cut, name, lower_path);
+    }
   }
 
   CutReport measure_cut() {
@@ -90,23 +107,97 @@ TEST_F(CutMeasurementTest, TunnelThatOnlyThePlannerRestoresInTimeCountsAsTwoSeco
   EXPECT_EQ(cut.restored_mbps, 200);
   EXPECT_EQ(cut.planner_mbps, 300);
   EXPECT_EQ(cut.restore, (Percentiles{30ms, 2s, 2s}));
-  EXPECT_EQ(cut.weighted_p99, 30ms);
+  EXPECT_EQ(cut.weighted_p99, 2s);
+  EXPECT_EQ(cut.bandwidth_restored, std::nullopt);
   EXPECT_EQ(cut.floor.p99, 6ms);
   EXPECT_EQ(cut.metric_ratio, 1.0);
 }
 
 TEST_F(CutMeasurementTest, RestoredBandwidthIsNetOfVictimsThatStayDown) {
-  for (const char* name : {"t0", "t1", "t2"}) {
-    report_tunnel(10ms, name, lower_path);
-  }
-  for (const char* name : {"t2", "victim", "rerouted"}) {
-    report_tunnel(20ms, name, {}, ChangeCause::kPreemption);
-  }
+  restore_all(10ms);
+  report_preemption(20ms, "t2", "t0");
+  report_preemption(20ms, "rerouted", "t0");
+  report_preemption(30ms, "victim", "rerouted");
   report_tunnel(50ms, "rerouted", lower_path);
   const CutReport cut = measure_cut();
   EXPECT_EQ(cut.restored_tunnels, 2);
-  EXPECT_EQ(cut.preempted_tunnels, 3);
+  EXPECT_EQ(cut.victims.tunnel_count, 3);
+  EXPECT_EQ(cut.victims.outage, (Percentiles{1970ms, 1980ms, 1980ms}));
   EXPECT_EQ(cut.restored_mbps, 100);
+}
+
+TEST_F(CutMeasurementTest, VictimThatReturnsDelaysTheRestoredBandwidth) {
+  restore_all(10ms);
+  report_preemption(20ms, "victim", "t0");
+  report_tunnel(70ms, "victim", lower_path);
+  const CutReport cut = measure_cut();
+  EXPECT_EQ(cut.weighted_p99, 10ms);
+  EXPECT_EQ(cut.bandwidth_restored, 70ms);
+  EXPECT_EQ(cut.victims.outage.max, 50ms);
+}
+
+TEST_F(CutMeasurementTest, VictimsOfRequestsAreReportedApart) {
+  restore_all(10ms);
+  report_preemption(20ms, "rerouted", "new");
+  report_preemption(20ms, "t2", "new");
+  report_preemption(30ms, "victim", "rerouted");
+  const CutReport cut = measure_cut();
+  EXPECT_EQ(cut.restored_mbps, 300);
+  EXPECT_EQ(cut.bandwidth_restored, 10ms);
+  EXPECT_EQ(cut.victims.tunnel_count, 0);
+  EXPECT_EQ(cut.request_victims.tunnel_count, 3);
+  EXPECT_EQ(cut.request_victims.down_mbps, 300);
+}
+
+TEST_F(CutMeasurementTest, TunnelThatLosesItsPathAgainCountsWithItsLastTime) {
+  restore_all(10ms);
+  report_tunnel(20ms, "t0", {}, ChangeCause::kLinkFailure);
+  report_tunnel(40ms, "t0", lower_path);
+  report_tunnel(60ms, "t1", lower_path);  // Without a report of the loss.
+  report_tunnel(90ms, "t2", lower_path, ChangeCause::kReoptimization);
+  const CutReport cut = measure_cut();
+  EXPECT_EQ(cut.restore, (Percentiles{40ms, 60ms, 60ms}));
+  EXPECT_EQ(cut.bandwidth_restored, 60ms);
+}
+
+TEST_F(CutMeasurementTest, PlannerIgnoresOnlyTheSetupsInFlightThatNeverCameUp) {
+  Mbps total_mbps = 0;
+  for (const auto& [name, bandwidth_mbps] : {std::pair("refused", 200), std::pair("new", 800)}) {
+    total_mbps += bandwidth_mbps;
+    replay.add_item(cut_time - 1ms,
+                    verify::RouterEvent{0, LedgerEvent{make_link_id("ac"), graph.get_tunnel_id(0, name),
+                                                       bandwidth_mbps, total_mbps, 1000}});
+  }
+  report_tunnel(1ms, "new", lower_path, ChangeCause::kRequest);
+  EXPECT_EQ(measure_cut().planner_mbps, 200);
+}
+
+TEST(CutEvaluationTest, ForcedPreemptionLowersThePlannerAndMetricsCompareTheSameTunnels) {
+  const verify::NetworkGraph graph{make_diamond_topology()};
+  const auto make_tunnel = [&](Mbps bandwidth_mbps, Priority priority,
+                               const std::vector<std::string>& links) {
+    return verify::RoutedTunnel{
+        "t", 0, 3, bandwidth_mbps, priority, {}, graph.resolve_path(0, links).value()};
+  };
+  CutRecord record{.usage = verify::NetworkMirror(graph).get_usage(),
+                   .tunnels = {make_tunnel(600, 0, {"ab", "bd"}), make_tunnel(400, 7, {"ab", "bd"}),
+                               make_tunnel(550, 4, {"ac", "cd"})}};
+  for (const verify::RoutedTunnel& tunnel : record.tunnels) {
+    record.usage.add_reservation(tunnel.path, tunnel.bandwidth_mbps);
+  }
+  record.usage.is_live[verify::get_link_index(record.tunnels[0].path.back())] = false;
+  record.outcomes = {
+      {.is_affected = true, .restore_time = 5ms, .metric = graph.compute_metric(record.tunnels[2].path)},
+      {.is_affected = true},
+      {}};
+  EXPECT_EQ(evaluate_cut(graph, record, false).planner_mbps, 400);  // With preemption: 600 + 400 - 550.
+  EXPECT_EQ(evaluate_cut(graph, record, false).metric_ratio, std::nullopt);
+
+  record.tunnels[2].bandwidth_mbps += 50;
+  record.usage.add_reservation(record.tunnels[2].path, 50);
+  record.tunnels[0].bandwidth_mbps -= 50;
+  EXPECT_EQ(evaluate_cut(graph, record, false).planner_mbps, 350);  // 550 + 400 - 600.
+  EXPECT_EQ(evaluate_cut(graph, record, false).metric_ratio, 1.0);
 }
 
 TEST_F(CutMeasurementTest, WorkerOrdersEntriesAcrossJobsAndStopsAtTheWatermark) {
@@ -121,7 +212,7 @@ TEST_F(CutMeasurementTest, WorkerOrdersEntriesAcrossJobsAndStopsAtTheWatermark) 
   report_restored(20ms, "t1");
   report_restored(40ms, "t2");
   worker.start_job(cut_time + 40ms);
-  EXPECT_EQ(worker.wait_for_replay().get_checker().get_findings().event_count, 5);
+  EXPECT_EQ(worker.wait_for_replay().get_checker().get_findings().event_count, 7);
   EXPECT_FALSE(worker.is_busy());
   EXPECT_EQ(measure_cut().restore, (Percentiles{30ms, 40ms, 40ms}));
 }

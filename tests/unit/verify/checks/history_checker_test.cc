@@ -47,7 +47,18 @@ class HistoryTest : public testing::Test {
         kRouterA,
         TunnelEvent{.name = "t", .state = TunnelState::kUp, .bandwidth_mbps = bandwidth_mbps, .path = path});
   }
-  void report_down() { add_event(kRouterA, TunnelEvent{.name = "t", .bandwidth_mbps = 100}); }
+  void report_down() {
+    add_event(kRouterA, TunnelEvent{.name = "t", .cause = ChangeCause::kLinkFailure, .bandwidth_mbps = 100});
+  }
+  void switch_to_restored_lsp() {
+    set_reservation("ac", 100);
+    set_reservation("cd", 100);
+    add_event(kRouterA, TunnelEvent{.name = "t",
+                                    .state = TunnelState::kUp,
+                                    .cause = ChangeCause::kRestoration,
+                                    .bandwidth_mbps = 100,
+                                    .path = {"ac", "cd"}});
+  }
 
   void bring_up(const std::vector<std::string>& path = {"ab", "bd"}) {
     for (const std::string& link : path) {
@@ -78,6 +89,12 @@ class HistoryTest : public testing::Test {
   void acknowledge_delete(std::uint64_t call) { add_item(make_client_reply(call, Done{})); }
   void fail_call(std::uint64_t call, ErrorCode code) {
     add_item(make_client_reply(call, make_error(code, "error")));
+  }
+  // A pause of the head-end explains the error.
+  void time_out_call(std::uint64_t call) {
+    inject_action(PauseRouterAction{"a"});
+    inject_action(ResumeRouterAction{"a"});
+    fail_call(call, ErrorCode::kTimeout);
   }
   void refuse_call(std::uint64_t call) {
     add_item(make_client_reply(
@@ -251,7 +268,8 @@ TEST_F(UpMeansUpTest, FindsARerouteThatBreaksAConstraint) {
   const auto call = send_command(
       PutTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"south"}}}});
   bring_up();
-  fail_call(call, ErrorCode::kTimeout);
+  time_out_call(call);
+  now += 3s;
   bring_up({"ac", "cd"});
   EXPECT_THAT(finish_history(), ElementsAre(is_violation("constraint", "exclude_srlgs")));
 }
@@ -311,7 +329,7 @@ TEST_F(SavedRequestsTest, FindsAnUndoneDeletion) {
 
 TEST_F(SavedRequestsTest, UnknownOutcomeMayGoEitherWayUntilALaterWrite) {
   save_tunnel(100);
-  fail_call(send_resize(200), ErrorCode::kTimeout);
+  time_out_call(send_resize(200));
   list_tunnels(100);
   list_tunnels(200);
   acknowledge_write(send_resize(300), 300);
@@ -336,7 +354,8 @@ TEST_F(SavedRequestsTest, FindsARefusalThatTookEffect) {
   set_reservation("bd", 200);
   report_up({"ab", "bd"}, 200);
   refuse_call(resize);
-  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "refused, but took effect")));
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "refused, but took effect"),
+                                            is_violation("P2", "had room throughout")));
 }
 
 TEST_F(SavedRequestsTest, FindsARefusalWithoutAReason) {
@@ -376,7 +395,7 @@ TEST_F(SavedRequestsTest, BandwidthThatAPreemptionHoldsIsNotRoom) {
   EXPECT_THAT(checker.get_requests().get_needless_refusals(), IsEmpty());
   refuse_call(send_put(100));
   EXPECT_THAT(checker.get_requests().get_needless_refusals(), SizeIs(1));
-  EXPECT_THAT(finish_history(), IsEmpty());
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "a path had room throughout")));
 }
 
 TEST_F(SavedRequestsTest, CountsOnlyRefusalsOfRequestsThatFitThroughout) {
@@ -388,7 +407,7 @@ TEST_F(SavedRequestsTest, CountsOnlyRefusalsOfRequestsThatFitThroughout) {
   EXPECT_THAT(checker.get_requests().get_needless_refusals(), IsEmpty());
   refuse_call(send_put(600));
   EXPECT_THAT(checker.get_requests().get_needless_refusals(), SizeIs(1));
-  EXPECT_THAT(finish_history(), IsEmpty());
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "a path had room throughout")));
 }
 
 TEST_F(OneMapTest, FindsDifferentDatabasesAfterTenQuietSeconds) {
@@ -419,8 +438,67 @@ TEST_F(HistoryTest, CountsEachAdjacencyLossWithoutAFaultOnce) {
   add_event(kRouterA, AdjacencyEvent{"ac", false, "loss of signal"});
   add_event(kRouterA, AdjacencyEvent{"ab", false, "lease expired"});
   add_event(kRouterB, AdjacencyEvent{"ab", false, "closed"});
-  EXPECT_THAT(checker.get_findings().unexpected_adjacency_losses,
+  EXPECT_THAT(checker.get_causes().get_adjacency_losses(),
               ElementsAre(testing::Field(&Finding::message, "ab from a: lease expired")));
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("liveness", "no fault explains the loss of ab")));
+}
+
+TEST_F(HistoryTest, FindsAnOutageWithoutAFault) {
+  bring_up();
+  report_down();
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("liveness", "a/t lost its path")));
+}
+
+TEST_F(HistoryTest, SwitchToARestoredLspIsAnOutageThatNeedsAFault) {
+  bring_up();
+  switch_to_restored_lsp();
+  bring_up();
+  cut_link("bd");
+  set_reservation("bd", 0);
+  switch_to_restored_lsp();
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("liveness", "a/t lost its path")));
+  EXPECT_EQ(checker.get_findings().outage_count, 2);
+}
+
+TEST_F(HistoryTest, TunnelMayKeepItsReservationWhileDownAndReturnOnIt) {
+  bring_up();
+  cut_link("bd");
+  now += 1900ms;
+  report_down();
+  inject_action(RepairAction{{CutTargetKind::kLink, "bd"}});
+  report_up({"ab", "bd"});
+  EXPECT_THAT(finish_history(), IsEmpty());
+}
+
+TEST_F(HistoryTest, LossMayPrecedeItsFaultByTheClockSkew) {
+  HistoryChecker tolerant(graph, {.timestamp_tolerance = 5ms}, log);
+  for (const auto& [link, peer, skew] :
+       {std::tuple("ab", kRouterB, 4ms), std::tuple("ac", RouterIndex{2}, 6ms)}) {
+    now += 1s;
+    tolerant.process_item(now, RouterEvent{kRouterA, AdjacencyEvent{link, true}});
+    tolerant.process_item(now, RouterEvent{peer, AdjacencyEvent{link, true}});
+    tolerant.process_item(now, RouterEvent{kRouterA, AdjacencyEvent{link, false}});
+    tolerant.process_item(now + skew, InjectedActions{.actions = {CutAction{{CutTargetKind::kLink, link}}}});
+  }
+  EXPECT_THAT(log.get_violations(), ElementsAre(is_violation("liveness", "loss of ac")));
+}
+
+TEST_F(HistoryTest, FindsATimeoutAndAnAlarmWithoutAFault) {
+  fail_call(send_put(100), ErrorCode::kTimeout);
+  add_event(kRouterB, AlarmEvent{"replica_unresponsive", "a"});
+  EXPECT_THAT(finish_history(), ElementsAre(is_violation("P2", "no fault explains the error timeout"),
+                                            is_violation("liveness", "b raised the alarm")));
+}
+
+TEST_F(HistoryTest, FindsADiversePairThatSharesALinkBetweenTwoListings) {
+  send_command(
+      PutTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "u"}}});
+  set_reservation("ab", 100, "u");
+  add_event(kRouterA,
+            TunnelEvent{.name = "u", .state = TunnelState::kUp, .bandwidth_mbps = 100, .path = {"ab"}});
+  bring_up();
+  bring_up({"ac", "cd"});
+  EXPECT_THAT(log.get_violations(), ElementsAre(is_violation("constraint", "a/t shares a link")));
 }
 
 }  // namespace

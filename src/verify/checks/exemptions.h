@@ -1,4 +1,4 @@
-// Every case in which CheckedSimulator accepts a finding of its checks, because a fault or an operator's
+// Every case in which the checkers accept a finding, because a fault or an operator's
 // change explains it. Each exemption is limited to the elements and the time that its cause can affect.
 // journal/fault-exploration.md justifies them.
 #pragma once
@@ -6,23 +6,28 @@
 #include <deque>
 #include <set>
 
-#include "testbed/sim/simulator.h"
+#include "core/model/context.h"
+#include "verify/checks/checker_options.h"
+#include "verify/checks/network_mirror.h"
 
-namespace pomona {
+namespace pomona::verify {
 
 class Exemptions {
  public:
-  // `simulator` must outlive this object.
-  explicit Exemptions(const Simulator& simulator);
+  // Both arguments must outlive this object.
+  Exemptions(const NetworkMirror& mirror, const CheckerOptions& options);
+
+  // Every other call refers to this time.
+  void set_time(UnixTime time) { now_ = time; }
 
   void record_action(const WorkloadAction& action);
   void record_clock_jump(const std::string& router, Duration amount);
-  void record_disk_health(const std::string& router, DiskHealth health);
+  void record_disk_health(const std::string& router, bool is_healthy);
   // An empty `side` ends the partition.
   void record_management_partition(const std::set<std::string>& side);
   // A fault of a process, of a disk or of the management network.
   void record_replication_fault() { has_had_replication_faults_ = true; }
-  void record_adjacency_up() { last_adjacency_up_time_ = simulator_.get_time(); }
+  void record_adjacency_up() { last_adjacency_up_time_ = now_; }
   // Call it before the router has applied `settings`.
   void record_reconfiguration(const RouterSettings& settings);
   // Ends the exemptions of the link changes that have been reverted.
@@ -41,6 +46,7 @@ class Exemptions {
   }
   // Whether a replica may be unresponsive. Replica sessions use no link, so a cut does not explain that.
   [[nodiscard]] bool has_had_replication_faults() const { return has_had_replication_faults_; }
+  [[nodiscard]] bool may_raise_alarm(const AlarmEvent& alarm) const;
   // Whether a fault since `sent` explains that a write to `owner` has an unknown outcome: one of the owner's
   // process or disk, or enough at its replicas to leave no quorum.
   [[nodiscard]] bool may_fail_write(const std::string& owner, UnixTime sent) const;
@@ -67,7 +73,9 @@ class Exemptions {
   void record_silent_failure();
   void record_link_changes(const RouterSettings& settings);
 
-  const Simulator& simulator_;
+  const NetworkMirror& mirror_;
+  const CheckerOptions& options_;
+  UnixTime now_;
   std::map<std::string, std::vector<LinkSettings>> initial_links_;  // By router.
   std::set<std::string> removed_links_;
   bool has_changed_groups_ = false;
@@ -92,4 +100,4 @@ class Exemptions {
   std::vector<UnixTime> excess_silent_failure_times_;
 };
 
-}  // namespace pomona
+}  // namespace pomona::verify

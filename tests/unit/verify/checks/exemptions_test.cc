@@ -1,12 +1,12 @@
-#include "testbed/checked_sim/exemptions.h"
+#include "verify/checks/exemptions.h"
 
 #include <gtest/gtest.h>
 
 #include "formats/placement/router_settings.h"
+#include "testbed/sim/simulator.h"
 #include "tests/support/diamond_topology.h"
-#include "verify/access/fan_out.h"
 
-namespace pomona {
+namespace pomona::verify {
 namespace {
 
 using namespace std::chrono_literals;
@@ -14,9 +14,16 @@ using namespace std::chrono_literals;
 // Each of the four routers has the other three as its replicas.
 class ExemptionsTest : public testing::Test {
  protected:
+  ExemptionsTest() { advance_time({}); }
+
   void apply_action(const WorkloadAction& action) {
     exemptions.record_action(action);
-    simulator.apply_action(action, [](const auto& result) { EXPECT_TRUE(result); });
+    mirror.apply_actions(simulator.get_time(), {&action, 1});
+  }
+
+  void advance_time(Duration duration) {
+    run_for(simulator, duration);
+    exemptions.set_time(simulator.get_time());
   }
 
   void record_ready_owner() {
@@ -27,7 +34,10 @@ class ExemptionsTest : public testing::Test {
 
   Topology topology = make_diamond_topology();
   Simulator simulator{topology, make_router_settings(topology, {})};
-  Exemptions exemptions{simulator};
+  NetworkGraph graph{topology};
+  NetworkMirror mirror{graph};
+  CheckerOptions options{.get_settings = std::bind_front(&Simulator::get_settings, &simulator)};
+  Exemptions exemptions{mirror, options};
 };
 
 TEST_F(ExemptionsTest, ReadyOwnerMayLackItsQuorumOnlyWithoutAMajority) {
@@ -71,11 +81,11 @@ TEST_F(ExemptionsTest, CutExcusesNoUnresponsiveReplica) {
 TEST_F(ExemptionsTest, WriteMayFailOnlyWhileAMajorityOfItsReplicasIsFaulty) {
   apply_action(PauseRouterAction{"b"});
   EXPECT_FALSE(exemptions.may_fail_write("a", simulator.get_time()));
-  exemptions.record_disk_health("c", DiskHealth::kStalled);
+  exemptions.record_disk_health("c", /*is_healthy=*/false);
   const UnixTime during_faults = simulator.get_time();
   EXPECT_TRUE(exemptions.may_fail_write("a", during_faults));
-  exemptions.record_disk_health("c", DiskHealth::kHealthy);
-  run_for(simulator, 10s);
+  exemptions.record_disk_health("c", /*is_healthy=*/true);
+  advance_time(10s);
   EXPECT_TRUE(exemptions.may_fail_write("a", during_faults));
   EXPECT_FALSE(exemptions.may_fail_write("a", simulator.get_time()));
 }
@@ -93,7 +103,7 @@ TEST_F(ExemptionsTest, OneFaultyReplicaExcusesAWriteUntilANewReplicaSetIsReady) 
 
 TEST_F(ExemptionsTest, DisablingFeedbackExcusesTheWritesThatAreAlreadyOpen) {
   const UnixTime sent = simulator.get_time();
-  run_for(simulator, 1s);
+  advance_time(1s);
   RouterSettings settings = simulator.get_settings("a");
   settings.restoration.feedback = false;
   exemptions.record_reconfiguration(settings);
@@ -110,7 +120,7 @@ TEST_F(ExemptionsTest, PartitionExcusesOnlyTheWritesOfTheIsolatedOwner) {
 TEST_F(ExemptionsTest, OnlyAThirdSilentFailureWaivesTheRerouteDeadline) {
   for (const char* router : {"a", "b"}) {
     apply_action(PauseRouterAction{router});
-    run_for(simulator, 500ms);
+    advance_time(500ms);
   }
   EXPECT_FALSE(exemptions.may_miss_reroute_deadline(simulator.get_time() + 1s));
   apply_action(PauseRouterAction{"c"});
@@ -119,4 +129,4 @@ TEST_F(ExemptionsTest, OnlyAThirdSilentFailureWaivesTheRerouteDeadline) {
 }
 
 }  // namespace
-}  // namespace pomona
+}  // namespace pomona::verify

@@ -1,16 +1,14 @@
-#include "testbed/checked_sim/exemptions.h"
+#include "verify/checks/exemptions.h"
 
 #include "core/model/overloaded.h"
 #include "verify/checks/history.h"
 
-namespace pomona {
+namespace pomona::verify {
 namespace {
 
 constexpr std::size_t kMaxSilentFailureCount = 2;
 // A new adjacency exchanges its records, their origin jumps, and its new record floods, all within this time.
 constexpr Duration kVersionJumpTime = std::chrono::seconds(2);
-// After a fault ends, a failed transaction is retried and a session is reconnected within this time.
-constexpr Duration kRecoveryTime = std::chrono::seconds(2);
 
 template <typename Key>
 bool has_time_since(const std::map<Key, UnixTime>& times, const Key& key, UnixTime since) {
@@ -19,14 +17,15 @@ bool has_time_since(const std::map<Key, UnixTime>& times, const Key& key, UnixTi
 }
 
 void update_fault_end(UnixTime& end, bool is_faulty, UnixTime now) {
-  end = is_faulty ? verify::kEndOfTime : std::min(end, now);
+  end = is_faulty ? kEndOfTime : std::min(end, now);
 }
 
 }  // namespace
 
-Exemptions::Exemptions(const Simulator& simulator) : simulator_(simulator) {
-  for (const TopologyRouter& router : simulator.get_topology().routers) {
-    initial_links_[router.name] = simulator.get_settings(router.name).links;
+Exemptions::Exemptions(const NetworkMirror& mirror, const CheckerOptions& options)
+    : mirror_(mirror), options_(options) {
+  for (const TopologyRouter& router : mirror.get_graph().get_topology().routers) {
+    initial_links_[router.name] = options.get_settings(router.name).links;
   }
 }
 
@@ -49,11 +48,9 @@ void Exemptions::record_action(const WorkloadAction& action) {
                      replication.caught_up_replicas.erase(kill.router);
                    }
                  },
-                 [&](const ResumeRouterAction& resume) {
-                   process_start_times_[resume.router] = simulator_.get_time();
-                 },
+                 [&](const ResumeRouterAction& resume) { process_start_times_[resume.router] = now_; },
                  [&](const StartRouterAction& start) {
-                   process_start_times_[start.router] = simulator_.get_time();
+                   process_start_times_[start.router] = now_;
                    if (routers_with_rewound_clock_.contains(start.router)) {
                      routers_with_old_incarnation_.insert(start.router);
                    }
@@ -69,27 +66,27 @@ void Exemptions::record_clock_jump(const std::string& router, Duration amount) {
   }
 }
 
-void Exemptions::record_disk_health(const std::string& router, DiskHealth health) {
+void Exemptions::record_disk_health(const std::string& router, bool is_healthy) {
   record_replication_fault();
-  update_fault_end(disk_fault_ends_[router], health != DiskHealth::kHealthy, simulator_.get_time());
+  update_fault_end(disk_fault_ends_[router], !is_healthy, now_);
 }
 
 void Exemptions::record_management_partition(const std::set<std::string>& side) {
   record_replication_fault();
-  for (const TopologyRouter& owner : simulator_.get_topology().routers) {
-    for (const TopologyRouter& replica : simulator_.get_topology().routers) {
+  for (const TopologyRouter& owner : mirror_.get_graph().get_topology().routers) {
+    for (const TopologyRouter& replica : mirror_.get_graph().get_topology().routers) {
       update_fault_end(partition_ends_[{.owner = owner.name, .replica = replica.name}],
-                       side.contains(owner.name) != side.contains(replica.name), simulator_.get_time());
+                       side.contains(owner.name) != side.contains(replica.name), now_);
     }
   }
 }
 
 void Exemptions::record_reconfiguration(const RouterSettings& settings) {
   record_link_changes(settings);
-  if (!simulator_.get_settings(settings.name).restoration.feedback || !settings.restoration.feedback) {
-    times_without_feedback_[settings.name] = simulator_.get_time();
+  if (!options_.get_settings(settings.name).restoration.feedback || !settings.restoration.feedback) {
+    times_without_feedback_[settings.name] = now_;
   }
-  if (settings.replicas != simulator_.get_settings(settings.name).replicas) {
+  if (settings.replicas != options_.get_settings(settings.name).replicas) {
     record_replication_fault();
     replication_.erase(settings.name);
     owners_with_new_replicas_.insert(settings.name);
@@ -100,8 +97,8 @@ void Exemptions::record_convergence() {
   removed_links_.clear();
   has_changed_groups_ = false;
   has_lowered_capacities_ = false;
-  for (const TopologyRouter& router : simulator_.get_topology().routers) {
-    record_link_changes(simulator_.get_settings(router.name));
+  for (const TopologyRouter& router : mirror_.get_graph().get_topology().routers) {
+    record_link_changes(options_.get_settings(router.name));
   }
 }
 
@@ -112,24 +109,32 @@ void Exemptions::record_replicas(const StatusView& status) {
   owners_with_new_replicas_.erase(status.name);
   Replication& replication = replication_[status.name] = {.is_ready = true};
   for (const ReplicaView& replica : status.replicas) {
-    if (replica.is_caught_up && simulator_.is_running(replica.name)) {
+    if (replica.is_caught_up && mirror_.is_running(replica.name)) {
       replication.caught_up_replicas.insert(replica.name);
     }
   }
 }
 
+// No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
+bool Exemptions::may_raise_alarm(const AlarmEvent& alarm) const {
+  // These follow from adjacency losses, each of which needs its own cause, and from the workload's loads.
+  if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
+    return true;
+  }
+  return alarm.code == "replica_unresponsive" && has_had_replication_faults_;
+}
+
 // An old record can only surface when an adjacency comes up.
 bool Exemptions::may_be_hidden(const std::string& router) const {
-  return routers_with_old_incarnation_.contains(router) &&
-         simulator_.get_time() <= last_adjacency_up_time_ + kVersionJumpTime;
+  return routers_with_old_incarnation_.contains(router) && now_ <= last_adjacency_up_time_ + kVersionJumpTime;
 }
 
 // A ready owner needs a majority of its replicas. One that has restarted needs a majority that has caught up,
 // or else all of them.
 bool Exemptions::may_lack_quorum(const std::string& owner) const {
-  const std::vector<std::string>& replicas = simulator_.get_settings(owner).replicas;
+  const std::vector<std::string>& replicas = options_.get_settings(owner).replicas;
   const auto running_count = static_cast<std::size_t>(
-      std::ranges::count_if(replicas, [&](const std::string& name) { return simulator_.is_running(name); }));
+      std::ranges::count_if(replicas, [&](const std::string& name) { return mirror_.is_running(name); }));
   std::size_t usable_count = 0;
   if (const auto known = replication_.find(owner); known != replication_.end()) {
     usable_count = known->second.is_ready ? running_count : known->second.caught_up_replicas.size();
@@ -138,8 +143,8 @@ bool Exemptions::may_lack_quorum(const std::string& owner) const {
 }
 
 bool Exemptions::may_fail_write(const std::string& owner, UnixTime sent) const {
-  const UnixTime since = sent - kRecoveryTime;
-  const std::vector<std::string>& replicas = simulator_.get_settings(owner).replicas;
+  const UnixTime since = sent - options_.recovery_time;
+  const std::vector<std::string>& replicas = options_.get_settings(owner).replicas;
   const auto faulty_count = std::ranges::count_if(replicas, [&](const std::string& replica) {
     return has_had_outage(replica, since) ||
            has_time_since(partition_ends_, {.owner = owner, .replica = replica}, since);
@@ -151,29 +156,29 @@ bool Exemptions::may_fail_write(const std::string& owner, UnixTime sent) const {
 }
 
 bool Exemptions::has_lacked_feedback(const std::string& router, UnixTime sent) const {
-  return !simulator_.get_settings(router).restoration.feedback ||
-         has_time_since(times_without_feedback_, router, sent - kRecoveryTime);
+  return !options_.get_settings(router).restoration.feedback ||
+         has_time_since(times_without_feedback_, router, sent - options_.recovery_time);
 }
 
 bool Exemptions::has_had_outage(const std::string& router, UnixTime since) const {
-  return !simulator_.is_running(router) || has_time_since(process_start_times_, router, since) ||
+  return !mirror_.is_running(router) || has_time_since(process_start_times_, router, since) ||
          has_time_since(disk_fault_ends_, router, since);
 }
 
 bool Exemptions::is_at_silent_failure_limit() const {
   return silent_failure_times_.size() == kMaxSilentFailureCount &&
-         simulator_.get_time() <= silent_failure_times_.front() + verify::kRerouteDeadline;
+         now_ <= silent_failure_times_.front() + kRerouteDeadline;
 }
 
 bool Exemptions::may_miss_reroute_deadline(UnixTime deadline) const {
   return std::ranges::any_of(excess_silent_failure_times_, [&](UnixTime time) {
-    return time <= deadline && deadline <= time + verify::kRerouteDeadline;
+    return time <= deadline && deadline <= time + kRerouteDeadline;
   });
 }
 
 // Failures of one instant, such as the cuts of a partition, are detected together and count once.
 void Exemptions::record_silent_failure() {
-  const UnixTime now = simulator_.get_time();
+  const UnixTime now = now_;
   if (!silent_failure_times_.empty() && silent_failure_times_.back() == now) {
     return;
   }
@@ -199,4 +204,4 @@ void Exemptions::record_link_changes(const RouterSettings& settings) {
   }
 }
 
-}  // namespace pomona
+}  // namespace pomona::verify

@@ -1,0 +1,203 @@
+#include "verify/checks/cause_checker.h"
+
+#include <fmt/core.h>
+
+namespace pomona::verify {
+namespace {
+
+// With this many calls outstanding, the routers' queues explain a timeout. The report charges it as latency.
+constexpr std::size_t kOverloadCallCount = 100;
+
+}  // namespace
+
+void CauseChecker::handle_call(UnixTime time, const ClientCall& call) {
+  const TunnelId id = graph_.get_tunnel_id(call.head_end, call.name);
+  WritePeriod& period =
+      write_periods_.try_emplace(id, WritePeriod{call.head_end, call.name, time}).first->second;
+  open_calls_[call.number] = {id, time, period.open_call_count++ > 0};
+}
+
+void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply) {
+  last_overload_time_ = open_calls_.size() >= kOverloadCallCount ? time : last_overload_time_;
+  const OpenCall call = open_calls_.extract(reply.number).mapped();
+  WritePeriod& period = write_periods_.at(call.tunnel);
+  --period.open_call_count;
+  if (!reply.error || !is_outcome_unknown(*reply.error)) {
+    if (period.open_call_count == 0 && !period.has_unknown_outcome) {
+      write_periods_.erase(call.tunnel);
+    }
+    return;
+  }
+  period.has_unknown_outcome = true;
+  const std::string& head_end = graph_.get_router_name(period.head_end);
+  // A head-end that is starting answers kNotReady. A change that is preempted during its commit is saved,
+  // but cannot be acknowledged while the tunnel is down.
+  if (reply.error != ErrorCode::kNotReady && !call.is_queued && period.last_down_time < call.sent &&
+      last_overload_time_ < call.sent && !exemptions_.may_fail_write(head_end, call.sent) &&
+      !exemptions_.has_lacked_feedback(head_end, call.sent)) {
+    log_.add_violation(
+        kSavedRequests,
+        fmt::format("no fault explains the error {} of a write of {}", get_enum_name(*reply.error),
+                    graph_.format_tunnel(period.head_end, period.name)),
+        time);
+  }
+}
+
+void CauseChecker::handle_tunnel_event(UnixTime time, RouterIndex router, const TunnelEvent& event) {
+  const TunnelId id = graph_.get_tunnel_id(router, event.name);
+  const bool is_down = event.state == TunnelState::kDown;
+  if (const auto period = write_periods_.find(id); is_down && period != write_periods_.end()) {
+    period->second.last_down_time = time;
+  }
+  if (mirror_.get_router(router).tunnels_exact_after >= time) {
+    return;
+  }
+  const MirroredTunnel* tunnel = mirror_.find_tunnel(id);
+  const bool is_outage = mirror_.is_outage(id, event);
+  std::function<bool()> is_explained;
+  if (event.cause != ChangeCause::kRequest && is_outage) {
+    is_explained = [this, time, old = *tunnel, cause = event.cause] {
+      return may_lose_path(time, old, cause);
+    };
+  } else if (event.cause == ChangeCause::kRequest && is_down && (tunnel == nullptr || is_outage) &&
+             !options_.is_other_clients(event.name)) {
+    // A tunnel that is already down reports a new description with this cause too.
+    is_explained = [this, id, priority = event.priority] { return may_lose_new_path(id, priority); };
+  } else {
+    return;
+  }
+  require_cause({time, std::move(is_explained), [=, this, name = event.name, cause = event.cause] {
+                   log_.add_violation(kLiveness,
+                                      fmt::format("nothing explains that {} lost its path by {}",
+                                                  graph_.format_tunnel(router, name), get_enum_name(cause)),
+                                      time);
+                 }});
+}
+
+void CauseChecker::handle_ledger_event(UnixTime time, DirectionIndex direction, const LedgerEvent& event) {
+  // Only a preemption's claim causes an event that leaves the tunnel's reservation as it is.
+  if (event.bandwidth_mbps == mirror_.get_reservation(direction, event.tunnel)) {
+    last_claim_times_[direction] = time;
+  }
+  if (const auto period = write_periods_.find(event.tunnel); period != write_periods_.end()) {
+    period->second.changed_directions.insert(direction);
+  }
+}
+
+void CauseChecker::handle_adjacency_event(UnixTime time, DirectionIndex direction,
+                                          const AdjacencyEvent& event) {
+  if (event.is_up || mirror_.get_direction(direction).adjacency_up_since == kEndOfTime ||
+      mirror_.get_direction(get_reverse_direction(direction)).adjacency_up_since == kEndOfTime ||
+      exemptions_.may_lose_adjacency(event.link)) {
+    return;
+  }
+  const auto is_explained = [=, this] {
+    // A connection that dropped anything stays silent after the repair, so each end may still time out.
+    const Duration aftermath = 2 * (options_.timers.hold_time + options_.timers.keepalive_interval);
+    const MirroredLink& link = mirror_.get_link(get_link_index(direction));
+    return !link.is_live || time <= link.live_changed + aftermath;
+  };
+  require_cause({time, is_explained, [=, this] {
+                   const std::string loss =
+                       fmt::format("{}: {}", graph_.format_direction(direction), event.message);
+                   adjacency_losses_.push_back({time, loss});
+                   log_.add_violation(kLiveness, "no fault explains the loss of " + loss, time);
+                 }});
+}
+
+void CauseChecker::handle_alarm(UnixTime time, RouterIndex router, const AlarmEvent& alarm) {
+  require_cause({time, [=, this] { return exemptions_.may_raise_alarm(alarm); },
+                 [=, this] {
+                   log_.add_violation(kLiveness,
+                                      fmt::format("{} raised the alarm {}: {}",
+                                                  graph_.get_router_name(router), alarm.code, alarm.message),
+                                      time);
+                 }});
+}
+
+void CauseChecker::run_deadlines(UnixTime time) {
+  for (; !suspicions_.empty() && suspicions_.front().time + options_.timestamp_tolerance < time;
+       suspicions_.pop_front()) {
+    if (!suspicions_.front().is_explained()) {
+      suspicions_.front().report();
+    }
+  }
+}
+
+std::vector<TunnelName> CauseChecker::list_undecided_writes() const {
+  std::vector<TunnelName> tunnels;
+  for (const auto& [id, period] : write_periods_) {
+    if (period.has_unknown_outcome) {
+      tunnels.push_back({graph_.get_router_name(period.head_end), period.name});
+    }
+  }
+  return tunnels;
+}
+
+void CauseChecker::forget_undecided_writes(RouterIndex head_end) {
+  absl::erase_if(write_periods_, [&](const auto& entry) {
+    return entry.second.head_end == head_end && entry.second.open_call_count == 0;
+  });
+}
+
+void CauseChecker::require_cause(Suspicion suspicion) {
+  if (suspicion.is_explained()) {
+    return;
+  }
+  if (options_.timestamp_tolerance == Duration::zero()) {
+    suspicion.report();
+  } else {
+    suspicions_.push_back(std::move(suspicion));
+  }
+}
+
+bool CauseChecker::may_lose_path(UnixTime time, const MirroredTunnel& tunnel, ChangeCause cause) const {
+  switch (cause) {
+    case ChangeCause::kPreemption:
+      return tunnel.priority > 0;
+    case ChangeCause::kConstraintViolation:
+      return exemptions_.has_changed_groups();
+    case ChangeCause::kStart:
+    case ChangeCause::kCongestion:
+    case ChangeCause::kDrain:
+    case ChangeCause::kCapacityChange:
+    case ChangeCause::kReoptimization:
+    case ChangeCause::kDiversity:  // A move is make-before-break.
+      return false;
+    default:
+      return std::ranges::any_of(
+                 tunnel.path, [&](DirectionIndex direction) { return may_have_failed(direction, time); }) ||
+             exemptions_.may_miss_reroute_deadline(time);
+  }
+}
+
+// No event reports the path of an uncommitted write, but it lies within the write's reserved directions.
+bool CauseChecker::may_lose_new_path(TunnelId tunnel, Priority priority) const {
+  const auto found = write_periods_.find(tunnel);
+  if (found == write_periods_.end()) {
+    return false;
+  }
+  const WritePeriod& period = found->second;
+  for (DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
+    if (!period.changed_directions.contains(direction) && mirror_.get_reservation(direction, tunnel) == 0) {
+      continue;
+    }
+    const auto claim = last_claim_times_.find(direction);
+    if ((priority > 0 && claim != last_claim_times_.end() && claim->second >= period.start) ||
+        may_have_failed(direction, period.start)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Whether a head-end may learn at `since` or later that `direction` has failed.
+bool CauseChecker::may_have_failed(DirectionIndex direction, UnixTime since) const {
+  const MirroredLink& link = mirror_.get_link(get_link_index(direction));
+  return !link.is_live ||
+         std::max(link.last_failure, link.live_changed) + kRerouteDeadline + options_.timestamp_tolerance >=
+             since ||
+         exemptions_.may_be_hidden(graph_.get_router_name(graph_.get_direction(direction).to));
+}
+
+}  // namespace pomona::verify

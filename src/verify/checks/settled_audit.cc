@@ -1,0 +1,174 @@
+#include "verify/checks/settled_audit.h"
+
+#include <fmt/core.h>
+
+#include "verify/access/fan_out.h"
+#include "verify/checks/tunnel_set.h"
+
+namespace pomona::verify {
+namespace {
+
+// Longer than every periodic timer of a router, so that an oscillation shows.
+constexpr Duration kStabilityWindow = std::chrono::seconds(4);
+constexpr std::size_t kMaxTraceCount = 5000;
+
+std::vector<RoutedTunnel> list_up_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot) {
+  std::vector<RoutedTunnel> tunnels;
+  for (RouterIndex router = 0; router < snapshot.size(); ++router) {
+    for (const TunnelView& view : snapshot[router].tunnels.value_or(std::vector<TunnelView>())) {
+      if (auto path = graph.resolve_path(router, view.path); path && !path->empty()) {
+        tunnels.push_back({view.name, router, graph.get_direction(path->back()).to, view.spec.bandwidth_mbps,
+                           view.spec.priority, view.spec.constraints, std::move(*path)});
+      }
+    }
+  }
+  return tunnels;
+}
+
+// A write that waits for a lost quorum keeps its reservations, but is in no list until it commits.
+void mark_undecided_writes(const HistoryChecker& checker, NetworkSnapshot& snapshot) {
+  const NetworkGraph& graph = checker.get_mirror().get_graph();
+  std::set<TunnelId> uncommitted_ids;
+  for (const TunnelName& tunnel : checker.get_causes().list_undecided_writes()) {
+    const RouterIndex router = graph.find_router(tunnel.head_end).value();
+    if (RouterSnapshot& head_end = snapshot[router]; head_end.status && !head_end.status->is_ready) {
+      head_end.uncommitted_tunnels.insert(tunnel.name);
+      uncommitted_ids.insert(graph.get_tunnel_id(router, tunnel.name));
+    }
+  }
+  for (const auto& [first, second] : checker.get_requests().get_diverse_pairs()) {
+    for (const auto& [id, partner] : {std::pair(first, second), std::pair(second, first)}) {
+      if (const MirroredTunnel* tunnel = checker.get_mirror().find_tunnel(id);
+          tunnel != nullptr && uncommitted_ids.contains(partner)) {
+        snapshot[tunnel->head_end].partners_of_uncommitted_tunnels.insert(tunnel->name);
+      }
+    }
+  }
+}
+
+// A tunnel may stay on a drained link only if it has no other path while its diverse partners keep theirs.
+// Those with loose hops are left out, because the reference search does not decide their case.
+void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log) {
+  const ReportedLinks links(graph, snapshot);
+  const auto is_drained = [&](DirectionIndex direction) {
+    return links.is_up_at_both_ends(direction) &&
+           (links.find_view(direction)->is_drained ||
+            links.find_view(get_reverse_direction(direction))->is_drained);
+  };
+  const auto touches_drain = [&](DirectionIndex direction) {
+    const std::vector<Drain>& drains = snapshot[graph.get_direction(direction).to].status->drains;
+    return is_drained(direction) || std::ranges::count(drains, DrainKind::kRouter, &Drain::kind) > 0;
+  };
+  const std::vector<RoutedTunnel> tunnels = list_up_tunnels(graph, snapshot);
+  const TunnelSet set(graph, tunnels);
+  for (std::size_t index = 0; index < tunnels.size(); ++index) {
+    const RoutedTunnel& tunnel = tunnels[index];
+    if (std::ranges::none_of(tunnel.path, is_drained) || has_loose_hops(tunnel.constraints) ||
+        snapshot[tunnel.head_end].uncommitted_tunnels.contains(tunnel.name) ||
+        snapshot[tunnel.head_end].partners_of_uncommitted_tunnels.contains(tunnel.name)) {
+      continue;
+    }
+    const auto is_usable = [&](DirectionIndex direction) {
+      return (links.get_free_bandwidth(direction) >= tunnel.bandwidth_mbps ||
+              std::ranges::count(tunnel.path, direction) > 0) &&
+             !touches_drain(direction);
+    };
+    if (set.find_path(index, is_usable)) {
+      log.add_violation(kLiveness, fmt::format("{} stays on a drained link although another path has room",
+                                               graph.format_tunnel(tunnel.head_end, tunnel.name)));
+    }
+  }
+}
+
+// A large network traces an evenly spaced sample.
+void audit_label_tables(const ObservedNetwork& network, const NetworkGraph& graph,
+                        const NetworkSnapshot& snapshot, ViolationLog& log) {
+  const std::vector<RoutedTunnel> tunnels = list_up_tunnels(graph, snapshot);
+  std::size_t pending_count = 0;
+  for (std::size_t index = 0; index < tunnels.size(); index += 1 + (tunnels.size() / kMaxTraceCount)) {
+    const RoutedTunnel& tunnel = tunnels[index];
+    ++pending_count;
+    network.submit_command(
+        graph.get_router_name(tunnel.head_end), TraceTunnel{tunnel.name}, [&](const Reply& reply) {
+          --pending_count;
+          std::vector<std::string> links;
+          if (const auto* trace = reply ? std::get_if<TraceResult>(&*reply) : nullptr;
+              trace != nullptr && trace->is_complete) {
+            std::ranges::transform(trace->hops, std::back_inserter(links), &TraceHop::out_link);
+            links.pop_back();
+          }
+          if (graph.resolve_path(tunnel.head_end, links) != tunnel.path) {
+            log.add_violation(kUpMeansUp, fmt::format("the label tables do not follow the path of {}",
+                                                      graph.format_tunnel(tunnel.head_end, tunnel.name)));
+          }
+        });
+    run_until_done(network.access, [&] { return pending_count < kMaxConcurrentQueries; });
+  }
+  run_until_done(network.access, [&] { return pending_count == 0; });
+}
+
+void audit_status(const HistoryChecker& checker, RouterIndex router, const StatusView& status,
+                  ViolationLog& log) {
+  if (!status.is_ready) {
+    if (!checker.get_exemptions().may_lack_quorum(status.name)) {
+      log.add_violation(kLiveness, fmt::format("{} is not ready although it has its quorum: {}", status.name,
+                                               status.not_ready_reason));
+    }
+    return;
+  }
+  if (status.has_pending_work || status.has_unadvertised_changes) {
+    log.add_violation(kLiveness, fmt::format("{} has pending work or unadvertised changes in a quiet network",
+                                             status.name));
+  }
+  for (const ReplicaView& replica : status.replicas) {
+    if (checker.get_mirror().is_running(replica.name) && !replica.is_caught_up) {
+      log.add_violation(kLiveness,
+                        fmt::format("replica {} of {} has not caught up", replica.name, status.name));
+    }
+  }
+  checker.get_drains().check_status(router, status, log);
+}
+
+}  // namespace
+
+NetworkSnapshot audit_settled_network(const ObservedNetwork& network, const AuditOptions& options,
+                                      ViolationLog& log) {
+  const NetworkGraph& graph = network.catch_up_after({}).get_mirror().get_graph();
+  const UnixTime start = network.access.get_time();
+  NetworkSnapshot snapshot = collect_snapshot(network.access, graph, options.is_router_expected);
+  audit_label_tables(network, graph, snapshot, log);
+
+  HistoryChecker& checker = network.catch_up_after(kStabilityWindow);
+  if (checker.get_findings().last_state_change > start) {
+    log.add_violation(kOneMap, "reservations or adjacencies still change after the convergence deadline");
+  } else {
+    audit_mirror(checker.get_mirror(), snapshot, log);
+  }
+  mark_undecided_writes(checker, snapshot);
+  audit_statuses(network.access, checker, log);
+  audit_snapshot(graph, snapshot, options, log);
+  audit_drained_links(graph, snapshot, log);
+  return snapshot;
+}
+
+void audit_statuses(RouterAccess& access, HistoryChecker& checker, ViolationLog& log) {
+  const NetworkGraph& graph = checker.get_mirror().get_graph();
+  std::vector<RouterIndex> routers;
+  for (RouterIndex router = 0; router < graph.get_router_count(); ++router) {
+    if (checker.get_mirror().get_router(router).state == ProcessState::kRunning) {
+      routers.push_back(router);
+    }
+  }
+  const auto statuses =
+      query_routers<StatusView>(access, &RouterAccess::fetch_status, graph.get_router_names(routers));
+  for (std::size_t index = 0; index < routers.size(); ++index) {
+    if (statuses[index]) {
+      audit_status(checker, routers[index], *statuses[index], log);
+      checker.record_quiet_status(routers[index], *statuses[index]);
+    } else {
+      log.add_violation(kLiveness, graph.get_router_name(routers[index]) + " does not answer");
+    }
+  }
+}
+
+}  // namespace pomona::verify
