@@ -60,6 +60,18 @@ def test_demands_find_their_graph_and_seed_a_workload(tmp_path):
     assert (tmp_path / "workload" / "tunnels.csv").read_text().splitlines()[1:] == ["t000000,b,a,2,7"]
 
 
+def test_a_table_of_tunnels_may_use_the_labels_of_the_imported_links(create_lab, tmp_path):
+    links, tunnels = tmp_path / "links.csv", tmp_path / "tunnels.csv"
+    links.write_text("Near,Far,Conduit\nPort Alpha,Bergstädt,Duct 1\n", encoding="utf-8")
+    tunnels.write_text("name,from,to,bandwidth\nt,Port Alpha,Bergstädt,1G\n", encoding="utf-8")
+    run_pomona("topology", "import", "--column", "a=Near", "--column", "b=Far", links,
+               "--group-spaces", "name", "--output", tmp_path / "net.json")
+    lab = create_lab(json.loads((tmp_path / "net.json").read_text()))
+    assert "is read as the router Bergstadt" in lab.run("apply", tunnels).stderr
+    [tunnel] = lab.run_json("tunnel", "list", "--srlg", "Duct-1")["tunnels"]
+    assert tunnel["tail_end"] == "Bergstadt"
+
+
 def test_apply_lists_invalid_rows_and_changes_nothing(ring, tmp_path):
     table = write_table(tmp_path, "good,r0,r1,1\nx,r0,r1,fast\ny,r0,r1,1,9\n")
     error = ring.run("tunnel", "apply", table, expected_status=2).stderr

@@ -21,6 +21,8 @@ struct ImportCommandOptions {
   std::string demands_path;
   std::string tunnel_output_path;
   std::string format;
+  std::string group_spaces;
+  std::vector<std::string> columns;
   std::string default_capacity = "10G";
   ImportOptions import;
 };
@@ -51,6 +53,18 @@ void complete_options(ImportCommandOptions& options) {
                                options.input_path, fmt::join(get_enum_names(ImportFormat{}), ", ")));
   }
   options.import.format = *format;
+  if (!options.group_spaces.empty()) {
+    options.import.spaces_separate_groups = options.group_spaces == "separator";
+  }
+  for (const std::string& column : options.columns) {
+    const std::size_t separator = column.find('=');
+    if (separator == std::string::npos ||
+        !options.import.column_titles.emplace(column.substr(0, separator), column.substr(separator + 1))
+             .second) {
+      throw CliError(ExitStatus::kUsage,
+                     fmt::format("--column is \"{}\"; expected NAME=TITLE, once for each NAME", column));
+    }
+  }
   options.import.default_capacity_mbps = require_value(parse_bandwidth(options.default_capacity));
   if (options.tunnel_output_path.empty()) {
     options.tunnel_output_path = fs::path(options.output_path).replace_extension("tunnels.csv");
@@ -128,6 +142,13 @@ void add_import_command(Application& application) {
       ->check(CLI::IsMember({"bps", "k", "M", "G"}, CLI::ignore_case));
   command.add_option("--delay-unit", import.delay_unit, "For delays without one")
       ->check(CLI::IsMember({"us", "ms", "s"}));
+  command.add_option("--column", options->columns, "The file's own title for a column or an edge attribute")
+      ->type_name("NAME=TITLE")
+      ->allow_extra_args(false);
+  command
+      .add_option("--group-spaces", options->group_spaces,
+                  "Whether a space among SRLGs or groups is part of a name")
+      ->check(CLI::IsMember({"name", "separator"}));
   add_decimal_mark_option(command, import.decimal_mark);
   command.add_flag_function(
       "--directed,!--undirected", [&import](std::int64_t count) { import.is_directed = count > 0; },

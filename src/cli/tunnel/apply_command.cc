@@ -11,6 +11,7 @@
 #include "cli/tunnel/drain_changes.h"
 #include "formats/backup/backup.h"
 #include "formats/files/files.h"
+#include "formats/topology_import/names.h"
 #include "formats/units/quantities.h"
 
 namespace pomona {
@@ -30,12 +31,13 @@ struct ApplyOptions {
 };
 
 TunnelRequestTable read_input_table(const ApplyOptions& options) {
-  return require_value(read_tunnel_table(options.path, options.decimal_mark).map_error([](std::string error) {
-    if (error.find(kAmbiguousNumberError) != std::string::npos) {
-      error += "\nPass --decimal-mark point if 2,500 means 2500, or --decimal-mark comma if it means 2.5";
-    }
-    return error;
-  }));
+  return require_value(
+      read_tunnel_table(options.path, options.decimal_mark, make_valid_name).map_error([](std::string error) {
+        if (error.find(kAmbiguousNumberError) != std::string::npos) {
+          error += "\nPass --decimal-mark point if 2,500 means 2500, or --decimal-mark comma if it means 2.5";
+        }
+        return error;
+      }));
 }
 
 BackupRequests read_input(const ApplyOptions& options) {
@@ -80,6 +82,10 @@ std::vector<std::string> list_input_warnings(const ApplyOptions& options, const 
     if (column != kRowColumn && column != kRefusalColumn) {
       warnings.push_back(fmt::format("the unknown column \"{:.80}\" is ignored", column));
     }
+  }
+  for (const auto& [label, name] : input.tunnels.router_names) {
+    warnings.push_back(
+        fmt::format("\"{:.80}\" is read as the router {}, as `topology import` names it", label, name));
   }
   for (const auto& [router, error] : input.missing_routers) {
     warnings.push_back(fmt::format("the backup is partial, and lacks the tunnels of {}", router));

@@ -98,16 +98,28 @@ class TableBuilder {
     if (fields.empty() || fields == header_) {
       return {};
     }
-    return has_header() ? add_row(row_number, fields) : consider_header(fields);
+    return has_header() ? add_row(row_number, fields) : consider_header(row_number, fields);
   }
 
   [[nodiscard]] bool has_header() const { return !header_.empty(); }
   // Returns the required columns that the best candidate for a header lacked.
   [[nodiscard]] const std::vector<std::string_view>& get_missing_columns() const { return missing_columns_; }
+  // Returns the first of the widest rows that were skipped, which is probably meant as the header.
+  [[nodiscard]] const CsvRow& get_widest_title() const { return widest_title_; }
   CsvTable take_table() { return std::move(table_); }
 
  private:
-  Status consider_header(const std::vector<std::string>& fields) {
+  // Routers named A and B match the columns a and b. Such a row has numbers, or the real header above it.
+  [[nodiscard]] bool is_data_row(const std::vector<std::string>& fields) const {
+    const auto is_letter = [](const std::string& field) { return field.size() == 1; };
+    const auto is_number = [](const std::string& field) {
+      return !field.empty() && absl::ascii_isdigit(field[0]);
+    };
+    return std::ranges::count_if(fields, is_letter) > 1 &&
+           (widest_title_.cells.size() >= fields.size() || std::ranges::any_of(fields, is_number));
+  }
+
+  Status consider_header(std::size_t row_number, const std::vector<std::string>& fields) {
     std::vector<std::string_view> missing;
     for (const CsvColumn& column : columns_) {
       const auto is_match = [&](const std::string& field) { return is_column_name(column, field); };
@@ -115,10 +127,16 @@ class TableBuilder {
         missing.push_back(column.name);
       }
     }
-    if (missing.size() < missing_columns_.size()) {
+    if (missing.empty() && !is_data_row(fields)) {
+      return adopt_header(fields);
+    }
+    if (missing.size() < missing_columns_.size() && !missing.empty() && !is_data_row(fields)) {
       missing_columns_ = missing;
     }
-    return missing.empty() ? adopt_header(fields) : Status();
+    if (fields.size() > widest_title_.cells.size()) {
+      widest_title_ = {row_number, fields};
+    }
+    return {};
   }
 
   Status adopt_header(const std::vector<std::string>& fields) {
@@ -182,6 +200,7 @@ class TableBuilder {
 
   std::span<const CsvColumn> columns_;
   std::vector<std::string_view> missing_columns_;
+  CsvRow widest_title_;
   std::vector<std::string> header_;
   std::vector<std::optional<std::size_t>> field_indices_;  // By column.
   CsvTable table_;
@@ -211,7 +230,11 @@ tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
   if (text.starts_with(kByteOrderMark)) {
     text.remove_prefix(kByteOrderMark.size());
   }
+  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
+    return tl::make_unexpected("the file is UTF-16; save it as CSV UTF-8");
+  }
   std::vector<std::string_view> missing_columns;
+  CsvRow widest_title;
   for (const char delimiter : {',', ';', '\t', '|'}) {
     TableBuilder builder(columns);
     const Status status =
@@ -223,10 +246,16 @@ tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
     if (missing_columns.empty() || builder.get_missing_columns().size() < missing_columns.size()) {
       missing_columns = builder.get_missing_columns();
     }
+    if (builder.get_widest_title().cells.size() > widest_title.cells.size()) {
+      widest_title = builder.get_widest_title();
+    }
   }
+  const std::string title =
+      boost::locale::conv::utf_to_utf<char>(fmt::to_string(fmt::join(widest_title.cells, ", ")));
   return tl::unexpected(
-      fmt::format("found no header row with the column{} {} in the first {} rows of UTF-8 text",
-                  missing_columns.size() == 1 ? "" : "s", fmt::join(missing_columns, ", "), kMaxTitleRows));
+      fmt::format("{} with the column{} {} in the first {} rows of UTF-8 text{}", kNoHeaderError,
+                  missing_columns.size() == 1 ? "" : "s", fmt::join(missing_columns, ", "), kMaxTitleRows,
+                  title.empty() ? "" : fmt::format("; row {} is \"{:.200}\"", widest_title.number, title)));
 }
 
 std::vector<std::string> split_csv_list(std::string_view cell) {

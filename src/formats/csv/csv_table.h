@@ -34,11 +34,14 @@ struct CsvTable {
 inline constexpr std::size_t kMaxCsvRows = 2'000'000;
 inline constexpr std::size_t kMaxCsvColumns = 16'384;
 
+// Starts the error for a text in which no row is a header.
+inline constexpr std::string_view kNoHeaderError = "found no header row";
+
 // Returns the letters and digits of `name`, in lower case.
 std::string normalize_column_name(std::string_view name);
 
-// The header is the first row that names every required column. An unknown column whose name resembles that
-// of a missing one is an error. An error names the row.
+// The header is the first row that names every required column, unless it looks like data. An unknown column
+// whose name resembles that of a missing one is an error. An error names the row.
 tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
                                                     std::span<const CsvColumn> columns);
 

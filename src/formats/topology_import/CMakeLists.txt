@@ -1,3 +1,3 @@
 pomona_add_module(topology_import
-  DEPENDS workload
-  PRIVATE_DEPENDS csv_table files units absl::strings Boost::headers pugixml::pugixml)
+  DEPENDS csv_table workload
+  PRIVATE_DEPENDS files units absl::strings Boost::headers ICU::i18n ICU::uc LibXml2::LibXml2 pugixml::pugixml)

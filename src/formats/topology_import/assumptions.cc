@@ -8,11 +8,23 @@ namespace pomona {
 
 void Assumptions::add_case(const std::string& statement, std::string example) {
   constexpr std::size_t kMaxExampleCount = 3;
-  const auto match = std::ranges::find(entries_, statement, &Entry::statement);
-  Entry& entry = match == entries_.end() ? entries_.emplace_back(Entry{.statement = statement}) : *match;
+  Entry& entry = get_entry(statement);
   if (++entry.count <= kMaxExampleCount) {
     entry.examples.push_back(std::move(example));
   }
+}
+
+void Assumptions::add_name(const std::string& statement, const std::string& name) {
+  if (names_.emplace(statement, name).second) {
+    Entry& entry = get_entry(statement);
+    ++entry.count;
+    entry.examples.push_back(fmt::format("\"{:.80}\"", name));
+  }
+}
+
+Assumptions::Entry& Assumptions::get_entry(const std::string& statement) {
+  const auto match = std::ranges::find(entries_, statement, &Entry::statement);
+  return match == entries_.end() ? entries_.emplace_back(Entry{.statement = statement}) : *match;
 }
 
 std::vector<std::string> Assumptions::format_sentences() const {

@@ -26,6 +26,9 @@ class GraphBuilder {
 
   // These two return false if the bracket is not valid in a file of one graph.
   bool open_list() {
+    if (find_open_elements() != nullptr) {
+      set_value("(a nested list)");  // So that the import names it as ignored.
+    }
     open_lists_.push_back(key_);
     if (std::vector<SourceElement>* elements = find_open_elements()) {
       elements->emplace_back(fmt::format("{} {}", key_, elements->size() + 1));
@@ -42,10 +45,13 @@ class GraphBuilder {
   }
 
   void set_value(const std::string& value) {
+    if (value == "_networkx_list_start") {  // NetworkX writes this before the element of a list of one.
+      return;
+    }
     if (std::vector<SourceElement>* elements = find_open_elements()) {
       // A key that occurs several times is a list.
       const std::string& earlier = elements->back().get_attribute(key_);
-      elements->back().set_attribute(key_, fmt::format("{} {}", earlier, value));
+      elements->back().set_attribute(key_, earlier.empty() ? value : fmt::format("{}, {}", earlier, value));
     } else if (is_in_graph(1) && key_ == "directed") {
       graph_.is_directed = value != "0";
     } else if (is_in_graph(1) && key_ == "label") {

@@ -25,11 +25,18 @@ SourceElement read_element(const pugi::xml_node& node, const Keys& keys, std::st
     const auto key = keys.find(id);
     element.set_attribute(key == keys.end() ? id : key->second.attribute("attr.name").as_string(id),
                           data.text().get());
+    // yEd keeps a node's label among its graphics.
+    const pugi::xml_node label = data.find_node(
+        [](const pugi::xml_node& child) { return std::string_view(child.name()).ends_with(":NodeLabel"); });
+    if (element.get_attribute("label").empty()) {
+      element.set_attribute("label", label.text().get());
+    }
   }
   // These come last, since a file may also have <data> of the same name.
   for (const char* name : {"id", "source", "target"}) {
     element.set_attribute(name, node.attribute(name).value());
   }
+  element.use_attribute("id");  // That of an edge is only syntax.
   return element;
 }
 

@@ -33,13 +33,23 @@ std::optional<double> compute_distance_km(const TopologyRouter& a, const Topolog
   return 2 * kEarthRadiusKm * std::asin(std::sqrt(std::clamp(haversine, 0.0, 1.0)));
 }
 
+struct CompletedDirection {
+  std::size_t link_index = 0;
+  LinkValues values;
+  LinkDirection result;
+};
+
 class LinkCompleter {
  public:
   LinkCompleter(std::span<const SourceLink> sources, const ImportOptions& options, Assumptions& assumptions)
       : sources_(sources), options_(options), assumptions_(assumptions) {
     for (const SourceLink& source : sources) {
-      links_.push_back(
-          {.a = source.a, .b = source.b, .srlgs = source.srlgs, .admin_groups = source.admin_groups});
+      directions_.push_back({links_.size(), source.values, {.admin_groups = source.admin_groups}});
+      if (source.b_to_a) {
+        directions_.push_back(
+            {links_.size(), source.b_to_a->values, {.admin_groups = source.b_to_a->admin_groups}});
+      }
+      links_.push_back({.a = source.a, .b = source.b, .srlgs = source.srlgs});
     }
   }
 
@@ -62,15 +72,15 @@ class LinkCompleter {
     const std::string default_statement =
         fmt::format("Links without a capacity get {}, the value of --default-capacity",
                     format_bandwidth(options_.default_capacity_mbps));
-    for (std::size_t index = 0; index < links_.size(); ++index) {
-      TopologyLink& link = links_[index];
-      const LinkValues& values = sources_[index].values;
+    for (auto& [index, values, direction] : directions_) {
+      const TopologyLink& link = links_[index];
       if (!values.capacity_mbps) {
         assumptions_.add_case(default_statement, link.name);
       }
-      link.capacity_mbps =
+      direction.capacity_mbps =
           round_bandwidth(link, values.capacity_mbps).value_or(options_.default_capacity_mbps);
-      link.reservable_mbps = round_bandwidth(link, values.reservable_mbps).value_or(link.capacity_mbps);
+      direction.reservable_mbps =
+          round_bandwidth(link, values.reservable_mbps).value_or(direction.capacity_mbps);
     }
   }
 
@@ -80,14 +90,14 @@ class LinkCompleter {
       routers_by_name.emplace(router.name, &router);
     }
     std::vector<Duration> known_delays;
-    std::vector<TopologyLink*> remaining_links;
-    for (std::size_t index = 0; index < links_.size(); ++index) {
-      TopologyLink& link = links_[index];
+    std::vector<CompletedDirection*> remaining_directions;
+    for (CompletedDirection& direction : directions_) {
+      const TopologyLink& link = links_[direction.link_index];
       const auto distance_km = compute_distance_km(*routers_by_name.at(link.a), *routers_by_name.at(link.b));
-      if (const auto delay_us = find_delay_us(link, sources_[index].values, distance_km)) {
-        link.delay = known_delays.emplace_back(std::llround(*delay_us));
+      if (const auto delay_us = find_delay_us(link, direction.values, distance_km)) {
+        direction.result.delay = known_delays.emplace_back(std::llround(*delay_us));
       } else {
-        remaining_links.push_back(&link);
+        remaining_directions.push_back(&direction);
       }
     }
     std::ranges::sort(known_delays);
@@ -95,9 +105,9 @@ class LinkCompleter {
     const std::string statement =
         fmt::format("Links without a delay, a length or coordinates get {} us{}", median.count(),
                     known_delays.empty() ? "" : ", the median of the others");
-    for (TopologyLink* link : remaining_links) {
-      link->delay = median;
-      assumptions_.add_case(statement, link->name);
+    for (CompletedDirection* direction : remaining_directions) {
+      direction->result.delay = median;
+      assumptions_.add_case(statement, links_[direction->link_index].name);
     }
   }
 
@@ -105,16 +115,17 @@ class LinkCompleter {
   void set_metrics() {
     const bool has_metrics = std::ranges::any_of(
         sources_, [](const SourceLink& source) { return source.values.metric.has_value(); });
-    for (std::size_t index = 0; index < links_.size(); ++index) {
-      TopologyLink& link = links_[index];
-      if (const std::optional<double> metric = sources_[index].values.metric) {
-        link.metric = static_cast<std::uint32_t>(std::llround(*metric));
-        if (link.metric != *metric) {
+    for (auto& [index, values, direction] : directions_) {
+      const TopologyLink& link = links_[index];
+      if (values.metric) {
+        direction.metric = static_cast<std::uint32_t>(std::llround(*values.metric));
+        if (direction.metric != *values.metric) {
           assumptions_.add_case("Metrics with a fraction are rounded", link.name);
         }
       } else {
-        link.metric =
-            kBaseMetric + (has_metrics ? 0 : static_cast<std::uint32_t>(link.delay / kDelayPerMetricStep));
+        direction.metric =
+            kBaseMetric +
+            (has_metrics ? 0 : static_cast<std::uint32_t>(direction.delay / kDelayPerMetricStep));
         assumptions_.add_case(has_metrics ? "Links without a metric get 10"
                                           : "Links get the metric 10, plus 1 for every 100 us of delay",
                               link.name);
@@ -140,10 +151,16 @@ class LinkCompleter {
   }
 
   tl::expected<std::vector<TopologyLink>, std::string> take_links() {
-    for (std::size_t index = 0; index < links_.size(); ++index) {
-      const TopologyLink& link = links_[index];
-      if (const auto error = find_link_error(link.a, make_link_settings(link, link.a))) {
-        return tl::unexpected(fmt::format("{}: {}", sources_[index].location, *error));
+    auto direction = directions_.begin();
+    for (std::size_t index = 0; index < links_.size(); ++index, ++direction) {
+      TopologyLink& link = links_[index];
+      const LinkDirection& a_to_b = direction->result;
+      set_link_directions(link, a_to_b, sources_[index].b_to_a ? (++direction)->result : a_to_b);
+      for (const std::string& router : {link.a, link.b}) {
+        if (const auto error = find_link_error(router, make_link_settings(link, router))) {
+          return tl::unexpected(fmt::format("{}{}: {}", router == link.a ? "" : "the reverse of ",
+                                            sources_[index].location, *error));
+        }
       }
     }
     return std::move(links_);
@@ -185,6 +202,7 @@ class LinkCompleter {
   const ImportOptions& options_;
   Assumptions& assumptions_;
   std::vector<TopologyLink> links_;
+  std::vector<CompletedDirection> directions_;  // For each link, a to b, and then b to a if it differs.
 };
 
 }  // namespace

@@ -1,44 +1,78 @@
 // A spreadsheet with one link a row. Its routers are the names that the rows mention.
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
-#include "formats/csv/csv_table.h"
+#include <set>
+
 #include "formats/topology_import/link_values.h"
+#include "formats/topology_import/names.h"
 
 namespace pomona {
+namespace {
 
-ParsedGraph parse_link_table(std::string_view text) {
-  std::vector<CsvColumn> columns{{"a", true, "source from src router_a node_a a_end"},
-                                 {"b", true, "target to dest destination router_b node_b b_end z z_end"},
-                                 {"name", false, "link link_name link_id"},
-                                 {"srlgs", false, "srlg conduits conduit"},
-                                 {"admin_groups", false, "admin_group"}};
-  for (const std::string_view key : list_numeric_link_keys()) {
-    columns.push_back({key});
+constexpr std::array kEndColumns{
+    CsvColumn{"a", true, "source from src router_a node_a a_end device_a local_node local_router"},
+    CsvColumn{"b", true,
+              "target to dest destination router_b node_b b_end z z_end device_b remote_node remote_router"}};
+
+// `keys` has the attribute that each of `columns` becomes.
+struct LinkColumns {
+  std::vector<CsvColumn> columns;
+  std::vector<std::string_view> keys;
+};
+
+// A column that `titles` names comes first, since a header cell belongs to the first column that it matches.
+LinkColumns choose_columns(const ColumnTitles& titles) {
+  LinkColumns chosen;
+  std::set<std::string> replaced_names;
+  for (const auto& [key, title] : titles) {
+    chosen.columns.push_back({title, key == "a" || key == "b"});
+    chosen.keys.emplace_back(key);
+    replaced_names.insert({normalize_column_name(key), normalize_column_name(title)});
   }
+  std::vector<CsvColumn> columns = list_link_attributes();
+  columns.insert(columns.begin(), kEndColumns.begin(), kEndColumns.end());
+  for (const CsvColumn& column : columns) {
+    if (!replaced_names.contains(normalize_column_name(column.name))) {
+      chosen.columns.push_back(column);
+      chosen.keys.push_back(column.name);
+    }
+  }
+  return chosen;
+}
+
+}  // namespace
+
+ParsedGraph parse_link_table(std::string_view text, const ColumnTitles& titles) {
+  const auto [columns, keys] = choose_columns(titles);
   auto table = parse_csv_table(text, columns);
   if (!table) {
-    return tl::unexpected(table.error());
+    const bool lacks_header = table.error().starts_with(kNoHeaderError);
+    return tl::unexpected(table.error() +
+                          (lacks_header ? "; for other titles, pass --column a=TITLE --column b=TITLE" : ""));
+  }
+  for (std::size_t index = 0; index < titles.size(); ++index) {
+    if (table->header_titles[index].empty()) {
+      return tl::unexpected(fmt::format("the header has no column \"{:.80}\"", columns[index].name));
+    }
   }
   SourceGraph graph{.ignored_columns = std::move(table->ignored_columns)};
-  std::map<std::string, std::string> spellings;
+  std::set<std::string> routers;
+  SpellingChecker spellings("router");
   for (const CsvRow& row : table->rows) {
     SourceElement& edge = graph.edges.emplace_back(fmt::format("row {}", row.number));
-    for (std::size_t index = 0; index < columns.size(); ++index) {
-      edge.set_attribute(columns[index].name, row.cells[index]);
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      edge.set_attribute(keys[index], row.cells[index]);
     }
     for (const auto& [column, attribute] : {std::pair("a", "source"), std::pair("b", "target")}) {
-      const std::string& router = edge.get_attribute(column);
-      edge.set_attribute(attribute, router);
-      const auto [first, is_new] = spellings.emplace(absl::AsciiStrToLower(router), router);
-      if (is_new) {
-        graph.nodes.emplace_back(edge.get_location()).set_attribute("id", router);
-      } else if (first->second != router) {
-        return tl::unexpected(
-            fmt::format("row {}: \"{:.80}\" and the earlier \"{:.80}\" may be one router or two; spell them "
-                        "alike, or rename one",
-                        row.number, router, first->second));
+      edge.rename_attribute(column, attribute);
+      const std::string& router = edge.get_attribute(attribute);
+      if (!routers.insert(router).second) {
+        continue;
       }
+      if (const auto error = spellings.add_label(router)) {
+        return tl::unexpected(fmt::format("row {}: {}", row.number, *error));
+      }
+      graph.nodes.emplace_back(edge.get_location()).set_attribute("id", router);
     }
   }
   return graph;

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <regex>
+#include <set>
 
 #include "formats/units/quantities.h"
 
@@ -57,8 +58,8 @@ std::optional<double> find_unit_scale(Dimension dimension, const std::string& un
       {{Dimension::kTime, "us"}, 1},        {{Dimension::kTime, "µs"}, 1},
       {{Dimension::kTime, "ms"}, 1e3},      {{Dimension::kTime, "s"}, 1e6},
       {{Dimension::kLength, "km"}, 1}};
-  // "B" would mean bytes.
-  static const std::regex bit_suffix("(bit/s|b/s|bps|bit|b)$");
+  // "B" would mean bytes. "E" is for Ethernet, as in 100GE.
+  static const std::regex bit_suffix("(bit/s|b/s|bps|bit|b?E|b)$");
   const std::string prefix =
       dimension == Dimension::kBandwidth ? std::regex_replace(unit, bit_suffix, "") : unit;
   const auto scale = scales.find({dimension, absl::AsciiStrToLower(prefix)});
@@ -99,12 +100,41 @@ Number parse_quantity(const std::string& text, const NumericKey& key, const Impo
       });
 }
 
+// The Internet Topology Zoo has further attributes that may hold a speed, or else free text.
+std::optional<double> read_described_capacity(const SourceElement& edge, const ImportOptions& options,
+                                              Assumptions& assumptions) {
+  constexpr NumericKey kKey{"", nullptr, Dimension::kBandwidth};
+  const std::string speed = edge.get_attribute("LinkSpeed") + edge.get_attribute("LinkSpeedUnits");
+  if (const Number value = parse_quantity(speed, kKey, options)) {
+    edge.use_attribute("LinkSpeed");
+    edge.use_attribute("LinkSpeedUnits");
+    return *value;
+  }
+  constexpr double kOc1Mbps = 51.84;
+  constexpr double kStm1Mbps = 155.52;
+  static const std::regex carrier_pattern(R"((OC|STM)[- ]?([1-9]\d{0,3})c?)");
+  for (const char* key : {"LinkLabel", "LinkType"}) {
+    const std::string& text = edge.get_attribute(key);
+    std::smatch match;
+    const Number value = std::regex_match(text, match, carrier_pattern)
+                             ? std::stoi(match.str(2)) * (match.str(1) == "OC" ? kOc1Mbps : kStm1Mbps)
+                             : parse_quantity(text, kKey, {.decimal_mark = options.decimal_mark});
+    if (value) {
+      assumptions.add_case(fmt::format("Links without a capacity get the speed that their {} names", key),
+                           edge.use_attribute(key));
+      return *value;
+    }
+  }
+  return std::nullopt;
+}
+
 // `keys` are the names of one coordinate.
 tl::expected<std::optional<double>, std::string> read_degrees(const SourceElement& node,
                                                               std::initializer_list<std::string_view> keys,
-                                                              double maximum) {
+                                                              double maximum, Assumptions& assumptions) {
   for (const std::string_view key : keys) {
-    if (const std::string& text = node.get_attribute(key); !text.empty()) {
+    if (const std::string& text = node.use_attribute(key);
+        !text.empty() && !skip_placeholder(text, node.get_location(), assumptions)) {
       const Number degrees = parse_decimal_number(text, '.');
       if (!degrees || std::abs(*degrees) > maximum) {
         return tl::unexpected(fmt::format("{}: {} is \"{:.80}\"; expected -{} to {}", node.get_location(),
@@ -118,19 +148,36 @@ tl::expected<std::optional<double>, std::string> read_degrees(const SourceElemen
 
 }  // namespace
 
-std::vector<std::string_view> list_numeric_link_keys() {
-  std::vector<std::string_view> names(kNumericKeys.size());
-  std::ranges::transform(kNumericKeys, names.begin(), &NumericKey::name);
-  return names;
+std::vector<CsvColumn> list_link_attributes() {
+  std::vector<CsvColumn> attributes{kLinkNameAttribute, kCircuitAttribute, kSrlgsAttribute,
+                                    kAdminGroupsAttribute};
+  for (const NumericKey& key : kNumericKeys) {
+    attributes.push_back({key.name});
+  }
+  attributes.insert(attributes.end(), {{"LinkSpeed"}, {"LinkSpeedUnits"}, {"LinkLabel"}, {"LinkType"}});
+  return attributes;
+}
+
+bool skip_placeholder(const std::string& text, const std::string& location, Assumptions& assumptions) {
+  // "NA" is missing from the list, since it is also a group for North America.
+  static const std::set<std::string> placeholders{"-",    "--",  "\u2013", "\u2014", "?",    "??",
+                                                  "#n/a", "n/a", "n.a.",   "nan",    "none", "null",
+                                                  "tba",  "tbc", "tbd",    "unknown"};
+  const bool is_placeholder = placeholders.contains(absl::AsciiStrToLower(text));
+  if (is_placeholder) {
+    assumptions.add_case(fmt::format("\"{}\" is read as a missing value", text), location);
+  }
+  return is_placeholder;
 }
 
 tl::expected<LinkValues, std::string> read_link_values(const SourceElement& edge,
-                                                       const ImportOptions& options) {
+                                                       const ImportOptions& options,
+                                                       Assumptions& assumptions) {
   constexpr double kRelativeTolerance = 1e-9;
   LinkValues values;
   for (const NumericKey& key : kNumericKeys) {
-    const std::string& text = edge.get_attribute(key.name);
-    if (text.empty()) {
+    const std::string& text = edge.use_attribute(key.name);
+    if (text.empty() || skip_placeholder(text == "NA" ? "N/A" : text, edge.get_location(), assumptions)) {
       continue;
     }
     const Number value = parse_quantity(text, key, options);
@@ -144,16 +191,20 @@ tl::expected<LinkValues, std::string> read_link_values(const SourceElement& edge
     }
     stored = *value;
   }
+  if (!values.capacity_mbps) {
+    values.capacity_mbps = read_described_capacity(edge, options, assumptions);
+  }
   return values;
 }
 
-tl::expected<TopologyRouter, std::string> read_router_values(const SourceElement& node) {
-  const auto latitude = read_degrees(node, {"latitude", "lat"}, 90);
-  const auto longitude = read_degrees(node, {"longitude", "lon", "lng", "long"}, 360);
+tl::expected<TopologyRouter, std::string> read_router_values(const SourceElement& node,
+                                                             Assumptions& assumptions) {
+  const auto latitude = read_degrees(node, {"latitude", "lat"}, 90, assumptions);
+  const auto longitude = read_degrees(node, {"longitude", "lon", "lng", "long"}, 360, assumptions);
   if (!latitude || !longitude) {
     return tl::unexpected(latitude ? longitude.error() : latitude.error());
   }
-  return TopologyRouter{.site = node.get_attribute("site"), .latitude = *latitude, .longitude = *longitude};
+  return TopologyRouter{.site = node.use_attribute("site"), .latitude = *latitude, .longitude = *longitude};
 }
 
 }  // namespace pomona

@@ -1,6 +1,8 @@
-// Reads the numbers of a node or an edge, under their usual names and in any unit.
+// Reads the values of a node or an edge, under their usual names and in any unit.
 #pragma once
 
+#include "formats/csv/csv_table.h"
+#include "formats/topology_import/assumptions.h"
 #include "formats/topology_import/source_graph.h"
 #include "formats/topology_import/topology_import.h"
 
@@ -17,12 +19,24 @@ struct LinkValues {
   bool operator==(const LinkValues&) const = default;
 };
 
-std::vector<std::string_view> list_numeric_link_keys();
+inline constexpr CsvColumn kLinkNameAttribute{"name", false, "link link_name link_id"};
+inline constexpr CsvColumn kCircuitAttribute{"circuit_id", false,
+                                             "circuit"};  // The name, if there is no other.
+inline constexpr CsvColumn kSrlgsAttribute{"srlgs", false, "srlg conduits conduit"};
+inline constexpr CsvColumn kAdminGroupsAttribute{"admin_groups", false, "admin_group"};
+
+// Returns the columns of a table, which are also the attributes of an edge, without the two ends.
+std::vector<CsvColumn> list_link_attributes();
+
+// Returns whether `text` is a placeholder such as "TBD" or "N/A". If so, it adds that to `assumptions`.
+bool skip_placeholder(const std::string& text, const std::string& location, Assumptions& assumptions);
 
 tl::expected<LinkValues, std::string> read_link_values(const SourceElement& edge,
-                                                       const ImportOptions& options);
+                                                       const ImportOptions& options,
+                                                       Assumptions& assumptions);
 
 // Returns the router with its site and position, and without its name.
-tl::expected<TopologyRouter, std::string> read_router_values(const SourceElement& node);
+tl::expected<TopologyRouter, std::string> read_router_values(const SourceElement& node,
+                                                             Assumptions& assumptions);
 
 }  // namespace pomona

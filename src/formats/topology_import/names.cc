@@ -2,45 +2,97 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
-#include <iconv.h>
+#include <libxml/HTMLparser.h>
+#include <unicode/normalizer2.h>
+#include <unicode/translit.h>
+#include <unicode/uchar.h>
 
-#include <array>
-#include <clocale>
-#include <map>
+#include <algorithm>
+#include <memory>
 #include <set>
 
 #include "core/model/identifiers.h"
+#include "core/model/invariant.h"
 
 namespace pomona {
 namespace {
 
 constexpr std::size_t kMaxStemLength = 56;  // Leaves 8 of a name's 64 characters for a suffix.
 
-// Returns "Zurich" for "Zürich". A character without an ASCII form becomes "?". The result does not depend on
-// the user's locale.
-std::string transliterate_to_ascii(std::string text) {
-  static const locale_t utf8_locale = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
-  const locale_t previous_locale = ::uselocale(utf8_locale);
-  iconv_t converter = ::iconv_open("ASCII//TRANSLIT//IGNORE", "UTF-8");
-  std::array<char, 1024> ascii{};  // A longer result is truncated, as a name is.
-  char* input = text.data();
-  char* output = ascii.data();
-  std::size_t input_bytes = text.size();
-  std::size_t output_bytes = ascii.size();
-  ::iconv(converter, &input, &input_bytes, &output, &output_bytes);
-  ::iconv_close(converter);
-  ::uselocale(previous_locale);
-  return {ascii.data(), output};
+bool is_ascii(std::string_view text) {
+  return std::ranges::all_of(text, absl::ascii_isascii);
+}
+
+std::string encode_utf8(const icu::UnicodeString& text) {
+  std::string bytes;
+  return text.toUTF8String(bytes);
+}
+
+// Returns "Zurich" for "Zürich", and "Moskva" for "Москва". A character without an ASCII form stays.
+icu::UnicodeString transliterate_to_ascii(const std::string& label) {
+  icu::UnicodeString text = icu::UnicodeString::fromUTF8(label);
+  if (!is_ascii(label)) {
+    UErrorCode status = U_ZERO_ERROR;
+    static const std::unique_ptr<icu::Transliterator> transliterator(
+        icu::Transliterator::createInstance("Any-Latin; Latin-ASCII", UTRANS_FORWARD, status));
+    POMONA_CHECK(transliterator != nullptr, "ICU has no transliterator: {}", u_errorName(status));
+    transliterator->transliterate(text);
+  }
+  return text;
+}
+
+std::string decode_entities(std::string text) {
+  constexpr std::size_t kMaxEntityLength = 10;
+  for (std::size_t start = text.find('&'); start != std::string::npos; start = text.find('&', start + 1)) {
+    const std::size_t length = std::string_view(text).substr(start, kMaxEntityLength).find(';');
+    if (length == std::string::npos) {
+      continue;
+    }
+    const std::string name = text.substr(start + 1, length - 1);
+    if (const htmlEntityDesc* entity = htmlEntityLookup(reinterpret_cast<const xmlChar*>(name.c_str()))) {
+      text.replace(start, length + 1, encode_utf8(icu::UnicodeString(static_cast<UChar32>(entity->value))));
+    }
+  }
+  return text;
 }
 
 }  // namespace
+
+std::string normalize_text(std::string_view text) {
+  std::string normalized = decode_entities(std::string(text));
+  if (!is_ascii(normalized)) {
+    UErrorCode status = U_ZERO_ERROR;
+    icu::UnicodeString composed =
+        icu::Normalizer2::getNFCInstance(status)->normalize(icu::UnicodeString::fromUTF8(normalized), status);
+    // These come with text that is pasted from a web page.
+    normalized = encode_utf8(composed.findAndReplace(u"\u00a0", u" ").findAndReplace(u"\u200b", u""));
+  }
+  absl::StripAsciiWhitespace(&normalized);
+  return normalized;
+}
+
+std::optional<std::string> find_label_error(const std::string& label) {
+  constexpr UChar32 kReplacementCharacter = 0xFFFD;
+  constexpr UChar32 kMaxAscii = 0x7F;
+  const icu::UnicodeString text = transliterate_to_ascii(label);
+  for (std::int32_t index = 0; index < text.length(); index = text.moveIndex32(index, 1)) {
+    const UChar32 character = text.char32At(index);
+    if (character == kReplacementCharacter) {
+      return fmt::format("\"{:.80}\" is not UTF-8; save the file as UTF-8", label);
+    }
+    if (character > kMaxAscii && u_charType(character) == U_OTHER_LETTER) {
+      return fmt::format("\"{:.80}\" has letters without a Latin form; write it in Latin letters", label);
+    }
+  }
+  return std::nullopt;
+}
 
 std::string make_valid_name(const std::string& label) {
   if (is_valid_name(label)) {
     return label;
   }
   std::string name;
-  for (const char character : transliterate_to_ascii(label)) {
+  for (const char character : encode_utf8(transliterate_to_ascii(label))) {
     if (absl::ascii_isalnum(character) || (!name.empty() && (character == '.' || character == '_'))) {
       name += character;
     } else if (!name.empty() && name.back() != '-') {
@@ -70,6 +122,20 @@ std::vector<std::string> make_distinct_names(std::span<const std::string> labels
     }
   }
   return names;
+}
+
+std::optional<std::string> SpellingChecker::add_label(const std::string& label) {
+  if (auto error = find_label_error(label)) {
+    return error;
+  }
+  const std::string& earlier =
+      labels_.emplace(absl::AsciiStrToLower(make_valid_name(label)), label).first->second;
+  if (earlier == label) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "\"{:.80}\" and the earlier \"{:.80}\" may be one {} or two; spell them alike, or rename one", label,
+      earlier, kind_);
 }
 
 }  // namespace pomona

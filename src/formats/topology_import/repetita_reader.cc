@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <cmath>
 #include <span>
 
 #include "formats/topology_import/source_graph.h"
@@ -76,14 +77,24 @@ class SectionReader {
   std::size_t line_number_ = 0;
 };
 
-// A node's ID is its index, and the position 0 0 stands for unknown.
+bool is_within(const std::string& text, double maximum) {
+  double value = 0;
+  return absl::SimpleAtod(text, &value) && std::abs(value) <= maximum;
+}
+
+// A node's ID is its index, and the position 0 0 stands for unknown. Synthetic graphs lie in a plane, whose
+// coordinates are not degrees.
 void complete_nodes(std::vector<SourceElement>& nodes) {
+  const bool has_degrees = std::ranges::all_of(nodes, [](const SourceElement& node) {
+    return is_within(node.get_attribute("x"), 360) && is_within(node.get_attribute("y"), 90);
+  });
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     SourceElement& node = nodes[index];
     node.set_attribute("id", std::to_string(index));
-    if ((node.get_attribute("x") + node.get_attribute("y")).find_first_not_of("0.") != std::string::npos) {
-      node.set_attribute("longitude", node.get_attribute("x"));
-      node.set_attribute("latitude", node.get_attribute("y"));
+    if (has_degrees &&
+        (node.use_attribute("x") + node.use_attribute("y")).find_first_not_of("0.") != std::string::npos) {
+      node.rename_attribute("x", "longitude");
+      node.rename_attribute("y", "latitude");
     }
   }
 }

@@ -18,13 +18,25 @@ class SourceElement {
 
   // Letter case and punctuation of a key do not matter. An empty value is no value.
   void set_attribute(std::string_view key, std::string_view value);
-  // Returns the empty string if there is no such attribute.
+  // Moves the value of `key`, if it has one. Returns whether it has.
+  bool rename_attribute(std::string_view key, std::string_view new_key);
+  // Returns the empty string if there is no such attribute. It counts the attribute as used.
+  const std::string& use_attribute(std::string_view key) const;
+  // The same, for a caller that may not use the value.
   [[nodiscard]] const std::string& get_attribute(std::string_view key) const;
+  // Returns the keys as the file spells them.
+  [[nodiscard]] std::vector<std::string> list_unused_keys() const;
   [[nodiscard]] const std::string& get_location() const { return location_; }
 
  private:
+  struct Attribute {
+    std::string key;
+    std::string value;
+    mutable bool is_used = false;
+  };
+
   std::string location_;
-  std::map<std::string, std::string> attributes_;
+  std::map<std::string, Attribute> attributes_;  // By normalized key.
 };
 
 // A node has the attribute "id". An edge has "source" and "target", which name the IDs of its ends.
@@ -36,11 +48,14 @@ struct SourceGraph {
   std::vector<std::string> ignored_columns;
 };
 
+// The title that a file has for a column or an edge attribute, by the name in docs/import-export.md.
+using ColumnTitles = std::map<std::string, std::string>;
+
 using ParsedGraph = tl::expected<SourceGraph, std::string>;
 
 ParsedGraph parse_graphml(std::string_view text);
 ParsedGraph parse_gml(std::string_view text);
-ParsedGraph parse_link_table(std::string_view text);
+ParsedGraph parse_link_table(std::string_view text, const ColumnTitles& titles);
 ParsedGraph parse_repetita_graph(std::string_view text);
 // Returns each demand as an edge, and no nodes.
 ParsedGraph parse_repetita_demands(std::string_view text);

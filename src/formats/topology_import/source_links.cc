@@ -2,35 +2,35 @@
 
 #include <fmt/core.h>
 
-#include <list>
-
-#include "formats/csv/csv_table.h"
+#include "formats/topology_import/group_names.h"
 
 namespace pomona {
 namespace {
 
-using RouterPair = std::pair<std::string, std::string>;
-
-void merge_groups(std::vector<std::string>& groups, const std::vector<std::string>& others) {
-  for (const std::string& group : others) {
-    if (std::ranges::count(groups, group) == 0) {
-      groups.push_back(group);
-    }
-  }
+std::vector<std::string> list_attribute_keys(const CsvColumn& attribute) {
+  std::vector<std::string> keys = split_csv_list(attribute.aliases);
+  keys.emplace(keys.begin(), attribute.name);
+  return keys;
 }
 
-// A topology has one set of values for both directions, so the link gets the less favorable of each.
-void merge_reverse_edge(SourceLink& link, const SourceLink& reverse) {
-  for (const auto member : {&LinkValues::capacity_mbps, &LinkValues::reservable_mbps}) {
-    std::optional<double>& value = link.values.*member;
-    const std::optional<double>& other = reverse.values.*member;
-    value = value && other ? std::min(value, other) : std::max(value, other);
+std::string read_link_name(const SourceElement& edge, Assumptions& assumptions) {
+  for (const CsvColumn& attribute : {kLinkNameAttribute, kCircuitAttribute}) {
+    for (const std::string& key : list_attribute_keys(attribute)) {
+      if (const std::string& name = edge.use_attribute(key);
+          !name.empty() && !skip_placeholder(name, edge.get_location(), assumptions)) {
+        return name;
+      }
+    }
   }
-  for (const auto member : {&LinkValues::metric, &LinkValues::delay_us, &LinkValues::length_km}) {
-    link.values.*member = std::max(link.values.*member, reverse.values.*member);
+  return "";
+}
+
+std::vector<std::string> read_group_labels(const SourceElement& edge, const CsvColumn& attribute) {
+  std::string text;
+  for (const std::string& key : list_attribute_keys(attribute)) {
+    text += edge.use_attribute(key) + ",";
   }
-  merge_groups(link.srlgs, reverse.srlgs);
-  merge_groups(link.admin_groups, reverse.admin_groups);
+  return split_group_labels(text);
 }
 
 }  // namespace
@@ -41,68 +41,29 @@ tl::expected<std::vector<SourceLink>, std::string> read_edges(
   std::vector<SourceLink> links;
   for (const SourceElement& edge : graph.edges) {
     for (const char* end : {"source", "target"}) {
-      if (!router_names.contains(edge.get_attribute(end))) {
+      if (!router_names.contains(edge.use_attribute(end))) {
         return tl::unexpected(fmt::format("{}: {} \"{:.80}\" is not a node", edge.get_location(), end,
                                           edge.get_attribute(end)));
       }
     }
-    const auto values = read_link_values(edge, options);
+    const auto values = read_link_values(edge, options, assumptions);
     if (!values) {
       return tl::unexpected(values.error());
     }
     SourceLink link{.location = edge.get_location(),
-                    .name = edge.get_attribute("name"),
+                    .name = read_link_name(edge, assumptions),
                     .a = router_names.at(edge.get_attribute("source")),
                     .b = router_names.at(edge.get_attribute("target")),
                     .values = *values,
-                    .srlgs = split_csv_list(edge.get_attribute("srlgs") + " " + edge.get_attribute("srlg")),
-                    .admin_groups = split_csv_list(edge.get_attribute("admin_groups"))};
+                    .srlgs = read_group_labels(edge, kSrlgsAttribute),
+                    .admin_groups = read_group_labels(edge, kAdminGroupsAttribute)};
     if (link.a == link.b) {
       assumptions.add_case("Edges from a router to itself are left out", link.a);
     } else {
       links.push_back(std::move(link));
     }
   }
-  return links;
-}
-
-bool has_reverse_of_every_edge(std::span<const SourceLink> edges) {
-  std::map<RouterPair, std::ptrdiff_t> surpluses;
-  for (const SourceLink& edge : edges) {
-    surpluses[std::minmax(edge.a, edge.b)] += edge.a < edge.b ? 1 : -1;
-  }
-  return !edges.empty() &&
-         std::ranges::all_of(surpluses, [](const auto& entry) { return entry.second == 0; });
-}
-
-std::vector<SourceLink> join_directions(std::vector<SourceLink> edges, Assumptions& assumptions) {
-  std::map<RouterPair, std::list<std::size_t>> unpaired;
-  for (std::size_t index = 0; index < edges.size(); ++index) {
-    unpaired[{edges[index].a, edges[index].b}].push_back(index);
-  }
-  std::vector<SourceLink> links;
-  for (std::size_t index = 0; index < edges.size(); ++index) {
-    if (unpaired[{edges[index].a, edges[index].b}].remove(index) == 0) {
-      continue;
-    }
-    SourceLink& link = links.emplace_back(std::move(edges[index]));
-    std::list<std::size_t>& candidates = unpaired[{link.b, link.a}];
-    if (candidates.empty()) {
-      assumptions.add_case("Directed edges without a reverse edge become full-duplex links", link.location);
-      continue;
-    }
-    auto reverse =
-        std::ranges::find(candidates, link.values, [&](std::size_t other) { return edges[other].values; });
-    if (reverse == candidates.end()) {
-      assumptions.add_case(
-          "Links whose directions differ get the lower capacity and the higher metric and delay",
-          link.location);
-      reverse = candidates.begin();
-    }
-    merge_reverse_edge(link, edges[*reverse]);
-    candidates.erase(reverse);
-  }
-  return links;
+  return resolve_group_names(links, options, assumptions).map([&] { return std::move(links); });
 }
 
 }  // namespace pomona

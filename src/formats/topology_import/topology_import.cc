@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "formats/topology_import/duplex_links.h"
 #include "formats/topology_import/link_completion.h"
 #include "formats/topology_import/names.h"
 
@@ -15,16 +16,59 @@ using Status = tl::expected<void, std::string>;
 using SourceLinks = tl::expected<std::vector<SourceLink>, std::string>;
 
 // In the order of ImportFormat.
-constexpr std::array kParsers{parse_graphml, parse_gml, parse_repetita_graph, parse_link_table};
+constexpr std::array kGraphParsers{parse_graphml, parse_gml, parse_repetita_graph};
+
+ParsedGraph parse_source_graph(std::string_view text, const ImportOptions& options) {
+  const std::vector<CsvColumn> attributes = list_link_attributes();
+  for (const auto& [key, title] : options.column_titles) {
+    if (key != "a" && key != "b" && std::ranges::count(attributes, key, &CsvColumn::name) == 0) {
+      return tl::unexpected(
+          fmt::format("--column names \"{:.80}\"; expected a, b, name, srlgs, admin_groups, or a quantity "
+                      "such as capacity_gbps",
+                      key));
+    }
+  }
+  if (options.format == ImportFormat::kCsv) {
+    return parse_link_table(text, options.column_titles);
+  }
+  return kGraphParsers.at(static_cast<std::size_t>(options.format))(text).and_then(
+      [&](SourceGraph graph) -> ParsedGraph {
+        for (const auto& [key, title] : options.column_titles) {
+          bool is_found = false;
+          for (SourceElement& edge : graph.edges) {
+            is_found = edge.rename_attribute(title, key) || is_found;
+          }
+          if (!is_found) {
+            return tl::unexpected(fmt::format("no edge has the attribute \"{:.80}\"", title));
+          }
+        }
+        return graph;
+      });
+}
 
 std::string get_node_label(const SourceElement& node) {
+  const std::string& label = node.use_attribute(node.get_attribute("label").empty() ? "name" : "label");
   // The Internet Topology Zoo labels every junction of fibers "None".
-  if (node.get_attribute("hyperedge") == "1") {
+  if (node.use_attribute("hyperedge") == "1") {
     return "junction-" + node.get_attribute("id");
   }
-  const std::string& label =
-      node.get_attribute("label").empty() ? node.get_attribute("name") : node.get_attribute("label");
   return label.empty() ? node.get_attribute("id") : label;
+}
+
+void list_ignored_values(const SourceGraph& graph, const ImportOptions& options, Assumptions& assumptions) {
+  const char* edge_statement = options.format == ImportFormat::kCsv ? "These columns are ignored"
+                                                                    : "These edge attributes are ignored";
+  for (const std::string& column : graph.ignored_columns) {
+    assumptions.add_name(edge_statement, column);
+  }
+  for (const auto& [elements, statement] : {std::pair(&graph.edges, edge_statement),
+                                            std::pair(&graph.nodes, "These node attributes are ignored")}) {
+    for (const SourceElement& element : *elements) {
+      for (const std::string& key : element.list_unused_keys()) {
+        assumptions.add_name(statement, key);
+      }
+    }
+  }
 }
 
 Status add_routers(const SourceGraph& graph, ImportedNetwork& network, Assumptions& assumptions) {
@@ -39,12 +83,15 @@ Status add_routers(const SourceGraph& graph, ImportedNetwork& network, Assumptio
   const std::vector<std::string> names = make_distinct_names(labels);
   for (std::size_t index = 0; index < names.size(); ++index) {
     const SourceElement& node = graph.nodes[index];
-    const std::string& id = node.get_attribute("id");
+    const std::string& id = node.use_attribute("id");
     if (id.empty() || !network.router_names.emplace(id, names[index]).second) {
       return tl::unexpected(
           fmt::format("{}: the ID \"{:.80}\" is empty or occurs twice", node.get_location(), id));
     }
-    auto router = read_router_values(node);
+    if (const auto error = find_label_error(labels[index])) {
+      return tl::unexpected(fmt::format("{}: {}", node.get_location(), *error));
+    }
+    auto router = read_router_values(node, assumptions);
     if (!router) {
       return tl::unexpected(router.error());
     }
@@ -55,7 +102,7 @@ Status add_routers(const SourceGraph& graph, ImportedNetwork& network, Assumptio
                                : "Nodes with the same name are separate routers, and get a suffix",
                            fmt::format("\"{:.80}\" to {}", labels[index], names[index]));
     }
-    if (node.get_attribute("hyperedge") == "1" || node.get_attribute("internal") == "0") {
+    if (node.use_attribute("internal") == "0" || node.get_attribute("hyperedge") == "1") {
       assumptions.add_case("Junctions and nodes of other networks become routers", names[index]);
     }
   }
@@ -64,14 +111,12 @@ Status add_routers(const SourceGraph& graph, ImportedNetwork& network, Assumptio
 
 SourceLinks make_duplex_links(std::vector<SourceLink> edges, const SourceGraph& graph,
                               const ImportOptions& options, Assumptions& assumptions) {
-  if (options.format == ImportFormat::kCsv && !options.is_directed && has_reverse_of_every_edge(edges)) {
-    return tl::make_unexpected(
-        "every row has a row in the reverse direction; pass --directed if the two are one link, or "
-        "--undirected "
-        "if they are parallel links");
-  }
-  return options.is_directed.value_or(graph.is_directed) ? join_directions(std::move(edges), assumptions)
-                                                         : edges;
+  return (options.format == ImportFormat::kCsv ? check_table_rows(edges, options, assumptions) : Status())
+      .map([&] {
+        return options.is_directed.value_or(graph.is_directed)
+                   ? join_directions(std::move(edges), assumptions)
+                   : std::move(edges);
+      });
 }
 
 // The format specifies microseconds, but some published files hold milliseconds.
@@ -89,9 +134,6 @@ tl::expected<ImportedNetwork, std::string> convert_graph(const SourceGraph& grap
                                                          const ImportOptions& options) {
   ImportedNetwork network{.topology = {.name = graph.name}};
   Assumptions assumptions;
-  for (const std::string& column : graph.ignored_columns) {
-    assumptions.add_case("Unknown columns are ignored", fmt::format("\"{:.80}\"", column));
-  }
   auto links = add_routers(graph, network, assumptions)
                    .and_then([&] { return read_edges(graph, network.router_names, options, assumptions); })
                    .and_then([&](std::vector<SourceLink> edges) {
@@ -107,6 +149,7 @@ tl::expected<ImportedNetwork, std::string> convert_graph(const SourceGraph& grap
   if (const auto error = find_topology_error(network.topology)) {
     return tl::unexpected(*error);
   }
+  list_ignored_values(graph, options, assumptions);
   network.assumptions = assumptions.format_sentences();
   return network;
 }
@@ -150,8 +193,9 @@ tl::expected<ImportedNetwork, std::string> import_topology(std::string_view text
   if (assumes_microseconds) {
     options.delay_unit = "us";
   }
-  auto network = kParsers.at(static_cast<std::size_t>(options.format))(text).and_then(
-      [&](const SourceGraph& graph) { return convert_graph(graph, options); });
+  auto network = parse_source_graph(text, options).and_then([&](const SourceGraph& graph) {
+    return convert_graph(graph, options);
+  });
   if (network && assumes_microseconds) {
     network->assumptions.push_back(describe_repetita_delays(network->topology));
   }

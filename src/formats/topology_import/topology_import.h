@@ -19,7 +19,9 @@ struct ImportOptions {
   std::string capacity_unit;  // Such as "G", for a number whose column or attribute names no unit.
   std::string delay_unit;     // Likewise: "us", "ms" or "s".
   std::optional<char> decimal_mark;
-  std::optional<bool> is_directed;  // An edge is one direction of a link.
+  std::optional<bool> is_directed;             // An edge is one direction of a link.
+  std::optional<bool> spaces_separate_groups;  // Or they are part of the label of an SRLG or admin group.
+  std::map<std::string, std::string> column_titles;  // The file's own titles, by the documented names.
   Mbps default_capacity_mbps = 10'000;
 };
 

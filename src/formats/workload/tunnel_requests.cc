@@ -128,6 +128,10 @@ constexpr std::array kTunnelColumns{
     make_column<&TunnelRequest::spec, &TunnelSpec::description>({"description"}),
 };
 
+constexpr std::size_t kHeadEndColumnIndex = 1;
+static_assert(kTunnelColumns[kHeadEndColumnIndex].column.name == "head_end" &&
+              kTunnelColumns[kHeadEndColumnIndex + 1].column.name == "tail_end");
+
 // Returns the unit that ends a normalized column name. Mbit/s needs no entry, since it is the default.
 std::string_view find_header_unit(std::string_view header_name) {
   for (const auto& [suffix, unit] : {std::pair("gbps", "G"), std::pair("ms", "ms"), std::pair("us", "us")}) {
@@ -160,8 +164,8 @@ tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<
   return request;
 }
 
-tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells,
-                                                            std::optional<char> decimal_mark) {
+tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells, std::optional<char> decimal_mark,
+                                                            RouterNamer make_router_name) {
   std::vector<NumberFormat> formats(cells.header_names.size());
   std::ranges::transform(cells.header_names, formats.begin(), [&](const std::string& header_name) {
     return NumberFormat{decimal_mark, find_header_unit(header_name)};
@@ -175,7 +179,12 @@ tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells,
   table.rows.reserve(cells.rows.size());
   std::map<TunnelName, std::size_t> row_numbers;
   std::vector<std::string> errors;
-  for (const CsvRow& row : cells.rows) {
+  for (CsvRow& row : cells.rows) {
+    for (std::string& router : std::span(row.cells).subspan(kHeadEndColumnIndex, 2)) {
+      if (make_router_name != nullptr && !is_valid_name(router)) {
+        router = table.router_names.emplace(router, make_router_name(router)).first->second;
+      }
+    }
     auto request = parse_tunnel_request(row.cells, formats, cells.header_titles);
     if (!request) {
       errors.push_back(fmt::format("row {}: {}", row.number, request.error()));
@@ -207,17 +216,20 @@ std::string format_explicit_hop(const ExplicitHop& hop) {
 }
 
 tl::expected<TunnelRequestTable, std::string> parse_tunnel_table(std::string_view text,
-                                                                 std::optional<char> decimal_mark) {
+                                                                 std::optional<char> decimal_mark,
+                                                                 RouterNamer make_router_name) {
   std::array<CsvColumn, kTunnelColumns.size()> columns;
   std::ranges::transform(kTunnelColumns, columns.begin(), &TunnelColumn::column);
   return parse_csv_table(text, columns).and_then([&](CsvTable cells) {
-    return convert_table(std::move(cells), decimal_mark);
+    return convert_table(std::move(cells), decimal_mark, make_router_name);
   });
 }
 
 tl::expected<TunnelRequestTable, std::string> read_tunnel_table(const std::filesystem::path& path,
-                                                                std::optional<char> decimal_mark) {
-  return parse_file(path, [&](std::string_view text) { return parse_tunnel_table(text, decimal_mark); });
+                                                                std::optional<char> decimal_mark,
+                                                                RouterNamer make_router_name) {
+  return parse_file(
+      path, [&](std::string_view text) { return parse_tunnel_table(text, decimal_mark, make_router_name); });
 }
 
 TunnelColumnSet list_all_tunnel_columns() {

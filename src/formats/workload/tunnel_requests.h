@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -34,8 +35,12 @@ using TunnelColumnSet = std::set<std::string_view>;
 struct TunnelRequestTable {
   std::vector<TunnelRow> rows;
   TunnelColumnSet columns;  // Those that the header has. The other fields of a row have their defaults.
-  std::vector<std::string> ignored_columns;  // Show them to the user, since one may be a misspelling.
+  std::vector<std::string> ignored_columns;         // Show them to the user, since one may be a misspelling.
+  std::map<std::string, std::string> router_names;  // By the labels in the table that are not valid names.
 };
+
+// Returns the name that a topology import gives to a router with this label.
+using RouterNamer = std::string (*)(const std::string& label);
 
 // Parses ROUTER, a strict hop, or ROUTER:loose.
 ExplicitHop parse_explicit_hop(const std::string& text);
@@ -44,11 +49,13 @@ std::string format_explicit_hop(const ExplicitHop& hop);
 // Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
 // The error lists the invalid rows. Without `decimal_mark`, a number such as "2,500" is invalid.
 tl::expected<TunnelRequestTable, std::string> parse_tunnel_table(
-    std::string_view text, std::optional<char> decimal_mark = std::nullopt);
+    std::string_view text, std::optional<char> decimal_mark = std::nullopt,
+    RouterNamer make_router_name = nullptr);
 
 // `path` may be gzip-compressed. An error names the file and the row.
 tl::expected<TunnelRequestTable, std::string> read_tunnel_table(
-    const std::filesystem::path& path, std::optional<char> decimal_mark = std::nullopt);
+    const std::filesystem::path& path, std::optional<char> decimal_mark = std::nullopt,
+    RouterNamer make_router_name = nullptr);
 
 TunnelColumnSet list_all_tunnel_columns();
 

@@ -52,6 +52,7 @@ TEST(CsvTable, ListsTheColumnsThatItIgnores) {
 TEST(CsvTable, NamesTheRowAndTheCauseOfAnError) {
   for (const auto& [text, expected_error] : std::initializer_list<std::pair<const char*, const char*>>{
            {"", "no header row with the columns name, head_end"},
+           {"\xFF\xFEn", "the file is UTF-16"},
            {"name;tail\nt1;a\n", "no header row with the column head_end"},
            {"name,head_end,Name\n", "row 1: the header has the column name twice"},
            {"name,Head End\nt1,a\nt2\n", "row 3: Head End is empty"},

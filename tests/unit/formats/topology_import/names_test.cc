@@ -10,10 +10,16 @@ TEST(MakeValidName, TransliteratesLettersInEitherNormalForm) {
   EXPECT_EQ(make_valid_name("Sa\u0303o Paulo"), "Sao-Paulo");
 }
 
-TEST(MakeValidName, SkipsWhatHasNoAsciiForm) {
-  EXPECT_EQ(make_valid_name("東京 1"), "1");
-  EXPECT_EQ(make_valid_name("東京"), "unnamed");
-  EXPECT_EQ(make_valid_name("Z\xFCrich"), "Zrich");
+TEST(MakeValidName, TransliteratesOtherScripts) {
+  EXPECT_EQ(make_valid_name("大阪 1"), "da-ban-1");
+  EXPECT_EQ(make_valid_name("Αθήνα"), "Athena");
+  EXPECT_EQ(make_valid_name("Москва"), "Moskva");
+}
+
+TEST(FindLabelError, RefusesALabelThatWouldLoseLetters) {
+  EXPECT_TRUE(find_label_error("Z\xFCrich"));
+  EXPECT_TRUE(find_label_error("ភ្នំពេញ"));
+  EXPECT_FALSE(find_label_error("Zürich ★"));
 }
 
 }  // namespace

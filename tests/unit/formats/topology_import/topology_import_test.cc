@@ -124,8 +124,9 @@ TEST(TopologyImport, JoinsTheDirectionsOfARepetitaGraph) {
   ASSERT_THAT(network.topology.links, SizeIs(2));
   EXPECT_EQ(network.topology.links[0].capacity_mbps, 2766);
   EXPECT_EQ(network.topology.links[0].delay, 12us);
-  EXPECT_EQ(network.topology.links[1].metric, 40);
-  EXPECT_THAT(network.assumptions, Contains(HasSubstr("directions differ")));
+  EXPECT_EQ(network.topology.links[0].b_to_a, std::nullopt);
+  EXPECT_EQ(network.topology.links[1].metric, 30);
+  EXPECT_EQ(network.topology.links[1].b_to_a.value().metric, 40);
   EXPECT_THAT(network.assumptions, Contains(HasSubstr("--delay-unit ms")));
   EXPECT_EQ(
       import_text(kRepetita, {.format = ImportFormat::kRepetita, .delay_unit = "ms"}).topology.links[0].delay,
@@ -186,6 +187,142 @@ TEST(TopologyImport, NamesTheRowOfAnInvalidValue) {
               HasSubstr("row 2: capacity \"10 GB\" has the unknown unit"));
   EXPECT_THAT(get_error("a,b,metric\nx,y,0\n"), HasSubstr("row 2: link \"x_y\": metric"));
   EXPECT_THAT(get_error("a,b,delay_us,delay_ms\nx,y,5,5\n"), HasSubstr("row 2: delay_ms \"5\" contradicts"));
+}
+
+std::vector<std::vector<std::string>> import_srlgs(std::string_view text, const ImportOptions& options = {}) {
+  std::vector<std::vector<std::string>> srlgs;
+  for (const TopologyLink& link : import_text(text, options).topology.links) {
+    srlgs.push_back(link.srlgs);
+  }
+  return srlgs;
+}
+
+TEST(TopologyImport, KeepsTheValuesOfEachDirection) {
+  const TopologyLink link =
+      import_text(
+          "from,to,capacity,metric,delay_us,admin_groups\nhub,remote,80M,10,7\nremote,hub,20M,500,,uplink\n",
+          {.is_directed = true})
+          .topology.links.at(0);
+  EXPECT_EQ(get_link_direction(link, "hub"), (LinkDirection{80, 80, 10, 7us, {}}));
+  EXPECT_EQ(get_link_direction(link, "remote"), (LinkDirection{20, 20, 500, 7us, {"uplink"}}));
+}
+
+TEST(TopologyImport, AsksWhetherASpaceSeparatesSrlgs) {
+  constexpr std::string_view kNumbered = "from,to,conduit\nx,y,Duct 1\ny,z,Duct 2\n";
+  EXPECT_THAT(get_error(kNumbered), HasSubstr("row 2: \"Duct 1\" is ambiguous; pass --group-spaces"));
+  EXPECT_THAT(get_error("from,to,conduit\nx,y,I80 West\ny,z,I80 East\n"), HasSubstr("is ambiguous"));
+  EXPECT_THAT(import_srlgs(kNumbered, {.spaces_separate_groups = false}),
+              ElementsAre(ElementsAre("Duct-1"), ElementsAre("Duct-2")));
+  EXPECT_THAT(import_srlgs(kNumbered, {.spaces_separate_groups = true}),
+              ElementsAre(ElementsAre("Duct", "1"), ElementsAre("Duct", "2")));
+  EXPECT_THAT(
+      import_srlgs("from,to,srlgs\nw,x,c1 c2\nx,y,c2 c3;north\ny,z,north river\n"),
+      ElementsAre(ElementsAre("c1", "c2"), ElementsAre("c2", "c3", "north"), ElementsAre("north", "river")));
+}
+
+TEST(TopologyImport, RefusesTwoSpellingsOfAnSrlg) {
+  EXPECT_THAT(get_error("from,to,srlg\nx,y,I80-west\ny,z,i80-West\n"),
+              HasSubstr("row 3: \"i80-West\" and the earlier \"I80-west\" may be one SRLG or two"));
+}
+
+TEST(TopologyImport, ReadsAPlaceholderAsAMissingValue) {
+  const ImportedNetwork network = import_text("from,to,srlg,capacity\nx,y,TBD,N/A\ny,z,TBD,100GE\n");
+  EXPECT_THAT(network.topology.links, testing::Each(Field(&TopologyLink::srlgs, IsEmpty())));
+  EXPECT_EQ(network.topology.links.at(1).capacity_mbps, 100'000);
+  EXPECT_THAT(network.assumptions, Contains("\"TBD\" is read as a missing value (2: row 2, row 3)"));
+  EXPECT_THAT(network.assumptions, Contains(HasSubstr("--default-capacity (1: x_y)")));
+}
+
+TEST(TopologyImport, TakesNoDataRowForTheHeader) {
+  constexpr std::string_view kTable = "near,far,cost,capacity_mbps\nA,B,5,400\nB,C,7,400\nC,A,9,100\n";
+  EXPECT_THAT(get_error(kTable), HasSubstr("row 1 is \"near, far, cost, capacity_mbps\""));
+  EXPECT_THAT(get_error("near,far\nA,B\nB,C\n"), HasSubstr("pass --column"));
+  EXPECT_THAT(get_error("A,B,10G\nB,C,10G\n"), HasSubstr("no header row"));
+  const auto has_capacity = [](Mbps value) { return Field(&TopologyLink::capacity_mbps, value); };
+  EXPECT_THAT(import_text(kTable, {.column_titles = {{"a", "near"}, {"b", "Far"}}}).topology.links,
+              ElementsAre(has_capacity(400), has_capacity(400), has_capacity(100)));
+  EXPECT_THAT(get_error("from,to\nx,y\n", {.column_titles = {{"metric", "weight"}}}),
+              HasSubstr("no column \"weight\""));
+}
+
+TEST(TopologyImport, DoublesNoLinkSilently) {
+  constexpr std::string_view kOneReverseMissing = "from,to\nx,y\ny,x\ny,z\n";
+  EXPECT_THAT(get_error(kOneReverseMissing), HasSubstr("row 3 is the reverse of row 2; pass --directed"));
+  EXPECT_THAT(import_text(kOneReverseMissing, {.is_directed = true}).topology.links, SizeIs(2));
+  constexpr std::string_view kRepeated = "from,to\nx,y\ny,z\nx,y\n";
+  EXPECT_THAT(get_error(kRepeated), HasSubstr("row 4 repeats row 2"));
+  EXPECT_THAT(import_text(kRepeated, {.is_directed = false}).assumptions,
+              Contains(HasSubstr("repeat an earlier row")));
+  EXPECT_THAT(import_text("from,to,name\nx,y,l1\nx,y,l2\n").topology.links, SizeIs(2));
+}
+
+TEST(TopologyImport, PairsParallelCircuitsByTheirIdOrSrlgs) {
+  EXPECT_THAT(import_srlgs("Circuit ID,from,to,srlg\nl1,x,y,c1\nl2,x,y,c2\nl2,y,x,c3\nl3,y,x,c5\nl1,y,x,c4\n",
+                           {.is_directed = true}),
+              ElementsAre(ElementsAre("c1", "c4"), ElementsAre("c2", "c3"), ElementsAre("c5")));
+  EXPECT_THAT(import_srlgs("from,to,srlg\nx,y,c1\nx,y,c2\ny,x,c2\ny,x,c1\n", {.is_directed = true}),
+              ElementsAre(ElementsAre("c1"), ElementsAre("c2")));
+}
+
+ImportedNetwork import_gml_edge(const std::string& attributes, ImportOptions options = {}) {
+  options.format = ImportFormat::kGml;
+  return import_text(
+      R"(graph [ node [ id 0 label "K&ouml;ln" Country "DE" ] node [ id 1 ] edge [ source 0 target 1 )" +
+          attributes + " ] ]",
+      options);
+}
+
+TEST(TopologyImport, ReadsTheNamesOfColumnsAsAttributesAndListsTheOthers) {
+  const ImportedNetwork network =
+      import_gml_edge(R"(link_id "circuit-1" conduits "river" weight 250 bw 40 dist 900 extra [ x 1 ])");
+  EXPECT_EQ(network.topology.routers[0].name, "Koln");
+  EXPECT_EQ(network.topology.links.at(0).name, "circuit-1");
+  EXPECT_THAT(network.topology.links[0].srlgs, ElementsAre("river"));
+  EXPECT_THAT(network.assumptions,
+              Contains(R"(These edge attributes are ignored (4: "bw", "dist", "extra", "weight"))"));
+  EXPECT_THAT(network.assumptions, Contains(R"(These node attributes are ignored (1: "Country"))"));
+  EXPECT_EQ(
+      import_gml_edge("weight 250", {.column_titles = {{"metric", "weight"}}}).topology.links.at(0).metric,
+      250);
+}
+
+TEST(TopologyImport, ReadsTheOtherSpeedsOfTheTopologyZoo) {
+  for (const auto& [attributes, expected_mbps] :
+       {std::pair(R"(LinkSpeed "2.5" LinkSpeedUnits "G")", 2500), std::pair(R"(LinkLabel "622 Mbps")", 622),
+        std::pair(R"(LinkType "OC-48")", 2488), std::pair(R"(LinkLabel "Dark Blue")", 10'000)}) {
+    EXPECT_EQ(import_gml_edge(attributes).topology.links.at(0).capacity_mbps, expected_mbps) << attributes;
+  }
+}
+
+TEST(TopologyImport, ReadsTheListsOfNetworkx) {
+  EXPECT_THAT(import_gml_edge(R"(srlgs "_networkx_list_start" srlgs "duct-1")").topology.links.at(0).srlgs,
+              ElementsAre("duct-1"));
+  EXPECT_THAT(import_srlgs("from,to,srlgs\nx,y,[]\ny,z,\"['a', 'b']\"\n"),
+              ElementsAre(IsEmpty(), ElementsAre("a", "b")));
+}
+
+TEST(TopologyImport, ReadsTheLabelsOfYed) {
+  EXPECT_THAT(import_text(R"(<graphml><key for="node" id="d0" yfiles.type="nodegraphics"/><graph>
+      <node id="n0"><data key="d0"><y:ShapeNode><y:NodeLabel>core-east</y:NodeLabel></y:ShapeNode></data></node>
+      </graph></graphml>)",
+                          {.format = ImportFormat::kGraphml})
+                  .topology.routers,
+              ElementsAre(has_name("core-east")));
+}
+
+TEST(TopologyImport, ReadsBothUnicodeFormsOfALabelAsOneRouter) {
+  EXPECT_THAT(import_text("from,to\nK\u00f6ln,Αθήνα\nKo\u0308ln,x\n").topology.routers,
+              ElementsAre(has_name("Koln"), has_name("Athena"), has_name("x")));
+  EXPECT_THAT(get_error("from,to\nKöln,x\nKÖLN,y\n"), HasSubstr("may be one router or two"));
+}
+
+TEST(TopologyImport, IgnoresPlanarCoordinates) {
+  const ImportedNetwork network = import_text(
+      "NODES 2\nlabel x y\na 10 20\nb 850 400\nEDGES 1\nlabel src dest weight bw delay\ne 0 1 1 1000 700\n",
+      {.format = ImportFormat::kRepetita});
+  EXPECT_EQ(network.topology.routers[0].latitude, std::nullopt);
+  EXPECT_EQ(network.topology.links.at(0).delay, 700us);
+  EXPECT_THAT(network.assumptions, Contains(HasSubstr(R"(ignored (2: "x", "y"))")));
 }
 
 TEST(TopologyImport, FindsTheFormatByExtension) {

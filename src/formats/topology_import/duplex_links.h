@@ -1,0 +1,16 @@
+// Decides whether an edge is a link or one direction of a link, and pairs the directions.
+#pragma once
+
+#include "formats/topology_import/source_links.h"
+
+namespace pomona {
+
+// Fails if the rows of a table may repeat a link, and `options` does not say whether they do.
+tl::expected<void, std::string> check_table_rows(std::span<const SourceLink> rows,
+                                                 const ImportOptions& options, Assumptions& assumptions);
+
+// Makes one link of each edge and its reverse. Parallel edges are paired by their names, else by equal SRLGs
+// and values, and else in the order of the file.
+std::vector<SourceLink> join_directions(std::vector<SourceLink> edges, Assumptions& assumptions);
+
+}  // namespace pomona
