@@ -53,6 +53,23 @@ TEST_F(Damping, StoppedFeedIsReported) {
   EXPECT_EQ(get_status("b").counters.at("load_expirations"), 1);
 }
 
+// The feed counts the tunnel's own traffic, so each path is congested whenever the tunnel is on it.
+TEST_F(Damping, LoadThatFollowsTheTunnelMovesItOnlyAFewTimes) {
+  for (int sample = 0; sample < 12; ++sample) {
+    const bool is_on_short_path = get_path("a/t") == short_path;
+    set_load(is_on_short_path ? "cd" : "bd", 0);
+    set_load(is_on_short_path ? "bd" : "cd", 700);
+    run_for(4s);
+  }
+  EXPECT_LE(get_events("a/t").size(), 1 + 7);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+
+  set_load("bd", 0);
+  set_load("cd", 0);
+  run_for(6min);
+  EXPECT_EQ(get_path("a/t"), short_path);
+}
+
 using OneSidedSrlg = Scenario;
 
 TEST_F(OneSidedSrlg, TunnelLeavesLinkWhoseReceivingEndJoinsAnExcludedSrlg) {

@@ -6,23 +6,21 @@
 #include <algorithm>
 
 #include "core/model/decaying_penalty.h"
+#include "core/model/link_state_timing.h"
 
 namespace pomona {
 
 class FlapDamper {
  public:
-  static constexpr Duration kFirstDelay = std::chrono::milliseconds(400);
-  static constexpr Duration kMaxDelay = std::chrono::seconds(3);
-  static constexpr Duration kResetInterval = std::chrono::seconds(10);
   // The third loss within a few minutes makes a link unstable, for at least one half-life.
   static constexpr double kUnstablePenalty = 2.5;
   static constexpr double kStablePenalty = kUnstablePenalty / 2;
 
-  // An isolated loss adds no delay. Each further one within kResetInterval of the last doubles it.
+  // An isolated loss adds no delay. Each further one within kFlapResetInterval of the last doubles it.
   void record_loss(TimePoint now) {
-    delay_ = now < resets_at_ ? std::clamp(2 * delay_, kFirstDelay, kMaxDelay) : Duration{};
+    delay_ = now < resets_at_ ? std::clamp(2 * delay_, kFirstFlapDelay, kMaxConvergenceStep) : Duration{};
     released_at_ = now + delay_;
-    resets_at_ = now + kResetInterval;
+    resets_at_ = now + kFlapResetInterval;
     penalty_.add_event(now);
     if (now < stable_at_ || penalty_.get_value(now) > kUnstablePenalty) {
       stable_at_ = penalty_.get_decay_time(kStablePenalty);

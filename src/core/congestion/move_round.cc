@@ -3,12 +3,10 @@
 #include <algorithm>
 
 #include "core/congestion/move_selection.h"
+#include "core/model/move_cause.h"
 
 namespace pomona {
 namespace {
-
-// A move takes about two round trips. Head-ends answer every request, so this timeout only covers failures.
-constexpr Duration kMoveTimeout = std::chrono::milliseconds(750);
 
 // See journal/congestion.md.
 constexpr Duration kWideningDelay = std::chrono::milliseconds(300);

@@ -14,6 +14,9 @@
 namespace pomona {
 namespace {
 
+// For each call of age_records. A partition can age out thousands of routers at once.
+constexpr std::size_t kMaxRemovalCount = 64;
+
 // Returns 0 for an absent record.
 std::uint64_t compute_record_digest(const Origin& origin, RecordKind kind) {
   if (!origin.records[kind].is_present()) {
@@ -94,10 +97,10 @@ void Database::prefetch_origins(RecordKind kind, std::span<const std::uint64_t> 
 std::vector<RecordKey> Database::age_records(TimePoint now, Duration max_age) {
   update_unreachable_origins();
   std::vector<RecordKey> returned_records;
-  for (const OriginIndex index : std::exchange(aging_origins_, unreachable_origins_)) {
-    if (std::ranges::binary_search(unreachable_origins_, index)) {
-      continue;
-    }
+  std::vector<OriginIndex> returned_origins;
+  std::ranges::set_difference(aging_origins_, unreachable_origins_, std::back_inserter(returned_origins));
+  aging_origins_ = unreachable_origins_;
+  for (const OriginIndex index : returned_origins) {
     for (const RecordKind kind : kRecordKinds) {
       Record& record = origins_[index].records[kind];
       if (std::exchange(record.unreachable_since, kNever) <= now - get_max_announced_age(kMinRecordMaxAge)) {
@@ -105,6 +108,7 @@ std::vector<RecordKey> Database::age_records(TimePoint now, Duration max_age) {
       }
     }
   }
+  std::size_t removal_count = 0;
   for (const OriginIndex index : unreachable_origins_) {
     TimePoint youngest_since = TimePoint::min();
     for (const RecordKind kind : kRecordKinds) {
@@ -113,7 +117,7 @@ std::vector<RecordKey> Database::age_records(TimePoint now, Duration max_age) {
         youngest_since = std::max(youngest_since, record.unreachable_since);
       }
     }
-    if (youngest_since <= now - max_age) {
+    if (youngest_since <= now - max_age && ++removal_count <= kMaxRemovalCount) {
       remove_origin(index);
     }
   }
@@ -128,6 +132,11 @@ OriginIndex Database::find_origin(RouterId router) const {
 const Record& Database::get_record(RecordKind kind, OriginIndex origin) const {
   static const Record absent_record;
   return origin == kNoOrigin ? absent_record : origins_[origin].records[kind];
+}
+
+bool Database::has_own_adjacency() const {
+  return std::ranges::any_of(graph_.get_node(graph_.find_node(own_router_)).out_edges,
+                             [this](EdgeIndex edge) { return graph_.get_details(edge).adjacency_id != 0; });
 }
 
 PerKind<std::uint64_t> Database::get_digests() {

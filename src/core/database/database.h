@@ -47,8 +47,8 @@ class Database {
   // Starts loading what install_record reads for at most kMaxPrefetchCount router IDs. One install is a chain
   // of six dependent cache misses; this overlaps the chains.
   void prefetch_origins(RecordKind kind, std::span<const std::uint64_t> routers) const;
-  // Drops the records of routers that calls of this function have seen unreachable for `max_age`.
-  // Returns the records that are reachable again after so long that other routers may lack them.
+  // Drops the records of routers that calls of this function have seen unreachable for `max_age`, a few in
+  // each call. Returns the records that are reachable again after so long that other routers may lack them.
   std::vector<RecordKey> age_records(TimePoint now, Duration max_age);
 
   [[nodiscard]] OriginIndex find_origin(RouterId router) const;
@@ -57,9 +57,13 @@ class Database {
   // Returns a record that is not present if `origin` is kNoOrigin.
   [[nodiscard]] const Record& get_record(RecordKind kind, OriginIndex origin) const;
   [[nodiscard]] RouterId get_own_router() const { return own_router_; }
+  // Whether the own topology record lists a link as up.
+  [[nodiscard]] bool has_own_adjacency() const;
   [[nodiscard]] const Graph& get_graph() const { return graph_; }
   GraphChanges take_graph_changes() { return graph_.take_changes(); }
 
+  // Spreads the work that the functions below would otherwise do at once.
+  UpdateProgress advance_reachability(WorkBudget& budget) { return reachability_.advance_update(budget); }
   bool is_reachable(NodeIndex node) { return reachability_.is_reachable(node); }
   std::size_t get_reachable_count() { return reachability_.get_reachable_count(); }
   // Each is a sum over the records of one kind from reachable routers.

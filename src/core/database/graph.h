@@ -18,6 +18,7 @@
 #include "core/model/identifiers.h"
 #include "core/model/settings.h"
 #include "core/model/units.h"
+#include "core/model/work_budget.h"
 
 namespace pomona {
 
@@ -25,6 +26,9 @@ using NodeIndex = std::uint32_t;
 using EdgeIndex = std::uint32_t;
 inline constexpr NodeIndex kNoNode = std::numeric_limits<NodeIndex>::max();
 inline constexpr EdgeIndex kNoEdge = std::numeric_limits<EdgeIndex>::max();
+
+// The cost of visiting one node and its edges in a breadth-first search.
+inline constexpr WorkUnits kNodeVisitUnits = 1;
 
 // The fields of a link direction that every search reads.
 struct Edge {

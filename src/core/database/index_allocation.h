@@ -21,6 +21,12 @@ inline std::uint32_t take_index(std::vector<std::uint32_t>& free_indexes, std::s
 // Stores `element` at an index that take_index returned.
 template <typename Element>
 void reset_element(std::vector<Element>& elements, std::size_t index, Element element) {
+  // Moving an array of 32,768 edges takes milliseconds, while unused capacity is only address space.
+  constexpr std::size_t kMinLargeSize = 1024;
+  constexpr std::size_t kLargeGrowthFactor = 8;
+  if (index == elements.capacity() && index >= kMinLargeSize) {
+    elements.reserve(kLargeGrowthFactor * index);
+  }
   elements.resize(std::max(elements.size(), index + 1));
   elements[index] = std::move(element);
 }

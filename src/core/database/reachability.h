@@ -8,8 +8,15 @@
 #include <optional>
 
 #include "core/database/graph.h"
+#include "core/model/work_budget.h"
 
 namespace pomona {
+
+enum class UpdateProgress : std::uint8_t {
+  kCurrent,
+  kRunning,
+  kOutdated,  // The search has ended, but the graph changed too much while it ran.
+};
 
 class Reachability {
  public:
@@ -17,21 +24,37 @@ class Reachability {
 
   // Must see every edge that becomes or stops being usable while the graph keeps its structure.
   void handle_changed_edges(std::span<const EdgeIndex> edges);
+  // Does as much of the update as `budget` allows. The graph may change between calls.
+  UpdateProgress advance_update(WorkBudget& budget);
 
+  // These finish the update first.
   bool is_reachable(NodeIndex node);
   std::size_t get_reachable_count();
   // Changes when the set does.
   std::uint64_t get_version();
 
  private:
-  void update_nodes();
-  [[nodiscard]] bool is_unaffected_by_changes() const;
+  // A breadth-first search.
+  struct Search {
+    Search(const Graph& graph, NodeIndex source);
+    [[nodiscard]] bool is_finished() const { return head == queue.size(); }
+    void expand_node(const Graph& graph);
+
+    std::vector<bool> flags;
+    std::vector<NodeIndex> queue;
+    std::size_t head = 0;
+  };
+
+  void finish_update();
+  [[nodiscard]] bool is_current(WorkBudget& budget);
 
   const Graph& graph_;
   RouterId source_;
   std::vector<bool> reachable_nodes_;
   std::size_t reachable_count_ = 0;
   std::uint64_t version_ = 0;
+  std::optional<Search> search_;
+  // Both refer to the start of the latest search.
   std::optional<std::uint64_t> structure_version_;  // nullopt if only a full search will do.
   std::vector<EdgeIndex> changed_edges_;
 };

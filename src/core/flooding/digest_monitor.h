@@ -11,18 +11,16 @@ namespace pomona {
 
 class DigestMonitor {
  public:
-  static constexpr Duration kPersistenceInterval = std::chrono::seconds(1);
-
   void record_peer_digest(std::uint64_t digest) { peer_digest_ = digest; }
 
-  // Returns whether to start a summary exchange, which is at most once in kPersistenceInterval.
-  bool compare_digests(std::uint64_t own_digest, TimePoint now) {
+  // Returns whether to start a summary exchange, which is at most once in `persistence_time`.
+  bool compare_digests(std::uint64_t own_digest, TimePoint now, Duration persistence_time) {
     if (!peer_digest_) {
       return false;
     }
     const std::pair digests(own_digest, *std::exchange(peer_digest_, std::nullopt));
     const bool has_changed = std::exchange(last_digests_, digests) != digests;
-    if (!has_changed && digests.first != digests.second && now < unchanged_since_ + kPersistenceInterval) {
+    if (!has_changed && digests.first != digests.second && now < unchanged_since_ + persistence_time) {
       return false;
     }
     unchanged_since_ = now;

@@ -7,14 +7,7 @@
 namespace pomona {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kWithdrawalHoldTime = 2ms;
-constexpr Duration kMinTopologyGap = 8ms;
-constexpr Duration kMaxTopologyGap = 32ms;
 constexpr int kQuietGapCount = 4;  // After this many gaps without a flush, the gap returns to its minimum.
-
-constexpr int kRoundsPerPacingInterval = 5;
 
 }  // namespace
 
@@ -30,10 +23,6 @@ void TopologyThrottle::record_flush(TimePoint now) {
   const bool is_sustained = now < last_flush_at_ + kQuietGapCount * gap_;
   gap_ = is_sustained ? std::min(2 * gap_, kMaxTopologyGap) : kMinTopologyGap;
   last_flush_at_ = now;
-}
-
-Duration get_round_interval(const Timers& timers) {
-  return timers.bandwidth_pacing_interval / kRoundsPerPacingInterval;
 }
 
 TimePoint compute_bandwidth_flush_time(Instant now, Duration round_interval, const FloodingTopology& topology,

@@ -1,8 +1,9 @@
 // When queued records leave. A frame costs far more than a record in it, so records wait for one another
-// wherever that delays nothing urgent. See journal/flooding.md for the measurements behind the constants.
+// wherever that delays nothing urgent.
 #pragma once
 
 #include "core/flooding/flooding_topology.h"
+#include "core/model/link_state_timing.h"
 
 namespace pomona {
 
@@ -20,9 +21,6 @@ class TopologyThrottle {
   TimePoint hold_ends_at_ = TimePoint::min();
   Duration gap_{};
 };
-
-// Bandwidth records are originated only on ticks of this interval.
-Duration get_round_interval(const Timers& timers);
 
 // Returns when to send bandwidth records that became pending at `now` for a neighbor with `role`.
 //

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/model/ticks.h"
-
 namespace pomona {
 namespace {
 
@@ -11,12 +9,10 @@ namespace {
 // kMaxTopologyRecordBytes.
 constexpr std::ptrdiff_t kFrameBudgetBytes = std::ptrdiff_t{32} * 1024;
 
-// After a link has failed, only withdrawals start a frame for this long. That defers bandwidth records, and
-// the record of a failed link's second end, which changes no route.
-constexpr Duration kRestorationTime = std::chrono::milliseconds(50);
-
-// Keeps the search for the flooding topology to a fixed share of the CPU time while links keep changing.
-constexpr Duration kFloodingTopologyHoldPerRouter = std::chrono::microseconds(150);
+// What the receiver spends on one entry of a batch. The sender only copies it.
+constexpr WorkUnits kTopologyInstallUnits = 56;
+constexpr WorkUnits kBandwidthInstallUnits = 6;
+constexpr WorkUnits kEntryUnits = 1;
 
 bool can_send_records(const FloodingNeighbor& neighbor) {
   return neighbor.is_writable && neighbor.flow_control.is_window_open();
@@ -35,16 +31,17 @@ bool has_bandwidth_work(const FloodingNeighbor& neighbor) {
 
 }  // namespace
 
-Flooder::Flooder(const Context& context, Database& database, const RouterSettings& settings)
+Flooder::Flooder(Context& context, Database& database, const RouterSettings& settings)
     : context_(context), database_(database), synchronizer_(context, database) {
   reconfigure(settings);
 }
 
 void Flooder::reconfigure(const RouterSettings& settings) {
   synchronizer_.set_record_max_age(settings.timers.record_max_age);
-  round_interval_ = get_round_interval(settings.timers);
+  timers_ = settings.timers;
   policy_ = settings.flooding;
   flooding_topology_version_.reset();
+  search_.reset();
 }
 
 tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire::FloodingBatch& message) {
@@ -58,6 +55,10 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
     return {};
   }
   neighbor.flow_control.record_processed(message);
+  context_.budget.charge(
+      (kTopologyInstallUnits * message.topology().bodies_size()) +
+      (kBandwidthInstallUnits * message.bandwidth().bodies_size()) +
+      (kEntryUnits * (message.topology().content_hashes_size() + message.bandwidth().content_hashes_size())));
   tl::expected<void, std::string> result;
   if (message.has_topology()) {
     result = synchronizer_.handle_batch(neighbor, RecordKind::kTopology, message.topology());
@@ -73,7 +74,8 @@ void Flooder::handle_keepalive_tick() {
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
     neighbor.is_digest_due = true;
     for (const RecordKind kind : kRecordKinds) {
-      if (neighbor.digest_monitors[kind].compare_digests(digests_[kind], context_.now.monotonic)) {
+      if (neighbor.digest_monitors[kind].compare_digests(digests_[kind], context_.now.monotonic,
+                                                         get_digest_persistence_time(timers_))) {
         synchronizer_.start_summary_exchange(neighbor, kind);
         ++counters_.summary_exchange_count;
       }
@@ -87,12 +89,14 @@ void Flooder::set_writable(LinkId link, bool is_writable) {
   }
 }
 
-void Flooder::run_timers() {
+void Flooder::run_timers(const Synchronizer::Activity& activity) {
   const TimePoint now = context_.now.monotonic;
-  const Synchronizer::Activity activity = synchronizer_.take_activity();
-  // Pauses are kRestorationTime apart, so a series of failures cannot stop the other records.
-  if (activity.has_withdrawal && now >= restoration_ends_at_ + kRestorationTime) {
-    restoration_ends_at_ = now + kRestorationTime;
+  if (activity.has_withdrawal) {
+    search_schedule_.handle_withdrawal(context_, timers_);
+  }
+  // Pauses are kWithdrawalPriorityTime apart, so a series of failures cannot stop the other records.
+  if (activity.has_withdrawal && now >= restoration_ends_at_ + kWithdrawalPriorityTime) {
+    restoration_ends_at_ = now + kWithdrawalPriorityTime;
     topology_throttle_.record_first_withdrawal(now);
   }
   schedule_topology();
@@ -129,9 +133,7 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
 }
 
 TimePoint Flooder::get_next_deadline() const {
-  TimePoint deadline = flooding_topology_update_at_ != kNever && has_pending_bandwidth()
-                           ? flooding_topology_update_at_
-                           : kNever;
+  TimePoint deadline = search_ || has_pending_bandwidth() ? search_schedule_.get_start_time() : kNever;
   for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
     if (has_urgent_frame(neighbor)) {
       return context_.now.monotonic;
@@ -169,33 +171,38 @@ void Flooder::schedule_bandwidth(bool has_records_from_parent) {
                (has_records_from_parent && neighbor.role == FloodingRole::kChild)) {
       flush_at = now;
     } else if (flush_at == kNever) {
-      flush_at =
-          compute_bandwidth_flush_time(context_.now, round_interval_, flooding_topology_, neighbor.role);
+      flush_at = compute_bandwidth_flush_time(context_.now, get_round_interval(timers_), flooding_topology_,
+                                              neighbor.role);
     }
     neighbor.is_flush_due.bandwidth = get_bandwidth_flush_time(neighbor) <= now;
   }
 }
 
-// The search covers the whole graph, so it runs at most once in a round, after restoration, and only when
-// there is a record to send. Until then the old roles apply, and what they do not carry stays queued.
+// The search starts only when there is a record to send. Until it ends the old roles apply, and what they do
+// not carry stays queued.
 void Flooder::update_flooding_topology() {
   const Graph& graph = database_.get_graph();
-  if (flooding_topology_version_ == graph.get_routing_version()) {
+  if (flooding_topology_version_ != graph.get_routing_version()) {
+    search_schedule_.schedule_search(context_, timers_);
+  }
+  if (context_.now.monotonic < search_schedule_.get_start_time() || (!search_ && !has_pending_bandwidth())) {
     return;
   }
-  const Instant now = context_.now;
-  if (flooding_topology_update_at_ == kNever) {
-    const Duration delay = std::max(kRestorationTime, flooding_topology_held_until_ - now.monotonic);
-    flooding_topology_update_at_ = get_next_tick({now.monotonic + delay, now.wall + delay}, round_interval_);
+  if (!search_) {
+    search_.emplace(graph, graph.find_node(database_.get_own_router()), policy_);
+    flooding_topology_version_ = graph.get_routing_version();
   }
-  if (now.monotonic < flooding_topology_update_at_ || !has_pending_bandwidth()) {
+  auto topology =
+      search_schedule_.run_search_step(context_, [this] { return search_->advance_search(context_.budget); });
+  if (!topology) {
     return;
   }
-  flooding_topology_ = compute_flooding_topology(graph, graph.find_node(database_.get_own_router()), policy_);
-  flooding_topology_version_ = graph.get_routing_version();
-  flooding_topology_update_at_ = kNever;
-  flooding_topology_held_until_ =
-      now.monotonic + kFloodingTopologyHoldPerRouter * std::ssize(graph.get_nodes());
+  flooding_topology_ = std::move(*topology);
+  search_.reset();
+  search_schedule_.finish_search(context_.now.monotonic);
+  if (flooding_topology_version_ != graph.get_routing_version()) {
+    search_schedule_.schedule_search(context_, timers_);
+  }
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
     const FloodingRole old_role = std::exchange(neighbor.role, flooding_topology_.get_role(neighbor.link));
     // The neighbor has received most of this link's backlog on other links.
@@ -236,8 +243,13 @@ bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame) {
     if (topology_queue.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
       topology_queue.start_announcing();
     }
+    // Topology records cost the receiver more for their size, and it installs a frame in one step.
+    const std::ptrdiff_t withheld_bytes =
+        std::max<std::ptrdiff_t>(0, remaining_bytes - (kFrameBudgetBytes / 2));
+    remaining_bytes -= withheld_bytes;
     fill_batch(neighbor, RecordKind::kTopology, *frame.mutable_flooding()->mutable_topology(),
                remaining_bytes);
+    remaining_bytes += withheld_bytes;
   }
   const bool has_bandwidth = neighbor.is_flush_due.bandwidth && remaining_bytes > 0;
   if (has_bandwidth) {
@@ -256,6 +268,7 @@ void Flooder::fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::Reco
   neighbor.queues[kind].fill_batch(database_, kind, batch, remaining_bytes);
   neighbor.is_flush_due[kind] = neighbor.queues[kind].has_work();
   counters_.copy_counts[kind] += batch.bodies_size();
+  context_.budget.charge(kEntryUnits * (batch.bodies_size() + batch.content_hashes_size()));
   counters_.announcement_count += batch.content_hashes_size();
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "core/flooding/flood_timing.h"
+#include "core/flooding/search_schedule.h"
 #include "core/flooding/synchronizer.h"
 #include "core/wire/frame.pb.h"
 
@@ -19,7 +20,7 @@ struct FloodingCounters {
 
 class Flooder {
  public:
-  Flooder(const Context& context, Database& database, const RouterSettings& settings);
+  Flooder(Context& context, Database& database, const RouterSettings& settings);
   void reconfigure(const RouterSettings& settings);
 
   [[nodiscard]] Synchronizer& get_synchronizer() { return synchronizer_; }
@@ -31,7 +32,7 @@ class Flooder {
   void handle_keepalive_tick();
   void set_writable(LinkId link, bool is_writable);
 
-  void run_timers();
+  void run_timers(const Synchronizer::Activity& activity);
   [[nodiscard]] bool needs_frame(LinkId link) const;
   // Returns whether it added more than digests.
   bool fill_frame(LinkId link, wire::Frame& frame);
@@ -48,19 +49,19 @@ class Flooder {
   void fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
                   std::ptrdiff_t& remaining_bytes);
 
-  const Context& context_;
+  Context& context_;
   Database& database_;
   Synchronizer synchronizer_;
   FloodingPolicy policy_{};
-  Duration round_interval_{};
+  Timers timers_;
 
   TopologyThrottle topology_throttle_;
   TimePoint restoration_ends_at_ = TimePoint::min();
 
   FloodingTopology flooding_topology_;
-  std::optional<std::uint64_t> flooding_topology_version_;  // The graph's routing version that it describes.
-  TimePoint flooding_topology_update_at_ = kNever;
-  TimePoint flooding_topology_held_until_;
+  std::optional<std::uint64_t> flooding_topology_version_;  // The graph's routing version at its search.
+  SearchSchedule search_schedule_;
+  std::optional<FloodingTopologySearch> search_;
 
   PerKind<std::uint64_t> digests_;  // As of the last keepalive tick.
   FloodingCounters counters_;

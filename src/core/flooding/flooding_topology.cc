@@ -1,36 +1,42 @@
 #include "core/flooding/flooding_topology.h"
 
 #include <algorithm>
-#include <tuple>
+#include <functional>
 
 namespace pomona {
-namespace {
 
 // A breadth-first forest over usable edges, which does not depend on local indexes.
-class Forest {
+class FloodingTopologySearch::Forest {
  public:
   // The forest joins no pair of routers that `excluded` joins.
-  explicit Forest(const Graph& graph, const Forest* excluded = nullptr)
-      : graph_(graph), excluded_(excluded), entries_(graph.get_nodes().size()) {}
-
-  // Adds the tree of `root`, unless an earlier tree has reached it. Returns its nodes by ascending depth.
-  std::vector<NodeIndex> add_tree(NodeIndex root) {
-    if (entries_[root].depth != kUnvisited) {
-      return {};
-    }
-    entries_[root].depth = 0;
-    std::vector<NodeIndex> queue{root};
-    for (std::size_t head = 0; head < queue.size(); ++head) {
-      graph_.prefetch_queue(queue, head);
-      for (const EdgeIndex edge : graph_.get_node(queue[head]).out_edges) {
-        if (visit_edge(edge)) {
-          queue.push_back(graph_.get_edge(edge).to);
-        }
-      }
-    }
-    return queue;
+  explicit Forest(const Graph& graph, const Forest* excluded = nullptr) : graph_(graph), excluded_(excluded) {
+    cover_new_nodes();
   }
 
+  void cover_new_nodes() { entries_.resize(graph_.get_nodes().size()); }
+
+  // Starts the tree of `root`, unless an earlier tree has reached it.
+  void start_tree(NodeIndex root) {
+    if (!contains(root)) {
+      entries_[root].depth = 0;
+      queue_.push_back(root);
+    }
+  }
+
+  [[nodiscard]] bool is_tree_finished() const { return head_ == queue_.size(); }
+
+  void expand_node() {
+    graph_.prefetch_queue(queue_, head_);
+    for (const EdgeIndex edge : graph_.get_node(queue_[head_++]).out_edges) {
+      if (visit_edge(edge)) {
+        queue_.push_back(graph_.get_edge(edge).to);
+      }
+    }
+  }
+
+  // Each tree's nodes are in ascending order of depth.
+  [[nodiscard]] const std::vector<NodeIndex>& get_nodes() const { return queue_; }
+  [[nodiscard]] bool contains(NodeIndex node) const { return entries_[node].depth != kUnvisited; }
   [[nodiscard]] std::uint32_t get_depth(NodeIndex node) const { return entries_[node].depth; }
 
   [[nodiscard]] FloodingRole get_role(EdgeIndex index) const {
@@ -81,48 +87,85 @@ class Forest {
   const Graph& graph_;
   const Forest* excluded_;
   std::vector<Entry> entries_;
+  std::vector<NodeIndex> queue_;
+  std::size_t head_ = 0;
 };
-
-}  // namespace
 
 FloodingRole FloodingTopology::get_role(LinkId link) const {
   const auto match = std::ranges::find(roles, link, &std::pair<LinkId, FloodingRole>::first);
   return match == roles.end() ? FloodingRole::kNone : match->second;
 }
 
-FloodingTopology compute_flooding_topology(const Graph& graph, NodeIndex own_node, FloodingPolicy policy) {
-  // Counting configured rather than usable links keeps the root the same when links fail.
-  const auto get_rank = [&graph](NodeIndex node) {
-    return std::tuple(-std::ssize(graph.get_node(node).out_edges), graph.get_node(node).id);
-  };
-  // The best node of the whole graph is the root, unless it is in another partition.
+// The best node of the whole graph is the root, unless it is in another partition.
+FloodingTopologySearch::FloodingTopologySearch(const Graph& graph, NodeIndex own_node, FloodingPolicy policy)
+    : graph_(graph), own_node_(own_node), policy_(policy), second_forest_(std::make_unique<Forest>(graph)) {
   NodeIndex best_node = own_node;
   for (NodeIndex node = 0; node < graph.get_nodes().size(); ++node) {
-    best_node = std::ranges::min(best_node, node, {}, get_rank);
+    best_node = get_rank(node) < get_rank(best_node) ? node : best_node;
   }
-  Forest tree(graph);
-  std::vector<NodeIndex> nodes = tree.add_tree(best_node);
-  if (std::ranges::count(nodes, own_node) == 0) {
-    nodes = tree.add_tree(std::ranges::min(Forest(graph).add_tree(own_node), {}, get_rank));
-  }
-  FloodingTopology topology{.own_depth = tree.get_depth(own_node), .max_depth = tree.get_depth(nodes.back())};
+  start_first_tree(Phase::kBestTree, best_node);
+}
 
-  Forest second_forest(graph, &tree);
-  if (policy == FloodingPolicy::kBiconnected) {
-    std::ranges::sort(nodes, {}, get_rank);
-    for (const NodeIndex root : nodes) {
-      second_forest.add_tree(root);
+FloodingTopologySearch::~FloodingTopologySearch() = default;
+
+std::optional<FloodingTopology> FloodingTopologySearch::advance_search(WorkBudget& budget) {
+  tree_->cover_new_nodes();
+  second_forest_->cover_new_nodes();
+  for (WorkShare share(budget, kNodeVisitUnits); share.take_step();) {
+    if (Forest& forest = phase_ == Phase::kSecondForest ? *second_forest_ : *tree_;
+        !forest.is_tree_finished()) {
+      forest.expand_node();
+    } else if (!start_next_tree()) {
+      return make_topology();
     }
   }
-  for (const EdgeIndex edge : graph.get_node(own_node).out_edges) {
-    if (!graph.get_edge(edge).is_usable) {
+  return std::nullopt;
+}
+
+bool FloodingTopologySearch::start_next_tree() {
+  const auto get_node_rank = [this](NodeIndex node) { return get_rank(node); };
+  if (phase_ == Phase::kBestTree && !tree_->contains(own_node_)) {
+    start_first_tree(Phase::kOwnPartition, own_node_);
+  } else if (phase_ == Phase::kOwnPartition) {
+    start_first_tree(Phase::kOwnTree, std::ranges::min(tree_->get_nodes(), {}, get_node_rank));
+  } else if (phase_ != Phase::kSecondForest && policy_ == FloodingPolicy::kBiconnected) {
+    phase_ = Phase::kSecondForest;
+    second_forest_ = std::make_unique<Forest>(graph_, tree_.get());
+    remaining_roots_ = tree_->get_nodes();
+    std::ranges::sort(remaining_roots_, std::greater{}, get_node_rank);
+  } else if (!remaining_roots_.empty()) {
+    second_forest_->start_tree(remaining_roots_.back());
+    remaining_roots_.pop_back();
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void FloodingTopologySearch::start_first_tree(Phase phase, NodeIndex root) {
+  phase_ = phase;
+  tree_ = std::make_unique<Forest>(graph_);
+  tree_->start_tree(root);
+}
+
+// Counting configured rather than usable links keeps the root the same when links fail.
+std::pair<std::ptrdiff_t, RouterId> FloodingTopologySearch::get_rank(NodeIndex node) const {
+  return {-std::ssize(graph_.get_node(node).out_edges), graph_.get_node(node).id};
+}
+
+FloodingTopology FloodingTopologySearch::make_topology() const {
+  const std::uint32_t max_depth = tree_->get_depth(tree_->get_nodes().back());
+  FloodingTopology topology{.own_depth = std::min(tree_->get_depth(own_node_), max_depth),
+                            .max_depth = max_depth};
+  for (const EdgeIndex edge : graph_.get_node(own_node_).out_edges) {
+    if (!graph_.get_edge(edge).is_usable) {
       continue;
     }
     const bool is_peer =
-        policy == FloodingPolicy::kAllLinks || second_forest.get_role(edge) != FloodingRole::kNone;
-    if (const FloodingRole role = is_peer ? FloodingRole::kPeer : tree.get_role(edge);
+        policy_ == FloodingPolicy::kAllLinks || second_forest_->get_role(edge) != FloodingRole::kNone;
+    if (const FloodingRole role = is_peer ? FloodingRole::kPeer : tree_->get_role(edge);
         role != FloodingRole::kNone) {
-      topology.roles.emplace_back(graph.get_details(edge).link, role);
+      topology.roles.emplace_back(graph_.get_details(edge).link, role);
     }
   }
   return topology;

@@ -2,6 +2,9 @@
 // every tie is broken by router and link IDs.
 #pragma once
 
+#include <memory>
+#include <optional>
+
 #include "core/database/graph.h"
 
 namespace pomona {
@@ -21,6 +24,34 @@ struct FloodingTopology {
 // kTree is a breadth-first tree from the router with the most links. kBiconnected adds a second breadth-first
 // forest on the remaining router pairs, whose links get kPeer. Together they survive the loss of any one
 // router that the whole graph survives (scan-first search; Cheriyan, Kao and Thurimella, 1993).
-FloodingTopology compute_flooding_topology(const Graph& graph, NodeIndex own_node, FloodingPolicy policy);
+class FloodingTopologySearch {
+ public:
+  FloodingTopologySearch(const Graph& graph, NodeIndex own_node, FloodingPolicy policy);
+  ~FloodingTopologySearch();
+  FloodingTopologySearch(const FloodingTopologySearch&) = delete;
+  FloodingTopologySearch& operator=(const FloodingTopologySearch&) = delete;
+
+  // Searches for as long as `budget` allows, and returns the result once it is complete. If the graph changes
+  // between calls, the result may be one that no other router has.
+  std::optional<FloodingTopology> advance_search(WorkBudget& budget);
+
+ private:
+  class Forest;
+  enum class Phase : std::uint8_t { kBestTree, kOwnPartition, kOwnTree, kSecondForest };
+
+  // Returns false if no tree is left to search.
+  bool start_next_tree();
+  void start_first_tree(Phase phase, NodeIndex root);
+  [[nodiscard]] std::pair<std::ptrdiff_t, RouterId> get_rank(NodeIndex node) const;
+  [[nodiscard]] FloodingTopology make_topology() const;
+
+  const Graph& graph_;
+  NodeIndex own_node_;
+  FloodingPolicy policy_;
+  Phase phase_{};
+  std::unique_ptr<Forest> tree_;
+  std::unique_ptr<Forest> second_forest_;
+  std::vector<NodeIndex> remaining_roots_;  // Of the second forest. The best one is last.
+};
 
 }  // namespace pomona

@@ -12,6 +12,7 @@ struct FloodingNeighbor {
   LinkId link{};
   bool is_writable = true;
   bool is_digest_due = false;
+  bool has_announced_topology = false;  // Its first summary has ended.
   PerKind<bool> is_flush_due;
   FloodingRole role = FloodingRole::kNone;
   TimePoint bandwidth_flush_at = kNever;

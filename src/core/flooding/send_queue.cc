@@ -22,7 +22,7 @@ void SendQueue::remove_record(OriginIndex origin) {
 }
 
 bool SendQueue::has_synchronization() const {
-  return !required_.empty() || !requests_.empty() || requests_summary_ || is_announcing_;
+  return !required_.empty() || !requests_.empty() || requests_summary_ || is_announcing_ || is_summary_open_;
 }
 
 void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::RecordBatch& batch,
@@ -59,6 +59,7 @@ void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::Reco
     pending_.drain([&](OriginIndex index) { return add_record(index, !is_announcing_); });
   }
   is_announcing_ &= !pending_.empty();
+  batch.set_ends_summary(pending_.empty() && std::exchange(is_summary_open_, false));
 }
 
 }  // namespace pomona

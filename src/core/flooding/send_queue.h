@@ -24,6 +24,8 @@ class SendQueue {
   void request_summary() { requests_summary_ = true; }
   // Announces the pending records instead of sending their bodies, until none is left.
   void start_announcing() { is_announcing_ = !pending_.empty(); }
+  // Tells the neighbor when no pending record is left.
+  void start_summary() { is_summary_open_ = true; }
 
   [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
   // Whether there is anything to send besides pending records that have no announcement in progress.
@@ -40,6 +42,7 @@ class SendQueue {
   std::vector<RouterId> requests_;
   bool requests_summary_ = false;
   bool is_announcing_ = false;
+  bool is_summary_open_ = false;
 };
 
 }  // namespace pomona

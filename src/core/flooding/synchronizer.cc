@@ -27,6 +27,7 @@ void Synchronizer::add_neighbor(LinkId link) {
   for (const RecordKind kind : kRecordKinds) {
     announce_database(neighbors_.back(), kind);
   }
+  neighbors_.back().queues.topology.start_summary();
 }
 
 void Synchronizer::remove_neighbor(LinkId link) {
@@ -67,6 +68,7 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
     return tl::unexpected(
         fmt::format("a {} batch has arrays of different lengths, or incarnation 0", get_enum_name(kind)));
   }
+  neighbor.has_announced_topology |= kind == RecordKind::kTopology && batch.ends_summary();
   if (batch.requests_summary()) {
     announce_database(neighbor, kind);
   }
@@ -99,6 +101,11 @@ void Synchronizer::start_summary_exchange(FloodingNeighbor& neighbor, RecordKind
   requests_[kind].clear();
   announce_database(neighbor, kind);
   neighbor.queues[kind].request_summary();
+}
+
+bool Synchronizer::is_topology_loaded() const {
+  return requests_.topology.empty() &&
+         std::ranges::any_of(neighbors_, &FloodingNeighbor::has_announced_topology);
 }
 
 std::optional<RecordVersion> Synchronizer::take_conflicting_version(RecordKind kind) {
@@ -166,8 +173,10 @@ void Synchronizer::announce_database(FloodingNeighbor& neighbor, RecordKind kind
   const std::span<const Origin> origins = database_.get_origins();
   for (OriginIndex index = 0; index < origins.size(); ++index) {
     const Origin& origin = origins[index];
-    if (origin.records[kind].is_present() &&
-        (origin.records[kind].unreachable_since > oldest_announced || database_.is_reachable(origin.node))) {
+    // An own record without any adjacency is about to be replaced, and would be flooded for nothing.
+    if (origin.records[kind].is_present() && origin.records[kind].unreachable_since > oldest_announced &&
+        (kind != RecordKind::kTopology || origin.router != database_.get_own_router() ||
+         database_.has_own_adjacency())) {
       neighbor.queues[kind].add_pending(index);
     }
   }

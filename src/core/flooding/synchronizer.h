@@ -36,6 +36,9 @@ class Synchronizer {
                                                const wire::RecordBatch& batch);
   void start_summary_exchange(FloodingNeighbor& neighbor, RecordKind kind);
 
+  // Whether some neighbor has announced its whole topology, and every requested record of it has arrived.
+  [[nodiscard]] bool is_topology_loaded() const;
+
   Activity take_activity() { return std::exchange(activity_, {}); }
   // Returns the newest version received of an own record that is newer than the database's. Such a record is
   // not installed: the router must originate one that replaces it.

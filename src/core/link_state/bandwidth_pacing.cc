@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/flooding/flood_timing.h"
+#include "core/model/link_state_timing.h"
 #include "core/model/ticks.h"
 
 namespace pomona {
@@ -15,8 +15,6 @@ constexpr Mbps kMinStepPermille = 2;
 constexpr Mbps kLoadStepPercent = 20;
 
 constexpr std::size_t kMaxMinorRecordsPerTick = 2000;
-// Together with link-up damping and the reoptimization after a repair, this fits in the 10 s of P4.
-constexpr Duration kMaxMinorDelay = std::chrono::seconds(3);
 
 bool is_urgent_change(const EdgeDetails& advertised, const LocalLinkState& current) {
   const auto [min_free_mbps, max_free_mbps] = std::minmax<Mbps>(
@@ -54,7 +52,7 @@ TimePoint get_advertisement_time(Urgency urgency, Instant now, const Timers& tim
   }
   const auto turn_count =
       std::min<Duration::rep>(static_cast<Duration::rep>((router_count - 1) / kMaxMinorRecordsPerTick) + 1,
-                              kMaxMinorDelay / interval);
+                              kMaxConvergenceStep / interval);
   const auto own_turn = static_cast<Duration::rep>(to_integer(router) % turn_count);
   return get_next_tick({now.monotonic, now.wall + own_turn * interval}, turn_count * interval);
 }

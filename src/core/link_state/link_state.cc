@@ -9,12 +9,6 @@
 #include "core/model/invariant.h"
 
 namespace pomona {
-namespace {
-
-// Keeps the searches for reachability to a fixed share of the CPU time while links keep changing.
-constexpr Duration kTickHoldPerRouter = std::chrono::microseconds(300);
-
-}  // namespace
 
 struct LinkState::Modules {
   Modules(Context& router_context, const RouterSettings& settings, const StoredState& stored_state,
@@ -25,7 +19,7 @@ struct LinkState::Modules {
         flooder(context, database, settings),
         originator(context, stored_state, std::move(source), adjacencies, database,
                    flooder.get_synchronizer()),
-        record_max_age(settings.timers.record_max_age) {
+        timers(settings.timers) {
     originator.reconfigure(settings);
     own_node = database.get_graph().find_node(database.get_own_router());
   }
@@ -44,28 +38,39 @@ struct LinkState::Modules {
     }
   }
 
-  [[nodiscard]] bool is_tick_due() const {
-    return is_tick_pending && (database.get_graph().get_routing_version() == tick_routing_version ||
-                               context.now.monotonic >= tick_held_until);
+  // Returns true once for each keepalive tick at which reachability is current. An update starts only on a
+  // tick, so that it costs no wake-up of its own.
+  bool update_reachability(bool is_tick) {
+    if (!is_tick && !is_updating_reachability) {
+      return false;
+    }
+    const Graph& graph = database.get_graph();
+    const std::pair versions(graph.get_structure_version(), graph.get_routing_version());
+    if (versions != reachability_versions) {
+      reachability_schedule.schedule_search(context, timers);
+    }
+    if (const TimePoint start_time = reachability_schedule.get_start_time();
+        context.now.monotonic < start_time) {
+      return start_time == kNever;
+    }
+    const UpdateProgress progress = reachability_schedule.run_search_step(
+        context, [this] { return database.advance_reachability(context.budget); });
+    is_updating_reachability = progress == UpdateProgress::kRunning;
+    if (!is_updating_reachability) {
+      reachability_schedule.finish_search(context.now.monotonic);
+    }
+    if (progress == UpdateProgress::kCurrent) {
+      reachability_versions = versions;
+    }
+    return progress == UpdateProgress::kCurrent;
   }
 
-  // Aging and digests need reachability, which after a change of the topology may search the whole graph.
-  void run_pending_tick() {
-    const Graph& graph = database.get_graph();
-    const TimePoint now = context.now.monotonic;
-    const bool has_changed = graph.get_routing_version() != tick_routing_version;
-    if (!is_tick_due()) {
-      return;
-    }
-    is_tick_pending = false;
-    if (has_changed) {
-      tick_routing_version = graph.get_routing_version();
-      tick_held_until = now + kTickHoldPerRouter * std::ssize(graph.get_nodes());
-    }
-    for (const auto [kind, origin] : database.age_records(now, record_max_age)) {
+  void age_and_compare_records() {
+    flooder.handle_keepalive_tick();
+    // This comes last, because dropping a router makes reachability outdated.
+    for (const auto [kind, origin] : database.age_records(context.now.monotonic, timers.record_max_age)) {
       flooder.get_synchronizer().flood_record(kind, {.origin = origin});
     }
-    flooder.handle_keepalive_tick();
   }
 
   Context& context;
@@ -73,12 +78,12 @@ struct LinkState::Modules {
   Database database;
   Flooder flooder;
   Originator originator;
-  Duration record_max_age;
+  Timers timers;
   NodeIndex own_node = kNoNode;
   std::vector<AdjacencyChange> adjacency_changes;
-  bool is_tick_pending = false;
-  std::uint64_t tick_routing_version = 0;  // As of the last tick that ran.
-  TimePoint tick_held_until;
+  SearchSchedule reachability_schedule;
+  bool is_updating_reachability = false;
+  std::pair<std::uint64_t, std::uint64_t> reachability_versions;  // Of the graph, as of the last update.
   std::uint64_t keepalive_count = 0;
 };
 
@@ -91,7 +96,7 @@ LinkState::~LinkState() = default;
 void LinkState::reconfigure(const RouterSettings& settings) {
   POMONA_CHECK(make_router_id(settings.name) == modules_->database.get_own_router(),
                "a running router cannot take the name {}", settings.name);
-  modules_->record_max_age = settings.timers.record_max_age;
+  modules_->timers = settings.timers;
   modules_->adjacencies.reconfigure(settings);
   modules_->flooder.reconfigure(settings);
   modules_->originator.reconfigure(settings);
@@ -161,15 +166,21 @@ std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
 }
 
 void LinkState::run_timers() {
-  modules_->is_tick_pending |= modules_->adjacencies.run_timers();
-  modules_->run_pending_tick();
+  const bool is_tick = modules_->adjacencies.run_timers();
   for (const RecordKind kind : kRecordKinds) {
     if (const auto version = modules_->flooder.get_synchronizer().take_conflicting_version(kind)) {
       modules_->originator.handle_conflicting_version(kind, *version);
     }
   }
   modules_->originator.run_timers();
-  modules_->flooder.run_timers();
+  const Synchronizer::Activity activity = modules_->flooder.get_synchronizer().take_activity();
+  if (activity.has_withdrawal) {
+    modules_->reachability_schedule.handle_withdrawal(modules_->context, modules_->timers);
+  }
+  if (modules_->update_reachability(is_tick)) {
+    modules_->age_and_compare_records();
+  }
+  modules_->flooder.run_timers(activity);
 }
 
 void LinkState::set_writable(LinkId link, bool is_writable) {
@@ -203,8 +214,10 @@ bool LinkState::fill_frame(LinkId link, wire::Frame& frame) {
 }
 
 TimePoint LinkState::get_next_deadline() const {
-  return std::min({modules_->adjacencies.get_next_deadline(), modules_->originator.get_next_deadline(),
-                   modules_->flooder.get_next_deadline()});
+  return std::min(
+      {modules_->adjacencies.get_next_deadline(), modules_->originator.get_next_deadline(),
+       modules_->flooder.get_next_deadline(),
+       modules_->is_updating_reachability ? modules_->reachability_schedule.get_start_time() : kNever});
 }
 
 std::uint32_t LinkState::get_protocol_version(LinkId link) const {

@@ -4,17 +4,15 @@
 #include <utility>
 
 #include "core/model/invariant.h"
+#include "core/model/link_state_timing.h"
+#include "core/model/ticks.h"
 
 namespace pomona {
 namespace {
 
-using namespace std::chrono_literals;
-
-// While some links are still down, a link that comes up waits for them. The first delay covers one reconnect
-// interval; it doubles while links keep coming up, as in a slow cold start.
-constexpr Duration kMinLinkUpDelay = 250ms;
-constexpr Duration kMaxLinkUpDelay = 1s;
-constexpr Duration kLinkUpQuietInterval = 3s;
+// In a larger network, links that come up are advertised on a common tick. When a whole machine returns, the
+// records of its routers then cross the network together, and share their frames at every hop.
+constexpr std::size_t kMaxUnbatchedRouterCount = 1000;
 
 }  // namespace
 
@@ -60,7 +58,11 @@ void Originator::handle_conflicting_version(RecordKind kind, const RecordVersion
 
 void Originator::run_timers() {
   const TimePoint now = context_.now.monotonic;
-  if (now >= std::min(link_up_due_at_, penalty_ends_at_) || is_replacement_due(RecordKind::kTopology)) {
+  if (loading_ends_at_ != kNever && (now >= loading_ends_at_ || synchronizer_.is_topology_loaded())) {
+    loading_ends_at_ = kNever;
+    align_link_up();
+  }
+  if (now >= std::min(get_link_up_time(), penalty_ends_at_) || is_replacement_due(RecordKind::kTopology)) {
     update_topology();
   }
   if (now >= bandwidth_check_at_) {
@@ -80,8 +82,8 @@ TimePoint Originator::get_next_deadline() const {
 }
 
 TimePoint Originator::get_pacing_deadline() const {
-  return std::min(
-      {link_up_due_at_, bandwidth_check_at_, bandwidth_due_at_, replace_at_.topology, replace_at_.bandwidth});
+  return std::min({get_link_up_time(), bandwidth_check_at_, bandwidth_due_at_, replace_at_.topology,
+                   replace_at_.bandwidth});
 }
 
 bool Originator::has_unadvertised_changes() const {
@@ -98,6 +100,21 @@ void Originator::schedule_link_up() {
   if (adjacencies_.get_up_link_count() == adjacencies_.get_link_count()) {
     link_up_due_at_ = now;
   }
+  align_link_up();
+  // A router that starts, or was cut off, first loads the database, as OSPF waits for the state Full.
+  if (adjacencies_.get_up_link_count() == 1 && !database_.has_own_adjacency()) {
+    loading_ends_at_ = now + kMaxConvergenceStep;
+  }
+}
+
+void Originator::align_link_up() {
+  if (database_.get_graph().get_nodes().size() > kMaxUnbatchedRouterCount) {
+    link_up_due_at_ = get_next_tick(context_.now, timers_.bandwidth_pacing_interval);
+  }
+}
+
+TimePoint Originator::get_link_up_time() const {
+  return loading_ends_at_ == kNever ? link_up_due_at_ : loading_ends_at_;
 }
 
 TimePoint Originator::get_due_time(Urgency urgency) const {
@@ -121,7 +138,7 @@ void Originator::check_bandwidth() {
 }
 
 void Originator::update_topology() {
-  link_up_due_at_ = penalty_ends_at_ = kNever;
+  link_up_due_at_ = loading_ends_at_ = penalty_ends_at_ = kNever;
   for (AdvertisedLink& link : topology_.links) {
     const LinkId id = make_link_id(link.settings.name);
     link.settings.reservable_mbps = source_(id).reservable_mbps;

@@ -35,6 +35,8 @@ class Originator {
 
  private:
   void schedule_link_up();
+  void align_link_up();
+  [[nodiscard]] TimePoint get_link_up_time() const;
   // When the changes that have already happened are next checked or advertised.
   [[nodiscard]] TimePoint get_pacing_deadline() const;
   [[nodiscard]] TimePoint get_due_time(Urgency urgency) const;
@@ -63,6 +65,7 @@ class Originator {
 
   TimePoint penalty_ends_at_ = kNever;  // The earliest among the links that are advertised as unstable.
   TimePoint link_up_due_at_ = kNever;
+  TimePoint loading_ends_at_ = kNever;  // The timeout, while a link-up waits for the database.
   TimePoint last_link_up_at_ = TimePoint::min();
   Duration link_up_delay_{};
 

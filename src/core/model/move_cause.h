@@ -7,6 +7,9 @@
 
 namespace pomona {
 
+// A head-end ends a move after this time, and the owner of the link then stops waiting for it.
+inline constexpr Duration kMoveTimeout = std::chrono::milliseconds(1200);
+
 // For this long after a move, noise in a load does not move the tunnel again.
 inline constexpr Duration kMoveHoldTime = std::chrono::minutes(5);
 

@@ -14,7 +14,6 @@ constexpr Duration kPassJitter = milliseconds(300);
 constexpr Duration kPassStepInterval = milliseconds(40);
 constexpr std::size_t kPassStepCount = 25;
 constexpr std::size_t kMinTunnelsPerStep = 32;
-constexpr Duration kMoveTimeout = milliseconds(1200);
 // A tunnel that could not leave a drain tries again soon after the map improves, and also without that: what
 // blocked it may have been a reservation too brief to be advertised.
 constexpr Duration kMinDrainRetryInterval = milliseconds(250);
@@ -23,6 +22,12 @@ constexpr Duration kMaxDrainRetryInterval = milliseconds(2000);
 // a link that is asked next. After two moves within this time a tunnel declines, and the owner asks another
 // one.
 constexpr Duration kCongestionMoveWindow = milliseconds(3000);
+// A load that follows the tunnels, such as one that includes their own traffic, would move them back and
+// forth for good. So each move away from congestion adds to a penalty, above which the tunnel first stops
+// returning to a shorter path, and then also declines further moves.
+constexpr double kMaxReoptimizationPenalty = 2.5;
+constexpr double kMaxCongestionMovePenalty = 4.5;
+constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
 
 }  // namespace
 
@@ -101,6 +106,10 @@ void MoveScheduler::run_due_work() {
       }
     }
   };
+  if (penalty_retry_time_ <= now) {
+    penalty_retry_time_ = kNever;
+    schedule_reoptimization();
+  }
   review_each(lifecycle_.take_settled_tunnels());
   review_each(std::exchange(due_reviews_, {}));
   if (unvisited_count_ > 0 && next_pass_step_ <= now) {
@@ -112,7 +121,8 @@ TimePoint MoveScheduler::get_next_deadline() const {
   if (!due_reviews_.empty() || lifecycle_.has_settled_tunnels()) {
     return context_.now.monotonic;
   }
-  return std::min(unvisited_count_ > 0 ? next_pass_step_ : kNever, get_drain_retry_time());
+  return std::min(
+      {unvisited_count_ > 0 ? next_pass_step_ : kNever, get_drain_retry_time(), penalty_retry_time_});
 }
 
 TimePoint MoveScheduler::get_drain_retry_time() const {
@@ -153,7 +163,8 @@ void MoveScheduler::start_requested_move(Tunnel& tunnel) {
   const Duration window = most_urgent.cause == MoveCause::kLoadNoise ? kMoveHoldTime : kCongestionMoveWindow;
   if (is_mandatory(most_urgent)) {
     start_move(tunnel, ChangeCause::kCapacityChange, std::move(links));
-  } else if (context_.now.monotonic < tunnel.congestion_move_times.front() + window) {
+  } else if (context_.now.monotonic < tunnel.congestion_move_times.front() + window ||
+             tunnel.congestion_move_penalty.get_value(context_.now.monotonic) > kMaxCongestionMovePenalty) {
     std::ranges::for_each(links, [&](LinkId link) { decline_move(tunnel, link); });
   } else {
     start_move(tunnel, ChangeCause::kCongestion, std::move(links));
@@ -186,7 +197,12 @@ void MoveScheduler::continue_reoptimization() {
       entry = tunnels.begin();
     }
     last_visited_ = entry->first;
-    if (entry->second.is_idle()) {
+    if (const TimePoint time =
+            entry->second.congestion_move_penalty.get_decay_time(kMaxReoptimizationPenalty);
+        time > context_.now.monotonic) {
+      penalty_retry_time_ =
+          std::min(penalty_retry_time_, std::max(time, context_.now.monotonic + kMinPenaltyRetryInterval));
+    } else if (entry->second.is_idle()) {
       start_move(entry->second, ChangeCause::kReoptimization);
     }
   }

@@ -50,6 +50,7 @@ class MoveScheduler {
   std::size_t unvisited_count_ = 0;  // The tunnels that the reoptimization pass has yet to visit.
   TunnelId last_visited_{};
   TimePoint next_pass_step_;
+  TimePoint penalty_retry_time_ = kNever;  // The next pass for the tunnels that a penalty held back.
 };
 
 }  // namespace pomona

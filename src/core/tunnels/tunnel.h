@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/model/decaying_penalty.h"
 #include "core/model/events.h"
 #include "core/model/move_cause.h"
 #include "core/paths/path_query.h"
@@ -170,6 +171,7 @@ struct Tunnel {
   std::vector<MoveRequest> move_requests;
   // Of its last two moves away from congestion, oldest first.
   std::array<TimePoint, 2> congestion_move_times{TimePoint::min(), TimePoint::min()};
+  DecayingPenalty congestion_move_penalty;
 
   Route last_route;
   UnixTime path_changed;

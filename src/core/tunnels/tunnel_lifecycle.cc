@@ -87,6 +87,7 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
   }
   if (cause == ChangeCause::kCongestion) {
     tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), context_.now.monotonic};
+    tunnel.congestion_move_penalty.add_event(context_.now.monotonic);
   }
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel, cause);

@@ -48,6 +48,12 @@ TEST(Reachability, EqualsAFullSearchAfterRandomCutsAndRepairs) {
     const GraphChanges changes = graph.take_changes();
     reachability.handle_changed_edges(changes.lost_edges);
     reachability.handle_changed_edges(changes.gained_edges);
+    // In most rounds the update advances by a few nodes only, and so overlaps the next changes.
+    WorkBudget budget;
+    budget.charge(WorkBudget::kSliceUnits - (random() % kRouterCount));
+    if (reachability.advance_update(budget) != UpdateProgress::kCurrent && round % 4 != 0) {
+      continue;
+    }
 
     Reachability expected(graph, source);
     ASSERT_EQ(reachability.get_reachable_count(), expected.get_reachable_count()) << "round " << round;

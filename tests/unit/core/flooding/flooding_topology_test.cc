@@ -45,8 +45,14 @@ class FloodingTopologyTest : public testing::Test {
       }
       graph.set_router(std::to_string(router), advertised);
     }
-    return compute_flooding_topology(graph, graph.find_node(make_router_id(std::to_string(own_router))),
-                                     policy);
+    FloodingTopologySearch search(graph, graph.find_node(make_router_id(std::to_string(own_router))), policy);
+    WorkBudget budget;
+    budget.charge(WorkBudget::kSliceUnits);  // Each call then takes a single step.
+    std::optional<FloodingTopology> topology;
+    while (!topology) {
+      topology = search.advance_search(budget);
+    }
+    return *topology;
   }
 
   std::vector<Link> select_links(FloodingPolicy policy) {

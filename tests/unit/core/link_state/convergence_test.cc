@@ -71,6 +71,28 @@ TEST_F(RingTest, RestartWithEmptyDiskAndEarlierClockReplacesOldRecords) {
   EXPECT_TRUE(network.get_router(1).alarms.empty());
 }
 
+TEST_F(RingTest, ReturningRouterFloodsOneRecordAfterItHasLoadedTheDatabase) {
+  std::vector<std::size_t> node_counts;  // Of router 1, whenever it sends or announces its own record.
+  std::set<std::uint64_t> sequences;
+  network.frame_hook = [&](int router, LinkId /*link*/, wire::Frame& frame) {
+    const wire::RecordBatch& batch = frame.flooding().topology();
+    for (const wire::RecordHeaders* headers : {&batch.records(), &batch.announcements()}) {
+      for (int index = 0; router == 1 && index < headers->origins_size(); ++index) {
+        if (RouterId{headers->origins(index)} == make_router_id("r1")) {
+          node_counts.push_back(network.get_link_state(1).get_graph().get_nodes().size());
+          sequences.insert(headers->sequences(index));
+        }
+      }
+    }
+  };
+  network.stop_router(1);
+  network.run_for(1s);
+  network.start_router(1);
+  ASSERT_TRUE(network.run_until_converged(1s));
+  EXPECT_EQ(sequences.size(), 1);
+  EXPECT_THAT(node_counts, testing::Each(6));
+}
+
 TEST_F(RingTest, RestartWithKeptDiskAndEarlierClockNeedsNoJump) {
   network.stop_router(1);
   network.get_router(1).clock_offset = -1h;

@@ -239,6 +239,7 @@ void TestNetwork::run_slice(int index) {
   ++slice_count;
   set_clock(router);
   LinkState& link_state = *router.link_state;
+  router.context.budget.begin_slice();
   link_state.expire_leases();
   for (const auto& input : std::exchange(router.inputs, {})) {
     input(link_state);
@@ -252,6 +253,8 @@ void TestNetwork::run_slice(int index) {
     }
   }
   apply_output(index);
+  router.total_units += router.context.budget.get_spent_units();
+  router.max_slice_units = std::max(router.max_slice_units, router.context.budget.get_spent_units());
   const TimePoint deadline = link_state.get_next_deadline();
   schedule_slice(index, std::max(deadline, now_) + kWakeUpLatency);
 }

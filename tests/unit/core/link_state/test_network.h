@@ -39,6 +39,8 @@ struct TestRouter {
   bool is_paused = false;
   std::vector<std::function<void(LinkState&)>> inputs;
   TimePoint wakes_at = kNever;
+  WorkUnits total_units = 0;
+  WorkUnits max_slice_units = 0;
 };
 
 class TestNetwork {
