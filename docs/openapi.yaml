@@ -34,9 +34,12 @@ paths:
     get:
       operationId: getTunnel
       summary: One tunnel, with its history
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
       responses:
         "200": {$ref: "#/components/responses/Tunnel"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/RevisionMismatch"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
     put:
@@ -47,18 +50,24 @@ paths:
         the tunnel is down: a repeat of what is saved, a change of only the description, and a restore.
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - name: If-None-Match
+          in: header
+          description: Create only. The response is 412 if the tunnel exists.
+          schema: {const: "*"}
       requestBody:
         required: true
+        description: A request, or a tunnel as GET returns it. The revision of the latter acts as If-Match.
         content:
           application/json:
             schema:
-              allOf:
-                - $ref: "#/components/schemas/TunnelFields"
+              anyOf:
                 - type: object
+                  allOf: [{$ref: "#/components/schemas/TunnelFields"}]
                   required: [tail_end, bandwidth_mbps]
                   properties:
                     restore: {$ref: "#/components/schemas/Restore"}
-              unevaluatedProperties: false
+                  unevaluatedProperties: false
+                - $ref: "#/components/schemas/Tunnel"
       responses:
         "200": {$ref: "#/components/responses/Tunnel"}
         "201": {$ref: "#/components/responses/Tunnel"}
@@ -75,7 +84,9 @@ paths:
         required: true
         content:
           application/json:
-            schema: {$ref: "#/components/schemas/TunnelFields", unevaluatedProperties: false}
+            schema:
+              allOf: [{$ref: "#/components/schemas/TunnelFields"}]
+              unevaluatedProperties: false
       responses:
         "200": {$ref: "#/components/responses/Tunnel"}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -101,7 +112,11 @@ paths:
     post:
       operationId: previewTunnel
       summary: Compute the path that a PUT would try first, and reserve nothing
-      requestBody: {$ref: "#/components/requestBodies/TunnelRequest"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TunnelRequest"}
       responses:
         "200":
           description: The path in this router's current view.
@@ -167,12 +182,13 @@ paths:
                   type: array
                   maxItems: 20000
                   items:
-                    $ref: "#/components/schemas/TunnelFields"
+                    type: object
+                    allOf: [{$ref: "#/components/schemas/TunnelFields"}]
                     required: [name, tail_end, bandwidth_mbps]
                     unevaluatedProperties: false
                     properties:
                       name: {$ref: "#/components/schemas/Name"}
-                      expected_revision: {type: integer, description: Acts as If-Match.}
+                      expected_revision: {type: integer, description: "Acts as If-Match, and 0 as If-None-Match."}
                       restore: {$ref: "#/components/schemas/Restore"}
       responses:
         "200":
@@ -425,13 +441,17 @@ paths:
           in: query
           description: Only events with a larger number. A number beyond the newest event means "from now on".
           schema: {type: integer, minimum: 0, default: 0}
+        - name: boot_id
+          in: query
+          description: The boot to which `after` refers. After a restart the page starts at 1, and missed_count is not 0.
+          schema: {$ref: "#/components/schemas/Hex"}
         - name: kind
           in: query
           explode: false
           schema: {type: array, items: {$ref: "#/components/schemas/EventKind"}}
         - name: follow
           in: query
-          description: Keep the response open, and send one page on each line.
+          description: Keep the response open, and send one page on each line, and an empty one after 10 s of silence.
           schema: {type: boolean, default: false}
         - name: batch_ms
           in: query
@@ -498,18 +518,8 @@ components:
     IfMatch:
       name: If-Match
       in: header
-      description: The revision that the tunnel must have, with or without the quotes of its ETag.
-      schema: {type: string, pattern: '^("[0-9]+"|[0-9]+)$'}
-
-  requestBodies:
-    TunnelRequest:
-      required: true
-      content:
-        application/json:
-          schema:
-            $ref: "#/components/schemas/TunnelFields"
-            required: [tail_end, bandwidth_mbps]
-            unevaluatedProperties: false
+      description: The revision that the tunnel must have, with or without the quotes of its ETag; * is any.
+      schema: {type: string, pattern: '^("[0-9]+"|[0-9]+|\*)$'}
 
   responses:
     Tunnel:
@@ -520,7 +530,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Tunnel"}
     Error:
-      description: An invalid request (400), a missing token (401), a read-only token (403), or a limit.
+      description: An invalid request (400), a missing token (401), a read-only token (403), or a limit (413, 431, 503).
       content: &error-content
         application/json:
           schema:
@@ -535,10 +545,12 @@ components:
       description: The request cannot be met, and changed nothing.
       content: *error-content
     RevisionMismatch:
-      description: The tunnel does not have the revision of If-Match, and is unchanged.
+      description: The tunnel does not meet the precondition, and is unchanged.
       content: *error-content
     Unavailable:
-      description: The outcome is unknown. The request is safe to repeat.
+      description: The request is safe to repeat. With Retry-After it has not started; otherwise its outcome is unknown.
+      headers:
+        Retry-After: {description: In seconds., schema: {type: integer}}
       content: *error-content
 
   schemas:
@@ -552,11 +564,11 @@ components:
       properties:
         path: {type: array, maxItems: 255, items: {type: string}, description: The links to try first.}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
-    NameList: {$ref: "#/components/schemas/Names", maxItems: 64}
+    NameList: {type: array, items: {$ref: "#/components/schemas/Name"}, maxItems: 64}
     Hex: {type: string, pattern: "^[0-9a-f]{16}$"}
     UnixTime: {type: integer, description: Wall-clock microseconds.}
     State: {enum: [up, down]}
-    Priority: {type: integer, minimum: 0, maximum: 7, default: 7, description: 0 is the highest.}
+    Priority: {type: integer, minimum: 0, maximum: 7, description: 0 is the highest. A PUT without it means 7.}
     Load: {type: integer, minimum: 0, maximum: 1000000000}
     Expiry:
       type: [integer, "null"]
@@ -598,14 +610,20 @@ components:
             additionalProperties: false
             properties:
               router: {$ref: "#/components/schemas/Name"}
-              strict: {type: boolean, default: true, description: The router is a neighbor of the previous hop.}
+              strict: {type: boolean, description: "The router is a neighbor of the previous hop. Default: true."}
         diverse_from:
           type: string
           description: A tunnel of the same head-end with which to share no link and no SRLG, or empty.
         description: {type: string, description: Free text of at most 1024 bytes.}
 
+    TunnelRequest:
+      allOf: [{$ref: "#/components/schemas/TunnelFields"}]
+      required: [tail_end, bandwidth_mbps]
+      unevaluatedProperties: false
+
     Tunnel:
-      $ref: "#/components/schemas/TunnelFields"
+      type: object
+      allOf: [{$ref: "#/components/schemas/TunnelFields"}]
       required: [name, head_end, tail_end, bandwidth_mbps, priority, revision, state, path, last_path,
                  path_delay_us, path_changed_unix_us, reason, history]
       properties:
@@ -673,7 +691,7 @@ components:
             - $ref: "#/components/schemas/ReasonCode"
             - enum: [invalid_request, unauthorized, forbidden, not_found, unknown_endpoint, method_not_allowed,
                      refused, limit_exceeded, revision_mismatch, body_too_large, header_too_large,
-                     too_many_connections, not_ready, timeout, storage_failure]
+                     too_many_connections, overloaded, not_ready, timeout, storage_failure]
         message: {type: string}
         blocking_links: {$ref: "#/components/schemas/BlockingLinks"}
         blocking_tunnels:
@@ -821,7 +839,7 @@ components:
       properties:
         boot_id: {$ref: "#/components/schemas/Hex", description: Numbers start again at 1 when it changes.}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
-        missed_count: {type: integer, description: Events of any kind that the buffer had already dropped.}
+        missed_count: {type: integer, description: Events of any kind that the buffer had already dropped. A restart since boot_id adds 1.}
         last_number: {type: integer, description: The value of `after` for the next call.}
 
     Event:

@@ -88,5 +88,31 @@ void get_database_of_4800_links(benchmark::State& state) {
 }
 BENCHMARK(get_database_of_4800_links)->Unit(benchmark::kMillisecond);
 
+// One page of state.range(0) events, from its publication to the subscriber's handler.
+void follow_event_page(benchmark::State& state) {
+  ApiPair api;
+  std::size_t page_count = 0;
+  api.client->follow_events("a", {}, {}, [&](const ApiResult<EventPage>& page) {
+    POMONA_CHECK(page.has_value(), "the stream ended");
+    ++page_count;
+  });
+  api.client->run_until([&] { return page_count == 1; });
+  const std::vector<Event> events(state.range(0), LedgerEvent{});
+  while (state.KeepRunning()) {
+    api.server->publish_events(events, {});
+    api.client->run_until([&, expected_count = page_count + 1] { return page_count == expected_count; });
+  }
+}
+BENCHMARK(follow_event_page)->Arg(1)->Arg(50)->Unit(benchmark::kMicrosecond);
+
+void poll_page_of_2000_events(benchmark::State& state) {
+  ApiPair api;
+  api.server->publish_events(std::vector<Event>(2000, LedgerEvent{}), {});
+  while (state.KeepRunning()) {
+    POMONA_CHECK(api.client->call_router("a", make_events_call({})).has_value(), "the call failed");
+  }
+}
+BENCHMARK(poll_page_of_2000_events)->Unit(benchmark::kMicrosecond);
+
 }  // namespace
 }  // namespace pomona

@@ -104,7 +104,8 @@ void ApiClient::submit_batch(std::string_view router, const std::vector<PutTunne
 }
 
 void ApiClient::follow_events(std::string_view router, const EventQuery& query,
-                              std::chrono::milliseconds batching_interval, Handler<EventPage> handle_page) {
+                              std::chrono::milliseconds batching_interval, Handler<EventPage> handle_page,
+                              Duration delay) {
   // The first error is the last call, whether it is an unreadable line or the end of the stream.
   auto handler = std::make_shared<Handler<EventPage>>(std::move(handle_page));
   const auto deliver_page = [handler](ApiResult<EventPage> page) {
@@ -120,7 +121,8 @@ void ApiClient::follow_events(std::string_view router, const EventQuery& query,
        .handle_line = [deliver_page](std::string_view line) { deliver_page(parse_follow_line(line)); },
        .handle_response =
            [deliver_page](const auto& end) { deliver_page(tl::unexpected(get_stream_error(end))); },
-       .is_endless = true});
+       .is_endless = true,
+       .delay = delay});
 }
 
 Duration ApiClient::get_client_delay() const {

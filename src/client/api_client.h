@@ -1,6 +1,7 @@
 // An asynchronous client for the APIs of all routers of an inventory, on one thread.
 //
-// It keeps connections open between calls, and never repeats a request. A call that gets no complete response
+// It keeps connections open between calls. It repeats a request only after a 503 with Retry-After, which says
+// that the request has not started. A call that gets no complete response
 // fails with kUnavailable, so its outcome is unknown. Handlers run from the io_context, never inside the call
 // that received them. Idle connections give the io_context no work, so run() returns once all calls have
 // ended.
@@ -24,6 +25,9 @@ struct ClientOptions {
   std::size_t max_connections_per_router = 64;
   std::size_t max_connections = 16'384;  // At most 3/4 of the descriptor limit, which is raised.
   std::size_t fan_out = 64;              // The routers that call_routers asks at once.
+  // Retry-After is honored until `timeout` has passed since the start of a call. If this is false, it is
+  // honored only for GET.
+  bool repeats_postponed_writes = true;
 };
 
 class ApiClient {
@@ -67,9 +71,10 @@ class ApiClient {
                     BatchHandler handle_reply);
 
   // Calls `handle_page` for each page, and last with the error that ended the stream. The router collects
-  // events for `batching_interval` before it sends them. A stream has no timeout once it has started.
+  // events for `batching_interval` before it sends them. The request leaves after `delay`.
   void follow_events(std::string_view router, const EventQuery& query,
-                     std::chrono::milliseconds batching_interval, Handler<EventPage> handle_page);
+                     std::chrono::milliseconds batching_interval, Handler<EventPage> handle_page,
+                     Duration delay = {});
 
   // Inside the handler of a response or a line: a lower bound of the part of its latency for which the next
   // step was this client's. The kernel's times of arrival show it, even if this process had no CPU time.

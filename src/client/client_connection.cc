@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <boost/asio/connect.hpp>
-#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+#include <charconv>
 
 namespace pomona {
 namespace {
@@ -14,22 +16,15 @@ using asio::ip::tcp;
 using boost::system::error_code;
 using Clock = std::chrono::steady_clock;
 
-std::string format_request(const ApiRequest& request, const ApiUrl& url, const std::string& token) {
-  http::request_header<> header;
-  header.method_string(request.method);
-  header.target(request.target);
-  header.set(http::field::host, url.authority);
-  header.set(http::field::authorization, "Bearer " + token);
-  if (header.method() != http::verb::get) {
-    header.set(http::field::content_type, "application/json");
-    header.set(http::field::content_length, std::to_string(request.body.size()));
+// RFC 9110 also allows a date, which no router sends.
+std::optional<Duration> read_retry_after(const http::response_header<>& header) {
+  const boost::beast::string_view text = header[http::field::retry_after];
+  std::uint16_t seconds = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seconds);
+  if (header.result() != http::status::service_unavailable || error != std::errc{} || end != text.end()) {
+    return std::nullopt;
   }
-  if (request.expected_revision) {
-    header.set(http::field::if_match, fmt::format("\"{}\"", *request.expected_revision));
-  }
-  std::string bytes;
-  append_buffers(bytes, http::fields::writer(header, kHttp11, header.method()).get());
-  return bytes += request.body;
+  return std::chrono::seconds(seconds);
 }
 
 }  // namespace
@@ -38,11 +33,34 @@ ClientConnection::ClientConnection(asio::io_context& io, ApiUrl url,
                                    std::shared_ptr<asio::ssl::context> tls_context)
     : url_(std::move(url)), tls_context_(std::move(tls_context)), connecting_socket_(io) {}
 
-void ClientConnection::send_request(const ApiRequest& request, const std::string& token,
+std::shared_ptr<const ClientConnection::Request> ClientConnection::make_request(ApiRequest request,
+                                                                                const ApiUrl& url,
+                                                                                const std::string& token) {
+  auto message = std::make_shared<Request>();
+  message->method_string(request.method);
+  message->target(request.target);
+  message->set(http::field::host, url.authority);
+  message->set(http::field::authorization, "Bearer " + token);
+  if (request.expected_revision == kNoRevision && message->method() == http::verb::put) {
+    message->set(http::field::if_none_match, "*");
+  } else if (request.expected_revision == kAnyRevision) {
+    message->set(http::field::if_match, "*");
+  } else if (request.expected_revision) {
+    message->set(http::field::if_match, fmt::format("\"{}\"", *request.expected_revision));
+  }
+  if (message->method() != http::verb::get) {
+    message->set(http::field::content_type, "application/json");
+    message->body() = std::move(request.body);
+    message->prepare_payload();
+  }
+  return message;
+}
+
+void ClientConnection::send_request(std::shared_ptr<const Request> request,
                                     std::weak_ptr<Observer> observer) {
+  request_ = std::move(request);
   observer_ = std::move(observer);
   keeps_alive_ = false;
-  request_bytes_ = format_request(request, url_, token);
   send_delay_ = {};
   if (stream_) {
     write_request();
@@ -64,8 +82,8 @@ void ClientConnection::close() {
   }
 }
 
-SocketStream::Handler ClientConnection::continue_with(Step next_step) {
-  return [self = shared_from_this(), next_step](error_code error) {
+auto ClientConnection::continue_with(Step next_step) {
+  return [self = shared_from_this(), next_step](error_code error, const auto&... /*results*/) {
     if (error) {
       self->report_failure(error);
     } else if (!self->is_closed_) {
@@ -100,9 +118,7 @@ void ClientConnection::resolve_host() {
 
 void ClientConnection::connect_socket() {
   step_start_time_ = Clock::now();
-  asio::async_connect(connecting_socket_, endpoints_,
-                      [handler = continue_with(&ClientConnection::start_stream)](
-                          error_code error, const tcp::endpoint& /*endpoint*/) { handler(error); });
+  asio::async_connect(connecting_socket_, endpoints_, continue_with(&ClientConnection::start_stream));
 }
 
 void ClientConnection::start_stream() {
@@ -123,21 +139,25 @@ void ClientConnection::write_first_request() {
 
 void ClientConnection::write_request() {
   step_start_time_ = Clock::now();
-  stream_->write_all(std::move(request_bytes_), continue_with(&ClientConnection::read_response));
+  http::async_write(*stream_, *request_, continue_with(&ClientConnection::read_response));
   parser_.emplace();
   parser_->body_limit(std::numeric_limits<std::uint64_t>::max());
 }
 
+// Beast reads as much as the buffer has capacity for.
 void ClientConnection::read_response() {
-  stream_->read_some(continue_with(&ClientConnection::parse_response));
+  input_.reserve(parser_->got_some() ? kLargeInputBytes : kSmallInputBytes);
+  http::async_read_some(*stream_, input_, *parser_, continue_with(&ClientConnection::handle_input));
 }
 
-void ClientConnection::parse_response() {
-  error_code error = parser_->is_header_done() ? error_code() : parser_->parse_header(stream_->get_input());
-  if (!error && parser_->is_header_done()) {
-    error = parser_->parse_body(stream_->get_input());
+// async_read_some parses one part of the response, such as a chunk. A stream's backlog must not take one turn
+// of the event loop for each, so the rest of the input is parsed here.
+void ClientConnection::handle_input() {
+  error_code error;
+  while (!error && input_.size() > 0 && !parser_->is_done()) {
+    input_.consume(parser_->put(input_.cdata(), error));
   }
-  if (error) {
+  if (error && error != http::error::need_more) {
     report_failure(error);
     return;
   }
@@ -154,14 +174,26 @@ void ClientConnection::parse_response() {
   }
   keeps_alive_ = parser_->keep_alive();
   ApiResponse response{parser_->get().result_int(), std::move(parser_->get().body())};
+  const std::optional<Duration> retry_after = read_retry_after(parser_->get());
   parser_.reset();
-  observer->handle_response(std::move(response));
+  request_.reset();
+  if (input_.capacity() > kSmallInputBytes) {
+    input_.shrink_to_fit();
+  }
+  observer->handle_response(std::move(response), retry_after);
 }
 
 void ClientConnection::report_failure(error_code error) {
-  if (!is_closed_) {
-    observer_.lock()->handle_failure(error == asio::error::eof ? "the connection closed" : error.message());
+  if (is_closed_) {
+    return;
   }
+  const bool has_closed = error == asio::error::eof || error == http::error::end_of_stream ||
+                          error == http::error::partial_message;
+  std::string cause = has_closed ? "the connection closed" : error.message();
+  if (const std::string problem = stream_ ? stream_->get_certificate_error() : ""; !problem.empty()) {
+    cause = "certificate verify failed: " + problem;
+  }
+  observer_.lock()->handle_failure(cause);
 }
 
 }  // namespace pomona

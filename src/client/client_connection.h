@@ -1,9 +1,11 @@
 // One connection to a router's API. It carries one request at a time, and connects with the first.
 #pragma once
 
-#include "http/stream/message_parser.h"
+#include "http/stream/socket_stream.h"
 
-#include <boost/asio/io_context.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
 
 #include "client/api_url.h"
 #include "formats/api/calls.h"
@@ -12,13 +14,16 @@ namespace pomona {
 
 class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
  public:
+  using Request = boost::beast::http::request<boost::beast::http::string_body>;
+
   // Receives the outcome of one request. Nothing is called after close().
   class Observer {
    public:
     virtual ~Observer() = default;
     // Part of a successful response has arrived. The observer may remove text from the front of `body`.
     virtual void handle_partial_body(std::string& body) = 0;
-    virtual void handle_response(ApiResponse response) = 0;
+    // `retry_after` is set if the router has not started the request, and asks for it again after that time.
+    virtual void handle_response(ApiResponse response, std::optional<Duration> retry_after) = 0;
     virtual void handle_failure(const std::string& cause) = 0;
   };
 
@@ -26,11 +31,14 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   ClientConnection(boost::asio::io_context& io, ApiUrl url,
                    std::shared_ptr<boost::asio::ssl::context> tls_context);
 
-  void send_request(const ApiRequest& request, const std::string& token, std::weak_ptr<Observer> observer);
+  static std::shared_ptr<const Request> make_request(ApiRequest request, const ApiUrl& url,
+                                                     const std::string& token);
+
+  void send_request(std::shared_ptr<const Request> request, std::weak_ptr<Observer> observer);
   // Whether the last response left the connection open.
   [[nodiscard]] bool keeps_alive() const { return keeps_alive_; }
   // For an idle connection: false if the router has closed it since.
-  [[nodiscard]] bool is_usable() { return stream_->is_open_without_input(); }
+  [[nodiscard]] bool is_usable() { return input_.size() == 0 && stream_->is_open_without_input(); }
   // For a request that has input; see ApiClient::get_client_delay.
   [[nodiscard]] Duration measure_client_delay() { return send_delay_ + measure_input_delay(); }
   void close();
@@ -39,7 +47,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   using Step = void (ClientConnection::*)();
 
   // Returns a completion handler that runs `next_step`, or reports the error.
-  SocketStream::Handler continue_with(Step next_step);
+  auto continue_with(Step next_step);
   // How long the socket's last input has waited for this client, within the step that awaits it.
   Duration measure_input_delay();
   void resolve_host();
@@ -48,23 +56,24 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void write_first_request();
   void write_request();
   void read_response();
-  void parse_response();
+  void handle_input();
   void report_failure(boost::system::error_code error);
 
   ApiUrl url_;
   std::shared_ptr<boost::asio::ssl::context> tls_context_;
   std::optional<boost::asio::ip::tcp::resolver> resolver_;
   std::vector<boost::asio::ip::tcp::endpoint> endpoints_;
-  boost::asio::ip::tcp::socket connecting_socket_;
+  SocketStream::Socket connecting_socket_;
   std::optional<SocketStream> stream_;
+  boost::beast::flat_buffer input_{kLargeInputBytes};
   bool is_closed_ = false;
   bool keeps_alive_ = false;
 
-  std::string request_bytes_;
+  std::shared_ptr<const Request> request_;
   Duration send_delay_{};  // For which a new connection was ready before the request was written.
   std::chrono::steady_clock::time_point step_start_time_;  // Of the connect, the handshake or the request.
   std::weak_ptr<Observer> observer_;
-  std::optional<MessageParser</*IsRequest=*/false>> parser_;
+  std::optional<boost::beast::http::response_parser<boost::beast::http::string_body>> parser_;
 };
 
 }  // namespace pomona

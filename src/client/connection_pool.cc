@@ -17,6 +17,8 @@ using Clock = std::chrono::steady_clock;
 
 // Below the routers' idle timeout, so that no request is sent on a connection that its router is closing.
 constexpr Duration kMaxIdleTime = std::chrono::seconds(90);
+// Three of the routers' heartbeat intervals.
+constexpr Duration kMaxStreamSilence = std::chrono::seconds(30);
 
 // Raises the soft descriptor limit to the hard one, and leaves a quarter of it to the rest of the process.
 std::size_t get_descriptor_budget() {
@@ -37,19 +39,22 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
         router_(router),
         destination_(destination),
         request_(std::move(request)),
+        message_(ClientConnection::make_request(std::move(request_.request), destination.url, pool.token_)),
+        retry_deadline_(Clock::now() + pool.options_.timeout),
         timer_(pool.io_.get_executor(), [this] { handle_timeout(); }) {}
 
-  // The request is written first, so that the timer does not delay it.
   void submit_request() {
     position_ = pool_.exchanges_.insert(pool_.exchanges_.end(), shared_from_this());
-    destination_.waiting.push_back(weak_from_this());
-    pool_.start_waiting_exchanges(destination_);
-    timer_.set_timeout(pool_.options_.timeout);
+    if (request_.delay > Duration{}) {
+      postpone_request(request_.delay);
+    } else {
+      queue_request();
+    }
   }
 
   void send_request(std::shared_ptr<ClientConnection> connection) {
     connection_ = std::move(connection);
-    connection_->send_request(std::exchange(request_.request, {}), pool_.token_, weak_from_this());
+    connection_->send_request(message_, weak_from_this());
   }
 
   void abandon_request() {
@@ -63,7 +68,7 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
 
   void handle_partial_body(std::string& body) override {
     pool_.client_delay_ = connection_->measure_client_delay();
-    timer_.set_timeout(request_.is_endless ? std::nullopt : std::optional(pool_.options_.timeout));
+    set_timeout(request_.is_endless ? kMaxStreamSilence : pool_.options_.timeout);
     if (!request_.handle_line) {
       return;
     }
@@ -75,7 +80,15 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
     body.erase(0, start);
   }
 
-  void handle_response(ApiResponse response) override {
+  void handle_response(ApiResponse response, std::optional<Duration> retry_after) override {
+    if (retry_after && Clock::now() + *retry_after < retry_deadline_ &&
+        (pool_.options_.repeats_postponed_writes || message_->method() == boost::beast::http::verb::get)) {
+      // The jitter keeps the clients that a router has refused together from returning together.
+      std::uniform_int_distribution<Duration::rep> jitter(0, retry_after->count() / 4);
+      postpone_request(*retry_after + Duration(jitter(pool_.random_)));
+      pool_.release_connection(destination_, std::move(connection_));
+      return;
+    }
     pool_.client_delay_ = connection_->measure_client_delay();
     finish_request(std::move(response));
   }
@@ -91,10 +104,32 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
   }
 
  private:
+  // The request is written first, so that the timer does not delay it.
+  void queue_request() {
+    destination_.waiting.push_back(weak_from_this());
+    pool_.start_waiting_exchanges(destination_);
+    set_timeout(pool_.options_.timeout);
+  }
+
+  void postpone_request(Duration delay) {
+    is_postponed_ = true;
+    set_timeout(delay);
+  }
+
+  void set_timeout(Duration timeout) {
+    timeout_ = timeout;
+    timer_.set_timeout(timeout);
+  }
+
   void handle_timeout() {
-    if (const auto self = shared_from_this(); !is_finished_) {
-      const std::chrono::duration<double> timeout = pool_.options_.timeout;
-      handle_failure(fmt::format("timeout after {} s", timeout.count()));
+    const auto self = shared_from_this();
+    if (is_finished_) {
+      return;
+    }
+    if (std::exchange(is_postponed_, false)) {
+      queue_request();
+    } else {
+      handle_failure(fmt::format("timeout after {} s", std::chrono::duration<double>(timeout_).count()));
     }
   }
 
@@ -112,9 +147,13 @@ class ConnectionPool::Exchange final : public ClientConnection::Observer,
   std::string_view router_;
   Destination& destination_;
   PooledRequest request_;
+  std::shared_ptr<const ClientConnection::Request> message_;
+  Clock::time_point retry_deadline_;
   std::list<std::shared_ptr<Exchange>>::iterator position_;
   std::shared_ptr<ClientConnection> connection_;
   DeadlineTimer timer_;
+  Duration timeout_{};
+  bool is_postponed_ = false;
   bool is_finished_ = false;
 };
 

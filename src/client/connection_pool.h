@@ -6,6 +6,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <random>
 
 #include "client/api_client.h"
 
@@ -17,7 +18,8 @@ struct PooledRequest {
   // If set, it takes each line of a response with status 200 out of the body, as the line arrives.
   std::function<void(std::string_view)> handle_line;
   ApiClient::Handler<ApiResponse> handle_response;
-  bool is_endless = false;  // The timeout ends once the response has started.
+  bool is_endless = false;  // Once the response has started, only missing heartbeats time it out.
+  Duration delay{};         // Before the request is sent.
 };
 
 class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
@@ -68,6 +70,7 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   std::deque<Destination*> starved_;            // They wait because of the limit on all connections.
   std::size_t connection_count_ = 0;
   Duration client_delay_{};  // Of the response whose handler runs.
+  std::minstd_rand random_{std::random_device()()};
   bool is_closed_ = false;
 };
 

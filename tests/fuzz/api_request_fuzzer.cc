@@ -26,7 +26,10 @@ class SimulatedBackend final : public ApiBackend {
     return make_error(ErrorCode::kRefused, "emulation is not enabled");
   }
 
-  QueryResult<std::vector<TunnelView>> get_tunnels() override { return read_router(&Router::get_tunnels); }
+  QueryResult<std::vector<TunnelView>> get_tunnel_page(std::string_view after_name,
+                                                       std::size_t max_count) override {
+    return read_router([=](const Router& router) { return router.get_tunnel_page(after_name, max_count); });
+  }
   QueryResult<TunnelView> get_tunnel(std::string_view name) override {
     return read_router([name](const Router& router) { return router.get_tunnel(name); });
   }
@@ -35,6 +38,7 @@ class SimulatedBackend final : public ApiBackend {
   DatabaseView get_database() override { return read_router(&Router::get_database); }
   std::vector<RouteView> get_routes() override { return read_router(&Router::get_routes); }
   StatusView get_status() override { return read_router(&Router::get_status); }
+  void log_warning(std::string_view /*event*/, std::string_view /*message*/) override {}
 
   void wait_until(const std::function<bool()>& is_done) {
     if (!is_done()) {
@@ -69,6 +73,7 @@ std::string read_body(SimulatedBackend& backend, const HttpResponse& response) {
     std::string slice;
     is_requested = false;
     progress = response.source->produce_slice(slice);
+    POMONA_CHECK(progress != BodySource::Progress::kFailed, "a response has failed");
     body += slice;
     backend.wait_until([&] { return is_requested || progress != BodySource::Progress::kWaiting; });
   }

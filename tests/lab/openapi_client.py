@@ -15,15 +15,13 @@ OPERATIONS = {(method.upper(), path): operation for path, item in DESCRIPTION["p
 
 
 def resolve_reference(node):
-    """Return `node`, merged with what its $ref names."""
-    if "$ref" not in node:
-        return node
-    _, _, section, name = node["$ref"].split("/")
-    target = resolve_reference(DESCRIPTION["components"][section][name])
-    merged = {**target, **{key: value for key, value in node.items() if key != "$ref"}}
-    if "properties" in merged:
-        merged["properties"] = {**target.get("properties", {}), **node.get("properties", {})}
-    return merged
+    """Return what the $ref of `node` names, with the properties of its allOf merged in."""
+    if "$ref" in node:
+        _, _, section, name = node["$ref"].split("/")
+        return resolve_reference(DESCRIPTION["components"][section][name])
+    for base in node.get("allOf", []):
+        node = {**node, "properties": {**resolve_reference(base)["properties"], **node.get("properties", {})}}
+    return node
 
 
 def make_validator(schema):

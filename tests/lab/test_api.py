@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from lab_harness import make_ring, wait_until
+from lab_harness import POMONA, make_ring, wait_until
 from openapi_client import DESCRIPTION, METHODS, OPERATIONS, CheckedClient, is_valid_request
 
 TUNNEL = "/v1/tunnels/{name}"
@@ -71,7 +71,8 @@ def test_each_path_allows_exactly_the_described_methods(client):
     for path, item in DESCRIPTION["paths"].items():
         response = client.send("OPTIONS", path.format(name="x", kind="link"))
         assert (response.status, json.load(response)["error"]["code"]) == (405, "method_not_allowed")
-        assert set(response.headers["Allow"].lower().split(", ")) == set(item) & set(METHODS)
+        assert set(response.headers["Allow"].lower().split(", ")) == (
+            set(item) & set(METHODS) | ({"head"} if "get" in item else set()))
     assert json.load(client.send("GET", "/v1/tunnel"))["error"]["code"] == "unknown_endpoint"
 
 
@@ -91,12 +92,64 @@ def test_every_write_honors_if_match(client):
     patched = client.call("PATCH", TUNNEL, {"priority": 1}, expected_status=200, headers=stale, name="t")
     for method, body in (("PUT", REQUEST), ("PATCH", {"priority": 2}), ("DELETE", None)):
         client.call(method, TUNNEL, body, expected_status=412, headers=stale, name="t")
-        client.call(method, TUNNEL, body, expected_status=400, headers={"If-Match": "*"}, name="t")
+        client.call(method, TUNNEL, body, expected_status=412, headers={"If-Match": '"0"'}, name="t")
+        for headers in ({"If-Match": '"1", "2"'}, {"If-None-Match": '"1"'}, {"If-Range": '"1"'},
+                        {"If-Unmodified-Since": "Sat, 29 Oct 1994 19:43:31 GMT"}):
+            client.call(method, TUNNEL, body, expected_status=400, headers=headers, name="t")
+    client.call("GET", TUNNEL, expected_status=412, headers=stale, name="t")
     client.call("POST", "/v1/tunnel-batches", {"tunnels": []}, expected_status=400, headers=stale)
     client.call("DELETE", TUNNEL, expected_status=204, headers={"If-Match": str(patched["revision"])},
                 name="t")
     for method, body in (("GET", None), ("PATCH", {"priority": 2}), ("DELETE", None)):
         client.call(method, TUNNEL, body, expected_status=404, name="t")
+
+
+def test_a_write_can_require_that_the_tunnel_exists_or_not(client):
+    create_only, replace_only = {"If-None-Match": "*"}, {"If-Match": "*"}
+    client.call("PUT", TUNNEL, REQUEST, expected_status=412, headers=replace_only, name="t")
+    client.call("PUT", TUNNEL, REQUEST, expected_status=201, headers=create_only, name="t")
+    client.call("PUT", TUNNEL, REQUEST | {"priority": 1}, expected_status=412, headers=create_only, name="t")
+    client.call("PUT", TUNNEL, REQUEST | {"priority": 2}, expected_status=200, headers=replace_only, name="t")
+    client.call("DELETE", TUNNEL, expected_status=400, headers=create_only, name="t")
+    batch = {"tunnels": [{"name": name, **REQUEST, "expected_revision": 0} for name in "tuu"]}
+    client.call("POST", "/v1/tunnel-batches", batch, expected_status=400, headers=create_only)
+    lines = client.call("POST", "/v1/tunnel-batches", batch, expected_status=200)
+    assert {line["index"]: line["status"] for line in lines} == {0: 412, 1: 201, 2: 412}
+    assert client.call("GET", TUNNEL, expected_status=200, name="t")["priority"] == 2
+
+
+def test_one_of_several_concurrent_additions_succeeds(create_lab):
+    lab = create_lab(make_ring(delay_us=20_000))
+    command = [POMONA, "--lab", lab.directory, "tunnel", "add", "r0/t", "--to", "r2", "--bandwidth"]
+    processes = [subprocess.Popen([*command, str(bandwidth_mbps)]) for bandwidth_mbps in range(1, 9)]
+    statuses = [process.wait() for process in processes]
+    assert sorted(statuses) == [0] + [1] * 7
+    assert lab.fetch("r0", "tunnels/t")["bandwidth_mbps"] == statuses.index(0) + 1
+
+
+def test_the_body_of_a_get_can_be_sent_back_once(client):
+    client.call("PUT", TUNNEL, REQUEST, expected_status=201, name="t")
+    edited = client.call("GET", TUNNEL, expected_status=200, name="t") | {"bandwidth_mbps": 5}
+    assert is_valid_request("PUT", TUNNEL, edited)
+    client.call("PUT", TUNNEL, edited | {"colour": "red"}, expected_status=400, name="t")
+    client.call("PUT", TUNNEL, edited, expected_status=400, name="other")
+    assert client.call("PUT", TUNNEL, edited, expected_status=200, name="t")["bandwidth_mbps"] == 5
+    client.call("PUT", TUNNEL, edited, expected_status=412, name="t")
+
+
+def test_the_description_suits_client_generators():
+    """They ignore the keywords beside a $ref, and make a property with a default a required one."""
+    def check_node(node, is_parameter):
+        if isinstance(node, dict):
+            assert "$ref" not in node or set(node) <= {"$ref", "description"}, node
+            assert is_parameter or "type" not in node or "default" not in node, node
+            for key, child in node.items():
+                check_node(child, is_parameter or key == "parameters")
+        elif isinstance(node, list):
+            for child in node:
+                check_node(child, is_parameter)
+
+    check_node(DESCRIPTION, False)
 
 
 @pytest.mark.sanitized
@@ -153,6 +206,18 @@ def test_following_events_starts_at_once_and_filters(ring, client):
     ring.add_tunnel("r0", "t", "r2", 100)
     page = json.loads(stream.readline())
     assert [(event["name"], event["state"]) for event in page["events"]] == [("t", "up")]
+
+
+def test_a_cursor_of_an_earlier_boot_reports_a_gap(ring):
+    ring.add_tunnel("r0", "t", "r2", 100)
+    page = ring.fetch("r0", "events")
+    cursor = f"events?after={page['last_number']}&boot_id={page['boot_id']}"
+    assert ring.call_api("r0", "DELETE", "/v1/tunnels/t")[0] == 204
+    assert ring.fetch("r0", cursor)["missed_count"] == 0
+    ring.run("lab", "kill", "r0")
+    ring.run("lab", "start", "r0")
+    ring.wait_until_ready("r0")
+    assert ring.fetch("r0", cursor)["missed_count"] > 0
 
 
 def test_an_invalid_configuration_is_reported_and_changes_nothing(ring, client):

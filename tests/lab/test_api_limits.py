@@ -3,6 +3,7 @@ import contextlib
 import http.client
 import json
 import re
+import resource
 import socket
 import subprocess
 import tomllib
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from lab_harness import run_pomona
+from lab_harness import run_pomona, wait_until
 from openapi_client import OPERATIONS, CheckedClient
 
 MAX_CONNECTIONS = 256
@@ -52,6 +53,8 @@ def test_no_operation_works_without_a_valid_token(ring, client):
         for method, path in OPERATIONS:
             CheckedClient(ring, "r0", token).call(method, path, expected_status=401, name="r0", kind="router")
     assert ring.fetch("r0", "drains") == {"drains": []}
+    assert ring.fetch("r0", "status")["counters"]["api_denied_requests"] == 4 * len(OPERATIONS)
+    wait_until(lambda: "api_access_denied" in ring.read_log("r0"))
 
 
 def test_the_read_only_token_permits_no_change(ring):
@@ -108,9 +111,8 @@ def test_pipelining_continue_and_http_1_0_work(open_socket):
     connection = open_socket(b"GET /v1/ping HTTP/1.1\r\nTOKEN\r\n\r\nHEAD /v1/ping HTTP/1.1\r\nTOKEN\r\n\r\n"
                              b"POST /v1/tunnel-batches HTTP/1.0\r\nTOKEN\r\n"
                              b"Content-Length: %d\r\n\r\n%s" % (len(batch), batch))
-    connection.shutdown(socket.SHUT_WR)
     *headers, body = read_until_closed(connection).split(b"\r\n\r\n")
-    assert [header.split()[1] for header in headers] == [b"204", b"405", b"200"]
+    assert [header.split()[1] for header in headers] == [b"204", b"204", b"200"]
     assert json.loads(body)["status"] == 201
 
 
@@ -118,14 +120,40 @@ def test_pipelining_continue_and_http_1_0_work(open_socket):
 def test_connections_without_a_token_cannot_lock_out_the_operator(ring, open_socket):
     silent = [open_socket(b"GET /v1/sta") for _ in range(MAX_CONNECTIONS + 5)]
     assert ring.add_tunnel("r0", "t", "r2", 100)["state"] == "up"
-    assert read_error(silent[0]) == (503, "too_many_connections")
+    with contextlib.suppress(ConnectionResetError):
+        assert read_until_closed(silent[0]) == b""
+    wait_until(lambda: "api_connection_limit" in ring.read_log("r0"))
 
 
-def test_a_connection_beyond_the_limit_is_refused(open_socket):
-    ping = b"GET /v1/ping HTTP/1.1\r\nTOKEN\r\n\r\n"
-    for _ in range(MAX_CONNECTIONS):
-        assert open_socket(ping).recv(100).startswith(b"HTTP/1.1 204")
-    assert read_error(open_socket(ping)) == (503, "too_many_connections")
+def test_read_only_streams_lock_out_only_their_own_kind(ring, open_socket):
+    token = ring.read_inventory()["read_only_token"].encode()
+    follow = b"GET /v1/events?follow=true HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n" % token
+    for _ in range(MAX_CONNECTIONS + 1):
+        status_line = open_socket(follow).recv(100)
+    assert status_line.startswith(b"HTTP/1.1 503")
+    assert ring.add_tunnel("r0", "t", "r2", 100)["state"] == "up"
+    wait_until(lambda: "closed one for an admin" in ring.read_log("r0"))
+
+
+def test_clients_leave_descriptors_for_the_links(ring, open_socket):
+    process_id = ring.get_router("r0")["pid"]
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, (128, 128))
+    for _ in range(200):
+        open_socket()
+    assert ring.add_tunnel("r0", "t", "r2", 100)["state"] == "up"
+    assert len(list(Path(f"/proc/{process_id}/fd").iterdir())) < 96
+
+
+def test_a_write_whose_connection_is_closed_does_not_start(ring, open_socket):
+    body = b'{"tail_end": "r1", "bandwidth_mbps": 1}'
+    ring.run("lab", "pause", "r0")
+    connection = open_socket(b"PUT /v1/tunnels/t HTTP/1.1\r\nTOKEN\r\nContent-Length: %d\r\n\r\n%s"
+                             % (len(body), body))
+    connection.shutdown(socket.SHUT_WR)
+    ring.run("lab", "resume", "r0")
+    assert read_error(connection) == (400, "invalid_request")
+    ring.wait_until_ready("r0")
+    assert ring.fetch("r0", "tunnels") == {"tunnels": []}
 
 
 def test_stalled_clients_delay_nobody_and_time_out(ring, client, open_socket):
@@ -171,8 +199,8 @@ def test_the_client_verifies_the_certificate_and_its_address(ring, client, tmp_p
     other = create_certificate(tmp_path, "other", "127.0.0.2")
     install_certificate(*valid)
     assert "Database digest" in run_status(valid[0], 0).stdout
-    assert "certificate verify failed" in run_status(other[0], 1).stderr
+    assert "self-signed certificate" in run_status(other[0], 1).stderr
     with pytest.raises((OSError, http.client.HTTPException)):
         CheckedClient(ring, "r0").send("GET", "/v1/ping")
     install_certificate(*other)
-    assert "certificate verify failed" in run_status(other[0], 1).stderr
+    assert "IP address mismatch" in run_status(other[0], 1).stderr

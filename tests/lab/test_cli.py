@@ -133,14 +133,20 @@ def test_queries_show_links_routes_databases_and_events(lab):
         assert expected in lab.run(*command).stdout
 
 
-def test_events_follow_until_the_router_stops(lab):
+def test_events_follow_across_a_restart_and_mark_the_gap(lab):
     command = [POMONA, "--lab", lab.directory, "events", "a", "--follow", "--after", "0", "--json"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as follower:
         try:
             add_tunnel(lab, "a/t", "z", "1G")
             assert next(event for event in map(json.loads, follower.stdout) if "name" in event)["name"] == "t"
             lab.run("lab", "kill", "a")
-            assert follower.wait(timeout=30) == 1
+            lab.run("events", "a", "--follow", expected_status=1)
+            lab.run("lab", "start", "a")
+            lab.wait_until_ready("a")
+            add_tunnel(lab, "a/u", "z", "1G")
+            events = map(json.loads, follower.stdout)
+            assert next(event for event in events if event["kind"] == "gap")["router"] == "a"
+            assert any(event.get("name") == "u" for event in events)
         finally:
             follower.kill()
 

@@ -1,6 +1,8 @@
 // A backend that records commands, and replies at once unless a test holds the replies back.
 #pragma once
 
+#include <algorithm>
+
 #include "daemon/http/backend.h"
 
 namespace pomona {
@@ -26,8 +28,14 @@ struct FakeBackend : ApiBackend {
     return Done{};
   }
 
-  tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() override {
-    return make_error(ErrorCode::kNotReady, "waiting for b");
+  tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(std::string_view after_name,
+                                                                      std::size_t max_count) override {
+    if (!tunnels) {
+      return make_error(ErrorCode::kNotReady, "waiting for b");
+    }
+    const auto first = std::ranges::upper_bound(*tunnels, after_name, std::less<>(), &TunnelView::name);
+    return std::vector(first,
+                       first + std::min<std::ptrdiff_t>(tunnels->end() - first, std::ptrdiff_t(max_count)));
   }
 
   tl::expected<TunnelView, CommandError> get_tunnel(std::string_view /*name*/) override {
@@ -39,12 +47,17 @@ struct FakeBackend : ApiBackend {
   DatabaseView get_database() override { return database; }
   std::vector<RouteView> get_routes() override { return {}; }
   StatusView get_status() override { return {.name = "a"}; }
+  void log_warning(std::string_view event, std::string_view /*message*/) override {
+    warnings.emplace_back(event);
+  }
 
   std::vector<Command> commands;
   bool holds_replies = false;
   std::vector<ReplyHandler> held_handlers;
   std::vector<LinkEmulation> emulation;
   DatabaseView database;
+  std::optional<std::vector<TunnelView>> tunnels;  // Sorted by name. Without them the router is not ready.
+  std::vector<std::string> warnings;
 };
 
 }  // namespace pomona

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <deque>
+
 #include "cli/common/router_query.h"
 #include "cli/network/network_commands.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 // Following must not slow down a restoration, so routers send their events in groups.
 constexpr std::chrono::milliseconds kBatchingInterval(100);
+constexpr Duration kReconnectInterval = std::chrono::seconds(1);
 
 struct EventOptions {
   std::string router;
@@ -71,9 +74,18 @@ ExitStatus list_events(Application& application, const EventOptions& options) {
                        });
 }
 
-void print_page(const std::string& router, const EventPage& page, bool is_json) {
-  if (page.missed_count > 0) {
+void print_page(const std::string& router, const EventPage& page, bool has_restarted, bool is_json) {
+  if (has_restarted) {
+    print_error_line(
+        fmt::format("pomona: {} may have restarted, so some of its events may be missing", router));
+  } else if (page.missed_count > 0) {
     print_gap(router, page.missed_count);
+  }
+  if (page.missed_count > 0 && is_json) {
+    print_line(format_json({{"router", router},
+                            {"kind", "gap"},
+                            {"boot_id", format_hex(page.boot_id)},
+                            {"missed_count", page.missed_count}}));
   }
   for (const RecordedEvent& event : page.events) {
     if (is_json) {
@@ -84,23 +96,65 @@ void print_page(const std::string& router, const EventPage& page, bool is_json) 
   }
 }
 
-// Runs until it is interrupted, or until every router has ended its stream.
-ExitStatus follow_events(Application& application, const EventOptions& options) {
-  const std::vector<std::string> routers = select_routers(application, options.router);
-  std::size_t stream_count = routers.size();
-  for (const std::string& router : routers) {
-    const auto handle_page = [&, router](const ApiResult<EventPage>& page) {
-      if (page) {
-        print_page(router, *page, application.get_options().is_json);
-      } else {
-        print_error_line("pomona: " + page.error().message);
-        --stream_count;
-      }
-    };
-    application.get_client().follow_events(router, make_query(options, UINT64_MAX), kBatchingInterval,
-                                           handle_page);
+// The event stream of one router. After a failure it continues from its last page.
+class EventFollower {
+ public:
+  enum class State : std::uint8_t { kConnecting, kFollowing, kReconnecting, kRefused };
+
+  EventFollower(Application& application, std::string router, EventQuery query)
+      : application_(application), router_(std::move(router)), query_(std::move(query)) {}
+
+  void open_stream(Duration delay) {
+    application_.get_client().follow_events(
+        router_, query_, kBatchingInterval,
+        [this](const ApiResult<EventPage>& page) { page ? handle_page(*page) : handle_error(page.error()); },
+        delay);
   }
-  application.get_client().run_until([&] { return stream_count == 0; });
+
+  // Whether the router has refused the request, or has been unreachable from the start.
+  [[nodiscard]] bool has_failed() const {
+    return state_ == State::kRefused || (state_ == State::kReconnecting && !has_answered_);
+  }
+
+ private:
+  void handle_page(const EventPage& page) {
+    if (std::exchange(state_, State::kFollowing) == State::kReconnecting) {
+      print_error_line(fmt::format("pomona: following {} again", router_));
+    }
+    has_answered_ = true;
+    print_page(router_, page, query_.boot_id && query_.boot_id != page.boot_id,
+               application_.get_options().is_json);
+    query_.after = page.last_number;
+    query_.boot_id = page.boot_id;
+  }
+
+  void handle_error(const CommandError& error) {
+    const State next_state = is_outcome_unknown(error.code) ? State::kReconnecting : State::kRefused;
+    if (std::exchange(state_, next_state) != next_state) {
+      print_error_line(escape_for_terminal("pomona: " + error.message));
+    }
+    if (state_ == State::kReconnecting) {
+      // Without a first page the position is unknown. A boot that is not the router's selects all its events.
+      query_.boot_id = query_.boot_id.value_or(0);
+      open_stream(kReconnectInterval);
+    }
+  }
+
+  Application& application_;
+  std::string router_;
+  EventQuery query_;
+  State state_ = State::kConnecting;
+  bool has_answered_ = false;
+};
+
+// Runs until it is interrupted, or until it has failed for every router.
+ExitStatus follow_events(Application& application, const EventOptions& options) {
+  std::deque<EventFollower> followers;
+  for (const std::string& router : select_routers(application, options.router)) {
+    followers.emplace_back(application, router, make_query(options, UINT64_MAX)).open_stream({});
+  }
+  application.get_client().run_until(
+      [&] { return std::ranges::all_of(followers, &EventFollower::has_failed); });
   return ExitStatus::kFailed;
 }
 

@@ -61,7 +61,7 @@ std::string find_head_end(Application& application, const AddOptions& options) {
   return routers.front();
 }
 
-// The API's PUT would replace a customer's circuit that happens to have the same name, so this checks first.
+// A customer's circuit may happen to have the same name. The PUT is conditional on what this has read.
 Addition prepare_addition(Application& application, const AddOptions& options, TunnelName tunnel,
                           TunnelSpec spec) {
   if (const std::optional<std::string> error = find_spec_error(tunnel.head_end, tunnel.name, spec)) {
@@ -82,7 +82,7 @@ Addition prepare_addition(Application& application, const AddOptions& options, T
 
 Reply submit_addition(Application& application, const Addition& addition, bool is_dry_run) {
   const auto& [tunnel, spec, previous] = addition;
-  const auto expected_revision = previous ? std::optional(previous->revision) : std::nullopt;
+  const std::uint64_t expected_revision = previous ? previous->revision : kNoRevision;
   return submit_command(application, tunnel.head_end,
                         is_dry_run ? Command(PreviewTunnel{tunnel.name, spec})
                                    : PutTunnel{tunnel.name, spec, expected_revision});

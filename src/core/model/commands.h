@@ -9,6 +9,10 @@
 
 namespace pomona {
 
+// The values of expected_revision that no tunnel has: the tunnel must not exist, or must exist.
+inline constexpr std::uint64_t kNoRevision = 0;
+inline constexpr std::uint64_t kAnyRevision = UINT64_MAX;
+
 // Marks a write as the restore of a tunnel from a backup, which is saved even if it does not fit.
 struct RestoreOptions {
   std::vector<std::string> path;  // The names of the links to try first, or empty.

@@ -83,10 +83,15 @@ void Router::submit_command(RequestId request, Command command) {
 }
 
 tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnels() const {
+  return get_tunnel_page({}, SIZE_MAX);
+}
+
+tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnel_page(std::string_view after_name,
+                                                                            std::size_t max_count) const {
   if (auto error = modules_->find_not_ready_error()) {
     return tl::unexpected(std::move(*error));
   }
-  return modules_->head_end.get_tunnels();
+  return modules_->head_end.get_tunnels(after_name, max_count);
 }
 
 tl::expected<TunnelView, CommandError> Router::get_tunnel(std::string_view name) const {

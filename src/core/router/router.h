@@ -52,6 +52,9 @@ class Router {
 
   // Tunnel queries fail with kNotReady until the request log has caught up.
   [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() const;
+  // The first `max_count` tunnels whose names follow `after_name`.
+  [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(
+      std::string_view after_name, std::size_t max_count) const;
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
   [[nodiscard]] std::vector<LinkView> get_links() const;
   [[nodiscard]] std::vector<LinkSummary> get_link_summaries() const;

@@ -25,7 +25,10 @@ class HeadEnd {
   void preview_tunnel(RequestId request, PreviewTunnel command) {
     previewer_.submit_preview(request, std::move(command));
   }
-  [[nodiscard]] std::vector<TunnelView> get_tunnels() const { return table_.make_sorted_views(); }
+  [[nodiscard]] std::vector<TunnelView> get_tunnels(std::string_view after_name,
+                                                    std::size_t max_count) const {
+    return table_.make_sorted_views(after_name, max_count);
+  }
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
 
   void reoptimize_tunnels() { moves_.schedule_reoptimization(); }

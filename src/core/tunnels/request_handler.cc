@@ -20,14 +20,18 @@ bool differs_only_in_description(TunnelSpec spec, const TunnelSpec& saved) {
 
 std::optional<CommandError> find_revision_error(const TunnelWrite& write, const Tunnel* saved) {
   const auto expected = std::visit([](const auto& command) { return command.expected_revision; }, write);
-  if (!expected || (saved != nullptr && saved->revision == *expected)) {
+  const std::uint64_t revision = saved == nullptr ? kNoRevision : saved->revision;
+  if (!expected || expected == revision || (expected == kAnyRevision && saved != nullptr)) {
     return std::nullopt;
   }
+  const std::string expectation = expected == kNoRevision    ? "no tunnel"
+                                  : expected == kAnyRevision ? "any revision"
+                                                             : fmt::format("revision {}", *expected);
   return CommandError{
       ErrorCode::kRevisionMismatch,
       saved == nullptr
-          ? fmt::format("expected revision {}, but the tunnel does not exist", *expected)
-          : fmt::format("expected revision {}, but the tunnel has {}", *expected, saved->revision)};
+          ? fmt::format("expected {}, but the tunnel does not exist", expectation)
+          : fmt::format("expected {}, but the tunnel exists with revision {}", expectation, revision)};
 }
 
 }  // namespace

@@ -46,12 +46,15 @@ Tunnel& TunnelTable::find_or_insert(const std::string& name) {
   if (is_new) {
     entry->second.id = id;
     entry->second.name = name;
+    tunnels_by_name_.emplace(entry->second.name, &entry->second);
   }
   return entry->second;
 }
 
 void TunnelTable::erase(TunnelId id) {
-  tunnels_.erase(id);
+  if (const auto node = tunnels_.extract(id)) {
+    tunnels_by_name_.erase(node.mapped().name);
+  }
   const auto entry = partners_.find(id);
   if (entry == partners_.end()) {
     return;
@@ -153,18 +156,14 @@ TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) c
   return view;
 }
 
-std::vector<TunnelView> TunnelTable::make_sorted_views() const {
-  std::vector<const Tunnel*> saved_tunnels;
-  for (const auto& [id, tunnel] : tunnels_) {
-    if (tunnel.saved) {
-      saved_tunnels.push_back(&tunnel);
-    }
-  }
-  std::ranges::sort(saved_tunnels, {}, &Tunnel::name);
+std::vector<TunnelView> TunnelTable::make_sorted_views(std::string_view after_name,
+                                                       std::size_t max_count) const {
   std::vector<TunnelView> views;
-  views.reserve(saved_tunnels.size());
-  for (const Tunnel* tunnel : saved_tunnels) {
-    views.push_back(make_view(*tunnel, false));
+  for (auto entry = tunnels_by_name_.upper_bound(after_name);
+       entry != tunnels_by_name_.end() && views.size() < max_count; ++entry) {
+    if (entry->second->saved) {
+      views.push_back(make_view(*entry->second, false));
+    }
   }
   return views;
 }

@@ -39,7 +39,9 @@ class TunnelTable {
   [[nodiscard]] bool is_publishing() const { return is_publishing_; }
 
   [[nodiscard]] TunnelView make_view(const Tunnel& tunnel, bool includes_history) const;
-  [[nodiscard]] std::vector<TunnelView> make_sorted_views() const;
+  // The first `max_count` saved tunnels whose names follow `after_name`.
+  [[nodiscard]] std::vector<TunnelView> make_sorted_views(std::string_view after_name,
+                                                          std::size_t max_count) const;
 
  private:
   void publish_event(const Tunnel& tunnel, TunnelState state, ChangeCause cause, const SetupTrace& trace);
@@ -49,6 +51,7 @@ class TunnelTable {
   const TeDatabase& network_;
   const RouterId own_id_;
   std::map<TunnelId, Tunnel> tunnels_;
+  std::map<std::string_view, const Tunnel*> tunnels_by_name_;
   std::map<TunnelId, std::set<TunnelId>> partners_;
   bool is_publishing_ = false;
 };

@@ -25,7 +25,9 @@ class ApiBackend {
   // Applies all of `changes` or none: kNotFound for an unknown link, kRefused if emulation is not enabled.
   virtual Reply set_emulation(const std::vector<LinkEmulation>& changes) = 0;
 
-  virtual tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() = 0;
+  // The first `max_count` tunnels whose names follow `after_name`.
+  virtual tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(std::string_view after_name,
+                                                                              std::size_t max_count) = 0;
   virtual tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) = 0;
   virtual std::vector<LinkView> get_links() = 0;
   virtual std::vector<LinkSummary> get_link_summaries() = 0;
@@ -33,6 +35,8 @@ class ApiBackend {
   virtual std::vector<RouteView> get_routes() = 0;
   // The daemon may add counters of its own. /metrics exports each as pomona_NAME_total.
   virtual StatusView get_status() = 0;
+
+  virtual void log_warning(std::string_view event, std::string_view message) = 0;
 };
 
 }  // namespace pomona

@@ -13,19 +13,37 @@ namespace {
 // The event loop runs between two groups, so a batch delays neither keepalives nor restoration.
 constexpr std::size_t kSubmissionsPerSlice = 256;
 // A slice takes the answers that are ready. Each further slice would wait for a slice of the router's work,
-// or for a pause of overload control, and that time counts against the request's deadline. This bound is
-// reached by about 500 acknowledgments.
-constexpr std::size_t kMaxAnswerBytesPerSlice = std::size_t{256} << 10U;
+// and that time counts against the request's deadline. This bound is reached by about 300 acknowledgments.
+constexpr std::size_t kMaxAnswerBytesPerSlice = std::size_t{128} << 10U;
+constexpr JsonLimits kBatchLimits{.max_value_count = 25 * kMaxBatchSize};
+
+struct BatchEntry {
+  std::string name;
+  Decoded<PutTunnel> command;
+};
+
+BatchEntry decode_entry(const Json& entry) {
+  const bool has_name = entry.contains("name") && entry["name"].is_string();
+  return {has_name ? fmt::format("{:.80}", entry["name"].get_ref<const std::string&>()) : "",
+          decode_json<PutTunnel>(entry)};
+}
 
 class BatchSource final : public BodySource, public std::enable_shared_from_this<BatchSource> {
  public:
-  BatchSource(ApiBackend& backend, Json::array_t entries)
-      : backend_(backend), entries_(std::move(entries)), unsent_line_count_(entries_.size()) {}
+  BatchSource(ApiBackend& backend, std::deque<BatchEntry> entries, std::function<bool()> is_abandoned)
+      : backend_(backend),
+        entries_(std::move(entries)),
+        is_abandoned_(std::move(is_abandoned)),
+        unsent_line_count_(entries_.size()) {}
 
   Progress produce_slice(std::string& slice) override {
-    const std::size_t end_index = std::min(entries_.size(), next_index_ + kSubmissionsPerSlice);
-    for (; next_index_ < end_index; ++next_index_) {
-      submit_entry(next_index_, std::exchange(entries_[next_index_], nullptr));
+    const bool is_abandoned = !entries_.empty() && is_abandoned_();
+    for (std::size_t count = 0; count < kSubmissionsPerSlice && !entries_.empty(); ++count) {
+      if (is_abandoned) {
+        entries_.front().command = tl::unexpected(std::string(kAbandonedMessage));
+      }
+      submit_entry(next_index_++, std::move(entries_.front()));
+      entries_.pop_front();
     }
     for (; !finished_.empty() && slice.size() < kMaxAnswerBytesPerSlice; finished_.pop_front()) {
       append_json(slice,
@@ -36,7 +54,7 @@ class BatchSource final : public BodySource, public std::enable_shared_from_this
     if (unsent_line_count_ == 0) {
       return Progress::kFinished;
     }
-    is_waiting_ = finished_.empty() && next_index_ == entries_.size();
+    is_waiting_ = finished_.empty() && entries_.empty();
     return is_waiting_ ? Progress::kWaiting : Progress::kMore;
   }
 
@@ -46,20 +64,18 @@ class BatchSource final : public BodySource, public std::enable_shared_from_this
     BatchLine line;
   };
 
-  void submit_entry(std::size_t index, const Json& entry) {
-    Decoded<PutTunnel> command = decode_json<PutTunnel>(entry);
-    if (!command) {
-      const bool has_name = entry.contains("name") && entry["name"].is_string();
-      finish_entry({has_name ? entry["name"].get<std::string>() : "",
-                    {index, make_error(ErrorCode::kInvalidRequest, command.error())}});
+  void submit_entry(std::size_t index, BatchEntry entry) {
+    if (!entry.command) {
+      finish_entry(
+          {std::move(entry.name), {index, make_error(ErrorCode::kInvalidRequest, entry.command.error())}});
       return;
     }
-    auto handle_reply = [source = weak_from_this(), name = command->name, index](Reply reply) {
+    auto handle_reply = [source = weak_from_this(), name = std::move(entry.name), index](Reply reply) {
       if (const auto self = source.lock()) {
         self->finish_entry({name, {index, std::move(reply)}});
       }
     };
-    backend_.submit_command(std::move(*command), std::move(handle_reply));
+    backend_.submit_command(std::move(*entry.command), std::move(handle_reply));
   }
 
   void finish_entry(FinishedEntry entry) {
@@ -70,7 +86,8 @@ class BatchSource final : public BodySource, public std::enable_shared_from_this
   }
 
   ApiBackend& backend_;
-  Json::array_t entries_;
+  std::deque<BatchEntry> entries_;  // Those that are not yet submitted.
+  std::function<bool()> is_abandoned_;
   std::size_t next_index_ = 0;
   std::deque<FinishedEntry> finished_;
   std::size_t unsent_line_count_;
@@ -79,8 +96,9 @@ class BatchSource final : public BodySource, public std::enable_shared_from_this
 
 }  // namespace
 
-HttpResponse make_batch_response(ApiBackend& backend, std::string_view body) {
-  Decoded<Json> batch = parse_json(body);
+HttpResponse make_batch_response(ApiBackend& backend, std::string_view body,
+                                 std::function<bool()> is_abandoned) {
+  Decoded<Json> batch = parse_limited_json(body, kBatchLimits);
   if (!batch) {
     return make_reply_response(make_error(ErrorCode::kInvalidRequest, batch.error()));
   }
@@ -88,14 +106,21 @@ HttpResponse make_batch_response(ApiBackend& backend, std::string_view body) {
     return make_reply_response(make_error(ErrorCode::kInvalidRequest,
                                           "expected an object whose only field is the array \"tunnels\""));
   }
-  auto& entries = batch->at("tunnels").get_ref<Json::array_t&>();
+  const Json& entries = batch->at("tunnels");
   if (entries.size() > kMaxBatchSize) {
     return make_error_response(
         413, "body_too_large",
         fmt::format("the batch has {} tunnels; the limit is {}", entries.size(), kMaxBatchSize));
   }
-  return {.content_type = kJsonLinesType,
-          .source = std::make_shared<BatchSource>(backend, std::move(entries))};
+  std::deque<BatchEntry> decoded_entries;
+  for (const Json& entry : entries) {
+    decoded_entries.push_back(decode_entry(entry));
+  }
+  const std::size_t snapshot_bytes = decoded_entries.size() * sizeof(BatchEntry);
+  return {
+      .content_type = kJsonLinesType,
+      .source = std::make_shared<BatchSource>(backend, std::move(decoded_entries), std::move(is_abandoned)),
+      .snapshot_bytes = snapshot_bytes};
 }
 
 }  // namespace pomona

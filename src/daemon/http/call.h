@@ -11,10 +11,16 @@
 
 namespace pomona {
 
-// dispatch_request turns it into a response with status 400.
+// dispatch_request turns it into an error response.
 class InvalidRequest : public std::runtime_error {
  public:
-  using std::runtime_error::runtime_error;
+  explicit InvalidRequest(const std::string& message, ErrorCode code = ErrorCode::kInvalidRequest)
+      : std::runtime_error(message), code_(code) {}
+
+  [[nodiscard]] ErrorCode get_code() const { return code_; }
+
+ private:
+  ErrorCode code_;
 };
 
 // Returns the value of `Enum` that `text`, the value of `field`, names.
@@ -27,11 +33,20 @@ Enum require_enum(std::string_view field, std::string_view text) {
       fmt::format("{}: expected {}, got \"{:.80}\"", field, fmt::join(get_enum_names(Enum{}), " or "), text));
 }
 
+template <typename Value>
+Value require_decoded(Decoded<Value> value) {
+  if (!value) {
+    throw InvalidRequest(value.error());
+  }
+  return std::move(*value);
+}
+
 struct Call {
   ApiServices& services;
   const HttpRequest& request;
-  const RequestTarget& target;
-  const ResponseHandler& respond;
+  RequestTarget target;
+  ResponseHandler respond;
+  std::shared_ptr<const Decoded<Json>> document;  // The parsed body.
 
   // The path segment at `index`, which is a valid name.
   [[nodiscard]] std::string get_name(std::size_t index) const;
@@ -39,16 +54,17 @@ struct Call {
   [[nodiscard]] bool get_flag(std::string_view name, bool default_value) const;
   // 0 if the parameter is absent.
   [[nodiscard]] std::uint64_t get_number(std::string_view name, std::uint64_t maximum) const;
+  [[nodiscard]] std::optional<std::uint64_t> get_hex_number(std::string_view name) const;
+  // From If-Match or If-None-Match.
   [[nodiscard]] std::optional<std::uint64_t> get_expected_revision() const;
 
   template <typename Body>
   [[nodiscard]] Body get_body() const {
-    Decoded<Body> body = parse_json(request.body).and_then(decode_json<Body>);
-    if (!body) {
-      throw InvalidRequest(body.error());
-    }
-    return std::move(*body);
+    return require_decoded(document->and_then(decode_json<Body>));
   }
+
+  // The body of a PUT: a request, or a tunnel as GET returns it, whose revision is then a precondition.
+  [[nodiscard]] PutTunnel get_tunnel_write(std::string name) const;
 
   [[nodiscard]] ApiBackend::ReplyHandler make_reply_handler() const;
   void submit_command(Command command) const;

@@ -7,6 +7,7 @@
 #include "daemon/http/event_source.h"
 #include "daemon/http/list_source.h"
 #include "daemon/http/metrics.h"
+#include "daemon/http/tunnel_list_source.h"
 #include "formats/api/bodies.h"
 
 namespace pomona {
@@ -15,27 +16,42 @@ namespace {
 constexpr std::size_t kNameSegment = 2;  // /v1/COLLECTION/NAME
 constexpr std::uint64_t kMaxBatchingIntervalMs = 60'000;
 // Parsing cannot be sliced. Up to this size it holds the event loop for about a millisecond.
-constexpr std::size_t kMaxInlineBatchBytes = std::size_t{64} << 10U;
+constexpr std::size_t kMaxInlineBodyBytes = std::size_t{16} << 10U;
+// For every body but a batch. They bound the time that decoding and checking take on the event loop.
+constexpr JsonLimits kBodyLimits{.max_value_count = 4096, .max_string_bytes = 4096};
+
+void run_job(const Call& call, const BackgroundJob& parse_body) {
+  if (call.request.body.size() <= kMaxInlineBodyBytes) {
+    parse_body()();
+  } else {
+    call.services.run_in_background(parse_body);
+  }
+}
 
 // Queries
 
 template <typename Element>
-void respond_with_list(const Call& call, std::string_view key, std::vector<Element> elements) {
+void respond_with_list(const Call& call, std::string_view key, std::vector<Element> elements,
+                       std::size_t nested_bytes = 0) {
   auto source = std::make_shared<ListSource>();
+  const std::size_t snapshot_bytes = elements.size() * sizeof(Element) + nested_bytes;
   source->add_list(key, std::move(elements));
-  call.respond({.source = std::move(source)});
+  call.respond({.source = std::move(source), .snapshot_bytes = snapshot_bytes});
 }
 
 void list_tunnels(const Call& call) {
-  if (auto tunnels = call.services.backend.get_tunnels()) {
-    respond_with_list(call, "tunnels", std::move(*tunnels));
-  } else {
-    call.respond(make_reply_response(tl::unexpected(tunnels.error())));
-  }
+  call.respond(make_tunnel_list_response(call.services.backend));
 }
 
 void get_tunnel(const Call& call) {
+  const std::optional<std::uint64_t> expected_revision = call.get_expected_revision();
   const auto tunnel = call.services.backend.get_tunnel(call.get_name(kNameSegment));
+  if (tunnel && expected_revision.value_or(kAnyRevision) != kAnyRevision &&
+      expected_revision != tunnel->revision) {
+    throw InvalidRequest(fmt::format("expected revision {}, but the tunnel exists with revision {}",
+                                     *expected_revision, tunnel->revision),
+                         ErrorCode::kRevisionMismatch);
+  }
   call.respond(tunnel ? make_tunnel_response(*tunnel) : make_reply_response(tl::unexpected(tunnel.error())));
 }
 
@@ -48,7 +64,11 @@ void list_links(const Call& call) {
       links.push_back(std::move(summary.link));
     }
   }
-  respond_with_list(call, "links", std::move(links));
+  std::size_t reservation_count = 0;
+  for (const LinkView& link : links) {
+    reservation_count += link.reservations.size();
+  }
+  respond_with_list(call, "links", std::move(links), reservation_count * sizeof(ReservationView));
 }
 
 void get_database(const Call& call) {
@@ -82,8 +102,17 @@ void list_drains(const Call& call) {
   }
 }
 
+StatusView read_status(const ApiServices& services) {
+  StatusView status = services.backend.get_status();
+  status.counters.insert({{"api_requests", services.counters.requests},
+                          {"api_shed_requests", services.counters.shed_requests},
+                          {"api_denied_requests", services.counters.denied_requests},
+                          {"api_dropped_connections", services.counters.dropped_connections}});
+  return status;
+}
+
 void get_status(const Call& call) {
-  call.respond({.body = format_as_json(call.services.backend.get_status()) + '\n'});
+  call.respond({.body = format_as_json(read_status(call.services)) + '\n'});
 }
 
 void answer_ping(const Call& call) {
@@ -91,7 +120,7 @@ void answer_ping(const Call& call) {
 }
 
 void list_events(const Call& call) {
-  EventQuery query{.after = call.get_number("after", UINT64_MAX)};
+  EventQuery query{.after = call.get_number("after", UINT64_MAX), .boot_id = call.get_hex_number("boot_id")};
   if (const std::optional<std::string> kinds = call.find_parameter("kind")) {
     for (const std::string& kind : std::vector<std::string>(absl::StrSplit(*kinds, ','))) {
       query.kinds.push_back(require_enum<EventKind>("kind", kind));
@@ -105,19 +134,15 @@ void list_events(const Call& call) {
 
 void get_metrics(const Call& call) {
   ApiBackend& backend = call.services.backend;
-  call.respond(
-      {.content_type = "text/plain; version=0.0.4; charset=utf-8",
-       .body = format_metrics(backend.get_status(), backend.get_link_summaries(), call.services.start_time)});
+  call.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                .body = format_metrics(read_status(call.services), backend.get_link_summaries(),
+                                       call.services.start_time)});
 }
 
 // Commands
 
 void put_tunnel(const Call& call) {
-  auto [spec, restore] = call.get_body<TunnelBody>();
-  call.submit_command(PutTunnel{.name = call.get_name(kNameSegment),
-                                .spec = std::move(spec),
-                                .expected_revision = call.get_expected_revision(),
-                                .restore = std::move(restore)});
+  call.submit_command(call.get_tunnel_write(call.get_name(kNameSegment)));
 }
 
 void patch_tunnel(const Call& call) {
@@ -138,14 +163,10 @@ void trace_tunnel(const Call& call) {
 }
 
 void submit_batch(const Call& call) {
-  ResponseFactory parse_batch = [&backend = call.services.backend, body = call.request.body] {
-    return make_batch_response(backend, body);
-  };
-  if (call.request.body.size() <= kMaxInlineBatchBytes) {
-    call.respond(parse_batch());
-  } else {
-    call.services.respond_in_background(std::move(parse_batch), call.respond);
-  }
+  run_job(call, [call]() -> std::function<void()> {
+    return std::bind_front(call.respond, make_batch_response(call.services.backend, call.request.body,
+                                                             call.request.is_abandoned));
+  });
 }
 
 void submit_loads(const Call& call, LoadsBody body) {
@@ -198,26 +219,30 @@ void recover_request_log(const Call& call) {
 
 // Dispatch
 
+// The calls that are refused under load shedding. A snapshot is also refused while memory is exhausted.
+enum class Cost : std::uint8_t { kLow, kHigh, kSnapshot };
+
 struct Endpoint {
   std::string_view method;
   std::array<std::string_view, 4> path;  // "*" matches any segment.
   Access access = Access::kAdmin;
   void (*handle_call)(const Call&) = nullptr;
-  std::array<std::string_view, 4> parameters;
-  bool honors_if_match = false;
+  Cost cost = Cost::kLow;
+  std::array<std::string_view, 5> parameters;
+  bool checks_revision = false;
 };
 
 constexpr auto kEndpoints = std::to_array<Endpoint>({
-    {"GET", {"v1", "tunnels"}, Access::kReadOnly, list_tunnels},
-    {"GET", {"v1", "tunnels", "*"}, Access::kReadOnly, get_tunnel},
-    {"PUT", {"v1", "tunnels", "*"}, Access::kAdmin, put_tunnel, {}, true},
-    {"PATCH", {"v1", "tunnels", "*"}, Access::kAdmin, patch_tunnel, {}, true},
-    {"DELETE", {"v1", "tunnels", "*"}, Access::kAdmin, delete_tunnel, {}, true},
-    {"POST", {"v1", "tunnels", "*", "preview"}, Access::kReadOnly, preview_tunnel},
+    {"GET", {"v1", "tunnels"}, Access::kReadOnly, list_tunnels, Cost::kHigh},
+    {"GET", {"v1", "tunnels", "*"}, Access::kReadOnly, get_tunnel, Cost::kLow, {}, true},
+    {"PUT", {"v1", "tunnels", "*"}, Access::kAdmin, put_tunnel, Cost::kHigh, {}, true},
+    {"PATCH", {"v1", "tunnels", "*"}, Access::kAdmin, patch_tunnel, Cost::kHigh, {}, true},
+    {"DELETE", {"v1", "tunnels", "*"}, Access::kAdmin, delete_tunnel, Cost::kHigh, {}, true},
+    {"POST", {"v1", "tunnels", "*", "preview"}, Access::kReadOnly, preview_tunnel, Cost::kHigh},
     {"POST", {"v1", "tunnels", "*", "trace"}, Access::kReadOnly, trace_tunnel},
-    {"POST", {"v1", "tunnel-batches"}, Access::kAdmin, submit_batch},
-    {"POST", {"v1", "reoptimize"}, Access::kAdmin, reoptimize_tunnels},
-    {"GET", {"v1", "links"}, Access::kReadOnly, list_links, {"reservations"}},
+    {"POST", {"v1", "tunnel-batches"}, Access::kAdmin, submit_batch, Cost::kHigh},
+    {"POST", {"v1", "reoptimize"}, Access::kAdmin, reoptimize_tunnels, Cost::kHigh},
+    {"GET", {"v1", "links"}, Access::kReadOnly, list_links, Cost::kSnapshot, {"reservations"}},
     {"PUT", {"v1", "links", "*", "load"}, Access::kAdmin, set_load},
     {"PUT", {"v1", "loads"}, Access::kAdmin, set_loads},
     {"PUT", {"v1", "links", "*", "emulation"}, Access::kAdmin, set_emulation},
@@ -225,11 +250,16 @@ constexpr auto kEndpoints = std::to_array<Endpoint>({
     {"GET", {"v1", "drains"}, Access::kReadOnly, list_drains},
     {"PUT", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
     {"DELETE", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
-    {"GET", {"v1", "database"}, Access::kReadOnly, get_database, {"origin"}},
-    {"GET", {"v1", "routes"}, Access::kReadOnly, list_routes, {"destination"}},
+    {"GET", {"v1", "database"}, Access::kReadOnly, get_database, Cost::kSnapshot, {"origin"}},
+    {"GET", {"v1", "routes"}, Access::kReadOnly, list_routes, Cost::kSnapshot, {"destination"}},
     {"GET", {"v1", "status"}, Access::kReadOnly, get_status},
     {"GET", {"v1", "ping"}, Access::kReadOnly, answer_ping},
-    {"GET", {"v1", "events"}, Access::kReadOnly, list_events, {"after", "kind", "follow", "batch_ms"}},
+    {"GET",
+     {"v1", "events"},
+     Access::kReadOnly,
+     list_events,
+     Cost::kLow,
+     {"after", "boot_id", "kind", "follow", "batch_ms"}},
     {"POST", {"v1", "reload"}, Access::kAdmin, reload_configuration},
     {"POST", {"v1", "recover"}, Access::kAdmin, recover_request_log},
     {"GET", {"metrics"}, Access::kReadOnly, get_metrics},
@@ -242,21 +272,67 @@ bool matches_path(const Endpoint& endpoint, const std::vector<std::string>& segm
                     });
 }
 
+// The ETag does not cover a tunnel's state, so no GET is answered with 304, and its full response satisfies
+// the validators of a cache.
+bool is_supported_precondition(const Endpoint& endpoint, std::string_view name) {
+  return (endpoint.checks_revision && (name == "If-Match" || name == "If-None-Match")) ||
+         (endpoint.method == "GET" && (name == "If-None-Match" || name == "If-Modified-Since"));
+}
+
 // A condition or an option that the endpoint would ignore is refused, so that a typing error changes nothing.
+void check_options(const Endpoint& endpoint, const Call& call) {
+  for (const auto& [name, value] : call.target.parameters) {
+    if (name.empty() || std::ranges::find(endpoint.parameters, name) == endpoint.parameters.end()) {
+      throw InvalidRequest(fmt::format("unknown parameter \"{:.80}\"", name));
+    }
+  }
+  for (const auto& [name, value] : call.request.preconditions) {
+    if (!is_supported_precondition(endpoint, name)) {
+      throw InvalidRequest(fmt::format(
+          "{:.80} does not apply to this call; only a single tunnel takes If-Match or If-None-Match", name));
+    }
+  }
+}
+
+void respond_to_exceptions(const ResponseHandler& respond, const auto& step) {
+  try {
+    step();
+  } catch (const InvalidRequest& error) {
+    respond(make_reply_response(make_error(error.get_code(), error.what())));
+  }
+}
+
+// A client that has given up on a write may have sent the next one on another connection.
+void start_call(const Endpoint& endpoint, const Call& call) {
+  respond_to_exceptions(call.respond, [&] {
+    if (endpoint.method != "GET" && call.request.is_abandoned()) {
+      throw InvalidRequest(std::string(kAbandonedMessage));
+    }
+    endpoint.handle_call(call);
+  });
+}
+
 void run_endpoint(const Endpoint& endpoint, const Call& call) {
   if (call.request.access < endpoint.access) {
     call.respond(make_error_response(403, "forbidden", "the read-only token does not permit this call"));
     return;
   }
-  for (const auto& [name, value] : call.target.parameters) {
-    if (std::ranges::find(endpoint.parameters, name) == endpoint.parameters.end()) {
-      throw InvalidRequest(fmt::format("unknown parameter \"{:.80}\"", name));
-    }
+  check_options(endpoint, call);
+  const bool lacks_time = endpoint.cost != Cost::kLow && call.services.is_shedding_load;
+  if (lacks_time || (endpoint.cost == Cost::kSnapshot && call.request.is_memory_exhausted)) {
+    ++call.services.counters.shed_requests;
+    call.respond(make_retry_response("overloaded",
+                                     lacks_time ? "the router is short of CPU time"
+                                                : "the router holds too many large requests and responses"));
+  } else if (endpoint.method == "GET" || endpoint.handle_call == submit_batch) {
+    start_call(endpoint, call);
+  } else {
+    run_job(call, [&endpoint, parsed_call = call]() mutable -> std::function<void()> {
+      parsed_call.document =
+          std::make_shared<Decoded<Json>>(parse_limited_json(parsed_call.request.body, kBodyLimits));
+      return [&endpoint, parsed_call = std::move(parsed_call)] { start_call(endpoint, parsed_call); };
+    });
   }
-  if (call.request.if_match && !endpoint.honors_if_match && endpoint.method != "GET") {
-    throw InvalidRequest("If-Match applies only to PUT, PATCH and DELETE of a tunnel");
-  }
-  endpoint.handle_call(call);
 }
 
 void route_call(const Call& call) {
@@ -269,7 +345,7 @@ void route_call(const Call& call) {
       run_endpoint(endpoint, call);
       return;
     }
-    allowed_methods.push_back(endpoint.method);
+    allowed_methods.push_back(endpoint.method == "GET" ? "GET, HEAD" : endpoint.method);
   }
   if (allowed_methods.empty()) {
     call.respond(make_error_response(404, "unknown_endpoint",
@@ -285,15 +361,10 @@ void route_call(const Call& call) {
 }  // namespace
 
 void dispatch_request(ApiServices& services, const HttpRequest& request, const ResponseHandler& respond) {
-  try {
-    const Decoded<RequestTarget> target = parse_target(request.target);
-    if (!target) {
-      throw InvalidRequest(target.error());
-    }
-    route_call({services, request, *target, respond});
-  } catch (const InvalidRequest& error) {
-    respond(make_reply_response(make_error(ErrorCode::kInvalidRequest, error.what())));
-  }
+  ++services.counters.requests;
+  respond_to_exceptions(respond, [&] {
+    route_call({services, request, require_decoded(parse_target(request.target)), respond});
+  });
 }
 
 }  // namespace pomona

@@ -12,12 +12,16 @@ namespace {
 class PageWriter {
  public:
   PageWriter(const EventBuffer& buffer, const EventQuery& query)
-      : buffer_(buffer), kinds_(query.kinds), cursor_(std::min(query.after, buffer.get_last_number())) {}
+      : buffer_(buffer),
+        kinds_(query.kinds),
+        has_restarted_(query.boot_id && query.boot_id != buffer.get_boot_id()),
+        cursor_(has_restarted_ ? 0 : std::min(query.after, buffer.get_last_number())) {}
 
   void open_page(std::string& text) {
     text += fmt::format(R"({{"boot_id":"{}","events":[)", format_hex(buffer_.get_boot_id()));
     event_count_ = 0;
-    missed_count_ = 0;
+    // The events that the previous boot had after the cursor are unknown, and count as one.
+    missed_count_ = std::exchange(has_restarted_, false) ? 1 : 0;
   }
 
   // Appends one slice of the events up to `last_number`. Returns whether it has reached that number.
@@ -43,6 +47,7 @@ class PageWriter {
  private:
   const EventBuffer& buffer_;
   std::vector<EventKind> kinds_;
+  bool has_restarted_;
   std::uint64_t cursor_;  // The last number that was written, skipped or missed.
   std::uint64_t event_count_ = 0;
   std::uint64_t missed_count_ = 0;
@@ -93,6 +98,11 @@ class FollowSource final : public BodySource {
   }
 
   [[nodiscard]] bool is_endless() const override { return true; }
+
+  void append_heartbeat(std::string& slice) override {
+    writer_.open_page(slice);
+    writer_.close_page(slice);
+  }
 
  private:
   EventBuffer& buffer_;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "daemon/http/background_worker.h"
 #include "daemon/http/endpoints.h"
-#include "daemon/http/response_worker.h"
 
 namespace pomona {
 namespace {
@@ -20,11 +20,11 @@ tl::expected<void, std::string> check_tokens(const HttpSettings& settings) {
 
 class HttpServer::Service : public HttpService {
  public:
-  Service(HttpSettings settings, ApiBackend& backend, std::uint64_t boot_id, ResponseWorker& worker)
+  Service(HttpSettings settings, ApiBackend& backend, std::uint64_t boot_id, BackgroundWorker& worker)
       : settings_(std::move(settings)),
         services_{backend, EventBuffer(boot_id, settings_.max_event_bytes),
                   std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now()),
-                  std::bind_front(&ResponseWorker::submit_response, &worker)} {}
+                  std::bind_front(&BackgroundWorker::submit_job, &worker)} {}
 
   [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override {
     const auto matches = [&](const std::string& token) { return is_same_token(credentials.token, token); };
@@ -40,6 +40,14 @@ class HttpServer::Service : public HttpService {
   void handle_request(const HttpRequest& request, const ResponseHandler& respond) override {
     dispatch_request(services_, request, respond);
   }
+
+  void report_problem(ClientProblem problem, std::string_view message) override {
+    const bool is_denied = problem == ClientProblem::kAccessDenied;
+    ++(is_denied ? services_.counters.denied_requests : services_.counters.dropped_connections);
+    services_.backend.log_warning(is_denied ? "api_access_denied" : "api_connection_limit", message);
+  }
+
+  void set_load_shedding(bool is_enabled) { services_.is_shedding_load = is_enabled; }
 
   void apply_settings(const HttpSettings& settings) {
     settings_ = settings;
@@ -62,7 +70,7 @@ tl::expected<std::unique_ptr<HttpServer>, std::string> HttpServer::listen(boost:
                                                                           const HttpSettings& settings,
                                                                           ApiBackend& backend,
                                                                           std::uint64_t boot_id) {
-  auto worker = std::make_unique<ResponseWorker>(io);
+  auto worker = std::make_unique<BackgroundWorker>(io);
   const auto service = std::make_shared<Service>(settings, backend, boot_id, *worker);
   return check_tokens(settings)
       .and_then([&] { return HttpListener::listen(io, settings.listener, service); })
@@ -71,7 +79,7 @@ tl::expected<std::unique_ptr<HttpServer>, std::string> HttpServer::listen(boost:
       });
 }
 
-HttpServer::HttpServer(std::unique_ptr<ResponseWorker> worker, std::shared_ptr<Service> service,
+HttpServer::HttpServer(std::unique_ptr<BackgroundWorker> worker, std::shared_ptr<Service> service,
                        std::unique_ptr<HttpListener> listener)
     : worker_(std::move(worker)), service_(std::move(service)), listener_(std::move(listener)) {}
 
@@ -88,6 +96,10 @@ tl::expected<void, std::string> HttpServer::apply_settings(const HttpSettings& s
 
 void HttpServer::publish_events(const std::vector<Event>& events, UnixTime time) {
   service_->get_events().append_events(events, time);
+}
+
+void HttpServer::set_load_shedding(bool is_enabled) {
+  service_->set_load_shedding(is_enabled);
 }
 
 std::uint16_t HttpServer::get_port() const {

@@ -9,7 +9,7 @@
 
 namespace pomona {
 
-class ResponseWorker;
+class BackgroundWorker;
 
 struct HttpSettings {
   ListenerSettings listener;
@@ -40,15 +40,19 @@ class HttpServer {
   // Numbers the events of one slice and appends them to the event buffer.
   void publish_events(const std::vector<Event>& events, UnixTime time);
 
+  // While it is enabled, tunnel writes, path searches and large lists get 503 with Retry-After. The calls
+  // with which an operator observes or relieves the router are still served.
+  void set_load_shedding(bool is_enabled);
+
   [[nodiscard]] std::uint16_t get_port() const;
 
  private:
   class Service;
-  HttpServer(std::unique_ptr<ResponseWorker> worker, std::shared_ptr<Service> service,
+  HttpServer(std::unique_ptr<BackgroundWorker> worker, std::shared_ptr<Service> service,
              std::unique_ptr<HttpListener> listener);
 
   // Not part of the service, which pending handlers keep alive: the thread must end before `io` does.
-  std::unique_ptr<ResponseWorker> worker_;
+  std::unique_ptr<BackgroundWorker> worker_;
   std::shared_ptr<Service> service_;
   std::unique_ptr<HttpListener> listener_;
 };

@@ -41,13 +41,15 @@ class Daemon : private ApiBackend {
   void submit_command(Command command, ReplyHandler handle_reply) override;
   void reload_configuration(ReplyHandler handle_reply) override;
   Reply set_emulation(const std::vector<LinkEmulation>& changes) override;
-  tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() override;
+  tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(std::string_view after_name,
+                                                                      std::size_t max_count) override;
   tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) override;
   std::vector<LinkView> get_links() override;
   std::vector<LinkSummary> get_link_summaries() override;
   DatabaseView get_database() override;
   std::vector<RouteView> get_routes() override;
   StatusView get_status() override;
+  void log_warning(std::string_view event, std::string_view message) override;
 
   std::filesystem::path config_file_;
   RouterConfig config_;

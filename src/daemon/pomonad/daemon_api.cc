@@ -10,6 +10,10 @@ void Daemon::submit_command(Command command, ReplyHandler handle_reply) {
   host_.submit_command(std::move(command), std::move(handle_reply));
 }
 
+void Daemon::log_warning(std::string_view event, std::string_view message) {
+  log_.write_entry(LogLevel::kWarning, event, message);
+}
+
 Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes) {
   if (!config_.is_emulation_enabled) {
     return make_error(ErrorCode::kRefused, "the configuration does not set emulation = true");
@@ -28,8 +32,9 @@ Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes) {
   return Done{};
 }
 
-tl::expected<std::vector<TunnelView>, CommandError> Daemon::get_tunnels() {
-  return host_.run_query(std::mem_fn(&Router::get_tunnels));
+tl::expected<std::vector<TunnelView>, CommandError> Daemon::get_tunnel_page(std::string_view after_name,
+                                                                            std::size_t max_count) {
+  return host_.run_query([&](const Router& router) { return router.get_tunnel_page(after_name, max_count); });
 }
 
 tl::expected<TunnelView, CommandError> Daemon::get_tunnel(std::string_view name) {

@@ -118,6 +118,9 @@ CommandCall make_call(const RecoverRequestLog& /*command*/) {
 
 std::string make_events_target(const EventQuery& query) {
   std::string target = fmt::format("/v1/events?after={}", query.after);
+  if (query.boot_id) {
+    target += "&boot_id=" + format_hex(*query.boot_id);
+  }
   std::string_view separator = "&kind=";
   for (const EventKind kind : query.kinds) {
     target.append(std::exchange(separator, ",")).append(get_enum_name(kind));

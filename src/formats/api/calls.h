@@ -16,7 +16,7 @@ struct ApiRequest {
   std::string method;
   std::string target;
   std::string body;
-  std::optional<std::uint64_t> expected_revision;  // Sent as If-Match.
+  std::optional<std::uint64_t> expected_revision;  // Sent as If-Match or If-None-Match.
 };
 
 struct ApiResponse {
@@ -32,7 +32,8 @@ struct ApiCall {
 
 struct EventQuery {
   std::uint64_t after = 0;
-  std::vector<EventKind> kinds;  // Empty selects every kind.
+  std::vector<EventKind> kinds;          // Empty selects every kind.
+  std::optional<std::uint64_t> boot_id;  // The boot to which `after` refers.
 };
 
 // Reconfigure becomes a reload: the router reads its own configuration file, and `settings` is not sent.

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <utility>
@@ -118,9 +119,17 @@ class Encoder {
 
   void encode(UnixTime time) { encode(time.time_since_epoch()); }
   void encode(bool flag) { text_ += flag ? "true" : "false"; }
-  void encode(const std::string& string) { text_ += format_json(string); }
 
-  // `identifier` comes from the program, and has no character that needs an escape.
+  void encode(const std::string& string) {
+    const auto is_plain = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\'; };
+    if (std::ranges::all_of(string, is_plain)) {
+      encode_identifier(string);
+    } else {
+      text_ += format_json(string);
+    }
+  }
+
+  // `identifier` has no character that needs an escape.
   void encode_identifier(std::string_view identifier) { text_.append("\"").append(identifier).append("\""); }
 
   std::string& text_;

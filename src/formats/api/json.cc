@@ -15,23 +15,25 @@ constexpr std::size_t kMaxNestingDepth = 32;
 // but it scans an array again after each of its objects, which takes quadratic time.
 class StructureChecker final : public nlohmann::json_sax<Json> {
  public:
+  explicit StructureChecker(const JsonLimits& limits) : limits_(limits) {}
+
   [[nodiscard]] const std::string& get_problem() const { return problem_; }
 
-  bool null() override { return true; }
-  bool boolean(bool /*value*/) override { return true; }
-  bool number_integer(number_integer_t /*value*/) override { return true; }
-  bool number_unsigned(number_unsigned_t /*value*/) override { return true; }
-  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override { return true; }
-  bool string(string_t& /*value*/) override { return true; }
-  bool binary(binary_t& /*value*/) override { return true; }
+  bool null() override { return count_value(); }
+  bool boolean(bool /*value*/) override { return count_value(); }
+  bool number_integer(number_integer_t /*value*/) override { return count_value(); }
+  bool number_unsigned(number_unsigned_t /*value*/) override { return count_value(); }
+  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override { return count_value(); }
+  bool string(string_t& value) override { return count_value() && check_length(value); }
+  bool binary(binary_t& /*value*/) override { return count_value(); }
   bool start_object(std::size_t /*size*/) override { return enter_container(); }
   bool start_array(std::size_t /*size*/) override { return enter_container(); }
   bool end_object() override { return leave_container(); }
   bool end_array() override { return leave_container(); }
 
   bool key(string_t& name) override {
-    return keys_by_depth_.back().insert(name).second ||
-           report_problem(fmt::format("the field \"{:.80}\" appears twice", name));
+    return check_length(name) && (keys_by_depth_.back().insert(name).second ||
+                                  report_problem(fmt::format("the field \"{:.80}\" appears twice", name)));
   }
 
   bool parse_error(std::size_t /*position*/, const std::string& /*token*/,
@@ -41,7 +43,21 @@ class StructureChecker final : public nlohmann::json_sax<Json> {
   }
 
  private:
+  bool count_value() {
+    return ++value_count_ <= limits_.max_value_count ||
+           report_problem(fmt::format("the JSON has more than {} values", limits_.max_value_count));
+  }
+
+  bool check_length(const std::string& text) {
+    return text.size() <= limits_.max_string_bytes ||
+           report_problem(fmt::format("the string \"{:.40}...\" is longer than {} bytes", text,
+                                      limits_.max_string_bytes));
+  }
+
   bool enter_container() {
+    if (!count_value()) {
+      return false;
+    }
     keys_by_depth_.emplace_back();
     return keys_by_depth_.size() <= kMaxNestingDepth ||
            report_problem(fmt::format("the JSON is nested deeper than {} levels", kMaxNestingDepth));
@@ -57,6 +73,8 @@ class StructureChecker final : public nlohmann::json_sax<Json> {
     return false;
   }
 
+  JsonLimits limits_;
+  std::size_t value_count_ = 0;
   std::vector<std::set<std::string>> keys_by_depth_;
   std::string problem_;
 };
@@ -64,11 +82,15 @@ class StructureChecker final : public nlohmann::json_sax<Json> {
 }  // namespace
 
 Decoded<Json> parse_json(std::string_view text) {
+  return parse_limited_json(text, {});
+}
+
+Decoded<Json> parse_limited_json(std::string_view text, const JsonLimits& limits) {
   // The library takes a null byte for the end of the text, and would ignore the rest.
   if (const std::size_t index = text.find('\0'); index != std::string_view::npos) {
     return tl::unexpected(fmt::format("invalid JSON: byte {} is a null byte", index + 1));
   }
-  StructureChecker checker;
+  StructureChecker checker(limits);
   if (!Json::sax_parse(text, &checker)) {
     return tl::unexpected(checker.get_problem());
   }

@@ -15,8 +15,15 @@ using Json = nlohmann::json;
 template <typename Value>
 using Decoded = tl::expected<Value, std::string>;
 
+// They bound the size of a tree, which can be 50 times that of its text.
+struct JsonLimits {
+  std::size_t max_value_count = SIZE_MAX;
+  std::size_t max_string_bytes = SIZE_MAX;
+};
+
 // Refuses invalid syntax, a repeated key, and nesting deeper than any document of this project has.
 Decoded<Json> parse_json(std::string_view text);
+Decoded<Json> parse_limited_json(std::string_view text, const JsonLimits& limits);
 
 // Replaces invalid UTF-8 instead of throwing. A negative `indent` gives one line.
 std::string format_json(const Json& json, int indent = -1);

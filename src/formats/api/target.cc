@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -35,6 +36,13 @@ std::string encode_percent(std::string_view text) {
 }
 
 Decoded<RequestTarget> parse_target(std::string_view target) {
+  // A server must accept the absolute form, which clients send to proxies (RFC 9112, section 3.2.2).
+  for (const absl::string_view scheme : {"http://", "https://"}) {
+    if (absl::StartsWithIgnoreCase({target.data(), target.size()}, scheme)) {
+      const std::size_t path_index = target.find_first_of("/?", scheme.size());
+      target = path_index == std::string_view::npos ? "/" : target.substr(path_index);
+    }
+  }
   if (!target.starts_with('/')) {
     return tl::unexpected<std::string>("the request target does not start with /");
   }

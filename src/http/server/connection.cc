@@ -1,264 +1,433 @@
 #include "http/server/connection.h"
 
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 #include <malloc.h>
+#include <netinet/tcp.h>
 
+#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/post.hpp>
-
-#include "http/server/request_reader.h"
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
 
 namespace pomona {
 namespace {
 
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using boost::beast::iequals;
 using boost::system::error_code;
+using Activity = ConnectionTable::Activity;
 using Progress = BodySource::Progress;
+using RequestHeader = http::request_header<>;
 
+constexpr unsigned kHttp11 = 11;  // Beast's number for HTTP/1.1.
+constexpr std::size_t kMaxHeaderBytes = 8192;
 // Closing a socket with unread input resets the connection, and the client may then lose the response (RFC
 // 9112, section 9.6). So the last response is followed by this much time in which input is discarded.
 constexpr Duration kLingerTime = std::chrono::seconds(2);
 // After a request or a response of this size, freed memory is returned to the system.
 constexpr std::size_t kLargeTransferBytes = std::size_t{256} << 10U;
 
-}  // namespace
+// The completion token with which co_await stores a failure in `error`.
+auto store_error(error_code& error) {
+  return asio::redirect_error(asio::use_awaitable_t<SocketStream::executor_type>(), error);
+}
 
-HttpConnection::HttpConnection(boost::asio::ip::tcp::socket socket, std::shared_ptr<ServerState> server)
-    : server_(std::move(server)),
-      timeout_timer_(socket.get_executor(), [this] { close(); }),
-      slice_timer_(socket.get_executor()),
-      stream_(std::move(socket)) {}
+// Whether the client has sent an invalid request, as opposed to a failure or the end of the connection.
+bool is_parse_error(error_code error) {
+  return error == asio::error::message_size ||
+         (error.category() == make_error_code(http::error::bad_target).category() &&
+          error != http::error::end_of_stream && error != http::error::partial_message);
+}
 
-HttpConnection::~HttpConnection() = default;
+Credentials read_credentials(const RequestHeader& header) {
+  const boost::beast::string_view scheme = "Bearer ";
+  const boost::beast::string_view authorization = header[http::field::authorization];
+  const bool has_token = iequals(authorization.substr(0, scheme.size()), scheme);
+  return {.host = std::string(header[http::field::host]),
+          .token = has_token ? std::string(authorization.substr(scheme.size())) : ""};
+}
 
-void HttpConnection::start(boost::asio::ssl::context* tls_context) {
-  position_ = server_->connections.insert(server_->connections.end(), shared_from_this());
-  timeout_timer_.set_timeout(server_->settings.transfer_timeout);
-  auto begin_reading = [self = shared_from_this()](error_code error) {
-    if (error || self->phase_ == Phase::kClosed) {
-      self->close();
-      return;
+// Beast would take the body of any other transfer coding for the next request (RFC 9112, section 6.3).
+bool has_known_body_length(const RequestHeader& header) {
+  const std::size_t coding_count = header.count(http::field::transfer_encoding);
+  return coding_count == 0 || (coding_count == 1 && header.version() >= kHttp11 &&
+                               iequals(header[http::field::transfer_encoding], "chunked"));
+}
+
+// This precedes the body, because Beast adds trailer fields to the header.
+HttpRequest copy_request_header(const RequestHeader& header) {
+  HttpRequest request{
+      .method = header.method() == http::verb::head ? "GET" : std::string(header.method_string()),
+      .target = std::string(header.target())};
+  for (const auto& field : header) {
+    if (iequals(field.name_string().substr(0, 3), "If-") || field.name() == http::field::if_) {
+      const auto name = field.name() == http::field::unknown ? field.name_string() : to_string(field.name());
+      const auto [entry, is_new] = request.preconditions.try_emplace(std::string(name));
+      entry->second.append(is_new ? "" : ", ").append(field.value().data(), field.value().size());
     }
-    self->phase_ = Phase::kIdle;
-    self->read_input();
-  };
-  if (tls_context != nullptr) {
-    stream_.accept_tls(*tls_context, std::move(begin_reading));
-  } else {
-    begin_reading({});
+  }
+  return request;
+}
+
+const std::string& get_date() {
+  thread_local std::pair<std::time_t, std::string> cached;
+  if (const std::time_t now = std::time(nullptr); now != cached.first) {
+    cached = {now, fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(now))};
+  }
+  return cached.second;
+}
+
+void fill_header(http::response<http::buffer_body>& message, const HttpResponse& response) {
+  message.result(response.status);
+  message.set(http::field::date, get_date());
+  message.set(http::field::cache_control, "no-store");
+  if (message.result() != http::status::no_content) {
+    message.set(http::field::content_type, {response.content_type.data(), response.content_type.size()});
+  }
+  for (const auto& [name, value] : response.headers) {
+    message.set({name.data(), name.size()}, value);
   }
 }
 
-void HttpConnection::refuse_client() {
-  is_refused_ = true;
-  if (phase_ != Phase::kIdle && phase_ != Phase::kReceiving) {
-    close();
+}  // namespace
+
+HttpConnection::HttpConnection(SocketStream::Socket socket, std::shared_ptr<ServerState> server)
+    : server_(std::move(server)),
+      stream_(std::move(socket)),
+      timeout_timer_(stream_.get_executor(), [this] { handle_timeout(); }),
+      wakeup_timer_(stream_.get_executor()) {}
+
+void HttpConnection::start(asio::ssl::context* tls_context) {
+  const std::size_t limit = ConnectionTable::get_connection_limit(server_->settings);
+  if (server_->connections.evict_connections(Access::kNone, limit) > 0U) {
+    report_problem(ClientProblem::kConnectionLimit,
+                   fmt::format("closed the oldest of {} connections without a token", limit));
+  }
+  server_->connections.add_entry(*this);
+  timeout_timer_.set_timeout(server_->settings.transfer_timeout);
+  if (tls_context == nullptr) {
+    spawn_task(serve_requests());
     return;
   }
-  reject_request(make_error_response(
-      503, "too_many_connections",
-      fmt::format("the server has reached its limit of {} connections", server_->settings.max_connections)));
+  stream_.accept_tls(*tls_context, [self = shared_from_this()](error_code error) {
+    error ? self->close() : self->spawn_task(self->serve_requests());
+  });
 }
 
 void HttpConnection::recheck_credentials() {
-  if (source_ && source_->is_endless() && !server_->service->authorize(credentials_)) {
+  if (activity == Activity::kStreaming && !server_->service->authorize(credentials_)) {
     close();
   }
 }
 
 void HttpConnection::close() {
-  if (std::exchange(phase_, Phase::kClosed) == Phase::kClosed) {
-    return;
+  if (!std::exchange(is_closed_, true)) {
+    server_->connections.remove_entry(*this);
+    stream_.close();
+    timeout_timer_.set_timeout(std::nullopt);
+    wakeup_timer_.cancel();
   }
-  const auto self = shared_from_this();
-  server_->connections.erase(position_);
-  stream_.close();
-  timeout_timer_.set_timeout(std::nullopt);
-  slice_timer_.cancel();
-  release_request_memory();
+}
+
+// The connection ends with the first of its tasks.
+void HttpConnection::spawn_task(Task<> task) {
+  asio::co_spawn(stream_.get_executor(), std::move(task),
+                 [self = shared_from_this()](const std::exception_ptr& exception) {
+                   self->close();
+                   if (exception) {
+                     std::rethrow_exception(exception);
+                   }
+                 });
+}
+
+HttpConnection::Task<> HttpConnection::serve_requests() {
+  for (bool keeps_alive = true; keeps_alive;) {
+    keeps_alive = co_await serve_request();
+    release_request_memory();
+    activity = Activity::kIdle;
+    timeout_timer_.set_timeout(server_->settings.idle_timeout);
+  }
+  // It no longer counts among the connections with a token.
+  access = Access::kNone;
+  activity = Activity::kBusy;
+  timeout_timer_.set_timeout(kLingerTime);
+  stream_.shut_down_sending([self = shared_from_this()](error_code /*error*/) {});
+  co_await discard_input();
+}
+
+HttpConnection::Task<bool> HttpConnection::serve_request() {
+  RequestParser parser;
+  parser.header_limit(kMaxHeaderBytes);
+  parser.body_limit(server_->settings.max_body_bytes);
+  input_.reserve(kSmallInputBytes);
+  // Beast applies header_limit to each read, which does not bound a header that arrives in parts.
+  stream_.set_read_limit(kMaxHeaderBytes - std::min(input_.size(), kMaxHeaderBytes));
+  error_code error;
+  co_await http::async_read_header(stream_, input_, parser, store_error(error));
+  stream_.set_read_limit(SIZE_MAX);
+  if (is_closed_ || (error && !is_parse_error(error))) {
+    co_return false;
+  }
+  activity = Activity::kBusy;
+  timeout_timer_.set_timeout(server_->settings.transfer_timeout);
+
+  Framing framing;
+  framing.omits_body = parser.get().method() == http::verb::head;
+  HttpRequest request = copy_request_header(parser.get());
+  response_ = error ? describe_parse_error(error) : admit_request(parser);
+  if (!response_ && !parser.is_done()) {
+    response_ = co_await read_body(parser);
+  }
+  // After a refusal the rest of the request is unread, so the connection cannot carry another.
+  if (!response_ && !is_closed_) {
+    framing.allows_chunks = parser.get().version() >= kHttp11;
+    framing.keeps_alive = framing.allows_chunks && parser.keep_alive();
+    request.body = std::move(parser.get().body());
+    dispatch_request(std::move(request));
+  }
+  while (!response_ && !is_closed_) {
+    co_await wait_for_wakeup(Clock::time_point::max());
+  }
+  if (!is_closed_) {
+    co_await send_response(framing);
+  }
+  co_return framing.keeps_alive && !is_closed_;
+}
+
+HttpConnection::Task<> HttpConnection::discard_input() {
+  std::vector<char> discarded(kSmallInputBytes);
+  for (error_code error; !error;) {
+    co_await stream_.get_socket().async_read_some(asio::buffer(discarded), store_error(error));
+  }
 }
 
 // Input
 
-// A read stays pending during a response, so that the end of the connection ends an event stream. It stops at
-// the first bytes of a pipelined request, which bounds the input.
-void HttpConnection::read_input() {
-  const bool holds_next_request = phase_ == Phase::kResponding && stream_.get_input().size() > 0;
-  if (is_reading_ || holds_next_request || phase_ == Phase::kClosed) {
-    return;
+// This precedes the body, so that a client without a token cannot make the server allocate one.
+HttpConnection::Refusal HttpConnection::admit_request(const RequestParser& parser) {
+  if (!has_known_body_length(parser.get())) {
+    return make_error_response(400, "invalid_request", "the only Transfer-Encoding is chunked, in HTTP/1.1");
   }
-  if (has_input_ended_) {
-    if (phase_ != Phase::kResponding || (source_ && source_->is_endless())) {
-      close();
-    }
-    return;
+  credentials_ = read_credentials(parser.get());
+  auto granted = server_->service->authorize(credentials_);
+  if (!granted) {
+    report_problem(ClientProblem::kAccessDenied, "refused a request without valid credentials");
+    return std::move(granted.error());
   }
-  is_reading_ = true;
-  stream_.read_some([self = shared_from_this()](error_code error) { self->handle_input(error); });
-}
-
-void HttpConnection::handle_input(error_code error) {
-  is_reading_ = false;
-  has_input_ended_ = error.failed();
-  if (phase_ == Phase::kLingering) {
-    stream_.get_input().clear();
-  } else if (phase_ == Phase::kIdle || phase_ == Phase::kReceiving) {
-    parse_input();
-  }
-  read_input();
-}
-
-void HttpConnection::parse_input() {
-  if (stream_.get_input().size() == 0) {
-    return;
-  }
-  if (std::exchange(phase_, Phase::kReceiving) == Phase::kIdle) {
-    reader_ = std::make_unique<RequestReader>(server_->settings.max_body_bytes);
-    timeout_timer_.set_timeout(server_->settings.transfer_timeout);
-  }
-  if (auto is_complete = read_request(); !is_complete) {
-    reject_request(std::move(is_complete.error()));
-  } else if (*is_complete) {
-    dispatch_parsed_request();
-  }
-}
-
-tl::expected<bool, HttpResponse> HttpConnection::read_request() {
-  if (!reader_->has_header()) {
-    if (auto has_header = reader_->read_header(stream_.get_input()); !has_header || !*has_header) {
-      return has_header;
-    }
-    framing_ = reader_->get_response_framing();
-    credentials_ = reader_->get_credentials();
-    auto access = server_->service->authorize(credentials_);
-    if (!access) {
-      return tl::unexpected(std::move(access.error()));
-    }
-    has_authenticated_ = has_authenticated_ || *access != Access::kNone;
-    if (reader_->expects_continue()) {
-      write_output("HTTP/1.1 100 Continue\r\n\r\n");
+  if (access == Access::kNone && *granted != Access::kNone) {
+    const std::size_t limit = ConnectionTable::get_connection_limit(server_->settings);
+    const std::optional<std::size_t> evicted_count = server_->connections.evict_connections(*granted, limit);
+    if (evicted_count != 0U) {
+      const std::string cause = fmt::format("the server has reached its limit of {} connections", limit);
+      report_problem(ClientProblem::kConnectionLimit,
+                     cause + (evicted_count ? "; closed one for an admin" : "; refused a request"));
+      if (!evicted_count) {
+        return make_retry_response("too_many_connections", cause);
+      }
     }
   }
-  return reader_->read_body(stream_.get_input());
+  access = *granted == Access::kNone ? access : *granted;
+  return std::nullopt;
 }
 
-void HttpConnection::dispatch_parsed_request() {
+HttpConnection::Task<HttpConnection::Refusal> HttpConnection::read_body(RequestParser& parser) {
+  error_code error;
+  // An HTTP/1.0 client must get no interim response (RFC 9110, section 10.1.1).
+  if (parser.get().version() >= kHttp11 && iequals(parser.get()[http::field::expect], "100-continue")) {
+    Message interim(http::status::continue_, kHttp11);
+    http::response_serializer<http::buffer_body> serializer(interim);
+    co_await http::async_write_header(stream_, serializer, store_error(error));
+  }
+  while (!error && !parser.is_done()) {
+    const std::size_t body_bytes = parser.content_length().value_or(parser.get().body().size());
+    if (body_bytes > kSmallInputBytes) {
+      input_.reserve(kLargeInputBytes);
+    }
+    if (held_bytes < body_bytes && body_bytes > kLargeInputBytes) {
+      if (server_->connections.is_memory_exhausted(*this)) {
+        co_return make_retry_response("overloaded", "the server holds too many large requests and responses");
+      }
+      held_bytes = body_bytes;
+    }
+    co_await http::async_read_some(stream_, input_, parser, store_error(error));
+  }
+  handled_bytes_ = held_bytes;
+  if (is_parse_error(error)) {
+    co_return describe_parse_error(error);
+  }
+  if (error) {
+    close();
+  }
+  co_return std::nullopt;
+}
+
+HttpResponse HttpConnection::describe_parse_error(error_code error) const {
+  if (error == http::error::body_limit) {
+    return make_error_response(
+        413, "body_too_large",
+        fmt::format("the body exceeds the limit of {} bytes", server_->settings.max_body_bytes));
+  }
+  if (error == http::error::header_limit || error == asio::error::message_size) {
+    return make_error_response(431, "header_too_large",
+                               fmt::format("the header exceeds the limit of {} bytes", kMaxHeaderBytes));
+  }
+  return make_error_response(400, "invalid_request", "malformed HTTP request: " + error.message());
+}
+
+void HttpConnection::dispatch_request(HttpRequest request) {
   // The token may have been revoked while the body arrived.
-  const HttpRequest request =
-      reader_->take_request(server_->service->authorize(credentials_).value_or(Access::kNone));
-  handled_bytes_ = request.body.size();
-  reader_.reset();
-  phase_ = Phase::kResponding;
-  // The router replies to every command within its own timeout.
+  request.access = server_->service->authorize(credentials_).value_or(Access::kNone);
+  request.is_memory_exhausted = server_->connections.is_memory_exhausted(*this);
+  request.is_abandoned = [connection = weak_from_this()] {
+    const auto self = connection.lock();
+    return !self || self->stream_.has_peer_closed();
+  };
+  // The service responds within its own timeout.
   timeout_timer_.set_timeout(std::nullopt);
-  server_->service->handle_request(request, [connection = weak_from_this()](HttpResponse response) {
-    if (const auto self = connection.lock(); self && self->phase_ == Phase::kResponding) {
-      self->send_response(std::move(response));
-    }
-  });
+  const auto shared_request = std::make_shared<const HttpRequest>(std::move(request));
+  server_->service->handle_request(*shared_request,
+                                   [connection = weak_from_this(), shared_request](HttpResponse response) {
+                                     if (const auto self = connection.lock()) {
+                                       self->held_bytes += response.snapshot_bytes;
+                                       self->response_ = std::move(response);
+                                       self->schedule_wakeup({});
+                                     }
+                                   });
 }
 
 // Output
 
-// The rest of the request is unread, so the connection cannot carry another.
-void HttpConnection::reject_request(HttpResponse response) {
-  phase_ = Phase::kResponding;
-  framing_.keeps_alive = false;
-  send_response(std::move(response));
-}
-
-void HttpConnection::send_response(HttpResponse response) {
-  has_response_started_ = true;
-  handled_bytes_ += response.snapshot_bytes;
-  progress_ = Progress::kFinished;
-  source_ = std::move(response.source);
-  if (source_) {
+HttpConnection::Task<> HttpConnection::send_response(Framing framing) {
+  std::string& slice = response_->body;
+  BodySource* const source = response_->source.get();
+  handled_bytes_ += response_->snapshot_bytes;
+  Progress progress = Progress::kFinished;
+  if (source != nullptr) {
     // Only this connection owns the source.
-    source_->set_slice_requester([this](Duration delay) { schedule_slice(delay); });
-    progress_ = source_->produce_slice(response.body);
+    source->set_slice_requester([this](Duration delay) { schedule_wakeup(delay); });
+    wakeup_time_ = Clock::time_point::max();
+    progress = source->produce_slice(slice);
   }
-  write_output(encode_response(response, framing_, progress_ == Progress::kFinished));
-}
+  if (source != nullptr && source->is_endless() && !framing.omits_body) {
+    activity = Activity::kStreaming;
+    spawn_task(discard_input());
+    // A heartbeat fits the socket's buffer, so only the missing acknowledgment shows a dead client.
+    const int timeout_ms =
+        static_cast<int>(server_->settings.transfer_timeout / std::chrono::milliseconds(1));
+    ::setsockopt(stream_.get_socket().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms,
+                 sizeof(timeout_ms));
+  }
 
-void HttpConnection::produce_slice() {
-  std::string slice;
-  progress_ = source_->produce_slice(slice);
-  if (std::string bytes = encode_slice(slice, framing_, progress_ == Progress::kFinished); !bytes.empty()) {
-    write_output(std::move(bytes));
-  } else if (progress_ == Progress::kMore) {
-    progress_ = Progress::kWaiting;
-    schedule_slice({});
-  } else {
-    continue_output();
+  Message message;
+  fill_header(message, *response_);
+  if (progress != Progress::kFinished) {
+    message.chunked(framing.allows_chunks);
+  } else if (message.result() != http::status::no_content) {
+    message.content_length(slice.size());
   }
-}
-
-void HttpConnection::schedule_slice(Duration delay) {
-  auto resume_output = [self = shared_from_this()](error_code /*error*/ = {}) {
-    if (self->phase_ == Phase::kResponding) {
-      self->progress_ = Progress::kMore;
-      self->continue_output();
-    }
-  };
-  if (delay == Duration::zero()) {
-    boost::asio::post(slice_timer_.get_executor(), std::move(resume_output));
-  } else {
-    slice_timer_.expires_after(delay);
-    slice_timer_.async_wait(std::move(resume_output));
+  if (!framing.keeps_alive) {
+    message.keep_alive(false);
   }
-}
-
-void HttpConnection::write_output(std::string bytes) {
-  if (std::exchange(is_writing_, true)) {
-    queued_output_ += bytes;  // A response can be ready before "100 Continue" is sent.
-    timeout_timer_.set_timeout(server_->settings.transfer_timeout);
-    return;
-  }
-  handled_bytes_ += bytes.size();
-  stream_.write_all(std::move(bytes), [self = shared_from_this()](error_code error) {
-    self->is_writing_ = false;
-    if (error || self->phase_ == Phase::kClosed) {
-      self->close();
-    } else if (!self->queued_output_.empty()) {
-      self->write_output(std::exchange(self->queued_output_, ""));
-    } else {
-      self->continue_output();
-    }
-  });
+  http::response_serializer<http::buffer_body> serializer(message);
+  error_code error;
   timeout_timer_.set_timeout(server_->settings.transfer_timeout);
+  if (framing.omits_body || slice.empty()) {
+    co_await http::async_write_header(stream_, serializer, store_error(error));
+  }
+  while (!error && !framing.omits_body && progress != Progress::kFailed) {
+    handled_bytes_ += slice.size();
+    // A chunk without bytes would end the body.
+    message.body().data = slice.empty() ? nullptr : slice.data();
+    message.body().size = slice.size();
+    message.body().more = progress != Progress::kFinished;
+    timeout_timer_.set_timeout(server_->settings.transfer_timeout);
+    co_await http::async_write(stream_, serializer, store_error(error));
+    if (error != http::error::need_buffer) {
+      break;
+    }
+    error.clear();
+    progress = co_await produce_slice(progress);
+  }
+  if (error || progress == Progress::kFailed) {
+    close();
+  }
 }
 
-void HttpConnection::continue_output() {
-  if (is_writing_ || phase_ != Phase::kResponding) {
-    return;
-  }
-  if (!has_response_started_ || progress_ == Progress::kWaiting) {
-    timeout_timer_.set_timeout(std::nullopt);
-  } else if (progress_ == Progress::kMore) {
-    produce_slice();
-  } else {
-    finish_response();
+// Replaces the body of response_ with its next slice, which is empty only at the end.
+HttpConnection::Task<Progress> HttpConnection::produce_slice(Progress progress) {
+  BodySource& source = *response_->source;
+  std::string& slice = response_->body;
+  slice.clear();
+  timeout_timer_.set_timeout(std::nullopt);
+  const Clock::time_point heartbeat_time =
+      source.is_endless() ? Clock::now() + server_->settings.heartbeat_interval : Clock::time_point::max();
+  while (true) {
+    bool is_ready = true;
+    if (progress == Progress::kWaiting) {
+      slice.shrink_to_fit();
+      is_ready = co_await wait_for_wakeup(heartbeat_time);
+    }
+    if (is_closed_) {
+      co_return Progress::kFailed;
+    }
+    if (!is_ready) {
+      source.append_heartbeat(slice);
+      co_return progress;
+    }
+    wakeup_time_ = Clock::time_point::max();
+    progress = source.produce_slice(slice);
+    if (!slice.empty() || progress == Progress::kFinished || progress == Progress::kFailed) {
+      co_return progress;
+    }
+    if (progress == Progress::kMore) {
+      co_await asio::post(stream_.get_executor(), asio::use_awaitable_t<SocketStream::executor_type>());
+    }
   }
 }
 
-void HttpConnection::finish_response() {
-  has_response_started_ = false;
-  release_request_memory();
-  if (std::exchange(framing_, {}).keeps_alive) {
-    phase_ = Phase::kIdle;
-    timeout_timer_.set_timeout(server_->settings.idle_timeout);
-    parse_input();
-  } else {
-    phase_ = Phase::kLingering;
-    stream_.shut_down_sending();
+void HttpConnection::schedule_wakeup(Duration delay) {
+  wakeup_time_ = Clock::now() + delay;
+  wakeup_timer_.cancel();
+}
+
+HttpConnection::Task<bool> HttpConnection::wait_for_wakeup(Clock::time_point deadline) {
+  error_code ignored;
+  while (!is_closed_ && Clock::now() < std::min(wakeup_time_, deadline)) {
+    wakeup_timer_.expires_at(std::min(wakeup_time_, deadline));
+    co_await wakeup_timer_.async_wait(store_error(ignored));
+  }
+  co_return wakeup_time_ <= deadline;
+}
+
+void HttpConnection::report_problem(ClientProblem problem, std::string_view cause) {
+  error_code ignored;
+  const std::string client = stream_.get_socket().remote_endpoint(ignored).address().to_string();
+  server_->service->report_problem(problem, fmt::format("client {}: {}", client, cause));
+}
+
+// An idle connection ends in order, with TLS's close_notify.
+void HttpConnection::handle_timeout() {
+  if (std::exchange(activity, Activity::kBusy) == Activity::kIdle) {
     timeout_timer_.set_timeout(kLingerTime);
+    error_code ignored;
+    std::ignore = stream_.get_socket().cancel(ignored);
+  } else {
+    close();
   }
-  read_input();
 }
 
 // The allocator keeps freed memory that lies below a live allocation, which would be megabytes for each
 // router.
 void HttpConnection::release_request_memory() {
-  source_.reset();
-  reader_.reset();
+  response_.reset();
+  wakeup_time_ = Clock::time_point::max();
+  held_bytes = 0;
+  if (input_.capacity() > kSmallInputBytes) {
+    input_.shrink_to_fit();
+  }
   if (std::exchange(handled_bytes_, 0) >= kLargeTransferBytes) {
     ::malloc_trim(0);
   }

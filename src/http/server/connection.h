@@ -1,81 +1,84 @@
-// One client of the HTTP server: it reads a request, has it authorized, and sends the response, in a loop.
-// Every step that depends on the client has a timeout.
+// One client of the HTTP server: a coroutine that reads a request, has it authorized, and sends the response,
+// in a loop. Every step that depends on the client has a timeout.
 #pragma once
 
-#include <list>
-
-#include "http/server/listener.h"
-#include "http/server/response_framing.h"
-#include "http/stream/deadline_timer.h"
 #include "http/stream/socket_stream.h"
 
-namespace pomona {
+#include <boost/asio/awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/buffer_body.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
 
-class HttpConnection;
-class RequestReader;
+#include "http/server/connection_table.h"
+#include "http/stream/deadline_timer.h"
+
+namespace pomona {
 
 // What the connections of one server share.
 struct ServerState {
   ListenerSettings settings;
   std::shared_ptr<HttpService> service;
-  std::list<std::shared_ptr<HttpConnection>> connections;  // The open ones, oldest first.
+  ConnectionTable connections;
 };
 
-class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
+class HttpConnection final : public ConnectionTable::Entry,
+                             public std::enable_shared_from_this<HttpConnection> {
  public:
-  HttpConnection(boost::asio::ip::tcp::socket socket, std::shared_ptr<ServerState> server);
-  ~HttpConnection();
+  HttpConnection(SocketStream::Socket socket, std::shared_ptr<ServerState> server);
 
   // Joins the server's connections. `tls_context` is null without TLS.
   void start(boost::asio::ssl::context* tls_context);
-  // Tells a connection that has not authenticated that the server is full, and closes it.
-  void refuse_client();
-  // Ends an endless response whose credentials the service no longer accepts.
-  void recheck_credentials();
-  void close();
-
-  [[nodiscard]] bool has_authenticated() const { return has_authenticated_; }
-  [[nodiscard]] bool is_refused() const { return is_refused_; }
+  void recheck_credentials() override;
+  void close() override;
 
  private:
-  enum class Phase : std::uint8_t { kHandshake, kIdle, kReceiving, kResponding, kLingering, kClosed };
+  using Clock = std::chrono::steady_clock;
+  using RequestParser = boost::beast::http::request_parser<boost::beast::http::string_body>;
+  using Message = boost::beast::http::response<boost::beast::http::buffer_body>;
+  using Refusal = std::optional<HttpResponse>;
+  template <typename Result = void>
+  using Task = boost::asio::awaitable<Result, SocketStream::executor_type>;
 
-  void read_input();
-  void handle_input(boost::system::error_code error);
-  void parse_input();
-  // Returns whether the request is complete, or the response that refuses it.
-  tl::expected<bool, HttpResponse> read_request();
-  void dispatch_parsed_request();
+  // What the request allows its response.
+  struct Framing {
+    bool allows_chunks = false;  // Otherwise a body of unknown size ends with the connection.
+    bool keeps_alive = false;
+    bool omits_body = false;
+  };
 
-  void reject_request(HttpResponse response);
-  void send_response(HttpResponse response);
-  void produce_slice();
-  void schedule_slice(Duration delay);
-  void write_output(std::string bytes);
-  void continue_output();
-  void finish_response();
+  void spawn_task(Task<> task);
+  Task<> serve_requests();
+  // Returns whether the connection can carry another request.
+  Task<bool> serve_request();
+  Task<> discard_input();
+
+  Refusal admit_request(const RequestParser& parser);
+  Task<Refusal> read_body(RequestParser& parser);
+  [[nodiscard]] HttpResponse describe_parse_error(boost::system::error_code error) const;
+  void dispatch_request(HttpRequest request);
+
+  Task<> send_response(Framing framing);
+  Task<BodySource::Progress> produce_slice(BodySource::Progress progress);
+  void schedule_wakeup(Duration delay);
+  // Returns false if `deadline` passes first.
+  Task<bool> wait_for_wakeup(Clock::time_point deadline);
+
+  void report_problem(ClientProblem problem, std::string_view cause);
+  void handle_timeout();
   void release_request_memory();
 
   std::shared_ptr<ServerState> server_;
-  std::list<std::shared_ptr<HttpConnection>>::iterator position_;
-  DeadlineTimer timeout_timer_;
-  boost::asio::steady_timer slice_timer_;
   SocketStream stream_;
-  Phase phase_ = Phase::kHandshake;
-  bool is_reading_ = false;
-  bool is_writing_ = false;
-  bool has_input_ended_ = false;
-  bool has_authenticated_ = false;
-  bool is_refused_ = false;
+  boost::beast::flat_buffer input_{kLargeInputBytes};
+  DeadlineTimer timeout_timer_;
+  boost::asio::steady_timer wakeup_timer_;
+  Clock::time_point wakeup_time_ = Clock::time_point::max();
+  bool is_closed_ = false;
 
-  // The current request and its response.
-  std::unique_ptr<RequestReader> reader_;
+  // Of the current request.
   Credentials credentials_;
-  ResponseFraming framing_;
-  bool has_response_started_ = false;
-  std::shared_ptr<BodySource> source_;
-  BodySource::Progress progress_ = BodySource::Progress::kFinished;
-  std::string queued_output_;
+  std::optional<HttpResponse> response_;
   std::size_t handled_bytes_ = 0;
 };
 

@@ -15,14 +15,16 @@ using asio::ip::tcp;
 using boost::system::error_code;
 using TlsContext = std::unique_ptr<asio::ssl::context>;
 
-// Refused connections stay open until their client has read the refusal. Beyond this count the oldest closes.
-constexpr std::size_t kMaxRefusedConnections = 32;
 // An accept error, such as a lack of descriptors, would repeat at once.
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
 
 tl::expected<TlsContext, std::string> load_tls_context(const ListenerSettings& settings) {
   auto context = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(context->native_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+  // The key exchange runs on the event loop, and takes over 8 ms with P-384.
+  SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256");
+  SSL_CTX_set_options(context->native_handle(), SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_num_tickets(context->native_handle(), 0);
   // Without a callback, OpenSSL would ask the terminal for the passphrase of an encrypted key.
   context->set_password_callback([](auto&&...) { return std::string(); });
@@ -85,8 +87,8 @@ class HttpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
     error_code ignored;
     std::ignore = acceptor_.close(ignored);
     retry_timer_.cancel();
-    while (!state_->connections.empty()) {
-      state_->connections.front()->close();
+    for (ConnectionTable::Entry* connection : state_->connections.copy_entries()) {
+      connection->close();
     }
   }
 
@@ -99,7 +101,7 @@ class HttpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
   }
 
   void recheck_credentials() {
-    for (const auto& connection : std::vector(state_->connections.begin(), state_->connections.end())) {
+    for (ConnectionTable::Entry* connection : state_->connections.copy_entries()) {
       connection->recheck_credentials();
     }
   }
@@ -111,7 +113,7 @@ class HttpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
     if (!acceptor_.is_open()) {
       return;
     }
-    acceptor_.async_accept([self = shared_from_this()](error_code error, tcp::socket socket) {
+    acceptor_.async_accept([self = shared_from_this()](error_code error, SocketStream::Socket socket) {
       if (!self->acceptor_.is_open()) {
         return;
       }
@@ -121,34 +123,12 @@ class HttpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
         return;
       }
       std::make_shared<HttpConnection>(std::move(socket), self->state_)->start(self->tls_context_.get());
-      self->enforce_connection_limit();
       self->accept_connection();
     });
   }
 
-  // Refuses the oldest connection that has shown no token. That is the new one if all others have, and
-  // otherwise clients without a token cannot lock the operator out.
-  void enforce_connection_limit() {
-    const auto& connections = state_->connections;
-    if (connections.size() <= state_->settings.max_connections) {
-      return;
-    }
-    const auto refused_count =
-        static_cast<std::size_t>(std::ranges::count_if(connections, &HttpConnection::is_refused));
-    if (connections.size() - refused_count <= state_->settings.max_connections) {
-      return;
-    }
-    if (refused_count >= kMaxRefusedConnections) {
-      (*std::ranges::find_if(connections, &HttpConnection::is_refused))->close();
-    }
-    const auto is_candidate = [](const auto& other) {
-      return !other->has_authenticated() && !other->is_refused();
-    };
-    (*std::ranges::find_if(connections, is_candidate))->refuse_client();
-  }
-
   std::shared_ptr<ServerState> state_;
-  tcp::acceptor acceptor_;
+  asio::basic_socket_acceptor<tcp, SocketStream::executor_type> acceptor_;
   asio::steady_timer retry_timer_;
   TlsContext tls_context_;  // OpenSSL counts references, so connections outlive a replaced context.
 };

@@ -18,8 +18,9 @@ struct ListenerSettings {
   std::string private_key_file;
   std::size_t max_connections = 256;
   std::size_t max_body_bytes = std::size_t{4} << 20U;
-  Duration idle_timeout = std::chrono::seconds(120);     // Between the requests of a connection.
-  Duration transfer_timeout = std::chrono::seconds(10);  // For a handshake, a request, or a response slice.
+  Duration idle_timeout = std::chrono::seconds(120);       // From a response to the end of the next header.
+  Duration transfer_timeout = std::chrono::seconds(10);    // For a handshake, a request, or a response slice.
+  Duration heartbeat_interval = std::chrono::seconds(10);  // The longest silence of an endless response.
 };
 
 // Returns why a listener would refuse `settings`, or nullopt. It reads the TLS files and opens no socket.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,11 +15,14 @@ namespace pomona {
 enum class Access : std::uint8_t { kNone, kReadOnly, kAdmin };
 
 struct HttpRequest {
-  std::string method;
+  std::string method;  // GET for a HEAD request, whose response the connection sends without its body.
   std::string target;
-  std::optional<std::string> if_match;
+  std::map<std::string, std::string, std::less<>> preconditions;  // The If-* fields, by their standard name.
   std::string body;
   Access access = Access::kNone;
+  bool is_memory_exhausted = false;  // The server has no memory to spare for a large snapshot.
+  // Whether the client has closed the connection, or its own side of it.
+  std::function<bool()> is_abandoned = [] { return false; };
 };
 
 // A response body that is produced in slices. The connection asks for a slice only once the previous one is
@@ -32,6 +36,7 @@ class BodySource {
     kMore,
     kWaiting,  // The source calls request_slice once it has more.
     kFinished,
+    kFailed,  // The connection closes, so the client sees that the body is incomplete.
   };
 
   virtual ~BodySource() = default;
@@ -40,6 +45,8 @@ class BodySource {
   virtual Progress produce_slice(std::string& slice) = 0;
   // An endless body ends only with its connection.
   [[nodiscard]] virtual bool is_endless() const { return false; }
+  // Appends bytes without content to an endless body that has been silent for the heartbeat interval.
+  virtual void append_heartbeat(std::string& /*slice*/) {}
 
   void set_slice_requester(std::function<void(Duration)> requester) { requester_ = std::move(requester); }
 
@@ -65,5 +72,7 @@ using ResponseHandler = std::function<void(HttpResponse)>;
 
 // For the errors of the HTTP layer, which have no ErrorCode.
 HttpResponse make_error_response(unsigned status, std::string_view code, std::string_view message);
+// Status 503 with Retry-After, which tells the client that its request has not started.
+HttpResponse make_retry_response(std::string_view code, std::string_view message);
 
 }  // namespace pomona

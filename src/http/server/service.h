@@ -13,6 +13,8 @@ struct Credentials {
   std::string token;  // Of the Bearer scheme.
 };
 
+enum class ClientProblem : std::uint8_t { kAccessDenied, kConnectionLimit };
+
 class HttpService {
  public:
   virtual ~HttpService() = default;
@@ -20,8 +22,10 @@ class HttpService {
   // Returns what the client may do, or the response that refuses it before its body is read.
   [[nodiscard]] virtual tl::expected<Access, HttpResponse> authorize(
       const Credentials& credentials) const = 0;
-  // Calls `respond` exactly once, before or after it returns.
+  // Calls `respond` exactly once, before or after it returns. `request` lives as long as a copy of `respond`.
   virtual void handle_request(const HttpRequest& request, const ResponseHandler& respond) = 0;
+  // For the operator's log.
+  virtual void report_problem(ClientProblem /*problem*/, std::string_view /*message*/) {}
 };
 
 // The time that this takes depends on the lengths only. An empty token matches nothing.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
@@ -13,24 +14,25 @@ namespace {
 namespace asio = boost::asio;
 using boost::system::error_code;
 
-// Most messages fit the small size, so an open connection holds little memory.
-constexpr std::size_t kSmallReadBytes = 2048;
-constexpr std::size_t kLargeReadBytes = 65536;
+constexpr std::size_t kMaxOutputBytes = std::size_t{256} << 10U;
 // The kernel counts the age of the input in timer ticks, of which it has at least 100 a second.
 constexpr std::chrono::milliseconds kMaxKernelTick{10};
 
+bool has_poll_event(int descriptor, short events) {
+  pollfd request{.fd = descriptor, .events = events};
+  return descriptor < 0 || ::poll(&request, 1, 0) > 0;
+}
+
 }  // namespace
 
-struct SocketStream::TlsLayer : asio::ssl::stream<asio::ip::tcp::socket&> {
+struct SocketStream::TlsLayer : asio::ssl::stream<Socket&> {
   using stream::stream;
-
-  // SSL_get_error(3) forbids further I/O after a protocol error, so each later operation only repeats it.
-  error_code fatal_error;
 };
 
-SocketStream::SocketStream(asio::ip::tcp::socket socket) : socket_(std::move(socket)) {
+SocketStream::SocketStream(Socket socket) : socket_(std::move(socket)) {
   error_code ignored;
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+  std::ignore = socket_.non_blocking(true, ignored);
   // Asio does not set this flag. A child process that inherited the socket would keep the connection open.
   ::fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
 }
@@ -45,35 +47,32 @@ void SocketStream::accept_tls(asio::ssl::context& context, Handler handler) {
 void SocketStream::connect_tls(asio::ssl::context& context, const std::string& host, Handler handler) {
   tls_ = std::make_unique<TlsLayer>(socket_, context);
   tls_->set_verify_mode(asio::ssl::verify_peer);
-  tls_->set_verify_callback(asio::ssl::host_name_verification(host));
+  if (SSL_set1_host(tls_->native_handle(), host.c_str()) != 1) {
+    throw std::bad_alloc();
+  }
   tls_->async_handshake(TlsLayer::client, std::move(handler));
 }
 
-bool SocketStream::report_fatal_error(Handler& handler) {
-  if (!tls_ || !tls_->fatal_error) {
-    return false;
-  }
-  asio::post(socket_.get_executor(), std::bind_front(std::move(handler), tls_->fatal_error));
-  return true;
+std::string SocketStream::get_certificate_error() const {
+  const long result = tls_ ? SSL_get_verify_result(tls_->native_handle()) : X509_V_OK;
+  return result == X509_V_OK ? "" : X509_verify_cert_error_string(result);
 }
 
-void SocketStream::read_some(Handler handler) {
-  if (report_fatal_error(handler)) {
+void SocketStream::read_bytes(asio::mutable_buffer space, TransferHandler handler) {
+  if (tls_error_ || read_limit_ == 0) {
+    post_error(std::move(handler), tls_error_ ? tls_error_ : asio::error::message_size);
     return;
   }
-  if (!was_last_read_full_ && input_.size() == 0 && input_.capacity() > kSmallReadBytes) {
-    input_.shrink_to_fit();
-  }
-  const asio::mutable_buffer space = input_.prepare(was_last_read_full_ ? kLargeReadBytes : kSmallReadBytes);
-  auto handle_read = [this, handler = std::move(handler)](error_code error, std::size_t byte_count) {
-    input_.commit(byte_count);
+  space = asio::buffer(space, read_limit_);
+  auto handle_read = [this, space, handler = std::move(handler)](error_code error,
+                                                                 std::size_t byte_count) mutable {
     if (tls_ && !error) {
-      byte_count += read_buffered_records();
+      byte_count += read_ready_records(space + byte_count);
     } else if (error.category() == asio::error::get_ssl_category()) {
-      tls_->fatal_error = error;
+      tls_error_ = error;
     }
-    was_last_read_full_ = byte_count >= kSmallReadBytes;
-    handler(error);
+    read_limit_ -= byte_count;
+    handler(error, byte_count);
   };
   if (tls_) {
     tls_->async_read_some(space, std::move(handle_read));
@@ -82,47 +81,52 @@ void SocketStream::read_some(Handler handler) {
   }
 }
 
-// A TLS read returns one record, although Asio has taken up to 17 KiB from the socket. A peer that writes
-// each line as a record would get one line through in each turn of the event loop. The next operation
-// reports an error, so the valid records before it are not lost.
-std::size_t SocketStream::read_buffered_records() {
-  SSL* const session = tls_->native_handle();
-  const std::size_t start_size = input_.size();
-  while (const std::size_t pending_bytes = SSL_pending(session) + BIO_ctrl_pending(SSL_get_rbio(session))) {
-    const asio::mutable_buffer space = input_.prepare(pending_bytes);
-    std::size_t byte_count = 0;
-    ERR_clear_error();
-    if (SSL_read_ex(session, space.data(), space.size(), &byte_count) != 1) {
-      if (SSL_get_error(session, 0) == SSL_ERROR_SSL) {
-        tls_->fatal_error.assign(static_cast<int>(ERR_get_error()), asio::error::get_ssl_category());
-      }
-      break;
-    }
-    input_.commit(byte_count);
+// A TLS read returns one record, so a peer that writes each line as a record would get one line through in
+// each turn of the event loop. The next operation reports an error, so the records before it are not lost.
+std::size_t SocketStream::read_ready_records(asio::mutable_buffer space) {
+  std::size_t byte_count = 0;
+  error_code error;
+  while (!error && byte_count < space.size()) {
+    byte_count += tls_->read_some(space + byte_count, error);
   }
-  return input_.size() - start_size;
+  if (error.category() == asio::error::get_ssl_category()) {
+    tls_error_ = error;
+  }
+  return byte_count;
 }
 
-void SocketStream::write_all(std::string bytes, Handler handler) {
-  if (report_fatal_error(handler)) {
-    return;
-  }
-  output_ = std::move(bytes);
-  auto handle_write = [this, handler = std::move(handler)](error_code error, std::size_t /*byte_count*/) {
-    std::string().swap(output_);
-    handler(error);
+void SocketStream::append_output(asio::const_buffer bytes) {
+  output_.append(static_cast<const char*>(bytes.data()),
+                 std::min(bytes.size(), kMaxOutputBytes - output_.size()));
+}
+
+void SocketStream::write_output(TransferHandler handler) {
+  auto handle_write = [this, handler = std::move(handler)](error_code error, std::size_t byte_count) mutable {
+    output_.clear();
+    if (output_.capacity() > kSmallInputBytes) {
+      output_.shrink_to_fit();
+    }
+    handler(error, byte_count);
   };
-  if (tls_) {
+  if (tls_error_) {
+    post_error(std::move(handle_write), tls_error_);
+  } else if (tls_) {
     asio::async_write(*tls_, asio::buffer(output_), std::move(handle_write));
   } else {
-    asio::async_write(socket_, asio::buffer(output_), std::move(handle_write));
+    socket_.async_write_some(asio::buffer(output_), std::move(handle_write));
   }
+}
+
+void SocketStream::post_error(TransferHandler handler, error_code error) {
+  asio::post(get_executor(), [handler = std::move(handler), error]() mutable { handler(error, 0); });
 }
 
 bool SocketStream::is_open_without_input() {
-  char byte = 0;
-  return input_.size() == 0 && ::recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 &&
-         errno == EAGAIN;
+  return !tls_error_ && !has_poll_event(socket_.native_handle(), POLLIN);
+}
+
+bool SocketStream::has_peer_closed() {
+  return has_poll_event(socket_.native_handle(), POLLRDHUP);
 }
 
 std::chrono::milliseconds SocketStream::measure_input_age() {
@@ -132,9 +136,18 @@ std::chrono::milliseconds SocketStream::measure_input_age() {
   return std::max(std::chrono::milliseconds(info.tcpi_last_data_recv), kMaxKernelTick) - kMaxKernelTick;
 }
 
-void SocketStream::shut_down_sending() {
-  error_code ignored;
-  std::ignore = socket_.shutdown(asio::socket_base::shutdown_send, ignored);
+void SocketStream::shut_down_sending(Handler handler) {
+  auto shut_down_socket = [this, handler = std::move(handler)](error_code error = {}) mutable {
+    std::ignore = socket_.shutdown(asio::socket_base::shutdown_send, error);
+    handler(error);
+  };
+  if (tls_ && !tls_error_) {
+    // Otherwise OpenSSL would also wait for the peer's close_notify.
+    SSL_set_shutdown(tls_->native_handle(), SSL_RECEIVED_SHUTDOWN);
+    tls_->async_shutdown(std::move(shut_down_socket));
+  } else {
+    asio::post(get_executor(), std::move(shut_down_socket));
+  }
 }
 
 void SocketStream::close() {

@@ -12,7 +12,9 @@ using namespace std::chrono_literals;
 
 // A router answers within Timers::request_timeout; the rest is slack for an overloaded machine. The
 // connection limit leaves room in HostLimits::max_api_connections for other clients.
-constexpr ClientOptions kClientOptions{.timeout = 15s, .max_connections_per_router = 128};
+// The driver records each attempt of a write.
+constexpr ClientOptions kClientOptions{
+    .timeout = 15s, .max_connections_per_router = 128, .repeats_postponed_writes = false};
 
 std::size_t count_usable_cores() {
   cpu_set_t cores;

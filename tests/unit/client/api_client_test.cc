@@ -189,6 +189,7 @@ TEST_F(Client, DiscardsTheIdleConnectionsOfARouterThatFailed) {
   const auto other_client = ApiClient::create(io, inventory, {}).value();
   const std::vector<std::string> routers(2, "r0");
   EXPECT_THAT(other_client->call_routers(routers, make_status_call()), Each(testing::IsTrue()));
+  EXPECT_TRUE(backend.warnings.empty());
 }
 
 TEST_F(Client, QueuesCallsBeyondItsConnectionLimits) {
@@ -210,11 +211,31 @@ TEST_F(Client, QueuesCallsBeyondItsConnectionLimits) {
 TEST_F(Client, AFullServerRefusesAtOnce) {
   backend.holds_replies = true;
   settings.listener.max_connections = 1;
-  start();
+  start({.repeats_postponed_writes = false});
   send_command(ReoptimizeTunnels{});
   wait_for_commands(1);
   EXPECT_THAT(submit_command(ReoptimizeTunnels{}).error().message, HasSubstr("limit of 1 connections"));
   EXPECT_EQ(backend.commands.size(), 1);
+}
+
+TEST_F(Client, RepeatsAShedWriteUntilItStarts) {
+  start();
+  server->set_load_shedding(true);
+  send_command(DeleteTunnel{"t"});
+  while (client->call_router("r0", make_status_call()).value().counters.at("api_shed_requests") == 0) {
+  }
+  server->set_load_shedding(false);
+  wait_for_replies(1);
+  EXPECT_TRUE(replies[0]);
+  EXPECT_EQ(backend.commands.size(), 1);
+}
+
+TEST_F(Client, ReportsTheOverloadIfItsTimeoutAllowsNoRepeat) {
+  start({.timeout = std::chrono::seconds(1)});
+  server->set_load_shedding(true);
+  const CommandError error = submit_command(DeleteTunnel{"t"}).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(error.message, HasSubstr("CPU time"));
 }
 
 TEST_F(Client, FollowsEventsUntilItsTokenIsRevoked) {
@@ -247,6 +268,7 @@ TEST_F(Client, ItsDelayCountsAnUnreadResponseButNotASlowRouter) {
   wait_for_commands(1);
   std::this_thread::sleep_for(kStall);  // The router is slow.
   backend.held_handlers[0](Done{});
+  io.poll_one();                        // The server writes the response.
   std::this_thread::sleep_for(kStall);  // The response is unread.
   client->run_until([&] { return client_delay.has_value(); });
   EXPECT_GT(client_delay, kStall * 3 / 2);

@@ -21,7 +21,7 @@ class BatchSourceTest : public testing::Test {
       tunnels.push_back({fmt::format("t{}", index), {.tail_end = "b", .bandwidth_mbps = 10}});
     }
     backend.holds_replies = true;
-    source = make_batch_response(backend, make_batch_request(tunnels).body).source;
+    source = make_batch_response(backend, make_batch_request(tunnels).body, [] { return false; }).source;
     source->set_slice_requester([this](Duration /*delay*/) { ++slice_request_count; });
     while (source->produce_slice(slice) == Progress::kMore) {
     }

@@ -50,6 +50,15 @@ TEST(EventPage, ANumberInTheFutureMeansNow) {
   EXPECT_EQ(page.last_number, 2);
 }
 
+TEST(EventPage, ANumberOfAnotherBootIsAGap) {
+  EventBuffer buffer(kBootId, 1U << 20U);
+  append_ledger_events(buffer, 5);
+  EXPECT_EQ(query_events(buffer, {.after = 3, .boot_id = kBootId}).missed_count, 0);
+  const EventPage page = query_events(buffer, {.after = 3, .boot_id = kBootId + 1});
+  EXPECT_EQ(page.missed_count, 1);
+  EXPECT_EQ(page.events.size(), 5);
+}
+
 TEST(EventPage, ReportsWhatTheBufferDropped) {
   EventBuffer buffer(kBootId, 4096);
   append_ledger_events(buffer, 1000);

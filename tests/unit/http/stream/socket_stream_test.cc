@@ -5,7 +5,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/asio/write.hpp>
-#include <boost/beast/core/buffers_to_string.hpp>
 
 #include "formats/deployment/certificate.h"
 
@@ -26,9 +25,10 @@ class TlsStreamTest : public testing::Test {
     client_context.add_certificate_authority(asio::buffer(certificate.certificate_pem));
 
     tcp::acceptor acceptor(io, {asio::ip::address_v4::loopback(), 0});
-    tcp::socket client_socket(io);
+    SocketStream::Socket client_socket(io);
     client_socket.connect(acceptor.local_endpoint());
-    tcp::socket server_socket = acceptor.accept();
+    SocketStream::Socket server_socket(io);
+    acceptor.accept(server_socket);
     raw_server.assign(tcp::v4(), ::dup(server_socket.native_handle()));
     server = std::make_unique<SocketStream>(std::move(server_socket));
     client = std::make_unique<SocketStream>(std::move(client_socket));
@@ -45,19 +45,23 @@ class TlsStreamTest : public testing::Test {
   }
 
   void write_record(const std::string& bytes) {
-    server->write_all(bytes, expect_success);
+    server->async_write_some(asio::buffer(bytes),
+                             [](error_code error, std::size_t /*byte_count*/) { expect_success(error); });
     run_handlers();
   }
 
   error_code read_once() {
     error_code result;
-    client->read_some([&](error_code error) { result = error; });
+    std::array<char, kLargeInputBytes> space{};
+    client->async_read_some(asio::buffer(space), [&](error_code error, std::size_t byte_count) {
+      result = error;
+      received_text.append(space.data(), byte_count);
+    });
     run_handlers();
     return result;
   }
 
-  std::string get_received_text() { return boost::beast::buffers_to_string(client->get_input().cdata()); }
-
+  std::string received_text;
   asio::io_context io;
   asio::ssl::context server_context{asio::ssl::context::tls_server};
   asio::ssl::context client_context{asio::ssl::context::tls_client};
@@ -75,10 +79,10 @@ TEST_F(TlsStreamTest, ABacklogOfSmallRecordsTakesFewReads) {
     expected_text += line;
   }
   std::size_t read_count = 0;
-  for (; client->get_input().size() < expected_text.size(); ++read_count) {
+  for (; received_text.size() < expected_text.size(); ++read_count) {
     ASSERT_FALSE(read_once());
   }
-  EXPECT_EQ(get_received_text(), expected_text);
+  EXPECT_EQ(received_text, expected_text);
   EXPECT_LE(read_count, kLineCount / 5);  // The kernel may hold some back until it has an acknowledgment.
 }
 
@@ -87,14 +91,29 @@ TEST_F(TlsStreamTest, AnInvalidRecordFailsEveryOperationAfterTheValidRecordsWith
   const std::string record_header{"\x17\x03\x03\x00\x20", 5};
   asio::write(raw_server, asio::buffer(record_header + std::string(0x20, 'x')));
   EXPECT_FALSE(read_once());
-  EXPECT_EQ(get_received_text(), "valid");
+  EXPECT_EQ(received_text, "valid");
   const error_code read_error = read_once();
   EXPECT_THAT(read_error.message(), testing::HasSubstr("bad record mac"));
 
   error_code write_error;
-  client->write_all("request", [&](error_code error) { write_error = error; });
+  client->async_write_some(asio::buffer("request"),
+                           [&](error_code error, std::size_t /*byte_count*/) { write_error = error; });
   run_handlers();
   EXPECT_EQ(write_error, read_error);
+}
+
+TEST_F(TlsStreamTest, ItsShutdownIsNoTruncation) {
+  server->shut_down_sending(expect_success);
+  run_handlers();
+  EXPECT_EQ(read_once(), asio::error::eof);
+}
+
+TEST_F(TlsStreamTest, ReadsNoMoreThanItsLimit) {
+  write_record("12345");
+  client->set_read_limit(3);
+  EXPECT_FALSE(read_once());
+  EXPECT_EQ(read_once(), asio::error::message_size);
+  EXPECT_EQ(received_text, "123");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "daemon/http/response_worker.h"
+#include "daemon/http/background_worker.h"
 
 #include <utility>  // Asio 1.74 uses std::exchange without including its header.
 
@@ -12,18 +12,19 @@
 namespace pomona {
 namespace {
 
-TEST(ResponseWorker, TheEventLoopRunsWhileAResponseIsBuilt) {
+TEST(BackgroundWorker, TheEventLoopRunsDuringAJob) {
   boost::asio::io_context io;
   auto work = boost::asio::make_work_guard(io);
   std::promise<std::string> body;
-  ResponseWorker worker(io);
+  BackgroundWorker worker(io);
   std::string received_body;
-  worker.submit_response([&] { return HttpResponse{.body = body.get_future().get()}; },
-                         [&](const HttpResponse& response) {
-                           EXPECT_TRUE(io.get_executor().running_in_this_thread());
-                           received_body = response.body;
-                           work.reset();
-                         });
+  worker.submit_job([&]() -> std::function<void()> {
+    return [&, text = body.get_future().get()] {
+      EXPECT_TRUE(io.get_executor().running_in_this_thread());
+      received_body = text;
+      work.reset();
+    };
+  });
   boost::asio::post(io, [&] { body.set_value("from the event loop"); });
   io.run();
   EXPECT_EQ(received_body, "from the event loop");

@@ -1,0 +1,24 @@
+#include "daemon/http/background_worker.h"
+
+#include <utility>  // Asio 1.74 uses std::exchange without including its header.
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+namespace pomona {
+
+namespace asio = boost::asio;
+
+BackgroundWorker::BackgroundWorker(asio::io_context& io) : io_(io) {}
+
+BackgroundWorker::~BackgroundWorker() = default;
+
+void BackgroundWorker::submit_job(BackgroundJob job) {
+  if (!thread_) {
+    thread_ = std::make_unique<asio::thread_pool>(1);
+  }
+  asio::post(*thread_, [&io = io_, job = std::move(job)] { asio::post(io, job()); });
+}
+
+}  // namespace pomona
