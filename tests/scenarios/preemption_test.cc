@@ -98,5 +98,46 @@ TEST_F(Preemption, RestorationPreemptsATunnelThatWasNotYetAdvertisedAtTheCut) {
   EXPECT_THAT(get_path("a/high"), ElementsAre("ac", "cd"));
 }
 
+TEST_F(Preemption, IsNotUsedWhileFreedBandwidthAwaitsItsAdvertisement) {
+  start_network({{.name = "ab", .capacity_mbps = 10'000}, {.name = "bc"}, {.name = "bc2", .metric = 20}});
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    add_tunnel("b/first", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 0});
+    add_tunnel("b/low", {.tail_end = "c", .bandwidth_mbps = 600});
+    run_for(3s + phase);
+
+    ASSERT_EQ(get_outcome(delete_tunnel("b/first")), "ok");
+    const Reply reply = put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 800, .priority = 1});
+
+    EXPECT_THAT(get_tunnel_result(reply).victims, IsEmpty()) << "phase " << phase.count() << " us";
+    ASSERT_EQ(get_outcome(delete_tunnel("a/high")), "ok");
+    ASSERT_EQ(get_outcome(delete_tunnel("b/low")), "ok");
+    run_for(3s);
+  }
+}
+
+TEST_F(Preemption, TakesNoVictimOnALinkThatADownstreamVictimFrees) {
+  start_network({{.name = "ab"}, {.name = "bc"}});
+  add_tunnel("a/long", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 6});
+  add_tunnel("a/short", {.tail_end = "b", .bandwidth_mbps = 500});
+  add_tunnel("b/fixed", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 0});
+
+  const Reply reply = put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 1});
+
+  EXPECT_THAT(get_tunnel_result(reply).victims, ElementsAre(TunnelName{"a", "long"}));
+  EXPECT_EQ(get_down_count("a/short"), 0);
+}
+
+TEST_F(Preemption, TakesNoVictimOnALinkThatAnUpstreamVictimFrees) {
+  start_network({{.name = "ab"}, {.name = "bc"}});
+  add_tunnel("a/long", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 6});
+  add_tunnel("a/fixed", {.tail_end = "b", .bandwidth_mbps = 500, .priority = 0});
+  add_tunnel("b/short", {.tail_end = "c", .bandwidth_mbps = 500});
+
+  const Reply reply = put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 1});
+
+  EXPECT_THAT(get_tunnel_result(reply).victims, ElementsAre(TunnelName{"a", "long"}));
+  EXPECT_EQ(get_down_count("b/short"), 0);
+}
+
 }  // namespace
 }  // namespace pomona

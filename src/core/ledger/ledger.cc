@@ -1,5 +1,7 @@
 #include "core/ledger/ledger.h"
 
+#include <algorithm>
+
 #include "core/model/invariant.h"
 
 namespace pomona {
@@ -53,13 +55,18 @@ tl::expected<Admission, ReasonCode> Ledger::reserve(LinkId link, const ReserveRe
   return admission;
 }
 
+bool Ledger::revise_claim(LinkId link, const ReserveRequest& request) {
+  const std::size_t index = get_index(link);
+  is_changed_[index] = true;
+  return links_[index].revise_claim(request);
+}
+
 void Ledger::release(LinkId link, const LspId& lsp) {
   const auto index = indexes_.find(link);
   if (index == indexes_.end()) {
     return;
   }
   is_changed_[index->second] = true;
-  std::erase(granted_claims_, GrantedClaim{link, lsp});
   if (const auto granted = links_[index->second].release(lsp)) {
     granted_claims_.push_back({link, *granted});
   }
@@ -82,6 +89,10 @@ std::vector<LinkId> Ledger::take_changed_links() {
 }
 
 std::vector<GrantedClaim> Ledger::take_granted_claims() {
+  std::erase_if(granted_claims_, [this](const GrantedClaim& claim) {
+    const LinkLedger* link = find_link(claim.link);
+    return link == nullptr || std::ranges::count(link->get_lsps(claim.lsp.tunnel), claim.lsp) == 0;
+  });
   return std::exchange(granted_claims_, {});
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/ledger/victim_selection.h"
 #include "core/model/congestion_threshold.h"
 #include "core/model/invariant.h"
 
@@ -74,12 +73,9 @@ std::optional<LspId> LinkLedger::release(const LspId& lsp) {
     return std::nullopt;
   }
   Entry& entry = found->second;
-  if (entry.role == Role::kClaimant) {
-    const auto claim = std::ranges::find(claims_, lsp.tunnel, &Claim::tunnel);
-    if (claim->lsp.lsp_id == lsp.lsp_id) {
-      cancel_claim(claim);
-      report_change(lsp.tunnel, entry.share_mbps);
-    }
+  if (find_claim(lsp) != nullptr) {
+    cancel_claim(lsp.tunnel);
+    report_change(lsp.tunnel, entry.share_mbps);
   }
   auto* const held = std::ranges::find(entry.lsps, lsp.lsp_id, &Lsp::lsp_id);
   if (held != entry.lsps.end()) {
@@ -90,20 +86,12 @@ std::optional<LspId> LinkLedger::release(const LspId& lsp) {
     return std::nullopt;
   }
   const bool is_victim = entry.role == Role::kVictim;
+  const TunnelId claimant = entry.claimant;
   entries_.erase(found);
-  return is_victim ? remove_victim(lsp.tunnel) : std::nullopt;
-}
-
-Mbps LinkLedger::get_committed_mbps() const {
-  Mbps committed_mbps = reserved_mbps_;
-  for (const Claim& claim : claims_) {
-    Mbps shortfall_mbps = claim.lsp.bandwidth_mbps - get_share_mbps(claim.tunnel);
-    for (const TunnelId victim : claim.victims) {
-      shortfall_mbps -= get_share_mbps(victim);
-    }
-    committed_mbps += std::max<Mbps>(shortfall_mbps, 0);
+  if (is_victim && --claims_.at(claimant).remaining_victim_count == 0) {
+    return grant_claim(claimant);
   }
-  return committed_mbps;
+  return std::nullopt;
 }
 
 Mbps LinkLedger::get_free_mbps() const {
@@ -115,7 +103,7 @@ std::array<Mbps, kPriorityCount> LinkLedger::get_unreserved() const {
   Mbps available_mbps = admission_limit_mbps_ - get_committed_mbps();
   for (std::size_t priority = kPriorityCount; priority-- > 0;) {
     unreserved_mbps[priority] = std::max<Mbps>(available_mbps, 0);
-    available_mbps += preemptible_mbps_[priority];
+    available_mbps += candidates_.get_total_mbps(static_cast<Priority>(priority));
   }
   return unreserved_mbps;
 }
@@ -163,10 +151,20 @@ std::optional<MoveRecord> LinkLedger::get_last_move(TunnelId tunnel) const {
 
 std::vector<Victim> LinkLedger::get_victims(const LspId& claimant) const {
   std::vector<Victim> victims;
-  const auto claim = std::ranges::find(claims_, claimant.tunnel, &Claim::tunnel);
-  if (claim != claims_.end() && claim->lsp.lsp_id == claimant.lsp_id) {
-    for (const TunnelId victim : claim->victims) {
-      victims.push_back({get_tunnel_name(victim), get_lsps(victim)});
+  for (const TunnelId victim : get_victim_ids(claimant, kMaxVictimCount)) {
+    victims.push_back({get_tunnel_name(victim), get_lsps(victim)});
+  }
+  return victims;
+}
+
+std::vector<TunnelId> LinkLedger::get_victim_ids(const LspId& claimant, std::size_t max_count) const {
+  std::vector<TunnelId> victims;
+  if (const Claim* claim = find_claim(claimant)) {
+    for (auto victim = claim->victims.begin(); victim != claim->victims.end() && victims.size() < max_count;
+         ++victim) {
+      if (is_victim_of(*victim, claimant.tunnel)) {
+        victims.push_back(*victim);
+      }
     }
   }
   return victims;
@@ -218,67 +216,112 @@ tl::expected<Admission, ReasonCode> LinkLedger::claim_victims(const ReserveReque
   if (!can_shrink_to(admission_limit_mbps_) || obtainable_mbps < request.bandwidth_mbps) {
     return tl::unexpected(ReasonCode::kInsufficientBandwidth);
   }
-  std::vector<TunnelShare> candidates;
-  for (const auto& [tunnel, entry] : entries_) {
-    if (entry.role == Role::kNone && entry.priority > request.priority && tunnel != request.lsp.tunnel) {
-      candidates.push_back({tunnel, entry.share_mbps, entry.priority});
+  const TunnelId claimant = request.lsp.tunnel;
+  Claim& claim = claims_[claimant];
+  claim.lsp = {request.lsp.lsp_id, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority};
+  shortfall_mbps_ += claim.get_shortfall_mbps();
+  set_role(claimant, add_entry(request), Role::kClaimant, claimant);
+  const auto add_victim = [&](TunnelId victim) {
+    Entry& entry = entries_.at(victim);
+    set_role(victim, entry, Role::kVictim, claimant);
+    claim.victims.push_back(victim);
+    missing_mbps -= entry.share_mbps;
+  };
+  for (const TunnelId victim : request.upstream_victims) {
+    if (const auto found = entries_.find(victim); missing_mbps > 0 && found != entries_.end() &&
+                                                  found->second.role == Role::kNone &&
+                                                  found->second.priority > request.priority) {
+      add_victim(victim);
     }
   }
-  std::vector<TunnelId> victims = select_victims(std::move(candidates), missing_mbps);
-  if (victims.empty()) {
+  std::ranges::for_each(
+      candidates_.select_victims(missing_mbps, request.priority + 1, kMaxVictimCount - claim.victims.size()),
+      add_victim);
+  claim.remaining_victim_count = claim.victims.size();
+  claim.surplus_mbps = -missing_mbps;
+  if (missing_mbps > 0) {
+    cancel_claim(claimant);
+    if (entries_.at(claimant).lsps.empty()) {
+      entries_.erase(claimant);
+    }
     return tl::unexpected(ReasonCode::kInsufficientBandwidth);
   }
-  for (const TunnelId victim : victims) {
-    set_role(entries_.at(victim), Role::kVictim);
-  }
-  set_role(add_entry(request), Role::kClaimant);
-  claims_.push_back(
-      {request.lsp.tunnel,
-       {request.lsp.lsp_id, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority},
-       std::move(victims)});
-  report_change(request.lsp.tunnel, get_share_mbps(request.lsp.tunnel));
+  report_change(claimant, get_share_mbps(claimant));
   return Admission::kClaimed;
 }
 
-void LinkLedger::cancel_claim(ClaimIterator claim) {
-  for (const TunnelId victim : claim->victims) {
-    set_role(entries_.at(victim), Role::kNone);
+bool LinkLedger::revise_claim(const ReserveRequest& request) {
+  const TunnelId claimant = request.lsp.tunnel;
+  const Claim& claim = claims_.at(claimant);
+  const Mbps available_mbps = admission_limit_mbps_ - get_committed_mbps() + claim.get_shortfall_mbps();
+  const Mbps surplus_mbps = available_mbps + claim.covered_mbps - request.bandwidth_mbps;
+  if (surplus_mbps <= claim.surplus_mbps || !can_shrink_to(admission_limit_mbps_)) {
+    return false;
   }
-  set_role(entries_.at(claim->tunnel), Role::kNone);
-  claims_.erase(claim);
+  const Mbps missing_mbps = request.bandwidth_mbps - get_share_mbps(claimant) - available_mbps;
+  if (missing_mbps <= 0) {
+    grant_claim(claimant);
+    return true;
+  }
+  // The present victims are the fallback, in case other ones would be too many.
+  ReserveRequest fallback = request;
+  const std::vector<TunnelId> victims = get_victim_ids(request.lsp, kMaxVictimCount);
+  fallback.upstream_victims = victims;
+  cancel_claim(claimant);
+  const bool is_claimed = claim_victims(request, missing_mbps) || claim_victims(fallback, missing_mbps);
+  POMONA_CHECK(is_claimed, "the victims on link {} no longer cover {} Mbit/s", name_, missing_mbps);
+  return false;
 }
 
-std::optional<LspId> LinkLedger::remove_victim(TunnelId victim) {
-  for (auto claim = claims_.begin(); claim != claims_.end(); ++claim) {
-    if (std::erase(claim->victims, victim) > 0 && claim->victims.empty()) {
-      const LspId granted{claim->tunnel, claim->lsp.lsp_id};
-      Entry& entry = entries_.at(granted.tunnel);
-      entry.lsps.push_back(claim->lsp);
-      cancel_claim(claim);
-      update_share(granted.tunnel, entry);
-      return granted;
+const LinkLedger::Claim* LinkLedger::find_claim(const LspId& lsp) const {
+  const auto claim = claims_.find(lsp.tunnel);
+  return claim != claims_.end() && claim->second.lsp.lsp_id == lsp.lsp_id ? &claim->second : nullptr;
+}
+
+bool LinkLedger::is_victim_of(TunnelId tunnel, TunnelId claimant) const {
+  const auto found = entries_.find(tunnel);
+  return found != entries_.end() && found->second.role == Role::kVictim && found->second.claimant == claimant;
+}
+
+void LinkLedger::cancel_claim(TunnelId claimant) {
+  const Claim& claim = claims_.at(claimant);
+  for (const TunnelId victim : claim.victims) {
+    if (is_victim_of(victim, claimant)) {
+      set_role(victim, entries_.at(victim), Role::kNone);
     }
   }
-  return std::nullopt;
+  set_role(claimant, entries_.at(claimant), Role::kNone);
+  shortfall_mbps_ -= claim.get_shortfall_mbps();
+  claims_.erase(claimant);
 }
 
-void LinkLedger::set_role(Entry& entry, Role role) {
-  add_preemptible(entry, -1);
+LspId LinkLedger::grant_claim(TunnelId claimant) {
+  const Lsp lsp = claims_.at(claimant).lsp;
+  cancel_claim(claimant);
+  Entry& entry = entries_.at(claimant);
+  entry.lsps.push_back(lsp);
+  update_share(claimant, entry);
+  return {claimant, lsp.lsp_id};
+}
+
+void LinkLedger::set_role(TunnelId tunnel, Entry& entry, Role role, TunnelId claimant) {
+  count_share(tunnel, entry, false);
   entry.role = role;
-  add_preemptible(entry, 1);
+  entry.claimant = claimant;
+  count_share(tunnel, entry, true);
 }
 
 // The only function that changes `reserved_mbps_`.
 void LinkLedger::update_share(TunnelId tunnel, Entry& entry) {
   const Mbps old_share_mbps = entry.share_mbps;
-  add_preemptible(entry, -1);
+  count_share(tunnel, entry, false);
   entry.share_mbps = 0;
   entry.priority = kLowestPriority;
   for (const Lsp& lsp : entry.lsps) {
     entry.share_mbps = std::max(entry.share_mbps, lsp.bandwidth_mbps);
     entry.priority = std::min(entry.priority, static_cast<std::uint8_t>(lsp.priority));
   }
-  add_preemptible(entry, 1);
+  count_share(tunnel, entry, true);
   if (entry.share_mbps == old_share_mbps) {
     return;
   }
@@ -294,9 +337,20 @@ void LinkLedger::report_change(TunnelId tunnel, Mbps share_mbps) const {
                                                    get_committed_mbps() - reserved_mbps_});
 }
 
-void LinkLedger::add_preemptible(const Entry& entry, Mbps sign) {
-  if (entry.role == Role::kNone) {
-    preemptible_mbps_[entry.priority] += sign * entry.share_mbps;
+void LinkLedger::count_share(TunnelId tunnel, const Entry& entry, bool is_added) {
+  const TunnelShare share{tunnel, entry.share_mbps, entry.priority};
+  if (share.bandwidth_mbps == 0) {
+    return;
+  }
+  if (entry.role != Role::kNone) {
+    Claim& claim = claims_.at(entry.claimant);
+    shortfall_mbps_ -= claim.get_shortfall_mbps();
+    claim.covered_mbps += is_added ? share.bandwidth_mbps : -share.bandwidth_mbps;
+    shortfall_mbps_ += claim.get_shortfall_mbps();
+  } else if (is_added) {
+    candidates_.add(share);
+  } else {
+    candidates_.remove(share);
   }
 }
 

@@ -11,11 +11,12 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <tl/expected.hpp>
 
-#include "core/ledger/reservation.h"
+#include "core/ledger/victim_selection.h"
 #include "core/model/context.h"
 
 namespace pomona {
@@ -30,6 +31,9 @@ class LinkLedger {
   void set_load(Mbps load_mbps, Mbps admission_load_mbps);
 
   tl::expected<Admission, ReasonCode> reserve(const ReserveRequest& request);
+  // Chooses the victims of the claim of `request` again if bandwidth has been released since. Returns whether
+  // it needs none, which makes it a reservation.
+  bool revise_claim(const ReserveRequest& request);
   // Returns the claim that this release granted, if any.
   std::optional<LspId> release(const LspId& lsp);
 
@@ -39,7 +43,7 @@ class LinkLedger {
   [[nodiscard]] Mbps get_reserved_mbps() const { return reserved_mbps_; }
   [[nodiscard]] Mbps get_peak_reserved_mbps() const { return peak_reserved_mbps_; }
   [[nodiscard]] Mbps get_load_mbps() const { return load_mbps_; }
-  [[nodiscard]] Mbps get_committed_mbps() const;
+  [[nodiscard]] Mbps get_committed_mbps() const { return reserved_mbps_ + shortfall_mbps_; }
   [[nodiscard]] bool can_shrink_to(Mbps limit_mbps) const { return get_committed_mbps() <= limit_mbps; }
 
   // What a new tunnel can reserve without preemption.
@@ -60,6 +64,8 @@ class LinkLedger {
   [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;
   // The victims that `claimant` still waits for. Empty unless it has a claim.
   [[nodiscard]] std::vector<Victim> get_victims(const LspId& claimant) const;
+  // The first `max_count` of them.
+  [[nodiscard]] std::vector<TunnelId> get_victim_ids(const LspId& claimant, std::size_t max_count) const;
   // Fills the name, the bandwidths and `is_congested`.
   [[nodiscard]] LinkView get_view() const;
   // Sorted by name.
@@ -80,27 +86,35 @@ class LinkLedger {
     std::int32_t share_mbps = 0;
     std::uint8_t priority = kLowestPriority;
     Role role = Role::kNone;
+    TunnelId claimant{};  // The key of the claim in which it has its role.
     std::optional<MoveRecord> last_move;
     TunnelName name;
   };
 
   struct Claim {
-    TunnelId tunnel{};
     Lsp lsp;
-    std::vector<TunnelId> victims;
-  };
+    std::vector<TunnelId> victims;  // Includes those that have left.
+    std::size_t remaining_victim_count = 0;
+    Mbps covered_mbps = 0;  // The shares of the claimant and of the remaining victims.
+    Mbps surplus_mbps = 0;  // By how much the victims exceeded the need when they were chosen.
 
-  using ClaimIterator = std::vector<Claim>::iterator;
+    [[nodiscard]] Mbps get_shortfall_mbps() const {
+      return std::max<Mbps>(lsp.bandwidth_mbps - covered_mbps, 0);
+    }
+  };
 
   [[nodiscard]] static bool accepts_lsp(const Entry& entry, const ReserveRequest& request);
   Entry& add_entry(const ReserveRequest& request);
   tl::expected<Admission, ReasonCode> claim_victims(const ReserveRequest& request, Mbps missing_mbps);
-  void cancel_claim(ClaimIterator claim);
-  std::optional<LspId> remove_victim(TunnelId victim);
-  void set_role(Entry& entry, Role role);
+  [[nodiscard]] const Claim* find_claim(const LspId& lsp) const;
+  [[nodiscard]] bool is_victim_of(TunnelId tunnel, TunnelId claimant) const;
+  void cancel_claim(TunnelId claimant);
+  LspId grant_claim(TunnelId claimant);
+  void set_role(TunnelId tunnel, Entry& entry, Role role, TunnelId claimant = {});
   void update_share(TunnelId tunnel, Entry& entry);
+  // Adds the share of `entry` to the candidates or to its claim, or takes it out.
+  void count_share(TunnelId tunnel, const Entry& entry, bool is_added);
   void report_change(TunnelId tunnel, Mbps share_mbps) const;
-  void add_preemptible(const Entry& entry, Mbps sign);
 
   Context* context_;
   LinkId id_;
@@ -111,9 +125,10 @@ class LinkLedger {
   Mbps peak_reserved_mbps_ = 0;
   Mbps load_mbps_ = 0;
   Mbps admission_load_mbps_ = 0;
-  std::array<Mbps, kPriorityCount> preemptible_mbps_{};  // The shares without a role, by priority.
+  Mbps shortfall_mbps_ = 0;      // Of all claims.
+  VictimCandidates candidates_;  // The shares without a role.
   absl::flat_hash_map<TunnelId, Entry> entries_;
-  std::vector<Claim> claims_;
+  absl::flat_hash_map<TunnelId, Claim> claims_;
   std::string name_;
 };
 

@@ -1,6 +1,7 @@
 // The requests and results of admission control.
 #pragma once
 
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -22,7 +23,12 @@ struct ReserveRequest {
   Mbps bandwidth_mbps = 0;
   Priority priority = kLowestPriority;
   ReserveMode mode = ReserveMode::kUnreservedOnly;
+  // The LSP's victims on earlier links. They lose their paths anyway, so a claim takes them first.
+  std::span<const TunnelId> upstream_victims;
 };
+
+// Bounds the work of one claim. A request that needs more victims on one link is refused there.
+inline constexpr std::size_t kMaxVictimCount = 40'000;
 
 enum class Admission : std::uint8_t {
   kReserved,

@@ -1,13 +1,41 @@
+// Chooses the tunnels that a preemption takes from one link direction.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <tuple>
 #include <vector>
 
 #include "core/ledger/reservation.h"
 
 namespace pomona {
 
-// Returns tunnels whose shares add up to at least `missing_mbps`, or none if all `candidates` fall short.
-// The result has the fewest tunnels of the best priority, then the fewest of the next, and so on.
-std::vector<TunnelId> select_victims(std::vector<TunnelShare> candidates, Mbps missing_mbps);
+// The shares that may be preempted, sorted so that a selection costs time only for its victims.
+class VictimCandidates {
+ public:
+  void add(const TunnelShare& share);
+  void remove(const TunnelShare& share);
+
+  [[nodiscard]] Mbps get_total_mbps(Priority priority) const { return total_mbps_[priority]; }
+
+  // Returns tunnels of `best_priority` or lower whose shares add up to at least `missing_mbps`, or none if
+  // that takes more than `max_count` or all of them fall short. The result has the fewest tunnels of the best
+  // priority, then the fewest of the next, and so on.
+  [[nodiscard]] std::vector<TunnelId> select_victims(Mbps missing_mbps, Priority best_priority,
+                                                     std::size_t max_count) const;
+
+ private:
+  // The priority, the negated bandwidth and the tunnel.
+  using Key = std::tuple<Priority, std::int32_t, TunnelId>;
+
+  static Key make_key(const TunnelShare& share);
+
+  absl::btree_set<Key> shares_;
+  std::array<Mbps, kPriorityCount> total_mbps_{};
+};
+
+// The same selection from a list.
+std::vector<TunnelId> select_victims(const std::vector<TunnelShare>& candidates, Mbps missing_mbps);
 
 }  // namespace pomona

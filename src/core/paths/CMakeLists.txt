@@ -1,1 +1,1 @@
-pomona_add_module(paths DEPENDS model database absl::inlined_vector TEST_DEPENDS rapidcheck)
+pomona_add_module(paths DEPENDS model database absl::flat_hash_set absl::inlined_vector TEST_DEPENDS rapidcheck)

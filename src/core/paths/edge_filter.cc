@@ -9,10 +9,10 @@ bool intersects(std::span<const GroupId> first, std::span<const GroupId> second)
 
 }  // namespace
 
-bool has_risk(const Graph& graph, EdgeIndex edge, std::span<const LinkId> links,
-              std::span<const GroupId> srlgs) {
-  return (!links.empty() && std::ranges::count(links, graph.get_details(edge).link) > 0) ||
-         (!srlgs.empty() && intersects(graph.get_srlgs(edge), srlgs));
+bool RiskSet::covers_edge(const Graph& graph, EdgeIndex edge) const {
+  return (!links_.empty() && contains(graph.get_details(edge).link)) ||
+         (!srlgs_.empty() &&
+          std::ranges::any_of(graph.get_srlgs(edge), [this](GroupId srlg) { return contains(srlg); }));
 }
 
 const ResolvedConstraints& get_constraints(const PathQuery& query) {
@@ -21,7 +21,10 @@ const ResolvedConstraints& get_constraints(const PathQuery& query) {
 }
 
 EdgeFilter::EdgeFilter(const BandwidthView& view, const PathQuery& query)
-    : graph_(view.get_graph()), view_(view), query_(query) {
+    : graph_(view.get_graph()),
+      view_(view),
+      query_(query),
+      diverse_risks_(query.diverse_links, query.diverse_srlgs) {
   for (const Credit& credit : query.credits) {
     listed_edges_.set(credit.edge % listed_edges_.size());
   }
@@ -69,7 +72,7 @@ std::optional<ReasonCode> EdgeFilter::find_restriction(EdgeIndex index) const {
       return ReasonCode::kExcludedSrlg;
     }
   }
-  if (has_risk(graph_, index, query_.diverse_links, query_.diverse_srlgs)) {
+  if (diverse_risks_.covers_edge(graph_, index)) {
     return ReasonCode::kDiversity;
   }
   return std::nullopt;

@@ -2,6 +2,8 @@
 // disagree.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <bitset>
 
@@ -22,6 +24,23 @@ struct EdgeVerdict {
 inline bool is_drained(const Graph& graph, const Edge& edge, NodeIndex destination) {
   return edge.is_drained || (edge.to != destination && graph.get_node(edge.to).is_drained);
 }
+
+// Links and SRLGs. The partners of one tunnel may have thousands.
+class RiskSet {
+ public:
+  RiskSet() = default;
+  RiskSet(std::span<const LinkId> links, std::span<const GroupId> srlgs)
+      : links_(links.begin(), links.end()), srlgs_(srlgs.begin(), srlgs.end()) {}
+
+  [[nodiscard]] bool contains(LinkId link) const { return links_.contains(link); }
+  [[nodiscard]] bool contains(GroupId srlg) const { return srlgs_.contains(srlg); }
+  // Returns whether `edge` is a direction of one of the links, or lies in one of the SRLGs.
+  [[nodiscard]] bool covers_edge(const Graph& graph, EdgeIndex edge) const;
+
+ private:
+  absl::flat_hash_set<LinkId> links_;
+  absl::flat_hash_set<GroupId> srlgs_;
+};
 
 class EdgeFilter {
  public:
@@ -97,13 +116,10 @@ class EdgeFilter {
   const Graph& graph_;
   const BandwidthView& view_;
   const PathQuery& query_;
+  RiskSet diverse_risks_;
   std::bitset<1024> listed_edges_;  // A Bloom filter of the credited and the excluded edges.
   bool has_restrictions_ = false;   // Most queries have none, and then no search reads an edge's groups.
 };
-
-// Returns whether `edge` is a direction of one of `links`, or lies in one of `srlgs`.
-bool has_risk(const Graph& graph, EdgeIndex edge, std::span<const LinkId> links,
-              std::span<const GroupId> srlgs);
 
 // The constraints of `query`, which are empty if it has none.
 const ResolvedConstraints& get_constraints(const PathQuery& query);

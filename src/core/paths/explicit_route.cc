@@ -10,8 +10,7 @@ namespace {
 // in fewer steps.
 constexpr std::size_t kMaxBestFirstBranchCount = 64;
 constexpr std::size_t kMaxBranchCount = 256;
-constexpr std::uint64_t kMaxBestFirstExpansionCount = 20'000;
-constexpr std::uint64_t kMaxExpansionCount = 150'000;
+constexpr std::uint64_t kMaxBestFirstEffort = kMaxSearchEffort / 4;
 
 struct Branch {
   std::vector<SegmentBan> bans;
@@ -71,13 +70,12 @@ std::optional<SearchResult> find_explicit_route(LabelSearch& search, const Searc
       branches.push_back({std::move(bans), std::move(*result)});
     }
   };
-  const std::uint64_t first_expansion = search.get_expansion_count();
+  const std::uint64_t first_effort = search.get_effort();
   add_branch({});
 
   for (std::size_t branch_count = 0; !branches.empty(); ++branch_count) {
-    const std::uint64_t expansion_count = search.get_expansion_count() - first_expansion;
     const bool is_best_first =
-        branch_count < kMaxBestFirstBranchCount && expansion_count < kMaxBestFirstExpansionCount;
+        branch_count < kMaxBestFirstBranchCount && search.get_effort() - first_effort < kMaxBestFirstEffort;
     const auto best = std::ranges::min_element(branches, {}, [&](const Branch& branch) {
       return std::pair(is_best_first ? 0 : -std::ssize(branch.bans), branch.result.cost);
     });
@@ -88,7 +86,7 @@ std::optional<SearchResult> find_explicit_route(LabelSearch& search, const Searc
       return std::move(branch.result);
     }
     // Past the limits, the open branches are still examined, but get no children.
-    if (branch_count < kMaxBranchCount && expansion_count < kMaxExpansionCount) {
+    if (branch_count < kMaxBranchCount && search.get_effort() < request.effort_limit) {
       for (const SegmentBan& visit : *visits) {
         std::vector<SegmentBan> bans = branch.bans;
         bans.push_back(visit);

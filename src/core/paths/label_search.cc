@@ -1,6 +1,7 @@
 #include "core/paths/label_search.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace pomona {
 namespace {
@@ -14,10 +15,6 @@ constexpr std::uint64_t kPreemptionCost = std::uint64_t{1} << 49U;
 // Most searches succeed within this many expansions, and then need no probe.
 constexpr std::size_t kProbeStartExpansionCount = 32;
 constexpr std::size_t kExpansionsPerProbeStep = 4;
-
-// Metrics and delays can be chosen so that exponentially many labels are undominated.
-constexpr std::size_t kMaxLabelsPerNode = 32;
-constexpr std::size_t kMinLabelLimit = 4096;
 
 constexpr std::size_t kInitialLabelCapacity = 256;
 constexpr std::size_t kRetainedLabelsPerNode = 4;
@@ -64,15 +61,20 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
         pass, {.node = request.waypoints[segment].node, .segment = static_cast<std::uint8_t>(segment)}));
   }
 
+  // Metrics and delays can be chosen so that exponentially many labels are undominated. A search with a bound
+  // keeps half of its effort for a fallback.
+  const bool has_fallback = pass.max_delay_us || constraints.max_hops;
+  pass.effort_limit = has_fallback ? std::midpoint(effort_, request.effort_limit) : request.effort_limit;
   std::optional<SearchResult> result = run_pass(pass);
   if (pass.has_reached_hop_limit && !pass.compares_hops) {
     // The protocol's own hop limit pruned a label that may have displaced one with fewer hops.
     pass.compares_hops = true;
     result = run_pass(pass);
   }
-  if (pass.has_reached_label_limit) {
-    // The least-delay path meets the delay bound if any path does, and needs few labels.
-    pass.minimizes_delay = true;
+  if (pass.has_reached_effort_limit) {
+    // The path of least delay, or of fewest hops, meets its bound if any path does, and needs few labels.
+    pass.effort_limit = request.effort_limit;
+    pass.minimizes_bound = true;
     pass.compares_hops = true;
     pass.compares_metric = false;
     result = run_pass(pass);
@@ -88,9 +90,9 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
 std::optional<SearchResult> LabelSearch::run_pass(Pass& pass) {
   begin_pass(pass);
   const bool has_bounds = pass.max_delay_us || pass.compares_hops || pass.compares_metric;
-  const bool limits_labels = pass.max_delay_us && !pass.minimizes_delay;
-  const std::size_t label_limit =
-      kMinLabelLimit + (kMaxLabelsPerNode + pass.request.waypoints.size()) * node_states_.size();
+  // Any other pass expands each node at most once.
+  const bool is_limited = pass.request.waypoints.size() > 1 ||
+                          (pass.minimizes_bound ? pass.max_delay_us.has_value() : has_bounds);
   std::size_t pass_expansion_count = 0;
   std::uint8_t earliest_segment = labels_.front().segment;
 
@@ -114,8 +116,8 @@ std::optional<SearchResult> LabelSearch::run_pass(Pass& pass) {
         pass_expansion_count % kExpansionsPerProbeStep == 0 && !advance_probe(pass)) {
       break;
     }
-    if (limits_labels && labels_.size() > label_limit) {
-      pass.has_reached_label_limit = true;
+    if (is_limited && effort_ > pass.effort_limit) {
+      pass.has_reached_effort_limit = true;
       break;
     }
   }
@@ -133,7 +135,7 @@ void LabelSearch::begin_pass(Pass& pass) {
   probe_nodes_.clear();
   pass.probe_position = 0;
   pass.is_probe_connected = false;
-  pass.has_reached_label_limit = false;
+  pass.has_reached_effort_limit = false;
   add_label(pass, {.node = pass.request.query.destination,
                    .segment = static_cast<std::uint8_t>(pass.request.waypoints.size() - 1)});
 }
@@ -146,20 +148,22 @@ void LabelSearch::begin_pass(Pass& pass) {
     return;
   }
   for (const EdgeIndex out_index : graph_.get_node(parent.node).out_edges) {
+    effort_ += kEdgeEffort;
     const Edge& out_edge = graph_.get_edge(out_index);
     if (!out_edge.is_usable) {
       continue;
     }
     const Edge& edge = graph_.get_edge(out_edge.reverse);
     const std::uint64_t delay_us = pass.max_delay_us ? std::uint64_t{parent.delay_us} + edge.delay_us : 0;
-    Label label{
-        .cost = pass.minimizes_delay ? delay_us : parent.cost + edge.metric + pass.request.query.hop_cost,
-        .delay_us = static_cast<std::uint32_t>(delay_us),
-        .node = out_edge.to,
-        .edge = out_edge.reverse,
-        .parent = index,
-        .hop_count = static_cast<std::uint8_t>(parent.hop_count + 1),
-        .segment = parent.segment};
+    const std::uint64_t bounded_value = pass.max_delay_us ? delay_us : parent.hop_count + 1;
+    Label label{.cost = pass.minimizes_bound ? bounded_value
+                                             : parent.cost + edge.metric + pass.request.query.hop_cost,
+                .delay_us = static_cast<std::uint32_t>(delay_us),
+                .node = out_edge.to,
+                .edge = out_edge.reverse,
+                .parent = index,
+                .hop_count = static_cast<std::uint8_t>(parent.hop_count + 1),
+                .segment = parent.segment};
     if (delay_us > pass.max_delay_us.value_or(0) || !assign_segment(pass, label) ||
         is_dominated(pass, label)) {
       continue;
@@ -168,9 +172,9 @@ void LabelSearch::begin_pass(Pass& pass) {
     if (verdict.rejection) {
       continue;
     }
-    const Risks* risks = pass.request.discouraged;
-    const bool is_discouraged = risks != nullptr && has_risk(graph_, label.edge, risks->links, risks->srlgs);
-    const std::uint64_t penalty = pass.minimizes_delay ? 0 : compute_penalty(verdict, is_discouraged);
+    const RiskSet* risks = pass.request.discouraged;
+    const bool is_discouraged = risks != nullptr && risks->covers_edge(graph_, label.edge);
+    const std::uint64_t penalty = pass.minimizes_bound ? 0 : compute_penalty(verdict, is_discouraged);
     label.cost += penalty;
     if (penalty == 0 || !is_dominated(pass, label)) {
       add_label(pass, label);
@@ -193,6 +197,7 @@ bool LabelSearch::assign_segment(const Pass& pass, Label& label) {
     --label.segment;
     return true;
   }
+  effort_ += (waypoints.size() + pass.request.bans.size()) / kEdgeEffort;
   return !waypoints[label.segment].is_strict &&
          std::ranges::count(waypoints, label.node, &Waypoint::node) == 0 &&
          std::ranges::none_of(pass.request.bans, [&](const SegmentBan& ban) {
@@ -206,12 +211,13 @@ bool LabelSearch::dominates(const Pass& pass, const Label& first, const Label& s
          (!pass.compares_metric || get_metric(first.cost) <= get_metric(second.cost));
 }
 
-bool LabelSearch::is_dominated(const Pass& pass, const Label& label) const {
+bool LabelSearch::is_dominated(const Pass& pass, const Label& label) {
   const NodeState& state = node_states_[label.node];
   if (state.label_stamp != stamp_) {
     return false;
   }
   for (LabelIndex index = state.first_label; index != kNoLabel; index = labels_[index].next) {
+    ++effort_;
     if (dominates(pass, labels_[index], label)) {
       return true;
     }
@@ -230,7 +236,7 @@ std::uint64_t LabelSearch::get_remaining_bound(const Pass& pass, const Label& la
 }
 
 void LabelSearch::add_label(const Pass& pass, Label label) {
-  const std::uint64_t bound = pass.minimizes_delay ? 0 : get_remaining_bound(pass, label);
+  const std::uint64_t bound = pass.minimizes_bound ? 0 : get_remaining_bound(pass, label);
   const std::uint64_t estimate = label.cost + bound * pass.request.query.bound_weight_percent / 100;
   if (pass.compares_metric && label.parent != kNoLabel &&
       get_metric(estimate) > *pass.request.query.max_metric) {
@@ -242,6 +248,7 @@ void LabelSearch::add_label(const Pass& pass, Label label) {
     state.first_label = kNoLabel;
   }
   for (LabelIndex* link = &state.first_label; *link != kNoLabel;) {
+    ++effort_;
     Label& other = labels_[*link];
     other.is_dominated = dominates(pass, label, other);
     if (other.is_dominated) {

@@ -32,7 +32,8 @@ struct SearchRequest {
   const PathQuery& query;
   std::span<const Waypoint> waypoints;
   std::span<const SegmentBan> bans;
-  const Risks* discouraged = nullptr;
+  const RiskSet* discouraged = nullptr;
+  std::uint64_t effort_limit = 0;  // The value of get_effort() at which to give up.
 };
 
 struct SearchResult {
@@ -47,6 +48,7 @@ class LabelSearch {
   void allocate_memory();
   [[nodiscard]] std::optional<SearchResult> run_search(const SearchRequest& request);
   [[nodiscard]] std::uint64_t get_expansion_count() const { return expansion_count_; }
+  [[nodiscard]] std::uint64_t get_effort() const { return effort_; }
 
  private:
   using LabelIndex = std::uint32_t;
@@ -82,11 +84,12 @@ class LabelSearch {
     EdgeFilter filter;
     std::uint32_t max_hops = kMaxHopCount;
     std::optional<std::uint32_t> max_delay_us;
+    std::uint64_t effort_limit = 0;
     bool compares_hops = false;
     bool compares_metric = false;
-    bool minimizes_delay = false;
+    bool minimizes_bound = false;  // The delay if that is bounded, and else the hops, replace the cost.
     bool has_reached_hop_limit = false;
-    bool has_reached_label_limit = false;
+    bool has_reached_effort_limit = false;
     std::size_t probe_position = 0;
     bool is_probe_connected = false;
   };
@@ -94,9 +97,9 @@ class LabelSearch {
   std::optional<SearchResult> run_pass(Pass& pass);
   void begin_pass(Pass& pass);
   void expand_label(Pass& pass, LabelIndex index);
-  [[nodiscard]] static bool assign_segment(const Pass& pass, Label& label);
+  [[nodiscard]] bool assign_segment(const Pass& pass, Label& label);
   [[nodiscard]] static bool dominates(const Pass& pass, const Label& first, const Label& second);
-  [[nodiscard]] bool is_dominated(const Pass& pass, const Label& label) const;
+  [[nodiscard]] bool is_dominated(const Pass& pass, const Label& label);
   [[nodiscard]] std::uint64_t get_remaining_bound(const Pass& pass, const Label& label) const;
   void add_label(const Pass& pass, Label label);
   [[nodiscard]] bool advance_probe(Pass& pass);
@@ -111,6 +114,7 @@ class LabelSearch {
   std::vector<NodeIndex> probe_nodes_;
   std::vector<std::uint64_t> waypoint_bounds_;  // From the source through the waypoints before each one.
   std::uint64_t expansion_count_ = 0;
+  std::uint64_t effort_ = 0;
 };
 
 }  // namespace pomona

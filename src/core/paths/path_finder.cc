@@ -19,14 +19,17 @@ void PathFinder::prepare_searches() {
 }
 
 std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQuery& query,
-                                          const Risks* discouraged) {
+                                          const RiskSet* discouraged, std::uint64_t max_effort) {
   const auto waypoints = resolve_waypoints(view.get_graph(), query);
   if (query.source == kNoNode || !waypoints) {
     return std::nullopt;
   }
   ++search_count_;
-  const SearchRequest request{
-      .view = view, .query = query, .waypoints = *waypoints, .discouraged = discouraged};
+  const SearchRequest request{.view = view,
+                              .query = query,
+                              .waypoints = *waypoints,
+                              .discouraged = discouraged,
+                              .effort_limit = get_effort() + max_effort};
   const auto result =
       waypoints->size() == 1 ? search_->run_search(request) : find_explicit_route(*search_, request);
   charge_new_expansions();
@@ -43,6 +46,10 @@ std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQ
 
 std::uint64_t PathFinder::get_expansion_count() const {
   return search_->get_expansion_count();
+}
+
+std::uint64_t PathFinder::get_effort() const {
+  return search_->get_effort();
 }
 
 void PathFinder::record_other_search(std::uint64_t expansion_count) {

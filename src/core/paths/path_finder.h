@@ -12,6 +12,7 @@ namespace pomona {
 
 class DistanceBounds;
 class LabelSearch;
+class RiskSet;
 
 class PathFinder {
  public:
@@ -30,11 +31,13 @@ class PathFinder {
   // source or destination (kNoNode) has no path. Each edge with a `discouraged` risk costs as much as a
   // preemption.
   [[nodiscard]] std::optional<Path> find_path(const BandwidthView& view, const PathQuery& query,
-                                              const Risks* discouraged = nullptr);
+                                              const RiskSet* discouraged = nullptr,
+                                              std::uint64_t max_effort = kMaxSearchEffort);
 
   [[nodiscard]] std::uint64_t get_search_count() const { return search_count_; }
   // The number of labels that all searches have expanded: their cost, independent of the machine.
   [[nodiscard]] std::uint64_t get_expansion_count() const;
+  [[nodiscard]] std::uint64_t get_effort() const;
   // Charges a search that did not use this class.
   void record_other_search(std::uint64_t expansion_count);
 

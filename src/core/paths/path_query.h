@@ -67,6 +67,11 @@ struct PathQuery {
   bool leaves_congested_links = false;
 };
 
+// Effort counts the comparisons of two labels, and kEdgeEffort for each edge examined. This limit bounds the
+// searches whose cost can exceed one visit of the graph, so that none of them stalls a router.
+inline constexpr std::uint64_t kMaxSearchEffort = 1'200'000;
+inline constexpr std::uint64_t kEdgeEffort = 4;
+
 using EdgeList = absl::InlinedVector<EdgeIndex, 14>;
 
 struct Path {

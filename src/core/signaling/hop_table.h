@@ -12,7 +12,8 @@ namespace pomona {
 
 enum class HopPhase : std::uint8_t {
   kUnused,
-  kPathQueued,  // Downstream routers know nothing yet, so a teardown sends nothing.
+  kPathWaiting,  // Holds nothing on its out_link, and waits for other setups there to end.
+  kPathQueued,   // Downstream routers know nothing yet, so a teardown sends nothing.
   kPathSent,
   kResvHeld,  // The Resv waits for the victims of this hop's claim to leave.
   kEstablished,
@@ -22,6 +23,7 @@ enum class HopPhase : std::uint8_t {
 struct Hop {
   HopPhase phase = HopPhase::kUnused;
   bool has_claim = false;
+  std::uint16_t upstream_victim_count = 0;  // The rest of path.victims are this hop's own.
   std::uint32_t in_label = 0;
   std::uint32_t out_label = 0;
   LinkId in_link = kNoLink;   // kNoLink at the head-end.

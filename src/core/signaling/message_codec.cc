@@ -45,7 +45,8 @@ bool is_valid_path(const wire::Path& path, LinkId link) {
          std::cmp_less(path.hop_index(), path.explicit_route_size()) &&
          LinkId{path.explicit_route(static_cast<int>(path.hop_index()))} == link &&
          path.crankback_budget() <= kMaxCrankbackCount && path.crankback_count() <= kMaxCrankbackCount &&
-         has_bounded_lists(path.constraints());
+         has_bounded_lists(path.constraints()) &&
+         std::cmp_less_equal(path.victims_size(), kMaxPathVictimCount);
 }
 
 template <typename Reply>
@@ -131,6 +132,8 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
   encoded.set_crankback_budget(message.crankback_budget);
   encoded.set_crankback_count(message.crankback_count);
   encoded.set_is_head_end_routed(message.is_head_end_routed);
+  encoded.set_may_wait(message.may_wait);
+  encode_ids(message.victims, *encoded.mutable_victims());
   if (message.constraints) {
     encode_constraints(*message.constraints, *encoded.mutable_constraints());
   }
@@ -146,11 +149,13 @@ PathMessage decode_message(const wire::Path& encoded) {
           .priority = encoded.priority(),
           .admission = static_cast<ReserveMode>(encoded.admission()),
           .is_head_end_routed = encoded.is_head_end_routed(),
+          .may_wait = encoded.may_wait(),
           .hop_index = encoded.hop_index() + 1,
           .crankback_budget = encoded.crankback_budget(),
           .crankback_count = encoded.crankback_count(),
           .explicit_route = decode_ids<Route>(encoded.explicit_route()),
-          .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr};
+          .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr,
+          .victims = decode_ids<std::vector<TunnelId>>(encoded.victims())};
 }
 
 void encode_message(const ResvMessage& message, wire::Resv& encoded) {

@@ -28,12 +28,16 @@ struct PathMessage {
   Priority priority = kLowestPriority;
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
+  bool may_wait = false;        // See ContentionTable.
   std::uint32_t hop_index = 0;  // Of the link in `explicit_route` that the holder of this message sends on.
   std::uint32_t crankback_budget = 0;
   std::uint32_t crankback_count = 0;
   Route explicit_route;
   std::shared_ptr<const ResolvedConstraints> constraints;  // Null if there are none.
+  std::vector<TunnelId> victims;  // Up to kMaxPathVictimCount that the links passed have claimed.
 };
+
+inline constexpr std::size_t kMaxPathVictimCount = 256;
 
 struct ResvMessage {
   LspId lsp;

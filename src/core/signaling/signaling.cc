@@ -2,6 +2,7 @@
 #include "core/signaling/signaling.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/signaling/message_codec.h"
 
@@ -13,6 +14,16 @@ constexpr std::size_t kMaxListedVictims = 2048;
 
 Route get_recorded_route(const PathMessage& path) {
   return path.crankback_count > 0 ? path.explicit_route : Route{};
+}
+
+ReserveRequest make_reserve_request(const PathMessage& path, std::size_t upstream_victim_count) {
+  return {.lsp = path.lsp,
+          .head_end = path.name.head_end,
+          .name = path.name.name,
+          .bandwidth_mbps = path.bandwidth_mbps,
+          .priority = path.priority,
+          .mode = path.admission,
+          .upstream_victims = std::span(path.victims).first(upstream_victim_count)};
 }
 
 }  // namespace
@@ -30,7 +41,7 @@ void Signaling::start_setup(PathMessage path) {
 void Signaling::tear_down(LspId lsp) {
   if (Hop* hop = find_hop_by_in_link(lsp, kNoLink)) {
     tear_down_hop(*hop);
-    confirm_granted_claims();
+    resume_waiting_hops();
   }
 }
 
@@ -53,8 +64,8 @@ void Signaling::handle_adjacency_down(LinkId link) {
       tear_down_hop(hop);
     }
   }
-  confirm_granted_claims();
   outboxes_.erase(link);
+  resume_waiting_hops();
 }
 
 void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
@@ -70,8 +81,9 @@ void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
     }
   }
   handle_each(batch.path_errors());
-  confirm_granted_claims();
+  resume_waiting_hops();
   handle_each(batch.resvs());
+  resume_waiting_hops();
   for (const wire::Path& path : batch.paths()) {
     handle_path(decode_message(path), link);
   }
@@ -117,13 +129,43 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
     ++crankback_count_;
     admission = reserve_next_link(path);
   }
+  const LinkId out_link = path.explicit_route[path.hop_index];
   if (!admission) {
-    refuse_path(path, in_link, admission.error());
+    if (must_wait(path)) {
+      contention_.add_waiting(out_link, path);
+      hops_.insert(std::move(path), in_link, out_link).phase = HopPhase::kPathWaiting;
+    } else {
+      refuse_path(path, in_link, admission.error());
+    }
     return;
   }
-  const LinkId out_link = path.explicit_route[path.hop_index];
+  contention_.add_unconfirmed(out_link, path);
   outboxes_.at(out_link).add_path(path.lsp);
-  hops_.insert(std::move(path), in_link, out_link).has_claim = *admission == Admission::kClaimed;
+  Hop& hop = hops_.insert(std::move(path), in_link, out_link);
+  if (*admission == Admission::kClaimed) {
+    record_claim(hop);
+  }
+}
+
+bool Signaling::must_wait(const PathMessage& path) const {
+  const LinkId link = path.explicit_route[path.hop_index];
+  if (!path.may_wait || !outboxes_.contains(link)) {
+    return false;
+  }
+  const LinkLedger* ledger = ledger_.find_link(link);
+  return ledger != nullptr &&
+         contention_.can_wait(
+             link, path,
+             path.bandwidth_mbps - ledger->get_share_mbps(path.lsp.tunnel) - ledger->get_free_mbps());
+}
+
+void Signaling::record_claim(Hop& hop) {
+  std::vector<TunnelId>& victims = hop.path.victims;
+  hop.has_claim = true;
+  hop.upstream_victim_count = static_cast<std::uint16_t>(victims.size());
+  std::ranges::copy(
+      ledger_.get_link(hop.out_link).get_victim_ids(hop.path.lsp, kMaxPathVictimCount - victims.size()),
+      std::back_inserter(victims));
 }
 
 void Signaling::terminate_path(PathMessage path, LinkId in_link) {
@@ -154,12 +196,7 @@ tl::expected<Admission, ReasonCode> Signaling::reserve_next_link(const PathMessa
   if (!outboxes_.contains(link)) {
     return tl::unexpected(ReasonCode::kLinkDown);
   }
-  auto admission = ledger_.reserve(link, {.lsp = path.lsp,
-                                          .head_end = path.name.head_end,
-                                          .name = path.name.name,
-                                          .bandwidth_mbps = path.bandwidth_mbps,
-                                          .priority = path.priority,
-                                          .mode = path.admission});
+  auto admission = ledger_.reserve(link, make_reserve_request(path, path.victims.size()));
   if (!admission && std::ranges::count(refusing_links_, link) == 0) {
     refusing_links_.push_back(link);
   }
@@ -175,6 +212,11 @@ void Signaling::handle_message(ResvMessage resv, LinkId link) {
   if (resv.recorded_route.size() > hop->path.hop_index) {
     hop->path.explicit_route = resv.recorded_route;
   }
+  // The victims of the links downstream have left by now, and may have freed this link too.
+  if (hop->has_claim &&
+      ledger_.revise_claim(link, make_reserve_request(hop->path, hop->upstream_victim_count))) {
+    hop->has_claim = false;
+  }
   if (hop->has_claim) {
     preempt_victims(*hop, std::move(resv));
   } else {
@@ -184,12 +226,13 @@ void Signaling::handle_message(ResvMessage resv, LinkId link) {
 
 // Every link downstream has admitted the LSP, so only now do the victims learn of the claim.
 void Signaling::preempt_victims(Hop& hop, ResvMessage resv) {
+  const std::set<TunnelName> listed_victims(resv.victims.begin(), resv.victims.end());
   for (const Victim& victim : ledger_.get_link(hop.out_link).get_victims(resv.lsp)) {
     for (const LspId lsp : victim.lsps) {
       send_upstream(hops_.find(lsp)->in_link,
                     NoticeMessage{lsp, NoticeKind::kPreempted, hop.out_link, hop.path.name});
     }
-    if (resv.victims.size() < kMaxListedVictims && std::ranges::count(resv.victims, victim.name) == 0) {
+    if (resv.victims.size() < kMaxListedVictims && !listed_victims.contains(victim.name)) {
       resv.victims.push_back(victim.name);
     }
   }
@@ -201,12 +244,13 @@ void Signaling::confirm_hop(Hop& hop, ResvMessage resv) {
   hop.phase = HopPhase::kEstablished;
   resv.label = hop.in_label;
   if (hop.out_link != kNoLink) {
+    contention_.remove(hop.out_link, hop.path);
     append_sample(resv.samples, hop.out_link);
   }
   send_upstream(hop.in_link, std::move(resv));
 }
 
-void Signaling::confirm_granted_claims() {
+void Signaling::resume_waiting_hops() {
   for (const GrantedClaim& claim : ledger_.take_granted_claims()) {
     Hop* hop = find_hop_by_out_link(claim.lsp, claim.link);
     if (hop == nullptr) {
@@ -215,6 +259,21 @@ void Signaling::confirm_granted_claims() {
     hop->has_claim = false;
     if (const std::unique_ptr<ResvMessage> resv = std::move(hop->held_resv)) {
       confirm_hop(*hop, std::move(*resv));
+    }
+  }
+  // The highest rank gets what is free. If the lowest may go on waiting, so may all between.
+  for (auto links = contention_.take_changed_links(); !links.empty();
+       links = contention_.take_changed_links()) {
+    for (const LinkId link : links) {
+      for (const LspId lsp : contention_.get_outermost_waiting(link)) {
+        if (Hop& hop = *hops_.find(lsp); !must_wait(hop.path)) {
+          PathMessage path = hop.path;
+          const LinkId in_link = hop.in_link;
+          release_hop(hop);
+          handle_path(std::move(path), in_link);
+          break;
+        }
+      }
     }
   }
 }
@@ -242,7 +301,7 @@ void Signaling::fail_hop(Hop& hop) {
 }
 
 void Signaling::tear_down_hop(Hop& hop) {
-  if (hop.out_link != kNoLink && hop.phase != HopPhase::kPathQueued) {
+  if (hop.out_link != kNoLink && hop.phase >= HopPhase::kPathSent) {
     outboxes_.at(hop.out_link).add_path_tear(hop.path.lsp);
   }
   release_hop(hop);
@@ -251,6 +310,7 @@ void Signaling::tear_down_hop(Hop& hop) {
 void Signaling::release_hop(Hop& hop) {
   if (hop.out_link != kNoLink) {
     ledger_.release(hop.out_link, hop.path.lsp);
+    contention_.remove(hop.out_link, hop.path);
   }
   hops_.erase(hop);
 }

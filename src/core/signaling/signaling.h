@@ -10,6 +10,7 @@
 #include "core/ledger/ledger.h"
 #include "core/model/context.h"
 #include "core/model/move_cause.h"
+#include "core/signaling/contention_table.h"
 #include "core/signaling/hop_table.h"
 #include "core/signaling/link_outbox.h"
 
@@ -65,9 +66,12 @@ class Signaling {
   void terminate_path(PathMessage path, LinkId in_link);
   void refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason);
   [[nodiscard]] tl::expected<Admission, ReasonCode> reserve_next_link(const PathMessage& path);
+  [[nodiscard]] bool must_wait(const PathMessage& path) const;
+  void record_claim(Hop& hop);
   void preempt_victims(Hop& hop, ResvMessage resv);
   void confirm_hop(Hop& hop, ResvMessage resv);
-  void confirm_granted_claims();
+  // Passes released bandwidth on to the claims and the Paths that wait for it.
+  void resume_waiting_hops();
   void fail_hop(Hop& hop);
   void tear_down_hop(Hop& hop);
   void release_hop(Hop& hop);
@@ -93,6 +97,7 @@ class Signaling {
   Ledger& ledger_;
   CrankbackRouter& crankback_router_;
   HopTable hops_;
+  ContentionTable contention_;
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
   std::vector<MoveDecline> move_declines_;

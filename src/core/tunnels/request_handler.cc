@@ -263,7 +263,7 @@ void RequestHandler::apply_change(TunnelId id) {
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
     lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
   } else {
-    lifecycle_.take_down(tunnel, operation.restore ? ChangeCause::kRequest : ChangeCause::kRestoration,
+    lifecycle_.take_down(tunnel, tunnel.active ? ChangeCause::kRequest : ChangeCause::kRestoration,
                          std::move(*operation.failure));
   }
   finish_operation(id,

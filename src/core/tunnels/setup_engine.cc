@@ -303,6 +303,10 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   setup.lsp = {{tunnel.id, ++last_lsp_id_}, setup.demand, path.edges, network_.make_route(path.edges)};
   const Duration timeout = path.admission == ReserveMode::kPreempt ? kClaimTimeout : kSetupTimeout;
   set_phase(tunnel, setup, SetupPhase::kSignaling, now + round_trip + timeout);
+  // Waiting at a full link costs up to a round trip, which a restoration spends only when it has no
+  // alternative.
+  const bool may_wait = setup.purpose == SetupPurpose::kRequest || setup.was_blocked ||
+                        setup.consecutive_failure_count > kMaxImmediateRetries;
   signaling_.start_setup({.lsp = setup.lsp->id,
                           .name = {settings_.name, tunnel.name},
                           .head_end = table_.get_own_id(),
@@ -311,6 +315,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                           .priority = demand.spec.priority,
                           .admission = path.admission,
                           .is_head_end_routed = path.is_head_end_routed,
+                          .may_wait = may_wait,
                           .crankback_budget = path.crankback_budget,
                           .explicit_route = setup.lsp->route,
                           .constraints = demand.constraints});
@@ -345,6 +350,7 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
 
 void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
   const TimePoint now = context_.now.monotonic;
+  setup.was_blocked = true;
   if (!setup.refusing_edges.empty()) {
     // No advertisement need follow such a refusal, so only time lifts it.
     setup.refusing_edges.clear();

@@ -85,6 +85,7 @@ struct Setup : SetupGoal {
   std::vector<EdgeIndex> refusing_edges;  // Refusals that free bandwidth does not explain (RFC 4920).
   std::uint32_t consecutive_failure_count = 0;
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
+  bool was_blocked = false;
   PlanUse plan_use = PlanUse::kUnread;
   TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.
 

@@ -43,6 +43,15 @@ class LedgerModel {
     }
   }
 
+  void revise_any_claim() {
+    if (!claims_.empty()) {
+      const auto claim = std::next(claims_.begin(), draw_below(std::ssize(claims_)));
+      if (ledger_.revise_claim(link_, claim->second)) {
+        held_.insert(claims_.extract(claim));
+      }
+    }
+  }
+
   [[nodiscard]] std::vector<LspId> list_lsps() const {
     std::vector<LspId> lsps;
     for (const auto* requests : {&held_, &claims_}) {
@@ -98,6 +107,8 @@ RC_GTEST_PROP(LedgerProperty, NeverOverbooksAndLeaksNothing, ()) {
     const std::vector<LspId> lsps = model.list_lsps();
     if (!lsps.empty() && draw_below(5) < 2) {
       model.release(lsps[draw_below(lsps.size())]);
+    } else if (draw_below(5) == 0) {
+      model.revise_any_claim();
     } else {
       model.reserve({.lsp = {TunnelId{draw_below(12U)}, lsp_id},
                      .bandwidth_mbps = 1 + draw_below<Mbps>(50),

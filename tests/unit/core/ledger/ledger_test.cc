@@ -206,5 +206,30 @@ TEST_F(LedgerDeathTest, AbortsOnSettingsThatWouldOverbook) {
   EXPECT_DEATH(ledger.configure({}), "removed link a_b");
 }
 
+TEST_F(LedgerTest, GrantsEachOfManyClaimsWhenItsOwnVictimLeaves) {
+  constexpr int kClaimCount = 20'000;
+  for (int index = 0; index < 2 * kClaimCount; ++index) {
+    ASSERT_EQ(reserve("low" + std::to_string(index), 10), Admission::kReserved);
+  }
+  for (int index = 0; index < kClaimCount; ++index) {
+    ASSERT_EQ(reserve("high" + std::to_string(index), 10, 0, ReserveMode::kPreempt), Admission::kClaimed);
+  }
+  for (int index = 0; index < kClaimCount; ++index) {
+    release(get_victim_names("high" + std::to_string(index)).at(0));
+  }
+  EXPECT_EQ(ledger.take_granted_claims().size(), kClaimCount);
+  EXPECT_EQ(get_link().get_committed_mbps(), 400'000);
+}
+
+TEST_F(LedgerTest, RefusesAClaimWithTooManyVictimsAndChangesNothing) {
+  constexpr auto kLimitMbps = static_cast<Mbps>(kMaxVictimCount) + 1;
+  configure_link(kLimitMbps, kLimitMbps);
+  for (int index = 0; index < kLimitMbps; ++index) {
+    ASSERT_EQ(reserve("low" + std::to_string(index), 1), Admission::kReserved);
+  }
+  EXPECT_EQ(reserve("high", kLimitMbps, 0, ReserveMode::kPreempt), insufficient);
+  EXPECT_EQ(reserve("high", kLimitMbps - 1, 0, ReserveMode::kPreempt), Admission::kClaimed);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -239,5 +239,25 @@ TEST_F(GridTest, VisitsLooseHopsAgainstTheDirectionOfTravel) {
   EXPECT_EQ(check_path(network.view, query, path->edges), std::nullopt);
 }
 
+TEST(SearchEffort, IsLimitedForExplicitHopsThatNoPathMeets) {
+  constexpr NodeIndex kSide = 40;
+  constexpr NodeIndex kStub = kSide * kSide;
+  std::vector<TestLink> links{{.a = kStub / 2 + kSide / 2, .b = kStub}};
+  for (NodeIndex node = 0; node < kStub; ++node) {
+    links.push_back({.a = node, .b = (node + 1) % kStub});
+    links.push_back({.a = node, .b = (node + kSide) % kStub});
+  }
+  TestNetwork network(kStub + 1, std::move(links));
+  ResolvedConstraints constraints;
+  for (NodeIndex index = 1; index <= 4; ++index) {
+    constraints.explicit_hops.push_back(
+        {make_router_id(TestNetwork::get_router_name(index * 677 % kStub)), false});
+  }
+  constraints.explicit_hops.push_back({make_router_id(TestNetwork::get_router_name(kStub)), false});
+
+  EXPECT_EQ(network.find_path({.source = 0, .destination = 1, .constraints = &constraints}), "none");
+  EXPECT_LT(network.finder.get_effort(), kMaxSearchEffort + 1000);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -1,0 +1,45 @@
+// Decides between setups that compete for a link, by wait-die.
+//
+// Two Paths that need two links in opposite order would each hold one and be refused at the other, for as
+// long as they retry in step. So a Path may wait at a full link for the unconfirmed reservations of
+// lower-ranked LSPs, which are soon confirmed or released. A Path never waits for a higher rank, so no waits
+// form a cycle.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "core/signaling/messages.h"
+
+namespace pomona {
+
+class ContentionTable {
+ public:
+  // `path` is admitted on `link`, and has no Resv yet.
+  void add_unconfirmed(LinkId link, const PathMessage& path);
+  void add_waiting(LinkId link, const PathMessage& path);
+  // Ends either state of `path`. Does nothing if it has neither.
+  void remove(LinkId link, const PathMessage& path);
+
+  // Whether `path` outranks an unconfirmed LSP of `link`, and all of them hold at least `missing_mbps`.
+  [[nodiscard]] bool can_wait(LinkId link, const PathMessage& path, Mbps missing_mbps) const;
+
+  // The links with a waiting Path from which an LSP was removed since the last call.
+  [[nodiscard]] std::vector<LinkId> take_changed_links() { return std::exchange(changed_links_, {}); }
+  // The waiting LSPs of the highest and of the lowest rank, or none.
+  [[nodiscard]] absl::InlinedVector<LspId, 2> get_outermost_waiting(LinkId link) const;
+
+ private:
+  using Rank = std::pair<Priority, LspId>;  // The least value is the highest rank.
+
+  struct LinkContention {
+    absl::btree_set<Rank> unconfirmed;
+    Mbps unconfirmed_mbps = 0;
+    absl::btree_set<Rank> waiting;
+  };
+
+  absl::flat_hash_map<LinkId, LinkContention> links_;
+  std::vector<LinkId> changed_links_;
+};
+
+}  // namespace pomona

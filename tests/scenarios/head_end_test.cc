@@ -1,0 +1,286 @@
+// A head-end's setups in competition: with each other, with the tunnel's own LSPs, and with a slow log.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class UncommittedWrite : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network({{.name = "ab"}, {.name = "bc"}, {.name = "cd"}, {.name = "ea"}});
+    add_tunnel("a/saved", {.tail_end = "c", .bandwidth_mbps = 600});
+    get_network().set_disk_health("a", DiskHealth::kStalled);
+  }
+
+  void end_stall() {
+    get_network().set_disk_health("a", DiskHealth::kHealthy);
+    wait_for_convergence();
+  }
+};
+
+TEST_F(UncommittedWrite, HoldsNothingAfterItsAnswerAndIsSignaledOnceItCommits) {
+  ASSERT_EQ(get_outcome(put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 800, .priority = 0})),
+            "timeout");
+  run_for(2s);
+  EXPECT_TRUE(get_tunnel("a/saved").is_up);
+  EXPECT_EQ(get_link("bc").reserved_mbps, 600);
+
+  end_stall();
+  EXPECT_TRUE(get_tunnel("a/high").is_up);
+}
+
+TEST_F(UncommittedWrite, ResizeKeepsTheOldLspUntilTheNewOneIsUp) {
+  ASSERT_EQ(get_outcome(resize_tunnel("a/saved", 900)), "timeout");
+  run_for(1s);
+  EXPECT_EQ(get_link("bc").reserved_mbps, 600);
+
+  end_stall();
+  EXPECT_EQ(get_link("bc").reserved_mbps, 900);
+  EXPECT_EQ(get_down_count("a/saved"), 0);
+}
+
+TEST_F(UncommittedWrite, ResizeThatNoLongerFitsIsRevertedForGood) {
+  ASSERT_EQ(get_outcome(resize_tunnel("a/saved", 900)), "timeout");
+  add_tunnel("b/rival", {.tail_end = "c", .bandwidth_mbps = 400});
+
+  end_stall();
+  EXPECT_EQ(get_down_count("a/saved"), 0);
+  restart_router("a");
+  wait_for_convergence();
+  EXPECT_EQ(get_tunnel("a/saved").spec.bandwidth_mbps, 600);
+}
+
+class OwnLsps : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network({{.name = "ab", .delay = 20ms},
+                   {.name = "bd", .delay = 20ms},
+                   {.name = "ac", .metric = 20, .delay = 20ms},
+                   {.name = "cd", .metric = 20, .delay = 20ms},
+                   {.name = "ae", .metric = 300, .delay = 20ms},
+                   {.name = "ed", .metric = 300, .delay = 20ms}});
+  }
+};
+
+TEST_F(OwnLsps, RestorationDoesNotCountAgainstAResize) {
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 600});
+  wait_for_convergence();
+
+  cut_link("bd", CutMode::kSilent);
+
+  EXPECT_THAT(get_tunnel_result(resize_tunnel("a/t", 700)).tunnel.path, ElementsAre("ac", "cd"));
+}
+
+TEST_F(OwnLsps, ReleasedBandwidthDoesNotCountAgainstAResize) {
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 900});
+  wait_for_convergence();
+
+  ASSERT_EQ(get_outcome(resize_tunnel("a/t", 600)), "ok");
+
+  EXPECT_THAT(get_tunnel_result(resize_tunnel("a/t", 900)).tunnel.path, ElementsAre("ab", "bd"));
+}
+
+// Each tunnel needs all of ab and cd, in opposite order. The parameter is the delay of a link.
+class CrossingSetups : public Scenario, public testing::WithParamInterface<Duration> {
+ protected:
+  void SetUp() override {
+    start_network({{.name = "ab", .delay = GetParam()},
+                   {.name = "bc", .delay = GetParam()},
+                   {.name = "cd", .delay = GetParam()},
+                   {.name = "da", .delay = GetParam()}});
+  }
+
+  const TunnelSpec from_a{
+      .tail_end = "d", .bandwidth_mbps = 1000, .constraints = {.explicit_hops = {{"b"}, {"c"}}}};
+  const TunnelSpec from_c{
+      .tail_end = "b", .bandwidth_mbps = 1000, .constraints = {.explicit_hops = {{"d"}, {"a"}}}};
+};
+
+TEST_P(CrossingSetups, OneRequestWinsInItsFirstAttempt) {
+  const PendingReply first = submit_put("a/t", from_a);
+  const PendingReply second = submit_put("c/t", from_c);
+
+  const std::array outcomes{get_outcome(wait_for_reply(first)), get_outcome(wait_for_reply(second))};
+
+  ASSERT_THAT(outcomes, UnorderedElementsAre("ok", "refused: insufficient_bandwidth"));
+  EXPECT_EQ(get_events(outcomes[0] == "ok" ? "a/t" : "c/t").back().setup.attempt_count, 1);
+}
+
+TEST_P(CrossingSetups, OneRestorationWins) {
+  ASSERT_EQ(get_outcome(run_command("a", PutTunnel{.name = "t", .spec = from_a})), "ok");
+  ASSERT_EQ(
+      get_outcome(run_command("c", PutTunnel{.name = "t", .spec = from_c, .restore = RestoreOptions{}})),
+      "ok");
+  cut_link("ab");
+  cut_link("cd");
+  wait_for_convergence();
+
+  repair_link("ab");
+  repair_link("cd");
+  run_for(3s);
+
+  EXPECT_NE(get_tunnel("a/t").is_up, get_tunnel("c/t").is_up);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, CrossingSetups, testing::Values(1ms, 30ms, 90ms));
+
+using HeadEndMoves = Scenario;
+
+TEST_F(HeadEndMoves, RequestToLeaveOneDirectionOfALinkEndsOnItsOtherDirection) {
+  start_network({{"ab"}, {"bw"}, {"wc"}, {"cd"}, {.name = "ac", .metric = 20}, {.name = "bd", .metric = 20}});
+  add_tunnel("a/t",
+             {.tail_end = "d", .bandwidth_mbps = 400, .constraints = {.explicit_hops = {{"w", false}}}});
+  ASSERT_THAT(get_path("a/t"), ElementsAre("ab", "bw", "wc", "cd"));
+
+  ASSERT_EQ(get_outcome(reconfigure_link("bw", [](LinkSettings& link) { link.reservable_mbps = 100; })),
+            "ok");
+  run_for(1s);
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "wc", "bw", "bd"));
+  EXPECT_EQ(get_events("a/t").size(), 2);
+  ASSERT_EQ(get_outcome(reconfigure_link("bw", [](LinkSettings& link) { link.reservable_mbps = 1000; })),
+            "ok");
+}
+
+TEST_F(HeadEndMoves, RefusedRequestLeavesItsPartnerInPlace) {
+  start_network({{"ab"}, {"bz"}, {.name = "ad", .metric = 100}, {.name = "dz", .metric = 100}, {"by"}});
+  add_tunnel("a/primary", {.tail_end = "z", .bandwidth_mbps = 10});
+  add_tunnel("b/other", {.tail_end = "y", .bandwidth_mbps = 1000});
+
+  const Reply reply = put_tunnel(
+      "a/backup", {.tail_end = "y", .bandwidth_mbps = 10, .constraints = {.diverse_from = "primary"}});
+
+  EXPECT_EQ(get_outcome(reply), "refused: diversity");
+  EXPECT_EQ(get_events("a/primary").size(), 1);
+}
+
+TEST_F(HeadEndMoves, TunnelWithManyPartnersOnItsLastPathTriesToMoveNone) {
+  start_network(make_diamond());
+  add_tunnel("a/primary", {.tail_end = "d", .bandwidth_mbps = 1});
+  for (int index = 0; index < 200; ++index) {
+    add_tunnel("a/t" + std::to_string(index),
+               {.tail_end = "d", .bandwidth_mbps = 1, .constraints = {.diverse_from = "primary"}});
+  }
+
+  cut_link("bd");
+  run_for(1s);
+  EXPECT_EQ(get_tunnel("a/primary").reason->code, ReasonCode::kDiversity);
+  repair_link("bd");
+  run_for(2s);
+
+  EXPECT_LT(get_events("a/primary").back().setup.search_count, 50);
+  EXPECT_TRUE(get_tunnel("a/primary").is_up);
+}
+
+TEST_F(HeadEndMoves, TunnelWithAnUnreachableTailEndSearchesOnlyWhenThatReturns) {
+  start_network({{"ab"}, {"bc"}, {"ad"}});
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 1});
+  const auto count_searches_of_outage = [this](int flap_count) {
+    cut_link("bc");
+    run_for(5s);
+    for (int index = 0; index < flap_count; ++index) {
+      cut_link("ad");
+      run_for(1s);
+      repair_link("ad");
+      run_for(5s);
+    }
+    repair_link("bc");
+    wait_for_convergence();
+    return get_events("a/t").back().setup.search_count;
+  };
+
+  EXPECT_EQ(count_searches_of_outage(5), count_searches_of_outage(0));
+}
+
+class Exclusions : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network({{.name = "ab", .srlgs = {"i84"}, .admin_groups = {"red"}}, {"ac"}, {"cb"}});
+  }
+
+  static TunnelSpec make_spec(Constraints constraints) {
+    return {.tail_end = "b", .bandwidth_mbps = 100, .constraints = std::move(constraints)};
+  }
+};
+
+TEST_F(Exclusions, GroupThatNoLinkHasIsRefused) {
+  for (const Constraints& constraints :
+       {Constraints{.exclude_srlgs = {"I84"}}, Constraints{.exclude_admin_groups = {"i84"}}}) {
+    EXPECT_EQ(get_outcome(put_tunnel("a/t", make_spec(constraints))), "invalid_request");
+    EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", make_spec(constraints)})), "invalid_request");
+  }
+  add_tunnel("a/t", make_spec({.exclude_admin_groups = {"red"}, .exclude_srlgs = {"i84"}}));
+}
+
+TEST_F(Exclusions, RetiredGroupStaysValidInAChangeAndInARestore) {
+  const TunnelSpec spec = make_spec({.exclude_srlgs = {"i84"}});
+  add_tunnel("a/t", spec);
+  const auto set_srlgs = [this](const std::vector<std::string>& srlgs) {
+    for (const char* router : {"a", "b"}) {
+      RouterSettings settings = get_simulator().get_settings(router);
+      std::ranges::find(settings.links, "ab", &LinkSettings::name)->srlgs = srlgs;
+      ASSERT_EQ(get_outcome(run_command(router, Reconfigure{std::move(settings)})), "ok");
+    }
+    run_for(1s);
+  };
+  set_srlgs({});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/new", spec)), "invalid_request");
+  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 200)), "ok");
+  EXPECT_EQ(
+      get_outcome(run_command("a", PutTunnel{.name = "old", .spec = spec, .restore = RestoreOptions{}})),
+      "ok");
+  set_srlgs({"i84"});
+}
+
+class Restores : public Scenario {
+ protected:
+  void SetUp() override { start_network(make_diamond()); }
+
+  TunnelView restore_tunnel(const std::string& name, Path path) {
+    return get_tunnel_result(
+               run_command("a",
+                           PutTunnel{.name = name, .spec = spec, .restore = RestoreOptions{std::move(path)}}))
+        .tunnel;
+  }
+
+  TunnelSpec spec{.tail_end = "d", .bandwidth_mbps = 600};
+};
+
+TEST_F(Restores, TryTheirPathFirstAndThenSearch) {
+  EXPECT_THAT(restore_tunnel("first", {"ac", "cd"}).path, ElementsAre("ac", "cd"));
+  EXPECT_THAT(restore_tunnel("second", {"ac", "cd"}).path, ElementsAre("ab", "bd"));
+}
+
+TEST_F(Restores, IgnoreAPathThatTheNetworkDoesNotHave) {
+  EXPECT_THAT(restore_tunnel("t", {"ac", "retired"}).path, ElementsAre("ab", "bd"));
+}
+
+TEST_F(Restores, AreSavedAsDownIfTheyDoNotFitAndComeUpLater) {
+  add_tunnel("a/first", spec);
+  add_tunnel("a/second", spec);
+
+  const TunnelView tunnel = restore_tunnel("t", {"ab", "bd"});
+
+  EXPECT_THAT(tunnel.path, IsEmpty());
+  EXPECT_EQ(tunnel.reason.value().code, ReasonCode::kInsufficientBandwidth);
+  ASSERT_EQ(get_outcome(delete_tunnel("a/second")), "ok");
+  run_for(2s);
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+}
+
+TEST_F(Restores, DownTunnelAcceptsANewDescriptionButNoOtherChange) {
+  spec.bandwidth_mbps = 2000;
+  ASSERT_FALSE(restore_tunnel("t", {}).is_up);
+
+  spec.description = "waits for an upgrade";
+  EXPECT_EQ(get_tunnel_result(put_tunnel("a/t", spec)).tunnel.spec, spec);
+  EXPECT_EQ(get_outcome(resize_tunnel("a/t", 1500)), "refused: exceeds_capacity");
+}
+
+}  // namespace
+}  // namespace pomona
