@@ -29,6 +29,20 @@ def test_seed_determines_the_report(tmp_path):
     assert cut["restore_ms"]["max"] >= cut["floor_ms"]["max"]
 
 
+def test_cpu_model_is_deterministic_and_fewer_cores_are_slower(tmp_path):
+    workload = write_cut_workload(tmp_path / "workload", router_count=12)
+
+    def run_with_cores(core_count):
+        return json.loads(run_pomona("--json", "sim", "run", workload, "--cores", core_count,
+                                     "--wakeup-cost", 500).stdout)
+
+    one_core, many_cores = run_with_cores(1), run_with_cores(12)
+    assert one_core == run_with_cores(1)
+    assert one_core["cpu_s"] > 0
+    assert one_core["cuts"][0]["cost"]["counters"]["wakeups"] > 0
+    assert one_core["cuts"][0]["restore_ms"]["max"] > many_cores["cuts"][0]["restore_ms"]["max"]
+
+
 def test_delay_that_no_lease_can_cover_is_refused(tmp_path):
     workload = write_cut_workload(tmp_path / "workload", delay_us=500_000)
 

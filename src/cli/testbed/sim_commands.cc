@@ -17,6 +17,7 @@ struct RunOptions {
   std::string report_file;
   RouterSettings router_defaults;
   SimulatorOptions simulator;
+  CpuModel cpu_model{.core_count = 0};
 };
 
 ExitStatus run_simulation(const RunOptions& options, bool is_json) {
@@ -29,12 +30,40 @@ ExitStatus run_simulation(const RunOptions& options, bool is_json) {
       throw CliError(ExitStatus::kUsage, fmt::format("router {}: {}", router.name, *error));
     }
   }
-  Simulator simulator(workload.topology, std::move(settings), options.simulator);
+  SimulatorOptions simulator_options = options.simulator;
+  if (options.cpu_model.core_count > 0) {
+    simulator_options.cpu_model = options.cpu_model;
+  }
+  Simulator simulator(workload.topology, std::move(settings), simulator_options);
   const Report report = require_value(
       run_workload(simulator, workload,
                    {.router_defaults = options.router_defaults, .report_progress = print_error_line}),
       ExitStatus::kFailed);
   return deliver_report(report, options.report_file, is_json);
+}
+
+void add_cpu_model_options(CLI::App& command, CpuModel& model) {
+  constexpr std::size_t kMaxCount = 100'000;
+  CLI::Option* cores =
+      command.add_option("--cores", model.core_count, "Model CPU time, on machines with this many cores")
+          ->check(CLI::Range(std::size_t{1}, kMaxCount));
+  command.add_option("--machines", model.machine_count, "The machines that share the routers")
+      ->check(CLI::Range(std::size_t{1}, kMaxCount))
+      ->capture_default_str()
+      ->needs(cores);
+  for (const auto& [name, cost, subject] :
+       {std::tuple("--wakeup-cost", &model.wakeup_cost, "a wake-up"),
+        std::tuple("--frame-cost", &model.frame_cost, "sending or receiving a frame"),
+        std::tuple("--byte-cost", &model.byte_cost, "a received byte"),
+        std::tuple("--work-cost", &model.work_unit_cost, "a unit of work")}) {
+    command
+        .add_option_function<double>(
+            name, [target = cost](double value) { *target = CpuModel::Cost(value); },
+            fmt::format("The CPU time of {}, in microseconds", subject))
+        ->check(CLI::Range(0.0, 100'000.0))
+        ->default_str(fmt::format("{}", cost->count()))
+        ->needs(cores);
+  }
 }
 
 void add_run_command(Application& application, CLI::App& group) {
@@ -48,6 +77,7 @@ void add_run_command(Application& application, CLI::App& group) {
       ->capture_default_str();
   command.add_option("--report", options->report_file, "Write the report to this file, as JSON");
   command.add_flag("!--no-delay", options->simulator.has_link_delay, "Ignore the links' propagation delay");
+  add_cpu_model_options(command, options->cpu_model);
   add_policy_options(command, options->router_defaults);
 }
 

@@ -94,8 +94,10 @@ std::string format_list(const std::vector<Item>& items, std::string (*format_ite
 }  // namespace
 
 std::string format_report_summary(const Report& report) {
-  std::string text = fmt::format("{} routers, {} links, {}\n", report.routers, report.links,
-                                 report.is_simulated ? "simulated" : fmt::format("{} cores", report.cores));
+  std::string text = fmt::format(
+      "{} routers, {} links, {}\n", report.routers, report.links,
+      report.cores == 0 ? "simulated"
+                        : fmt::format("{} {}cores", report.cores, report.is_simulated ? "simulated " : ""));
   text += fmt::format("Initial tunnels: {}\n", format_requests(report.initial));
   for (const auto& [code, count] : report.initial_retries) {
     text += fmt::format("  {} requests were repeated after the error {}\n", count, code);
@@ -107,9 +109,11 @@ std::string format_report_summary(const Report& report) {
   text += format_list(report.drains, format_drain);
   text += fmt::format("End: {} tunnels up, {} down; databases converged in {}\n", report.up_tunnels,
                       report.down_tunnels, format_time(report.converged));
-  if (!report.is_simulated) {
-    text += fmt::format("Resources: {:.1f} s of CPU, {:.1f} MB PSS per router\n", to_seconds(report.cpu_time),
-                        report.pss_mb_per_router);
+  if (report.cpu_time > Duration::zero()) {
+    text += fmt::format("Resources: {:.1f} s of CPU", to_seconds(report.cpu_time));
+    text += report.pss_mb_per_router > 0
+                ? fmt::format(", {:.1f} MB PSS per router\n", report.pss_mb_per_router)
+                : "\n";
   }
   if (report.observation.gap_count > 0) {
     text += fmt::format("Not checked: {} events, lost in {} gaps\n", report.observation.missed_event_count,

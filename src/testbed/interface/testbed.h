@@ -22,7 +22,7 @@ struct TestbedProperties {
   Duration max_clock_skew{};  // Between any router's event timestamps and RouterAccess::get_time.
 };
 
-// Of the routers on this machine. A simulator reports zeros.
+// Of the routers on this machine. A simulator reports only the CPU time of its CPU model.
 struct ResourceUsage {
   Duration cpu_time{};  // Since the testbed started, including processes that have exited.
   std::size_t process_count = 0;

@@ -14,6 +14,7 @@ constexpr Duration kRetryInterval = 250ms;
 // TCP keepalive, which only replica sessions use: the times of the probes, the last of which is the timeout.
 constexpr std::array<Duration, 4> kKeepaliveProbeTimes{5s, 7s, 9s, 11s};
 constexpr Duration kHandshakeCpuTime{600};
+constexpr std::int64_t kHeaderBytes = 78;    // Of IPv4, TCP with timestamps, TLS and the framing.
 constexpr int kHandshakeTraversalCount = 4;  // One round trip each for TCP and TLS 1.3.
 
 }  // namespace
@@ -36,8 +37,7 @@ void Channel::send_frame(const SimulatedHost& host, std::string bytes) {
   }
   Direction& direction = (*connection)[end_index];
   direction.unread_bytes += bytes.size();
-  direction.line.push_bytes(environment_.scheduler.get_time(), std::move(bytes));
-  schedule_delivery(connection, end_index);
+  send_segment(connection, end_index, ends_[end_index].host->charge_sent_frame(), std::move(bytes));
   if (direction.unread_bytes > environment_.options.send_buffer_bytes) {
     set_writable(connection, end_index, false);
   }
@@ -134,7 +134,8 @@ void Channel::schedule_handshake(Duration backoff) {
   }
   is_connecting_ = true;
   const Duration handshake_time =
-      kHandshakeTraversalCount * std::ranges::max(delays_) + environment_.draw_latency(kHandshakeCpuTime);
+      kHandshakeTraversalCount * (std::ranges::max(delays_) + conditions_.queueing_delay) +
+      environment_.draw_latency(kHandshakeCpuTime);
   environment_.scheduler.schedule_after(backoff + handshake_time, [this, number = ++handshake_number_] {
     if (number == handshake_number_) {
       finish_handshake();
@@ -157,8 +158,7 @@ void Channel::finish_handshake() {
   connections_.push_back(connection);
   post_connected(connection, kInitiator);
   // An empty segment is the last message of the handshake. Only its arrival tells the acceptor.
-  (*connection)[kInitiator].line.push_bytes(environment_.scheduler.get_time(), {});
-  schedule_delivery(connection, kInitiator);
+  send_segment(connection, kInitiator, environment_.scheduler.get_time(), std::string());
 }
 
 void Channel::post_connected(const Connection& connection, std::size_t end_index) {
@@ -190,6 +190,7 @@ void Channel::post_frame(const Connection& connection, std::size_t end_index, st
   const auto deliver = [this, connection, end_index, frame](Router& router) {
     Direction& incoming = (*connection)[1 - end_index];
     incoming.unread_bytes -= frame->size();
+    ends_[end_index].host->charge_received_frame(frame->size());
     if (incoming.unread_bytes <= environment_.options.send_buffer_bytes / 2) {
       set_writable(connection, 1 - end_index, true);
     }
@@ -231,8 +232,7 @@ void Channel::set_writable(const Connection& connection, std::size_t end_index, 
 void Channel::close_end(Connection connection, std::size_t end_index) {
   Direction& direction = (*connection)[end_index];
   if (!std::exchange(direction.is_closed, true)) {
-    direction.line.push_close(environment_.scheduler.get_time());
-    schedule_delivery(connection, end_index);
+    send_segment(connection, end_index, environment_.scheduler.get_time(), std::nullopt);
   }
   if (ends_[end_index].connection == connection) {
     ends_[end_index].connection = nullptr;
@@ -252,10 +252,24 @@ void Channel::schedule_keepalive_probes(const Connection& connection, std::size_
   }
 }
 
-void Channel::schedule_delivery(const Connection& connection, std::size_t sender_index) {
-  environment_.scheduler.schedule_after(delays_.at(sender_index), [this, connection, sender_index] {
-    deliver_segments(connection, sender_index);
-  });
+void Channel::send_segment(const Connection& connection, std::size_t sender_index, TimePoint time,
+                           std::optional<std::string> bytes) {
+  Direction& direction = (*connection)[sender_index];
+  direction.serialized_until = std::max(direction.serialized_until, time);
+  if (conditions_.rate_kbps > 0) {
+    const std::int64_t bit_count = 8 * (kHeaderBytes + (bytes ? std::ssize(*bytes) : 0));
+    direction.serialized_until += Duration(1ms) * bit_count / conditions_.rate_kbps;
+  }
+  direction.queued_until =
+      std::max(direction.queued_until, direction.serialized_until + conditions_.queueing_delay);
+  if (bytes) {
+    direction.line.push_bytes(direction.queued_until, std::move(*bytes));
+  } else {
+    direction.line.push_close(direction.queued_until);
+  }
+  environment_.scheduler.schedule_at(
+      direction.queued_until + delays_.at(sender_index),
+      [this, connection, sender_index] { deliver_segments(connection, sender_index); });
 }
 
 void Channel::deliver_segments(const Connection& connection, std::size_t sender_index) {

@@ -11,6 +11,12 @@
 
 namespace pomona {
 
+// What a link's transport network does to both its directions, beyond their propagation delay.
+struct LinkConditions {
+  Duration queueing_delay{};
+  std::int64_t rate_kbps = 0;  // 0: unlimited.
+};
+
 class Channel {
  public:
   using Identity = std::variant<LinkId, SessionId>;
@@ -26,6 +32,9 @@ class Channel {
   // An end that is not configured has no connection, and neither opens nor accepts one.
   void set_configured(const SimulatedHost& host, bool is_configured);
   void handle_host_killed(const SimulatedHost& host, bool is_power_loss);
+
+  // Applies to the frames that are sent from now on.
+  void set_conditions(LinkConditions conditions) { conditions_ = conditions; }
 
   // Delivers what a pause or a partition has held back, and lets the initiator connect.
   void resume_traffic();
@@ -46,6 +55,8 @@ class Channel {
     DelayLine line;
     std::uint64_t boot_id = 0;  // Of the sending process.
     std::size_t unread_bytes = 0;
+    TimePoint serialized_until;  // When its last segment has been transmitted at the link's rate,
+    TimePoint queued_until;      // and when it has left the queue.
     bool is_writable = true;
     bool is_closed = false;
   };
@@ -68,7 +79,9 @@ class Channel {
   void set_writable(const Connection& connection, std::size_t end_index, bool is_writable);
   void close_end(Connection connection, std::size_t end_index);
   void schedule_keepalive_probes(const Connection& connection, std::size_t lost_index);
-  void schedule_delivery(const Connection& connection, std::size_t sender_index);
+  // Without `bytes`, the segment is the close.
+  void send_segment(const Connection& connection, std::size_t sender_index, TimePoint time,
+                    std::optional<std::string> bytes);
   void deliver_segments(const Connection& connection, std::size_t sender_index);
   [[nodiscard]] std::vector<Connection> list_connections();
 
@@ -76,6 +89,7 @@ class Channel {
   Identity identity_;
   std::uint64_t source_;  // Identifies this channel's inputs at both hosts.
   Delays delays_;
+  LinkConditions conditions_;
   std::array<End, 2> ends_;
   bool is_partitioned_ = false;
   bool is_connecting_ = false;  // A handshake is scheduled, or its result waits in the initiator's inputs.

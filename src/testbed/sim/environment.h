@@ -7,17 +7,32 @@
 
 namespace pomona {
 
+// CPU times, calibrated to real daemons with TLS (journal/cpu-model.md).
+struct CpuModel {
+  using Cost = std::chrono::duration<double, std::micro>;
+
+  std::size_t machine_count = 1;  // Each runs an equal range of the topology's routers.
+  std::size_t core_count = 1;     // Of each machine.
+  Cost wakeup_cost{45};           // Of a slice that follows a sleep.
+  Cost slice_cost{3};
+  Cost frame_cost{10};    // Of sending a frame, and of each input, such as a received frame.
+  Cost byte_cost{0.025};  // Of decoding and applying each byte of a received frame.
+  Cost work_unit_cost{0.25};
+  Cost storage_write_cost{100};
+};
+
 // The defaults approximate daemons on one machine with a free core for each. A latency is drawn for each use,
 // between half its value and its value.
 struct SimulatorOptions {
   std::uint64_t seed = 1;
   bool has_link_delay = true;
-  Duration wakeup_latency{60};       // From an input to the slice that handles it.
-  Duration slice_time{20};           // A router is busy for this time after each slice,
-  Duration input_time{10};           // and for this time per input of the slice.
-  Duration sync_latency{600};        // Of one storage transaction.
-  Duration management_delay{100};    // One way. Drawn once for each replica session.
-  Duration max_wall_clock_offset{};  // Each router's wall clock starts up to this far ahead or behind.
+  Duration wakeup_latency{60};        // From an input to the slice that handles it.
+  Duration slice_time{20};            // A router is busy for this time after each slice,
+  Duration input_time{10};            // and for this time per input of the slice.
+  std::optional<CpuModel> cpu_model;  // Replaces `slice_time` and `input_time`.
+  Duration sync_latency{600};         // Of one storage transaction.
+  Duration management_delay{100};     // One way. Drawn once for each replica session.
+  Duration max_wall_clock_offset{};   // Each router's wall clock starts up to this far ahead or behind.
   Duration call_timeout = std::chrono::seconds(10);
   std::size_t send_buffer_bytes = std::size_t{256} << 10U;  // A link with more unread bytes is not writable.
   double power_loss_probability = 0;  // That a kill closes no connection, so that peers learn nothing.

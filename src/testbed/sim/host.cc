@@ -12,8 +12,10 @@ constexpr std::size_t kMaxIdleSliceCount = 50'000;
 
 }  // namespace
 
-SimulatedHost::SimulatedHost(Environment& environment, RouterSettings settings, Callbacks callbacks)
+SimulatedHost::SimulatedHost(Environment& environment, Machine* machine, RouterSettings settings,
+                             Callbacks callbacks)
     : environment_(environment),
+      machine_(machine),
       settings_(std::move(settings)),
       callbacks_(std::move(callbacks)),
       disk_(environment, {.on_synced =
@@ -38,6 +40,7 @@ void SimulatedHost::start_process() {
                                      read_clocks());
   boot_id_ = router_->get_boot_id();
   state_ = ProcessState::kRunning;
+  counters_.clear();
   events_.clear();
   last_event_number_ = 0;
   last_fetched_event_number_ = 0;
@@ -76,6 +79,21 @@ void SimulatedHost::post_input(std::uint64_t source, Input input, Preview previe
   }
 }
 
+void SimulatedHost::charge_received_frame(std::size_t byte_count) {
+  if (const auto& model = environment_.options.cpu_model) {
+    slice_cost_ += model->byte_cost * byte_count;
+    counters_["bytes_received"] += byte_count;
+  }
+}
+
+TimePoint SimulatedHost::charge_sent_frame() {
+  if (const auto& model = environment_.options.cpu_model) {
+    slice_cost_ += model->frame_cost;
+    ++counters_["frames_sent"];
+  }
+  return environment_.scheduler.get_time() + std::chrono::round<Duration>(slice_cost_);
+}
+
 void SimulatedHost::submit_command(Command command, ReplyHandler handler) {
   const RequestId request = open_call(std::move(handler));
   post_input(kApiSource, [this, request, command = std::move(command)](Router& router) mutable {
@@ -108,7 +126,7 @@ Instant SimulatedHost::read_clocks() const {
 
 void SimulatedHost::schedule_slice(TimePoint time) {
   time = std::max({time, busy_until_, environment_.scheduler.get_time()});
-  if (time >= next_slice_time_) {
+  if (time >= next_slice_time_ || is_waiting_for_core_) {
     return;
   }
   next_slice_time_ = time;
@@ -116,20 +134,45 @@ void SimulatedHost::schedule_slice(TimePoint time) {
     // An earlier slice, or a kill, makes this task obsolete.
     if (time == next_slice_time_) {
       next_slice_time_ = kNever;
-      run_slice();
+      request_core();
     }
   });
 }
 
-void SimulatedHost::run_slice() {
+void SimulatedHost::request_core() {
+  const TimePoint now = environment_.scheduler.get_time();
+  if (machine_ == nullptr) {
+    run_slice();
+  } else if (now < busy_until_) {  // The slice was scheduled before the cost of the previous one was known.
+    schedule_slice(busy_until_);
+  } else {
+    is_waiting_for_core_ = true;
+    machine_->submit_job([this, has_slept = now > busy_until_] {
+      is_waiting_for_core_ = false;
+      const CpuModel& model = *environment_.options.cpu_model;
+      slice_cost_ = model.slice_cost + (has_slept ? model.wakeup_cost : CpuModel::Cost()) +
+                    (model.frame_cost * inputs_.size());
+      const Duration cost = run_slice();
+      busy_until_ = environment_.scheduler.get_time() + cost;
+      cpu_time_ += cost;
+      counters_["cpu_time_us"] += cost.count();
+      counters_["wakeups"] += has_slept ? 1 : 0;
+      return cost;
+    });
+  }
+}
+
+Duration SimulatedHost::run_slice() {
   if (state_ != ProcessState::kRunning) {
-    return;
+    return {};
   }
   const Instant now = read_clocks();
   const std::vector<PostedInput> inputs = std::exchange(inputs_, {});
   const SimulatorOptions& options = environment_.options;
-  busy_until_ = environment_.scheduler.get_time() + options.slice_time +
-                options.input_time * static_cast<Duration::rep>(inputs.size());
+  if (!options.cpu_model) {
+    busy_until_ = environment_.scheduler.get_time() + options.slice_time +
+                  options.input_time * static_cast<Duration::rep>(inputs.size());
+  }
 
   for (const PostedInput& posted : inputs) {
     if (posted.preview) {
@@ -149,7 +192,13 @@ void SimulatedHost::run_slice() {
   if (deadline != kNever) {
     schedule_slice(std::max(deadline, now.monotonic) - monotonic_clock_offset_);
   }
+  if (const auto& model = options.cpu_model) {
+    slice_cost_ += (model->work_unit_cost * output.work_units) +
+                   (model->storage_write_cost * output.storage_writes.size());
+    counters_["work_units"] += output.work_units;
+  }
   perform_output(output);
+  return std::chrono::round<Duration>(slice_cost_);
 }
 
 void SimulatedHost::perform_output(Output& output) {

@@ -8,6 +8,7 @@
 #include "core/router/router.h"
 #include "testbed/interface/testbed.h"
 #include "testbed/sim/disk.h"
+#include "testbed/sim/machine.h"
 #include "verify/access/fault_state.h"
 
 namespace pomona {
@@ -26,7 +27,8 @@ class SimulatedHost {
     std::function<void()> on_reconfigured;     // The router's links or replicas may have changed.
   };
 
-  SimulatedHost(Environment& environment, RouterSettings settings, Callbacks callbacks);
+  // `machine` is nullptr without a CPU model. Otherwise it must outlive the host.
+  SimulatedHost(Environment& environment, Machine* machine, RouterSettings settings, Callbacks callbacks);
 
   void start_process();
   void kill_process();
@@ -36,6 +38,10 @@ class SimulatedHost {
 
   // Inputs with the same `source` keep their order. A dead host ignores the input.
   void post_input(std::uint64_t source, Input input, Preview preview = {});
+
+  // Inside a slice: charge the CPU model for one frame. A sent frame leaves at the returned time.
+  void charge_received_frame(std::size_t byte_count);
+  TimePoint charge_sent_frame();
 
   void submit_command(Command command, ReplyHandler handler);
 
@@ -59,6 +65,10 @@ class SimulatedHost {
   [[nodiscard]] std::uint64_t get_boot_id() const { return boot_id_; }
   [[nodiscard]] const RouterSettings& get_settings() const { return settings_; }
   [[nodiscard]] std::vector<std::string> get_replica_names() const { return router_->get_replica_names(); }
+  // Of all boots; 0 without a CPU model.
+  [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
+  // The counters that the daemon adds to a status, as far as the CPU model has them.
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
 
  private:
@@ -70,7 +80,9 @@ class SimulatedHost {
 
   [[nodiscard]] Instant read_clocks() const;
   void schedule_slice(TimePoint time);
-  void run_slice();
+  void request_core();
+  // Returns the CPU time of the slice in the CPU model.
+  Duration run_slice();
   void perform_output(Output& output);
   void record_event(Event event);
   RequestId open_call(ReplyHandler handler);
@@ -78,6 +90,7 @@ class SimulatedHost {
   void fail_call(RequestId request, std::string_view cause);
 
   Environment& environment_;
+  Machine* machine_;
   RouterSettings settings_;  // The configuration file: what the next start uses.
   Callbacks callbacks_;
   SimulatedDisk disk_;
@@ -91,6 +104,10 @@ class SimulatedHost {
   std::vector<PostedInput> inputs_;
   TimePoint next_slice_time_ = kNever;
   TimePoint busy_until_{};
+  bool is_waiting_for_core_ = false;
+  CpuModel::Cost slice_cost_{};  // So far, of the running slice.
+  Duration cpu_time_{};
+  Counters counters_;
   std::size_t idle_slice_count_ = 0;  // Consecutive slices without input that asked for another at once.
 
   std::map<RequestId, ReplyHandler> open_calls_;

@@ -11,9 +11,13 @@ Simulator::Simulator(Topology topology, std::vector<RouterSettings> settings, co
     : environment_(options), topology_(std::move(topology)), faults_(topology_), nodes_(settings.size()) {
   POMONA_CHECK(settings.size() == topology_.routers.size(), "{} settings for {} routers", settings.size(),
                topology_.routers.size());
+  while (options.cpu_model && machines_.size() < options.cpu_model->machine_count) {
+    machines_.emplace_back(environment_.scheduler, options.cpu_model->core_count);
+  }
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     nodes_[index].host = std::make_unique<SimulatedHost>(
-        environment_, std::move(settings[index]),
+        environment_, machines_.empty() ? nullptr : &machines_[index * machines_.size() / nodes_.size()],
+        std::move(settings[index]),
         SimulatedHost::Callbacks{
             .send_frames = [this, index](Output& output) { send_frames(*nodes_[index].host, output); },
             .on_reconfigured = [this, index] { configure_channels(index); }});
@@ -36,7 +40,13 @@ bool Simulator::run_until(UnixTime deadline, const std::function<bool()>& is_don
 }
 
 void Simulator::fetch_status(const std::string& router, QueryHandler<StatusView> handler) {
-  get_host(router).submit_query(&Router::get_status, std::move(handler));
+  SimulatedHost& host = get_host(router);
+  const auto read_status = [&host](Router& core) {
+    StatusView status = core.get_status();
+    status.counters.insert(host.get_counters().begin(), host.get_counters().end());
+    return status;
+  };
+  host.submit_query(read_status, std::move(handler));
 }
 
 void Simulator::fetch_links(const std::string& router, QueryHandler<std::vector<LinkView>> handler) {
@@ -69,7 +79,18 @@ void Simulator::fetch_events(const std::string& router, std::uint64_t after_numb
 }
 
 TestbedProperties Simulator::get_properties() const {
-  return {.is_simulated = true, .has_link_delay = environment_.options.has_link_delay, .core_count = 0};
+  const std::optional<CpuModel>& model = environment_.options.cpu_model;
+  return {.is_simulated = true,
+          .has_link_delay = environment_.options.has_link_delay,
+          .core_count = model ? model->machine_count * model->core_count : 0};
+}
+
+ResourceUsage Simulator::measure_resources() {
+  ResourceUsage usage;
+  for (const Node& node : nodes_) {
+    usage.cpu_time += node.host->get_cpu_time();
+  }
+  return usage;
 }
 
 void Simulator::submit_command(const std::string& router, Command command, ReplyHandler handler) {
@@ -101,6 +122,10 @@ void Simulator::apply_action(const WorkloadAction& action, ActionHandler handler
 
 void Simulator::jump_wall_clock(const std::string& router, Duration amount) {
   get_host(router).jump_wall_clock(amount);
+}
+
+void Simulator::set_link_conditions(const std::string& link, LinkConditions conditions) {
+  links_.at(make_link_id(link))->set_conditions(conditions);
 }
 
 void Simulator::set_disk_health(const std::string& router, DiskHealth health) {

@@ -34,10 +34,11 @@ class Simulator final : public Testbed {
                     BatchReplyHandler handler) override;
   // The action takes effect before this call returns.
   void apply_action(const WorkloadAction& action, ActionHandler handler) override;
-  [[nodiscard]] ResourceUsage measure_resources() override { return {}; }
+  [[nodiscard]] ResourceUsage measure_resources() override;
 
   // Faults that a lab of real processes cannot inject.
   void jump_wall_clock(const std::string& router, Duration amount);
+  void set_link_conditions(const std::string& link, LinkConditions conditions);
   void set_disk_health(const std::string& router, DiskHealth health);
   // Separates `side` from the other routers on the management network. An empty set heals the partition.
   void partition_management_network(std::set<std::string> side);
@@ -78,6 +79,7 @@ class Simulator final : public Testbed {
   Environment environment_;
   Topology topology_;
   FaultState faults_;
+  std::deque<Machine> machines_;
   std::vector<Node> nodes_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Channel>> links_;  // Never iterated: its order is not seeded.
   std::map<SessionId, std::unique_ptr<Channel>> sessions_;
