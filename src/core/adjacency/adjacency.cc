@@ -56,7 +56,7 @@ void Adjacency::close_connection(TimePoint now) {
   connection_.reset();
 }
 
-tl::expected<void, std::string> Adjacency::handle_frame(const wire::Frame& frame, TimePoint now) {
+tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, TimePoint now) {
   Connection& connection = *connection_;
   if (frame.has_hello() == connection.peer_nonce.has_value()) {
     return tl::unexpected<std::string>(frame.has_hello() ? "the peer sent a second hello"
@@ -73,6 +73,9 @@ tl::expected<void, std::string> Adjacency::handle_frame(const wire::Frame& frame
   apply_peer_timers(frame.lease());
   const Timers timers = get_negotiated_timers();
   if (auto result = connection.lease.handle_message(frame.lease(), now, timers); !result) {
+    return result;
+  }
+  if (auto result = connection.pacer.handle_frame(frame, now, timers); !result) {
     return result;
   }
   connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
@@ -115,7 +118,8 @@ void Adjacency::set_writable(bool is_writable) {
 }
 
 bool Adjacency::needs_frame(TimePoint now) const {
-  return connection_ && (connection_->is_keepalive_due || has_handshake_message(now));
+  return connection_ && (connection_->is_keepalive_due || has_handshake_message(now) ||
+                         connection_->pacer.get_send_time(may_send_payload()) <= now);
 }
 
 bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
@@ -148,8 +152,12 @@ std::uint64_t Adjacency::get_id() const {
 }
 
 TimePoint Adjacency::get_next_deadline() const {
-  const bool is_damped = connection_ && connection_->peer_nonce && !connection_->has_sent_ready;
-  return is_damped ? std::min(get_expiry(), damper_.get_release_time()) : get_expiry();
+  if (!connection_) {
+    return kNever;
+  }
+  const bool is_damped = connection_->peer_nonce && !connection_->has_sent_ready;
+  return std::min({get_expiry(), is_damped ? damper_.get_release_time() : kNever,
+                   connection_->pacer.get_send_time(may_send_payload())});
 }
 
 Timers Adjacency::get_negotiated_timers() const {

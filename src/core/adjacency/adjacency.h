@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "core/adjacency/flap_damper.h"
+#include "core/adjacency/frame_pacer.h"
 #include "core/adjacency/lease.h"
 #include "core/model/identifiers.h"
 #include "core/wire/frame.pb.h"
@@ -28,8 +29,8 @@ class Adjacency {
 
   void open_connection(TimePoint now, std::uint64_t nonce);
   void close_connection(TimePoint now);
-  // After an error the caller closes the connection.
-  tl::expected<void, std::string> handle_frame(const wire::Frame& frame, TimePoint now);
+  // Adds the parts that the frame's fragments complete. After an error the caller closes the connection.
+  tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
   void handle_keepalive_tick(TimePoint now);
@@ -38,13 +39,19 @@ class Adjacency {
   [[nodiscard]] bool needs_frame(TimePoint now) const;
   // Returns whether the added part only renews the lease.
   bool fill_frame(wire::Frame& frame, TimePoint now);
+  // Follows fill_frame and all payload. See FramePacer::finish_frame.
+  bool finish_frame(wire::Frame& frame, TimePoint now) {
+    return connection_->pacer.finish_frame(frame, now, may_send_payload());
+  }
 
   [[nodiscard]] LinkId get_link() const { return link_; }
   [[nodiscard]] const std::string& get_link_name() const { return link_name_; }
   [[nodiscard]] const std::string& get_neighbor() const { return neighbor_; }
   [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
   [[nodiscard]] bool is_up() const { return connection_ && connection_->is_up; }
-  [[nodiscard]] bool is_writable() const { return connection_ && connection_->is_writable; }
+  [[nodiscard]] SendBudgets get_send_budgets() const {
+    return may_send_payload() ? connection_->pacer.get_budgets() : SendBudgets{};
+  }
   // Returns 0 unless the adjacency is up.
   [[nodiscard]] std::uint64_t get_id() const;
   [[nodiscard]] TimePoint get_expiry() const {
@@ -63,6 +70,7 @@ class Adjacency {
  private:
   struct Connection {
     Lease lease;
+    FramePacer pacer;
     std::uint64_t nonce = 0;
     std::optional<std::uint64_t> peer_nonce;  // Set by the peer's hello.
     std::uint32_t protocol_version = 0;
@@ -79,6 +87,7 @@ class Adjacency {
 
   [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
   void apply_peer_timers(const wire::Lease& message);
+  [[nodiscard]] bool may_send_payload() const { return is_up() && connection_->is_writable; }
   [[nodiscard]] std::uint64_t compute_id() const;
   [[nodiscard]] bool is_ready(TimePoint now) const;
   [[nodiscard]] bool has_handshake_message(TimePoint now) const;

@@ -61,7 +61,7 @@ void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause, 
   }
 }
 
-bool AdjacencyTable::handle_frame(LinkId link, const wire::Frame& frame) {
+bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame) {
   Adjacency* adjacency = find_adjacency(link);
   if (adjacency == nullptr || !adjacency->is_connected()) {
     return false;

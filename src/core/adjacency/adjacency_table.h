@@ -20,7 +20,7 @@ class AdjacencyTable {
   void handle_closed(LinkId link, std::string_view cause);
   void handle_protocol_error(LinkId link, std::string_view cause, std::string alarm_code = "protocol_error");
   // Returns whether the adjacency is up after `frame`.
-  bool handle_frame(LinkId link, const wire::Frame& frame);
+  bool handle_frame(LinkId link, wire::Frame& frame);
 
   void expire_leases();
   // Returns whether a keepalive tick has passed.

@@ -79,9 +79,11 @@ bool LowBandwidthReports::has_reports_for(LinkId link) {
   return !log_.empty() && unsent_indexes_[link] < get_end_index();
 }
 
-void LowBandwidthReports::fill_reports(LinkId link, wire::ScarcityReports& reports) {
+void LowBandwidthReports::fill_reports(LinkId link, wire::ScarcityReports& reports, std::size_t max_bytes) {
+  constexpr std::size_t kReportBytes = 24;
+  const std::uint64_t max_count = std::min<std::uint64_t>(log_.size(), max_bytes / kReportBytes);
   const std::uint64_t start_index =
-      std::max(first_index_, std::exchange(unsent_indexes_[link], get_end_index()));
+      std::max(get_end_index() - max_count, std::exchange(unsent_indexes_[link], get_end_index()));
   for (std::uint64_t index = start_index; index < get_end_index(); ++index) {
     const Report& report = log_[index - first_index_];
     const Duration age = context_.now.monotonic - report.origin_time;

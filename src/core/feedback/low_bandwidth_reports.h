@@ -24,7 +24,8 @@ class LowBandwidthReports {
   bool handle_reports(const wire::ScarcityReports& reports);
 
   [[nodiscard]] bool has_reports_for(LinkId link);
-  void fill_reports(LinkId link, wire::ScarcityReports& reports);
+  // If they exceed `max_bytes`, the oldest reports are never sent on `link`.
+  void fill_reports(LinkId link, wire::ScarcityReports& reports, std::size_t max_bytes);
 
  private:
   struct Report {

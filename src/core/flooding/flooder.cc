@@ -14,19 +14,14 @@ constexpr WorkUnits kTopologyInstallUnits = 56;
 constexpr WorkUnits kBandwidthInstallUnits = 6;
 constexpr WorkUnits kEntryUnits = 1;
 
-bool can_send_records(const FloodingNeighbor& neighbor) {
-  return neighbor.is_writable && neighbor.flow_control.is_window_open();
-}
-
-bool has_urgent_frame(const FloodingNeighbor& neighbor) {
-  return (neighbor.is_writable && neighbor.flow_control.is_credit_due()) ||
-         (can_send_records(neighbor) && neighbor.is_flush_due.topology);
-}
-
 bool has_bandwidth_work(const FloodingNeighbor& neighbor) {
   const SendQueue& queue = neighbor.queues.bandwidth;
-  return neighbor.is_writable &&
-         (neighbor.role == FloodingRole::kNone ? queue.has_synchronization() : queue.has_work());
+  return neighbor.role == FloodingRole::kNone ? queue.has_synchronization() : queue.has_work();
+}
+
+// Until then digests are expected to differ, on a slow link for a long time.
+bool has_sent_all_records(const FloodingNeighbor& neighbor) {
+  return neighbor.is_writable && !neighbor.queues.topology.has_work() && !has_bandwidth_work(neighbor);
 }
 
 }  // namespace
@@ -46,7 +41,6 @@ void Flooder::reconfigure(const RouterSettings& settings) {
 
 tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire::FloodingBatch& message) {
   FloodingNeighbor& neighbor = *synchronizer_.find_neighbor(link);
-  neighbor.flow_control.handle_credit(message.credit());
   if (message.has_digests()) {
     neighbor.digest_monitors.topology.record_peer_digest(message.digests().topology());
     neighbor.digest_monitors.bandwidth.record_peer_digest(message.digests().bandwidth());
@@ -54,7 +48,6 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
   if (!message.has_topology() && !message.has_bandwidth()) {
     return {};
   }
-  neighbor.flow_control.record_processed(message);
   context_.budget.charge(
       (kTopologyInstallUnits * message.topology().bodies_size()) +
       (kBandwidthInstallUnits * message.bandwidth().bodies_size()) +
@@ -72,7 +65,10 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
 void Flooder::handle_keepalive_tick() {
   digests_ = database_.get_digests();
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    neighbor.is_digest_due = true;
+    neighbor.is_digest_due = has_sent_all_records(neighbor);
+    if (!neighbor.is_digest_due) {
+      continue;
+    }
     for (const RecordKind kind : kRecordKinds) {
       if (neighbor.digest_monitors[kind].compare_digests(digests_[kind], context_.now.monotonic,
                                                          get_digest_persistence_time(timers_))) {
@@ -107,13 +103,11 @@ void Flooder::run_timers(const Synchronizer::Activity& activity) {
 bool Flooder::needs_frame(LinkId link) const {
   const auto neighbors = synchronizer_.get_neighbors();
   const auto match = std::ranges::find(neighbors, link, &FloodingNeighbor::link);
-  if (match == neighbors.end()) {
-    return false;
-  }
-  return has_urgent_frame(*match) || (match->is_flush_due.bandwidth && can_send_records(*match));
+  return match != neighbors.end() && match->is_writable &&
+         (match->is_flush_due.topology || match->is_flush_due.bandwidth);
 }
 
-bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
+bool Flooder::fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_bytes) {
   FloodingNeighbor* neighbor = synchronizer_.find_neighbor(link);
   if (neighbor == nullptr || !neighbor->is_writable) {
     return false;
@@ -123,22 +117,18 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame) {
     digests.set_topology(digests_.topology);
     digests.set_bandwidth(digests_.bandwidth);
   }
-  const bool is_urgent = (can_send_records(*neighbor) && fill_records(*neighbor, frame)) ||
-                         neighbor->flow_control.is_credit_due();
-  if (is_urgent || frame.has_flooding()) {
-    neighbor->flow_control.finish_message(*frame.mutable_flooding());
-  }
-  counters_.frame_count += is_urgent ? 1 : 0;
-  return is_urgent;
+  const bool has_records = fill_records(*neighbor, frame, std::min(max_bytes, kFrameBudgetBytes));
+  counters_.frame_count += has_records ? 1 : 0;
+  return has_records;
 }
 
 TimePoint Flooder::get_next_deadline() const {
   TimePoint deadline = search_ || has_pending_bandwidth() ? search_schedule_.get_start_time() : kNever;
   for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    if (has_urgent_frame(neighbor)) {
+    if (neighbor.is_writable && neighbor.is_flush_due.topology) {
       return context_.now.monotonic;
     }
-    if (can_send_records(neighbor)) {
+    if (neighbor.is_writable) {
       deadline = std::min({deadline, get_topology_flush_time(neighbor), get_bandwidth_flush_time(neighbor)});
     }
   }
@@ -215,7 +205,7 @@ void Flooder::update_flooding_topology() {
 
 TimePoint Flooder::get_topology_flush_time(const FloodingNeighbor& neighbor) const {
   const SendQueue& queue = neighbor.queues.topology;
-  if (!can_send_records(neighbor) || !queue.has_work()) {
+  if (!neighbor.is_writable || !queue.has_work()) {
     return kNever;
   }
   const TimePoint flush_time =
@@ -234,8 +224,7 @@ bool Flooder::has_pending_bandwidth() const {
 }
 
 // Returns whether it added any.
-bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame) {
-  std::ptrdiff_t remaining_bytes = kFrameBudgetBytes;
+bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::ptrdiff_t remaining_bytes) {
   // Topology records join any frame, whether or not they are due.
   SendQueue& topology_queue = neighbor.queues.topology;
   const bool has_topology = topology_queue.has_work();

@@ -34,8 +34,8 @@ class Flooder {
 
   void run_timers(const Synchronizer::Activity& activity);
   [[nodiscard]] bool needs_frame(LinkId link) const;
-  // Returns whether it added more than digests.
-  bool fill_frame(LinkId link, wire::Frame& frame);
+  // Returns whether it added more than digests. The last record may exceed `max_bytes`.
+  bool fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_bytes);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
@@ -45,7 +45,7 @@ class Flooder {
   [[nodiscard]] TimePoint get_topology_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] TimePoint get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] bool has_pending_bandwidth() const;
-  bool fill_records(FloodingNeighbor& neighbor, wire::Frame& frame);
+  bool fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::ptrdiff_t remaining_bytes);
   void fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
                   std::ptrdiff_t& remaining_bytes);
 

@@ -2,7 +2,6 @@
 
 #include "core/flooding/digest_monitor.h"
 #include "core/flooding/flooding_topology.h"
-#include "core/flooding/flow_control.h"
 #include "core/flooding/send_queue.h"
 
 namespace pomona {
@@ -20,7 +19,6 @@ struct FloodingNeighbor {
   // synchronized exactly.
   PerKind<SendQueue> queues;
   PerKind<DigestMonitor> digest_monitors;
-  FlowControl flow_control;
 };
 
 }  // namespace pomona

@@ -29,13 +29,18 @@ struct LinkState::Modules {
     for (const AdjacencyChange change : adjacencies.take_changes()) {
       if (change.is_up) {
         flooder.get_synchronizer().add_neighbor(change.link);
-        flooder.set_writable(change.link, adjacencies.find_adjacency(change.link)->is_writable());
+        update_flooder(change.link);
       } else {
         flooder.get_synchronizer().remove_neighbor(change.link);
       }
       originator.handle_adjacency_change(change);
       adjacency_changes.push_back(change);
     }
+  }
+
+  // Runs after every call that may change the send budgets of `link`.
+  void update_flooder(LinkId link) {
+    flooder.set_writable(link, adjacencies.find_adjacency(link)->get_send_budgets().flooding_bytes > 0);
   }
 
   // Returns true once for each keepalive tick at which reachability is current. An update starts only on a
@@ -140,11 +145,15 @@ void LinkState::close_link(LinkId link, std::string_view cause) {
   modules_->apply_adjacency_changes();
 }
 
-bool LinkState::handle_frame(LinkId link, const wire::Frame& frame) {
+bool LinkState::handle_frame(LinkId link, wire::Frame& frame) {
   const bool is_up = modules_->adjacencies.handle_frame(link, frame);
   modules_->apply_adjacency_changes();
-  if (!is_up || !frame.has_flooding()) {
-    return is_up;
+  if (!is_up) {
+    return false;
+  }
+  modules_->update_flooder(link);
+  if (!frame.has_flooding()) {
+    return true;
   }
   const auto result = modules_->flooder.handle_message(link, frame.flooding());
   if (!result) {
@@ -186,13 +195,13 @@ void LinkState::run_timers() {
 void LinkState::set_writable(LinkId link, bool is_writable) {
   if (Adjacency* adjacency = modules_->adjacencies.find_adjacency(link)) {
     adjacency->set_writable(is_writable);
-    modules_->flooder.set_writable(link, is_writable);
+    modules_->update_flooder(link);
   }
 }
 
-bool LinkState::is_writable(LinkId link) const {
+SendBudgets LinkState::get_send_budgets(LinkId link) const {
   const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
-  return adjacency != nullptr && adjacency->is_writable();
+  return adjacency == nullptr ? SendBudgets{} : adjacency->get_send_budgets();
 }
 
 bool LinkState::needs_frame(LinkId link) const {
@@ -201,16 +210,24 @@ bool LinkState::needs_frame(LinkId link) const {
          (adjacency->needs_frame(modules_->context.now.monotonic) || modules_->flooder.needs_frame(link));
 }
 
-bool LinkState::fill_frame(LinkId link, wire::Frame& frame) {
+bool LinkState::fill_frame(LinkId link, wire::Frame& frame, bool is_shared) {
   const TimePoint now = modules_->context.now.monotonic;
   Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
   POMONA_CHECK(adjacency != nullptr && adjacency->is_connected(), "link {:x} has no connection",
                to_integer(link));
   const bool is_due = adjacency->needs_frame(now);
   const bool is_lease_only = adjacency->fill_frame(frame, now);
-  const bool is_keepalive = !modules_->flooder.fill_frame(link, frame) && is_lease_only;
+  const std::ptrdiff_t max_bytes = adjacency->get_send_budgets().flooding_bytes / (is_shared ? 2 : 1);
+  const bool is_keepalive = !modules_->flooder.fill_frame(link, frame, max_bytes) && is_lease_only;
   modules_->keepalive_count += is_keepalive && is_due ? 1 : 0;
   return is_keepalive;
+}
+
+bool LinkState::finish_frame(LinkId link, wire::Frame& frame) {
+  const bool is_urgent =
+      modules_->adjacencies.find_adjacency(link)->finish_frame(frame, modules_->context.now.monotonic);
+  modules_->update_flooder(link);
+  return is_urgent;
 }
 
 TimePoint LinkState::get_next_deadline() const {

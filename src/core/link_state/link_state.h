@@ -8,6 +8,7 @@
 #include <set>
 
 #include "core/adjacency/adjacency_change.h"
+#include "core/adjacency/send_budgets.h"
 #include "core/database/graph.h"
 #include "core/link_state/local_link_source.h"
 #include "core/model/context.h"
@@ -41,8 +42,9 @@ class LinkState {
   void handle_closed(LinkId link, std::string_view cause);
   // Ends a connection after a protocol error, and raises an alarm.
   void close_link(LinkId link, std::string_view cause);
-  // Returns whether the adjacency is up, so that the rest of `frame` belongs to it.
-  bool handle_frame(LinkId link, const wire::Frame& frame);
+  // Returns whether the adjacency is up, so that the rest of `frame` belongs to it. It adds the parts that
+  // the frame's fragments complete.
+  bool handle_frame(LinkId link, wire::Frame& frame);
 
   // Returns the changes since the last call, in order. A new adjacency follows the end of the old one.
   std::vector<AdjacencyChange> take_adjacency_changes();
@@ -59,11 +61,17 @@ class LinkState {
   void run_timers();
   // While a link is not writable, it carries only keepalives. A new connection is writable.
   void set_writable(LinkId link, bool is_writable);
-  [[nodiscard]] bool is_writable(LinkId link) const;
+  // All are 0 unless the adjacency is up and the link is writable. They grow only in handle_frame and
+  // set_writable.
+  [[nodiscard]] SendBudgets get_send_budgets(LinkId link) const;
   [[nodiscard]] bool needs_frame(LinkId link) const;
   // Adds under 256 KiB to `frame`, which the caller must send. `link` needs a frame, or its adjacency is up.
-  // Returns whether the added part is only a keepalive.
-  bool fill_frame(LinkId link, wire::Frame& frame);
+  // Returns whether the added part is only a keepalive. If `is_shared`, records leave half of their budget to
+  // other payload.
+  bool fill_frame(LinkId link, wire::Frame& frame, bool is_shared = false);
+  // Follows fill_frame and all other payload, and charges `frame` to the send window. Returns whether the
+  // peer must read the frame at once for what this added.
+  bool finish_frame(LinkId link, wire::Frame& frame);
   // Valid after the frames of the slice are filled.
   [[nodiscard]] TimePoint get_next_deadline() const;
 

@@ -15,6 +15,16 @@ constexpr Duration get_handshake_timeout(const Timers& timers) {
   return std::max(timers.hold_time, Timers{}.hold_time);
 }
 
+// How long one direction's payload may delay a lease. A lease survives five times as much, which covers both
+// directions, and a window that is twice too large.
+constexpr Duration get_target_queueing_delay(const Timers& timers, Duration round_trip) {
+  return std::max<Duration>((timers.hold_time - timers.keepalive_interval - round_trip) / 5,
+                            std::chrono::milliseconds(1));
+}
+
+// How often a link that has shown itself slow is measured again, at the least.
+inline constexpr Duration kMaxProbeInterval = std::chrono::seconds(30);
+
 // P4 allows 10 s, which cover one of each: link-up damping or loading the database, the reoptimization after
 // a repair, and a bandwidth record's turn. Each of these may take this long.
 inline constexpr Duration kMaxConvergenceStep = std::chrono::seconds(3);

@@ -1,5 +1,7 @@
 #include "core/restoration/plan_forwarder.h"
 
+#include <algorithm>
+
 namespace pomona {
 namespace {
 
@@ -58,11 +60,11 @@ TimePoint PlanForwarder::get_send_time(LinkId link) const {
   return outboxes_.contains(link) ? next_send_times_.at(link) : kNever;
 }
 
-void PlanForwarder::fill_frame(LinkId link, wire::Frame& frame) {
+void PlanForwarder::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   Outbox& outbox = outboxes_.at(link);
   std::size_t byte_count = 0;
   auto message = outbox.messages.begin();
-  for (; message != outbox.messages.end() && byte_count < kFrameBudgetBytes; ++message) {
+  for (; message != outbox.messages.end() && byte_count < std::min(max_bytes, kFrameBudgetBytes); ++message) {
     byte_count += message->ByteSizeLong();
     *frame.add_plan_messages() = std::move(*message);
   }

@@ -30,7 +30,7 @@ class PlanForwarder {
 
   // When `link` next wants to send, or kNever.
   [[nodiscard]] TimePoint get_send_time(LinkId link) const;
-  void fill_frame(LinkId link, wire::Frame& frame);
+  void fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
 
  private:

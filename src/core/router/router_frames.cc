@@ -1,6 +1,7 @@
 // Splits a received frame among the modules, and builds at most one frame for each link in each slice.
 #include <google/protobuf/arena.h>
 
+#include <algorithm>
 #include <array>
 
 #include "core/router/router_modules.h"
@@ -33,7 +34,13 @@ class ScratchFrame {
 bool is_keepalive(const wire::Frame& frame) {
   const wire::FloodingBatch& flooding = frame.flooding();
   return !frame.has_signaling() && frame.plan_messages().empty() && !frame.has_scarcity_reports() &&
-         !flooding.has_topology() && !flooding.has_bandwidth() && flooding.credit() == 0;
+         !flooding.has_topology() && !flooding.has_bandwidth() &&
+         frame.fragment_case() == wire::Frame::FRAGMENT_NOT_SET;
+}
+
+// Returns what `frame` leaves of a send budget, but enough for one message.
+std::size_t get_remaining_bytes(std::ptrdiff_t budget_bytes, const wire::Frame& frame) {
+  return std::max<std::ptrdiff_t>(1, budget_bytes - static_cast<std::ptrdiff_t>(frame.ByteSizeLong()));
 }
 
 }  // namespace
@@ -51,8 +58,9 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
   ScratchFrame frame;
   const bool is_decoded = frame.decode(bytes);
   if (is_decoded && is_keepalive(*frame) && link_state.is_adjacency_up(link)) {
-    // An invalid lease ends the adjacency, and a late one is answered at once.
-    if (!link_state.handle_frame(link, *frame) || link_state.needs_frame(link)) {
+    // An invalid lease ends the adjacency, a late one is answered at once, and any may open the send window.
+    const bool was_blocked = link_state.get_send_budgets(link).is_any_exhausted();
+    if (!link_state.handle_frame(link, *frame) || was_blocked || link_state.needs_frame(link)) {
       begin_input().propagate_changes();
     }
     return;
@@ -78,9 +86,11 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
 }
 
 TimePoint Router::Modules::get_payload_time(LinkId link) const {
-  const TimePoint time =
-      signaling.has_messages_for(link) ? context.now.monotonic : planning.get_forwarder().get_send_time(link);
-  return time != kNever && link_state.is_writable(link) ? time : kNever;
+  if (signaling.has_messages_for(link)) {
+    return link_state.get_send_budgets(link).signaling_bytes > 0 ? context.now.monotonic : kNever;
+  }
+  const TimePoint time = planning.get_forwarder().get_send_time(link);
+  return time != kNever && link_state.get_send_budgets(link).plan_bytes > 0 ? time : kNever;
 }
 
 void Router::Modules::send_frames() {
@@ -92,18 +102,20 @@ void Router::Modules::send_frames() {
     }
     const bool has_signaling = has_payload && signaling.has_messages_for(link);
     ScratchFrame frame;
-    const bool is_lease_only = link_state.fill_frame(link, *frame) && !has_payload;
+    const SendBudgets budgets = link_state.get_send_budgets(link);
+    const bool is_lease_only = link_state.fill_frame(link, *frame, has_payload) && !has_payload;
     if (has_signaling) {
-      signaling.fill_batch(link, *frame->mutable_signaling());
       if (reports.has_reports_for(link)) {
-        reports.fill_reports(link, *frame->mutable_scarcity_reports());
+        reports.fill_reports(link, *frame->mutable_scarcity_reports(), budgets.signaling_bytes / 4);
       }
+      const std::size_t max_bytes = get_remaining_bytes(budgets.signaling_bytes, *frame);
+      signaling.fill_batch(link, *frame->mutable_signaling(), max_bytes);
     } else if (has_payload) {
-      planning.get_forwarder().fill_frame(link, *frame);
+      planning.get_forwarder().fill_frame(link, *frame, get_remaining_bytes(budgets.plan_bytes, *frame));
     }
+    const bool may_wait = !link_state.finish_frame(link, *frame) && is_lease_only;
     context.output.link_frames.push_back(
-        {link, frame->SerializeAsString(),
-         is_lease_only ? FramePriority::kKeepalive : FramePriority::kNormal});
+        {link, frame->SerializeAsString(), may_wait ? FramePriority::kKeepalive : FramePriority::kNormal});
   }
 }
 

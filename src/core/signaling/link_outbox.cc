@@ -5,16 +5,15 @@
 namespace pomona {
 namespace {
 
-// Signaling's share of kMaxFrameBytes. The last message may pass it.
-constexpr std::size_t kBatchBudgetBytes = std::size_t{256} << 10U;
-
 class BatchFiller {
  public:
+  explicit BatchFiller(std::size_t max_bytes) : max_bytes_(max_bytes) {}
+
   // Calls `encode` on the front of `queue` while the budget lasts. It returns the bytes that it added.
   template <typename Item, typename Encode>
   void drain(std::vector<Item>& queue, const Encode& encode) {
     auto item = queue.begin();
-    for (; item != queue.end() && byte_count_ < kBatchBudgetBytes; ++item) {
+    for (; item != queue.end() && byte_count_ < max_bytes_; ++item) {
       const std::size_t item_bytes = encode(*item);
       byte_count_ += item_bytes;
       message_count_ += item_bytes > 0 ? 1 : 0;
@@ -29,6 +28,7 @@ class BatchFiller {
   [[nodiscard]] std::size_t get_message_count() const { return message_count_; }
 
  private:
+  std::size_t max_bytes_;
   std::size_t byte_count_ = 0;
   std::size_t message_count_ = 0;
 };
@@ -46,8 +46,8 @@ bool LinkOutbox::empty() const {
          notices_.empty() && probes_.empty();
 }
 
-std::size_t LinkOutbox::fill_batch(HopTable& hops, wire::SignalingBatch& batch) {
-  BatchFiller filler;
+std::size_t LinkOutbox::fill_batch(HopTable& hops, wire::SignalingBatch& batch, std::size_t max_bytes) {
+  BatchFiller filler(max_bytes);
   filler.drain(path_tears_, [&](LspId lsp) {
     batch.add_path_tears(to_integer(lsp.tunnel));
     batch.add_path_tears(lsp.lsp_id);

@@ -22,8 +22,8 @@ class LinkOutbox {
 
   [[nodiscard]] bool empty() const;
 
-  // Moves as many messages into `batch` as one frame may carry, releases first. Returns their number.
-  std::size_t fill_batch(HopTable& hops, wire::SignalingBatch& batch);
+  // Moves messages into `batch`, releases first, until they reach `max_bytes`. Returns their number.
+  std::size_t fill_batch(HopTable& hops, wire::SignalingBatch& batch, std::size_t max_bytes);
 
  private:
   std::vector<LspId> path_tears_;

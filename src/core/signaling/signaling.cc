@@ -96,8 +96,8 @@ bool Signaling::has_messages_for(LinkId link) const {
   return outbox != outboxes_.end() && !outbox->second.empty();
 }
 
-void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch) {
-  sent_message_count_ += outboxes_.at(link).fill_batch(hops_, batch);
+void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t max_bytes) {
+  sent_message_count_ += outboxes_.at(link).fill_batch(hops_, batch, max_bytes);
 }
 
 void Signaling::fill_status(StatusView& status) const {

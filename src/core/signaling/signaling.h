@@ -51,7 +51,7 @@ class Signaling {
   void handle_batch(LinkId link, const wire::SignalingBatch& batch);
 
   [[nodiscard]] bool has_messages_for(LinkId link) const;
-  void fill_batch(LinkId link, wire::SignalingBatch& batch);
+  void fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t max_bytes);
 
   [[nodiscard]] const HopTable& get_hops() const { return hops_; }
   void fill_status(StatusView& status) const;

@@ -20,12 +20,13 @@ class AdjacencyTest : public testing::Test {
   wire::Frame take_frame(Adjacency& sender) const {
     wire::Frame frame;
     sender.fill_frame(frame, now);
+    sender.finish_frame(frame, now);
     return frame;
   }
 
   void exchange_frames() {
-    const wire::Frame near_frame = take_frame(near_end);
-    const wire::Frame far_frame = take_frame(far_end);
+    wire::Frame near_frame = take_frame(near_end);
+    wire::Frame far_frame = take_frame(far_end);
     now += 5ms;
     ASSERT_TRUE(near_end.handle_frame(far_frame, now));
     ASSERT_TRUE(far_end.handle_frame(near_frame, now));
@@ -60,15 +61,15 @@ TEST_F(AdjacencyTest, LeaseCountsFromSendTimeRatherThanReadTime) {
   exchange_frames();
   now += 100ms;
   const TimePoint send_time = now;
-  const wire::Frame frame = take_frame(far_end);
+  wire::Frame frame = take_frame(far_end);
   ASSERT_TRUE(near_end.handle_frame(frame, now + 500ms));
   EXPECT_EQ(near_end.get_expiry(), send_time - 5ms + 800ms);
 }
 
 TEST_F(AdjacencyTest, RecentFrameReplacesKeepalive) {
-  exchange_frames();
-  exchange_frames();
-  exchange_frames();
+  while (near_end.needs_frame(now) || far_end.needs_frame(now)) {  // The handshake, and the window's probes.
+    exchange_frames();
+  }
   near_end.handle_keepalive_tick(now + 20ms);
   EXPECT_FALSE(near_end.needs_frame(now + 20ms));
   near_end.handle_keepalive_tick(now + 60ms);

@@ -28,7 +28,7 @@ class LowBandwidthReportsTest : public testing::Test {
 
   std::vector<std::uint32_t> take_reported_free_mbps() {
     wire::ScarcityReports message;
-    reports.fill_reports(link, message);
+    reports.fill_reports(link, message, kMaxFrameBytes);
     return {message.free_mbps().begin(), message.free_mbps().end()};
   }
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kReconnectInterval = 250ms;
 constexpr Duration kWakeUpLatency = 50us;
+constexpr std::ptrdiff_t kHeaderBytes = 80;
 constexpr UnixTime kWallClockOrigin{24h * 365 * 50};
 
 }  // namespace
@@ -262,16 +263,22 @@ void TestNetwork::run_slice(int index) {
 void TestNetwork::send_frame(int router, LinkId id) {
   frame_.Clear();
   get_link_state(router).fill_frame(id, frame_);
+  get_link_state(router).finish_frame(id, frame_);
   if (frame_hook) {
     frame_hook(router, id, frame_);
   }
   std::string bytes = frame_.SerializeAsString();
   sent_byte_count += bytes.size();
+  if (const std::int64_t kbit_per_s = links_.at(id).kbit_per_s; kbit_per_s != 0) {
+    TimePoint& idle_at = get_end(router, id).idle_at;
+    idle_at = std::max(idle_at, now_) + Duration((std::ssize(bytes) + kHeaderBytes) * 8000 / kbit_per_s);
+  }
   auto input = [this, id, bytes = std::move(bytes),
                 is_from_up_end = get_link_state(router).is_adjacency_up(id)](LinkState& receiver) {
     POMONA_CHECK(frame_.ParseFromString(bytes), "a frame of {} bytes does not parse", bytes.size());
     const bool is_accepted = receiver.handle_frame(id, frame_);
-    unaccepted_payload_count += is_from_up_end && !is_accepted && receiver.is_writable(id) ? 1 : 0;
+    unaccepted_payload_count +=
+        is_from_up_end && !is_accepted && receiver.get_protocol_version(id) != 0 ? 1 : 0;
   };
   transmit(router, id, [this, input = std::move(input)](LinkEnd& end) mutable {
     queue_input(end.router, std::move(input));
@@ -287,7 +294,7 @@ void TestNetwork::transmit(int router, LinkId id, std::function<void(LinkEnd&)> 
     return;
   }
   LinkEnd& far_end = link.ends[link.ends[0].router == router ? 1 : 0];
-  schedule_task(now_ + link.delay,
+  schedule_task(std::max(now_, near_end.idle_at) + link.delay,
                 [&link, &far_end, connection = link.connection, deliver = std::move(deliver)] {
                   if (link.connection == connection && far_end.is_connected) {
                     deliver(far_end);

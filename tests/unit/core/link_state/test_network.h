@@ -60,6 +60,8 @@ class TestNetwork {
   void set_paused(int router, bool is_paused);
   void set_free_bandwidth(int router, LinkId link, Mbps free_mbps);
 
+  // For each direction. 0 removes the limit.
+  void set_link_rate(LinkId link, std::int64_t kbit_per_s) { links_.at(link).kbit_per_s = kbit_per_s; }
   void cut_link(LinkId link);
   // Drops everything that `router` sends on `link`, until repair_link.
   void silence_link(LinkId link, int router);
@@ -87,11 +89,13 @@ class TestNetwork {
     bool is_connected = false;
     bool is_silenced = false;
     bool has_dropped = false;  // The stream has lost data, so it stays silent.
+    TimePoint idle_at;         // When the last frame will have left.
   };
 
   struct Link {
     std::array<LinkEnd, 2> ends;
     Duration delay{};
+    std::int64_t kbit_per_s = 0;
     bool is_cut = false;
     bool is_reconnect_scheduled = false;
     std::uint64_t connection = 0;

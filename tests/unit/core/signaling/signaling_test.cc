@@ -59,7 +59,7 @@ class SignalingTest : public testing::Test {
       return false;
     }
     wire::SignalingBatch batch;
-    sender.signaling->fill_batch(link, batch);
+    sender.signaling->fill_batch(link, batch, kMaxFrameBytes / 4);
     EXPECT_EQ(find_batch_error(batch, link), std::nullopt);
     receiver.signaling->handle_batch(link, batch);
     return true;
@@ -100,7 +100,7 @@ TEST_F(SignalingTest, RefusalNamesTheLinkAndReleasesUpstream) {
 TEST_F(SignalingTest, SetupThatEndsBeforeItsPathLeavesSendsNothing) {
   a.signaling->tear_down(start_setup("t", 100));
   wire::SignalingBatch batch;
-  a.signaling->fill_batch(link_ab, batch);
+  a.signaling->fill_batch(link_ab, batch, kMaxFrameBytes / 4);
   EXPECT_EQ(batch.ByteSizeLong(), 0);
 }
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+
+namespace pomona {
+
+// The size up to which each kind of payload may fill the next frame of a link. All draw on one send window,
+// so what the frame already holds counts against each. A kind that gets 0 must wait, and the last message of
+// any other may exceed its budget.
+struct SendBudgets {
+  std::ptrdiff_t signaling_bytes = 0;
+  std::ptrdiff_t flooding_bytes = 0;
+  std::ptrdiff_t plan_bytes = 0;
+
+  [[nodiscard]] bool is_any_exhausted() const {
+    return signaling_bytes == 0 || flooding_bytes == 0 || plan_bytes == 0;
+  }
+};
+
+}  // namespace pomona

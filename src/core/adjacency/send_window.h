@@ -1,0 +1,65 @@
+// Bounds the bytes in flight on one connection, so that a router's own data never ends its lease.
+//
+// Leases travel in the same stream as all payload, so they wait for whatever was sent before them. The window
+// is what the link has been measured to deliver within a fifth of the lease's slack. It starts small, and
+// padded frames measure a link that has no payload, so a burst finds the window of a fast link open and that
+// of a slow link narrow. See journal/send-window.md.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "core/model/settings.h"
+
+namespace pomona {
+
+class SendWindow {
+ public:
+  static constexpr std::ptrdiff_t kMinBytes = 512;
+  static constexpr std::ptrdiff_t kInitialBytes = 1280;    // 160 ms at 64 kbit/s.
+  static constexpr std::ptrdiff_t kBurstBytes = 72 << 10;  // Probes stop at this size.
+  static constexpr std::ptrdiff_t kMaxBytes = 256 << 10;
+  // Records and plans stop at this many bytes in flight. That leaves room for signaling, and bounds the
+  // receiver's work ahead of the next lease.
+  static constexpr std::ptrdiff_t kMaxBulkBytes = 64 << 10;
+
+  // These return 0 instead of a remainder that is not worth a frame. An acknowledgment is then on its way.
+  [[nodiscard]] std::ptrdiff_t get_free_bytes() const { return get_free_bytes(size_bytes_); }
+  [[nodiscard]] std::ptrdiff_t get_free_bulk_bytes() const { return get_free_bytes(get_bulk_limit()); }
+  [[nodiscard]] std::ptrdiff_t get_size_bytes() const { return size_bytes_; }
+
+  // When a frame should be padded to get_probe_bytes, or kNever.
+  [[nodiscard]] TimePoint get_probe_time() const;
+  [[nodiscard]] std::ptrdiff_t get_probe_bytes() const;
+
+  // Call it for every frame. Returns whether the peer must acknowledge the frame at once.
+  bool record_frame(std::ptrdiff_t byte_count, TimePoint now, bool is_probe);
+  // The peer has received `frame_count` frames, the last one `ack_delay` before it sent this acknowledgment.
+  void handle_acknowledgment(std::uint64_t frame_count, Duration ack_delay, TimePoint now,
+                             const Timers& timers);
+
+ private:
+  struct SentFrame {
+    TimePoint time;
+    std::ptrdiff_t byte_count = 0;
+    std::ptrdiff_t flight_bytes = 0;  // In flight when it left, itself included.
+    bool requests_ack = false;
+  };
+
+  [[nodiscard]] std::ptrdiff_t get_bulk_limit() const { return std::min(size_bytes_, kMaxBulkBytes); }
+  [[nodiscard]] std::ptrdiff_t get_free_bytes(std::ptrdiff_t limit_bytes) const;
+  void shrink_window(const SentFrame& frame, Duration round_trip, Duration target_delay);
+  void schedule_probe(bool has_grown, TimePoint now, const Timers& timers);
+
+  std::vector<SentFrame> frames_;  // Not acknowledged yet, oldest first.
+  std::uint64_t acknowledged_frame_count_ = 0;
+  std::ptrdiff_t size_bytes_ = kInitialBytes;
+  std::ptrdiff_t flight_bytes_ = 0;
+  std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
+  std::size_t open_request_count_ = 0;
+  Duration base_round_trip_ = Duration::max();
+  TimePoint probe_time_;
+  Duration probe_interval_{};
+};
+
+}  // namespace pomona
