@@ -18,6 +18,7 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kMaxStemLength = 56;  // Leaves 8 of a name's 64 characters for a suffix.
+constexpr std::string_view kUnnamed = "unnamed";
 
 bool is_ascii(std::string_view text) {
   return std::ranges::all_of(text, absl::ascii_isascii);
@@ -74,6 +75,9 @@ std::string normalize_text(std::string_view text) {
 std::optional<std::string> find_label_error(const std::string& label) {
   constexpr UChar32 kReplacementCharacter = 0xFFFD;
   constexpr UChar32 kMaxAscii = 0x7F;
+  if (label.starts_with('#') && (label.ends_with('!') || label.ends_with('?'))) {
+    return fmt::format("\"{:.80}\" is an error value of a spreadsheet", label);
+  }
   const icu::UnicodeString text = transliterate_to_ascii(label);
   for (std::int32_t index = 0; index < text.length(); index = text.moveIndex32(index, 1)) {
     const UChar32 character = text.char32At(index);
@@ -100,7 +104,7 @@ std::string make_valid_name(const std::string& label) {
     }
   }
   name.resize(std::min(name.find_last_not_of('-') + 1, kMaxStemLength));
-  return name.empty() ? "unnamed" : name;
+  return name.empty() ? std::string(kUnnamed) : name;
 }
 
 std::vector<std::string> make_distinct_names(std::span<const std::string> labels) {
@@ -128,8 +132,12 @@ std::optional<std::string> SpellingChecker::add_label(const std::string& label) 
   if (auto error = find_label_error(label)) {
     return error;
   }
-  const std::string& earlier =
-      labels_.emplace(absl::AsciiStrToLower(make_valid_name(label)), label).first->second;
+  std::string key = absl::AsciiStrToLower(make_valid_name(label));
+  if (key == kUnnamed && absl::AsciiStrToLower(label) != kUnnamed) {
+    return fmt::format("the {} \"{:.80}\" has no letter or digit", kind_, label);
+  }
+  key.erase(key.find_last_not_of('.') + 1);
+  const std::string& earlier = labels_.emplace(std::move(key), label).first->second;
   if (earlier == label) {
     return std::nullopt;
   }

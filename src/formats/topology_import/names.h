@@ -13,7 +13,7 @@ namespace pomona {
 // compare equal. Bytes that are not UTF-8 become U+FFFD.
 std::string normalize_text(std::string_view text);
 
-// Returns a message if a name derived from `label` would lack some of its letters.
+// Returns a message if a name derived from `label` would lack some of its letters, or hide an error.
 std::optional<std::string> find_label_error(const std::string& label);
 
 // Transliterates to ASCII, replaces each other run of invalid characters with "-", and leaves room for a
@@ -24,7 +24,8 @@ std::string make_valid_name(const std::string& label);
 // would collide, the later ones get the suffixes -2, -3 and so on.
 std::vector<std::string> make_distinct_names(std::span<const std::string> labels);
 
-// Finds labels that differ only in letter case, accents or separators, and so may be meant as one.
+// Finds labels that differ only in letter case, accents, separators or a final period, and so may be meant as
+// one.
 class SpellingChecker {
  public:
   // `kind` is the noun for messages, such as "router".

@@ -225,6 +225,12 @@ TEST(TopologyImport, RefusesTwoSpellingsOfAnSrlg) {
               HasSubstr("row 3: \"i80-West\" and the earlier \"I80-west\" may be one SRLG or two"));
 }
 
+TEST(TopologyImport, RefusesALabelThatIsNotMeantAsANewName) {
+  EXPECT_THAT(get_error("from,to\nx,y\ny.,z\n"), HasSubstr("may be one router or two"));
+  EXPECT_THAT(get_error("from,to\nx,?\n"), HasSubstr("row 2: the router \"?\" has no letter or digit"));
+  EXPECT_THAT(get_error("from,to,srlg\nx,y,#REF!\n"), HasSubstr("row 2: \"#REF!\" is an error value"));
+}
+
 TEST(TopologyImport, ReadsAPlaceholderAsAMissingValue) {
   const ImportedNetwork network = import_text("from,to,srlg,capacity\nx,y,TBD,N/A\ny,z,TBD,100GE\n");
   EXPECT_THAT(network.topology.links, testing::Each(Field(&TopologyLink::srlgs, IsEmpty())));
