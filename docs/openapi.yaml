@@ -617,8 +617,15 @@ components:
         description: {type: string, description: Free text of at most 1024 bytes.}
 
     TunnelRequest:
-      allOf: [{$ref: "#/components/schemas/TunnelFields"}]
-      required: [tail_end, bandwidth_mbps]
+      allOf:
+        - $ref: "#/components/schemas/TunnelFields"
+        - type: object
+          required: [tail_end, bandwidth_mbps]
+          properties:
+            partner:
+              description: Assumed to be saved first, as the tunnel that diverse_from names.
+              allOf:
+                - $ref: "#/components/schemas/TunnelFields"
       unevaluatedProperties: false
 
     Tunnel:

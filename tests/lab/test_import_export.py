@@ -246,6 +246,54 @@ def test_backup_restores_a_network_completely(create_lab, tmp_path):
     assert restored.run_json("apply", backup)["unchanged"] == 4
 
 
+def test_restore_returns_every_tunnel_of_a_full_network(create_lab, tmp_path):
+    topology = make_topology([make_link("a", "b"), make_link("b", "d"), make_link("a", "c", metric=20),
+                              make_link("c", "d", metric=20), make_link("d", "spur")])
+    lab = create_lab(topology)
+    # Placed anew, largest first, these leave no path with capacity for the last one.
+    for index, bandwidth_mbps in enumerate((4000, 3000, 2500) * 2):
+        lab.add_tunnel("a", f"t{index}", "d", bandwidth_mbps)
+    lab.add_tunnel("b", "gone", "a", 1)
+    lab.add_tunnel("b", "orphan", "a", 1, diverse_from="gone")
+    lab.run("tunnel", "delete", "b/gone")
+    lab.add_tunnel("d", "victim", "spur", 8000)
+    lab.add_tunnel("d", "gold", "spur", 8000, priority=0)
+    wait_until(lambda: list_tunnels(lab)["d/victim"]["state"] == "down")
+    backup = tmp_path / "backup"
+    lab.run("export", backup)
+
+    def list_paths(network):
+        return {name: (tunnel["path"], tunnel["diverse_from"])
+                for name, tunnel in list_tunnels(network).items()}
+    restored = create_lab(topology)
+    result = restored.run_json("apply", backup)
+    assert (result["created"], result["down"], result["refused"]) == (9, 1, 0)
+    assert list_paths(restored) == list_paths(lab)
+
+    smaller = create_lab(make_topology([make_link("a", "d"), make_link("a", "b"), make_link("a", "c"),
+                                        make_link("d", "spur", capacity_mbps=10)]))
+    preview = smaller.run_json("apply", backup, "--dry-run")
+    assert [change["name"] for change in preview["changes"] if "down_reason" in change] == ["gold", "victim"]
+    assert "SAVED BUT DOWN" in smaller.run("apply", backup).stdout
+    assert list_tunnels(smaller).keys() == list_tunnels(lab).keys()
+
+
+def test_dry_run_sees_the_diverse_pairs_of_its_table(create_lab, tmp_path):
+    lab = create_lab(make_topology([*make_diamond()["links"], make_link("a", "spur")]))
+    lab.add_tunnel("a", "saved", "spur", 1)
+    table = write_table(tmp_path, "main,a,d,1\nspare,a,d,1,7,main\n"
+                                  "large,a,d,5G\ntoo-large,a,d,4500,7,large\n"
+                                  "only,a,spur,1\nsecond,a,spur,1,7,only\nthird,a,spur,1,7,saved\n")
+
+    def list_refused(*options):
+        changes = lab.run_json("apply", table, *options, expected_status=1)["changes"]
+        return [change["name"] for change in changes if change["outcome"] == "refused"]
+    assert "not a tunnel of a" in lab.run("tunnel", "add", "a/t", "--to", "d", "--bandwidth", 1, "--dry-run",
+                                          "--diverse-from", "main", expected_status=2).stderr
+    assert list_refused("--dry-run") == ["too-large", "second", "third"]
+    assert list_refused() == ["too-large", "second", "third"]
+
+
 def test_router_that_does_not_answer_makes_export_and_apply_incomplete(create_lab, tmp_path):
     lab = create_lab(make_ring(5))
     lab.run("lab", "kill", "r3")

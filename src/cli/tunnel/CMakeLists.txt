@@ -1,1 +1,1 @@
-pomona_add_module(cli_tunnel DEPENDS cli_common workload PRIVATE_DEPENDS backup files topology_import units)
+pomona_add_module(cli_tunnel DEPENDS backup cli_common workload PRIVATE_DEPENDS files topology_import units)

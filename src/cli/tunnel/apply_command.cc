@@ -137,7 +137,8 @@ void write_refused_rows(const std::string& path, const TunnelRequestTable& table
 ExitStatus run_apply(Application& application, ApplyOptions options) {
   std::error_code ignored;
   options.changes.is_backup = std::filesystem::is_directory(options.path, ignored);
-  const BackupRequests input = read_input(options);
+  BackupRequests input = read_input(options);
+  options.changes.paths = std::move(input.paths);
   RouterErrors unanswered;
   const LinksByRouter links =
       query_routers(application, select_routers(application), make_links_call(false), unanswered);
@@ -167,8 +168,8 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
     confirm_pruning(options, plan, drains);
     submit_drain_changes(application, drains.removals, /*is_drained=*/false, unanswered);
   }
-  const ChangeResults results =
-      submit_changes(application.get_client(), plan, options.is_dry_run, unanswered);
+  const ChangeResults results = submit_changes(application.get_client(), plan, network, options.changes,
+                                               options.is_dry_run, unanswered);
   if (!options.is_dry_run) {
     submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
   }

@@ -9,6 +9,7 @@ namespace {
 
 struct Change {
   Submission submission;
+  bool has_path = false;
   Priority priority = kLowestPriority;  // The highest of the tunnel and of all that wait for it.
   std::size_t depth = 0;                // The length of the chain of tunnels that it waits for.
   Mbps bandwidth_mbps = 0;
@@ -29,6 +30,7 @@ void resolve_prerequisites(std::vector<Change>& changes) {
       Change first_step = changes[*next];
       first_step.submission.omits_partner = true;
       first_step.prerequisite.reset();
+      changes[*next].submission.expected_revision.reset();  // It replaces the first step.
       changes[chain.back()].prerequisite = changes.size();
       changes.push_back(first_step);
     }
@@ -51,12 +53,13 @@ void inherit_priorities(std::vector<Change>& changes) {
 
 std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> changes) {
   std::ranges::stable_sort(changes, {}, [](const Change& change) {
-    return std::tuple(change.priority, change.depth, -change.bandwidth_mbps);
+    return std::tuple(!change.has_path, change.priority, change.depth, -change.bandwidth_mbps);
   });
   std::vector<std::vector<Submission>> waves;
   const Change* previous = nullptr;
   for (const Change& change : changes) {
-    if (previous == nullptr || previous->priority != change.priority || previous->depth != change.depth ||
+    if (previous == nullptr || previous->has_path != change.has_path ||
+        previous->priority != change.priority || previous->depth != change.depth ||
         waves.back().size() == kMaxWaveSize) {
       waves.emplace_back();
     }
@@ -81,7 +84,9 @@ class ChangePlanner {
     }
     for (Change& change : changes_) {
       check_names(rows_[change.submission.row_index]);
-      link_partner(change);
+      if (!change.has_path) {
+        link_partner(change);
+      }
     }
     if (!errors_.empty()) {
       return tl::unexpected(join_row_errors(errors_));
@@ -104,8 +109,8 @@ class ChangePlanner {
     TunnelRequest& request = rows_[index].request;
     const TunnelName name{request.head_end, request.name};
     listed_names_.insert(name);
-    Submission submission{.row_index = index};
-    if (const TunnelView* saved = find_saved(request); saved == nullptr) {
+    const TunnelView* saved = find_saved(request);
+    if (saved == nullptr) {
       creations_.emplace(name, changes_.size());
     } else {
       request = keep_absent_fields(std::move(request), columns_, saved->spec);
@@ -115,9 +120,13 @@ class ChangePlanner {
       if (const auto error = find_spec_error(request.head_end, request.name, request.spec)) {
         add_problem(rows_[index], "with the saved values of the absent columns, " + *error);
       }
-      submission.expected_revision = has_all_columns_ ? std::nullopt : std::optional(saved->revision);
+    }
+    Submission submission{.row_index = index};
+    if (!has_all_columns_) {
+      submission.expected_revision = saved == nullptr ? kNoRevision : saved->revision;
     }
     changes_.push_back({.submission = submission,
+                        .has_path = options_.paths.contains(name),
                         .priority = request.spec.priority,
                         .bandwidth_mbps = request.spec.bandwidth_mbps});
   }
@@ -176,9 +185,8 @@ class ChangePlanner {
     }
     const bool is_saved = saved != nullptr && saved->spec.constraints.diverse_from == partner.name;
     if (!partner.name.empty() && !is_saved && !is_kept(partner)) {
-      change.submission.omits_partner = true;
-      add_problem(row, fmt::format("diverse_from names \"{}\", which is not a tunnel of {}{}", partner.name,
-                                   partner.head_end, options_.is_backup ? ", and is left out" : ""));
+      add_problem(row, fmt::format("diverse_from names \"{}\", which is not a tunnel of {}", partner.name,
+                                   partner.head_end));
     }
   }
 

@@ -6,7 +6,7 @@
 
 #include "cli/tunnel/network_names.h"
 #include "core/model/views.h"
-#include "formats/workload/tunnel_requests.h"
+#include "formats/backup/backup.h"
 
 namespace pomona {
 
@@ -20,13 +20,14 @@ struct ChangeOptions {
   // A backup holds what routers had accepted, which may name an SRLG, a group or a partner that has since
   // gone. In a table that a person wrote, such a name is a misspelling.
   bool is_backup = false;
+  TunnelPaths paths;  // Those of a backup.
 };
 
 struct Submission {
   std::size_t row_index = 0;
   // diverse_from must name an existing tunnel. So one tunnel of each cycle is first submitted without it.
   bool omits_partner = false;
-  // Set if the row keeps fields of the saved tunnel, which a concurrent change would make stale.
+  // Set if the table lacks columns, whose values a concurrent write may have changed.
   std::optional<std::uint64_t> expected_revision;
 
   bool operator==(const Submission&) const = default;
@@ -34,7 +35,7 @@ struct Submission {
 
 struct ChangePlan {
   std::vector<TunnelRow> rows;  // Those of the table, with the saved values in the columns that it lacks.
-  std::vector<TunnelName> deletions;
+  std::vector<TunnelName> deletions;  // Sorted.
   // A wave starts when the one before it has been answered.
   std::vector<std::vector<Submission>> waves;
   std::vector<std::string> warnings;
@@ -44,7 +45,8 @@ struct ChangePlan {
 inline constexpr std::size_t kMaxWaveSize = 2000;
 
 // Orders the rows that differ from `network`: by priority, then largest first. The target of a diverse_from
-// goes before the tunnel that names it, whatever its priority. The error lists the invalid rows.
+// goes before the tunnel that names it, whatever its priority. Tunnels with a path go before all others:
+// their paths fit together, and a search could take the bandwidth of one. The error lists the invalid rows.
 tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,
                                                    const NetworkState& network, const ChangeOptions& options);
 

@@ -72,6 +72,9 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
     }
     Json& change = add_change(name, is_new ? "created" : "changed", results.row_errors, index);
     change["row"] = rows[index].row_number;
+    if (const auto reason = results.down_reasons.find(index); reason != results.down_reasons.end()) {
+      change["down_reason"] = reason->second;
+    }
     if (!is_new) {
       change["fields"] = describe_changed_fields(existing->second.spec, rows[index].request.spec);
     }
@@ -81,6 +84,7 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
   }
   Json document = counts;
   document.update({{"unchanged", unchanged_count},
+                   {"down", results.down_reasons.size()},
                    {"changes", std::move(changes)},
                    {"preempted", encode_json(std::vector(results.victims.begin(), results.victims.end()))}});
   return document;
@@ -102,16 +106,24 @@ void print_changes(const Json& document) {
                             {"NAME", "/name"},
                             {"DETAILS", "/details"}});
   }
+  Json down_rows = Json::array();
+  std::ranges::copy_if(document["changes"], std::back_inserter(down_rows),
+                       [](const Json& change) { return change.contains("down_reason"); });
+  print_first_rows(down_rows,
+                   {{"HEAD-END", "/head_end"}, {"SAVED BUT DOWN", "/name"}, {"REASON", "/down_reason"}});
   print_first_rows(document["preempted"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
   print_fields(document, {{"Created", "/created"},
                           {"Changed", "/changed"},
                           {"Unchanged", "/unchanged"},
                           {"Deleted", "/deleted"},
                           {"Refused", "/refused"},
+                          {"Saved but down", "/down"},
                           {"Drains saved", "/drains_saved"},
                           {"Drains cleared", "/drains_cleared"}});
   if (is_dry_run) {
-    print_line("This dry run changed nothing. It tried each tunnel alone, without diverse_from.");
+    print_line(
+        "This dry run changed nothing. It tried each tunnel with its diverse partner, and without the other "
+        "rows.");
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "cli/tunnel/change_requests.h"
+
 namespace pomona {
 namespace {
 
@@ -21,8 +23,12 @@ struct Request {
 
 class ChangeSubmitter {
  public:
-  ChangeSubmitter(ApiClient& client, const ChangePlan& plan, bool is_dry_run, RouterErrors& unanswered)
+  ChangeSubmitter(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
+                  const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered)
       : client_(client),
+        plan_(plan),
+        options_(options),
+        previews_(plan, network),
         is_dry_run_(is_dry_run),
         unanswered_(unanswered),
         total_count_(is_dry_run ? 0 : plan.deletions.size()) {
@@ -44,17 +50,12 @@ class ChangeSubmitter {
     }
   }
 
-  void submit_wave(std::span<const TunnelRow> rows, std::span<const Submission> wave) {
+  void submit_wave(std::span<const Submission> wave) {
     std::vector<Request> requests;
     for (const Submission& submission : wave) {
-      TunnelRequest tunnel = rows[submission.row_index].request;
-      // In a dry run, the partner may not exist.
-      if (submission.omits_partner || is_dry_run_) {
-        tunnel.spec.constraints.diverse_from.clear();
-      }
-      requests.push_back({tunnel.head_end, is_dry_run_ ? Command(PreviewTunnel{tunnel.name, tunnel.spec})
-                                                       : Command(PutTunnel{tunnel.name, tunnel.spec,
-                                                                           submission.expected_revision})});
+      requests.push_back({plan_.rows[submission.row_index].request.head_end,
+                          is_dry_run_ ? Command(previews_.make_request(submission))
+                                      : make_write_request(plan_, submission, options_)});
     }
     complete_requests(requests);
     for (std::size_t index = 0; index < wave.size(); ++index) {
@@ -80,13 +81,17 @@ class ChangeSubmitter {
   }
 
   void record_reply(std::size_t row_index, const Reply& reply) {
-    if (!reply) {
-      results_.row_errors.emplace(row_index, reply.error());
-      return;
-    }
     results_.row_errors.erase(row_index);
-    if (const auto* result = std::get_if<TunnelResult>(&*reply)) {
+    results_.down_reasons.erase(row_index);
+    if (!reply && is_dry_run_ && options_.is_backup && reply.error().code == ErrorCode::kRefused) {
+      results_.down_reasons.emplace(row_index, reply.error().message);
+    } else if (!reply) {
+      results_.row_errors.emplace(row_index, reply.error());
+    } else if (const auto* result = std::get_if<TunnelResult>(&*reply)) {
       results_.victims.insert(result->victims.begin(), result->victims.end());
+      if (!result->tunnel.is_up) {
+        results_.down_reasons.emplace(row_index, result->tunnel.reason.value_or(Reason{}).message);
+      }
     }
   }
 
@@ -148,6 +153,9 @@ class ChangeSubmitter {
   }
 
   ApiClient& client_;
+  const ChangePlan& plan_;
+  const ChangeOptions& options_;
+  PreviewFactory previews_;
   bool is_dry_run_;
   RouterErrors& unanswered_;
   std::size_t total_count_;
@@ -158,15 +166,15 @@ class ChangeSubmitter {
 
 }  // namespace
 
-ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, bool is_dry_run,
-                             RouterErrors& unanswered) {
-  ChangeSubmitter submitter(client, plan, is_dry_run, unanswered);
+ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
+                             const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered) {
+  ChangeSubmitter submitter(client, plan, network, options, is_dry_run, unanswered);
   const std::span<const TunnelName> deletions = plan.deletions;
   for (std::size_t first = 0; !is_dry_run && first < deletions.size(); first += kMaxWaveSize) {
     submitter.submit_deletions(deletions.subspan(first, std::min(kMaxWaveSize, deletions.size() - first)));
   }
   for (const auto& wave : plan.waves) {
-    submitter.submit_wave(plan.rows, wave);
+    submitter.submit_wave(wave);
   }
   return submitter.take_results();
 }

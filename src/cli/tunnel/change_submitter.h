@@ -9,15 +9,17 @@ namespace pomona {
 struct ChangeResults {
   std::map<std::size_t, CommandError> row_errors;  // By row index.
   std::map<TunnelName, CommandError> deletion_errors;
-  std::set<TunnelName> victims;  // Preempted by the new tunnels.
+  std::map<std::size_t, std::string> down_reasons;  // By row index, for tunnels that are saved but down.
+  std::set<TunnelName> victims;                     // Preempted by the new tunnels.
 };
 
 // Deletes first, so that the freed bandwidth is available. A request whose outcome is unknown is repeated. A
 // head-end that is in `unanswered`, or stops answering, gets no further requests. Progress goes to standard
 // error.
 //
-// With `is_dry_run` nothing changes, and each tunnel is previewed by itself against the network as it is.
-ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, bool is_dry_run,
-                             RouterErrors& unanswered);
+// With `is_dry_run` nothing changes, and each tunnel is previewed with only its diverse partner, against the
+// network as it is.
+ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
+                             const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered);
 
 }  // namespace pomona

@@ -40,6 +40,7 @@ struct DeleteTunnel {
 struct PreviewTunnel {
   std::string name;
   TunnelSpec spec;
+  std::optional<TunnelSpec> partner;  // Assumed to be saved first, as the tunnel that diverse_from names.
 };
 
 // Sends a probe through the label tables of a tunnel.

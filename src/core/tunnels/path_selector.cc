@@ -243,6 +243,26 @@ std::optional<Path> PathSelector::search_path(const Setup& setup, PathQuery quer
   return find_path();
 }
 
+Selection PathSelector::select_paired_path(const Tunnel& tunnel, const Setup& setup, const Tunnel& partner,
+                                           const Demand& partner_demand) const {
+  TunnelQuery own_query(network_, tunnel, *setup.demand);
+  add_diversity(own_query, tunnel, partner.id);
+  TunnelQuery partner_query(network_, partner, partner_demand);
+  add_diversity(partner_query, partner, tunnel.id);
+  for (const AdmissionLevel level : {own_query.get().level, AdmissionLevel::kPreempt}) {
+    own_query.get().level = partner_query.get().level = level;
+    if (auto pair = find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
+                                      partner_query.get())) {
+      return make_selected(
+          tunnel, setup, std::move(pair->first.edges),
+          level == AdmissionLevel::kPreempt ? ReserveMode::kPreempt : ReserveMode::kUnreservedOnly);
+    }
+  }
+  return Reason{
+      ReasonCode::kDiversity,
+      fmt::format("{} and {} have no two paths that share no link and no SRLG", tunnel.name, partner.name)};
+}
+
 Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& setup,
                                             const TunnelQuery& query) const {
   const std::vector<TunnelId> partners = query.list_blocking_partners();

@@ -38,6 +38,11 @@ class PathSelector {
   // Runs the step at setup.cursor.
   [[nodiscard]] Selection select_path(const Tunnel& tunnel, const Setup& setup) const;
 
+  // Returns the path of `tunnel` in a diverse pair with `partner`, as if `partner` had `partner_demand` and
+  // no path yet.
+  [[nodiscard]] Selection select_paired_path(const Tunnel& tunnel, const Setup& setup, const Tunnel& partner,
+                                             const Demand& partner_demand) const;
+
   // Whether `lsp` runs over usable links and meets its constraints, except for diversity from `except`.
   [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Lsp& lsp,
                                   std::optional<TunnelId> except = {}) const;

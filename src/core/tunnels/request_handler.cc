@@ -158,12 +158,9 @@ std::optional<CommandError> RequestHandler::find_admission_error(const std::stri
   if (auto error = groups_.find_exclusion_error(spec.constraints, existing)) {
     return error;
   }
-  const std::string& partner = spec.constraints.diverse_from;
-  const bool is_new_partner =
-      !partner.empty() && (existing == nullptr || existing->saved->spec.constraints.diverse_from != partner);
-  if (is_new_partner && !queues_.contains(table_.make_id(partner)) && table_.find_saved(partner) == nullptr) {
-    return CommandError{ErrorCode::kInvalidRequest,
-                        fmt::format("diverse_from \"{}\" is not a tunnel of {}", partner, settings_.name)};
+  if (auto error = table_.find_partner_error(spec, existing);
+      error && !queues_.contains(table_.make_id(spec.constraints.diverse_from))) {
+    return error;
   }
   return log_.find_write_error();
 }

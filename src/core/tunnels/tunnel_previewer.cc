@@ -22,12 +22,26 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
     context_.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
+  Preview preview{.request = request, .name = std::move(command.name)};
+  if (command.partner) {
+    preview.partner_name = std::exchange(command.spec.constraints.diverse_from, "");
+    if (auto message = find_spec_error(settings_.name, preview.partner_name, *command.partner)) {
+      context_.send_reply(request,
+                          make_error(ErrorCode::kInvalidRequest, "the partner in diverse_from: " + *message));
+      return;
+    }
+    preview.partner_demand = make_demand(table_.get_own_id(), std::move(*command.partner));
+  } else if (auto error = table_.find_partner_error(command.spec, table_.find_saved(preview.name))) {
+    context_.send_reply(request, tl::unexpected(std::move(*error)));
+    return;
+  }
   const TimePoint now = context_.now.monotonic;
   SetupGoal goal{.purpose = SetupPurpose::kRequest,
                  .demand = make_demand(table_.get_own_id(), std::move(command.spec)),
                  .preempt_from = now,
                  .deadline = now + settings_.timers.request_timeout};
-  previews_.push_back({request, std::move(command.name), Setup{std::move(goal)}});
+  preview.setup = Setup{std::move(goal)};
+  previews_.push_back(std::move(preview));
 }
 
 void TunnelPreviewer::run_next_step() {
@@ -37,6 +51,21 @@ void TunnelPreviewer::run_next_step() {
   }
 }
 
+Selection TunnelPreviewer::select_path(const Preview& preview) const {
+  const auto choose_saved = [this](const Tunnel& unsaved) {
+    const Tunnel* saved = table_.find_saved(unsaved.name);
+    return saved != nullptr ? saved : &unsaved;
+  };
+  const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
+  Selection selection = selector_.select_path(*choose_saved(unsaved), preview.setup);
+  if (!preview.partner_demand || !std::holds_alternative<SelectedPath>(selection)) {
+    return selection;
+  }
+  const Tunnel unsaved_partner{.id = table_.make_id(preview.partner_name), .name = preview.partner_name};
+  return selector_.select_paired_path(*choose_saved(unsaved), preview.setup, *choose_saved(unsaved_partner),
+                                      *preview.partner_demand);
+}
+
 std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) const {
   if (preview.setup.deadline <= context_.now.monotonic) {
     return make_error(
@@ -44,9 +73,7 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) const {
         fmt::format("preview timed out after {}: the head-end is busy with other searches",
                     duration_cast<std::chrono::milliseconds>(settings_.timers.request_timeout)));
   }
-  const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
-  const Tunnel* saved = table_.find_saved(preview.name);
-  const Selection selection = selector_.select_path(saved != nullptr ? *saved : unsaved, preview.setup);
+  const Selection selection = select_path(preview);
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {
     const PathCost cost = network_.measure_path(path->edges);
     return PathPreview{network_.get_link_names(path->edges), cost.metric, cost.delay,

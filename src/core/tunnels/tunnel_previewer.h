@@ -23,8 +23,12 @@ class TunnelPreviewer {
     RequestId request{};
     std::string name;
     Setup setup;
+    // For an assumed partner. `setup` then lacks diverse_from, and shows whether the tunnel fits alone.
+    std::string partner_name;
+    std::shared_ptr<const Demand> partner_demand;
   };
 
+  [[nodiscard]] Selection select_path(const Preview& preview) const;
   // Returns the reply once there is one.
   [[nodiscard]] std::optional<Reply> advance_preview(Preview& preview) const;
 

@@ -36,6 +36,18 @@ const Tunnel* TunnelTable::find_saved(std::string_view name) const {
                                                                                       : nullptr;
 }
 
+std::optional<CommandError> TunnelTable::find_partner_error(const TunnelSpec& spec,
+                                                            const Tunnel* existing) const {
+  const std::string& partner = spec.constraints.diverse_from;
+  const bool is_new_partner =
+      !partner.empty() && (existing == nullptr || existing->saved->spec.constraints.diverse_from != partner);
+  if (!is_new_partner || find_saved(partner) != nullptr) {
+    return std::nullopt;
+  }
+  return CommandError{ErrorCode::kInvalidRequest,
+                      fmt::format("diverse_from \"{}\" is not a tunnel of {}", partner, settings_.name)};
+}
+
 tl::unexpected<CommandError> TunnelTable::make_not_found(std::string_view name) const {
   return make_error(ErrorCode::kNotFound, fmt::format("{} has no tunnel \"{:.80}\"", settings_.name, name));
 }

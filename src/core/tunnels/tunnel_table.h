@@ -20,6 +20,9 @@ class TunnelTable {
   [[nodiscard]] Tunnel* find(TunnelId id);
   [[nodiscard]] const Tunnel* find_saved(std::string_view name) const;
   [[nodiscard]] tl::unexpected<CommandError> make_not_found(std::string_view name) const;
+  // Refuses a diverse_from that names no saved tunnel, unless `existing`, which may be null, already has it.
+  [[nodiscard]] std::optional<CommandError> find_partner_error(const TunnelSpec& spec,
+                                                               const Tunnel* existing) const;
   Tunnel& find_or_insert(const std::string& name);
   void erase(TunnelId id);
   [[nodiscard]] std::map<TunnelId, Tunnel>& get_all() { return tunnels_; }

@@ -155,7 +155,8 @@ void delete_tunnel(const Call& call) {
 }
 
 void preview_tunnel(const Call& call) {
-  call.submit_command(PreviewTunnel{call.get_name(kNameSegment), call.get_body<TunnelSpec>()});
+  auto [spec, partner] = call.get_body<PreviewBody>();
+  call.submit_command(PreviewTunnel{call.get_name(kNameSegment), std::move(spec), std::move(partner)});
 }
 
 void trace_tunnel(const Call& call) {

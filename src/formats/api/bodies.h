@@ -16,6 +16,12 @@ struct TunnelBody {
   std::optional<RestoreOptions> restore;
 };
 
+// POST /v1/tunnels/NAME/preview
+struct PreviewBody {
+  TunnelSpec spec;
+  std::optional<TunnelSpec> partner;
+};
+
 // PUT /v1/links/NAME/load
 struct LoadBody {
   Mbps load_mbps = 0;

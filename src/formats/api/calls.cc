@@ -81,7 +81,8 @@ CommandCall make_call(const DeleteTunnel& deletion) {
 }
 
 CommandCall make_call(const PreviewTunnel& preview) {
-  return {{"POST", make_tunnel_target(preview.name, "/preview"), format_sparse_object(preview.spec)},
+  return {{"POST", make_tunnel_target(preview.name, "/preview"),
+           format_sparse_object(PreviewBody{preview.spec, preview.partner})},
           decode_result<PathPreview>};
 }
 

@@ -45,6 +45,12 @@ void visit_fields(auto& fields, Is<TunnelBody> auto& body) {
   fields.refuse_unknown_fields();
 }
 
+void visit_fields(auto& fields, Is<PreviewBody> auto& body) {
+  visit_spec_fields(fields, body.spec);
+  fields.add_if_set("partner", body.partner);
+  fields.refuse_unknown_fields();
+}
+
 void visit_fields(auto& fields, Is<PutTunnel> auto& command) {
   fields.add("name", command.name);
   visit_spec_fields(fields, command.spec);

@@ -98,7 +98,13 @@ TEST(ChangePlan, ListsEveryUnknownNameWithItsRow) {
 }
 
 TEST(ChangePlan, RestoresATunnelWhosePartnerWasDeleted) {
-  EXPECT_THAT(plan_waves("p,a,b,1,7,gone\n", "", {.is_backup = true}), ElementsAre("p*"));
+  EXPECT_THAT(plan_waves("p,a,b,1,7,gone\n", "", {.is_backup = true}), ElementsAre("p"));
+}
+
+TEST(ChangePlan, RestoresTunnelsWithAPathFirst) {
+  EXPECT_THAT(plan_waves("down,a,b,9,0\np,a,b,1,7,q\nq,a,b,1,7,p\n", "",
+                         {.is_backup = true, .paths = {{{"a", "p"}, {"l1"}}, {{"a", "q"}, {"l2"}}}}),
+              ElementsAre("pq", "down"));
 }
 
 }  // namespace
