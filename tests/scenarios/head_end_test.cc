@@ -282,5 +282,28 @@ TEST_F(Restores, DownTunnelAcceptsANewDescriptionButNoOtherChange) {
   EXPECT_EQ(get_outcome(resize_tunnel("a/t", 1500)), "refused: exceeds_capacity");
 }
 
+// Each of two paths is 95% full. Placing the largest tunnel first would leave one without a path.
+class TightPacking : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network(make_diamond());
+    for (const Mbps bandwidth_mbps : {400, 300, 250, 400, 300, 250}) {
+      add_tunnel("a/t" + std::to_string(++tunnel_count), {.tail_end = "d", .bandwidth_mbps = bandwidth_mbps});
+    }
+    wait_for_convergence();
+  }
+
+  std::size_t tunnel_count = 0;
+};
+
+TEST_F(TightPacking, SurvivesARestartOfTheTailEnd) {
+  apply_action(KillRouterAction{"d"});
+  run_for(3s);
+  apply_action(StartRouterAction{"d"});
+  wait_for_convergence();
+
+  EXPECT_EQ(get_status("a").up_tunnel_count, tunnel_count);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -14,6 +14,7 @@ constexpr Duration kPassJitter = milliseconds(300);
 constexpr Duration kPassStepInterval = milliseconds(40);
 constexpr std::size_t kPassStepCount = 25;
 constexpr std::size_t kMinTunnelsPerStep = 32;
+constexpr WorkUnits kReviewUnits = 2;
 // A tunnel that could not leave a drain tries again soon after the map improves, and also without that: what
 // blocked it may have been a reservation too brief to be advertised.
 constexpr Duration kMinDrainRetryInterval = milliseconds(250);
@@ -80,7 +81,7 @@ void MoveScheduler::handle_move_failed(Tunnel& tunnel, SetupResult result) {
     return;
   }
   const std::vector<LinkId>& links = result.goal.links_to_leave;
-  due_reviews_.insert(tunnel.id);
+  lifecycle_.mark_settled(tunnel.id);
   if (cause == ChangeCause::kDrain) {
     drain_blocked_tunnels_.insert(tunnel.id);
   } else if (links.size() > 1) {  // It cannot leave them all, so it tries the first alone.
@@ -99,19 +100,18 @@ void MoveScheduler::run_due_work() {
     last_drain_retry_ = now;
     due_reviews_.merge(std::exchange(drain_blocked_tunnels_, {}));
   }
-  const auto review_each = [this](const auto& ids) {
-    for (const TunnelId id : ids) {
-      if (Tunnel* tunnel = table_.find(id)) {
-        review_tunnel(*tunnel);
-      }
-    }
-  };
   if (penalty_retry_time_ <= now) {
     penalty_retry_time_ = kNever;
     schedule_reoptimization();
   }
-  review_each(lifecycle_.take_settled_tunnels());
-  review_each(std::exchange(due_reviews_, {}));
+  for (const TunnelId id : lifecycle_.take_settled_tunnels()) {
+    due_reviews_.insert(id);
+  }
+  for (WorkShare share(context_.budget, kReviewUnits); !due_reviews_.empty() && share.take_step();) {
+    if (Tunnel* tunnel = table_.find(due_reviews_.extract(due_reviews_.begin()).value())) {
+      review_tunnel(*tunnel);
+    }
+  }
   if (unvisited_count_ > 0 && next_pass_step_ <= now) {
     continue_reoptimization();
   }

@@ -57,6 +57,14 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
   TunnelQuery query(network_, tunnel, *setup.demand);
   add_diversity(query, tunnel);
   apply_purpose(query, tunnel, setup);
+  if (stage == SearchStage::kSuggestion) {
+    EdgeList edges = network_.resolve_route(table_.get_own_id(), setup.suggested_route);
+    query.get().allows_drained = false;
+    if (is_permitted(query.get(), edges)) {
+      return make_selected(tunnel, setup, std::move(edges), ReserveMode::kUnreservedOnly);
+    }
+    return SearchCursor{SearchStage::kUnreserved};
+  }
   if (stage == SearchStage::kUnreserved) {
     return select_unreserved_path(tunnel, setup, query.get());
   }
@@ -74,12 +82,6 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
                                                const PathQuery& query) const {
   const ReserveMode admission =
       is_optional(setup) ? ReserveMode::kUncongestedOnly : ReserveMode::kUnreservedOnly;
-  if (!setup.suggested_route.empty() && setup.trace.attempt_count == 0) {
-    EdgeList edges = network_.resolve_route(table_.get_own_id(), setup.suggested_route);
-    if (is_permitted(query, edges)) {
-      return make_selected(tunnel, setup, std::move(edges), admission);
-    }
-  }
   if (setup.cause == ChangeCause::kDiversity) {
     return NoPath{};  // Only the suggested route leaves the partner a diverse path.
   }
@@ -101,7 +103,7 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
 bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp, std::optional<TunnelId> except) const {
   TunnelQuery query(network_, tunnel, *lsp.demand);
   const bool is_active = &lsp == tunnel.find_lsp(LspRole::kActive);
-  for (const Tunnel* partner : table_.find_partners(tunnel.id, query.get_diverse_from())) {
+  for (const Tunnel* partner : find_partners(tunnel, query)) {
     partner->for_each_lsp([&](const Lsp& other, LspRole role) {
       // An attempt that is not diverse from an active LSP is the one to fail.
       if (partner->id != except && (!is_active || role == LspRole::kActive)) {
@@ -156,11 +158,15 @@ Selection PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup
   return SearchCursor{SearchStage::kExplanation, step.next_index};
 }
 
+std::vector<Tunnel*> PathSelector::find_partners(const Tunnel& tunnel, const TunnelQuery& query) const {
+  std::vector<Tunnel*> partners = table_.find_partners(tunnel.id, query.get_diverse_from());
+  context_.budget.charge(partners.size());
+  return partners;
+}
+
 void PathSelector::add_diversity(TunnelQuery& query, const Tunnel& tunnel,
                                  std::optional<TunnelId> except) const {
-  const std::vector<Tunnel*> partners = table_.find_partners(tunnel.id, query.get_diverse_from());
-  network_.get_finder().record_other_search(partners.size());
-  for (const Tunnel* partner : partners) {
+  for (const Tunnel* partner : find_partners(tunnel, query)) {
     if (partner->id != except) {
       partner->for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) { query.require_diversity(lsp); });
     }

@@ -50,6 +50,7 @@ class PathSelector {
   [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup) const;
 
  private:
+  [[nodiscard]] std::vector<Tunnel*> find_partners(const Tunnel& tunnel, const TunnelQuery& query) const;
   void add_diversity(TunnelQuery& query, const Tunnel& tunnel, std::optional<TunnelId> except = {}) const;
   void apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] Selection select_unreserved_path(const Tunnel& tunnel, const Setup& setup,

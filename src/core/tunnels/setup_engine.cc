@@ -27,6 +27,13 @@ constexpr Duration kWakeIntervalPerRouter = std::chrono::microseconds(33);
 // Explaining a failure costs several searches, so it waits until a restoration has passed.
 constexpr Duration kExplanationDelay = milliseconds(250);
 
+// A route that has just failed is worth a look only after the setup has waited for the TED to change.
+SearchCursor make_first_cursor(const Setup& setup) {
+  const bool tries_suggestion = !setup.suggested_route.empty() && !setup.has_tried_suggestion &&
+                                (!setup.follows_link_failure || setup.was_blocked);
+  return {tries_suggestion ? SearchStage::kSuggestion : SearchStage::kUnreserved};
+}
+
 void record_outage_reason(Tunnel& tunnel, Reason reason) {
   if (tunnel.reason->code == ReasonCode::kPreempted && reason.code == ReasonCode::kInsufficientBandwidth) {
     tunnel.reason->blocking_links = std::move(reason.blocking_links);
@@ -53,6 +60,7 @@ void SetupEngine::start_setup(Tunnel& tunnel, SetupGoal goal) {
   std::unique_ptr<Setup>& slot = get_slot(tunnel, goal.purpose);
   slot = std::make_unique<Setup>(Setup{std::move(goal)});
   slot->started = context_.now.monotonic;
+  slot->cursor = make_first_cursor(*slot);
   queue_.insert(make_key(tunnel, *slot));
 }
 
@@ -207,7 +215,8 @@ Setup& SetupEngine::get_setup(Tunnel& tunnel, LspRole role) {
 
 SetupEngine::SetupKey SetupEngine::make_key(const Tunnel& tunnel, const Setup& setup) {
   const TunnelSpec& spec = setup.demand->spec;
-  return {setup.purpose, setup.suggested_route.empty(), spec.priority, -spec.bandwidth_mbps, tunnel.id};
+  return {setup.purpose, setup.cursor.stage != SearchStage::kSuggestion, spec.priority, -spec.bandwidth_mbps,
+          tunnel.id};
 }
 
 void SetupEngine::unschedule_setup(const SetupKey& key, const Setup& setup) {
@@ -221,11 +230,11 @@ void SetupEngine::unschedule_setup(const SetupKey& key, const Setup& setup) {
 
 // The only function that changes a phase or a timer, so the three sets always agree with the setups.
 void SetupEngine::set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, TimePoint timer) {
-  const SetupKey key = make_key(tunnel, setup);
-  unschedule_setup(key, setup);
+  unschedule_setup(make_key(tunnel, setup), setup);
   setup.phase = phase;
   setup.timer = timer;
-  setup.cursor = {};
+  setup.cursor = make_first_cursor(setup);
+  const SetupKey key = make_key(tunnel, setup);
   if (phase == SetupPhase::kQueued) {
     queue_.insert(key);
   } else if (phase == SetupPhase::kBlocked) {
@@ -241,7 +250,7 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   if (setup.lsp) {  // It was awaiting its partner.
     return check_diversity(tunnel, setup) ? std::optional(finish_setup(tunnel, purpose)) : std::nullopt;
   }
-  const bool is_first_step = setup.cursor.stage == SearchStage::kUnreserved;
+  const bool is_first_step = setup.cursor.stage <= SearchStage::kUnreserved;
   if (is_first_step) {
     setup.first_step_version = improvement_count_;
   }
@@ -256,7 +265,9 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
     send_path(tunnel, setup, std::move(*path));
   } else if (const auto* cursor = std::get_if<SearchCursor>(&selection)) {
+    queue_.erase(make_key(tunnel, setup));
     setup.cursor = *cursor;
+    queue_.insert(make_key(tunnel, setup));
   } else if (const auto* postponement = std::get_if<Postponement>(&selection)) {
     postpone_setup(tunnel, setup, *postponement);
   } else if (auto* reason = std::get_if<Reason>(&selection)) {
@@ -282,6 +293,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
     setup.first_attempt = now;
   }
   setup.last_attempt = now;
+  setup.has_tried_suggestion |= setup.cursor.stage == SearchStage::kSuggestion;
   setup.admission = path.admission;
   setup.partner_move = std::move(path.partner_move);
   setup.partner_move_count += setup.partner_move ? 1 : 0;
@@ -451,7 +463,7 @@ void SetupEngine::wake_blocked_setups() {
   wake_round_ = next == blocked_.end() ? std::nullopt : std::optional(WakeRound{*next, ignores_bandwidth});
 
   FitFilter filter(network_.get_bandwidth(), network_.get_own_node());
-  network_.get_finder().record_other_search(keys.size() + graph.get_nodes().size());
+  context_.budget.charge(keys.size() + graph.get_nodes().size());
   for (const SetupKey& key : keys) {
     Tunnel& tunnel = *table_.find(key.tunnel);
     Setup& setup = *get_slot(tunnel, key.purpose);

@@ -63,7 +63,7 @@ class SetupEngine {
   // largest tunnel first.
   struct SetupKey {
     SetupPurpose purpose;
-    bool has_no_suggestion;
+    bool needs_search;
     Priority priority;
     Mbps negated_bandwidth_mbps;
     TunnelId tunnel;

@@ -47,7 +47,7 @@ struct SetupGoal {
   TimePoint preempt_from = kNever;  // Before this time a search may not preempt.
   TimePoint deadline = kNever;
   std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
-  Route suggested_route;               // The first Path takes it, if it meets the constraints.
+  Route suggested_route;               // Tried once, as soon as it is up and meets the constraints.
   bool allows_drained = false;         // As a last resort.
   bool follows_link_failure = false;   // So the plan of the failed SRLG may have a hint.
 };
@@ -60,7 +60,14 @@ enum class SetupPhase : std::uint8_t {
   kBlocked,          // Found no path, and waits for the TED to improve.
 };
 
-enum class SearchStage : std::uint8_t { kUnreserved, kPartnerMove, kPreemption, kExhausted, kExplanation };
+enum class SearchStage : std::uint8_t {
+  kSuggestion,
+  kUnreserved,
+  kPartnerMove,
+  kPreemption,
+  kExhausted,
+  kExplanation
+};
 
 // The next step of a path selection. Each step is a bounded search, so a slice can end between two.
 struct SearchCursor {
@@ -86,6 +93,7 @@ struct Setup : SetupGoal {
   std::uint32_t consecutive_failure_count = 0;
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
   bool was_blocked = false;
+  bool has_tried_suggestion = false;
   PlanUse plan_use = PlanUse::kUnread;
   TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.
 

@@ -37,7 +37,7 @@ void TunnelLifecycle::release_change(Tunnel& tunnel) {
     tunnel.released.add_lsp(*lsp, context_.now.monotonic, settings_.timers);
     engine_.wake_partners(tunnel);
   }
-  settled_tunnels_.push_back(tunnel.id);
+  mark_settled(tunnel.id);
 }
 
 void TunnelLifecycle::remove_tunnel(TunnelId id) {
@@ -54,7 +54,7 @@ void TunnelLifecycle::remove_tunnel(TunnelId id) {
 void TunnelLifecycle::cancel_move(Tunnel& tunnel) {
   if (tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove) {
     engine_.cancel_setup(tunnel, SetupPurpose::kMove);
-    settled_tunnels_.push_back(tunnel.id);
+    mark_settled(tunnel.id);
   }
 }
 
@@ -70,6 +70,10 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
       .follows_link_failure = cause == ChangeCause::kLinkFailure};
   if (tunnel.active) {
     tunnel.last_route = tunnel.active->route;
+  }
+  // Tunnels that go down together fit together on their last routes, which new searches may not repeat.
+  if (is_start || cause == ChangeCause::kLinkFailure) {
+    goal.suggested_route = tunnel.last_route;
   }
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel, cause);
@@ -100,7 +104,7 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
       fmt::format("{} Mbit/s over {} links, metric {}, delay {} us", tunnel.saved->spec.bandwidth_mbps,
                   tunnel.active->edges.size(), cost.metric, cost.delay.count()),
       trace);
-  settled_tunnels_.push_back(tunnel.id);
+  mark_settled(tunnel.id);
 }
 
 void TunnelLifecycle::release_active(Tunnel& tunnel, ChangeCause cause) {

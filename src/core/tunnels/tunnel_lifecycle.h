@@ -30,6 +30,7 @@ class TunnelLifecycle {
   // Reports the tunnel down, releases its path and starts its restoration.
   void take_down(Tunnel& tunnel, ChangeCause cause, Reason reason);
 
+  void mark_settled(TunnelId id) { settled_tunnels_.push_back(id); }
   // Returns the tunnels whose setups have ended since the last call, which may now need a move.
   [[nodiscard]] std::vector<TunnelId> take_settled_tunnels() { return std::exchange(settled_tunnels_, {}); }
   [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }

@@ -35,6 +35,8 @@ class CheckedSimulator {
   void check_startup();
   // Deletes every tunnel, and checks that no bandwidth stays reserved.
   void check_release_of_all_tunnels();
+  void add_violation(std::string_view promise, std::string message,
+                     std::source_location check = std::source_location::current());
 
   [[nodiscard]] const std::vector<Violation>& get_violations() const { return violations_; }
   [[nodiscard]] const Topology& get_topology() const { return simulator_.get_topology(); }
@@ -46,8 +48,6 @@ class CheckedSimulator {
  private:
   void process_item(const verify::HistoryItem& item);
   void collect_violations();
-  void add_violation(std::string_view promise, std::string message,
-                     std::source_location check = std::source_location::current());
   void handle_event(const std::string& router, const Event& event);
   ReplyHandler record_call(const std::string& router, std::uint64_t number, const Command& command);
   ReplyHandler record_reconfiguration(const RouterSettings& settings);

@@ -5,6 +5,7 @@
 #include "testbed/exploration/random_network.h"
 #include "testbed/exploration/reconfigurer.h"
 #include "testbed/exploration/request_generator.h"
+#include "testbed/exploration/setup_race.h"
 
 namespace pomona {
 namespace {
@@ -35,6 +36,7 @@ class Exploration {
       end_round(/*keeps_outages=*/count > 1);
     }
     if (network_.get_violations().empty()) {
+      check_setup_race(network_, random_);
       reconfigurer_.clear_drains();
       network_.check_release_of_all_tunnels();
     }
@@ -59,6 +61,7 @@ class Exploration {
         [this] { faults_.partition_management_network(); },
         [this] { faults_.reset_sessions(); },
         [this] { reconfigurer_.change_link(); },
+        [this] { reconfigurer_.shrink_link_before_loose_hop(); },
         [this] { reconfigurer_.change_policies(); },
         [this] { reconfigurer_.replace_replica(); },
         [this] { reconfigurer_.toggle_drain(); },

@@ -65,6 +65,44 @@ void Reconfigurer::change_link() {
   }
 }
 
+void Reconfigurer::shrink_link_before_loose_hop() {
+  const std::vector<TopologyRouter>& routers = network_.get_topology().routers;
+  const std::string head_end = random_.draw_element(routers).name;
+  const std::string tail_end = random_.draw_element(routers).name;
+  const std::string loose_hop = random_.draw_element(routers).name;
+  constexpr Mbps kBandwidthMbps = 10;
+  const TunnelSpec spec{.tail_end = tail_end,
+                        .bandwidth_mbps = kBandwidthMbps,
+                        .constraints = {.explicit_hops = {{loose_hop, false}}}};
+  std::vector<std::string> path;
+  network_.submit_command(head_end, PutTunnel{.name = "loose", .spec = spec}, [&](const Reply& reply) {
+    path = reply ? std::get<TunnelResult>(*reply).tunnel.path : path;
+  });
+  network_.wait_for_replies();
+  const std::vector<TopologyLink>& links = network_.get_topology().links;
+  for (const std::string& name : path) {
+    const TopologyLink& link = *std::ranges::find(links, name, &TopologyLink::name);
+    if (link.a != loose_hop && link.b != loose_hop) {
+      continue;
+    }
+    // Once the larger tunnel has left too, the link has capacity for the first one again.
+    const std::string& owner = link.a == loose_hop ? link.b : link.a;
+    network_.submit_command(
+        owner,
+        PutTunnel{.name = "bulk",
+                  .spec = {.tail_end = loose_hop, .bandwidth_mbps = 10 * kBandwidthMbps, .priority = 0}});
+    network_.wait_for_replies();
+    RouterSettings settings = network_.get_simulator().get_settings(owner);
+    if (const auto own = std::ranges::find(settings.links, name, &LinkSettings::name);
+        own != settings.links.end()) {
+      own->reservable_mbps = std::min(own->reservable_mbps, 2 * kBandwidthMbps);
+      has_changed_links_ = true;
+      submit_settings(std::move(settings));
+    }
+    return;
+  }
+}
+
 void Reconfigurer::change_policies() {
   RouterSettings settings =
       network_.get_simulator().get_settings(random_.draw_element(network_.get_topology().routers).name);

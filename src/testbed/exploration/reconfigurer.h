@@ -14,6 +14,9 @@ class Reconfigurer {
 
   // Changes the metric, capacity or groups of one link, or removes it or adds it again, at one or both ends.
   void change_link();
+  // Asks a new tunnel to leave the link by which it enters its loose hop. It may then leave that router by
+  // the same link.
+  void shrink_link_before_loose_hop();
   // Gives one router other flooding and restoration policies than its neighbors have.
   void change_policies();
   void replace_replica();

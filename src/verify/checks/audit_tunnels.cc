@@ -114,8 +114,7 @@ class TunnelAudit {
     if (!links_.is_up(direction) || (links_.find_view(reverse) != nullptr && !links_.is_up(reverse))) {
       return "is down";
     }
-    if (reserved_mbps < bandwidth_mbps ||
-        (reserved_mbps > bandwidth_mbps && !is_uncommitted({view.head_end, view.name}))) {
+    if (reserved_mbps != bandwidth_mbps) {
       return fmt::format("reserves {} Mbit/s, expected {}", reserved_mbps, bandwidth_mbps);
     }
     return std::nullopt;
@@ -155,9 +154,8 @@ class TunnelAudit {
       const auto has_capacity = [&](DirectionIndex direction) {
         return compute_obtainable_bandwidth(direction, tunnel.priority) >= tunnel.bandwidth_mbps;
       };
-      has_path[index] = tunnel.path.empty() && !has_loose_hops(tunnel.constraints) &&
-                        !snapshot_[tunnel.head_end].partners_of_uncommitted_tunnels.contains(tunnel.name) &&
-                        set.find_path(index, has_capacity);
+      has_path[index] =
+          tunnel.path.empty() && !has_loose_hops(tunnel.constraints) && set.find_path(index, has_capacity);
     });
     for (std::size_t index = 0; index < tunnels_.size(); ++index) {
       if (has_path[index] != 0) {
@@ -174,18 +172,13 @@ class TunnelAudit {
     }
     for (const ReservationView& reservation : links_.find_view(direction)->reservations) {
       if (unclaimed_[direction].contains(get_id(reservation.tunnel)) &&
-          !may_have_unlisted_tunnels(reservation.tunnel.head_end) && !is_uncommitted(reservation.tunnel)) {
+          !may_have_unlisted_tunnels(reservation.tunnel.head_end)) {
         log_.add_violation(kNoLeaks,
                            fmt::format("{} reserves {} Mbit/s for {}/{}, which is not up on it",
                                        graph_.format_direction(direction), reservation.bandwidth_mbps,
                                        reservation.tunnel.head_end, reservation.tunnel.name));
       }
     }
-  }
-
-  [[nodiscard]] bool is_uncommitted(const TunnelName& tunnel) const {
-    const auto router = graph_.find_router(tunnel.head_end);
-    return router && snapshot_[*router].uncommitted_tunnels.contains(tunnel.name);
   }
 
   // A head-end that gives no list can still hold tunnels, unless it has no adjacency.

@@ -30,11 +30,12 @@ void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply) {
   }
   period.has_unknown_outcome = true;
   const std::string& head_end = graph_.get_router_name(period.head_end);
-  // A head-end that is starting answers kNotReady. A change that is preempted during its commit is saved,
-  // but cannot be acknowledged while the tunnel is down.
+  // A head-end that is starting answers kNotReady. A change that loses its new path during its commit is
+  // saved, but cannot be acknowledged without another one.
   if (reply.error != ErrorCode::kNotReady && !call.is_queued && period.last_down_time < call.sent &&
       last_overload_time_ < call.sent && !exemptions_.may_fail_write(head_end, call.sent) &&
-      !exemptions_.has_lacked_feedback(head_end, call.sent)) {
+      !exemptions_.has_lacked_feedback(head_end, call.sent) &&
+      !may_lose_new_path(call.tunnel, kLowestPriority)) {
     log_.add_violation(
         kSavedRequests,
         fmt::format("no fault explains the error {} of a write of {}", get_enum_name(*reply.error),
@@ -122,16 +123,6 @@ void CauseChecker::run_deadlines(UnixTime time) {
       suspicions_.front().report();
     }
   }
-}
-
-std::vector<TunnelName> CauseChecker::list_undecided_writes() const {
-  std::vector<TunnelName> tunnels;
-  for (const auto& [id, period] : write_periods_) {
-    if (period.has_unknown_outcome) {
-      tunnels.push_back({graph_.get_router_name(period.head_end), period.name});
-    }
-  }
-  return tunnels;
 }
 
 void CauseChecker::forget_undecided_writes(RouterIndex head_end) {

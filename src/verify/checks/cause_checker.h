@@ -25,8 +25,6 @@ class CauseChecker {
   void handle_alarm(UnixTime time, RouterIndex router, const AlarmEvent& alarm);
   void run_deadlines(UnixTime time);
 
-  // Returns the tunnels with a write that may still wait for its commit.
-  [[nodiscard]] std::vector<TunnelName> list_undecided_writes() const;
   // Call it when the head-end is ready in a quiet network.
   void forget_undecided_writes(RouterIndex head_end);
 

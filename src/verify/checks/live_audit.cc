@@ -2,6 +2,7 @@
 
 #include "verify/access/fan_out.h"
 #include "verify/checks/graph_discovery.h"
+#include "verify/checks/move_audit.h"
 
 namespace pomona::verify {
 namespace {
@@ -14,24 +15,6 @@ using Statuses = std::vector<QueryResult<StatusView>>;
 
 Statuses query_statuses(RouterAccess& access, std::span<const std::string> routers) {
   return query_routers<StatusView>(access, &RouterAccess::fetch_status, routers);
-}
-
-// A write that waits for a lost quorum keeps its reservations, and no query names it. So any tunnel of a
-// head-end that is not ready and has pending work may have one.
-void mark_uncommitted_tunnels(const NetworkGraph& graph, NetworkSnapshot& snapshot) {
-  const auto mark_tunnel = [&](const TunnelName& tunnel) {
-    if (const auto router = graph.find_router(tunnel.head_end)) {
-      RouterSnapshot& head_end = snapshot[*router];
-      if (head_end.status && !head_end.status->is_ready && head_end.status->has_pending_work) {
-        head_end.uncommitted_tunnels.insert(tunnel.name);
-      }
-    }
-  };
-  for (const RouterSnapshot& owner : snapshot) {
-    for (const LinkView& link : owner.links ? std::span(*owner.links) : std::span<const LinkView>()) {
-      std::ranges::for_each(link.reservations, mark_tunnel, &ReservationView::tunnel);
-    }
-  }
 }
 
 // `statuses` are those of `routers`. A router without one is not asked again, since each query would time
@@ -56,9 +39,10 @@ LiveAudit run_audit(RouterAccess& access, std::span<const std::string> routers, 
   for (const std::string& router : answering) {
     options.is_router_expected[graph.find_router(router).value()] = true;
   }
-  NetworkSnapshot snapshot = collect_snapshot(access, graph, options.is_router_expected);
-  mark_uncommitted_tunnels(graph, snapshot);
+  const UnixTime start = access.get_time();
+  const NetworkSnapshot snapshot = collect_snapshot(access, graph, options.is_router_expected);
   audit_snapshot(graph, snapshot, options, log);
+  audit_moves(access, graph, snapshot, start, log);
   audit.violations = log.get_violations();
 
   const ReportedLinks links(graph, snapshot);

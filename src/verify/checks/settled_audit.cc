@@ -25,27 +25,6 @@ std::vector<RoutedTunnel> list_up_tunnels(const NetworkGraph& graph, const Netwo
   return tunnels;
 }
 
-// A write that waits for a lost quorum keeps its reservations, but is in no list until it commits.
-void mark_undecided_writes(const HistoryChecker& checker, NetworkSnapshot& snapshot) {
-  const NetworkGraph& graph = checker.get_mirror().get_graph();
-  std::set<TunnelId> uncommitted_ids;
-  for (const TunnelName& tunnel : checker.get_causes().list_undecided_writes()) {
-    const RouterIndex router = graph.find_router(tunnel.head_end).value();
-    if (RouterSnapshot& head_end = snapshot[router]; head_end.status && !head_end.status->is_ready) {
-      head_end.uncommitted_tunnels.insert(tunnel.name);
-      uncommitted_ids.insert(graph.get_tunnel_id(router, tunnel.name));
-    }
-  }
-  for (const auto& [first, second] : checker.get_requests().get_diverse_pairs()) {
-    for (const auto& [id, partner] : {std::pair(first, second), std::pair(second, first)}) {
-      if (const MirroredTunnel* tunnel = checker.get_mirror().find_tunnel(id);
-          tunnel != nullptr && uncommitted_ids.contains(partner)) {
-        snapshot[tunnel->head_end].partners_of_uncommitted_tunnels.insert(tunnel->name);
-      }
-    }
-  }
-}
-
 // A tunnel may stay on a drained link only if it has no other path while its diverse partners keep theirs.
 // Those with loose hops are left out, because the reference search does not decide their case.
 void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log) {
@@ -63,9 +42,7 @@ void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snaps
   const TunnelSet set(graph, tunnels);
   for (std::size_t index = 0; index < tunnels.size(); ++index) {
     const RoutedTunnel& tunnel = tunnels[index];
-    if (std::ranges::none_of(tunnel.path, is_drained) || has_loose_hops(tunnel.constraints) ||
-        snapshot[tunnel.head_end].uncommitted_tunnels.contains(tunnel.name) ||
-        snapshot[tunnel.head_end].partners_of_uncommitted_tunnels.contains(tunnel.name)) {
+    if (std::ranges::none_of(tunnel.path, is_drained) || has_loose_hops(tunnel.constraints)) {
       continue;
     }
     const auto is_usable = [&](DirectionIndex direction) {
@@ -144,7 +121,6 @@ NetworkSnapshot audit_settled_network(const ObservedNetwork& network, const Audi
   } else {
     audit_mirror(checker.get_mirror(), snapshot, log);
   }
-  mark_undecided_writes(checker, snapshot);
   audit_statuses(network.access, checker, log);
   audit_snapshot(graph, snapshot, options, log);
   audit_drained_links(graph, snapshot, log);

@@ -1,8 +1,6 @@
 // The state of a network as its routers' queries return it.
 #pragma once
 
-#include <set>
-
 #include "verify/access/router_access.h"
 #include "verify/checks/network_graph.h"
 
@@ -15,10 +13,6 @@ struct RouterSnapshot {
   std::optional<std::vector<TunnelView>> tunnels;
   std::optional<DatabaseView> database;
   std::optional<std::vector<RouteView>> routes;
-  // Tunnels with a write that waits for a lost quorum. It keeps its reservations, which no list shows.
-  std::set<std::string> uncommitted_tunnels;
-  // Their diverse partners, which must avoid those reservations too.
-  std::set<std::string> partners_of_uncommitted_tunnels;
 };
 
 using NetworkSnapshot = std::vector<RouterSnapshot>;  // By router.
