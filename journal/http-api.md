@@ -19,10 +19,14 @@ allocation of its own, and an append costs 12.5 ns. The bound is in bytes, becau
 large. A page reads the buffer in place, so events can be dropped while it is sent; that is why `missed_count`
 follows `events` in the text.
 
-**At the connection limit, the oldest connection without a token is refused, not the newest.** Otherwise 256 idle
-sockets from anyone would lock out the operator until their timeout.
+**Tunnels are listed in pages, not from a snapshot.** A snapshot of 20,000 tunnels took 11 MiB for each slow reader, and 100 of them ended a router
+under a memory cap. With pages of 128 from an index by name, the same readers raised its memory from 50 to 60 MiB, and the first step takes under 1 ms.
+The price is that a longer list mixes moments. Links and the database remain snapshots, since the audit compares their parts, under a budget of bytes.
 
-**The client never repeats a request.** A repeat after a reset would turn a DELETE that took effect into a 404, and
+**Connections with and without a token have separate limits, and an admin displaces others.** With one limit, a new connection was the only one
+without a token once 256 read-only streams were open, so it gave way before it could show that it was an admin's.
+
+**The client repeats a request only after a 503 with `Retry-After`**, which has not started. A repeat after a reset would turn a DELETE that took effect into a 404, and
 the history checker would see an outcome that did not happen. It peeks at an idle connection before it reuses it.
 
 **JSON is checked in a pass of its own before it is parsed.** The library's parser callback could limit the depth in
@@ -45,3 +49,34 @@ These figures are from when each value was built as a JSON tree before it became
 On a ring of 12 real routers, one batch of 5,000 took 0.27 s, and 50 sequential batches of 100 took 1.28 s. The single
 batch left 2.4 MB more anonymous memory in the head-end (14.1 against 11.7 MB). The likely cause is that tunnels are
 allocated between the nodes of the parsed request.
+
+## Beast's operations
+
+The connection was a state machine of six phases around Beast's parser. It is now one coroutine over `async_read_header`, `async_read_some` and
+`async_write`, and the client calls the same operations. The code did not shrink: the limits, heartbeats and retries that came with it take the
+lines that the framing had. What Beast 1.74 does not do remains ours:
+
+- Its header limit applies to each read, and it limits neither chunk extensions nor trailers. The stream's read limit and the buffer's size bound them.
+- With `eager(true)`, `async_read_some` returns only at the end of the message, so an event stream delivered nothing. Without it, each chunk takes a turn of
+  the event loop. `parse_buffered_input` parses what has arrived.
+- It has no connection pool. libcurl has one, but repeats a request on a dead reused connection; it was not built.
+
+CPU time of client and server together, from `http_benchmark` built with Clang at `-O1`. Old and new took turns, three runs each, on a busy machine.
+
+| Operation | Before | After |
+| --- | --- | --- |
+| One PUT, µs | 42, 40, 42 | 49, 48, 45 |
+| Until an emulation call has left (wall time), µs | 10.8, 10.4, 11.0 | 11.2, 11.5, 11.9 |
+| A streamed page of 1 event, µs | 16, 20, 21 | 24, 22, 22 |
+| A streamed page of 50 events, µs | 45, 78, 83 | 75, 86, 89 |
+| A polled page of 2,000 events, ms | 2.1, 3.7, 3.8 | 2.5, 3.7, 4.0 |
+| A batch of 5,000, ms | 49, 47, 49 | 36, 35, 32 |
+| The database of 4,800 links, ms | 20, 20, 21 | 8, 15, 14 |
+
+A PUT also gained a `poll` for a closed connection and two header fields. The last two rows include a change that copies strings without escapes
+directly; it was not measured alone.
+
+## Two JSON libraries
+
+Parsing a page of 2,000 events, 419 kB, took 4.7 to 4.9 ms with nlohmann and 0.18 to 0.19 ms with simdjson (g++ 12, `-O2`, three runs). The whole
+exchange of such a page takes 2 to 4 ms, so nlohmann alone would more than double what the driver spends on events. simdjson alone cannot build or edit a document.

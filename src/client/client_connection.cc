@@ -7,6 +7,8 @@
 #include <boost/beast/http/write.hpp>
 #include <charconv>
 
+#include "http/stream/buffered_input.h"
+
 namespace pomona {
 namespace {
 
@@ -150,14 +152,8 @@ void ClientConnection::read_response() {
   http::async_read_some(*stream_, input_, *parser_, continue_with(&ClientConnection::handle_input));
 }
 
-// async_read_some parses one part of the response, such as a chunk. A stream's backlog must not take one turn
-// of the event loop for each, so the rest of the input is parsed here.
 void ClientConnection::handle_input() {
-  error_code error;
-  while (!error && input_.size() > 0 && !parser_->is_done()) {
-    input_.consume(parser_->put(input_.cdata(), error));
-  }
-  if (error && error != http::error::need_more) {
+  if (const error_code error = parse_buffered_input(*parser_, input_)) {
     report_failure(error);
     return;
   }

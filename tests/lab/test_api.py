@@ -18,7 +18,9 @@ def client(ring):
 
 @pytest.mark.sanitized
 def test_every_operation_matches_the_description(create_lab):
-    client = CheckedClient(create_lab(make_ring(srlgs=["duct"], admin_groups=["gold"])), "r0")
+    topology = make_ring(srlgs=["duct"], admin_groups=["gold"])
+    topology["links"][2].update(srlgs=["sea"], admin_groups=["red"])
+    client = CheckedClient(create_lab(topology), "r0")
 
     def call(method, path, body=None, expected_status=200, **options):
         assert body is None or is_valid_request(method, path, body)

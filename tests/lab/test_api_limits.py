@@ -5,8 +5,10 @@ import json
 import re
 import resource
 import socket
+import ssl
 import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -204,3 +206,21 @@ def test_the_client_verifies_the_certificate_and_its_address(ring, client, tmp_p
         CheckedClient(ring, "r0").send("GET", "/v1/ping")
     install_certificate(*other)
     assert "IP address mismatch" in run_status(other[0], 1).stderr
+
+
+def test_the_client_names_an_expired_certificate(tmp_path):
+    valid, key = create_certificate(tmp_path, "host", "127.0.0.1")
+    expired = tmp_path / "expired.pem"
+    subprocess.run(["openssl", "x509", "-in", valid, "-signkey", key, "-days", "-1", "-out", expired],
+                   check=True, capture_output=True)
+    token_file = tmp_path / "token"
+    token_file.write_text("t" * 32)
+    token_file.chmod(0o600)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(expired, key)
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        server.settimeout(30)
+        pool.submit(lambda: context.wrap_socket(server.accept()[0], server_side=True))
+        result = run_pomona("--api", "https://%s:%d" % server.getsockname(), "--ca-file", expired,
+                            "--token-file", token_file, "status", expected_status=1)
+    assert "certificate has expired" in result.stderr

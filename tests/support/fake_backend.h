@@ -42,7 +42,7 @@ struct FakeBackend : ApiBackend {
     return make_error(ErrorCode::kNotFound, "no such tunnel");
   }
 
-  std::vector<LinkView> get_links() override { return {}; }
+  std::vector<LinkView> get_links() override { return links; }
   std::vector<LinkSummary> get_link_summaries() override { return {}; }
   DatabaseView get_database() override { return database; }
   std::vector<RouteView> get_routes() override { return {}; }
@@ -55,6 +55,7 @@ struct FakeBackend : ApiBackend {
   bool holds_replies = false;
   std::vector<ReplyHandler> held_handlers;
   std::vector<LinkEmulation> emulation;
+  std::vector<LinkView> links;
   DatabaseView database;
   std::optional<std::vector<TunnelView>> tunnels;  // Sorted by name. Without them the router is not ready.
   std::vector<std::string> warnings;

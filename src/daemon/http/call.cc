@@ -85,14 +85,14 @@ std::optional<std::uint64_t> Call::get_expected_revision() const {
 
 PutTunnel Call::get_tunnel_write(std::string name) const {
   const std::optional<std::uint64_t> expected_revision = get_expected_revision();
-  if (!*document || !(*document)->contains("revision")) {
+  if (!document || !document->contains("revision")) {
     auto [spec, restore] = get_body<TunnelBody>();
     return {.name = std::move(name),
             .spec = std::move(spec),
             .expected_revision = expected_revision,
             .restore = std::move(restore)};
   }
-  Json fields = **document;
+  Json fields = *document;
   const Json revision = fields["revision"];
   if (fields.contains("name") && fields["name"] != name) {
     throw InvalidRequest(fmt::format("name: expected \"{}\", as in the path", name));

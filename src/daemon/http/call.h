@@ -46,7 +46,8 @@ struct Call {
   const HttpRequest& request;
   RequestTarget target;
   ResponseHandler respond;
-  std::shared_ptr<const Decoded<Json>> document;  // The parsed body.
+  Decoded<Json> document =
+      tl::unexpected<std::string>("invalid JSON: the body is empty");  // The parsed body.
 
   // The path segment at `index`, which is a valid name.
   [[nodiscard]] std::string get_name(std::size_t index) const;
@@ -60,7 +61,7 @@ struct Call {
 
   template <typename Body>
   [[nodiscard]] Body get_body() const {
-    return require_decoded(document->and_then(decode_json<Body>));
+    return require_decoded(document.and_then(decode_json<Body>));
   }
 
   // The body of a PUT: a request, or a tunnel as GET returns it, whose revision is then a precondition.

@@ -20,23 +20,15 @@ constexpr std::size_t kMaxInlineBodyBytes = std::size_t{16} << 10U;
 // For every body but a batch. They bound the time that decoding and checking take on the event loop.
 constexpr JsonLimits kBodyLimits{.max_value_count = 4096, .max_string_bytes = 4096};
 
-void run_job(const Call& call, const BackgroundJob& parse_body) {
-  if (call.request.body.size() <= kMaxInlineBodyBytes) {
-    parse_body()();
-  } else {
-    call.services.run_in_background(parse_body);
-  }
-}
-
 // Queries
 
 template <typename Element>
-void respond_with_list(const Call& call, std::string_view key, std::vector<Element> elements,
-                       std::size_t nested_bytes = 0) {
+void respond_with_list(const Call& call, std::string_view key, std::vector<Element> elements) {
   auto source = std::make_shared<ListSource>();
-  const std::size_t snapshot_bytes = elements.size() * sizeof(Element) + nested_bytes;
-  source->add_list(key, std::move(elements));
-  call.respond({.source = std::move(source), .snapshot_bytes = snapshot_bytes});
+  source->add_text(fmt::format(R"({{"{}":)", key));
+  source->add_array(std::move(elements));
+  source->add_text("}\n");
+  call.respond({.source = source, .snapshot_bytes = source->get_snapshot_bytes()});
 }
 
 void list_tunnels(const Call& call) {
@@ -64,11 +56,22 @@ void list_links(const Call& call) {
       links.push_back(std::move(summary.link));
     }
   }
-  std::size_t reservation_count = 0;
-  for (const LinkView& link : links) {
-    reservation_count += link.reservations.size();
+  auto source = std::make_shared<ListSource>();
+  source->add_text(R"({"links":[)");
+  std::string_view separator;
+  for (LinkView& link : links) {
+    // One link can have megabytes of reservations, so they take the position of an empty array.
+    constexpr std::string_view kKey = R"("reservations":)";
+    std::vector<ReservationView> reservations = std::exchange(link.reservations, {});
+    const std::string text = format_as_json(link);
+    const std::size_t array_index = text.find(kKey) + kKey.size();
+    source->add_text(std::exchange(separator, ","));
+    source->add_text(text.substr(0, array_index));
+    source->add_array(std::move(reservations));
+    source->add_text(text.substr(array_index + std::size_t{2}));
   }
-  respond_with_list(call, "links", std::move(links), reservation_count * sizeof(ReservationView));
+  source->add_text("]}\n");
+  call.respond({.source = source, .snapshot_bytes = source->get_snapshot_bytes()});
 }
 
 void get_database(const Call& call) {
@@ -78,9 +81,12 @@ void get_database(const Call& call) {
     std::erase_if(database.records, [&](const RecordView& record) { return record.origin != *origin; });
     std::erase_if(database.links, [&](const DatabaseLinkView& link) { return link.from != *origin; });
   }
-  auto source = std::make_shared<ListSource>(Json{{"digest", format_hex(database.digest)}});
-  source->add_list("records", std::move(database.records));
-  source->add_list("links", std::move(database.links));
+  auto source = std::make_shared<ListSource>();
+  source->add_text(fmt::format(R"({{"digest":"{}","records":)", format_hex(database.digest)));
+  source->add_array(std::move(database.records));
+  source->add_text(R"(,"links":)");
+  source->add_array(std::move(database.links));
+  source->add_text("}\n");
   call.respond({.source = std::move(source), .snapshot_bytes = snapshot_bytes});
 }
 
@@ -164,10 +170,15 @@ void trace_tunnel(const Call& call) {
 }
 
 void submit_batch(const Call& call) {
-  run_job(call, [call]() -> std::function<void()> {
+  const BackgroundJob parse_batch = [call]() -> std::function<void()> {
     return std::bind_front(call.respond, make_batch_response(call.services.backend, call.request.body,
                                                              call.request.is_abandoned));
-  });
+  };
+  if (call.request.body.size() <= kMaxInlineBodyBytes) {
+    parse_batch()();
+  } else {
+    call.services.run_in_background(parse_batch);
+  }
 }
 
 void submit_loads(const Call& call, LoadsBody body) {
@@ -313,7 +324,7 @@ void start_call(const Endpoint& endpoint, const Call& call) {
   });
 }
 
-void run_endpoint(const Endpoint& endpoint, const Call& call) {
+void run_endpoint(const Endpoint& endpoint, Call call) {
   if (call.request.access < endpoint.access) {
     call.respond(make_error_response(403, "forbidden", "the read-only token does not permit this call"));
     return;
@@ -325,25 +336,27 @@ void run_endpoint(const Endpoint& endpoint, const Call& call) {
     call.respond(make_retry_response("overloaded",
                                      lacks_time ? "the router is short of CPU time"
                                                 : "the router holds too many large requests and responses"));
-  } else if (endpoint.method == "GET" || endpoint.handle_call == submit_batch) {
+  } else if (call.request.body.empty() || endpoint.handle_call == submit_batch) {
+    start_call(endpoint, call);
+  } else if (call.request.body.size() <= kMaxInlineBodyBytes) {
+    call.document = parse_limited_json(call.request.body, kBodyLimits);
     start_call(endpoint, call);
   } else {
-    run_job(call, [&endpoint, parsed_call = call]() mutable -> std::function<void()> {
-      parsed_call.document =
-          std::make_shared<Decoded<Json>>(parse_limited_json(parsed_call.request.body, kBodyLimits));
-      return [&endpoint, parsed_call = std::move(parsed_call)] { start_call(endpoint, parsed_call); };
+    call.services.run_in_background([&endpoint, call]() mutable -> std::function<void()> {
+      call.document = parse_limited_json(call.request.body, kBodyLimits);
+      return [&endpoint, call = std::move(call)] { start_call(endpoint, call); };
     });
   }
 }
 
-void route_call(const Call& call) {
+void route_call(Call call) {
   std::vector<std::string_view> allowed_methods;
   for (const Endpoint& endpoint : kEndpoints) {
     if (!matches_path(endpoint, call.target.segments)) {
       continue;
     }
     if (endpoint.method == call.request.method) {
-      run_endpoint(endpoint, call);
+      run_endpoint(endpoint, std::move(call));
       return;
     }
     allowed_methods.push_back(endpoint.method == "GET" ? "GET, HEAD" : endpoint.method);

@@ -1,32 +1,21 @@
 #include "daemon/http/list_source.h"
 
-#include <fmt/core.h>
-
 namespace pomona {
 
-ListSource::ListSource(const Json& small_fields) : prefix_(format_json(small_fields)) {
-  prefix_.pop_back();
-  prefix_ += small_fields.empty() ? "" : ",";
-}
-
 BodySource::Progress ListSource::produce_slice(std::string& slice) {
-  while (!lists_.empty()) {
-    const List& list = lists_.front();
-    if (!prefix_.empty()) {
-      slice += fmt::format("{}\"{}\":[", std::exchange(prefix_, ""), list.key);
+  for (; !arrays_.empty(); arrays_.pop_front()) {
+    Array& array = arrays_.front();
+    slice += std::exchange(array.leading_text, "");
+    for (; next_index_ < array.size && slice.size() < kSliceBytes; ++next_index_) {
+      slice += next_index_ == 0 ? "" : ",";
+      array.append_element(slice, next_index_);
     }
-    for (; next_index_ < list.size; ++next_index_) {
-      if (slice.size() >= kSliceBytes) {
-        return Progress::kMore;
-      }
-      slice.append(next_index_ == 0 ? "" : ",").append(list.format_element(next_index_));
+    if (slice.size() >= kSliceBytes) {
+      return Progress::kMore;
     }
-    slice += ']';
-    prefix_ = ",";
     next_index_ = 0;
-    lists_.pop_front();
   }
-  slice += "}\n";
+  slice += trailing_text_;
   return Progress::kFinished;
 }
 

@@ -1,9 +1,9 @@
-// A JSON object whose large fields are arrays. It holds a snapshot of the elements, and encodes them in
+// A JSON text whose large parts are arrays. It holds a snapshot of their elements, and encodes them in
 // slices.
 #pragma once
 
 #include <deque>
-#include <nlohmann/json.hpp>
+#include <utility>
 
 #include "daemon/http/response.h"
 #include "formats/api/json.h"
@@ -12,30 +12,32 @@ namespace pomona {
 
 class ListSource final : public BodySource {
  public:
-  // `small_fields` is an object.
-  explicit ListSource(const Json& small_fields = Json::object());
+  void add_text(std::string_view text) { trailing_text_ += text; }
 
-  // An object has at least one list.
   template <typename Element>
-  void add_list(std::string_view key, std::vector<Element> elements) {
+  void add_array(std::vector<Element> elements) {
     const std::size_t size = elements.size();
-    lists_.push_back({key, size, [elements = std::move(elements)](std::size_t index) {
-                        return format_as_json(elements[index]);
-                      }});
+    snapshot_bytes_ += size * sizeof(Element);
+    arrays_.push_back({std::exchange(trailing_text_, "]") + '[', size,
+                       [elements = std::move(elements)](std::string& text, std::size_t index) {
+                         append_json(text, elements[index]);
+                       }});
   }
 
+  [[nodiscard]] std::size_t get_snapshot_bytes() const { return snapshot_bytes_; }
   Progress produce_slice(std::string& slice) override;
 
  private:
-  struct List {
-    std::string_view key;
+  struct Array {
+    std::string leading_text;
     std::size_t size = 0;
-    std::function<std::string(std::size_t)> format_element;
+    std::function<void(std::string&, std::size_t)> append_element;
   };
 
-  std::string prefix_;  // The text before the key of the first remaining list; empty once that list is open.
-  std::deque<List> lists_;
+  std::deque<Array> arrays_;
+  std::string trailing_text_;
   std::size_t next_index_ = 0;
+  std::size_t snapshot_bytes_ = 0;
 };
 
 }  // namespace pomona

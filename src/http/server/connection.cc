@@ -11,6 +11,8 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
 
+#include "http/stream/buffered_input.h"
+
 namespace pomona {
 namespace {
 
@@ -252,7 +254,10 @@ HttpConnection::Task<HttpConnection::Refusal> HttpConnection::read_body(RequestP
       }
       held_bytes = body_bytes;
     }
-    co_await http::async_read_some(stream_, input_, parser, store_error(error));
+    error = parse_buffered_input(parser, input_);
+    if (!error && !parser.is_done()) {
+      co_await http::async_read_some(stream_, input_, parser, store_error(error));
+    }
   }
   handled_bytes_ = held_bytes;
   if (is_parse_error(error)) {

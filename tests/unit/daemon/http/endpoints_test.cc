@@ -142,6 +142,18 @@ TEST_F(Endpoints, TheTunnelListFailsIfTheRouterIsNoLongerReady) {
   EXPECT_EQ(read_slices(body), BodySource::Progress::kFailed);
 }
 
+TEST_F(Endpoints, TheReservationsOfOneLinkAreSentInSlices) {
+  backend.links = {{.name = "ab"}, {.name = "ac"}, {.name = "ad"}};
+  backend.links[1].reservations.resize(5000, {.tunnel = {"a", "t"}});
+  send_request({"GET", "/v1/links"});
+  std::string body;
+  response.source->produce_slice(body);
+  EXPECT_LT(body.size(), 2 * BodySource::kSliceBytes);
+  read_slices(body);
+  EXPECT_EQ(body, fmt::format("{{\"links\":[{},{},{}]}}\n", format_as_json(backend.links[0]),
+                              format_as_json(backend.links[1]), format_as_json(backend.links[2])));
+}
+
 TEST_F(Endpoints, AcceptsATargetInAbsoluteForm) {
   EXPECT_EQ(send_request({"GET", "http://router:80/v1/ping"}).status, 204);
 }
