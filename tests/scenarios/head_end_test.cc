@@ -305,5 +305,20 @@ TEST_F(TightPacking, SurvivesARestartOfTheTailEnd) {
   EXPECT_EQ(get_status("a").up_tunnel_count, tunnel_count);
 }
 
+using Previews = Scenario;
+
+TEST_F(Previews, DoNotDelayARequestThatArrivesAfterThem) {
+  start_network(make_diamond(), {}, {.slice_time = 1ms});
+  std::vector<PendingReply> previews;
+  for (int index = 0; index < 2000; ++index) {
+    previews.push_back(submit_command("a", PreviewTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 1001}}));
+  }
+
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1});
+
+  EXPECT_FALSE(previews.back()->has_value());
+  EXPECT_EQ(get_outcome(wait_for_reply(previews.back())), "refused: exceeds_capacity");
+}
+
 }  // namespace
 }  // namespace pomona

@@ -139,5 +139,21 @@ TEST_F(Preemption, TakesNoVictimOnALinkThatAnUpstreamVictimFrees) {
   EXPECT_EQ(get_down_count("b/short"), 0);
 }
 
+TEST_F(Preemption, TakesMoreVictimsThanOneStepNotifies) {
+  constexpr int kVictimCount = 5000;
+  start_network({{.name = "ab", .capacity_mbps = kVictimCount},
+                 {.name = "bc", .capacity_mbps = kVictimCount},
+                 {.name = "db", .capacity_mbps = kVictimCount}});
+  for (int index = 0; index < kVictimCount; ++index) {
+    submit_put("d/t" + std::to_string(index), {.tail_end = "c", .bandwidth_mbps = 1});
+  }
+  get_network().wait_for_replies();
+  ASSERT_EQ(get_status("d").up_tunnel_count, kVictimCount);
+
+  add_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = kVictimCount, .priority = 0});
+
+  EXPECT_EQ(get_status("d").down_tunnel_count, kVictimCount);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -149,23 +149,29 @@ std::optional<MoveRecord> LinkLedger::get_last_move(TunnelId tunnel) const {
   return found == entries_.end() ? std::nullopt : found->second.last_move;
 }
 
-std::vector<Victim> LinkLedger::get_victims(const LspId& claimant) const {
-  std::vector<Victim> victims;
-  for (const TunnelId victim : get_victim_ids(claimant, kMaxVictimCount)) {
-    victims.push_back({get_tunnel_name(victim), get_lsps(victim)});
+std::size_t LinkLedger::count_victims(const LspId& claimant) const {
+  const Claim* claim = find_claim(claimant);
+  return claim == nullptr ? 0 : claim->victims.size();
+}
+
+std::vector<TunnelId> LinkLedger::get_victim_ids(const LspId& claimant, std::size_t first_index,
+                                                 std::size_t max_count) const {
+  std::vector<TunnelId> victims;
+  const Claim* claim = find_claim(claimant);
+  const std::size_t end_index = std::min(count_victims(claimant), first_index + max_count);
+  for (std::size_t index = first_index; claim != nullptr && index < end_index; ++index) {
+    if (is_victim_of(claim->victims[index], claimant.tunnel)) {
+      victims.push_back(claim->victims[index]);
+    }
   }
   return victims;
 }
 
-std::vector<TunnelId> LinkLedger::get_victim_ids(const LspId& claimant, std::size_t max_count) const {
-  std::vector<TunnelId> victims;
-  if (const Claim* claim = find_claim(claimant)) {
-    for (auto victim = claim->victims.begin(); victim != claim->victims.end() && victims.size() < max_count;
-         ++victim) {
-      if (is_victim_of(*victim, claimant.tunnel)) {
-        victims.push_back(*victim);
-      }
-    }
+std::vector<Victim> LinkLedger::get_victims(const LspId& claimant, std::size_t first_index,
+                                            std::size_t max_count) const {
+  std::vector<Victim> victims;
+  for (const TunnelId victim : get_victim_ids(claimant, first_index, max_count)) {
+    victims.push_back({get_tunnel_name(victim), get_lsps(victim)});
   }
   return victims;
 }
@@ -265,7 +271,7 @@ bool LinkLedger::revise_claim(const ReserveRequest& request) {
   }
   // The present victims are the fallback, in case other ones would be too many.
   ReserveRequest fallback = request;
-  const std::vector<TunnelId> victims = get_victim_ids(request.lsp, kMaxVictimCount);
+  const std::vector<TunnelId> victims = get_victim_ids(request.lsp);
   fallback.upstream_victims = victims;
   cancel_claim(claimant);
   const bool is_claimed = claim_victims(request, missing_mbps) || claim_victims(fallback, missing_mbps);

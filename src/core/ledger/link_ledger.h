@@ -62,10 +62,13 @@ class LinkLedger {
   // Requires a share or a claim of `tunnel`.
   [[nodiscard]] const TunnelName& get_tunnel_name(TunnelId tunnel) const;
   [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;
-  // The victims that `claimant` still waits for. Empty unless it has a claim.
-  [[nodiscard]] std::vector<Victim> get_victims(const LspId& claimant) const;
-  // The first `max_count` of them.
-  [[nodiscard]] std::vector<TunnelId> get_victim_ids(const LspId& claimant, std::size_t max_count) const;
+  // The number of victims that the claim of `claimant` has chosen, or 0 if it has no claim.
+  [[nodiscard]] std::size_t count_victims(const LspId& claimant) const;
+  // Of `max_count` of those from `first_index` on, the ones that it still waits for.
+  [[nodiscard]] std::vector<TunnelId> get_victim_ids(const LspId& claimant, std::size_t first_index = 0,
+                                                     std::size_t max_count = kMaxVictimCount) const;
+  [[nodiscard]] std::vector<Victim> get_victims(const LspId& claimant, std::size_t first_index = 0,
+                                                std::size_t max_count = kMaxVictimCount) const;
   // Fills the name, the bandwidths and `is_congested`.
   [[nodiscard]] LinkView get_view() const;
   // Sorted by name.

@@ -125,6 +125,7 @@ void Router::Modules::run_congestion_control() {
 }
 
 void Router::Modules::run_deferrable_work() {
+  signaling.notify_further_victims(context.budget);
   head_end.run_due_work();
   head_end.handle_messages();
   run_congestion_control();
@@ -155,6 +156,9 @@ void Router::Modules::update_deadline() {
       std::min({link_state.get_next_deadline(), log.get_next_deadline(), drains.get_next_deadline(),
                 disk_fallback_time, network.get_next_deadline(), planning.get_next_deadline(),
                 head_end.get_next_deadline(), congestion.get_next_deadline()});
+  if (signaling.has_unnotified_victims()) {
+    next_deadline = context.now.monotonic;
+  }
   for (const LinkLedger& link : ledger.get_links()) {
     next_deadline = std::min(next_deadline, get_payload_time(link.get_id()));
   }

@@ -5,6 +5,9 @@
 namespace pomona {
 namespace {
 
+// The receiver handles a batch in one step.
+constexpr std::size_t kMaxBatchMessageCount = 4096;
+
 class BatchFiller {
  public:
   explicit BatchFiller(std::size_t max_bytes) : max_bytes_(max_bytes) {}
@@ -13,7 +16,8 @@ class BatchFiller {
   template <typename Item, typename Encode>
   void drain(std::vector<Item>& queue, const Encode& encode) {
     auto item = queue.begin();
-    for (; item != queue.end() && byte_count_ < max_bytes_; ++item) {
+    for (; item != queue.end() && byte_count_ < max_bytes_ && message_count_ < kMaxBatchMessageCount;
+         ++item) {
       const std::size_t item_bytes = encode(*item);
       byte_count_ += item_bytes;
       message_count_ += item_bytes > 0 ? 1 : 0;

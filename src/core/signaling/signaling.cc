@@ -10,6 +10,7 @@ namespace pomona {
 namespace {
 
 // Keeps a Resv within one frame. Further victims are preempted all the same, and their histories say so.
+// It also bounds the notices of one step.
 constexpr std::size_t kMaxListedVictims = 2048;
 
 Route get_recorded_route(const PathMessage& path) {
@@ -164,7 +165,7 @@ void Signaling::record_claim(Hop& hop) {
   hop.has_claim = true;
   hop.upstream_victim_count = static_cast<std::uint16_t>(victims.size());
   std::ranges::copy(
-      ledger_.get_link(hop.out_link).get_victim_ids(hop.path.lsp, kMaxPathVictimCount - victims.size()),
+      ledger_.get_link(hop.out_link).get_victim_ids(hop.path.lsp, 0, kMaxPathVictimCount - victims.size()),
       std::back_inserter(victims));
 }
 
@@ -227,17 +228,38 @@ void Signaling::handle_message(ResvMessage resv, LinkId link) {
 // Every link downstream has admitted the LSP, so only now do the victims learn of the claim.
 void Signaling::preempt_victims(Hop& hop, ResvMessage resv) {
   const std::set<TunnelName> listed_victims(resv.victims.begin(), resv.victims.end());
-  for (const Victim& victim : ledger_.get_link(hop.out_link).get_victims(resv.lsp)) {
-    for (const LspId lsp : victim.lsps) {
-      send_upstream(hops_.find(lsp)->in_link,
-                    NoticeMessage{lsp, NoticeKind::kPreempted, hop.out_link, hop.path.name});
-    }
+  for (const Victim& victim : notify_victims(hop, 0)) {
     if (resv.victims.size() < kMaxListedVictims && !listed_victims.contains(victim.name)) {
       resv.victims.push_back(victim.name);
     }
   }
   hop.phase = HopPhase::kResvHeld;
   hop.held_resv = std::make_unique<ResvMessage>(std::move(resv));
+}
+
+std::vector<Victim> Signaling::notify_victims(const Hop& hop, std::size_t first_index) {
+  const LinkLedger& link = ledger_.get_link(hop.out_link);
+  std::vector<Victim> victims = link.get_victims(hop.path.lsp, first_index, kMaxListedVictims);
+  for (const Victim& victim : victims) {
+    for (const LspId lsp : victim.lsps) {
+      send_upstream(hops_.find(lsp)->in_link,
+                    NoticeMessage{lsp, NoticeKind::kPreempted, hop.out_link, hop.path.name});
+    }
+  }
+  if (first_index + kMaxListedVictims < link.count_victims(hop.path.lsp)) {
+    unnotified_victims_.emplace_back(hop.path.lsp, first_index + kMaxListedVictims);
+  }
+  return victims;
+}
+
+void Signaling::notify_further_victims(WorkBudget& budget) {
+  for (WorkShare share(budget, kMaxListedVictims); has_unnotified_victims() && share.take_step();) {
+    const auto [claimant, first_index] = unnotified_victims_.front();
+    unnotified_victims_.pop_front();
+    if (const Hop* hop = hops_.find(claimant)) {
+      notify_victims(*hop, first_index);
+    }
+  }
 }
 
 void Signaling::confirm_hop(Hop& hop, ResvMessage resv) {

@@ -5,6 +5,7 @@
 // adjacencies, and a message acts only on a hop that is bound to the adjacency on which it arrived.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "core/ledger/ledger.h"
@@ -42,6 +43,9 @@ class Signaling {
   [[nodiscard]] std::vector<TunnelName> list_incoming_tunnels(LinkId link) const;
   void request_incoming_moves(LinkId link);
   [[nodiscard]] std::vector<MoveDecline> take_move_declines();
+  // Continues the preemptions that have too many victims for one step.
+  void notify_further_victims(WorkBudget& budget);
+  [[nodiscard]] bool has_unnotified_victims() const { return !unnotified_victims_.empty(); }
   // Returns the own links that had no room for a Path since the last call.
   [[nodiscard]] std::vector<LinkId> take_refusing_links() { return std::exchange(refusing_links_, {}); }
 
@@ -69,6 +73,8 @@ class Signaling {
   [[nodiscard]] bool must_wait(const PathMessage& path) const;
   void record_claim(Hop& hop);
   void preempt_victims(Hop& hop, ResvMessage resv);
+  // Returns the victims that it has notified.
+  std::vector<Victim> notify_victims(const Hop& hop, std::size_t first_index);
   void confirm_hop(Hop& hop, ResvMessage resv);
   // Passes released bandwidth on to the claims and the Paths that wait for it.
   void resume_waiting_hops();
@@ -100,6 +106,7 @@ class Signaling {
   ContentionTable contention_;
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
+  std::deque<std::pair<LspId, std::size_t>> unnotified_victims_;  // A claimant, and the next victim's index.
   std::vector<MoveDecline> move_declines_;
   std::vector<LinkId> refusing_links_;
 
