@@ -823,6 +823,7 @@ components:
         down_tunnel_count: {type: integer}
         has_unadvertised_changes: {type: boolean, description: An own record waits for its pacing timer.}
         has_pending_work: {type: boolean, description: "A request, a setup or a scheduled move is unfinished."}
+        has_pending_moves: {type: boolean, description: The part of that work that moves tunnels which are up.}
         replicas:
           type: array
           items:

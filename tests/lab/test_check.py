@@ -1,5 +1,39 @@
 """`pomona check` on real processes."""
+import contextlib
+import itertools
+import threading
+
 from lab_harness import run_pomona
+
+
+@contextlib.contextmanager
+def write_continuously(lab):
+    """Resize tunnels of every router, without a pause, until the block ends."""
+    is_done = threading.Event()
+
+    def write_tunnels(index):
+        for count in itertools.takewhile(lambda _: not is_done.is_set(), itertools.count()):
+            lab.call_api(f"r{index}", "PUT", f"/v1/tunnels/hot{count % 3}",
+                         {"tail_end": f"r{(index + 2) % 4}", "bandwidth_mbps": 1 + count % 97})
+
+    writers = [threading.Thread(target=write_tunnels, args=[index]) for index in range(4)]
+    for writer in writers:
+        writer.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        for writer in writers:
+            writer.join()
+
+
+def test_gates_work_under_continuous_writes(ring):
+    ring.add_tunnel("r0", "t", "r1", 1000)
+    with write_continuously(ring):
+        ring.run("drain", "link", "r0_r1", "--wait")
+        ring.run("undrain", "link", "r0_r1", "--wait", "--timeout", 20)
+        assert ring.fetch("r0", "tunnels/t")["path"] == ["r0_r1"]
+        assert ring.run_json("check", "--wait", "--all-up")["violations"] == []
 
 
 def test_check_accepts_a_network_after_a_cut(ring):
@@ -8,6 +42,8 @@ def test_check_accepts_a_network_after_a_cut(ring):
     result = ring.run_json("check", "--wait")
     assert result == {"routers": 4, "unanswered": [], "down_links": 1, "up_tunnels": 1, "down_tunnels": 0,
                       "violations": []}
+    result = ring.run_json("check", "--wait", "--all-up", "--wait-timeout", 1, expected_status=1)
+    assert {"promise": "down", "message": "link r0_r1 is down"} in result["violations"]
     assert "0 violations" in run_pomona("--inventory", ring.directory / "inventory.json", "check").stdout
 
 
@@ -18,12 +54,12 @@ def test_check_names_a_router_that_does_not_answer(ring):
     assert [violation["promise"] for violation in result["violations"]] == ["liveness"]
 
 
-def test_check_does_not_report_a_write_that_waits_for_its_quorum_as_a_leak(ring):
+def test_write_that_waits_for_its_quorum_holds_nothing_and_is_no_leak(ring):
     for replica in ["r2", "r3"]:
         ring.run("lab", "pause", replica)
     assert ring.call_api("r0", "PUT", "/v1/tunnels/t", {"tail_end": "r1", "bandwidth_mbps": 100})[0] == 503
     for replica in ["r2", "r3"]:
         ring.run("lab", "kill", replica)
-    assert ring.fetch_link("r0", "r0_r1")["reserved_mbps"] == 100
+    assert ring.fetch_link("r0", "r0_r1")["reserved_mbps"] == 0
     result = ring.run_json("check", expected_status=1)
     assert {violation["promise"] for violation in result["violations"]} == {"liveness"}

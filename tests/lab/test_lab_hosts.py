@@ -3,6 +3,7 @@ import json
 import shutil
 import stat
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -71,6 +72,26 @@ def test_run_expects_the_loss_and_the_replacement_of_a_host(shares, tmp_path):
         output, progress = process.communicate(timeout=180)
     assert (process.returncode, json.loads(output)["violations"]) == (0, []), progress
     assert shares["h0"].fetch("r4", "tunnels/t4")["state"] == "up"
+
+
+def test_run_checks_a_host_again_that_returns_without_a_restart(shares, tmp_path):
+    tunnels = [(f"t{index}", f"r{index}", f"r{(index + 3) % 8}", 100) for index in range(8)]
+    events = [{"at_ms": 10_000, "type": "cut", "link": "r4_r5"}]
+    workload = write_workload(tmp_path / "workload", TOPOLOGY, tunnels, events)
+    command = [POMONA, "--lab", shares["h0"].directory, "--json", "lab", "run", workload, "--attach",
+               "--may-fail", "h2"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        assert any("issuing" in line for line in process.stderr)
+        for action in ["pause", "resume"]:
+            for router in ["r4", "r5"]:
+                shares["h2"].run("lab", action, router)
+            time.sleep(3)
+        output, progress = process.communicate(timeout=180)
+    report = json.loads(output)
+    assert (process.returncode, report["violations"]) == (0, []), progress
+    assert [cut["mode"] for cut in report["cuts"]] == ["host_loss", "signal"]
+    assert report["cuts"][1]["restored_tunnels"] == 3
+    assert report["cpu_s"] > 0
 
 
 def test_generated_files_run_a_network_and_stay_the_same(tmp_path, hosts_file, reserve_ports):

@@ -15,6 +15,7 @@ constexpr std::size_t kMaxPrintedViolations = 30;
 
 struct CheckOptions {
   bool waits = false;
+  bool requires_all_up = false;
   double wait_timeout_s = 30;
 };
 
@@ -44,9 +45,10 @@ ExitStatus run_check(Application& application, const CheckOptions& options) {
       require_value(create_api_session(application.get_inventory(), application.get_client_options()));
   const std::vector<std::string> routers = session.client->get_router_names();
   ApiRouterAccess access(std::move(session));
-  const verify::LiveAudit audit =
-      options.waits ? verify::audit_when_at_rest(access, routers, convert_seconds(options.wait_timeout_s))
-                    : verify::audit_under_load(access, routers);
+  const verify::LiveAudit audit = verify::audit_live_network(
+      access, routers,
+      {.wait_timeout = options.waits ? std::optional(convert_seconds(options.wait_timeout_s)) : std::nullopt,
+       .requires_all_up = options.requires_all_up});
   print_document(application.get_options().is_json, encode_result(audit),
                  [&](const Json&) { print_result(audit); });
   return audit.violations.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
@@ -59,8 +61,9 @@ void add_check_command(Application& application) {
   CLI::App& command =
       application.add_command(application.get_root(), "check", "Audit the promises of a running network",
                               [&application, options] { return run_check(application, *options); });
-  CLI::Option* wait = command.add_flag("--wait", options->waits,
-                                       "Wait until the network is at rest, and require exact databases");
+  CLI::Option* wait = command.add_flag(
+      "--wait", options->waits, "Wait until tunnels have stopped moving, and require current databases");
+  command.add_flag("--all-up", options->requires_all_up, "Also fail while any link or tunnel is down");
   command
       .add_option("--wait-timeout", options->wait_timeout_s,
                   "Seconds after which --wait reports what it finds")

@@ -44,7 +44,7 @@ bool wait_until_reoptimized(Application& application, std::map<std::string, Stat
     std::erase_if(pending, [&](const auto& entry) {
       const auto status = statuses.find(entry.first);
       // The topology stays the same if another drain covers the same links, or if none was saved.
-      return status == statuses.end() || (!status->second.has_pending_work &&
+      return status == statuses.end() || (!status->second.has_pending_moves &&
                                           (status->second.topology_digest != entry.second.topology_digest ||
                                            Clock::now() >= flooding_deadline));
     });

@@ -63,7 +63,8 @@ TimePoint CongestionControl::get_next_deadline() const {
 }
 
 void CongestionControl::fill_status(StatusView& status) const {
-  status.has_pending_work = status.has_pending_work || is_changing_capacity() || relief_.has_open_requests();
+  status.has_pending_moves |= is_changing_capacity() || relief_.has_open_requests();
+  status.has_pending_work |= status.has_pending_moves;
   status.counters["load_expirations"] = load_feed_.get_expiration_count();
   status.counters["move_requests"] = request_count_;
   status.counters["move_declines"] = decline_count_;

@@ -114,7 +114,10 @@ void HeadEnd::fill_status(StatusView& status) const {
     if (tunnel.saved) {
       ++(tunnel.active ? status.up_tunnel_count : status.down_tunnel_count);
     }
+    status.has_pending_moves |=
+        tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove && engine_.has_pending_work();
   }
+  status.has_pending_moves |= moves_.has_pending_work();
   status.has_pending_work |=
       engine_.has_pending_work() || moves_.has_pending_work() || requests_.has_pending_work();
   engine_.fill_status(status);

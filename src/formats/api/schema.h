@@ -296,6 +296,7 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add("down_tunnel_count", status.down_tunnel_count);
   fields.add("has_unadvertised_changes", status.has_unadvertised_changes);
   fields.add("has_pending_work", status.has_pending_work);
+  fields.add_optional("has_pending_moves", status.has_pending_moves);
   fields.add("replicas", status.replicas);
   fields.add("drains", status.drains);
   fields.add("counters", status.counters);

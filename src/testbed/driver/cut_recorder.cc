@@ -108,6 +108,9 @@ void CutRecorder::handle_actions(UnixTime time, const verify::InjectedActions& e
   for (const OpenCut& cut : open_cuts_) {
     credit_repairs(time, cut);
   }
+  if (entry.is_external) {
+    record.mode = "host_loss";
+  }
   if (failure_count > 1) {
     record.target += fmt::format(" and {} more", failure_count - 1);
   }

@@ -6,6 +6,7 @@
 #include "testbed/driver/event_player.h"
 #include "testbed/driver/initial_load.h"
 #include "verify/checks/convergence.h"
+#include "verify/checks/live_audit.h"
 #include "verify/checks/parallel.h"
 #include "verify/checks/settled_audit.h"
 
@@ -27,6 +28,7 @@ class Driver {
         player_(testbed, workload, options, observer_, client_) {}
 
   tl::expected<Report, std::string> run_workload() {
+    report_progress("Waiting until the routers are ready, and reading their state");
     if (const auto state = wait_for_rest(testbed_.get_time() + kStartTimeout); !state.disagreement.empty()) {
       observer_.catch_up();
       return tl::unexpected(fmt::format("the network is not ready after {} s: {}", to_seconds(kStartTimeout),
@@ -34,6 +36,8 @@ class Driver {
     }
     observer_.catch_up();
     observer_.record_replicas();
+    start_time_ = testbed_.get_time();
+    report_.earlier_adjacency_losses = get_counter_total("adjacency_losses");
 
     report_progress(fmt::format("Requesting {} initial tunnels", workload_.tunnels.size()));
     const UnixTime load_start = testbed_.get_time();
@@ -42,8 +46,9 @@ class Driver {
     report_.initial_retries = std::move(load.retries);
     report_.initial_duration = testbed_.get_time() - load_start;
     wait_for_convergence();
-    report_.initial_cpu_time = testbed_.measure_resources().cpu_time;
+    const ResourceUsage initial_usage = testbed_.measure_resources();
     observer_.catch_up();
+    report_.initial_cpu_time = get_cpu_time(initial_usage);
 
     report_progress(fmt::format("{} initial tunnels are up; issuing {} events", report_.initial.acknowledged,
                                 workload_.events.size()));
@@ -51,6 +56,7 @@ class Driver {
 
     report_progress("Waiting for convergence, then auditing");
     audit_final_state();
+    report_progress("The routers are no longer needed; running the planners");
     fill_report();
     return std::move(report_);
   }
@@ -64,10 +70,22 @@ class Driver {
 
   HistoryReplay& wait_for_replay() { return observer_.get_replay_worker().wait_for_replay(); }
 
+  [[nodiscard]] std::uint64_t get_counter_total(const std::string& name) {
+    const Counters& totals = observer_.get_sampler().get_totals();
+    return totals.contains(name) ? totals.at(name) : 0;
+  }
+
+  // The routers of other hosts report their CPU time in the latest status sweep.
+  [[nodiscard]] Duration get_cpu_time(const ResourceUsage& local_usage) {
+    return testbed_.get_properties().has_remote_routers ? Duration(get_counter_total("cpu_time_us"))
+                                                        : local_usage.cpu_time;
+  }
+
   // Returns the first state at rest, or the first that was queried after `deadline`.
   verify::ConvergenceState wait_for_rest(UnixTime deadline) {
     while (true) {
-      const auto expected = verify::make_audit_options(graph_, observer_.get_faults());
+      auto expected = verify::make_audit_options(graph_, observer_.get_faults());
+      expected.requires_exact_databases = options_.other_client_prefix.empty();
       auto state = verify::query_convergence(testbed_, graph_, expected);
       if (state.is_at_rest() || state.queried >= deadline) {
         return state;
@@ -76,12 +94,12 @@ class Driver {
       do {
         observer_.run_until_time(std::min(deadline, testbed_.get_time() + kConvergencePollInterval));
       } while (state.busy_router && testbed_.get_time() < deadline &&
-               verify::is_router_busy(testbed_, *state.busy_router));
+               verify::is_router_busy(testbed_, *state.busy_router, expected));
     }
   }
 
   [[nodiscard]] UnixTime get_last_input_time() const {
-    return std::max(client_.get_last_reply_time(), observer_.get_last_action_time());
+    return std::max({start_time_, client_.get_last_reply_time(), observer_.get_last_action_time()});
   }
 
   // Returns the time of the last change of any database, or nullopt if P4's deadline passed without
@@ -101,20 +119,25 @@ class Driver {
 
   void audit_final_state() {
     auto database_changed = wait_for_convergence();
-    const ResourceSample resources = make_resource_sample(testbed_.measure_resources());
-    report_.cpu_time = resources.cpu_time;
-    report_.pss_mb_per_router = resources.pss_mb_per_router;
+    const ResourceUsage usage = testbed_.measure_resources();
+    observer_.catch_up();
+    report_.cpu_time = get_cpu_time(usage);
+    report_.pss_mb_per_router = make_resource_sample(usage).pss_mb_per_router;
 
     // The network may look at rest while a timer is still to fire. Only an audit after the deadline is final.
     const UnixTime deadline = get_last_input_time() + verify::kConvergenceDeadline;
-    const bool is_final = testbed_.get_time() >= deadline;
+    const bool is_final = testbed_.get_time() >= deadline && options_.other_client_prefix.empty();
     verify::ViolationLog trial_log;
     verify::NetworkSnapshot snapshot = audit_network(is_final ? observer_.get_log() : trial_log);
     if (trial_log.get_total_count() > 0) {
-      observer_.run_until_time(deadline);
+      report_progress("The network is not settled; auditing again after the convergence deadline");
+      const UnixTime other_write = get_last_other_client_write();
+      observer_.run_until_time(std::max(deadline, other_write + verify::kConvergenceDeadline));
       database_changed = wait_for_convergence();
       snapshot.clear();
-      snapshot = audit_network(observer_.get_log());
+      observer_.catch_up();
+      snapshot = get_last_other_client_write() == other_write ? audit_network(observer_.get_log())
+                                                              : audit_under_churn();
     }
     finish_history(std::move(snapshot));
     if (database_changed) {
@@ -122,6 +145,29 @@ class Driver {
       report_.converged = std::max(Duration(), *database_changed - last_change);
       report_.settled = std::max(Duration(), *database_changed - get_last_input_time());
     }
+  }
+
+  UnixTime get_last_other_client_write() {
+    return wait_for_replay().get_checker().get_findings().last_other_client_write;
+  }
+
+  // Another client never lets the network settle.
+  verify::NetworkSnapshot audit_under_churn() {
+    const verify::AuditOptions expected = verify::make_audit_options(graph_, observer_.get_faults());
+    std::vector<std::string> running_routers;
+    verify::LiveAuditOptions options{.wait_timeout = verify::kConvergenceDeadline};
+    for (verify::RouterIndex router = 0; router < graph_.get_router_count(); ++router) {
+      if (expected.is_router_expected[router]) {
+        running_routers.push_back(graph_.get_router_name(router));
+      } else {
+        options.absent_routers.insert(graph_.get_router_name(router));
+      }
+    }
+    for (verify::Violation& violation :
+         verify::audit_live_network(testbed_, running_routers, options).violations) {
+      observer_.get_log().add_violation(violation.promise, std::move(violation.message));
+    }
+    return verify::collect_snapshot(testbed_, graph_, expected.is_router_expected);
   }
 
   verify::NetworkSnapshot audit_network(verify::ViolationLog& log) {
@@ -136,7 +182,9 @@ class Driver {
   }
 
   void finish_history(verify::NetworkSnapshot snapshot) {
+    const UnixTime end = testbed_.get_time();
     observer_.catch_up();
+    observer_.get_collector().check_completeness(end);
     HistoryReplay& replay = wait_for_replay();
     replay.replay_items(verify::kEndOfTime);
     const UnixTime now = testbed_.get_time();
@@ -215,6 +263,7 @@ class Driver {
   RequestClient client_;
   EventPlayer player_;
   Report report_;
+  UnixTime start_time_;  // When the routers were ready.
 };
 
 }  // namespace

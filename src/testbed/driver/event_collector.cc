@@ -55,24 +55,39 @@ void EventCollector::drain_routers() {
   run_until_done(testbed_, is_idle);
 }
 
-void EventCollector::set_process_state(UnixTime time, verify::RouterIndex router, ProcessState state) {
+void EventCollector::set_process_state(UnixTime time, verify::RouterIndex router, ProcessState state,
+                                       bool is_external) {
   SharedSource& source = sources_[router];
   if (source->state == state) {
     return;
   }
   if (source->state == ProcessState::kDead) {
     // Its tunnels are listed once it is ready, to check them against the acknowledged requests.
-    source = std::make_shared<Source>(Source{.router = router,
-                                             .previous_boot_id = source->boot_id,
-                                             .complete_through = time,
-                                             .last_entry_time = time,
-                                             .needs_tunnels = true});
+    source = std::make_shared<Source>(Source{
+        .router = router,
+        .previous_boot_id = source->boot_id ? source->boot_id : source->previous_boot_id,
+        .resumed_number = is_external ? std::optional(source->boot_id ? source->last_number
+                                                                      : source->resumed_number.value_or(0))
+                                      : std::nullopt,
+        .complete_through = time,
+        .last_entry_time = time,
+        .needs_tunnels = true});
   }
   source->state = state;
   source->state_changed = time;
   busy_routers_.erase(router);
   if (state == ProcessState::kDead) {
     killed_sources_.push_back(source);
+  }
+}
+
+void EventCollector::check_completeness(UnixTime time) const {
+  for (const SharedSource& source : sources_) {
+    if (source->state == ProcessState::kRunning && (source->needs_links || source->complete_through < time)) {
+      log_.add_violation(verify::kCompleteEvents,
+                         fmt::format("the run is incomplete: the events of {} were not read to the end",
+                                     graph_.get_router_name(source->router)));
+    }
   }
 }
 
@@ -127,6 +142,13 @@ void EventCollector::fetch_events(const SharedSource& source) {
                         [this, source, requested](QueryResult<EventPage> page) {
                           if (page && page->boot_id != source->previous_boot_id) {
                             handle_page(source, requested, std::move(*page));
+                          } else if (page && source->resumed_number) {
+                            // The mirror has dropped its state. Its backlog is checked as far as a gap
+                            // allows.
+                            source->boot_id = std::exchange(source->previous_boot_id, std::nullopt);
+                            source->last_number = *source->resumed_number;
+                            add_gap(*source);
+                            fetch_events(source);
                           }
                           finish_query(*source);
                         });

@@ -24,8 +24,12 @@ class EventCollector {
   // Runs the event loop until every running router has been asked once more, and no query is under way.
   void drain_routers();
 
-  // Call it when a router's process changes state at `time`.
-  void set_process_state(UnixTime time, verify::RouterIndex router, ProcessState state);
+  // Call it when a router's process changes state at `time`. After an external start, the old process
+  // may answer again, if its host was only cut off.
+  void set_process_state(UnixTime time, verify::RouterIndex router, ProcessState state, bool is_external);
+
+  // Reports each running router whose history is not complete up to `time`.
+  void check_completeness(UnixTime time) const;
 
   // No entry before this time is still to come.
   [[nodiscard]] UnixTime compute_watermark();
@@ -41,6 +45,7 @@ class EventCollector {
     UnixTime state_changed;
     std::optional<std::uint64_t> boot_id;
     std::optional<std::uint64_t> previous_boot_id;
+    std::optional<std::uint64_t> resumed_number;  // The previous boot's `last_number`, if it may be alive.
     std::uint64_t last_number = 0;
     UnixTime complete_through;
     UnixTime silent_since = verify::kEndOfTime;  // Its first turn since its last answer.

@@ -13,6 +13,8 @@ constexpr Duration kPollInterval = milliseconds(1000);
 constexpr Duration kMaxPostponement = milliseconds(3000);
 // A killed router's events are lost from the last fetch on, so one more precedes the kill by about this time.
 constexpr Duration kPrefetchLead = 2 * kTick;
+// A host's return is noticed late, and must enter the history before the events that it causes.
+constexpr Duration kMaxReturnBackdating = milliseconds(3000);
 constexpr Duration kReplayInterval = milliseconds(200);
 
 Duration estimate_sweep_lead(const TestbedProperties& properties, std::size_t router_count) {
@@ -118,7 +120,12 @@ void Observer::record_actions(UnixTime time, verify::InjectedActions entry) {
       if (properties_.is_simulated && stops_process(action)) {
         collector_.poll_router(router);
       }
-      collector_.set_process_state(time, router, faults_.get_process_state(router));
+      collector_.set_process_state(time, router, faults_.get_process_state(router), entry.is_external);
+      if (entry.is_external && stops_process(action)) {
+        lost_routers_.insert(router);
+      } else {
+        lost_routers_.erase(router);
+      }
     }
   }
   replay_worker_.add_item(time, std::move(entry));
@@ -147,7 +154,8 @@ UnixTime Observer::run_background_work() {
   if (now - last_replay_time_ >= (is_silent ? kMaxPostponement : kReplayInterval) &&
       !replay_worker_.is_busy()) {
     last_replay_time_ = now;
-    replay_worker_.start_job(collector_.compute_watermark());
+    replay_worker_.start_job(
+        std::min(collector_.compute_watermark(), lost_routers_.empty() ? now : now - kMaxReturnBackdating));
   }
   const UnixTime next_time = now + kTick;
   const UnixTime sweep_time = sampler_.get_next_sweep_time().value_or(next_time);
@@ -164,7 +172,7 @@ void Observer::record_external_faults() {
     groups[fault.time].push_back(std::move(fault.action));
   }
   for (auto& [time, actions] : groups) {
-    record_actions(time, {time - origin_.value_or(time), std::move(actions)});
+    record_actions(time, {time - origin_.value_or(time), std::move(actions), /*is_external=*/true});
   }
 }
 

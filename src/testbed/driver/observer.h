@@ -72,6 +72,7 @@ class Observer {
   UnixTime last_replay_time_;  // When the last job of the replay started.
   std::size_t next_prefetch_index_ = 0;
   bool is_burst_active_ = false;
+  std::set<verify::RouterIndex> lost_routers_;  // Those of the hosts that do not answer.
 };
 
 }  // namespace pomona

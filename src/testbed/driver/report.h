@@ -169,6 +169,7 @@ struct Report {
   std::size_t up_tunnels = 0;
   std::size_t down_tunnels = 0;
   std::size_t tunnel_outages = 0;
+  std::uint64_t earlier_adjacency_losses = 0;
   std::vector<std::string> unexpected_adjacency_losses;
   std::vector<std::string> needless_refusals;
   std::map<std::string, std::size_t> alarms;

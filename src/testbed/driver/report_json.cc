@@ -12,6 +12,11 @@ double round_to_thousandths(double value) {
   return std::round(value * 1000) / 1000;
 }
 
+// A resource of which nothing was used was not measured.
+Document encode_measurement(double value) {
+  return value > 0 ? Document(round_to_thousandths(value)) : Document();
+}
+
 Document encode_time(std::optional<Duration> duration) {
   return duration ? Document(to_milliseconds(*duration)) : Document();
 }
@@ -176,9 +181,9 @@ Document encode_drain(const DrainReport& report) {
 
 Document encode_sample(const ResourceSample& sample) {
   return {{"at_ms", encode_time(sample.at)},
-          {"cpu_s", round_to_thousandths(to_seconds(sample.cpu_time))},
-          {"pss_mb_per_router", round_to_thousandths(sample.pss_mb_per_router)},
-          {"disk_mb_per_router", round_to_thousandths(sample.disk_mb_per_router)},
+          {"cpu_s", encode_measurement(to_seconds(sample.cpu_time))},
+          {"pss_mb_per_router", encode_measurement(sample.pss_mb_per_router)},
+          {"disk_mb_per_router", encode_measurement(sample.disk_mb_per_router)},
           {"requests", encode_requests(sample.requests)}};
 }
 
@@ -203,7 +208,7 @@ std::string format_report_json(const Report& report) {
   Document initial = encode_requests(report.initial);
   initial["retries"] = report.initial_retries;
   initial["duration_ms"] = encode_time(report.initial_duration);
-  initial["cpu_s"] = round_to_thousandths(to_seconds(report.initial_cpu_time));
+  initial["cpu_s"] = encode_measurement(to_seconds(report.initial_cpu_time));
   const Document document{{"workload", report.workload},
                           {"testbed", report.is_simulated ? "sim" : "lab"},
                           {"routers", report.routers},
@@ -221,12 +226,13 @@ std::string format_report_json(const Report& report) {
                           {"down_tunnels", report.down_tunnels},
                           {"tunnel_outages", report.tunnel_outages},
                           {"unexpected_adjacency_losses", report.unexpected_adjacency_losses.size()},
+                          {"earlier_adjacency_losses", report.earlier_adjacency_losses},
                           {"adjacency_loss_examples", encode_examples(report.unexpected_adjacency_losses)},
                           {"needless_refusals", report.needless_refusals.size()},
                           {"needless_refusal_examples", encode_examples(report.needless_refusals)},
                           {"alarms", report.alarms},
-                          {"cpu_s", round_to_thousandths(to_seconds(report.cpu_time))},
-                          {"pss_mb_per_router", round_to_thousandths(report.pss_mb_per_router)},
+                          {"cpu_s", encode_measurement(to_seconds(report.cpu_time))},
+                          {"pss_mb_per_router", encode_measurement(report.pss_mb_per_router)},
                           {"counters", report.counters},
                           {"time_series", encode_list(report.time_series, encode_sample)},
                           {"observation", encode_observation(report.observation)},

@@ -115,6 +115,9 @@ std::string format_report_summary(const Report& report) {
                 ? fmt::format(", {:.1f} MB PSS per router\n", report.pss_mb_per_router)
                 : "\n";
   }
+  if (report.earlier_adjacency_losses > 0) {
+    text += fmt::format("Before the run: {} adjacency ends were lost\n", report.earlier_adjacency_losses);
+  }
   if (report.observation.gap_count > 0) {
     text += fmt::format("Not checked: {} events, lost in {} gaps\n", report.observation.missed_event_count,
                         report.observation.gap_count);

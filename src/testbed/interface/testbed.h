@@ -18,6 +18,7 @@ using ActionHandler = std::function<void(tl::expected<void, std::string>)>;
 struct TestbedProperties {
   bool is_simulated = false;   // Queries take no time and disturb no measurement.
   bool has_link_delay = true;  // false: the emulation ignores the links' declared delay.
+  bool has_remote_routers = false;
   std::size_t core_count = 0;
   Duration max_clock_skew{};  // Between any router's event timestamps and RouterAccess::get_time.
 };

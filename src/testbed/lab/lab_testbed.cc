@@ -26,6 +26,7 @@ std::size_t count_usable_cores() {
 struct LabTestbed::State {
   State(const Lab& lab, Duration max_clock_skew, boost::asio::io_context& io)
       : properties{.has_link_delay = lab.settings.has_link_delay,
+                   .has_remote_routers = lab.plan.hosts.size() > 1,
                    .core_count = count_usable_cores(),
                    .max_clock_skew = max_clock_skew},
         actions(io, lab) {}

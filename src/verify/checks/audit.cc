@@ -5,22 +5,6 @@
 namespace pomona::verify {
 namespace {
 
-void audit_routers(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
-                   ViolationLog& log) {
-  for (RouterIndex router = 0; router < graph.get_router_count(); ++router) {
-    const RouterSnapshot& state = snapshot[router];
-    const std::string& name = graph.get_router_name(router);
-    if (!options.is_router_expected[router]) {
-      continue;
-    }
-    if (!state.status || !state.links || (state.status->is_ready && !state.tunnels)) {
-      log.add_violation(kLiveness, fmt::format("{} does not answer", name));
-    } else if (!state.status->is_ready && can_become_ready(graph, *state.status, options)) {
-      log.add_violation(kLiveness, fmt::format("{} is not ready: {}", name, state.status->not_ready_reason));
-    }
-  }
-}
-
 void audit_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
                  ViolationLog& log) {
   const ReportedLinks links(graph, snapshot);
@@ -86,12 +70,34 @@ void audit_mirror(const NetworkMirror& mirror, const NetworkSnapshot& snapshot, 
   }
 }
 
+void audit_routers(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
+                   ViolationLog& log) {
+  for (RouterIndex router = 0; router < graph.get_router_count(); ++router) {
+    const RouterSnapshot& state = snapshot[router];
+    const std::string& name = graph.get_router_name(router);
+    if (!options.is_router_expected[router]) {
+      continue;
+    }
+    if (!state.status || !state.links || (state.status->is_ready && !state.tunnels) ||
+        state.has_unanswered_sample) {
+      log.add_violation(kLiveness, fmt::format("{} does not answer", name));
+    } else if (!state.status->is_ready && can_become_ready(graph, *state.status, options)) {
+      log.add_violation(kLiveness, fmt::format("{} is not ready: {}", name, state.status->not_ready_reason));
+    }
+  }
+}
+
+void audit_topology(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
+                    ViolationLog& log) {
+  audit_links(graph, snapshot, options, log);
+  audit_databases(graph, snapshot, options.requires_exact_databases, log);
+}
+
 void audit_snapshot(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
                     ViolationLog& log) {
   audit_routers(graph, snapshot, options, log);
-  audit_links(graph, snapshot, options, log);
   audit_tunnels(graph, snapshot, log);
-  audit_databases(graph, snapshot, options.requires_exact_databases, log);
+  audit_topology(graph, snapshot, options, log);
 }
 
 }  // namespace pomona::verify

@@ -17,7 +17,16 @@ struct AuditOptions {
 // A router may be unable to become ready while any of its replicas is away.
 bool can_become_ready(const NetworkGraph& graph, const StatusView& status, const AuditOptions& options);
 
+// Runs audit_routers, audit_tunnels and audit_topology.
 void audit_snapshot(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
+                    ViolationLog& log);
+
+// Each expected router answers, and is ready if it can be.
+void audit_routers(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
+                   ViolationLog& log);
+
+// The expected links are up, and audit_databases.
+void audit_topology(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
                     ViolationLog& log);
 
 // P1, P3, constraints, leaks, and P2's demand that a tunnel is down only with a reason and without a path.
@@ -26,6 +35,10 @@ void audit_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot, V
 // P4: each partition has one database, which matches the ledgers, and routes follow all shortest paths.
 void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
                      bool requires_exact_databases, ViolationLog& log);
+
+// P4 under churn: finds each bandwidth record that differs from its origin's ledgers, or is older than
+// another router's. The message names the version, so it repeats only while that record is not replaced.
+void audit_bandwidth_records(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log);
 
 // Checks that the routers' events add up to the state that their queries return. Otherwise the history
 // checker has not seen every change.

@@ -45,7 +45,60 @@ class DatabaseAudit {
     }
   }
 
+  void check_bandwidth_records() {
+    for (const auto& partition : links_.find_partitions()) {
+      std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> newest_versions;
+      for (const RouterIndex router : partition) {
+        for (const RecordView* record : list_bandwidth_records(router)) {
+          auto& newest = newest_versions[record->origin];
+          newest = std::max(newest, {record->incarnation, record->sequence});
+        }
+      }
+      for (const RouterIndex router : partition) {
+        std::set<std::string> stale_origins = find_stale_origins(router);
+        for (const RecordView* record : list_bandwidth_records(router)) {
+          if (stale_origins.erase(record->origin) > 0 ||
+              std::pair(record->incarnation, record->sequence) < newest_versions[record->origin]) {
+            log_.add_violation(kOneMap, fmt::format("{}: the bandwidth record {}.{} of {} is stale",
+                                                    graph_.get_router_name(router), record->incarnation,
+                                                    record->sequence, record->origin));
+          }
+        }
+        for (const std::string& origin : stale_origins) {
+          log_.add_violation(kOneMap, fmt::format("{}: the bandwidth record of {} is missing",
+                                                  graph_.get_router_name(router), origin));
+        }
+      }
+    }
+  }
+
  private:
+  [[nodiscard]] std::vector<const RecordView*> list_bandwidth_records(RouterIndex router) const {
+    std::vector<const RecordView*> records;
+    if (const auto& database = snapshot_[router].database) {
+      for (const RecordView& record : database->records) {
+        if (record.kind == RecordKind::kBandwidth) {
+          records.push_back(&record);
+        }
+      }
+    }
+    return records;
+  }
+
+  [[nodiscard]] std::set<std::string> find_stale_origins(RouterIndex router) const {
+    std::set<std::string> origins;
+    const auto& database = snapshot_[router].database;
+    for (const DatabaseLinkView& entry :
+         database ? std::span(database->links) : std::span<const DatabaseLinkView>()) {
+      const auto from = graph_.find_router(entry.from);
+      const auto direction = from ? graph_.find_direction(*from, entry.name) : std::nullopt;
+      if (direction && links_.is_up_at_both_ends(*direction) && find_bandwidth_error(*direction, entry)) {
+        origins.insert(entry.from);
+      }
+    }
+    return origins;
+  }
+
   void check_agreement(const std::vector<RouterIndex>& partition) {
     std::set<std::uint64_t> digests;
     std::set<RecordVersions> versions;
@@ -113,15 +166,17 @@ class DatabaseAudit {
     if (const std::uint32_t metric = graph_.get_direction(direction).metric; entry.metric != metric) {
       return fmt::format("metric {}, expected {}", entry.metric, metric);
     }
-    if (!is_exact_) {
-      return std::nullopt;
-    }
-    const LinkView& ledger = *links_.find_view(direction);
-    if (const bool is_drained =
-            ledger.is_drained || links_.find_view(get_reverse_direction(direction))->is_drained;
+    if (const bool is_drained = links_.find_view(direction)->is_drained ||
+                                links_.find_view(get_reverse_direction(direction))->is_drained;
         entry.is_drained != is_drained) {
       return fmt::format("is_drained {}, expected {}", entry.is_drained, is_drained);
     }
+    return is_exact_ ? find_bandwidth_error(direction, entry) : std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<std::string> find_bandwidth_error(DirectionIndex direction,
+                                                                const DatabaseLinkView& entry) const {
+    const LinkView& ledger = *links_.find_view(direction);
     std::array<Mbps, kPriorityCount> expected_mbps{};
     expected_mbps.fill(graph_.get_direction(direction).reservable_mbps);
     for (const ReservationView& reservation : ledger.reservations) {
@@ -186,6 +241,10 @@ class DatabaseAudit {
 void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
                      bool requires_exact_databases, ViolationLog& log) {
   DatabaseAudit(graph, snapshot, requires_exact_databases, log).run_checks();
+}
+
+void audit_bandwidth_records(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log) {
+  DatabaseAudit(graph, snapshot, /*is_exact=*/false, log).check_bandwidth_records();
 }
 
 }  // namespace pomona::verify

@@ -85,7 +85,8 @@ class TunnelAudit {
     const TunnelId id = graph_.get_tunnel_id(head_end, view.name);
     for (const DirectionIndex direction : path) {
       if (const auto error = claim_reservation(direction, id, view)) {
-        add_violation(kUpMeansUp, fmt::format("up, but {} {}", graph_.format_direction(direction), *error));
+        add_violation(kUpMeansUp, fmt::format("up at revision {}, but {} {}", view.revision,
+                                              graph_.format_direction(direction), *error));
       }
     }
     // An unconfirmed tunnel keeps its reservations.

@@ -21,14 +21,20 @@ std::string find_disagreement(const NetworkGraph& graph, const AuditOptions& exp
   if (std::cmp_not_equal(status.up_link_count, link_count)) {
     return fmt::format("{} has {} links up, expected {}", status.name, status.up_link_count, link_count);
   }
+  if (!expected.requires_exact_databases) {
+    return status.topology_digest == first.topology_digest
+               ? ""
+               : fmt::format("the topologies of {} and {} differ", first.name, status.name);
+  }
   if (status.database_digest != first.database_digest) {
     return fmt::format("the databases of {} and {} differ", first.name, status.name);
   }
   return status.has_unadvertised_changes ? fmt::format("{} has unadvertised changes", status.name) : "";
 }
 
-bool is_busy(const StatusView& status) {
-  return status.has_pending_work || status.has_unadvertised_changes;
+bool is_busy(const StatusView& status, const AuditOptions& expected) {
+  return expected.requires_exact_databases ? status.has_pending_work || status.has_unadvertised_changes
+                                           : status.has_pending_moves;
 }
 
 }  // namespace
@@ -65,7 +71,7 @@ ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& gra
       }
       if (status) {
         state.database_changed = std::max(state.database_changed, status->database_changed);
-        state.busy_router = is_busy(*status) ? names[index] : state.busy_router;
+        state.busy_router = is_busy(*status, expected) ? names[index] : state.busy_router;
       }
     }
     if (!state.disagreement.empty()) {
@@ -76,9 +82,9 @@ ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& gra
   return state;
 }
 
-bool is_router_busy(RouterAccess& access, const std::string& router) {
+bool is_router_busy(RouterAccess& access, const std::string& router, const AuditOptions& expected) {
   const auto statuses = query_routers<StatusView>(access, &RouterAccess::fetch_status, std::span(&router, 1));
-  return statuses.front() && is_busy(*statuses.front());
+  return statuses.front() && is_busy(*statuses.front(), expected);
 }
 
 }  // namespace pomona::verify

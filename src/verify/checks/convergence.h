@@ -22,11 +22,12 @@ struct ConvergenceState {
 // Expects exactly the routers and links that `faults` leaves intact.
 AuditOptions make_audit_options(const NetworkGraph& graph, const FaultState& faults);
 
-// `expected.is_link_expected` must not be empty.
+// `expected.is_link_expected` must not be empty. Without `requires_exact_databases`, requests may continue,
+// and only moves make a router busy.
 ConvergenceState query_convergence(RouterAccess& access, const NetworkGraph& graph,
                                    const AuditOptions& expected);
 
-// Queries one router. Returns whether it answers, and has pending work or unadvertised changes.
-bool is_router_busy(RouterAccess& access, const std::string& router);
+// Queries one router. Returns whether it answers, and is busy.
+bool is_router_busy(RouterAccess& access, const std::string& router, const AuditOptions& expected);
 
 }  // namespace pomona::verify

@@ -21,6 +21,8 @@ struct RouterEvent {
 struct InjectedActions {
   Duration at{};
   std::vector<WorkloadAction> actions;
+  // The loss or the return of a host, as kills or starts. Its processes may have outlived a partition.
+  bool is_external = false;
 };
 
 // A write of one tunnel. With neither `spec` nor `patch`, it is a deletion.

@@ -118,6 +118,9 @@ void HistoryChecker::handle_router_event(UnixTime time, const RouterEvent& entry
 
 void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, const TunnelEvent& event) {
   const TunnelId id = graph_.get_tunnel_id(router, event.name);
+  if (event.cause == ChangeCause::kRequest && options_.is_other_clients(event.name)) {
+    findings_.last_other_client_write = last_input_ = time;
+  }
   if (event.state == TunnelState::kDeleted) {
     paths_.reset_tunnel(id);
     mirror_.remove_tunnel(id);
@@ -221,6 +224,9 @@ void HistoryChecker::handle_actions(UnixTime time, const InjectedActions& entry)
   findings_.last_state_change = last_input_ = time;
   for (const WorkloadAction& action : entry.actions) {
     exemptions_.record_action(action);
+    if (const auto* kill = std::get_if<KillRouterAction>(&action)) {
+      mirror_.set_may_be_alive(graph_.find_router(kill->router).value(), entry.is_external);
+    }
   }
   mirror_.apply_actions(time, entry.actions);
   if (std::ranges::any_of(entry.actions, changes_topology)) {

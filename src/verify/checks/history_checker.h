@@ -14,7 +14,8 @@ struct HistoryFindings {
   std::map<std::string, std::size_t> alarm_counts;  // By code.
   std::uint64_t event_count = 0;
   std::size_t outage_count = 0;  // See NetworkMirror::is_outage.
-  UnixTime last_state_change;    // Of a reservation, an adjacency or a load, or the last injected fault.
+  UnixTime last_other_client_write;
+  UnixTime last_state_change;  // Of a reservation, an adjacency or a load, or the last injected fault.
 };
 
 class HistoryChecker {

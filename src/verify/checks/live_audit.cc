@@ -1,8 +1,10 @@
 #include "verify/checks/live_audit.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <fmt/core.h>
+
 #include "verify/access/fan_out.h"
 #include "verify/checks/graph_discovery.h"
-#include "verify/checks/move_audit.h"
 
 namespace pomona::verify {
 namespace {
@@ -10,93 +12,232 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(200);
 // A link that has been repaired stays down for at most its damping and one reconnection.
 constexpr Duration kMaxLinkUpDelay = std::chrono::milliseconds(3500);
+// An unfinished write looks like a leak until its timeout.
+constexpr Duration kConfirmationTime = Timers{}.request_timeout + std::chrono::seconds(1);
+// Equal digests vouch for a database. After this many audits without them, it is read in full.
+constexpr std::size_t kMaxDigestMismatchCount = 3;
 
 using Statuses = std::vector<QueryResult<StatusView>>;
 
-Statuses query_statuses(RouterAccess& access, std::span<const std::string> routers) {
-  return query_routers<StatusView>(access, &RouterAccess::fetch_status, routers);
-}
+class LiveAuditor {
+ public:
+  LiveAuditor(RouterAccess& access, std::span<const std::string> routers, const LiveAuditOptions& options)
+      : access_(access), routers_(routers), options_(options), waits_(options.wait_timeout.has_value()) {}
 
-// `statuses` are those of `routers`. A router without one is not asked again, since each query would time
-// out.
-LiveAudit run_audit(RouterAccess& access, std::span<const std::string> routers, const Statuses& statuses,
-                    bool requires_exact_databases) {
-  LiveAudit audit{.router_count = routers.size()};
-  ViolationLog log(std::numeric_limits<std::size_t>::max());
-  std::vector<std::string> answering;
-  for (std::size_t index = 0; index < routers.size(); ++index) {
-    (statuses[index] ? answering : audit.unanswered_routers).push_back(routers[index]);
-    if (statuses[index]) {
-      audit.up_tunnel_count += statuses[index]->up_tunnel_count;
-      audit.down_tunnel_count += statuses[index]->down_tunnel_count;
-    } else {
-      log.add_violation(kLiveness, routers[index] + " does not answer: " + statuses[index].error().message);
-    }
-  }
-  const NetworkGraph graph = discover_graph(access, answering);
-  AuditOptions options{.is_router_expected = std::vector<bool>(graph.get_router_count()),
-                       .requires_exact_databases = requires_exact_databases};
-  for (const std::string& router : answering) {
-    options.is_router_expected[graph.find_router(router).value()] = true;
-  }
-  const UnixTime start = access.get_time();
-  const NetworkSnapshot snapshot = collect_snapshot(access, graph, options.is_router_expected);
-  audit_snapshot(graph, snapshot, options, log);
-  audit_moves(access, graph, snapshot, start, log);
-  audit.violations = log.get_violations();
-
-  const ReportedLinks links(graph, snapshot);
-  const auto is_down = [&](DirectionIndex direction) {
-    return links.find_view(direction) != nullptr && !links.is_up(direction);
-  };
-  for (LinkIndex link = 0; link < graph.get_link_count(); ++link) {
-    audit.down_link_count += is_down(2 * link) || is_down((2 * link) + 1) ? 1 : 0;
-  }
-  return audit;
-}
-
-bool is_at_rest(const QueryResult<StatusView>& status, bool accepts_down_links) {
-  return !status || (!status->has_pending_work && !status->has_unadvertised_changes &&
-                     (accepts_down_links || status->up_link_count == status->link_count));
-}
-
-}  // namespace
-
-LiveAudit audit_under_load(RouterAccess& access, std::span<const std::string> routers) {
-  LiveAudit first = run_audit(access, routers, query_statuses(access, routers), false);
-  if (first.violations.size() == first.unanswered_routers.size()) {
-    return first;
-  }
-  std::set<std::string> first_messages;
-  std::ranges::transform(first.violations, std::inserter(first_messages, first_messages.end()),
-                         &Violation::message);
-  run_for(access, kRerouteDeadline);
-  LiveAudit second = run_audit(access, routers, query_statuses(access, routers), false);
-  // The totals in a P1 message change under load, but one answer is consistent in itself.
-  std::erase_if(second.violations, [&](const Violation& violation) {
-    return violation.promise != kNoOverbooking && violation.promise != kLiveness &&
-           !first_messages.contains(violation.message);
-  });
-  return second;
-}
-
-LiveAudit audit_when_at_rest(RouterAccess& access, std::span<const std::string> routers, Duration timeout) {
-  const UnixTime start = access.get_time();
-  while (true) {
-    const Duration elapsed = access.get_time() - start;
-    const Statuses statuses = query_statuses(access, routers);
-    if (elapsed >= timeout || std::ranges::all_of(statuses, [&](const auto& status) {
-          return is_at_rest(status, elapsed >= kMaxLinkUpDelay);
-        })) {
-      LiveAudit audit = run_audit(access, routers, statuses, true);
+  LiveAudit run_audits() {
+    const UnixTime start = access_.get_time();
+    for (;; run_for(access_, kPollInterval)) {
+      const Duration elapsed = access_.get_time() - start;
+      const bool is_last = elapsed >= options_.wait_timeout.value_or(kConfirmationTime);
+      const Statuses statuses = query_routers<StatusView>(access_, &RouterAccess::fetch_status, routers_);
+      record_statuses(statuses);
+      const bool awaits_links =
+          elapsed < kMaxLinkUpDelay &&
+          std::ranges::any_of(
+              statuses,
+              [](const auto& status) { return status && status->up_link_count < status->link_count; });
+      if (waits_ && !is_last && (awaits_links || !moving_routers_.empty())) {
+        continue;
+      }
+      LiveAudit audit = run_audit(statuses);
       // A router that has been silent since P4's deadline is not merely starting.
-      const std::size_t final_count = elapsed >= kConvergenceDeadline ? audit.unanswered_routers.size() : 0;
-      if (elapsed >= timeout || audit.violations.size() == final_count) {
+      const std::size_t final_count =
+          !waits_ || elapsed >= kConvergenceDeadline ? audit.unanswered_routers.size() : 0;
+      // A first audit that was slow leaves no time for a second, which alone can tell churn from a fault.
+      const bool is_confirmed = audit_count_ > 1 || options_.wait_timeout == Duration::zero();
+      if ((is_last && is_confirmed) || audit.violations.size() == final_count) {
         return audit;
       }
     }
-    run_for(access, kPollInterval);
   }
+
+ private:
+  struct TunnelState {
+    UnixTime path_changed;
+    UnixTime seen_since;  // On the auditor's clock.
+  };
+
+  // A change of the topology starts new moves, and makes earlier audits obsolete.
+  void record_statuses(const Statuses& statuses) {
+    std::vector<std::uint64_t> digests;
+    for (const auto& status : statuses) {
+      digests.push_back(status ? status->topology_digest : 0);
+    }
+    if (waits_ && std::exchange(topology_digests_, digests) != digests) {
+      moving_routers_ = {routers_.begin(), routers_.end()};
+      suspects_.reset();
+      matched_routers_.clear();
+    }
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      if (!statuses[index] || !statuses[index]->has_pending_moves) {
+        moving_routers_.erase(routers_[index]);
+      }
+    }
+  }
+
+  // A router without a status is not asked again, since each query would time out.
+  LiveAudit run_audit(const Statuses& statuses) {
+    ++audit_count_;
+    LiveAudit audit{.router_count = routers_.size()};
+    ViolationLog certain(std::numeric_limits<std::size_t>::max());
+    ViolationLog suspected(std::numeric_limits<std::size_t>::max());
+    std::vector<std::string> answering;
+    for (std::size_t index = 0; index < routers_.size(); ++index) {
+      (statuses[index] ? answering : audit.unanswered_routers).push_back(routers_[index]);
+      if (statuses[index]) {
+        audit.up_tunnel_count += statuses[index]->up_tunnel_count;
+        audit.down_tunnel_count += statuses[index]->down_tunnel_count;
+      } else {
+        certain.add_violation(kLiveness,
+                              routers_[index] + " does not answer: " + statuses[index].error().message);
+      }
+    }
+    const NetworkGraph graph = discover_graph(access_, answering);
+    AuditOptions options{.is_router_expected = std::vector<bool>(graph.get_router_count()),
+                         .requires_exact_databases = false};
+    for (const std::string& router : answering) {
+      options.is_router_expected[graph.find_router(router).value()] = true;
+    }
+    const NetworkSnapshot snapshot =
+        collect_snapshot(access_, graph, options.is_router_expected, sampled_routers_);
+    audit_routers(graph, snapshot, options, certain);
+    // Requests do not change the topology, but faults do, and only a wait outlasts those.
+    audit_topology(graph, snapshot, options, waits_ ? certain : suspected);
+    audit_tunnels(graph, snapshot, suspected);
+    audit_moves(graph, snapshot, suspected);
+    audit.down_link_count = audit_coverage(graph, snapshot, certain);
+    if (waits_) {
+      audit_bandwidth_records(graph, snapshot, suspected);
+      audit_digests(graph, snapshot, certain);
+    }
+    audit.violations = certain.get_violations();
+    // A wait that ends during moves fails anyway, and has had no earlier audit to confirm a finding.
+    if (moving_routers_.empty()) {
+      confirm_findings(suspected.get_violations(), audit.violations);
+    }
+    if (waits_) {
+      sample_mismatched_databases();
+    }
+    return audit;
+  }
+
+  void confirm_findings(std::vector<Violation> findings, std::vector<Violation>& violations) {
+    absl::flat_hash_set<std::string> messages;
+    for (Violation& finding : findings) {
+      // The totals in a P1 message change under load, but one answer is consistent in itself.
+      if (finding.promise == kNoOverbooking || !suspects_ || suspects_->contains(finding.message)) {
+        messages.insert(finding.message);
+        violations.push_back(std::move(finding));
+      }
+    }
+    suspects_ = std::move(messages);
+  }
+
+  // A tunnel is at rest once it has kept its path for P3's deadline, or a client has written it.
+  void audit_moves(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log) {
+    const UnixTime now = access_.get_time();
+    absl::flat_hash_map<TunnelId, TunnelState> recent_moves;
+    for (RouterIndex router = 0; router < snapshot.size(); ++router) {
+      for (const TunnelView& view : snapshot[router].get_tunnels()) {
+        const TunnelId id = graph.get_tunnel_id(router, view.name);
+        TunnelState state{view.path_changed, now};
+        if (const auto known = recent_moves_.find(id); known != recent_moves_.end()) {
+          state.seen_since = known->second.path_changed == view.path_changed ? known->second.seen_since : now;
+        }
+        if (std::min(view.path_changed, state.seen_since) + kRerouteDeadline > now) {
+          log.add_violation(kLiveness, fmt::format("{} keeps moving at revision {}",
+                                                   graph.format_tunnel(router, view.name), view.revision));
+          recent_moves[id] = state;
+        }
+      }
+    }
+    recent_moves_ = std::move(recent_moves);
+  }
+
+  // Reports what the audit could not see, and what is not up. Returns the number of links that are down.
+  std::size_t audit_coverage(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
+                             ViolationLog& log) const {
+    const std::set<std::string_view> listed_routers(routers_.begin(), routers_.end());
+    const ReportedLinks links(graph, snapshot);
+    for (RouterIndex router = 0; router < snapshot.size(); ++router) {
+      const std::string& name = graph.get_router_name(router);
+      if (!listed_routers.contains(name) && !options_.absent_routers.contains(name)) {
+        log.add_violation(kLiveness,
+                          name + " is in the network but not in the inventory, so it is not checked");
+      } else if (moving_routers_.contains(name)) {
+        log.add_violation(kLiveness, name + " is still moving tunnels");
+      }
+      for (const TunnelView& view : snapshot[router].get_tunnels()) {
+        if (options_.requires_all_up && !view.is_up) {
+          log.add_violation(kAllUp, fmt::format("{} is down: {}", graph.format_tunnel(router, view.name),
+                                                view.reason.value_or(Reason()).message));
+        }
+      }
+    }
+    const auto is_down = [&](DirectionIndex direction) {
+      return links.find_view(direction) != nullptr && !links.is_up(direction);
+    };
+    std::size_t down_link_count = 0;
+    for (DirectionIndex direction = 0; direction < graph.get_direction_count(); direction += 2) {
+      if (is_down(direction) || is_down(get_reverse_direction(direction))) {
+        ++down_link_count;
+        if (options_.requires_all_up) {
+          log.add_violation(kAllUp, fmt::format("link {} is down", graph.get_link(direction).name));
+        }
+      }
+    }
+    return down_link_count;
+  }
+
+  // Under churn the digests are never all equal at once, but each is equal to a sampled one now and then.
+  void audit_digests(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log) {
+    std::set<std::uint64_t> sampled_digests;
+    for (const RouterSnapshot& state : snapshot) {
+      if (state.database) {
+        sampled_digests.insert({state.database->digest, state.status->database_digest});
+      }
+    }
+    for (RouterIndex router = 0; router < snapshot.size(); ++router) {
+      const RouterSnapshot& state = snapshot[router];
+      const std::string& name = graph.get_router_name(router);
+      if (!state.status || state.database || sampled_digests.contains(state.status->database_digest)) {
+        matched_routers_.insert(name);
+        mismatch_counts_.erase(name);
+      } else if (!matched_routers_.contains(name)) {
+        ++mismatch_counts_[name];
+        log.add_violation(kOneMap, name + ": the database differs from those that were read in full");
+      }
+    }
+  }
+
+  // The findings in a database that is read for the first time need a first audit of their own.
+  void sample_mismatched_databases() {
+    for (const auto& [router, count] : mismatch_counts_) {
+      if (count >= kMaxDigestMismatchCount && sampled_routers_.insert(router).second) {
+        suspects_.reset();
+      }
+    }
+  }
+
+  RouterAccess& access_;
+  std::span<const std::string> routers_;
+  LiveAuditOptions options_;
+  bool waits_;
+  std::size_t audit_count_ = 0;
+  std::vector<std::uint64_t> topology_digests_;
+  std::set<std::string> moving_routers_;                      // Each has had pending moves in every status.
+  std::optional<absl::flat_hash_set<std::string>> suspects_;  // The findings of every audit so far.
+  absl::flat_hash_map<TunnelId, TunnelState> recent_moves_;
+  std::set<std::string> matched_routers_;
+  std::map<std::string, std::size_t> mismatch_counts_;
+  std::set<std::string> sampled_routers_;
+};
+
+}  // namespace
+
+LiveAudit audit_live_network(RouterAccess& access, std::span<const std::string> routers,
+                             const LiveAuditOptions& options) {
+  return LiveAuditor(access, routers, options).run_audits();
 }
 
 }  // namespace pomona::verify

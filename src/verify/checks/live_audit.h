@@ -1,9 +1,20 @@
-// Audits a network of which nothing is known but the names of its routers.
+// Audits a network of which nothing is known but the names of its routers, while requests and faults
+// continue.
+//
+// The queries of one audit are not simultaneous, so a change between two of them looks like a violation. Such
+// a finding names the state that it is about, and counts only if every later audit finds it again.
 #pragma once
 
 #include "verify/checks/audit.h"
 
 namespace pomona::verify {
+
+struct LiveAuditOptions {
+  // If set: waits up to this long for every link that is coming up, every move and every bandwidth record.
+  std::optional<Duration> wait_timeout;
+  bool requires_all_up = false;          // A link or a tunnel that is down is a violation.
+  std::set<std::string> absent_routers;  // Known to be dead or paused.
+};
 
 struct LiveAudit {
   std::size_t router_count = 0;
@@ -14,12 +25,7 @@ struct LiveAudit {
   std::vector<Violation> violations;
 };
 
-// Requests and faults may continue. A change between two queries looks like a violation, so only what a
-// second audit finds again after P3's deadline is reported. Bandwidth records may be stale.
-LiveAudit audit_under_load(RouterAccess& access, std::span<const std::string> routers);
-
-// Repeats the audit, with exact databases, until the network is at rest without a violation or `timeout`
-// passes.
-LiveAudit audit_when_at_rest(RouterAccess& access, std::span<const std::string> routers, Duration timeout);
+LiveAudit audit_live_network(RouterAccess& access, std::span<const std::string> routers,
+                             const LiveAuditOptions& options = {});
 
 }  // namespace pomona::verify

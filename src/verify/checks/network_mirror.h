@@ -41,6 +41,7 @@ struct MirroredLink {
 struct MirroredRouter {
   ProcessState state = ProcessState::kRunning;
   UnixTime state_changed;
+  bool may_be_alive = false;  // Although it counts as dead: its host is lost.
   // The mirror of the router's ledgers, or of its tunnels, is exact after these times.
   UnixTime links_exact_after;
   UnixTime tunnels_exact_after;
@@ -52,6 +53,9 @@ class NetworkMirror {
   explicit NetworkMirror(const NetworkGraph& graph);
 
   void apply_actions(UnixTime time, std::span<const WorkloadAction> actions);
+  void set_may_be_alive(RouterIndex router, bool may_be_alive) {
+    routers_[router].may_be_alive = may_be_alive;
+  }
   void apply_gap(RouterIndex router);
   void apply_snapshot(UnixTime time, const LinksSnapshot& snapshot);
   void apply_snapshot(const TunnelsSnapshot& snapshot);

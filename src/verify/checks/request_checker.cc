@@ -116,7 +116,8 @@ void RequestChecker::handle_reply(UnixTime time, const ClientReply& reply) {
     saved.writes.erase(write);
     check_refusal(time, pending, saved, reply);
   } else if (reply.error != ErrorCode::kUnavailable ||
-             mirror_.get_router(call.head_end).state == ProcessState::kDead) {
+             (mirror_.get_router(call.head_end).state == ProcessState::kDead &&
+              !mirror_.get_router(call.head_end).may_be_alive)) {
     // Otherwise the call may still be in a live router's socket buffer, behind any later call.
     write->ordered_by = time;
   }

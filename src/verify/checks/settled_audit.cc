@@ -15,7 +15,7 @@ constexpr std::size_t kMaxTraceCount = 5000;
 std::vector<RoutedTunnel> list_up_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot) {
   std::vector<RoutedTunnel> tunnels;
   for (RouterIndex router = 0; router < snapshot.size(); ++router) {
-    for (const TunnelView& view : snapshot[router].tunnels.value_or(std::vector<TunnelView>())) {
+    for (const TunnelView& view : snapshot[router].get_tunnels()) {
       if (auto path = graph.resolve_path(router, view.path); path && !path->empty()) {
         tunnels.push_back({view.name, router, graph.get_direction(path->back()).to, view.spec.bandwidth_mbps,
                            view.spec.priority, view.spec.constraints, std::move(*path)});

@@ -39,6 +39,15 @@ class SnapshotCollector {
     return answering;
   }
 
+  template <typename View>
+  void collect_sample(const std::vector<RouterIndex>& routers, Query<View> query,
+                      std::optional<View> RouterSnapshot::* member) {
+    collect_views(routers, query, member);
+    for (const RouterIndex router : routers) {
+      snapshot_[router].has_unanswered_sample |= !(snapshot_[router].*member);
+    }
+  }
+
  private:
   RouterAccess& access_;
   const NetworkGraph& graph_;
@@ -90,7 +99,8 @@ bool ReportedLinks::has_unanswered_neighbor() const {
 }
 
 NetworkSnapshot collect_snapshot(RouterAccess& access, const NetworkGraph& graph,
-                                 const std::vector<bool>& is_queried) {
+                                 const std::vector<bool>& is_queried,
+                                 const std::set<std::string>& database_routers) {
   NetworkSnapshot snapshot(graph.get_router_count());
   SnapshotCollector collector(access, graph, snapshot);
   std::vector<RouterIndex> routers;
@@ -110,9 +120,12 @@ NetworkSnapshot collect_snapshot(RouterAccess& access, const NetworkGraph& graph
                         std::back_inserter(database_sample));
     }
   }
-  collector.collect_views(database_sample, &RouterAccess::fetch_database, &RouterSnapshot::database);
-  collector.collect_views(select_sample(routers, kMaxRouteCount / std::max<std::size_t>(1, routers.size())),
-                          &RouterAccess::fetch_routes, &RouterSnapshot::routes);
+  std::ranges::copy_if(routers, std::back_inserter(database_sample), [&](RouterIndex router) {
+    return database_routers.contains(graph.get_router_name(router));
+  });
+  collector.collect_sample(database_sample, &RouterAccess::fetch_database, &RouterSnapshot::database);
+  collector.collect_sample(select_sample(routers, kMaxRouteCount / std::max<std::size_t>(1, routers.size())),
+                           &RouterAccess::fetch_routes, &RouterSnapshot::routes);
   return snapshot;
 }
 

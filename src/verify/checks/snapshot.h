@@ -1,6 +1,8 @@
 // The state of a network as its routers' queries return it.
 #pragma once
 
+#include <set>
+
 #include "verify/access/router_access.h"
 #include "verify/checks/network_graph.h"
 
@@ -13,6 +15,11 @@ struct RouterSnapshot {
   std::optional<std::vector<TunnelView>> tunnels;
   std::optional<DatabaseView> database;
   std::optional<std::vector<RouteView>> routes;
+  bool has_unanswered_sample = false;  // It was asked for its database or its routes, and gave none.
+
+  [[nodiscard]] std::span<const TunnelView> get_tunnels() const {
+    return tunnels ? std::span(*tunnels) : std::span<const TunnelView>();
+  }
 };
 
 using NetworkSnapshot = std::vector<RouterSnapshot>;  // By router.
@@ -40,8 +47,9 @@ class ReportedLinks {
 
 // Queries the routers that `is_queried` selects. Digests cover every router's database, so full databases,
 // which are large, come from a sample of each partition. Routes come from all routers, or a sample of a large
-// network.
+// network. `database_routers` join the sample of databases.
 NetworkSnapshot collect_snapshot(RouterAccess& access, const NetworkGraph& graph,
-                                 const std::vector<bool>& is_queried);
+                                 const std::vector<bool>& is_queried,
+                                 const std::set<std::string>& database_routers = {});
 
 }  // namespace pomona::verify

@@ -25,6 +25,7 @@ class ImperfectTestbed final : public Testbed {
       : simulator_(topology, make_router_settings(topology)) {}
 
   void set_buffer_size(std::size_t event_count) { buffer_size_ = event_count; }
+  void set_silent_router(std::string router) { silent_router_ = std::move(router); }
   void set_falsifies_deletions() { falsifies_deletions_ = true; }
   void set_timed_out_batch_count(std::size_t count) { timed_out_batch_count_ = count; }
   [[nodiscard]] const std::vector<std::size_t>& get_batch_sizes() const { return batch_sizes_; }
@@ -55,6 +56,7 @@ class ImperfectTestbed final : public Testbed {
     fetch_times_.push_back(get_time());
     const FaultState& faults = simulator_.get_faults();
     const bool is_running =
+        router != silent_router_ &&
         faults.get_process_state(*faults.get_index().find_router(router)) == ProcessState::kRunning;
     simulator_.fetch_events(router, after_number, [this, is_running, handler](QueryResult<EventPage> page) {
       page->missed_count = page->events.size() - std::min(page->events.size(), buffer_size_);
@@ -97,6 +99,7 @@ class ImperfectTestbed final : public Testbed {
   Simulator simulator_;
   std::size_t buffer_size_ = std::numeric_limits<std::size_t>::max();
   bool falsifies_deletions_ = false;
+  std::string silent_router_;  // It gives no events.
   std::size_t timed_out_batch_count_ = 0;
   std::vector<std::size_t> batch_sizes_;
   std::vector<UnixTime> fetch_times_;
@@ -121,6 +124,42 @@ class DriverTest : public testing::Test {
     return run_workload(testbed, workload, options).value();
   }
 
+  // Runs `handler` when the driver issues its first repair.
+  void run_at_repair(const std::function<void()>& handler) {
+    options.report_progress = [handler](std::string_view line) {
+      if (line.find("repair") != std::string_view::npos) {
+        handler();
+      }
+    };
+  }
+
+  void apply_hidden_action(Duration delay, const WorkloadAction& action) {
+    testbed.get_simulator().schedule_handler(
+        delay, [=, this] { testbed.get_simulator().apply_action(action, [](const auto&) {}); });
+  }
+
+  // Cuts the router off for 6 s from the first repair on, which the driver hears of as a kill and a start.
+  void partition_host(const std::string& router) {
+    options.take_external_faults = [this] { return std::exchange(external_faults, {}); };
+    run_at_repair([=, this] {
+      for (const TopologyLink& link : workload.topology.links) {
+        if (link.a == router || link.b == router) {
+          apply_hidden_action(0s, CutAction{{CutTargetKind::kLink, link.name}, CutMode::kSilent});
+          apply_hidden_action(6s, RepairAction{{CutTargetKind::kLink, link.name}});
+        }
+      }
+      testbed.set_silent_router(router);
+      const UnixTime start = testbed.get_time();
+      Simulator& simulator = testbed.get_simulator();
+      simulator.schedule_handler(1s,
+                                 [=, this] { external_faults.push_back({start, KillRouterAction{router}}); });
+      simulator.schedule_handler(7s, [=, this] {
+        testbed.set_silent_router("");
+        external_faults.push_back({start + 5s, StartRouterAction{router}});
+      });
+    });
+  }
+
   Report run_without_violation(std::vector<WorkloadEvent> events) {
     Report report = run_events(std::move(events));
     EXPECT_EQ(report.violation_count, 0) << format_report_summary(report);
@@ -132,6 +171,7 @@ class DriverTest : public testing::Test {
   Workload workload{.topology = make_diamond_topology()};
   ImperfectTestbed testbed{workload.topology};
   DriverOptions options;
+  std::vector<ExternalFault> external_faults;
 };
 
 TEST_F(DriverTest, MeasuresACutAndFetchesNoEventsMeanwhile) {
@@ -246,15 +286,10 @@ TEST_F(DriverTest, ReportsAnAcknowledgmentWithoutEffect) {
 }
 
 TEST_F(DriverTest, ReportsOutagesThatNoFaultExplains) {
-  options.report_progress = [&](std::string_view line) {
-    if (line.find("repair") != std::string_view::npos) {
-      Simulator& simulator = testbed.get_simulator();
-      simulator.apply_action(CutAction{{CutTargetKind::kLink, "ab"}}, [](const auto&) {});
-      simulator.schedule_handler(1s, [&] {
-        simulator.apply_action(RepairAction{{CutTargetKind::kLink, "ab"}}, [](const auto&) {});
-      });
-    }
-  };
+  run_at_repair([&] {
+    apply_hidden_action(0s, CutAction{{CutTargetKind::kLink, "ab"}});
+    apply_hidden_action(1s, RepairAction{{CutTargetKind::kLink, "ab"}});
+  });
   EXPECT_THAT(
       run_events({{1s, RepairAction{target}}}).violations,
       Contains(Field(&ReportedViolation::message, testing::HasSubstr("no fault explains the loss of ab"))));
@@ -298,6 +333,42 @@ TEST_F(DriverTest, AcceptsAnExternalKillOnlyIfItIsReported) {
   EXPECT_EQ(run_without_violation(events).cuts.at(0).restored_tunnels, 8);
   options = {};
   EXPECT_THAT(run_workload(testbed, workload, options).error(), testing::HasSubstr("not ready"));
+}
+
+TEST_F(DriverTest, HostThatReturnsWithoutARestartIsCheckedAgain) {
+  partition_host("a");
+  const Report report = run_without_violation({{1s, RepairAction{target}}, {15s, CutAction{target}}});
+  EXPECT_EQ(report.cuts.at(0).mode, "host_loss");
+  EXPECT_EQ(report.cuts.at(1).restored_tunnels, 8);
+  EXPECT_EQ(report.observation.missed_event_count, 0);
+}
+
+TEST_F(DriverTest, RouterWhoseEventsCannotBeReadMakesTheRunIncomplete) {
+  run_at_repair([&] { testbed.set_silent_router("c"); });
+  EXPECT_THAT(
+      run_events({{1s, RepairAction{target}}}).violations,
+      Contains(Field(&ReportedViolation::message, testing::HasSubstr("the events of c were not read"))));
+}
+
+TEST_F(DriverTest, AnotherClientMayWriteFromBeforeTheStartToAfterTheEnd) {
+  std::function<void(Mbps)> write_tunnel = [&](Mbps count) {
+    testbed.get_simulator().submit_command(
+        "b", PutTunnel{"other", {.tail_end = "c", .bandwidth_mbps = 1 + (count % 50)}},
+        [&, count](const Reply&) {
+          testbed.get_simulator().schedule_handler(5ms, [&, count] { write_tunnel(count + 1); });
+        });
+  };
+  write_tunnel(0);
+  workload.tunnels.clear();
+  options.other_client_prefix = "other";
+  EXPECT_EQ(run_without_violation({{1s, CutAction{target}}}).up_tunnels, 1);
+}
+
+TEST_F(DriverTest, ReportsTheAdjacenciesThatWereLostBeforeTheRun) {
+  apply_hidden_action(2s, CutAction{target});
+  apply_hidden_action(3s, RepairAction{target});
+  run_for(testbed, 5s);
+  EXPECT_EQ(run_without_violation({}).earlier_adjacency_losses, 2);
 }
 
 TEST_F(DriverTest, SlowRoutersGetSmallerWavesAndTheReportCountsTheRetries) {

@@ -105,6 +105,12 @@ TEST_F(AuditTest, DownTunnelNeedsAReasonAndNoFeasiblePath) {
               ElementsAre(is_violation("P2", "without a reason"), is_violation("P2", "a path has 950")));
 }
 
+TEST_F(AuditTest, FindsARouterThatWithholdsItsDatabase) {
+  snapshot[1].database.reset();
+  snapshot[1].has_unanswered_sample = true;
+  EXPECT_THAT(run_audit(), ElementsAre(is_violation("liveness", "b does not answer")));
+}
+
 TEST_F(AuditTest, FindsAStaleDatabaseOnlyIfItMustBeExact) {
   ++snapshot[1].status->database_digest;
   --snapshot[1].database->links.front().unreserved_mbps[3];
@@ -132,22 +138,24 @@ TEST_F(AuditTest, FindsEventsThatDoNotAddUpToTheState) {
 
 TEST_F(AuditTest, LiveAuditNeedsOnlyTheRoutersNames) {
   simulator.apply_action(CutAction{{CutTargetKind::kSrlg, "north"}}, [](const auto&) {});
-  EXPECT_THAT(audit_under_load(simulator, routers).violations, IsEmpty());
-  const LiveAudit audit = audit_when_at_rest(simulator, routers, 30s);
+  EXPECT_THAT(audit_live_network(simulator, routers).violations, IsEmpty());
+  const LiveAudit audit = audit_live_network(simulator, routers, {.wait_timeout = 30s});
   EXPECT_THAT(audit.violations, IsEmpty());
   EXPECT_EQ(audit.down_link_count, 2);
   EXPECT_EQ(audit.up_tunnel_count, 1);
 }
 
-TEST_F(AuditTest, LiveAuditOfSomeRoutersDoesNotBlameThemForTheOthers) {
+TEST_F(AuditTest, LiveAuditOfSomeRoutersReportsOnlyThatItMissesTheOthers) {
   for (const std::string& router : routers) {
-    EXPECT_THAT(audit_when_at_rest(simulator, {&router, 1}, 0s).violations, IsEmpty()) << router;
+    const auto violations = audit_live_network(simulator, {&router, 1}, {.wait_timeout = 0s}).violations;
+    EXPECT_THAT(violations, testing::Each(is_violation("liveness", "not in the inventory"))) << router;
+    EXPECT_EQ(violations.size(), 3) << router;
   }
 }
 
 TEST_F(AuditTest, LiveAuditNamesADeadRouter) {
   simulator.apply_action(KillRouterAction{"a"}, [](const auto&) {});
-  EXPECT_THAT(audit_when_at_rest(simulator, routers, 30s).violations,
+  EXPECT_THAT(audit_live_network(simulator, routers, {.wait_timeout = 30s}).violations,
               ElementsAre(is_violation("liveness", "a does not answer")));
 }
 
