@@ -14,3 +14,15 @@ The checksums alone cannot tell an old backup from a new one that has lost them,
 `missing-routers.csv` has gained the column `error`.
 
 An old backup can only be checked for its final line feed. A cut between two rows stays undetectable, so `apply` warns, and `--prune` names each deletion first.
+
+## Paths
+
+Placing a full network anew refuses tunnels that were up. So `paths.csv` holds each path, and `apply` submits the tunnels with a path before all others, whatever
+their priority: those paths fit together, and any search could take their bandwidth. The paths have a file of their own, so that `tunnels.csv` stays a plain table.
+
+We filled REPETITA's Garr201201 (61 routers) with its demands times three, which left 2,666 tunnels up and 475 preempted, and restored the backup on new routers:
+
+| `apply` of | Saved | Of these, down | Refused |
+| --- | --- | --- | --- |
+| 0.1.0 | 2,479 | Not measured | 662 |
+| This design | 3,141 | 475. The others have their old paths | 0 |

@@ -62,7 +62,9 @@ def test_a_misspelled_constraint_name_changes_nothing(lab):
     assert "s:loose" in lab.run("tunnel", "show", "t").stdout
     lab.run("tunnel", "set", "a/t", "--exclude-admin-groups", "typo", expected_status=2)
     lab.run("lab", "kill", "stub")
-    assert "warning" in lab.run("tunnel", "set", "a/t", "--exclude-admin-groups", "unseen").stderr
+    lab.run("tunnel", "set", "a/t", "--exclude-admin-groups", "unseen", expected_status=2)
+    refusal = lab.run("tunnel", "set", "a/t", "--include-admin-groups", "unseen", expected_status=1)
+    assert "warning" in refusal.stderr
 
 
 def test_a_refusal_prints_the_blocking_links(lab):

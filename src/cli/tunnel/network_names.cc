@@ -46,8 +46,10 @@ std::vector<std::string> list_unknown_names(const NetworkNames& names, const Con
   return messages;
 }
 
-void require_known_names(Application& application, const std::string& head_end,
-                         const Constraints& constraints) {
+void require_known_names(Application& application, const std::string& head_end, Constraints constraints) {
+  // The head-end checks these itself.
+  constraints.exclude_srlgs.clear();
+  constraints.exclude_admin_groups.clear();
   // Most requests name nothing, and the head-end knows most names, so asking every router comes last.
   if (list_unknown_names({}, constraints).empty() ||
       list_unknown_names(read_network_names(application, {}, head_end), constraints).empty()) {

@@ -1,5 +1,4 @@
-// The names that a tunnel's constraints may use. A router accepts any SRLG or group, so a misspelled
-// exclusion would silently exclude nothing.
+// The names that a tunnel's constraints may use, so that a misspelling is found before anything is submitted.
 #pragma once
 
 #include <set>
@@ -27,7 +26,6 @@ std::vector<std::string> list_unknown_names(const NetworkNames& names, const Con
 
 // Ends the command if the network lacks a name in `constraints`. It only warns if the name may belong to a
 // router that does not answer.
-void require_known_names(Application& application, const std::string& head_end,
-                         const Constraints& constraints);
+void require_known_names(Application& application, const std::string& head_end, Constraints constraints);
 
 }  // namespace pomona
