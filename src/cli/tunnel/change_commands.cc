@@ -11,14 +11,14 @@
 namespace pomona {
 namespace {
 
-struct ChangeOptions {
+struct TunnelCommandOptions {
   std::string reference;
   std::string head_end;
   TunnelPatch patch;
   std::optional<std::uint64_t> expected_revision;
 };
 
-ExitStatus patch_tunnel(Application& application, const ChangeOptions& options) {
+ExitStatus patch_tunnel(Application& application, const TunnelCommandOptions& options) {
   if (encode_json(options.patch).empty()) {
     throw CliError(ExitStatus::kUsage, "give at least one field to change");
   }
@@ -31,7 +31,7 @@ ExitStatus patch_tunnel(Application& application, const ChangeOptions& options) 
   return ExitStatus::kDone;
 }
 
-ExitStatus delete_tunnel(Application& application, const ChangeOptions& options) {
+ExitStatus delete_tunnel(Application& application, const TunnelCommandOptions& options) {
   const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
   const ApiResult<TunnelView> saved =
       application.get_client().call_router(tunnel.head_end, make_tunnel_call(tunnel.name));
@@ -47,7 +47,7 @@ ExitStatus delete_tunnel(Application& application, const ChangeOptions& options)
   return ExitStatus::kDone;
 }
 
-ExitStatus reoptimize_tunnels(Application& application, const ChangeOptions& options) {
+ExitStatus reoptimize_tunnels(Application& application, const TunnelCommandOptions& options) {
   RouterErrors unanswered;
   const auto replies = query_routers(application, select_routers(application, options.head_end),
                                      make_command_call(ReoptimizeTunnels{}), unanswered);
@@ -57,7 +57,7 @@ ExitStatus reoptimize_tunnels(Application& application, const ChangeOptions& opt
       });
 }
 
-void add_revision_option(CLI::App& command, ChangeOptions& options) {
+void add_revision_option(CLI::App& command, TunnelCommandOptions& options) {
   command
       .add_option("--if-revision", options.expected_revision,
                   "Change nothing unless the tunnel has this revision")
@@ -67,7 +67,7 @@ void add_revision_option(CLI::App& command, ChangeOptions& options) {
 }  // namespace
 
 void add_tunnel_change_commands(Application& application) {
-  const auto options = std::make_shared<ChangeOptions>();
+  const auto options = std::make_shared<TunnelCommandOptions>();
   const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
     return application.add_command(add_tunnel_group(application), name, description,
                                    [&application, options, run] { return run(application, *options); });
