@@ -31,7 +31,7 @@ class SearchSchedule {
   // Calls `run_step`, which charges the budget, and returns its result.
   auto run_search_step(Context& context, const auto& run_step) {
     const WorkUnits old_units = context.budget.get_spent_units();
-    const auto result = run_step();
+    auto result = run_step();
     spent_units_ += context.budget.get_spent_units() - old_units;
     return result;
   }

@@ -1,0 +1,30 @@
+# One send window for each link
+
+**Problem.** Leases share a TCP stream with all payload. Restoring 2,000 tunnels over a connection of 512 kbit/s put over a second of
+signaling ahead of the next keepalive. The lease ended, the tunnels were signaled again, and that repeated without end. Signaling had no
+window, and flooding's credit was fixed. A fast link must still send a cut's 64 KB at once.
+
+**Decision.** One window in bytes, which is what the link has been seen to deliver within a fifth of the lease's slack
+([the rules](../docs/protocol/link-state.md#send-window)). Only this design was built; the others were rejected by calculation.
+
+| Option | Why not |
+| --- | --- |
+| A fixed window | 64 kbit/s allows 1 KB, which would cost a fast link 64 round trips in a cut |
+| Start large, and shrink on delay | The first 64 KB take 1 s at 512 kbit/s. The lease ends before the first measurement |
+| Slow start on payload only | A link is idle before a cut, so the restoration itself would pay three round trips. Hence the probes: about 27 KB, once for each direction |
+| Packet pairs | They would ignore scheduling delay, but both frames share a TLS record, and so arrive together |
+| Let acknowledged bytes renew the lease | The lease would no longer prove when a frame was sent, and the other end would still see old frames |
+| Keepalives on a second connection | They would no longer prove that the stream works |
+
+Growth uses a lower bound of the rate, so a router that waits for a core can only underestimate it, and the next quick sample corrects that.
+A decrease needs twice the target delay, so that ordinary scheduling delay does not shrink windows and multiply frames.
+
+A window cannot bound one message: a topology record has up to 128 KiB, and a plan message 512 KiB. Those travel in fragments.
+Digests wait while records are queued, because a slow exchange would otherwise look like a lost record and start over.
+
+| Measured | Result |
+| --- | --- |
+| Real routers, 2,000 restorations through a proxy of 512 and of 64 kbit/s | All restored, no adjacency lost |
+| Simulated `pomona-600`, p99 of its two signaled cuts (one run each, with this release's other changes) | 27.2 and 30.5 ms; 26.9 and 29.8 ms in 0.1.0 |
+
+Not covered: a shaper whose burst allowance passes the probes, and is far larger than what its rate delivers in a lease.
