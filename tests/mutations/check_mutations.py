@@ -2,7 +2,7 @@
 """Proves that the checkers can fail: breaks one safety mechanism at a time, and expects a violation.
 
 Each patch beside this script is one mutation. It is applied to a copy of the checkout in WORK_DIRECTORY, and
-fault exploration then runs on that copy. The unchanged copy must pass the same seeds.
+`sim explore`, `sim run` and `lab run` then run on that copy. The unchanged copy must pass all three.
 """
 
 import argparse
@@ -15,6 +15,9 @@ from pathlib import Path
 
 PATCH_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = PATCH_DIRECTORY.parents[1]
+# Exploration must detect every mutation. One short workload reaches only these.
+WORKLOAD_MUTATIONS = {"adjacency_loss_keeps_downstream_state", "catch_up_ignores_newer_state",
+                      "lease_outlasts_the_deadline", "ledger_admits_too_much"}
 
 
 class SourceCopy:
@@ -38,17 +41,36 @@ class SourceCopy:
         self.run_tool("patch", "--strip=1", "--force", "--no-backup-if-mismatch", *options,
                       f"--input={PATCH_DIRECTORY / name}.patch")
 
-    def find_failure(self, seed_count: int) -> dict | None:
-        """Builds the copy, and returns the `seed` and the `output` of its first failing seed, or None."""
-        self.run_tool("cmake", "--build", self.build_directory, "--target=pomona", f"-j{self.job_count}")
-        exploration = subprocess.run(
-            [self.build_directory / "bin/pomona", "--json", "sim", "explore", f"--seed-count={seed_count}",
-             f"--jobs={self.job_count}", "--max-failures=1"], stdout=subprocess.PIPE, check=False)
-        return min(json.loads(exploration.stdout)["failures"], key=lambda entry: entry["seed"], default=None)
+    def build_programs(self) -> Path:
+        """Returns the path of `pomona`."""
+        self.run_tool("cmake", "--build", self.build_directory, "--target", "pomona", "pomonad",
+                      f"-j{self.job_count}")
+        return self.build_directory / "bin/pomona"
 
 
-def format_failure(failure: dict) -> str:
-    return f"seed {failure['seed']}: {failure['output'].splitlines()[0]}"
+def run_json(*command) -> dict:
+    return json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
+
+
+def explore_seeds(pomona: Path, seed_count: int, job_count: int) -> dict | None:
+    """Returns the `seed` and the `output` of the first failing seed, or None."""
+    failures = run_json(pomona, "--json", "sim", "explore", f"--seed-count={seed_count}",
+                        f"--jobs={job_count}", "--max-failures=1")["failures"]
+    return min(failures, key=lambda entry: entry["seed"], default=None)
+
+
+def run_workloads(pomona: Path, directory: Path) -> dict[str, str | None]:
+    """Returns the first violation that each command reports for the workload beside this script, or None."""
+    workload = PATCH_DIRECTORY / "workload"
+    reports = {"sim run": run_json(pomona, "--json", "sim", "run", workload),
+               "lab run": run_json(pomona, "--json", "--lab", directory / "lab", "lab", "run", workload,
+                                   "--fresh")}
+    return {command: next((f"{entry['promise']}: {entry['message']}" for entry in report["violations"]), None)
+            for command, report in reports.items()}
+
+
+def format_failure(failure: dict | None) -> str | None:
+    return failure and f"seed {failure['seed']}: {failure['output'].splitlines()[0]}"
 
 
 def main() -> int:
@@ -61,18 +83,28 @@ def main() -> int:
     arguments = parser.parse_args()
 
     source = SourceCopy(arguments.work_directory.resolve(), arguments.jobs)
-    failures = {}
+    missed_count = 0
+    seeds = []
     for name in arguments.mutation or names:
         source.apply_patch(name)
-        failure = failures[name] = source.find_failure(arguments.seed_count)
+        pomona = source.build_programs()
+        failure = explore_seeds(pomona, arguments.seed_count, arguments.jobs)
+        seeds += [failure["seed"]] if failure else []
+        findings = {"sim explore": format_failure(failure), **run_workloads(pomona, source.directory)}
         source.apply_patch(name, "--reverse")
-        print(f"{name}: {format_failure(failure) if failure else 'NOT DETECTED'}", flush=True)
+        for command, finding in findings.items():
+            is_required = command == "sim explore" or name in WORKLOAD_MUTATIONS
+            missed_count += is_required and not finding
+            print(f"{name}, {command}: {finding or ('NOT DETECTED' if is_required else 'not reached')}",
+                  flush=True)
 
-    seeds = [failure["seed"] for failure in failures.values() if failure]
-    if failure := source.find_failure(max(seeds, default=1)):
-        sys.exit(f"The unchanged source fails too, so the results prove nothing: {format_failure(failure)}")
-    print(f"{len(seeds)} of {len(failures)} mutations detected, by seeds that the unchanged source passes")
-    return 0 if len(seeds) == len(failures) else 1
+    pomona = source.build_programs()
+    for finding in [format_failure(explore_seeds(pomona, max(seeds, default=1), arguments.jobs)),
+                    *run_workloads(pomona, source.directory).values()]:
+        if finding:
+            sys.exit(f"The unchanged source fails too, so the results prove nothing: {finding}")
+    print(f"{missed_count} required detections missed; the unchanged source passes")
+    return 1 if missed_count else 0
 
 
 if __name__ == "__main__":
