@@ -73,7 +73,7 @@ class ActionRunner {
   boost::asio::steady_timer save_timer_;
   boost::asio::steady_timer connection_timer_;
   ProcessControl processes_;
-  BackgroundWorker worker_;  // Last, so that its jobs end before what they use.
+  LabWorker worker_;  // Last, so that its jobs end before what they use.
 };
 
 }  // namespace pomona

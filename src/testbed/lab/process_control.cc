@@ -39,7 +39,7 @@ std::uint64_t measure_directory_bytes(const std::filesystem::path& directory) {
 
 }  // namespace
 
-ProcessControl::ProcessControl(boost::asio::io_context& io, const Lab& lab, BackgroundWorker& worker)
+ProcessControl::ProcessControl(boost::asio::io_context& io, const Lab& lab, LabWorker& worker)
     : lab_(&lab), worker_(&worker), pause_worker_(io), spawn_worker_(io, kSpawnThreadCount) {
   for (const InventoryRouter& router : lab.inventory.routers) {
     process_ids_.emplace(router.name, router.pid);

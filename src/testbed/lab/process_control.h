@@ -1,8 +1,8 @@
 // Kills, starts, pauses and resumes the routers of this machine, and keeps the inventory current.
 #pragma once
 
-#include "testbed/lab/background_worker.h"
 #include "testbed/lab/lab.h"
+#include "testbed/lab/lab_worker.h"
 #include "testbed/lab/router_process.h"
 
 namespace pomona {
@@ -11,7 +11,7 @@ namespace pomona {
 // follow the handler of the previous one. A call without an effect, such as pausing a dead router, succeeds.
 class ProcessControl {
  public:
-  ProcessControl(boost::asio::io_context& io, const Lab& lab, BackgroundWorker& worker);
+  ProcessControl(boost::asio::io_context& io, const Lab& lab, LabWorker& worker);
 
   // The first form answers from memory if it can, so it misses what another process has done meanwhile.
   ProcessState get_state(const std::string& router);
@@ -37,7 +37,7 @@ class ProcessControl {
   void record_unexpected_exit(const std::string& router);
 
   const Lab* lab_;
-  BackgroundWorker* worker_;
+  LabWorker* worker_;
   std::map<std::string, ProcessState> states_;
   Duration killed_cpu_time_{};
 
@@ -47,8 +47,8 @@ class ProcessControl {
   std::vector<std::string> unexpected_exits_;
 
   // Pauses and resumptions do not queue behind file writes, so a slow disk cannot lengthen a pause.
-  BackgroundWorker pause_worker_;
-  BackgroundWorker spawn_worker_;
+  LabWorker pause_worker_;
+  LabWorker spawn_worker_;
 };
 
 }  // namespace pomona

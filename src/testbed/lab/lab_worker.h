@@ -11,14 +11,14 @@
 
 namespace pomona {
 
-class BackgroundWorker {
+class LabWorker {
  public:
-  explicit BackgroundWorker(boost::asio::io_context& io, std::size_t thread_count = 1)
+  explicit LabWorker(boost::asio::io_context& io, std::size_t thread_count = 1)
       : io_(&io), threads_(thread_count) {}
   // Finishes the jobs that are queued.
-  ~BackgroundWorker() { threads_.join(); }
-  BackgroundWorker(const BackgroundWorker&) = delete;
-  BackgroundWorker& operator=(const BackgroundWorker&) = delete;
+  ~LabWorker() { threads_.join(); }
+  LabWorker(const LabWorker&) = delete;
+  LabWorker& operator=(const LabWorker&) = delete;
 
   // With one thread, jobs run one at a time, in order. `handler` then runs on the event loop, with the job's
   // exception as the error.
