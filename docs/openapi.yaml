@@ -832,9 +832,10 @@ components:
             properties:
               name: {$ref: "#/components/schemas/Name"}
               connected: {type: boolean}
-              caught_up: {type: boolean}
+              caught_up: {type: boolean, description: "The replica responds, and its disk has every write that is older than 1 s."}
               epoch: {type: integer}
               index: {type: integer}
+              failure: {type: string, description: "Why the replica cannot acknowledge a write, or empty."}
         drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}
         counters:
           type: object

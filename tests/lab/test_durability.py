@@ -237,8 +237,8 @@ def test_refused_replacement_changes_nothing(lab):
 def test_operator_recovers_without_the_quorum(lab):
     first, second, third = fetch_replicas(lab)
     spares = list_spare_routers(lab)
-    lab.add_tunnel(HEAD_END, "t1", "r1", 10)
-    wait_until(lambda: fetch_replicas(lab)[first]["index"] == 1)
+    revision = lab.add_tunnel(HEAD_END, "t1", "r1", 10)["revision"]
+    wait_until(lambda: fetch_replicas(lab)[first]["index"] == revision)
     kill_routers(lab, HEAD_END, second, third)
     start_routers(lab, HEAD_END, disk="empty")
     wait_for_reason(lab, f"waiting for replicas {second}, {third}")

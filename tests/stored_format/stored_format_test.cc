@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "../unit/daemon/storage/storage_fixture.h"
-#include "core/request_log/log_copy.h"
+#include "core/request_log/copy_storage.h"
 #include "core/router/router.h"
 #include "daemon/storage/snapshot.h"
 
@@ -62,7 +62,7 @@ TEST_F(StoredFormatTest, Version1HoldsItsTunnelsAndDrains) {
 
 TEST_F(StoredFormatTest, Version1HoldsTheCopyOfAnotherRouter) {
   Context context;
-  const LogCopy copy = CopyStorage(context, "east").load_copy(load_fixture("stored-format-1"));
+  const LogCopy copy = CopyStorage(context, "west", "east").load_copy(load_fixture("stored-format-1"));
   EXPECT_EQ(copy.header.position, (LogPosition{1'799'388'669'033, 1}));
   EXPECT_EQ(copy.header.promised_epoch, copy.header.position.epoch);
   EXPECT_THAT(copy.header.replicas, ElementsAre("west"));

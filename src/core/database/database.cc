@@ -192,6 +192,9 @@ tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router,
   const OriginIndex index = find_or_add_origin(router);
   Origin& origin = origins_[index];
   origin.node = graph_.set_router(content.router, content.links, content.is_drained);
+  if (!content.replica_set_notice.empty()) {
+    replica_set_notices_[content.router] = content.replica_set_notice;
+  }
   // The graph must not depend on which of the two records arrived first.
   if (origin.records.bandwidth.is_present()) {
     set_usage(origin.node, *decoder_.decode_bandwidth(origin.records.bandwidth.body).value());

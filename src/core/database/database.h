@@ -5,6 +5,9 @@
 // computed on demand; installing a record costs only its own size.
 #pragma once
 
+#include <map>
+#include <utility>
+
 #include "core/database/graph.h"
 #include "core/database/reachability.h"
 #include "core/database/record.h"
@@ -61,6 +64,10 @@ class Database {
   [[nodiscard]] bool has_own_adjacency() const;
   [[nodiscard]] const Graph& get_graph() const { return graph_; }
   GraphChanges take_graph_changes() { return graph_.take_changes(); }
+  // Those of the topology records that were installed since the last call, by router.
+  std::map<std::string, std::string> take_replica_set_notices() {
+    return std::exchange(replica_set_notices_, {});
+  }
 
   // Spreads the work that the functions below would otherwise do at once.
   UpdateProgress advance_reachability(WorkBudget& budget) { return reachability_.advance_update(budget); }
@@ -87,6 +94,7 @@ class Database {
   RouterId own_router_;
   Graph graph_;
   RecordDecoder decoder_;
+  std::map<std::string, std::string> replica_set_notices_;
   std::vector<Origin> origins_;
   std::vector<OriginIndex> free_origins_;
   absl::flat_hash_map<RouterId, OriginIndex> origin_indexes_;

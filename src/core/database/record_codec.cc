@@ -111,6 +111,7 @@ std::string encode_topology(const TopologyContent& content) {
   wire::TopologyRecord message;
   message.set_router(content.router);
   message.set_is_drained(content.is_drained);
+  message.set_replica_set_notice(content.replica_set_notice);
   for (const AdvertisedLink& link : content.links) {
     encode_link(link, *message.add_links());
   }
@@ -145,6 +146,7 @@ tl::expected<const TopologyContent*, std::string> RecordDecoder::decode_topology
     return tl::unexpected(*error);
   }
   topology_.is_drained = topology_message_.is_drained();
+  topology_.replica_set_notice = topology_message_.replica_set_notice();
   topology_.links.resize(topology_message_.links_size());
   link_ids_.clear();
   for (int index = 0; AdvertisedLink & link : topology_.links) {

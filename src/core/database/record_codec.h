@@ -13,6 +13,7 @@ struct TopologyContent {
   std::string router;
   std::vector<AdvertisedLink> links;
   bool is_drained = false;
+  std::string replica_set_notice;  // Only the request log reads it.
 };
 
 // What a bandwidth record says about one link. It lists reserved rather than unreserved bandwidth, because

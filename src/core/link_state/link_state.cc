@@ -112,6 +112,14 @@ void LinkState::set_drain_state(bool is_router_drained, const std::set<LinkId>& 
   modules_->originator.set_drain_state(is_router_drained, drained_links);
 }
 
+void LinkState::set_replica_set_notice(std::string notice) {
+  modules_->originator.set_replica_set_notice(std::move(notice));
+}
+
+std::map<std::string, std::string> LinkState::take_replica_set_notices() {
+  return modules_->database.take_replica_set_notices();
+}
+
 void LinkState::handle_bandwidth_changed() {
   modules_->originator.handle_bandwidth_changed();
 }

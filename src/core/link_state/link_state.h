@@ -28,6 +28,9 @@ class LinkState {
   // Closes each link that was removed or has a new neighbor. Every other adjacency stays up.
   void reconfigure(const RouterSettings& settings);
   void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links);
+  // A topology record carries this for the request log, which the notices of all routers reach, by router.
+  void set_replica_set_notice(std::string notice);
+  std::map<std::string, std::string> take_replica_set_notices();
   // A value that `source` returns has changed. This only sets a flag.
   void handle_bandwidth_changed();
 

@@ -44,6 +44,11 @@ void Originator::set_drain_state(bool is_router_drained, const std::set<LinkId>&
   }
 }
 
+void Originator::set_replica_set_notice(std::string notice) {
+  topology_.replica_set_notice = std::move(notice);
+  update_topology();
+}
+
 void Originator::handle_adjacency_change(AdjacencyChange change) {
   if (change.is_up) {
     schedule_link_up();

@@ -46,6 +46,7 @@ struct Output {
   std::vector<StorageWrite> storage_writes;
   std::vector<std::pair<RequestId, Reply>> replies;
   std::vector<Event> events;
+  bool has_new_replica_names = false;  // Router::get_replica_names() may have changed.
   // The host starts the next slice at this time at the latest. A time in the past means that work remains.
   TimePoint next_deadline = kNever;
   WorkUnits work_units = 0;  // What the slice has spent. The simulator's CPU model reads it.

@@ -134,6 +134,7 @@ struct ReplicaView {
   bool is_caught_up = false;
   std::uint64_t epoch = 0;
   std::uint64_t index = 0;
+  std::string failure;  // Why the replica cannot acknowledge a write, or empty.
 };
 
 // Totals since the router's start, by name.

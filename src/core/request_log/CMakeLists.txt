@@ -1,1 +1,1 @@
-pomona_add_module(request_log DEPENDS model PRIVATE_DEPENDS wire TEST_DEPENDS wire)
+pomona_add_module(request_log DEPENDS model PRIVATE_DEPENDS wire PkgConfig::xxhash TEST_DEPENDS wire)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 
 namespace pomona {
@@ -29,27 +30,23 @@ std::vector<std::string> get_replica_set(const ReplicaSessions& sessions) {
   return names;
 }
 
-std::vector<std::string> list_removed_replicas(const std::vector<std::string>& old_replicas,
-                                               const std::vector<std::string>& new_replicas) {
-  std::vector<std::string> removed = old_replicas;
-  std::erase_if(removed, [&](const std::string& name) { return std::ranges::count(new_replicas, name) > 0; });
-  return removed;
-}
-
-bool is_majority_removed(const std::vector<std::string>& old_replicas,
-                         const std::vector<std::string>& new_replicas) {
-  return !old_replicas.empty() &&
-         list_removed_replicas(old_replicas, new_replicas).size() >= get_majority_count(old_replicas.size());
-}
+CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_copy,
+                 ReplicaSessions& sessions)
+    : context_(context),
+      own_copy_(own_copy),
+      sessions_(sessions),
+      network_id_(settings.network_id),
+      generation_(settings.generation) {}
 
 void CatchUp::advance_rounds() {
   // A boot that ended in round 1 can leave a promise on a minority, which would refuse this epoch forever.
-  if ((phase_ == Phase::kStoring || phase_ == Phase::kEstablished) &&
-      std::ranges::any_of(sessions_, std::bind_front(&CatchUp::has_higher_promise, this))) {
+  if (((phase_ == Phase::kStoring || phase_ == Phase::kEstablished) &&
+       std::ranges::any_of(sessions_, std::bind_front(&CatchUp::has_higher_promise, this))) ||
+      (phase_ == Phase::kEstablished && own_copy_.get_header().network_id != get_network_id())) {
     restart_rounds();
   }
-  if (phase_ == Phase::kFetching) {
-    receive_fetched_state();
+  if (phase_ == Phase::kPromising && !is_ready_) {
+    stage_best_state();
   }
   if (phase_ == Phase::kPromising) {
     run_promise_round();
@@ -68,21 +65,55 @@ void CatchUp::handle_replica_set_changed() {
   }
 }
 
-void CatchUp::waive_quorum() {
-  is_quorum_waived_ = true;
-  if (phase_ == Phase::kBlocked) {
-    restart_rounds();
-  }
-}
-
 void CatchUp::restart_rounds() {
   phase_ = Phase::kPromising;
   epoch_ = 0;
-  fetched_entries_.reset();
+  std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);
+}
+
+// The copy of another generation counts as empty.
+ReadCopies CatchUp::read_copies() const {
+  ReadCopies copies{.own = own_copy_.get_stored_header()};
+  for (const ReplicaSession& session : sessions_) {
+    if (const ReplicaStatus* status = session.find_status()) {
+      const bool is_own_generation = status->header.generation == generation_;
+      copies.replicas.emplace(session.get_name(), is_own_generation ? status->header : LogHeader());
+    }
+  }
+  return copies;
+}
+
+// This needs no quorum, so that a router that lacks one still signals the newest tunnels that it can know.
+void CatchUp::stage_best_state() {
+  for (ReplicaSession& session : sessions_) {
+    if (std::optional<ReceivedState> state = session.take_fetched_state()) {
+      own_copy_.stage_state(std::move(*state));
+    }
+  }
+  if (is_fetching()) {
+    return;
+  }
+  const ReadCopies copies = read_copies();
+  const LogHeader& best = select_state(copies, own_copy_.get_header());
+  if (&best == &copies.own) {
+    own_copy_.discard_staged_state();
+  }
+  for (const auto& [name, header] : copies.replicas) {
+    if (&best == &header) {
+      std::ranges::find(sessions_, name, &ReplicaSession::get_name)->begin_fetch(own_copy_.get_content());
+    }
+  }
 }
 
 void CatchUp::run_promise_round() {
-  if (!has_read_quorum()) {
+  if (!has_read_quorum() || is_fetching()) {
+    obstacle_.reset();
+    return;
+  }
+  if (const auto previous = std::exchange(obstacle_, find_obstacle()); obstacle_) {
+    if (previous != obstacle_) {
+      context_.raise_alarm("log_catch_up_blocked", *obstacle_);
+    }
     return;
   }
   choose_epoch();
@@ -93,14 +124,16 @@ void CatchUp::run_promise_round() {
   }
   if (own_copy_.is_synced() &&
       count_sessions(sessions_, std::bind_front(&CatchUp::has_promised, this)) >= get_write_quorum()) {
-    choose_state();
+    is_changing_replica_set_ = false;
+    last_store_epoch_ = epoch_;
+    phase_ = Phase::kStoring;
   }
 }
 
 bool CatchUp::has_read_quorum() const {
   if (is_quorum_waived_) {
     return std::ranges::all_of(sessions_, [](const ReplicaSession& session) {
-      return !session.is_connected() || has_answered(session);
+      return !session.is_connected() || session.is_refused() || has_answered(session);
     });
   }
   // A committed entry is on three disks, so after the loss of two it is on the own disk or on some replica.
@@ -116,13 +149,34 @@ bool CatchUp::has_read_quorum() const {
   return count_sessions(sessions_, is_ready_ ? has_answered : is_caught_up) >= get_write_quorum();
 }
 
+std::optional<std::string> CatchUp::find_obstacle() const {
+  if (is_ready_) {
+    return std::nullopt;
+  }
+  for (const ReplicaSession& session : sessions_) {
+    if (is_superseded(session)) {
+      return fmt::format(
+          "replica {} holds generation {} of this router, but the configuration has generation {}",
+          session.get_name(), session.find_status()->header.generation, generation_);
+    }
+  }
+  const auto risk = is_quorum_waived_ ? std::nullopt
+                                      : find_adoption_risk(read_copies(), own_copy_.get_header(),
+                                                           get_replica_set(sessions_), network_id_);
+  return risk ? std::optional(*risk + "; correct that, or run `pomona router recover --accept-data-loss`")
+              : std::nullopt;
+}
+
 void CatchUp::choose_epoch() {
-  std::uint64_t highest_promise = own_copy_.get_header().promised_epoch;
-  bool is_epoch_valid = epoch_ != 0;
+  const LogHeader& staged = own_copy_.get_header();
+  std::uint64_t highest_promise =
+      std::max(own_copy_.get_stored_header().promised_epoch, staged.position.epoch);
+  bool is_epoch_valid = epoch_ > staged.position.epoch;
   for (const ReplicaSession& session : sessions_) {
     if (const ReplicaStatus* status = session.find_status()) {
-      highest_promise = std::max(highest_promise, status->promised_epoch);
-      is_epoch_valid = is_epoch_valid && status->promised_epoch <= epoch_ && status->position.epoch < epoch_;
+      const LogHeader& header = status->header;
+      highest_promise = std::max(highest_promise, header.promised_epoch);
+      is_epoch_valid = is_epoch_valid && header.promised_epoch <= epoch_ && header.position.epoch < epoch_;
     }
   }
   if (is_epoch_valid) {
@@ -136,56 +190,13 @@ void CatchUp::choose_epoch() {
   own_copy_.write_promise(epoch_);
 }
 
-void CatchUp::choose_state() {
-  is_changing_replica_set_ = false;
-  LogPosition highest_position = own_copy_.get_header().position;
-  for (std::size_t index = 0; !is_ready_ && index < sessions_.size(); ++index) {
-    const ReplicaStatus* status = sessions_[index].find_status();
-    if (status != nullptr && status->position > highest_position) {
-      highest_position = status->position;
-      source_index_ = index;
-      phase_ = Phase::kFetching;
-    }
-  }
-  if (phase_ == Phase::kFetching) {
-    sessions_[source_index_].send_fetch();
-  } else {
-    begin_store_round(own_copy_.get_header());
-  }
-}
-
-void CatchUp::receive_fetched_state() {
-  ReplicaSession& source = sessions_[source_index_];
-  if (std::optional<LogCopy> copy = source.take_fetched_copy()) {
-    fetched_entries_ = std::move(copy->entries);
-    fetched_index_ = copy->header.position.index;
-    begin_store_round(copy->header);
-  } else if (!source.is_fetching()) {
-    restart_rounds();
-  }
-}
-
-void CatchUp::begin_store_round(const LogHeader& source_header) {
-  const std::vector<std::string> replicas = get_replica_set(sessions_);
-  if (!is_ready_ && !is_quorum_waived_ && is_majority_removed(source_header.replicas, replicas)) {
-    dropped_replicas_ = list_removed_replicas(source_header.replicas, replicas);
-    phase_ = Phase::kBlocked;
-    context_.raise_alarm("replica_set_mismatch", describe_wait());
-    return;
-  }
-  last_store_epoch_ = epoch_;
-  phase_ = Phase::kStoring;
-}
-
 // The state includes the uncommitted updates, so that a replica that counts as caught up has every entry
 // that it may have acknowledged before its restart.
 void CatchUp::send_state_to_new_sessions() {
   for (ReplicaSession& session : sessions_) {
     if (!is_changing_replica_set_ && !session.has_sent_state(epoch_) && is_writable(session) &&
         !has_higher_promise(session)) {
-      const LogEntries& entries = fetched_entries_ ? *fetched_entries_ : own_copy_.get_entries();
-      session.send_state(epoch_,
-                         encode_state(make_state_header(), entries, own_copy_.get_uncommitted_updates()));
+      session.send_state(make_state_header(), own_copy_.get_written_entries());
     }
   }
 }
@@ -195,10 +206,11 @@ void CatchUp::finish_store_round() {
     return session.find_synced_index(epoch_).has_value();
   };
   if (phase_ == Phase::kStoring && count_sessions(sessions_, has_stored) >= get_write_quorum()) {
-    own_copy_.write_state(make_state_header(), fetched_entries_);
+    report_own_repair();
+    own_copy_.write_state(make_state_header());
     phase_ = Phase::kWritingOwnCopy;
   } else if (phase_ == Phase::kWritingOwnCopy && own_copy_.is_synced()) {
-    own_copy_.commit_state(std::exchange(fetched_entries_, std::nullopt));
+    own_copy_.commit_updates(own_copy_.get_header().position.index);
     phase_ = Phase::kEstablished;
     is_ready_ = true;
     is_quorum_waived_ = false;
@@ -208,12 +220,55 @@ void CatchUp::finish_store_round() {
   }
 }
 
+void CatchUp::report_own_repair() {
+  const LogHeader& stored = own_copy_.get_stored_header();
+  const LogHeader& adopted = own_copy_.get_header();
+  if (stored.digest == adopted.digest && stored.position.index == adopted.position.index &&
+      !stored.is_damaged()) {
+    return;
+  }
+  has_repaired_own_copy_ = true;
+  context_.raise_alarm(
+      "log_copy_repaired",
+      fmt::format("replaced the own copy at epoch {}, index {} by the state at epoch {}, index {}: the disk "
+                  "was empty, old or damaged, or a crash interrupted a write",
+                  stored.position.epoch, stored.position.index, adopted.position.epoch,
+                  adopted.position.index));
+}
+
+const std::string& CatchUp::get_network_id() const {
+  return network_id_.empty() ? own_copy_.get_header().network_id : network_id_;
+}
+
+bool CatchUp::has_any_copy() const {
+  const LogHeader& header = own_copy_.get_header();
+  return header.has_state() || (!header.is_damaged() && !is_fetching() && !obstacle_ &&
+                                count_sessions(sessions_, has_answered) >= get_write_quorum());
+}
+
+std::vector<std::string> CatchUp::find_stored_replica_set() const {
+  const ReadCopies copies = read_copies();
+  const auto* replicas = find_latest_replica_set(copies, select_state(copies, own_copy_.get_header()));
+  return replicas != nullptr ? *replicas : get_replica_set(sessions_);
+}
+
+const ReplicaSession* CatchUp::find_fetching_session() const {
+  const auto session = std::ranges::find_if(sessions_, &ReplicaSession::is_fetching);
+  return session == sessions_.end() ? nullptr : &*session;
+}
+
 std::size_t CatchUp::get_write_quorum() const {
   return is_quorum_waived_ ? 0 : get_majority_count(sessions_.size());
 }
 
 bool CatchUp::is_superseded(const ReplicaSession& session) const {
-  return is_ready_ && has_answered(session) && session.find_status()->position.epoch > last_store_epoch_;
+  if (!has_answered(session)) {
+    return false;
+  }
+  const LogHeader& header = session.find_status()->header;
+  return header.generation > generation_ ||
+         (is_ready_ && header.generation == generation_ && header.position.epoch > last_store_epoch_ &&
+          get_provenance(header) >= get_provenance(own_copy_.get_header()));
 }
 
 bool CatchUp::is_writable(const ReplicaSession& session) const {
@@ -221,27 +276,33 @@ bool CatchUp::is_writable(const ReplicaSession& session) const {
 }
 
 bool CatchUp::has_promised(const ReplicaSession& session) const {
-  return is_writable(session) && session.find_status()->promised_epoch == epoch_;
+  return is_writable(session) && session.find_status()->header.promised_epoch == epoch_;
 }
 
 bool CatchUp::has_higher_promise(const ReplicaSession& session) const {
-  return is_writable(session) && session.find_status()->promised_epoch > epoch_;
+  return is_writable(session) && session.find_status()->header.promised_epoch > epoch_;
 }
 
 LogHeader CatchUp::make_state_header() const {
-  const std::uint64_t index = fetched_entries_ ? fetched_index_ : own_copy_.get_header().position.index;
-  return {.promised_epoch = epoch_, .position = {epoch_, index}, .replicas = get_replica_set(sessions_)};
+  LogHeader header = own_copy_.get_header();
+  const std::vector<std::string> replicas = get_replica_set(sessions_);
+  if (header.has_state() && header.replicas != replicas) {
+    header.replica_set_epoch = epoch_;
+  }
+  header.replicas = replicas;
+  header.promised_epoch = header.position.epoch = epoch_;
+  header.format_version = kLogFormatVersion;
+  header.network_id = get_network_id();
+  header.generation = generation_;
+  return header;
 }
 
 std::string CatchUp::describe_wait() const {
-  if (phase_ == Phase::kBlocked) {
-    return fmt::format(
-        "the configuration lacks replicas {}, which may hold the only copies of saved requests; "
-        "restore them, or run `pomona router recover --accept-data-loss`",
-        fmt::join(dropped_replicas_, ", "));
+  if (obstacle_) {
+    return *obstacle_;
   }
-  if (phase_ == Phase::kFetching) {
-    return fmt::format("fetching the saved requests from replica {}", sessions_[source_index_].get_name());
+  if (const ReplicaSession* source = find_fetching_session()) {
+    return fmt::format("fetching the saved requests from replica {}", source->get_name());
   }
   const bool is_reading = phase_ == Phase::kPromising && !has_read_quorum();
   std::vector<std::string> awaited_names;
@@ -249,7 +310,9 @@ std::string CatchUp::describe_wait() const {
     const bool has_written =
         phase_ == Phase::kPromising ? has_promised(session) : session.find_synced_index(epoch_).has_value();
     if (phase_ != Phase::kWritingOwnCopy && !(is_reading ? has_answered(session) : has_written)) {
-      awaited_names.push_back(session.get_name());
+      awaited_names.push_back(session.is_refused()
+                                  ? fmt::format("{} ({})", session.get_name(), session.describe_failure())
+                                  : session.get_name());
     }
   }
   return awaited_names.empty() ? "waiting for the own disk"

@@ -1,12 +1,14 @@
 // The two rounds that establish an epoch. They run at every start, because no router can tell that its disk
 // is old:
 //   1. Read the replicas, and have an epoch above everything read promised by a majority and the own disk.
-//   2. Have a majority store the state with the highest position under that epoch, then write the own copy.
-// A ready owner repeats them with its own state, to change its replica set or to pass a higher promise.
+//   2. Have a majority store the best state read under that epoch, then write the own copy.
+// A ready owner repeats them with its own state, to change its replica set, to adopt a network_id or to pass
+// a higher promise.
 #pragma once
 
 #include "core/request_log/own_copy.h"
 #include "core/request_log/replica_session.h"
+#include "core/request_log/state_selection.h"
 
 namespace pomona {
 
@@ -15,58 +17,54 @@ using ReplicaSessions = std::vector<ReplicaSession>;
 // Returns the sorted names of `sessions`.
 std::vector<std::string> get_replica_set(const ReplicaSessions& sessions);
 
-// Returns the members of `old_replicas` that `new_replicas` lacks.
-std::vector<std::string> list_removed_replicas(const std::vector<std::string>& old_replicas,
-                                               const std::vector<std::string>& new_replicas);
-
-// Returns whether an entry that a majority of `old_replicas` stored may be on none of `new_replicas`.
-bool is_majority_removed(const std::vector<std::string>& old_replicas,
-                         const std::vector<std::string>& new_replicas);
-
 class CatchUp {
  public:
-  CatchUp(Context& context, OwnCopy& own_copy, ReplicaSessions& sessions)
-      : context_(context), own_copy_(own_copy), sessions_(sessions) {}
+  CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_copy, ReplicaSessions& sessions);
 
   // Takes every step that the sessions and the own copy now allow. Once an epoch is established, that is
   // sending the state to each replica that connects.
   void advance_rounds();
   void handle_replica_set_changed();
-  void waive_quorum();  // Requires !is_ready().
+  void set_network_id(std::string network_id) { network_id_ = std::move(network_id); }
+  void waive_quorum() { is_quorum_waived_ = true; }  // Requires !is_ready().
 
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Whether appends may be written and committed.
   [[nodiscard]] bool is_established() const { return phase_ == Phase::kEstablished; }
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
+  // The configured one, or else that of the log's state.
+  [[nodiscard]] const std::string& get_network_id() const;
+  [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
   // Whether the replica has answered, and can store this owner's state.
   [[nodiscard]] bool is_writable(const ReplicaSession& session) const;
   // Whether the replica holds a state that a later owner of the same name has written.
   [[nodiscard]] bool is_superseded(const ReplicaSession& session) const;
   // Whether the replica set has changed, so that round 1 needs an answer from every replica.
   [[nodiscard]] bool is_changing_replica_set() const { return is_changing_replica_set_; }
+  // Whether the own copy holds a state, or a majority of the replicas has answered without one.
+  [[nodiscard]] bool has_any_copy() const;
+  [[nodiscard]] bool is_fetching() const { return find_fetching_session() != nullptr; }
+  // The latest replica set that any copy names, or else the present one.
+  [[nodiscard]] std::vector<std::string> find_stored_replica_set() const;
+  [[nodiscard]] bool has_repaired_own_copy() const { return has_repaired_own_copy_; }
   // Says what an unfinished round waits for.
   [[nodiscard]] std::string describe_wait() const;
 
  private:
-  enum class Phase : std::uint8_t {
-    kPromising,
-    kFetching,
-    kBlocked,  // The configuration has dropped a majority of the replicas. Only an operator can continue.
-    kStoring,
-    kWritingOwnCopy,
-    kEstablished,
-  };
+  enum class Phase : std::uint8_t { kPromising, kStoring, kWritingOwnCopy, kEstablished };
 
   void restart_rounds();
+  [[nodiscard]] ReadCopies read_copies() const;
+  void stage_best_state();
   void run_promise_round();
   [[nodiscard]] bool has_read_quorum() const;
+  [[nodiscard]] std::optional<std::string> find_obstacle() const;
   void choose_epoch();
-  void choose_state();
-  void receive_fetched_state();
-  void begin_store_round(const LogHeader& source_header);
   void send_state_to_new_sessions();
   void finish_store_round();
+  void report_own_repair();
 
+  [[nodiscard]] const ReplicaSession* find_fetching_session() const;
   [[nodiscard]] std::size_t get_write_quorum() const;
   [[nodiscard]] bool has_promised(const ReplicaSession& session) const;
   [[nodiscard]] bool has_higher_promise(const ReplicaSession& session) const;
@@ -75,16 +73,16 @@ class CatchUp {
   Context& context_;
   OwnCopy& own_copy_;
   ReplicaSessions& sessions_;
+  std::string network_id_;
+  std::uint64_t generation_;
   Phase phase_ = Phase::kPromising;
-  std::uint64_t epoch_ = 0;             // 0 until round 1 has its read quorum.
-  std::uint64_t last_store_epoch_ = 0;  // The latest epoch under which this process has sent its state.
-  std::size_t source_index_ = 0;        // In kFetching: the session that sends the state.
-  std::optional<LogEntries> fetched_entries_;  // nullopt if the own copy has the highest position.
-  std::uint64_t fetched_index_ = 0;
-  std::vector<std::string> dropped_replicas_;  // In kBlocked.
+  std::uint64_t epoch_ = 0;              // 0 until round 1 has its read quorum.
+  std::uint64_t last_store_epoch_ = 0;   // The latest epoch under which this process has sent its state.
+  std::optional<std::string> obstacle_;  // Why round 1 does not continue although it has its read quorum.
   bool is_ready_ = false;
   bool is_quorum_waived_ = false;
   bool is_changing_replica_set_ = false;
+  bool has_repaired_own_copy_ = false;
 };
 
 }  // namespace pomona

@@ -2,41 +2,35 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
+#include "core/model/identifiers.h"
+#include "core/model/settings.h"
+
 namespace pomona {
 namespace {
 
-constexpr std::size_t kChunkBytes = std::size_t{256} << 10U;
-constexpr std::size_t kMaxUpdateOverheadBytes = 32;  // Tags, lengths and the index.
-static_assert(2 * (kChunkBytes + kMaxLogEntryBytes) <= kMaxFrameBytes, "a chunk must fit in a frame");
+constexpr std::size_t kAppendFrameBytes = std::size_t{64} << 10U;
+constexpr std::size_t kUpdateOverheadBytes = 20;  // Tags, lengths and the index.
+static_assert(2 * (kAppendFrameBytes + kMaxLogEntryBytes) <= kMaxFrameBytes, "an append must fit in a frame");
 
-class ChunkBuilder {
- public:
-  // A null `value` removes the key.
-  void add_update(const std::string& key, const std::string* value, std::uint64_t index) {
-    if (last_chunk_bytes_ >= kChunkBytes) {
-      chunks_.emplace_back();
-      last_chunk_bytes_ = 0;
-    }
-    wire::LogUpdate& update = *chunks_.back().add_updates();
-    update.set_key(key);
-    update.set_index(index);
-    if (value != nullptr) {
-      update.set_value(*value);
-    }
-    last_chunk_bytes_ += key.size() + update.value().size() + kMaxUpdateOverheadBytes;
-  }
+void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
+  message.set_promised_epoch(header.promised_epoch);
+  message.set_epoch(header.position.epoch);
+  message.set_index(header.position.index);
+  message.mutable_replicas()->Assign(header.replicas.begin(), header.replicas.end());
+  message.set_replica_set_epoch(header.replica_set_epoch);
+  message.set_digest(header.digest);
+  message.set_format_version(header.format_version);
+  message.set_network_id(header.network_id);
+  message.set_generation(header.generation);
+  message.clear_holder();
+}
 
-  void add_update(const LogUpdate& update) {
-    add_update(update.key, update.value ? &*update.value : nullptr, update.index);
-  }
-
-  // Returns at least one chunk.
-  std::vector<wire::LogChunk> take_chunks() { return std::move(chunks_); }
-
- private:
-  std::vector<wire::LogChunk> chunks_{1};
-  std::size_t last_chunk_bytes_ = 0;
-};
+std::string encode_unknown_fields(wire::LogHeader message) {
+  assign_known_fields({.format_version = 0}, message);
+  return message.SerializeAsString();
+}
 
 }  // namespace
 
@@ -44,93 +38,91 @@ bool is_valid_entry_size(std::size_t key_bytes, std::size_t value_bytes) {
   return key_bytes > 0 && key_bytes + value_bytes <= kMaxLogEntryBytes;
 }
 
+bool is_valid_update(const std::string& key, const wire::LogUpdate& update) {
+  return is_valid_entry_size(key.size(), update.value().size()) && update.index() <= kMaxLogCounter &&
+         (update.index() != 0 || !update.has_value());
+}
+
+Decoded<void> parse_frame(std::string_view bytes, google::protobuf::MessageLite& frame) {
+  if (bytes.size() > kMaxFrameBytes || !frame.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return tl::unexpected(fmt::format("a frame of {} bytes is malformed", bytes.size()));
+  }
+  return {};
+}
+
 wire::LogHeader encode_header(const LogHeader& header) {
   wire::LogHeader message;
-  message.set_promised_epoch(header.promised_epoch);
-  message.set_epoch(header.position.epoch);
-  message.set_index(header.position.index);
-  message.mutable_replicas()->Add(header.replicas.begin(), header.replicas.end());
+  message.ParseFromString(header.unknown_fields);
+  assign_known_fields(header, message);
   return message;
 }
 
-Decoded<LogPosition> decode_position(std::uint64_t promised_epoch, std::uint64_t epoch, std::uint64_t index) {
-  if (promised_epoch > kMaxLogCounter || epoch > promised_epoch || index > kMaxLogCounter) {
-    return tl::unexpected(
-        fmt::format("invalid position: promised_epoch {}, epoch {}, index {}", promised_epoch, epoch, index));
-  }
-  return LogPosition{epoch, index};
-}
-
-Decoded<LogHeader> decode_header(const wire::LogHeader& message) {
+Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t protocol_version) {
   const auto& replicas = message.replicas();
+  if (message.format_version() > protocol_version) {
+    return tl::unexpected(fmt::format("a copy has format {}, but protocol_version is {}",
+                                      message.format_version(), protocol_version));
+  }
   if (!std::ranges::all_of(replicas, is_valid_name) || !std::is_sorted(replicas.begin(), replicas.end())) {
     return tl::unexpected<std::string>("the replica set is not a sorted list of router names");
   }
-  return decode_position(message.promised_epoch(), message.epoch(), message.index())
-      .map([&](LogPosition position) {
-        return LogHeader{message.promised_epoch(), position, {replicas.begin(), replicas.end()}};
-      });
-}
-
-std::vector<wire::LogChunk> encode_updates(std::span<const LogUpdate> updates) {
-  ChunkBuilder builder;
-  for (const LogUpdate& update : updates) {
-    builder.add_update(update);
+  if (!message.network_id().empty() && !is_valid_name(message.network_id())) {
+    return tl::unexpected<std::string>("network_id is not a name");
   }
-  return builder.take_chunks();
+  if (message.promised_epoch() > kMaxLogCounter || message.index() > kMaxLogCounter ||
+      std::max(message.epoch(), message.replica_set_epoch()) > message.promised_epoch()) {
+    return tl::unexpected(
+        fmt::format("invalid position: promised_epoch {}, replica_set_epoch {}, epoch {}, index {}",
+                    message.promised_epoch(), message.replica_set_epoch(), message.epoch(), message.index()));
+  }
+  return LogHeader{.promised_epoch = message.promised_epoch(),
+                   .position = {message.epoch(), message.index()},
+                   .replicas = {replicas.begin(), replicas.end()},
+                   .replica_set_epoch = message.replica_set_epoch(),
+                   .digest = message.digest(),
+                   .format_version = std::max(message.format_version(), 1U),
+                   .network_id = message.network_id(),
+                   .generation = message.generation(),
+                   .unknown_fields = encode_unknown_fields(message)};
 }
 
-Decoded<std::vector<LogUpdate>> decode_updates(const wire::LogChunk& chunk) {
-  std::vector<LogUpdate> updates;
-  updates.reserve(chunk.updates().size());
-  for (const wire::LogUpdate& update : chunk.updates()) {
-    if (!is_valid_entry_size(update.key().size(), update.value().size()) || update.index() == 0 ||
-        update.index() > kMaxLogCounter) {
+std::size_t add_update(WireUpdates& updates, const std::string& key, const std::string* value,
+                       std::uint64_t index) {
+  wire::LogUpdate& update = *updates.Add();
+  update.set_key(key);
+  update.set_index(index);
+  if (value != nullptr) {
+    update.set_value(*value);
+  }
+  return key.size() + update.value().size() + kUpdateOverheadBytes;
+}
+
+Decoded<void> decode_updates(const WireUpdates& updates, LogChanges& changes) {
+  for (const wire::LogUpdate& update : updates) {
+    if (!is_valid_update(update.key(), update)) {
       return tl::unexpected(fmt::format("invalid update: index {}, key of {} bytes, value of {} bytes",
                                         update.index(), update.key().size(), update.value().size()));
     }
-    updates.push_back(
-        {update.key(), update.has_value() ? std::optional(update.value()) : std::nullopt, update.index()});
+    record_update(changes, {update.key(), update.has_value() ? std::optional(update.value()) : std::nullopt,
+                            update.index()});
   }
-  return updates;
+  return {};
 }
 
-std::vector<wire::LogChunk> encode_state(const LogHeader& header, const LogEntries& entries,
-                                         const std::deque<LogUpdate>& later_updates) {
-  ChunkBuilder builder;
-  for (const auto& [key, entry] : entries) {
-    builder.add_update(key, &entry.value, entry.index);
+std::vector<std::string> encode_appends(std::uint64_t previous_index, std::span<const LogUpdate> updates) {
+  std::vector<std::string> frames;
+  for (auto update = updates.begin(); update != updates.end();) {
+    wire::OwnerFrame frame;
+    wire::LogAppend& append = *frame.mutable_append();
+    append.set_previous_index(previous_index);
+    for (std::size_t bytes = 0; update != updates.end() && bytes < kAppendFrameBytes; ++update) {
+      bytes += add_update(*append.mutable_updates(), update->key, update->value ? &*update->value : nullptr,
+                          update->index);
+      previous_index = update->index;
+    }
+    frames.push_back(frame.SerializeAsString());
   }
-  for (const LogUpdate& update : later_updates) {
-    builder.add_update(update);
-  }
-  std::vector<wire::LogChunk> chunks = builder.take_chunks();
-  *chunks.back().mutable_header() = encode_header(header);
-  return chunks;
-}
-
-Decoded<std::optional<LogCopy>> StateAssembler::add_chunk(const wire::LogChunk& chunk) {
-  auto updates = decode_updates(chunk);
-  if (!updates) {
-    return tl::unexpected(updates.error());
-  }
-  for (LogUpdate& update : *updates) {
-    highest_index_ = std::max(highest_index_, update.index);
-    apply_update(entries_, std::move(update));
-  }
-  if (!chunk.has_header()) {
-    return std::nullopt;
-  }
-  auto header = decode_header(chunk.header());
-  if (!header) {
-    return tl::unexpected(header.error());
-  }
-  if (highest_index_ > header->position.index) {
-    return tl::unexpected(fmt::format("a state at index {} holds an entry of index {}",
-                                      header->position.index, highest_index_));
-  }
-  highest_index_ = 0;
-  return LogCopy{std::move(*header), std::exchange(entries_, {})};
+  return frames;
 }
 
 }  // namespace pomona

@@ -1,14 +1,17 @@
-// Conversion between log types and their validated wire forms. No chunk exceeds kMaxFrameBytes.
+// Conversion between log types and their validated wire forms.
 #pragma once
 
-#include <deque>
+#include <span>
+#include <tl/expected.hpp>
 
 #include "core/request_log/log_copy.h"
 #include "core/wire/replication.pb.h"
 
 namespace pomona {
 
-inline constexpr std::uint32_t kLogProtocolVersion = 1;
+// Version 1 is that of release 0.1.0. A session of version N carries copies of formats up to N.
+inline constexpr std::uint32_t kMinLogProtocolVersion = 2;
+inline constexpr std::uint32_t kMaxLogProtocolVersion = 2;
 
 // Larger epochs and indexes are invalid, so incrementing a received value never overflows.
 inline constexpr std::uint64_t kMaxLogCounter = std::uint64_t{1} << 62U;
@@ -17,29 +20,26 @@ inline constexpr std::uint64_t kMaxLogCounter = std::uint64_t{1} << 62U;
 template <typename Value>
 using Decoded = tl::expected<Value, std::string>;
 
+using WireUpdates = google::protobuf::RepeatedPtrField<wire::LogUpdate>;
+
 // Accepts a key of at least one byte, and at most kMaxLogEntryBytes for key and value together.
 bool is_valid_entry_size(std::size_t key_bytes, std::size_t value_bytes);
+bool is_valid_update(const std::string& key, const wire::LogUpdate& update);
+
+Decoded<void> parse_frame(std::string_view bytes, google::protobuf::MessageLite& frame);
 
 wire::LogHeader encode_header(const LogHeader& header);
-Decoded<LogHeader> decode_header(const wire::LogHeader& message);
-Decoded<LogPosition> decode_position(std::uint64_t promised_epoch, std::uint64_t epoch, std::uint64_t index);
+// Refuses a format above `protocol_version`.
+Decoded<LogHeader> decode_header(const wire::LogHeader& message,
+                                 std::uint32_t protocol_version = kMaxLogProtocolVersion);
 
-std::vector<wire::LogChunk> encode_updates(std::span<const LogUpdate> updates);
-Decoded<std::vector<LogUpdate>> decode_updates(const wire::LogChunk& chunk);
+// A null `value` removes the key. Returns the number of bytes that `updates` grew by, approximately.
+std::size_t add_update(WireUpdates& updates, const std::string& key, const std::string* value,
+                       std::uint64_t index);
+// Records `updates` in `changes`.
+Decoded<void> decode_updates(const WireUpdates& updates, LogChanges& changes);
 
-// Encodes the state that results from applying `later_updates` to `entries`.
-std::vector<wire::LogChunk> encode_state(const LogHeader& header, const LogEntries& entries,
-                                         const std::deque<LogUpdate>& later_updates = {});
-
-// Collects the chunks of one state, so that a transfer takes effect completely or not at all.
-class StateAssembler {
- public:
-  // Returns the state after its last chunk, and nullopt before.
-  Decoded<std::optional<LogCopy>> add_chunk(const wire::LogChunk& chunk);
-
- private:
-  LogEntries entries_;
-  std::uint64_t highest_index_ = 0;
-};
+// Returns the encoded frames that append `updates` to a copy at `previous_index`.
+std::vector<std::string> encode_appends(std::uint64_t previous_index, std::span<const LogUpdate> updates);
 
 }  // namespace pomona

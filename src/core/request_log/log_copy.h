@@ -1,12 +1,14 @@
-// One copy of a request log, as its owner or a replica holds it, and its rows in storage.
+// One copy of a request log, as its owner or a replica holds it in memory.
 #pragma once
 
-#include <span>
+#include <optional>
+#include <vector>
 
-#include "core/model/context.h"
 #include "core/request_log/log_entry.h"
 
 namespace pomona {
+
+inline constexpr std::uint32_t kLogFormatVersion = 2;
 
 // One boot of the owner writes each epoch, so of two copies with equal epochs one is a prefix of the other.
 struct LogPosition {
@@ -19,7 +21,18 @@ struct LogPosition {
 struct LogHeader {
   std::uint64_t promised_epoch = 0;  // At least `position.epoch`.
   LogPosition position;
-  std::vector<std::string> replicas;  // The sorted replica set under which the state was stored.
+  std::vector<std::string> replicas;    // The sorted replica set under which the state was stored.
+  std::uint64_t replica_set_epoch = 0;  // The epoch in which `replicas` replaced another set, or 0.
+  std::uint64_t digest = 0;             // The sum of hash_entry() over all entries.
+  // A copy of format 1 keeps that version until catch-up has compared its content with the other copies.
+  std::uint32_t format_version = kLogFormatVersion;
+  std::string network_id;
+  std::uint64_t generation = 0;
+  std::string unknown_fields;  // Those of a later release, encoded.
+
+  [[nodiscard]] bool has_state() const { return position.epoch != 0; }
+  // A copy that failed its verification has no state, but keeps its entries until a state replaces them.
+  [[nodiscard]] bool is_damaged() const { return !has_state() && position.index != 0; }
 };
 
 struct LogCopy {
@@ -33,38 +46,51 @@ struct LogUpdate {
   std::uint64_t index = 0;
 };
 
+// The new entry of each changed key. nullopt removes the key.
+using LogChanges = std::map<std::string, std::optional<LogEntry>, std::less<>>;
+
 void apply_update(LogEntries& entries, LogUpdate update);
+void record_update(LogChanges& changes, LogUpdate update);
+void apply_changes(LogEntries& entries, LogChanges changes);
+
+// Returns 0 for a null `entry`.
+std::uint64_t hash_entry(std::string_view key, const LogEntry* entry);
+std::uint64_t hash_key(std::string_view key);
+
+// The entries that result from applying `changes`, which may be null, to `entries`.
+class LogView {
+ public:
+  explicit LogView(const LogEntries& entries, const LogChanges* changes = nullptr)
+      : entries_(entries), changes_(changes) {}
+
+  [[nodiscard]] const LogEntry* find_entry(std::string_view key) const;
+  // Returns what applying `changes` to this view adds to its digest.
+  [[nodiscard]] std::uint64_t compute_digest_change(const LogChanges& changes) const;
+
+  // Calls `visit(key, entry)` for each entry.
+  void visit_entries(const auto& visit) const {
+    for (const auto& [key, entry] : entries_) {
+      if (changes_ == nullptr || !changes_->contains(key)) {
+        visit(key, entry);
+      }
+    }
+    if (changes_ != nullptr) {
+      for (const auto& [key, entry] : *changes_) {
+        if (entry) {
+          visit(key, *entry);
+        }
+      }
+    }
+  }
+
+ private:
+  const LogEntries& entries_;
+  const LogChanges* changes_;
+};
 
 // Returns how many of `replica_count` replicas are a majority, which is 0 if there are none.
 constexpr std::size_t get_majority_count(std::size_t replica_count) {
   return replica_count == 0 ? 0 : replica_count / 2 + 1;
 }
-
-// Returns the names of the routers whose logs have a copy in `stored_state`.
-std::vector<std::string> list_stored_owners(const StoredState& stored_state);
-
-// Translates changes of one copy into storage writes. Each write is atomic and includes the header.
-class CopyStorage {
- public:
-  CopyStorage(Context& context, std::string owner);
-
-  // A copy that cannot be decoded raises an alarm and is erased, which makes it a lost disk.
-  LogCopy load_copy(const StoredState& stored_state);
-
-  void write_updates(const LogHeader& header, std::span<const LogUpdate> updates);
-  // Writes only the rows that differ, so that a reconnect costs little I/O.
-  void write_state(const LogHeader& header, const LogEntries& old_entries, const LogEntries& new_entries);
-
-  // The storage sequence of the latest write, or 0.
-  [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
-
- private:
-  void write_mutations(const LogHeader& header, std::vector<StorageMutation> mutations);
-
-  Context& context_;
-  std::string owner_;
-  std::string entry_table_;
-  std::uint64_t last_sequence_ = 0;
-};
 
 }  // namespace pomona

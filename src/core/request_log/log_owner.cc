@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "core/model/invariant.h"
@@ -11,9 +12,9 @@ namespace pomona {
 LogOwner::LogOwner(Context& context, const RouterSettings& settings, const StoredState& stored_state)
     : context_(context),
       name_(settings.name),
-      initial_replicas_(settings.replicas),
-      own_copy_(context, name_, stored_state),
-      catch_up_(context, own_copy_, sessions_) {
+      configured_replicas_(settings.replicas),
+      own_copy_(context, settings, stored_state),
+      catch_up_(context, settings, own_copy_, sessions_) {
   for (const std::string& replica : settings.replicas) {
     sessions_.emplace_back(context_, SessionId{name_, replica});
   }
@@ -21,27 +22,44 @@ LogOwner::LogOwner(Context& context, const RouterSettings& settings, const Store
 
 std::uint64_t LogOwner::append_entry(std::string key, std::optional<std::string> value) {
   const std::size_t value_bytes = value ? value->size() : 0;
-  POMONA_CHECK(is_ready(), "append of key {} before catch-up", key);
+  POMONA_CHECK(catch_up_.is_ready(), "append of key {} before catch-up", key);
   POMONA_CHECK(is_valid_entry_size(key.size(), value_bytes), "key of {} bytes, value of {} bytes", key.size(),
                value_bytes);
-  const std::uint64_t index = own_copy_.get_header().position.index + unwritten_updates_.size() + 1;
-  unwritten_updates_.push_back({std::move(key), std::move(value), index});
+  // A log that was rebuilt or recovered has forgotten its indexes. No log appends an entry every microsecond,
+  // so the wall clock exceeds them.
+  if (last_append_index_ == 0) {
+    const auto wall_us = std::max<Duration::rep>(context_.now.wall.time_since_epoch().count(), 0);
+    last_append_index_ = std::max(own_copy_.get_header().position.index, static_cast<std::uint64_t>(wall_us));
+  }
+  unwritten_updates_.push_back({std::move(key), std::move(value), ++last_append_index_});
   ++append_count_;
-  return index;
+  return last_append_index_;
+}
+
+CommandError LogOwner::make_not_ready(std::string_view cause) const {
+  return {ErrorCode::kNotReady, fmt::format("the request log of {} {}", name_, cause)};
+}
+
+std::optional<CommandError> LogOwner::find_read_error() const {
+  if (!catch_up_.is_ready()) {
+    return make_not_ready("is catching up: " + catch_up_.describe_wait());
+  }
+  if (superseded_cause_) {
+    return make_not_ready("is superseded: " + *superseded_cause_);
+  }
+  return std::nullopt;
 }
 
 std::optional<CommandError> LogOwner::find_write_error() const {
-  const auto make_not_ready = [&](std::string_view cause) {
-    return CommandError{ErrorCode::kNotReady, fmt::format("the request log of {} {}", name_, cause)};
-  };
-  if (storage_error_) {
-    return CommandError{ErrorCode::kStorageFailure,
-                        fmt::format("{} cannot save requests: {}", name_, *storage_error_)};
+  if (auto error = find_read_error()) {
+    return error;
   }
-  if (!is_ready()) {
-    return make_not_ready("is catching up: " + catch_up_.describe_wait());
+  std::vector<std::string> unavailable;
+  for (const ReplicaSession& session : sessions_) {
+    if (const std::string failure = session.describe_failure(); !failure.empty()) {
+      unavailable.push_back(fmt::format("{} ({})", session.get_name(), failure));
+    }
   }
-  const std::vector<std::string> unavailable = describe_unavailable_replicas();
   if (sessions_.size() - unavailable.size() < get_majority_count(sessions_.size())) {
     return make_not_ready(
         fmt::format("has no quorum: waiting for replicas {}", fmt::join(unavailable, ", ")));
@@ -49,39 +67,46 @@ std::optional<CommandError> LogOwner::find_write_error() const {
   if (catch_up_.is_changing_replica_set() && !std::ranges::all_of(sessions_, &ReplicaSession::is_connected)) {
     return make_not_ready("is changing its replica set: " + catch_up_.describe_wait());
   }
-  if (own_copy_.get_uncommitted_updates().size() + unwritten_updates_.size() >= kMaxUncommittedEntries) {
+  if (own_copy_.get_uncommitted_count() + unwritten_updates_.size() >= kMaxUncommittedEntries) {
     return make_not_ready(
         fmt::format("has reached its limit of {} uncommitted entries", kMaxUncommittedEntries));
   }
   return std::nullopt;
 }
 
-std::vector<std::string> LogOwner::describe_unavailable_replicas() const {
-  std::vector<std::string> descriptions;
-  for (const ReplicaSession& session : sessions_) {
-    if (!session.is_connected()) {
-      descriptions.push_back(session.get_name() + " (not connected)");
-    } else if (catch_up_.is_superseded(session)) {
-      descriptions.push_back(session.get_name() + " (holds a newer log of a router with the same name)");
-    } else if (session.find_status() != nullptr && session.find_status()->is_storage_failing) {
-      descriptions.push_back(session.get_name() + " (storage failure)");
+const ReplicaSession* LogOwner::find_session(const std::string& replica) const {
+  for (const ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
+    const auto session = std::ranges::find(*sessions, replica, &ReplicaSession::get_name);
+    if (session != sessions->end()) {
+      return &*session;
     }
   }
-  return descriptions;
+  return nullptr;
 }
 
 ReplicaSession* LogOwner::find_session(const std::string& replica) {
-  const auto session = std::ranges::find(sessions_, replica, &ReplicaSession::get_name);
-  return session == sessions_.end() ? nullptr : &*session;
+  return const_cast<ReplicaSession*>(std::as_const(*this).find_session(replica));
+}
+
+void LogOwner::send_hello(ReplicaSession& session, std::vector<std::string> replicas) const {
+  std::ranges::sort(replicas);
+  wire::LogHello hello;
+  hello.set_min_protocol_version(kMinLogProtocolVersion);
+  hello.set_max_protocol_version(kMaxLogProtocolVersion);
+  hello.set_network_id(catch_up_.get_network_id());
+  hello.set_generation(catch_up_.get_generation());
+  hello.mutable_replicas()->Assign(replicas.begin(), replicas.end());
+  session.send_hello(hello);
 }
 
 void LogOwner::handle_connected(const std::string& replica) {
-  if (ReplicaSession* session = find_session(replica)) {
-    session->handle_connected();
-    session->send_hello(get_replica_set(sessions_));
-  } else {
+  ReplicaSession* session = find_session(replica);
+  if (session == nullptr || superseded_cause_) {
     context_.output.session_closes.push_back({name_, replica});
+    return;
   }
+  session->handle_connected();
+  send_hello(*session, get_replica_set(sessions_));
 }
 
 void LogOwner::handle_closed(const std::string& replica) {
@@ -95,25 +120,35 @@ Decoded<void> LogOwner::handle_frame(const std::string& replica, std::string_vie
   if (session == nullptr) {
     return {};  // This slice has removed the replica.
   }
-  return session->handle_frame(bytes).map([&] {
-    if (catch_up_.is_superseded(*session)) {
-      context_.raise_alarm(
-          "log_superseded",
-          fmt::format("replica {} holds a newer request log of {}; stop any second router of "
-                      "that name, then restart this one",
-                      replica, name_));
-    }
-    advance_commit_index();
-  });
+  return session->handle_frame(bytes, own_copy_.get_content()).map([&] { advance_commit_index(); });
 }
 
 void LogOwner::handle_storage_synced(std::uint64_t sequence) {
-  storage_error_.reset();
   own_copy_.handle_storage_synced(sequence);
   advance_commit_index();
 }
 
+// A superseded owner leaves the sessions to its successor, since each connection would displace the other.
+void LogOwner::detect_successor() {
+  const auto witness = std::ranges::find_if(
+      sessions_, [&](const ReplicaSession& session) { return catch_up_.is_superseded(session); });
+  if (!catch_up_.is_ready() || witness == sessions_.end()) {
+    return;
+  }
+  superseded_cause_ = fmt::format(
+      "replica {} holds a newer request log of {}; stop any second router of that name, then restart this "
+      "one",
+      witness->get_name(), name_);
+  context_.raise_alarm("log_superseded", *superseded_cause_);
+  for (ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
+    std::ranges::for_each(*sessions, &ReplicaSession::close_session);
+  }
+  context_.output.has_new_replica_names = true;
+}
+
 void LogOwner::advance_commit_index() {
+  detect_successor();
+  switch_replica_set();
   catch_up_.advance_rounds();
   if (!catch_up_.is_established()) {
     return;
@@ -131,8 +166,8 @@ void LogOwner::advance_commit_index() {
 }
 
 void LogOwner::flush_appends() {
-  for (ReplicaSession& session : sessions_) {
-    unresponsive_count_ += session.close_if_unresponsive() ? 1 : 0;
+  for (ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
+    std::ranges::for_each(*sessions, &ReplicaSession::run_timers);
   }
   catch_up_.advance_rounds();
   if (unwritten_updates_.empty() || !catch_up_.is_established()) {
@@ -140,64 +175,90 @@ void LogOwner::flush_appends() {
   }
   // Shipping overlaps the local sync. Every copy of an epoch is a prefix of this process's appends, so it
   // does not matter which disk is ahead at a crash.
-  ship_updates(unwritten_updates_);
+  const auto frames = encode_appends(own_copy_.get_header().position.index, unwritten_updates_);
+  for (ReplicaSession& session : sessions_) {
+    session.send_appends(catch_up_.get_epoch(), unwritten_updates_, frames);
+  }
   own_copy_.write_updates(std::exchange(unwritten_updates_, {}));
   ++batch_count_;
 }
 
-void LogOwner::ship_updates(std::span<const LogUpdate> updates) {
-  for (wire::LogChunk& chunk : encode_updates(updates)) {
-    wire::OwnerFrame frame;
-    *frame.mutable_append() = std::move(chunk);
-    const std::string encoded_frame = frame.SerializeAsString();
-    for (ReplicaSession& session : sessions_) {
-      if (session.has_sent_state(catch_up_.get_epoch())) {
-        session.send_append(encoded_frame);
-      }
-    }
-  }
-}
-
 TimePoint LogOwner::get_next_deadline() const {
   TimePoint deadline = kNever;
-  for (const ReplicaSession& session : sessions_) {
-    deadline = std::min(deadline, session.get_response_deadline());
+  for (const ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
+    for (const ReplicaSession& session : *sessions) {
+      deadline = std::min(deadline, session.get_next_deadline());
+    }
   }
   return deadline;
 }
 
 void LogOwner::fill_status(StatusView& status) const {
   status.replicas.clear();
-  for (const ReplicaSession& session : sessions_) {
+  for (const std::string& replica : configured_replicas_) {
+    const ReplicaSession& session = *find_session(replica);
     const LogPosition position =
-        session.find_status() != nullptr ? session.find_status()->position : LogPosition();
+        session.find_status() != nullptr ? session.find_status()->header.position : LogPosition();
     // Operators take this as the end of a replacement, which includes the write of the own copy.
-    const bool is_caught_up = catch_up_.is_established() && session.find_synced_index(catch_up_.get_epoch());
-    status.replicas.push_back({.name = session.get_name(),
+    const bool is_caught_up =
+        catch_up_.is_established() && session.find_synced_index(catch_up_.get_epoch()) &&
+        (position.index >= own_copy_.get_commit_index() || session.get_lag() < kMaxCaughtUpLag);
+    status.replicas.push_back({.name = replica,
                                .is_connected = session.is_connected(),
                                .is_caught_up = is_caught_up,
                                .epoch = position.epoch,
-                               .index = position.index});
+                               .index = position.index,
+                               .failure = session.describe_failure()});
   }
   status.counters["log_appends"] = append_count_;
   status.counters["log_append_batches"] = batch_count_;
-  status.counters["log_unresponsive_replicas"] = unresponsive_count_;
+  status.counters["log_unresponsive_replicas"] = 0;
+  status.counters["log_repaired_copies"] = catch_up_.has_repaired_own_copy() ? 1 : 0;
+  for (const auto& [name, count] : counters_) {
+    status.counters[name] += count;
+  }
+  for (const ReplicaSession& session : sessions_) {
+    session.add_counters(status.counters);
+  }
 }
 
 std::vector<std::string> LogOwner::get_replica_names() const {
-  std::vector<std::string> names;
-  std::ranges::transform(sessions_, std::back_inserter(names), &ReplicaSession::get_name);
+  if (superseded_cause_) {
+    return {};
+  }
+  std::vector<std::string> names = list_removed_replicas(get_replica_set(sessions_), configured_replicas_);
+  names.insert(names.begin(), configured_replicas_.begin(), configured_replicas_.end());
   return names;
 }
 
-std::optional<CommandError> LogOwner::find_reconfigure_error(const std::vector<std::string>& replicas) const {
+std::string LogOwner::make_replica_set_notice() const {
+  const LogHeader& header = own_copy_.get_header();
+  wire::ReplicaSetNotice notice;
+  notice.set_network_id(header.network_id);
+  notice.set_generation(header.generation);
+  notice.set_epoch(header.replica_set_epoch);
+  notice.mutable_replicas()->Assign(header.replicas.begin(), header.replicas.end());
+  return notice.SerializeAsString();
+}
+
+std::optional<CommandError> LogOwner::find_reconfigure_error(const RouterSettings& settings) const {
+  const std::vector<std::string>& replicas = settings.replicas;
   const std::set<std::string> distinct_replicas(replicas.begin(), replicas.end());
   if (distinct_replicas.size() != replicas.size() || distinct_replicas.contains(name_) ||
       !std::ranges::all_of(replicas, is_valid_name)) {
     return CommandError{ErrorCode::kInvalidRequest,
                         fmt::format("replicas must be distinct router names other than {}", name_)};
   }
-  if (std::ranges::is_permutation(replicas, get_replica_names())) {
+  if (settings.generation != catch_up_.get_generation()) {
+    return CommandError{ErrorCode::kInvalidRequest, "generation changed, which needs a restart"};
+  }
+  const std::string& network_id = catch_up_.get_network_id();
+  if (!network_id.empty() && !settings.network_id.empty() && settings.network_id != network_id) {
+    return CommandError{ErrorCode::kInvalidRequest,
+                        fmt::format("network_id is {}, but router {} belongs to network {}",
+                                    settings.network_id, name_, network_id)};
+  }
+  if (std::ranges::is_permutation(replicas, configured_replicas_)) {
     return std::nullopt;
   }
   if (const auto cause = find_unsafe_change(replicas)) {
@@ -208,60 +269,81 @@ std::optional<CommandError> LogOwner::find_reconfigure_error(const std::vector<s
 }
 
 std::optional<std::string> LogOwner::find_unsafe_change(const std::vector<std::string>& replicas) const {
-  const std::vector<std::string> removed = list_removed_replicas(get_replica_names(), replicas);
+  // Any other copy may be an old one, which no router can tell.
+  if (!catch_up_.is_ready()) {
+    const auto unread = list_removed_replicas(catch_up_.find_stored_replica_set(), replicas);
+    if (unread.empty()) {
+      return std::nullopt;
+    }
+    return fmt::format(
+        "it has not caught up, and {} may hold the only copies of saved requests; start them, or first run "
+        "`pomona router recover --accept-data-loss`",
+        fmt::join(unread, ", "));
+  }
+  if (std::ranges::is_permutation(replicas, get_replica_set(sessions_))) {
+    return std::nullopt;  // This withdraws a pending change.
+  }
+  const std::vector<std::string> removed = list_removed_replicas(configured_replicas_, replicas);
   if (removed.size() > 1) {
     return fmt::format("the change removes {}; replace one replica at a time", fmt::join(removed, ", "));
   }
-  if (!is_ready() && is_majority_removed(initial_replicas_, replicas)) {
-    return fmt::format(
-        "it has not caught up, and {} may hold the only copies of saved requests; first run `pomona router "
-        "recover --accept-data-loss`",
-        fmt::join(list_removed_replicas(initial_replicas_, replicas), ", "));
-  }
   // The new set needs an answer from every member. Replacing one of two unreachable replicas is still
   // allowed, because writes have stopped already and the other one is replaced next.
-  const auto is_removed = [&](const ReplicaSession& session) {
-    return std::ranges::count(removed, session.get_name()) > 0;
-  };
-  std::vector<std::string> disconnected;
-  for (const ReplicaSession& session : sessions_) {
-    if (!session.is_connected()) {
-      if (is_removed(session)) {
-        return std::nullopt;
-      }
-      disconnected.push_back(session.get_name());
-    }
-  }
-  if (!disconnected.empty()) {
+  std::vector<std::string> disconnected = configured_replicas_;
+  std::erase_if(disconnected,
+                [&](const std::string& name) { return find_session(name)->describe_failure().empty(); });
+  if (!disconnected.empty() && (removed.empty() || std::ranges::count(disconnected, removed.front()) == 0)) {
     return fmt::format("replicas {} are not connected; restore or replace them first",
                        fmt::join(disconnected, ", "));
   }
   return std::nullopt;
 }
 
-void LogOwner::set_replicas(const std::vector<std::string>& replicas) {
-  if (std::ranges::is_permutation(replicas, get_replica_names())) {
+void LogOwner::reconfigure(const RouterSettings& settings) {
+  catch_up_.set_network_id(settings.network_id);
+  configured_replicas_ = settings.replicas;
+  remove_sessions(joining_sessions_, configured_replicas_);
+  for (const std::string& replica : configured_replicas_) {
+    if (find_session(replica) == nullptr) {
+      joining_sessions_.emplace_back(context_, SessionId{name_, replica});
+    }
+  }
+  is_switch_pending_ = !std::ranges::is_permutation(configured_replicas_, get_replica_set(sessions_));
+  context_.output.has_new_replica_names = true;
+  switch_replica_set();
+}
+
+void LogOwner::remove_sessions(ReplicaSessions& sessions, const std::vector<std::string>& kept_replicas) {
+  for (const std::string& replica : list_removed_replicas(get_replica_set(sessions), kept_replicas)) {
+    const auto session = std::ranges::find(sessions, replica, &ReplicaSession::get_name);
+    session->close_session();
+    session->add_counters(counters_);
+    sessions.erase(session);
+  }
+}
+
+void LogOwner::switch_replica_set() {
+  const auto is_writable = [&](const std::string& name) {
+    return catch_up_.is_writable(*find_session(name));
+  };
+  if (!is_switch_pending_ || superseded_cause_ ||
+      (catch_up_.is_ready() && !std::ranges::all_of(configured_replicas_, is_writable))) {
     return;
   }
-  for (const std::string& replica : list_removed_replicas(get_replica_names(), replicas)) {
-    find_session(replica)->close_session();
-  }
-  ReplicaSessions sessions;
-  for (const std::string& replica : replicas) {
-    ReplicaSession* session = find_session(replica);
-    sessions.push_back(session != nullptr ? *session : ReplicaSession(context_, {name_, replica}));
-  }
-  sessions_ = std::move(sessions);
+  is_switch_pending_ = false;
+  remove_sessions(sessions_, configured_replicas_);
+  std::ranges::move(std::exchange(joining_sessions_, {}), std::back_inserter(sessions_));
   for (ReplicaSession& session : sessions_) {
     if (session.is_connected()) {
-      session.send_hello(get_replica_set(sessions_));
+      send_hello(session, configured_replicas_);
     }
   }
   catch_up_.handle_replica_set_changed();
+  context_.output.has_new_replica_names = true;
 }
 
 void LogOwner::waive_quorum() {
-  if (!is_ready()) {
+  if (!catch_up_.is_ready()) {
     context_.raise_alarm(
         "log_recovery_forced",
         "an operator started the request log without its quorum; saved requests may be lost");

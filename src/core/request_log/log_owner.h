@@ -9,14 +9,19 @@ namespace pomona {
 // Bounds the memory of a log whose disk or quorum has stalled.
 inline constexpr std::size_t kMaxUncommittedEntries = 100'000;
 
+// Under continuous writes the slowest replica is always behind. It counts as caught up within this lag.
+inline constexpr Duration kMaxCaughtUpLag = std::chrono::seconds(1);
+
 class LogOwner {
  public:
   LogOwner(Context& context, const RouterSettings& settings, const StoredState& stored_state);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
-  [[nodiscard]] bool is_ready() const { return catch_up_.is_ready(); }
+  [[nodiscard]] const CatchUp& get_catch_up() const { return catch_up_; }
   [[nodiscard]] const OwnCopy& get_copy() const { return own_copy_; }
   std::uint64_t append_entry(std::string key, std::optional<std::string> value);
+  // These two do not know the state of the own disk.
+  [[nodiscard]] std::optional<CommandError> find_read_error() const;
   [[nodiscard]] std::optional<CommandError> find_write_error() const;
 
   void handle_connected(const std::string& replica);
@@ -24,37 +29,43 @@ class LogOwner {
   // On an error the caller closes the session.
   Decoded<void> handle_frame(const std::string& replica, std::string_view bytes);
   void handle_storage_synced(std::uint64_t sequence);
-  void handle_storage_failed(std::string_view message) { storage_error_ = message; }
 
   void flush_appends();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
 
   [[nodiscard]] std::vector<std::string> get_replica_names() const;
-  [[nodiscard]] std::optional<CommandError> find_reconfigure_error(
-      const std::vector<std::string>& replicas) const;
-  void set_replicas(const std::vector<std::string>& replicas);
+  [[nodiscard]] std::string make_replica_set_notice() const;
+  [[nodiscard]] std::optional<CommandError> find_reconfigure_error(const RouterSettings& settings) const;
+  void reconfigure(const RouterSettings& settings);
   void waive_quorum();
 
  private:
+  [[nodiscard]] const ReplicaSession* find_session(const std::string& replica) const;
   ReplicaSession* find_session(const std::string& replica);
+  [[nodiscard]] CommandError make_not_ready(std::string_view cause) const;
+  void send_hello(ReplicaSession& session, std::vector<std::string> replicas) const;
   void advance_commit_index();
-  void ship_updates(std::span<const LogUpdate> updates);
-  // Returns "NAME (CAUSE)" for each replica that cannot acknowledge an append.
-  [[nodiscard]] std::vector<std::string> describe_unavailable_replicas() const;
+  void detect_successor();
+  void remove_sessions(ReplicaSessions& sessions, const std::vector<std::string>& kept_replicas);
+  void switch_replica_set();
   [[nodiscard]] std::optional<std::string> find_unsafe_change(const std::vector<std::string>& replicas) const;
 
   Context& context_;
   std::string name_;
-  std::vector<std::string> initial_replicas_;
+  std::vector<std::string> configured_replicas_;
   OwnCopy own_copy_;
+  // The replica set that commits. It stays in use until each of `configured_replicas_` has answered.
   ReplicaSessions sessions_;
+  ReplicaSessions joining_sessions_;  // With the configured replicas that `sessions_` lacks.
+  bool is_switch_pending_ = false;
   CatchUp catch_up_;
+  std::optional<std::string> superseded_cause_;
+  std::uint64_t last_append_index_ = 0;  // 0 until this process has appended.
   std::vector<LogUpdate> unwritten_updates_;
-  std::optional<std::string> storage_error_;
+  Counters counters_;  // Of the sessions that were removed.
   std::uint64_t append_count_ = 0;
   std::uint64_t batch_count_ = 0;
-  std::uint64_t unresponsive_count_ = 0;
 };
 
 }  // namespace pomona

@@ -1,35 +1,73 @@
 #include "core/request_log/own_copy.h"
 
+#include <fmt/core.h>
+
 namespace pomona {
 
-OwnCopy::OwnCopy(Context& context, const std::string& owner, const StoredState& stored_state)
-    : storage_(context, owner), copy_(storage_.load_copy(stored_state)) {}
+OwnCopy::OwnCopy(Context& context, const RouterSettings& settings, const StoredState& stored_state)
+    : storage_(context, settings.name, settings.name), copy_(storage_.load_copy(stored_state)) {
+  if (copy_.header.position != LogPosition() && copy_.header.generation < settings.generation) {
+    context.raise_alarm("log_generation_ended",
+                        fmt::format("erased {} saved requests of the retired generation {} of router {}",
+                                    copy_.entries.size(), copy_.header.generation, settings.name));
+    storage_.erase_entries(copy_, {.promised_epoch = copy_.header.promised_epoch});
+  }
+  if (copy_.header.position == LogPosition()) {
+    copy_.header.network_id = settings.network_id;
+    copy_.header.generation = settings.generation;
+  }
+}
+
+void OwnCopy::stage_state(ReceivedState state) {
+  if (!staged_) {
+    staged_ = ReceivedState{.header = copy_.header};
+  }
+  for (const auto& [key, entry] : state.changes) {
+    const auto [stored, is_first_change] = staged_->changes.try_emplace(key);
+    if (const auto present = copy_.entries.find(key); is_first_change && present != copy_.entries.end()) {
+      stored->second = std::move(present->second);
+    }
+  }
+  copy_.header = std::move(state.header);
+  apply_changes(copy_.entries, std::move(state.changes));
+}
+
+void OwnCopy::discard_staged_state() {
+  if (std::optional<ReceivedState> stored = std::exchange(staged_, std::nullopt)) {
+    copy_.header = std::move(stored->header);
+    apply_changes(copy_.entries, std::move(stored->changes));
+  }
+}
 
 void OwnCopy::write_promise(std::uint64_t epoch) {
-  copy_.header.promised_epoch = epoch;
-  storage_.write_updates(copy_.header, {});
+  (staged_ ? staged_->header : copy_.header).promised_epoch = epoch;
+  storage_.write_changes(get_stored_header());
   track_last_write();
 }
 
-void OwnCopy::write_state(LogHeader header, const std::optional<LogEntries>& fetched_entries) {
+void OwnCopy::write_state(LogHeader header) {
   copy_.header = std::move(header);
-  if (fetched_entries) {
-    storage_.write_state(copy_.header, copy_.entries, *fetched_entries);
-  } else {
-    storage_.write_updates(copy_.header, {});
-  }
+  storage_.write_entries(copy_, std::exchange(staged_, std::nullopt).value_or(ReceivedState()).changes);
   track_last_write();
 }
 
 void OwnCopy::write_updates(std::vector<LogUpdate> updates) {
-  copy_.header.position.index += updates.size();
-  storage_.write_updates(copy_.header, updates);
+  LogChanges changes;
+  for (LogUpdate& update : updates) {
+    record_update(changes, update);
+    copy_.header.position.index = update.index;
+    uncommitted_updates_.push_back(std::move(update));
+  }
+  copy_.header.digest += get_written_entries().compute_digest_change(changes);
+  storage_.write_changes(copy_.header, changes);
   track_last_write();
-  std::ranges::move(updates, std::back_inserter(uncommitted_updates_));
+  for (auto& [key, entry] : changes) {
+    written_changes_.insert_or_assign(key, std::move(entry));
+  }
 }
 
 void OwnCopy::track_last_write() {
-  unsynced_writes_.push_back({storage_.get_last_sequence(), copy_.header.position.index});
+  unsynced_writes_.push_back({storage_.get_last_sequence(), get_stored_header().position.index});
 }
 
 void OwnCopy::handle_storage_synced(std::uint64_t sequence) {
@@ -39,18 +77,17 @@ void OwnCopy::handle_storage_synced(std::uint64_t sequence) {
   }
 }
 
-void OwnCopy::commit_state(std::optional<LogEntries> fetched_entries) {
-  if (fetched_entries) {
-    copy_.entries = std::move(*fetched_entries);
-  }
-  commit_updates(copy_.header.position.index);
-}
-
 void OwnCopy::commit_updates(std::uint64_t last_index) {
   commit_index_ = std::max(commit_index_, last_index);
   while (!uncommitted_updates_.empty() && uncommitted_updates_.front().index <= commit_index_) {
     apply_update(copy_.entries, std::move(uncommitted_updates_.front()));
     uncommitted_updates_.pop_front();
+  }
+  if (written_changes_.size() > 2 * uncommitted_updates_.size()) {
+    written_changes_.clear();
+    for (const LogUpdate& update : uncommitted_updates_) {
+      record_update(written_changes_, update);
+    }
   }
 }
 

@@ -1,33 +1,43 @@
-// The owner's copy of its log. Updates reach the disk before they commit, and the entries only afterwards.
+// The owner's copy of its log. Updates reach the disk before they commit, and the entries only afterwards. A
+// state fetched during catch-up is the reverse: it is staged in the entries, and reaches the disk last.
 #pragma once
 
 #include <deque>
 
-#include "core/request_log/log_copy.h"
+#include "core/request_log/copy_storage.h"
+#include "core/request_log/state_transfer.h"
 
 namespace pomona {
 
 class OwnCopy {
  public:
-  OwnCopy(Context& context, const std::string& owner, const StoredState& stored_state);
+  // Erases the log of an earlier generation.
+  OwnCopy(Context& context, const RouterSettings& settings, const StoredState& stored_state);
 
-  // The header as last written, which covers get_uncommitted_updates().
+  // The header describes get_written_entries(). The entries are the committed ones, or the staged state.
+  [[nodiscard]] const LogCopy& get_content() const { return copy_; }
   [[nodiscard]] const LogHeader& get_header() const { return copy_.header; }
-  [[nodiscard]] const LogEntries& get_entries() const { return copy_.entries; }
-  [[nodiscard]] const std::deque<LogUpdate>& get_uncommitted_updates() const { return uncommitted_updates_; }
+  // The header as last written. It differs from get_header() only while a state is staged.
+  [[nodiscard]] const LogHeader& get_stored_header() const {
+    return staged_ ? staged_->header : copy_.header;
+  }
+  // The entries with the uncommitted updates applied.
+  [[nodiscard]] LogView get_written_entries() const { return LogView(copy_.entries, &written_changes_); }
+  [[nodiscard]] std::size_t get_uncommitted_count() const { return uncommitted_updates_.size(); }
   [[nodiscard]] std::uint64_t get_commit_index() const { return commit_index_; }
   [[nodiscard]] std::uint64_t get_synced_index() const { return synced_index_; }
   [[nodiscard]] bool is_synced() const { return unsynced_writes_.empty(); }
 
+  // These two require that there are no uncommitted updates.
+  void stage_state(ReceivedState state);
+  void discard_staged_state();
+
   void write_promise(std::uint64_t epoch);
-  // Writes `header` with `fetched_entries`, or with the present content if that is nullopt.
-  void write_state(LogHeader header, const std::optional<LogEntries>& fetched_entries);
-  // The indexes of `updates` continue the header's.
+  // Writes `header` with the present content, including a staged state.
+  void write_state(LogHeader header);
+  // The indexes of `updates` increase, and exceed the header's.
   void write_updates(std::vector<LogUpdate> updates);
   void handle_storage_synced(std::uint64_t sequence);
-
-  // Commits the state of the last write_state() call, which received the same `fetched_entries`.
-  void commit_state(std::optional<LogEntries> fetched_entries);
   void commit_updates(std::uint64_t last_index);
 
  private:
@@ -40,7 +50,9 @@ class OwnCopy {
 
   CopyStorage storage_;
   LogCopy copy_;
+  std::optional<ReceivedState> staged_;  // What the disk holds instead of the staged state.
   std::deque<LogUpdate> uncommitted_updates_;
+  LogChanges written_changes_;  // The result of `uncommitted_updates_`, and of some committed ones.
   std::deque<UnsyncedWrite> unsynced_writes_;
   std::uint64_t synced_index_ = 0;
   std::uint64_t commit_index_ = 0;

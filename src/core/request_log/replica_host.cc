@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace pomona {
 namespace {
 
@@ -15,18 +17,30 @@ Decoded<void> check_epoch(std::uint64_t epoch, const LogHeader& header) {
 
 }  // namespace
 
-ReplicaHost::ReplicaHost(Context& context, std::string name, const StoredState& stored_state)
-    : context_(context), name_(std::move(name)) {
+ReplicaHost::ReplicaHost(Context& context, const RouterSettings& settings, const StoredState& stored_state)
+    : context_(context), name_(settings.name), network_id_(settings.network_id) {
   for (const std::string& owner : list_stored_owners(stored_state)) {
     if (owner != name_) {
-      HostedCopy& hosted = copies_.emplace(owner, HostedCopy{{context_, owner}}).first->second;
+      HostedCopy& hosted = find_or_add_copy(owner);
       hosted.copy = hosted.storage.load_copy(stored_state);
     }
   }
 }
 
+ReplicaHost::HostedCopy& ReplicaHost::find_or_add_copy(const std::string& owner) {
+  return copies_.try_emplace(owner, HostedCopy{{context_, name_, owner}}).first->second;
+}
+
+const std::string& ReplicaHost::get_network_id(const HostedCopy& hosted) const {
+  return network_id_.empty() ? hosted.copy.header.network_id : network_id_;
+}
+
+bool ReplicaHost::is_other_network(const HostedCopy& hosted, const std::string& network_id) const {
+  return !network_id.empty() && !get_network_id(hosted).empty() && network_id != get_network_id(hosted);
+}
+
 void ReplicaHost::handle_connected(const std::string& owner) {
-  copies_.try_emplace(owner, HostedCopy{{context_, owner}});
+  find_or_add_copy(owner);
   connections_[owner] = {};
 }
 
@@ -39,15 +53,12 @@ Decoded<void> ReplicaHost::handle_frame(const std::string& owner, std::string_vi
   if (connection == connections_.end()) {
     return {};  // This slice has closed the session.
   }
-  wire::OwnerFrame frame;
-  if (bytes.size() > kMaxFrameBytes || !frame.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return tl::unexpected(fmt::format("a frame of {} bytes is malformed", bytes.size()));
-  }
   const Request request{owner, copies_.at(owner), connection->second};
   ++request.connection.request_count;
-  return dispatch_request(request, frame).map([&] {
-    defer_status(request);
-    send_durable_status(owner, request.connection);
+  wire::OwnerFrame frame;
+  return parse_frame(bytes, frame).and_then([&] { return dispatch_request(request, frame); }).map([&] {
+    defer_response(request, frame);
+    send_durable_responses(owner, request.connection);
   });
 }
 
@@ -55,14 +66,10 @@ Decoded<void> ReplicaHost::dispatch_request(const Request& request, const wire::
   if (frame.has_hello()) {
     return handle_hello(request, frame.hello());
   }
-  if (!request.connection.has_hello) {
-    return tl::unexpected<std::string>("the first request is not a hello");
+  if (request.connection.protocol_version == 0) {
+    return tl::unexpected<std::string>("the first request is not a hello, or the hello was refused");
   }
-  if (frame.has_fetch()) {
-    handle_fetch(request);
-    return {};
-  }
-  if (is_storage_failing_) {
+  if (is_storage_failing_ && (frame.has_promise_epoch() || frame.has_state() || frame.has_append())) {
     return tl::unexpected<std::string>("a write request arrived although the status reports failing storage");
   }
   switch (frame.request_case()) {
@@ -72,119 +79,226 @@ Decoded<void> ReplicaHost::dispatch_request(const Request& request, const wire::
       return handle_state(request, frame.state());
     case wire::OwnerFrame::kAppend:
       return handle_append(request, frame.append());
+    case wire::OwnerFrame::kFetch:
+      return handle_fetch(request, frame.fetch());
+    case wire::OwnerFrame::kSummarize: {
+      wire::ReplicaFrame response;
+      response.set_request_number(request.connection.request_count);
+      *response.mutable_summary() = summarize_copy(request.hosted.copy);
+      send_frame(request.owner, response);
+      return {};
+    }
+    case wire::OwnerFrame::kProbe:
+      return {};
     default:
       return tl::unexpected<std::string>("a frame holds no known request");
   }
 }
 
 Decoded<void> ReplicaHost::handle_hello(const Request& request, const wire::LogHello& hello) {
-  if (hello.protocol_version() != kLogProtocolVersion) {
-    return tl::unexpected(fmt::format("protocol_version is {}, but this router supports only {}",
-                                      hello.protocol_version(), kLogProtocolVersion));
+  const std::uint32_t version = std::min(hello.max_protocol_version(), kMaxLogProtocolVersion);
+  if (!hello.network_id().empty() && !is_valid_name(hello.network_id())) {
+    return tl::unexpected<std::string>("network_id is not a name");
+  }
+  if (version < std::max(hello.min_protocol_version(), kMinLogProtocolVersion)) {
+    refuse_hello(request, wire::LogRefusal::CAUSE_PROTOCOL_VERSION,
+                 version == 1
+                     ? "it runs release 0.1.0, whose protocol version 1 is not supported: upgrade it"
+                     : fmt::format("it needs protocol versions {} to {}, and this router has {} to {}",
+                                   hello.min_protocol_version(), hello.max_protocol_version(),
+                                   kMinLogProtocolVersion, kMaxLogProtocolVersion));
+    return {};
+  }
+  if (is_other_network(request.hosted, hello.network_id())) {
+    refuse_hello(request, wire::LogRefusal::CAUSE_OTHER_NETWORK,
+                 fmt::format("it belongs to network {}, and this router to network {}", hello.network_id(),
+                             get_network_id(request.hosted)));
+    return {};
   }
   // Majorities of different replica sets need not intersect, so being caught up under one says nothing about
   // the entries committed under another.
-  if (!std::ranges::equal(hello.replicas(), request.hosted.copy.header.replicas)) {
+  const LogHeader& header = request.hosted.copy.header;
+  if (!std::ranges::equal(hello.replicas(), header.replicas) || hello.generation() != header.generation) {
     request.hosted.is_caught_up = false;
   }
-  request.connection.has_hello = true;
+  request.hosted.reported_refusal.clear();
+  request.connection.refusal.reset();
+  request.connection.protocol_version = version;
   return {};
+}
+
+void ReplicaHost::refuse_hello(const Request& request, wire::LogRefusal::Cause cause,
+                               const std::string& message) {
+  request.connection.protocol_version = 0;
+  wire::LogRefusal& refusal = request.connection.refusal.emplace();
+  refusal.set_cause(cause);
+  refusal.set_min_protocol_version(kMinLogProtocolVersion);
+  refusal.set_max_protocol_version(kMaxLogProtocolVersion);
+  refusal.set_network_id(get_network_id(request.hosted));
+  if (std::exchange(request.hosted.reported_refusal, message) != message) {
+    context_.raise_alarm("replica_session_refused",
+                         fmt::format("refused to be a replica of {}: {}", request.owner, message));
+  }
 }
 
 Decoded<void> ReplicaHost::handle_promise(const Request& request, std::uint64_t epoch) {
   LogHeader& header = request.hosted.copy.header;
   return check_epoch(epoch, header).map([&] {
     header.promised_epoch = epoch;
-    request.hosted.storage.write_updates(header, {});
+    request.hosted.storage.write_changes(header);
     request.connection.has_state = false;
   });
 }
 
-Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogChunk& chunk) {
-  auto assembled = request.connection.assembler.add_chunk(chunk);
-  if (!assembled || !*assembled) {
-    return assembled.map([](const auto& /*incomplete_state*/) {});
-  }
-  LogCopy& state = **assembled;
+Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogChunk& chunk) const {
+  Connection& connection = request.connection;
   HostedCopy& hosted = request.hosted;
-  if (state.header.position < hosted.copy.header.position) {
-    return tl::unexpected(fmt::format("the state at epoch {}, index {} is older than the stored copy",
-                                      state.header.position.epoch, state.header.position.index));
+  connection.has_state = false;
+  auto received = connection.receiver.add_chunk(chunk, hosted.copy, connection.protocol_version);
+  if (!received || !*received) {
+    return received.map([](const auto& /*incomplete_state*/) {});
+  }
+  ReceivedState& state = **received;
+  if (state.header.position < hosted.copy.header.position ||
+      state.header.generation < hosted.copy.header.generation) {
+    return tl::unexpected(
+        fmt::format("the state of generation {} at epoch {}, index {} is older than the stored copy",
+                    state.header.generation, state.header.position.epoch, state.header.position.index));
+  }
+  if (is_other_network(hosted, state.header.network_id)) {
+    return tl::unexpected(fmt::format("a state belongs to network {}", state.header.network_id));
   }
   return check_epoch(state.header.position.epoch, hosted.copy.header).map([&] {
-    hosted.storage.write_state(state.header, hosted.copy.entries, state.entries);
-    hosted.copy = std::move(state);
+    hosted.copy.header = std::move(state.header);
+    hosted.storage.write_changes(hosted.copy.header, state.changes);
+    apply_changes(hosted.copy.entries, std::move(state.changes));
     hosted.is_caught_up = true;
-    request.connection.has_state = true;
+    connection.has_state = true;
   });
 }
 
-Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::LogChunk& chunk) {
+Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::LogAppend& append) {
   if (!request.connection.has_state) {
     return tl::unexpected<std::string>("an append precedes the state of its epoch");
   }
-  auto updates = decode_updates(chunk);
-  if (!updates) {
-    return tl::unexpected(updates.error());
-  }
   LogCopy& copy = request.hosted.copy;
   std::uint64_t index = copy.header.position.index;
-  for (const LogUpdate& update : *updates) {
-    if (update.index != ++index) {
-      return tl::unexpected(fmt::format("an append has index {}, expected {}", update.index, index));
-    }
+  if (append.previous_index() != index) {
+    return tl::unexpected(
+        fmt::format("an append has previous_index {}, expected {}", append.previous_index(), index));
   }
-  copy.header.position.index = index;
-  request.hosted.storage.write_updates(copy.header, *updates);
-  for (LogUpdate& update : *updates) {
-    apply_update(copy.entries, std::move(update));
+  for (const wire::LogUpdate& update : append.updates()) {
+    if (update.index() <= index) {
+      return tl::unexpected(
+          fmt::format("an append has index {}, expected more than {}", update.index(), index));
+    }
+    index = update.index();
+  }
+  LogChanges changes;
+  return decode_updates(append.updates(), changes).map([&] {
+    copy.header.position.index = index;
+    copy.header.digest += LogView(copy.entries).compute_digest_change(changes);
+    request.hosted.storage.write_changes(copy.header, changes);
+    apply_changes(copy.entries, std::move(changes));
+  });
+}
+
+// Sends one window of chunks. The owner asks for the next one when the request is completed.
+Decoded<void> ReplicaHost::handle_fetch(const Request& request, const wire::LogFetch& fetch) {
+  const LogCopy& copy = request.hosted.copy;
+  std::optional<StateSender>& sender = request.connection.sender;
+  if (fetch.has_summary()) {
+    if (auto result = check_summary(fetch.summary()); !result) {
+      return result;
+    }
+    sender.emplace(LogView(copy.entries), copy.header.digest, fetch.summary());
+  } else if (!sender) {
+    return tl::unexpected<std::string>("a fetch continues no transfer");
+  }
+  for (std::size_t byte_count = 0; sender && byte_count < kTransferWindowBytes;) {
+    wire::ReplicaFrame frame;
+    frame.set_request_number(request.connection.request_count);
+    *frame.mutable_state() = sender->take_chunk(copy.header, LogView(copy.entries));
+    byte_count += send_frame(request.owner, frame);
+    if (frame.state().has_header()) {
+      sender.reset();
+    }
   }
   return {};
 }
 
-void ReplicaHost::handle_fetch(const Request& request) {
-  for (wire::LogChunk& chunk : encode_state(request.hosted.copy.header, request.hosted.copy.entries)) {
-    wire::ReplicaFrame frame;
-    frame.set_request_number(request.connection.request_count);
-    *frame.mutable_state() = std::move(chunk);
-    send_frame(request.owner, frame);
-  }
-}
-
 // The answer to a hello also waits for earlier writes. So an owner sends no data to a replica whose disk has
 // stalled, and the replica's storage queue stays bounded.
-void ReplicaHost::defer_status(const Request& request) const {
+void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame& frame) const {
   const LogHeader& header = request.hosted.copy.header;
-  DeferredStatus& deferred = request.connection.deferred_statuses.emplace_back();
+  DeferredResponse& deferred = request.connection.deferred_responses.emplace_back();
   deferred.storage_sequence = is_storage_failing_ ? 0 : request.hosted.storage.get_last_sequence();
   deferred.frame.set_request_number(request.connection.request_count);
-  wire::ReplicaStatus& status = *deferred.frame.mutable_status();
-  status.set_promised_epoch(header.promised_epoch);
-  status.set_epoch(header.position.epoch);
-  status.set_index(header.position.index);
-  status.set_is_caught_up(request.hosted.is_caught_up);
-  status.set_is_storage_failing(is_storage_failing_);
-}
-
-void ReplicaHost::send_durable_status(const std::string& owner, Connection& connection) {
-  auto& statuses = connection.deferred_statuses;
-  const auto first_unsynced = std::ranges::find_if(
-      statuses, [&](const DeferredStatus& status) { return status.storage_sequence > synced_sequence_; });
-  if (first_unsynced != statuses.begin()) {
-    send_frame(owner, std::prev(first_unsynced)->frame);
-    statuses.erase(statuses.begin(), first_unsynced);
+  if (request.connection.refusal) {
+    *deferred.frame.mutable_refusal() = *request.connection.refusal;
+  } else if (frame.has_hello() || frame.has_promise_epoch() || frame.has_fetch() ||
+             frame.state().has_header()) {
+    wire::ReplicaStatus& status = *deferred.frame.mutable_status();
+    status.set_protocol_version(request.connection.protocol_version);
+    *status.mutable_header() = encode_header(header);
+    status.set_synchronization(request.hosted.is_caught_up ? wire::ReplicaStatus::SYNCHRONIZATION_CAUGHT_UP
+                                                           : wire::ReplicaStatus::SYNCHRONIZATION_UNKNOWN);
+    status.set_storage(is_storage_failing_ ? wire::ReplicaStatus::STORAGE_FAILING
+                                           : wire::ReplicaStatus::STORAGE_WORKING);
+  } else {
+    deferred.frame.set_synced_index(header.position.index);
   }
 }
 
-void ReplicaHost::send_frame(const std::string& owner, const wire::ReplicaFrame& frame) {
+void ReplicaHost::send_durable_responses(const std::string& owner, Connection& connection) {
+  auto& responses = connection.deferred_responses;
+  const auto is_front_durable = [&] {
+    return !responses.empty() && responses.front().storage_sequence <= synced_sequence_;
+  };
+  while (is_front_durable()) {
+    const wire::ReplicaFrame frame = std::move(responses.front().frame);
+    responses.pop_front();
+    if (!frame.has_synced_index() || !is_front_durable()) {
+      send_frame(owner, frame);
+    }
+  }
+}
+
+std::size_t ReplicaHost::send_frame(const std::string& owner, const wire::ReplicaFrame& frame) {
   context_.output.session_frames.push_back({{owner, name_}, frame.SerializeAsString()});
+  return context_.output.session_frames.back().bytes.size();
+}
+
+void ReplicaHost::handle_replica_set_notice(const std::string& owner, std::string_view bytes) {
+  const auto hosted = copies_.find(owner);
+  wire::ReplicaSetNotice notice;
+  if (hosted == copies_.end() || !parse_frame(bytes, notice) ||
+      std::ranges::count(notice.replicas(), name_) > 0) {
+    return;
+  }
+  const LogHeader& header = hosted->second.copy.header;
+  const LogHeader successor{.promised_epoch = std::max(header.promised_epoch, notice.epoch()),
+                            .replicas = {notice.replicas().begin(), notice.replicas().end()},
+                            .replica_set_epoch = notice.epoch(),
+                            .network_id = notice.network_id(),
+                            .generation = notice.generation()};
+  if (notice.epoch() <= std::max(header.position.epoch, header.replica_set_epoch) ||
+      notice.generation() < header.generation || is_other_network(hosted->second, notice.network_id()) ||
+      !decode_header(encode_header(successor))) {
+    return;
+  }
+  hosted->second.storage.erase_entries(hosted->second.copy, successor);
+  hosted->second.is_caught_up = false;
+  if (connections_.erase(owner) > 0) {
+    context_.output.session_closes.push_back({owner, name_});
+  }
 }
 
 void ReplicaHost::handle_storage_synced(std::uint64_t sequence) {
   synced_sequence_ = sequence;
   set_storage_failing(false);
   for (auto& [owner, connection] : connections_) {
-    send_durable_status(owner, connection);
+    send_durable_responses(owner, connection);
   }
 }
 

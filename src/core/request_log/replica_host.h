@@ -2,18 +2,24 @@
 // owners, so it has no timer.
 #pragma once
 
-#include "core/request_log/log_codec.h"
+#include <deque>
+
+#include "core/request_log/copy_storage.h"
+#include "core/request_log/state_transfer.h"
 
 namespace pomona {
 
 class ReplicaHost {
  public:
-  ReplicaHost(Context& context, std::string name, const StoredState& stored_state);
+  ReplicaHost(Context& context, const RouterSettings& settings, const StoredState& stored_state);
 
+  void set_network_id(std::string network_id) { network_id_ = std::move(network_id); }
   void handle_connected(const std::string& owner);
   void handle_closed(const std::string& owner);
   // On an error the caller closes the session.
   Decoded<void> handle_frame(const std::string& owner, std::string_view bytes);
+  // If `owner` has removed this replica, replaces its copy by a header that names the new replica set.
+  void handle_replica_set_notice(const std::string& owner, std::string_view bytes);
   void handle_storage_synced(std::uint64_t sequence);
   void handle_storage_failed();
 
@@ -24,19 +30,23 @@ class ReplicaHost {
     // Whether this process has received the owner's state under the owner's current replica set. It is never
     // stored, because no router can tell that its disk is old.
     bool is_caught_up = false;
+    std::string reported_refusal;
   };
 
-  struct DeferredStatus {
+  struct DeferredResponse {
     std::uint64_t storage_sequence = 0;
     wire::ReplicaFrame frame;
   };
 
   struct Connection {
     std::uint64_t request_count = 0;
-    bool has_hello = false;
+    std::uint32_t protocol_version = 0;  // 0 until a hello is accepted.
+    std::optional<wire::LogRefusal> refusal;
     bool has_state = false;
-    StateAssembler assembler;
-    std::deque<DeferredStatus> deferred_statuses;  // Each waits until the state that it describes is durable.
+    StateReceiver receiver;
+    std::optional<StateSender> sender;
+    // Each waits until the state that it describes is durable.
+    std::deque<DeferredResponse> deferred_responses;
   };
 
   struct Request {
@@ -45,20 +55,27 @@ class ReplicaHost {
     Connection& connection;
   };
 
-  Decoded<void> dispatch_request(const Request& request, const wire::OwnerFrame& frame);
-  static Decoded<void> handle_hello(const Request& request, const wire::LogHello& hello);
-  static Decoded<void> handle_promise(const Request& request, std::uint64_t epoch);
-  static Decoded<void> handle_state(const Request& request, const wire::LogChunk& chunk);
-  static Decoded<void> handle_append(const Request& request, const wire::LogChunk& chunk);
-  void handle_fetch(const Request& request);
+  HostedCopy& find_or_add_copy(const std::string& owner);
+  [[nodiscard]] const std::string& get_network_id(const HostedCopy& hosted) const;
+  [[nodiscard]] bool is_other_network(const HostedCopy& hosted, const std::string& network_id) const;
 
-  void defer_status(const Request& request) const;
-  void send_durable_status(const std::string& owner, Connection& connection);
-  void send_frame(const std::string& owner, const wire::ReplicaFrame& frame);
+  Decoded<void> dispatch_request(const Request& request, const wire::OwnerFrame& frame);
+  Decoded<void> handle_hello(const Request& request, const wire::LogHello& hello);
+  void refuse_hello(const Request& request, wire::LogRefusal::Cause cause, const std::string& message);
+  static Decoded<void> handle_promise(const Request& request, std::uint64_t epoch);
+  Decoded<void> handle_state(const Request& request, const wire::LogChunk& chunk) const;
+  static Decoded<void> handle_append(const Request& request, const wire::LogAppend& append);
+  Decoded<void> handle_fetch(const Request& request, const wire::LogFetch& fetch);
+
+  void defer_response(const Request& request, const wire::OwnerFrame& frame) const;
+  void send_durable_responses(const std::string& owner, Connection& connection);
+  // Returns the size of the frame.
+  std::size_t send_frame(const std::string& owner, const wire::ReplicaFrame& frame);
   void set_storage_failing(bool is_failing);
 
   Context& context_;
   std::string name_;
+  std::string network_id_;
   std::map<std::string, HostedCopy> copies_;       // By owner.
   std::map<std::string, Connection> connections_;  // By owner.
   std::uint64_t synced_sequence_ = 0;

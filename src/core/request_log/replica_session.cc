@@ -3,86 +3,190 @@
 #include <fmt/core.h>
 
 namespace pomona {
+namespace {
 
-Decoded<void> ReplicaSession::handle_frame(std::string_view bytes) {
+// Release 0.1.0 closes the connection on a hello of another version. A restart does so once.
+constexpr int kMaxRejectedHelloCount = 3;
+
+}  // namespace
+
+void ReplicaSession::handle_closed() {
+  const std::optional<Connection> closed = std::exchange(connection_, std::nullopt);
+  if (closed && closed->completed_count == 0 && rejected_hello_count_ < kMaxRejectedHelloCount &&
+      ++rejected_hello_count_ == kMaxRejectedHelloCount) {
+    report_changes();
+  }
+}
+
+Decoded<void> ReplicaSession::handle_frame(std::string_view bytes, const LogCopy& own_copy) {
   if (!connection_) {
     return {};  // This slice has closed the session.
   }
   wire::ReplicaFrame frame;
-  if (bytes.size() > kMaxFrameBytes || !frame.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return tl::unexpected(fmt::format("a frame of {} bytes is malformed", bytes.size()));
+  if (auto result = parse_frame(bytes, frame); !result) {
+    return result;
   }
   const std::uint64_t number = frame.request_number();
   if (number <= connection_->completed_count ||
       number - connection_->completed_count > connection_->outstanding_requests.size()) {
     return tl::unexpected(fmt::format("request_number {} is not outstanding", number));
   }
-  if (frame.has_status()) {
-    return handle_status(number, frame.status());
+  connection_->last_response_time = context_->now.monotonic;
+  rejected_hello_count_ = 0;
+  switch (frame.response_case()) {
+    case wire::ReplicaFrame::kStatus:
+    case wire::ReplicaFrame::kSyncedIndex:
+    case wire::ReplicaFrame::kRefusal:
+      return handle_completion(frame);
+    case wire::ReplicaFrame::kSummary:
+      return handle_summary(number, frame.summary());
+    case wire::ReplicaFrame::kState:
+      // Chunks with another number belong to a fetch that was canceled.
+      return number == connection_->fetch_number ? handle_fetched_chunk(frame.state(), own_copy)
+                                                 : Decoded<void>();
+    default:
+      return tl::unexpected<std::string>("a frame holds no known response");
   }
-  if (!frame.has_state()) {
-    return tl::unexpected<std::string>("a frame holds no known response");
-  }
-  // Chunks with another number belong to a fetch that a later one has replaced.
-  return number == connection_->fetch_number ? handle_fetched_chunk(frame.state()) : Decoded<void>();
 }
 
-Decoded<void> ReplicaSession::handle_status(std::uint64_t request_number,
-                                            const wire::ReplicaStatus& message) {
+Decoded<void> ReplicaSession::handle_completion(const wire::ReplicaFrame& frame) {
   Connection& connection = *connection_;
-  const auto position = decode_position(message.promised_epoch(), message.epoch(), message.index());
-  if (!position) {
-    return tl::unexpected(position.error());
-  }
-  if (is_fetching() && request_number >= connection.fetch_number) {
-    return tl::unexpected<std::string>("a status precedes the last chunk of the fetched state");
-  }
-  for (; connection.completed_count < request_number; ++connection.completed_count) {
-    connection.backlog_bytes -= connection.outstanding_requests.front().append_bytes;
+  for (; connection.completed_count < frame.request_number(); ++connection.completed_count) {
+    connection.backlog_bytes -= connection.outstanding_requests.front().byte_count;
     connection.outstanding_requests.pop_front();
   }
-  if (request_number >= connection.hello_number) {
-    connection.status = {message.promised_epoch(), *position, message.is_caught_up(),
-                         message.is_storage_failing()};
+  if (connection.completed_count < connection.hello_number) {
+    return {};
+  }
+  if (frame.has_refusal()) {
+    handle_refusal(frame.refusal());
+  } else if (frame.has_status()) {
+    if (auto result = handle_status(frame.status()); !result) {
+      return result;
+    }
+  } else if (!connection.status || frame.synced_index() > kMaxLogCounter) {
+    return tl::unexpected(
+        fmt::format("synced_index {} is invalid or precedes a status", frame.synced_index()));
+  } else {
+    connection.status->header.position.index = frame.synced_index();
+  }
+  if (connection.transfer && !connection.transfer->summary &&
+      connection.completed_count >= connection.transfer->summarize_number) {
+    return tl::unexpected<std::string>("a summarize request was completed without a summary");
+  }
+  if (is_fetching() && connection.completed_count >= connection.fetch_number) {
+    wire::OwnerFrame request;
+    request.mutable_fetch();
+    connection.fetch_number = send_request(request.SerializeAsString());
   }
   if (connection.sent_state_epoch != 0 && connection.outstanding_requests.empty()) {
     response_timeout_ = kInitialResponseTimeout;
   }
+  report_changes();
   return {};
 }
 
-Decoded<void> ReplicaSession::handle_fetched_chunk(const wire::LogChunk& chunk) {
-  auto assembled = connection_->assembler.add_chunk(chunk);
-  if (!assembled) {
-    return tl::unexpected(assembled.error());
+Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message) {
+  const std::uint32_t version = message.protocol_version();
+  if (version < kMinLogProtocolVersion || version > kMaxLogProtocolVersion) {
+    return tl::unexpected(fmt::format("protocol_version {} was not offered", version));
   }
-  if (*assembled) {
-    if (!connection_->status || (*assembled)->header.position < connection_->status->position) {
-      return tl::unexpected<std::string>("the fetched state is older than the reported position");
+  return decode_header(message.header(), version).map([&](LogHeader header) {
+    connection_->protocol_version = version;
+    connection_->refusal.clear();
+    connection_->status = {
+        .header = std::move(header),
+        .is_caught_up = message.synchronization() == wire::ReplicaStatus::SYNCHRONIZATION_CAUGHT_UP,
+        .is_storage_failing = message.storage() != wire::ReplicaStatus::STORAGE_WORKING};
+  });
+}
+
+void ReplicaSession::handle_refusal(const wire::LogRefusal& message) {
+  cancel_transfers();
+  connection_->status.reset();
+  connection_->sent_state_epoch = 0;
+  switch (message.cause()) {
+    case wire::LogRefusal::CAUSE_PROTOCOL_VERSION:
+      connection_->refusal = fmt::format("supports only protocol versions {} to {}",
+                                         message.min_protocol_version(), message.max_protocol_version());
+      break;
+    case wire::LogRefusal::CAUSE_OTHER_NETWORK:
+      connection_->refusal = fmt::format(
+          "belongs to network {}", is_valid_name(message.network_id()) ? message.network_id() : "(invalid)");
+      break;
+    default:
+      connection_->refusal = "refuses the session";
+  }
+}
+
+Decoded<void> ReplicaSession::handle_summary(std::uint64_t request_number, const wire::LogSummary& summary) {
+  return check_summary(summary).map([&] {
+    if (connection_->transfer && connection_->transfer->summarize_number == request_number) {
+      connection_->transfer->summary = summary;
     }
-    connection_->fetched_copy = std::move(*assembled);
-    connection_->fetch_number = 0;
+  });
+}
+
+Decoded<void> ReplicaSession::handle_fetched_chunk(const wire::LogChunk& chunk, const LogCopy& own_copy) {
+  auto state = connection_->receiver.add_chunk(chunk, own_copy, connection_->protocol_version);
+  if (!state || !*state) {
+    return state.map([](const auto& /*incomplete_state*/) {});
   }
+  const LogHeader& reported = connection_->status->header;
+  if ((*state)->header.position < reported.position || (*state)->header.generation != reported.generation) {
+    return tl::unexpected<std::string>("the fetched state is older than the reported position");
+  }
+  connection_->fetched_state = std::move(*state);
+  connection_->fetch_number = 0;
   return {};
 }
 
-bool ReplicaSession::close_if_unresponsive() {
+// The transport reports a replica that is not connected.
+void ReplicaSession::report_changes() {
+  const std::string failure = describe_failure();
+  if (std::exchange(reported_failure_, failure) != failure && !failure.empty()) {
+    context_->raise_alarm("replica_unavailable", fmt::format("replica {}: {}", id_.replica, failure));
+  }
+  const ReplicaStatus* status = find_status();
+  if (status == nullptr || status->is_storage_failing) {
+    return;
+  }
+  const LogPosition position = status->header.position;
+  if (position < acknowledged_position_) {
+    ++repair_count_;
+    context_->raise_alarm(
+        "log_copy_repaired",
+        fmt::format("refilling replica {}, whose copy fell from epoch {}, index {} to epoch {}, index {}",
+                    id_.replica, acknowledged_position_.epoch, acknowledged_position_.index, position.epoch,
+                    position.index));
+  }
+  acknowledged_position_ = position;
+}
+
+void ReplicaSession::run_timers() {
   if (!connection_) {
-    return false;
+    return;
   }
-  const bool is_overdue = context_->now.monotonic >= get_response_deadline();
-  if (!is_overdue && connection_->backlog_bytes <= kMaxAppendBacklogBytes) {
-    return false;
+  const bool is_due = context_->now.monotonic >= get_next_deadline();
+  if (is_due && connection_->outstanding_requests.empty()) {
+    if (is_refused()) {
+      send_hello(connection_->hello);
+    } else {
+      wire::OwnerFrame frame;
+      frame.mutable_probe();
+      send_request(frame.SerializeAsString());
+    }
+  } else if (is_due || connection_->backlog_bytes > kMaxAppendBacklogBytes) {
+    context_->raise_alarm(
+        "replica_unresponsive",
+        fmt::format("closed the session with replica {}: {} requests of {} bytes are unanswered", id_.replica,
+                    connection_->outstanding_requests.size(), connection_->backlog_bytes));
+    if (is_due) {
+      response_timeout_ = std::min(2 * response_timeout_, kMaxResponseTimeout);
+    }
+    ++timeout_count_;
+    close_session();
   }
-  context_->raise_alarm(
-      "replica_unresponsive",
-      fmt::format("closed the session with replica {}: {} requests with {} bytes of appends are unanswered",
-                  id_.replica, connection_->outstanding_requests.size(), connection_->backlog_bytes));
-  if (is_overdue) {
-    response_timeout_ = std::min(2 * response_timeout_, kMaxResponseTimeout);
-  }
-  close_session();
-  return true;
 }
 
 void ReplicaSession::close_session() {
@@ -92,13 +196,13 @@ void ReplicaSession::close_session() {
   }
 }
 
-void ReplicaSession::send_hello(const std::vector<std::string>& replicas) {
+void ReplicaSession::send_hello(const wire::LogHello& hello) {
   wire::OwnerFrame frame;
-  frame.mutable_hello()->set_protocol_version(kLogProtocolVersion);
-  frame.mutable_hello()->mutable_replicas()->Add(replicas.begin(), replicas.end());
+  *frame.mutable_hello() = hello;
+  connection_->hello = frame.hello();
   connection_->hello_number = send_request(frame.SerializeAsString());
   connection_->status.reset();
-  connection_->fetch_number = 0;
+  cancel_transfers();
 }
 
 void ReplicaSession::send_promise_once(std::uint64_t epoch) {
@@ -109,36 +213,93 @@ void ReplicaSession::send_promise_once(std::uint64_t epoch) {
   }
 }
 
-void ReplicaSession::send_fetch() {
+void ReplicaSession::begin_fetch(const LogCopy& own_copy) {
   wire::OwnerFrame frame;
-  frame.mutable_fetch();
+  *frame.mutable_fetch()->mutable_summary() = summarize_copy(own_copy);
   connection_->fetch_number = send_request(frame.SerializeAsString());
-  connection_->assembler = {};
-  connection_->fetched_copy.reset();
 }
 
-void ReplicaSession::send_state(std::uint64_t epoch, std::vector<wire::LogChunk> chunks) {
-  for (wire::LogChunk& chunk : chunks) {
+void ReplicaSession::begin_transfer(const LogHeader& header) {
+  OutgoingTransfer& transfer = connection_->transfer.emplace(OutgoingTransfer{header.position.epoch});
+  // Until this connection has changed the copy, the status has its digest. That is a summary of one bucket,
+  // which suffices for a copy that is equal or empty.
+  const std::uint64_t digest = connection_->status->header.digest;
+  if (connection_->last_state_chunk_number == 0 && (digest == header.digest || digest == 0)) {
+    transfer.summary.emplace().add_bucket_digests(digest);
+  } else {
     wire::OwnerFrame frame;
-    *frame.mutable_state() = std::move(chunk);
-    connection_->last_state_chunk_number = send_request(frame.SerializeAsString());
+    frame.mutable_summarize();
+    transfer.summarize_number = send_request(frame.SerializeAsString());
   }
-  connection_->sent_state_epoch = epoch;
 }
 
-void ReplicaSession::send_append(const std::string& encoded_frame) {
-  send_request(encoded_frame, encoded_frame.size());
+void ReplicaSession::send_state(const LogHeader& header, const LogView& entries) {
+  Connection& connection = *connection_;
+  if (!connection.transfer) {
+    begin_transfer(header);
+  }
+  if (!connection.transfer->summary) {
+    return;
+  }
+  if (!connection.transfer->sender) {
+    connection.transfer->sender.emplace(entries, header.digest, *connection.transfer->summary);
+  }
+  while (connection.transfer && connection.backlog_bytes < kTransferWindowBytes) {
+    wire::OwnerFrame frame;
+    *frame.mutable_state() = connection.transfer->sender->take_chunk(header, entries);
+    connection.last_state_chunk_number = send_request(frame.SerializeAsString());
+    if (frame.state().has_header()) {
+      connection.sent_state_epoch = header.position.epoch;
+      connection.transfer.reset();
+    }
+  }
 }
 
-std::uint64_t ReplicaSession::send_request(std::string encoded_frame, std::size_t append_bytes) {
+void ReplicaSession::send_appends(std::uint64_t epoch, std::span<const LogUpdate> updates,
+                                  std::span<const std::string> frames) {
+  if (has_sent_state(epoch)) {
+    for (const std::string& frame : frames) {
+      send_request(frame);
+    }
+  } else if (connection_ && connection_->transfer && connection_->transfer->sender) {
+    for (const LogUpdate& update : updates) {
+      connection_->transfer->sender->handle_key_changed(update.key);
+    }
+  }
+}
+
+void ReplicaSession::cancel_transfers() {
+  if (connection_) {
+    connection_->transfer.reset();
+    connection_->fetch_number = 0;
+    connection_->fetched_state.reset();
+  }
+}
+
+std::optional<ReceivedState> ReplicaSession::take_fetched_state() {
+  return connection_ ? std::exchange(connection_->fetched_state, std::nullopt) : std::nullopt;
+}
+
+std::uint64_t ReplicaSession::send_request(std::string encoded_frame) {
+  connection_->outstanding_requests.push_back({context_->now.monotonic, encoded_frame.size()});
+  connection_->backlog_bytes += encoded_frame.size();
   context_->output.session_frames.push_back({id_, std::move(encoded_frame)});
-  connection_->outstanding_requests.push_back({context_->now.monotonic, append_bytes});
-  connection_->backlog_bytes += append_bytes;
   return connection_->completed_count + connection_->outstanding_requests.size();
 }
 
 const ReplicaStatus* ReplicaSession::find_status() const {
   return connection_ && connection_->status ? &*connection_->status : nullptr;
+}
+
+std::string ReplicaSession::describe_failure() const {
+  if (rejected_hello_count_ == kMaxRejectedHelloCount) {
+    return "closes each session without an answer, as release 0.1.0 does: upgrade it";
+  }
+  if (!connection_) {
+    return "not connected";
+  }
+  return connection_->status && connection_->status->is_storage_failing ? "storage failure"
+                                                                        : connection_->refusal;
 }
 
 bool ReplicaSession::has_sent_state(std::uint64_t epoch) const {
@@ -147,22 +308,33 @@ bool ReplicaSession::has_sent_state(std::uint64_t epoch) const {
 
 std::optional<std::uint64_t> ReplicaSession::find_synced_index(std::uint64_t epoch) const {
   const ReplicaStatus* status = find_status();
-  if (status == nullptr || !has_sent_state(epoch) || status->position.epoch != epoch ||
+  if (status == nullptr || !has_sent_state(epoch) || status->header.position.epoch != epoch ||
       connection_->completed_count < connection_->last_state_chunk_number) {
     return std::nullopt;
   }
-  return status->position.index;
+  return status->header.position.index;
 }
 
-std::optional<LogCopy> ReplicaSession::take_fetched_copy() {
-  return connection_ ? std::exchange(connection_->fetched_copy, std::nullopt) : std::nullopt;
+Duration ReplicaSession::get_lag() const {
+  return connection_ && !connection_->outstanding_requests.empty()
+             ? context_->now.monotonic - connection_->outstanding_requests.front().send_time
+             : Duration{};
 }
 
-TimePoint ReplicaSession::get_response_deadline() const {
-  if (!connection_ || connection_->outstanding_requests.empty()) {
+TimePoint ReplicaSession::get_next_deadline() const {
+  if (!connection_) {
     return kNever;
   }
-  return connection_->outstanding_requests.front().send_time + response_timeout_;
+  if (connection_->outstanding_requests.empty()) {
+    return connection_->last_response_time + kProbeInterval;
+  }
+  return std::max(connection_->outstanding_requests.front().send_time, connection_->last_response_time) +
+         response_timeout_;
+}
+
+void ReplicaSession::add_counters(Counters& counters) const {
+  counters["log_unresponsive_replicas"] += timeout_count_;
+  counters["log_repaired_copies"] += repair_count_;
 }
 
 }  // namespace pomona

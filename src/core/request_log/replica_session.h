@@ -3,20 +3,26 @@
 // restarted on another disk.
 #pragma once
 
-#include "core/request_log/log_codec.h"
+#include <deque>
+
+#include "core/model/context.h"
+#include "core/request_log/state_transfer.h"
 
 namespace pomona {
 
-// The response timeout doubles after each expiry, so that a slow disk or a large state still completes.
+// The longest time without a response frame while a request is outstanding. It doubles after each expiry, so
+// that a slow disk or link still completes.
 inline constexpr Duration kInitialResponseTimeout = std::chrono::seconds(3);
 inline constexpr Duration kMaxResponseTimeout = std::chrono::seconds(48);
 
-// A session is closed when its unacknowledged appends exceed this size.
+// An idle session sends a probe this often, because TCP does not detect a process that hangs.
+inline constexpr Duration kProbeInterval = std::chrono::seconds(5);
+
+// A session is closed when its unacknowledged requests exceed this size.
 inline constexpr std::size_t kMaxAppendBacklogBytes = std::size_t{32} << 20U;
 
 struct ReplicaStatus {
-  std::uint64_t promised_epoch = 0;
-  LogPosition position;
+  LogHeader header;  // Appends advance only its index.
   bool is_caught_up = false;
   bool is_storage_failing = false;
 };
@@ -26,61 +32,96 @@ class ReplicaSession {
   ReplicaSession(Context& context, SessionId id) : context_(&context), id_(std::move(id)) {}
 
   void handle_connected() { connection_ = Connection(); }
-  void handle_closed() { connection_.reset(); }
-  // On an error the caller closes the session.
-  Decoded<void> handle_frame(std::string_view bytes);
-  // Closes the session if a response is overdue or the backlog is too large, and returns whether it did.
-  bool close_if_unresponsive();
+  void handle_closed();
+  // `own_copy` is the one that begin_fetch() has summarized. On an error the caller closes the session.
+  Decoded<void> handle_frame(std::string_view bytes, const LogCopy& own_copy);
+  // Closes the session if a response is overdue or the backlog is too large, and probes an idle one.
+  void run_timers();
   void close_session();
 
   // These require is_connected().
-  void send_hello(const std::vector<std::string>& replicas);
+  void send_hello(const wire::LogHello& hello);
   void send_promise_once(std::uint64_t epoch);
-  void send_fetch();
-  void send_state(std::uint64_t epoch, std::vector<wire::LogChunk> chunks);
-  void send_append(const std::string& encoded_frame);
+  void begin_fetch(const LogCopy& own_copy);
+  // Begins or continues the transfer of a state under `header.position.epoch`, as far as the window allows.
+  void send_state(const LogHeader& header, const LogView& entries);
+
+  // Sends `frames`, which encode `updates`, or leaves the updates to a transfer under `epoch` that has not
+  // ended.
+  void send_appends(std::uint64_t epoch, std::span<const LogUpdate> updates,
+                    std::span<const std::string> frames);
+  void cancel_transfers();
+  std::optional<ReceivedState> take_fetched_state();
 
   [[nodiscard]] const std::string& get_name() const { return id_.replica; }
   [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
-  // Returns the latest status, or nullptr until the latest hello is answered.
+  // Returns the latest status, or nullptr until the latest hello is accepted.
   [[nodiscard]] const ReplicaStatus* find_status() const;
+  [[nodiscard]] bool is_refused() const { return connection_ && !connection_->refusal.empty(); }
+  // Returns why the replica cannot acknowledge a write, or an empty string.
+  [[nodiscard]] std::string describe_failure() const;
   [[nodiscard]] bool has_sent_state(std::uint64_t epoch) const;
   // Returns the index up to which the replica has synced the state and the appends sent under `epoch`.
   [[nodiscard]] std::optional<std::uint64_t> find_synced_index(std::uint64_t epoch) const;
   [[nodiscard]] bool is_fetching() const { return connection_ && connection_->fetch_number != 0; }
-  std::optional<LogCopy> take_fetched_copy();
-  // kNever while no request is outstanding, so an idle session costs no wake-up.
-  [[nodiscard]] TimePoint get_response_deadline() const;
+  // Returns the age of the oldest outstanding request, or 0.
+  [[nodiscard]] Duration get_lag() const;
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Adds this session's timeouts and repairs.
+  void add_counters(Counters& counters) const;
 
  private:
   struct OutstandingRequest {
     TimePoint send_time;
-    std::size_t append_bytes = 0;
+    std::size_t byte_count = 0;
+  };
+
+  struct OutgoingTransfer {
+    std::uint64_t epoch = 0;
+    std::uint64_t summarize_number = 0;  // The request that `summary` answers.
+    std::optional<wire::LogSummary> summary;
+    std::optional<StateSender> sender;
   };
 
   struct Connection {
     std::deque<OutstandingRequest> outstanding_requests;
     std::uint64_t completed_count = 0;
     std::size_t backlog_bytes = 0;
+    TimePoint last_response_time;
+    wire::LogHello hello;
     std::uint64_t hello_number = 0;
+    std::uint32_t protocol_version = 0;
+    std::string refusal;
     std::optional<ReplicaStatus> status;
     std::uint64_t sent_promise_epoch = 0;
+    std::optional<OutgoingTransfer> transfer;
     std::uint64_t sent_state_epoch = 0;
     std::uint64_t last_state_chunk_number = 0;
     std::uint64_t fetch_number = 0;  // 0 unless chunks are expected.
-    StateAssembler assembler;
-    std::optional<LogCopy> fetched_copy;
+    StateReceiver receiver;
+    std::optional<ReceivedState> fetched_state;
   };
 
   // Returns the request's number.
-  std::uint64_t send_request(std::string encoded_frame, std::size_t append_bytes = 0);
-  Decoded<void> handle_status(std::uint64_t request_number, const wire::ReplicaStatus& message);
-  Decoded<void> handle_fetched_chunk(const wire::LogChunk& chunk);
+  std::uint64_t send_request(std::string encoded_frame);
+  void begin_transfer(const LogHeader& header);
+  Decoded<void> handle_completion(const wire::ReplicaFrame& frame);
+  Decoded<void> handle_status(const wire::ReplicaStatus& message);
+  void handle_refusal(const wire::LogRefusal& message);
+  Decoded<void> handle_summary(std::uint64_t request_number, const wire::LogSummary& summary);
+  Decoded<void> handle_fetched_chunk(const wire::LogChunk& chunk, const LogCopy& own_copy);
+  void report_changes();
 
   Context* context_;
   SessionId id_;
   Duration response_timeout_ = kInitialResponseTimeout;
   std::optional<Connection> connection_;
+  // For the alarms and the status only.
+  LogPosition acknowledged_position_;
+  std::string reported_failure_;
+  int rejected_hello_count_ = 0;  // The consecutive connections that the replica closed without an answer.
+  std::uint64_t timeout_count_ = 0;
+  std::uint64_t repair_count_ = 0;
 };
 
 }  // namespace pomona

@@ -19,27 +19,76 @@ void discard_session_output(Output& output, const SessionId& session) {
 RequestLog::RequestLog(Context& context, const RouterSettings& settings, const StoredState& stored_state)
     : context_(context),
       owner_(std::make_unique<LogOwner>(context, settings, stored_state)),
-      replica_host_(std::make_unique<ReplicaHost>(context, settings.name, stored_state)) {}
+      replica_host_(std::make_unique<ReplicaHost>(context, settings, stored_state)),
+      storage_monitor_(context),
+      stall_timeout_(settings.timers.request_timeout) {}
 
 RequestLog::~RequestLog() = default;
 
 bool RequestLog::is_ready() const {
-  return owner_->is_ready();
+  return owner_->get_catch_up().is_ready();
 }
 
 const LogEntries& RequestLog::get_entries() const {
-  return owner_->get_copy().get_entries();
+  return owner_->get_copy().get_content().entries;
+}
+
+std::optional<std::uint64_t> RequestLog::find_state_digest() const {
+  return owner_->get_catch_up().has_any_copy() ? std::optional(owner_->get_copy().get_header().digest)
+                                               : std::nullopt;
+}
+
+bool RequestLog::is_fetching() const {
+  return owner_->get_catch_up().is_fetching();
 }
 
 std::uint64_t RequestLog::append(std::string key, std::optional<std::string> value) {
+  hints_.erase(key);
   return owner_->append_entry(std::move(key), std::move(value));
+}
+
+void RequestLog::save_hint(std::string key, std::optional<std::string> value) {
+  hints_.insert_or_assign(std::move(key), std::move(value));
+  hint_deadline_ = std::min(hint_deadline_, context_.now.monotonic + kHintDelay);
+}
+
+void RequestLog::append_due_hints() {
+  if (hint_deadline_ > context_.now.monotonic) {
+    return;
+  }
+  if (find_write_error() || !owner_->get_catch_up().is_established()) {
+    hint_deadline_ = context_.now.monotonic + kHintDelay;
+    return;
+  }
+  // The comparison below needs the appends of this slice.
+  owner_->flush_appends();
+  hint_deadline_ = kNever;
+  for (auto& [key, value] : std::exchange(hints_, {})) {
+    const LogEntry* entry = owner_->get_copy().get_written_entries().find_entry(key);
+    if (entry != nullptr ? value != entry->value : value.has_value()) {
+      owner_->append_entry(key, std::move(value));
+    }
+  }
 }
 
 std::uint64_t RequestLog::get_commit_index() const {
   return owner_->get_copy().get_commit_index();
 }
 
+std::optional<CommandError> RequestLog::find_read_error() const {
+  std::optional<CommandError> error = owner_->find_read_error();
+  // A disk that fails during catch-up is the cause, and the message names it.
+  if (error && !is_ready()) {
+    error->message = find_write_error()->message;
+  }
+  return error;
+}
+
 std::optional<CommandError> RequestLog::find_write_error() const {
+  if (const auto& error = storage_monitor_.get_error()) {
+    return CommandError{ErrorCode::kStorageFailure,
+                        fmt::format("{} cannot save requests: {}", owner_->get_name(), *error)};
+  }
   return owner_->find_write_error();
 }
 
@@ -84,12 +133,13 @@ void RequestLog::handle_session_frame(const SessionId& session, std::string_view
 }
 
 void RequestLog::handle_storage_synced(std::uint64_t sequence) {
+  storage_monitor_.handle_storage_synced(sequence);
   owner_->handle_storage_synced(sequence);
   replica_host_->handle_storage_synced(sequence);
 }
 
 void RequestLog::handle_storage_failed(std::string_view message) {
-  owner_->handle_storage_failed(message);
+  storage_monitor_.handle_storage_failed(message);
   replica_host_->handle_storage_failed();
 }
 
@@ -97,25 +147,41 @@ std::vector<std::string> RequestLog::get_replica_names() const {
   return owner_->get_replica_names();
 }
 
+std::string RequestLog::make_replica_set_notice() const {
+  return get_replica_set_epoch() == 0 ? "" : owner_->make_replica_set_notice();
+}
+
+std::uint64_t RequestLog::get_replica_set_epoch() const {
+  return is_ready() ? owner_->get_copy().get_header().replica_set_epoch : 0;
+}
+
+void RequestLog::handle_replica_set_notice(const std::string& owner, std::string_view notice) {
+  replica_host_->handle_replica_set_notice(owner, notice);
+}
+
 void RequestLog::flush() {
+  append_due_hints();
   owner_->flush_appends();
+  storage_monitor_.run_timer(stall_timeout_);
 }
 
 TimePoint RequestLog::get_next_deadline() const {
-  return owner_->get_next_deadline();
+  return std::min({owner_->get_next_deadline(), storage_monitor_.get_next_deadline(), hint_deadline_});
 }
 
 void RequestLog::fill_status(StatusView& status) const {
   owner_->fill_status(status);
+  status.counters["log_storage_failures"] = storage_monitor_.get_failure_count();
 }
 
-std::optional<CommandError> RequestLog::find_reconfigure_error(
-    const std::vector<std::string>& replicas) const {
-  return owner_->find_reconfigure_error(replicas);
+std::optional<CommandError> RequestLog::find_reconfigure_error(const RouterSettings& settings) const {
+  return owner_->find_reconfigure_error(settings);
 }
 
-void RequestLog::reconfigure(const std::vector<std::string>& replicas) {
-  owner_->set_replicas(replicas);
+void RequestLog::reconfigure(const RouterSettings& settings) {
+  stall_timeout_ = settings.timers.request_timeout;
+  replica_host_->set_network_id(settings.network_id);
+  owner_->reconfigure(settings);
 }
 
 void RequestLog::recover_accepting_data_loss() {

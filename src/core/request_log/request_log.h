@@ -8,14 +8,18 @@
 
 #include "core/model/context.h"
 #include "core/request_log/log_entry.h"
+#include "core/request_log/storage_monitor.h"
 
 namespace pomona {
 
 class LogOwner;
 class ReplicaHost;
 
+inline constexpr Duration kHintDelay = std::chrono::seconds(1);
+
 class RequestLog {
  public:
+  // Requires that find_directory_conflict(settings, stored_state) is nullopt.
   RequestLog(Context& context, const RouterSettings& settings, const StoredState& stored_state);
   ~RequestLog();
   RequestLog(const RequestLog&) = delete;
@@ -25,17 +29,30 @@ class RequestLog {
   // of the adoption, which happens once, by comparing this value before and after an input or flush().
   [[nodiscard]] bool is_ready() const;
 
-  // Before is_ready(): what the own disk held at the start. Afterwards: exactly the committed entries.
+  // Before is_ready(): the best state that the own disk or any replica has offered so far. Afterwards:
+  // exactly the committed entries.
   [[nodiscard]] const LogEntries& get_entries() const;
+  // Before is_ready(): a value that changes with get_entries(), or nullopt while no intact copy is known.
+  [[nodiscard]] std::optional<std::uint64_t> find_state_digest() const;
+  // Whether a better state than get_entries() is being fetched.
+  [[nodiscard]] bool is_fetching() const;
 
   // Sets `key`, or removes it if `value` is nullopt. Requires is_ready(). Returns the entry's index, which
   // exceeds that of every entry committed before, in any boot. An entry is never withdrawn: while this
   // process runs it waits for its quorum, and entries commit in the order of their indexes.
   std::uint64_t append(std::string key, std::optional<std::string> value);
 
+  // Like append(), for a value that nobody waits for and whose loss is harmless. It is appended within
+  // kHintDelay once the log is writable, unless it is then unchanged or a later call has set `key`. So many
+  // hints share one disk write. Needs no is_ready().
+  void save_hint(std::string key, std::optional<std::string> value);
+
   // Every entry up to this index is committed and visible in get_entries(). 0 before is_ready().
   [[nodiscard]] std::uint64_t get_commit_index() const;
 
+  // Returns why get_entries() may differ from the committed entries, or nullopt: the log has not caught up,
+  // or another router of this name has taken it over.
+  [[nodiscard]] std::optional<CommandError> find_read_error() const;
   // Returns why an entry appended now could not commit, or nullopt. Callers refuse new requests meanwhile.
   [[nodiscard]] std::optional<CommandError> find_write_error() const;
 
@@ -47,6 +64,12 @@ class RequestLog {
   void handle_storage_failed(std::string_view message);
   [[nodiscard]] std::vector<std::string> get_replica_names() const;
 
+  // What the topology record must tell removed replicas, which no session reaches. Empty if there are none.
+  [[nodiscard]] std::string make_replica_set_notice() const;
+  // Changes whenever make_replica_set_notice() needs to be advertised again.
+  [[nodiscard]] std::uint64_t get_replica_set_epoch() const;
+  void handle_replica_set_notice(const std::string& owner, std::string_view notice);
+
   // Call once at the end of each slice, after the last append. It handles expired timers, and turns the
   // slice's appends into one storage write and one frame per replica. It never advances is_ready() or
   // get_commit_index(): only the handle_* inputs do.
@@ -56,11 +79,11 @@ class RequestLog {
   // Sets `replicas` and the counters whose names start with "log_".
   void fill_status(StatusView& status) const;
 
-  // Returns why the replica set cannot change to `replicas` now, or nullopt. An unchanged set is no error.
-  [[nodiscard]] std::optional<CommandError> find_reconfigure_error(
-      const std::vector<std::string>& replicas) const;
-  // Requires that find_reconfigure_error(replicas) is nullopt. get_replica_names() changes at once.
-  void reconfigure(const std::vector<std::string>& replicas);
+  // Returns why the replica set or the identity cannot change to that of `settings` now, or nullopt.
+  [[nodiscard]] std::optional<CommandError> find_reconfigure_error(const RouterSettings& settings) const;
+  // Requires that find_reconfigure_error(settings) is nullopt. The old replica set serves until each member
+  // of the new one has answered, and get_replica_names() has both meanwhile.
+  void reconfigure(const RouterSettings& settings);
 
   // Catches up from the newest state among the own disk and the connected replicas, without a quorum, which
   // may undo committed entries. is_ready() follows within a few slices. Does nothing if already ready.
@@ -68,10 +91,15 @@ class RequestLog {
 
  private:
   [[nodiscard]] bool is_owned(const SessionId& session) const;
+  void append_due_hints();
 
   Context& context_;
   std::unique_ptr<LogOwner> owner_;
   std::unique_ptr<ReplicaHost> replica_host_;
+  StorageMonitor storage_monitor_;
+  Duration stall_timeout_;
+  std::map<std::string, std::optional<std::string>> hints_;
+  TimePoint hint_deadline_ = kNever;
 };
 
 }  // namespace pomona

@@ -88,14 +88,14 @@ tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnels() const 
 
 tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnel_page(std::string_view after_name,
                                                                             std::size_t max_count) const {
-  if (auto error = modules_->find_not_ready_error()) {
+  if (auto error = modules_->log.find_read_error()) {
     return tl::unexpected(std::move(*error));
   }
   return modules_->head_end.get_tunnels(after_name, max_count);
 }
 
 tl::expected<TunnelView, CommandError> Router::get_tunnel(std::string_view name) const {
-  if (auto error = modules_->find_not_ready_error()) {
+  if (auto error = modules_->log.find_read_error()) {
     return tl::unexpected(std::move(*error));
   }
   return modules_->head_end.get_tunnel(name);

@@ -16,6 +16,7 @@ namespace pomona {
 
 class Router {
  public:
+  // find_directory_conflict(settings, stored_state) must be nullopt.
   // `seed` determines the boot ID and every random choice, so a daemon draws a new one for each start.
   Router(RouterSettings settings, const StoredState& stored_state, std::uint64_t seed, Instant now);
   ~Router();
@@ -50,7 +51,7 @@ class Router {
   // The reply leaves in the output of this slice or a later one.
   void submit_command(RequestId request, Command command);
 
-  // Tunnel queries fail with kNotReady until the request log has caught up.
+  // Tunnel queries fail with kNotReady until the request log has caught up, and once it is superseded.
   [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() const;
   // The first `max_count` tunnels whose names follow `after_name`.
   [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(

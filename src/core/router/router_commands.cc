@@ -6,19 +6,11 @@
 
 namespace pomona {
 
-std::optional<CommandError> Router::Modules::find_not_ready_error() const {
-  if (log.is_ready()) {
-    return std::nullopt;
-  }
-  // A disk that fails during catch-up is the cause, and the message names it.
-  return CommandError{ErrorCode::kNotReady, log.find_write_error()->message};
-}
-
 void Router::Modules::execute_command(RequestId request, Command command) {
   const bool needs_log = !std::holds_alternative<SetLoads>(command) &&
                          !std::holds_alternative<Reconfigure>(command) &&
                          !std::holds_alternative<RecoverRequestLog>(command);
-  if (auto error = find_not_ready_error(); error && needs_log) {
+  if (auto error = log.find_read_error(); error && needs_log) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
@@ -51,7 +43,7 @@ void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings ne
                        make_error(ErrorCode::kNotReady, "an earlier reload is still moving tunnels"));
     return;
   }
-  if (auto error = log.find_reconfigure_error(new_settings.replicas)) {
+  if (auto error = log.find_reconfigure_error(new_settings)) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
@@ -72,7 +64,7 @@ void Router::Modules::finish_reconfiguration(CapacityChangeResult result) {
   ledger.configure(settings.links);
   congestion.handle_external_trigger();
   link_state.reconfigure(settings);
-  log.reconfigure(settings.replicas);
+  log.reconfigure(settings);
   apply_drains();
   propagate_changes();
   context.send_reply(request, Done{});

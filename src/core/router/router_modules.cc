@@ -39,8 +39,8 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       head_end(context, settings, network, signaling, log, planning.get_hints(), boot_id),
       congestion(context, ledger),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
-  apply_drains();
   propagate_log_changes();
+  apply_drains();
 }
 
 Router::Modules& Router::Modules::begin_input() {
@@ -95,13 +95,31 @@ void Router::Modules::propagate_ledger_changes() {
   }
 }
 
-void Router::Modules::propagate_log_changes() {
-  if (!has_adopted_log && log.is_ready()) {
-    has_adopted_log = true;
+// Until the log is ready, the router acts on the best state that catch-up has found.
+void Router::Modules::follow_catch_up() {
+  has_adopted_log = log.is_ready();
+  if (has_adopted_log || disk_fallback_time <= context.now.monotonic) {
     disk_fallback_time = kNever;
+  }
+  const std::optional<std::uint64_t> digest = log.find_state_digest();
+  if (has_adopted_log ||
+      (disk_fallback_time == kNever && digest && digest != tunnels_digest && !log.is_fetching())) {
+    tunnels_digest = digest;
     head_end.load_saved_tunnels();
+  }
+  if (std::exchange(drains_digest, digest) != digest) {
     drains.load_drains();
     apply_drains();
+  }
+}
+
+void Router::Modules::propagate_log_changes() {
+  if (!has_adopted_log) {
+    follow_catch_up();
+  }
+  if (std::exchange(advertised_replica_set_epoch, log.get_replica_set_epoch()) !=
+      log.get_replica_set_epoch()) {
+    link_state.set_replica_set_notice(log.make_replica_set_notice());
   }
   head_end.handle_messages();
   if (drains.finish_commands()) {
@@ -110,7 +128,8 @@ void Router::Modules::propagate_log_changes() {
 }
 
 void Router::Modules::apply_drains() {
-  link_state.set_drain_state(drains.is_router_drained(), drains.get_drained_links());
+  // A router without any copy of its log may have been drained.
+  link_state.set_drain_state(drains.is_router_drained() || !drains_digest, drains.get_drained_links());
 }
 
 void Router::Modules::run_congestion_control() {
@@ -133,10 +152,6 @@ void Router::Modules::run_deferrable_work() {
 }
 
 void Router::Modules::run_timers() {
-  if (disk_fallback_time <= context.now.monotonic) {
-    disk_fallback_time = kNever;
-    head_end.load_saved_tunnels();
-  }
   propagate_log_changes();
   link_state.run_timers();
   propagate_changes();
@@ -148,6 +163,9 @@ void Router::Modules::run_timers() {
   propagate_ledger_changes();
   link_state.run_timers();
   propagate_changes();
+  for (const auto& [owner, notice] : link_state.take_replica_set_notices()) {
+    log.handle_replica_set_notice(owner, notice);
+  }
   log.flush();
 }
 

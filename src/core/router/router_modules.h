@@ -24,6 +24,7 @@ struct Router::Modules {
   void propagate_ledger_changes();
   // Call after each input of the request log.
   void propagate_log_changes();
+  void follow_catch_up();
   void apply_drains();
   void run_congestion_control();
   void run_deferrable_work();
@@ -42,7 +43,6 @@ struct Router::Modules {
   void execute_command(RequestId request, Command command);
   void begin_reconfiguration(RequestId request, RouterSettings new_settings);
   void finish_reconfiguration(CapacityChangeResult result);
-  [[nodiscard]] std::optional<CommandError> find_not_ready_error() const;
 
   RouterSettings settings;
   Context context;
@@ -65,7 +65,11 @@ struct Router::Modules {
   bool has_work = false;
   TimePoint next_deadline = TimePoint::min();
   bool has_adopted_log = false;
-  TimePoint disk_fallback_time;  // When to signal the own disk's tunnels, if catch-up has not finished.
+  TimePoint disk_fallback_time;  // When to signal the best known tunnels, if catch-up has not finished.
+  // Of the states that catch-up has passed to `head_end` and to `drains`.
+  std::optional<std::uint64_t> tunnels_digest;
+  std::optional<std::uint64_t> drains_digest;
+  std::uint64_t advertised_replica_set_epoch = 0;
 };
 
 }  // namespace pomona

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "core/request_log/copy_storage.h"
 #include "daemon/transport/clock.h"
 
 namespace pomona {
@@ -34,6 +35,11 @@ tl::expected<Daemon::Resources, std::string> Daemon::open_resources(const Router
   auto stored_state = store->load_state();
   if (!stored_state) {
     return tl::unexpected(stored_state.error());
+  }
+  if (const auto conflict = find_directory_conflict(config.settings, *stored_state)) {
+    return tl::unexpected(
+        fmt::format("the data directory {} {}; correct the configuration, or move the directory away",
+                    config.data_directory.string(), *conflict));
   }
   return open_listener(config.listen).map([&](FileDescriptor listener) {
     return Resources{std::move(listener), std::move(*store), std::move(*stored_state)};

@@ -129,6 +129,9 @@ void RouterHost::finish_slice() {
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.
   send_frames(output);
+  if (output.has_new_replica_names) {
+    transport_.select_replicas(router_.get_replica_names());
+  }
   storage_.submit_writes(std::move(output.storage_writes));
   if (!output.events.empty()) {
     publish_events_(output.events, end_time);

@@ -14,6 +14,7 @@ namespace {
 constexpr int kNiceIncrement = 10;
 constexpr std::chrono::milliseconds kInitialRetryDelay{50};
 constexpr std::chrono::milliseconds kMaxRetryDelay{1000};
+constexpr std::chrono::seconds kIdleFileCheckInterval{5};
 
 }  // namespace
 
@@ -42,7 +43,7 @@ void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
     {
       std::unique_lock lock(mutex_);
       if (batch.empty()) {
-        queue_changed_.wait(lock, stop_token, [&] { return !queue_.empty(); });
+        queue_changed_.wait_for(lock, stop_token, kIdleFileCheckInterval, [&] { return !queue_.empty(); });
       } else {
         queue_changed_.wait_for(lock, stop_token, retry_delay, [] { return false; });
         retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
@@ -51,9 +52,10 @@ void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
       std::ranges::move(std::exchange(queue_, {}), std::back_inserter(batch));
     }
     if (batch.empty()) {
-      continue;
-    }
-    if (auto result = store_.commit_writes(batch)) {
+      if (auto result = store_.check_files(); !result && !is_last_attempt) {
+        callbacks_.on_failed(std::move(result.error()));
+      }
+    } else if (auto result = store_.commit_writes(batch)) {
       callbacks_.on_synced(batch.back().sequence);
       batch = std::vector<StorageWrite>();
       retry_delay = kInitialRetryDelay;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -128,6 +129,12 @@ std::int64_t compute_checksum(std::string_view table, std::string_view key, std:
   return static_cast<std::int64_t>(hash);
 }
 
+// Returns the inode of `path`, or 0 if it is missing. An inode is not reused while SQLite has its file open.
+ino_t read_inode(const fs::path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 std::string describe_remedy(const std::exception& error) {
   const auto* sqlite_error = dynamic_cast<const SqliteError*>(&error);
   switch (sqlite_error == nullptr ? SQLITE_ERROR : sqlite_error->get_primary_code()) {
@@ -189,12 +196,30 @@ class Store::Implementation {
     connection_.roll_back_transaction();
     checkpoint_recovered_frames();
     begin_.execute_with({});
+    // Opening needs no write, so that a router starts on a full disk. Earlier releases refuse the file from
+    // here on.
+    if (is_format_outdated_) {
+      connection_.execute_script(fmt::format("PRAGMA user_version = {}", kStoredFormatVersion));
+    }
     for (const StorageWrite& write : writes) {
       for (const StorageMutation& mutation : write.mutations) {
         apply_mutation(mutation);
       }
     }
     commit_.execute_with({});
+    is_format_outdated_ = false;
+    check_files();
+  }
+
+  // Writes to a deleted file succeed, and are lost when the process ends.
+  void check_files() const {
+    if (read_inode(database_path_) != database_inode_ ||
+        read_inode(get_wal_path(database_path_)) != wal_inode_) {
+      throw std::runtime_error(
+          "the file or its write-ahead log was deleted or replaced; stop the router, move the rest of its "
+          "data "
+          "directory away and start it again, and it recovers its saved requests from its replicas");
+    }
   }
 
  private:
@@ -230,6 +255,10 @@ class Store::Implementation {
   SqliteStatement delete_row_ =
       connection_.prepare_statement("DELETE FROM rows WHERE table_name = ? AND key = ?");
   SqliteStatement delete_table_ = connection_.prepare_statement("DELETE FROM rows WHERE table_name = ?");
+  bool is_format_outdated_ = std::stoi(connection_.query_value("PRAGMA user_version")) < kStoredFormatVersion;
+  // The query above has opened the write-ahead log.
+  ino_t database_inode_ = read_inode(database_path_);
+  ino_t wal_inode_ = read_inode(get_wal_path(database_path_));
 };
 
 Store::Store(std::unique_ptr<Implementation> implementation) : implementation_(std::move(implementation)) {}
@@ -253,6 +282,13 @@ tl::expected<StoredState, std::string> Store::load_state() {
 tl::expected<void, std::string> Store::commit_writes(std::span<const StorageWrite> writes) {
   return run_guarded("write", implementation_->get_path(), [&]() -> tl::expected<void, std::string> {
     implementation_->commit_writes(writes);
+    return {};
+  });
+}
+
+tl::expected<void, std::string> Store::check_files() {
+  return run_guarded("write", implementation_->get_path(), [&]() -> tl::expected<void, std::string> {
+    implementation_->check_files();
     return {};
   });
 }

@@ -10,7 +10,7 @@
 
 namespace pomona {
 
-inline constexpr int kStoredFormatVersion = 1;
+inline constexpr int kStoredFormatVersion = 2;
 inline constexpr std::string_view kDatabaseFileName = "state.db";
 
 // Returns the path of the write-ahead log (WAL) that SQLite keeps beside a database.
@@ -33,8 +33,11 @@ class Store {
   tl::expected<StoredState, std::string> load_state();
 
   // Applies `writes` in one transaction, which is durable on success. After a failure the transaction may or
-  // may not be on disk, and the next call must start with the same writes.
+  // may not be on disk, and the next call must start with the same writes. It includes check_files().
   tl::expected<void, std::string> commit_writes(std::span<const StorageWrite> writes);
+
+  // Fails if the database or its write-ahead log was deleted or replaced since it was opened.
+  tl::expected<void, std::string> check_files();
 
  private:
   class Implementation;

@@ -19,11 +19,12 @@ Transport::Transport(Poller& poller, FileDescriptor listener, TransportSettings 
 }
 
 void Transport::apply_settings(TransportSettings settings) {
+  if (selected_replicas_) {
+    settings.replicas.merge(settings_.replicas);
+  }
   settings_ = std::move(settings);
-  std::set<StreamId> configured_ids;
   for (const TransportLink& link : settings_.links) {
     const LinkId id = make_link_id(link.name);
-    configured_ids.insert(id);
     configure_stream(id, link.neighbor,
                      settings_.name < link.neighbor ? std::optional(link.address) : std::nullopt);
     Stream& stream = streams_.at(id);
@@ -31,10 +32,25 @@ void Transport::apply_settings(TransportSettings settings) {
     stream.emulated_delay = link.emulated_delay;
     set_emulation_state(id, link.emulated_state.value_or(stream.emulated_state));
   }
+  update_streams();
+}
+
+void Transport::select_replicas(const std::vector<std::string>& names) {
+  selected_replicas_.emplace(names.begin(), names.end());
+  update_streams();
+}
+
+void Transport::update_streams() {
+  std::set<StreamId> configured_ids;
+  for (const TransportLink& link : settings_.links) {
+    configured_ids.insert(make_link_id(link.name));
+  }
   for (const auto& [replica, address] : settings_.replicas) {
-    const SessionId id{.owner = settings_.name, .replica = replica};
-    configured_ids.insert(id);
-    configure_stream(id, replica, address);
+    if (!selected_replicas_ || selected_replicas_->contains(replica)) {
+      const SessionId id{.owner = settings_.name, .replica = replica};
+      configured_ids.insert(id);
+      configure_stream(id, replica, address);
+    }
   }
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     const auto& [id, stream] = *entry;

@@ -40,6 +40,8 @@ class Transport : private Connection::Listener {
 
   // Established connections stay, whatever key they used, unless their stream is removed or its peer changes.
   void apply_settings(TransportSettings settings);
+  // From now on dials only the replicas `names`, each at the last address that any settings had for it.
+  void select_replicas(const std::vector<std::string>& names);
   // Requires a configured link.
   void set_emulation_state(LinkId link, EmulationState state);
 
@@ -76,6 +78,8 @@ class Transport : private Connection::Listener {
   };
 
   // transport.cc
+  // Adds the sessions with replicas, and removes each stream that is no longer configured.
+  void update_streams();
   void configure_stream(const StreamId& id, const std::string& peer,
                         const std::optional<Endpoint>& dial_address);
   void schedule_connection(Connection& connection) override;
@@ -100,6 +104,7 @@ class Transport : private Connection::Listener {
 
   Poller& poller_;
   TransportSettings settings_;
+  std::optional<std::set<std::string>> selected_replicas_;
   FailureHandler report_failure_;
   FileDescriptor listener_;
   Poller::Watch listener_watch_;

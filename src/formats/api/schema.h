@@ -277,6 +277,7 @@ void visit_fields(auto& fields, Is<ReplicaView> auto& replica) {
   fields.add("caught_up", replica.is_caught_up);
   fields.add("epoch", replica.epoch);
   fields.add("index", replica.index);
+  fields.add("failure", replica.failure);
 }
 
 void visit_fields(auto& fields, Is<StatusView> auto& status) {

@@ -212,7 +212,7 @@ void SimulatedHost::perform_output(Output& output) {
   for (Event& event : output.events) {
     record_event(std::move(event));
   }
-  if (!open_reconfigurations_.empty()) {
+  if (!open_reconfigurations_.empty() || output.has_new_replica_names) {
     settings_ = router_->get_settings();
     callbacks_.on_reconfigured();
   }

@@ -106,7 +106,9 @@ void Exemptions::record_replicas(const StatusView& status) {
   if (!status.is_ready) {
     return;
   }
-  owners_with_new_replicas_.erase(status.name);
+  if (std::ranges::all_of(status.replicas, &ReplicaView::is_caught_up)) {
+    owners_with_new_replicas_.erase(status.name);
+  }
   Replication& replication = replication_[status.name] = {.is_ready = true};
   for (const ReplicaView& replica : status.replicas) {
     if (replica.is_caught_up && mirror_.is_running(replica.name)) {
@@ -121,7 +123,10 @@ bool Exemptions::may_raise_alarm(const AlarmEvent& alarm) const {
   if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
     return true;
   }
-  return alarm.code == "replica_unresponsive" && has_had_replication_faults_;
+  static const std::set<std::string> replication_alarms = {"log_copy_corrupt",     "log_copy_repaired",
+                                                           "log_generation_ended", "replica_unavailable",
+                                                           "replica_unresponsive", "storage_failed"};
+  return replication_alarms.contains(alarm.code) && has_had_replication_faults_;
 }
 
 // An old record can only surface when an adjacency comes up.
@@ -139,7 +144,14 @@ bool Exemptions::may_lack_quorum(const std::string& owner) const {
   if (const auto known = replication_.find(owner); known != replication_.end()) {
     usable_count = known->second.is_ready ? running_count : known->second.caught_up_replicas.size();
   }
-  return running_count < replicas.size() && usable_count <= replicas.size() / 2;
+  return (running_count < replicas.size() && usable_count <= replicas.size() / 2) ||
+         may_use_old_replicas(owner);
+}
+
+bool Exemptions::may_use_old_replicas(const std::string& owner) const {
+  return owners_with_new_replicas_.contains(owner) &&
+         !std::ranges::all_of(options_.get_settings(owner).replicas,
+                              [&](const std::string& name) { return mirror_.is_running(name); });
 }
 
 bool Exemptions::may_fail_write(const std::string& owner, UnixTime sent) const {
@@ -149,7 +161,7 @@ bool Exemptions::may_fail_write(const std::string& owner, UnixTime sent) const {
     return has_had_outage(replica, since) ||
            has_time_since(partition_ends_, {.owner = owner, .replica = replica}, since);
   });
-  // A change of the replica set commits only with every new replica.
+  // A change of the replica set ends only with every new replica, and the old set may lack its quorum.
   const bool is_enough_to_block =
       owners_with_new_replicas_.contains(owner) || 2 * faulty_count >= std::ssize(replicas);
   return has_had_outage(owner, since) || (faulty_count > 0 && is_enough_to_block);

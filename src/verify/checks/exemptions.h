@@ -56,6 +56,8 @@ class Exemptions {
   [[nodiscard]] bool may_be_hidden(const std::string& router) const;
   // Whether `owner` may lack its read or write quorum in a quiet network.
   [[nodiscard]] bool may_lack_quorum(const std::string& owner) const;
+  // Whether `owner` may still wait for a member of its new replica set.
+  [[nodiscard]] bool may_use_old_replicas(const std::string& owner) const;
 
   // P3's deadline covers two detections in a row. These return whether a further silent failure would exceed
   // that limit now, and whether one that did may have delayed a notice that was due at `deadline`.

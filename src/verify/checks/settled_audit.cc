@@ -98,7 +98,8 @@ void audit_status(const HistoryChecker& checker, RouterIndex router, const Statu
                                              status.name));
   }
   for (const ReplicaView& replica : status.replicas) {
-    if (checker.get_mirror().is_running(replica.name) && !replica.is_caught_up) {
+    if (checker.get_mirror().is_running(replica.name) && !replica.is_caught_up &&
+        !checker.get_exemptions().may_use_old_replicas(status.name)) {
       log.add_violation(kLiveness,
                         fmt::format("replica {} of {} has not caught up", replica.name, status.name));
     }

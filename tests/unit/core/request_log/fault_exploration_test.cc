@@ -48,20 +48,27 @@ class FaultExploration {
       start_if_down(name);
     }
     cluster_.run_until_idle();
+    if (!cluster_.get_owner().is_ready() && count_empty_disks() > max_lost_disk_count_) {
+      cluster_.get_owner().recover_accepting_data_loss();
+      cluster_.finish_slice(kOwner);
+      cluster_.run_until_idle();
+    }
     check_owner();
     ASSERT_FALSE(cluster_.get_owner().find_write_error()) << cluster_.get_owner().find_write_error()->message;
     append_update();
     cluster_.run_until_idle();
     check_owner();
     EXPECT_TRUE(uncommitted_updates_.empty());
-    EXPECT_EQ(cluster_.get_owner().get_next_deadline(), kNever);
+    for (const ReplicaView& replica : cluster_.get_owner_status().replicas) {
+      EXPECT_TRUE(replica.is_caught_up) << replica.name;
+    }
     for (const std::string& replica : cluster_.get_replicas()) {
       EXPECT_EQ(cluster_.load_stored_copy(replica).entries, committed_entries_) << "on replica " << replica;
     }
     check_alarms();
   }
 
-  [[nodiscard]] std::uint64_t get_commit_index() const { return commit_index_; }
+  [[nodiscard]] std::uint64_t get_commit_count() const { return commit_count_; }
 
  private:
   struct Action {
@@ -114,6 +121,14 @@ class FaultExploration {
     cluster_.crash_node(name);
   }
 
+  // A replica that has never received a state is no lost disk to this model, but the owner cannot know that.
+  std::size_t count_empty_disks() {
+    const auto is_empty = [&](const std::string& name) {
+      return !cluster_.load_stored_copy(name).header.has_state();
+    };
+    return (is_empty(kOwner) ? 1 : 0) + std::ranges::count_if(cluster_.get_replicas(), is_empty);
+  }
+
   // Marks the disk of `name` as lost, unless that would exceed the documented limit.
   bool try_mark_lost(const std::string& name) {
     if (name != kOwner && std::ranges::count(cluster_.get_replicas(), name) == 0) {
@@ -131,7 +146,15 @@ class FaultExploration {
       cluster_.crash_node(name);
       const std::vector<StoredState>& snapshots = snapshots_[name];
       const std::size_t index = draw_below(snapshots.size() + 1);
-      cluster_.get_node(name).disk = index < snapshots.size() ? snapshots[index] : StoredState();
+      StoredState old_disk = index < snapshots.size() ? snapshots[index] : StoredState();
+      StoredState& disk = cluster_.get_node(name).disk;
+      if (draw_below(3) == 0) {
+        // A stale page: only the header, or only the entries, are old.
+        const char* table = draw_below(2) == 0 ? "log_state" : "log/owner";
+        disk[table] = old_disk[table];
+      } else {
+        disk = std::move(old_disk);
+      }
     }
   }
 
@@ -165,7 +188,7 @@ class FaultExploration {
       update.value = std::to_string(random_());
     }
     update.index = cluster_.append_entry(update.key, update.value);
-    ASSERT_EQ(update.index, commit_index_ + uncommitted_updates_.size() + 1);
+    ASSERT_GT(update.index, uncommitted_updates_.empty() ? commit_index_ : uncommitted_updates_.back().index);
     uncommitted_updates_.push_back(std::move(update));
   }
 
@@ -177,8 +200,9 @@ class FaultExploration {
       return;
     }
     ASSERT_GE(owner->get_commit_index(), commit_index_) << "a committed entry was undone";
-    for (; commit_index_ < owner->get_commit_index(); ++commit_index_) {
+    for (; commit_index_ < owner->get_commit_index(); ++commit_count_) {
       ASSERT_FALSE(uncommitted_updates_.empty()) << "a discarded entry returned";
+      commit_index_ = uncommitted_updates_.front().index;
       apply_update(committed_entries_, uncommitted_updates_.front());
       uncommitted_updates_.pop_front();
     }
@@ -204,9 +228,12 @@ class FaultExploration {
   }
 
   void check_alarms() {
+    const std::set<std::string> expected_codes = {
+        "log_catch_up_blocked", "log_copy_corrupt",     "log_copy_repaired", "log_recovery_forced",
+        "replica_unavailable",  "replica_unresponsive", "storage_failed"};
     for (const std::string& name : LogCluster::get_node_names()) {
       for (const AlarmEvent& alarm : cluster_.get_node(name).alarms) {
-        EXPECT_EQ(alarm.code, "replica_unresponsive") << name << ": " << alarm.message;
+        EXPECT_TRUE(expected_codes.contains(alarm.code)) << name << ": " << alarm.message;
       }
     }
   }
@@ -222,6 +249,7 @@ class FaultExploration {
       {10, false, [this](const auto& name) { snapshots_[name].push_back(cluster_.get_node(name).disk); }},
       {20, false, [this](const auto& name) { cluster_.get_node(name).is_paused = false; }},
       {20, false, [this](const auto& name) { cluster_.get_node(name).is_disk_failing = false; }},
+      {30, false, [this](const auto& name) { cluster_.deliver_replica_set_notice(name); }},
       {3, false, [this](const auto& /*name*/) { shuffle_node_speeds(); }},
       {4, true, [this](const auto& name) { crash_node(name); }},
       {3, true, [this](const auto& /*name*/) { crash_node(kOwner); }},
@@ -247,6 +275,7 @@ class FaultExploration {
   bool is_owner_ready_ = false;
   LogEntries committed_entries_;
   std::uint64_t commit_index_ = 0;
+  std::uint64_t commit_count_ = 0;
   std::deque<LogUpdate> uncommitted_updates_;
 };
 
@@ -263,7 +292,7 @@ TEST(RequestLogExplorationTest, NoCommittedEntryIsEverUndone) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     FaultExploration exploration(seed);
     exploration.run_steps();
-    commit_count += exploration.get_commit_index();
+    commit_count += exploration.get_commit_count();
     if (!HasFailure()) {
       exploration.check_convergence();
     }

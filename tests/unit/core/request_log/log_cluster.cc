@@ -34,19 +34,25 @@ StatusView LogCluster::get_owner_status() {
 
 LogCopy LogCluster::load_stored_copy(const std::string& name) {
   Context context;
-  return CopyStorage(context, kOwner).load_copy(get_node(name).disk);
+  return CopyStorage(context, name, kOwner).load_copy(get_node(name).disk);
 }
 
 bool LogCluster::is_running(const std::string& name) {
   return get_node(name).log != nullptr && !get_node(name).is_paused;
 }
 
+RouterSettings LogCluster::make_settings(const std::string& name) {
+  return {.name = name,
+          .network_id = get_node(name).network_id,
+          .generation = get_node(name).generation,
+          .replicas = name == kOwner ? replicas_ : Names()};
+}
+
 void LogCluster::start_node(const std::string& name) {
   LogNode& node = get_node(name);
   node.context = std::make_unique<Context>();
   node.context->now = {now_, node.wall_time};
-  const RouterSettings settings{.name = name, .replicas = name == kOwner ? replicas_ : Names()};
-  node.log = std::make_unique<RequestLog>(*node.context, settings, node.disk);
+  node.log = std::make_unique<RequestLog>(*node.context, make_settings(name), node.disk);
   finish_slice(name);
 }
 
@@ -146,6 +152,13 @@ void LogCluster::drop_connection(const std::string& replica) {
   }
 }
 
+void LogCluster::deliver_replica_set_notice(const std::string& name) {
+  if (is_running(kOwner) && is_running(name)) {
+    get_node(name).log->handle_replica_set_notice(kOwner, get_owner().make_replica_set_notice());
+    finish_slice(name);
+  }
+}
+
 void LogCluster::finish_slice(const std::string& name) {
   LogNode& node = get_node(name);
   const std::uint64_t commit_index = node.log->get_commit_index();
@@ -205,10 +218,12 @@ std::uint64_t LogCluster::append_entry(const std::string& key, std::optional<std
 }
 
 std::optional<CommandError> LogCluster::reconfigure_owner(const Names& replicas) {
-  std::optional<CommandError> error = get_owner().find_reconfigure_error(replicas);
+  RouterSettings settings = make_settings(kOwner);
+  settings.replicas = replicas;
+  std::optional<CommandError> error = get_owner().find_reconfigure_error(settings);
   if (!error) {
     replicas_ = replicas;
-    get_owner().reconfigure(replicas);
+    get_owner().reconfigure(settings);
     finish_slice(kOwner);
   }
   return error;

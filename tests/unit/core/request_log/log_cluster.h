@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "core/request_log/log_copy.h"
+#include "core/request_log/copy_storage.h"
 #include "core/request_log/request_log.h"
 
 namespace pomona {
@@ -19,6 +19,8 @@ struct LogNode {
   std::deque<StorageWrite> unsynced_writes;
   std::vector<AlarmEvent> alarms;
   UnixTime wall_time;
+  std::string network_id;
+  std::uint64_t generation = 0;
   bool is_paused = false;
   bool is_disk_stalled = false;
   bool is_disk_failing = false;
@@ -46,6 +48,7 @@ class LogCluster {
   // Returns the owner's log as the disk of `name` holds it.
   LogCopy load_stored_copy(const std::string& name);
   bool is_running(const std::string& name);
+  RouterSettings make_settings(const std::string& name);
 
   void start_node(const std::string& name);
   // Loses the unsynced writes. Peers are not told.
@@ -60,6 +63,8 @@ class LogCluster {
   bool sync_oldest_write(const std::string& name);
 
   void drop_connection(const std::string& replica);
+  // Stands for the flooding of the owner's topology record to `name`.
+  void deliver_replica_set_notice(const std::string& name);
   void finish_slice(const std::string& name);
   void advance_time(Duration duration);
   void run_until_idle();

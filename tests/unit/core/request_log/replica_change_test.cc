@@ -32,6 +32,102 @@ TEST_F(RequestLogTest, ReplacementIsCaughtUpOnlyOnceTheOwnDiskHasTheNewSet) {
   EXPECT_TRUE(get_owner_status().replicas[2].is_caught_up);
 }
 
+TEST_F(RequestLogTest, OldReplicaSetServesUntilTheNewOneHasAnswered) {
+  stop_node("d");
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  stop_node("a");
+  commit_entry("t1");
+  EXPECT_EQ(load_stored_copy("c").entries.size(), 1U);
+  EXPECT_FALSE(get_owner_status().replicas[2].is_caught_up);
+
+  restart_node("a");
+  restart_and_settle("d");
+  EXPECT_TRUE(get_owner_status().replicas[2].is_caught_up);
+  EXPECT_EQ(get_owner().get_replica_names(), get_replicas());
+}
+
+TEST_F(RequestLogTest, PendingChangeCanBeWithdrawn) {
+  stop_node("d");
+  stop_node("c");
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  EXPECT_EQ(change_replicas({"a", "b", "c"}), "");
+  commit_entry("t1");
+  EXPECT_EQ(get_owner().get_replica_names(), get_replicas());
+}
+
+TEST_F(RequestLogTest, RemovedReplicasRefuteAnOutdatedConfiguration) {
+  commit_entry("deleted");
+  stop_node("b");
+  stop_node("c");
+  EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
+  EXPECT_EQ(change_replicas({"a", "d", "e"}), "");
+  commit_entry("deleted", std::nullopt);
+  commit_entry("added");
+  restart_node("b");
+  restart_node("c");
+  for (const std::string& name : get_node_names()) {
+    deliver_replica_set_notice(name);
+  }
+  run_until_idle();
+  EXPECT_THAT(load_stored_copy("b").entries, testing::IsEmpty());
+
+  edit_configuration({"a", "b", "c"});
+  restart_node_on_disk("a", {});
+  restart_node_on_disk(kOwner, {});
+  run_until_idle();
+  EXPECT_THAT(get_write_error(), HasSubstr("the log has moved to the replicas a, d, e"));
+  EXPECT_EQ(change_replicas({"a", "d", "e"}), "");
+  expect_committed_keys({"added"});
+}
+
+// Only b has the latest entry, and it is down.
+class LastCopyTest : public RequestLogTest {
+ protected:
+  LastCopyTest() {
+    commit_entry("t1");
+    owner_snapshot = get_node(kOwner).disk;
+    replica_snapshot = get_node("a").disk;
+    stop_node("c");
+    commit_entry("t2");
+    crash_node(kOwner);
+    crash_node("b");
+    start_node("c");
+  }
+
+  void start_on_disks(StoredState owner_disk, StoredState replica_disk) {
+    restart_node_on_disk("a", std::move(replica_disk));
+    restart_node_on_disk(kOwner, std::move(owner_disk));
+    run_until_idle();
+  }
+
+  StoredState owner_snapshot;
+  StoredState replica_snapshot;
+};
+
+TEST_F(LastCopyTest, ReloadCannotReplaceIt) {
+  start_on_disks(owner_snapshot, replica_snapshot);
+  EXPECT_THAT(change_replicas({"a", "d", "c"}), HasSubstr("b may hold the only copies"));
+  restart_and_settle("b");
+  expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(LastCopyTest, ConfigurationWithoutItBlocksTheStart) {
+  edit_configuration({"a", "d", "c"});
+  start_on_disks({}, {});
+  EXPECT_THAT(get_write_error(), HasSubstr("the configuration lacks replicas b"));
+  start_node("b");
+  EXPECT_EQ(change_replicas({"a", "b", "c"}), "");
+  expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(LastCopyTest, EmptyDiskInItsPlaceBlocksTheStart) {
+  restart_node_on_disk("b", {});
+  start_on_disks({}, {});
+  EXPECT_THAT(get_write_error(), HasSubstr("the own copy and those on a, b are empty"));
+  recover_owner();
+  expect_committed_keys({"t1"});
+}
+
 TEST_F(RequestLogTest, NewReplicaSetWaitsForEveryMember) {
   get_node("b").is_paused = true;
   EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
@@ -49,7 +145,7 @@ TEST_F(RequestLogTest, TwoDeadReplicasAreReplacedInTurn) {
   stop_node("c");
   append_entry("t1", "value");
   EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
-  EXPECT_THAT(get_write_error(), HasSubstr("is changing its replica set: waiting for replicas c"));
+  EXPECT_THAT(get_write_error(), HasSubstr("has no quorum: waiting for replicas b (not connected), c"));
   EXPECT_EQ(change_replicas({"a", "d", "e"}), "");
   expect_committed_keys({"t1"});
 }
@@ -83,8 +179,7 @@ TEST_F(RequestLogTest, UnsafeReplicaChangesAreRefused) {
 
   stop_node("c");
   restart_and_settle(kOwner);
-  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
-  EXPECT_THAT(change_replicas({"a", "e", "d"}), HasSubstr("may hold the only copies"));
+  EXPECT_THAT(change_replicas({"a", "b", "d"}), HasSubstr("may hold the only copies"));
 }
 
 TEST_F(RequestLogTest, ConfigurationWithoutAMajorityOfTheReplicasNeedsAnOperator) {
@@ -93,9 +188,7 @@ TEST_F(RequestLogTest, ConfigurationWithoutAMajorityOfTheReplicasNeedsAnOperator
   restart_and_settle(kOwner);
   EXPECT_THAT(get_write_error(), HasSubstr("the configuration lacks replicas b, c"));
 
-  get_owner().recover_accepting_data_loss();
-  finish_slice(kOwner);
-  run_until_idle();
+  recover_owner();
   expect_committed_keys({"t1"});
 }
 
@@ -111,9 +204,7 @@ TEST_F(RequestLogTest, RecoveryAdoptsTheNewestReachableStateAndOutranksTheOthers
   get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
   restart_node_on_disk(kOwner, {});
   restart_and_settle("a");
-  get_owner().recover_accepting_data_loss();
-  finish_slice(kOwner);
-  run_until_idle();
+  recover_owner();
   expect_committed_keys({"t1"});
   EXPECT_THAT(get_write_error(), HasSubstr("no quorum"));
 

@@ -40,6 +40,18 @@ class RequestLogTest : public testing::Test, public LogCluster {
     return error ? error->message : "";
   }
 
+  Names list_alarm_codes(const std::string& name) {
+    Names codes;
+    std::ranges::transform(get_node(name).alarms, std::back_inserter(codes), &AlarmEvent::code);
+    return codes;
+  }
+
+  void recover_owner() {
+    get_owner().recover_accepting_data_loss();
+    finish_slice(kOwner);
+    run_until_idle();
+  }
+
   void expect_committed_keys(const Names& keys) {
     ASSERT_TRUE(get_owner().is_ready()) << get_write_error();
     Names actual_keys;

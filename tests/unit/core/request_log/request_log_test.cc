@@ -42,7 +42,7 @@ TEST_F(RequestLogTest, OneSliceMakesOneWriteAndOneFramePerReplica) {
   EXPECT_EQ(get_connection("a").frames_to_replica.size(), 1U);
   run_until_idle();
   EXPECT_EQ(get_owner().get_commit_index(), 500U);
-  EXPECT_EQ(get_owner().get_next_deadline(), kNever);
+  EXPECT_EQ(get_owner().get_next_deadline(), TimePoint() + kProbeInterval);
 }
 
 TEST_F(RequestLogTest, DeletedKeyStaysDeletedOnTwoOldDisks) {
@@ -183,7 +183,7 @@ TEST_F(RequestLogTest, SilentSessionIsClosedAfterTheResponseTimeout) {
   EXPECT_TRUE(get_connection("c").is_owner_end_open);
   advance_time(Duration(1));
   EXPECT_FALSE(get_connection("c").is_owner_end_open);
-  EXPECT_EQ(get_owner().get_next_deadline(), kNever);
+  EXPECT_EQ(get_owner().get_next_deadline(), TimePoint() + kProbeInterval);
 }
 
 TEST_F(RequestLogTest, PausedReplicaHasABoundedBacklog) {
@@ -213,6 +213,9 @@ TEST_F(RequestLogTest, LostQuorumNamesTheReplicasAndKeepsTheEntry) {
   EXPECT_THAT(get_write_error(),
               HasSubstr("no quorum: waiting for replicas a (not connected), b (storage failure)"));
 
+  EXPECT_THAT(list_alarm_codes(kOwner), ElementsAre("replica_unavailable"));
+  EXPECT_EQ(get_owner_status().replicas[1].failure, "storage failure");
+
   get_node("b").is_disk_failing = false;
   run_until_idle();
   expect_committed_keys({"t1"});
@@ -224,6 +227,7 @@ TEST_F(RequestLogTest, OwnDiskFailureIsReportedUntilTheRetrySucceeds) {
   append_entry("t1", "value");
   run_until_idle();
   EXPECT_EQ(get_write_error(), "storage_failure: owner cannot save requests: disk is full");
+  EXPECT_THAT(list_alarm_codes(kOwner), ElementsAre("storage_failed"));
   expect_committed_keys({});
 
   get_node(kOwner).is_disk_failing = false;
@@ -251,11 +255,112 @@ TEST_F(RequestLogTest, OldProcessDoesNotOverwriteItsSuccessor) {
   get_node(kOwner) = std::move(old_process);
   append_entry("t3", "value");
   run_until_idle();
-  EXPECT_THAT(get_write_error(), HasSubstr("a (holds a newer log of a router with the same name)"));
+  EXPECT_THAT(get_write_error(), HasSubstr("is superseded: replica a holds a newer request log"));
+  EXPECT_EQ(get_owner().find_read_error().value().code, ErrorCode::kNotReady);
+  EXPECT_THAT(get_owner().get_replica_names(), IsEmpty());
   expect_committed_keys({"t1"});
 
   restart_and_settle(kOwner);
   expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(RequestLogTest, StalledDiskIsReportedAfterTheRequestTimeout) {
+  get_node(kOwner).is_disk_stalled = true;
+  append_entry("t1", "value");
+  run_until_idle();
+  advance_time(Timers().request_timeout);
+  EXPECT_THAT(get_write_error(), HasSubstr("the disk has completed no write for 5000ms"));
+  EXPECT_THAT(list_alarm_codes(kOwner), ElementsAre("storage_failed"));
+  EXPECT_FALSE(get_owner().find_read_error());
+
+  get_node(kOwner).is_disk_stalled = false;
+  run_until_idle();
+  EXPECT_EQ(get_write_error(), "");
+}
+
+TEST_F(RequestLogTest, PausedReplicaOfAnIdleOwnerStopsCountingAsCaughtUp) {
+  get_node("c").is_paused = true;
+  advance_time(kProbeInterval);
+  run_until_idle();
+  advance_time(kInitialResponseTimeout);
+  EXPECT_THAT(get_owner_status().replicas,
+              ElementsAre(Field(&ReplicaView::is_caught_up, true), Field(&ReplicaView::is_caught_up, true),
+                          Field(&ReplicaView::is_caught_up, false)));
+  EXPECT_THAT(list_alarm_codes(kOwner), ElementsAre("replica_unresponsive"));
+}
+
+TEST_F(RequestLogTest, LaggingReplicaIsNotCaughtUp) {
+  get_node("c").is_disk_stalled = true;
+  commit_entry("t1");
+  EXPECT_TRUE(get_owner_status().replicas[2].is_caught_up);
+  advance_time(std::chrono::seconds(1));
+  EXPECT_FALSE(get_owner_status().replicas[2].is_caught_up);
+}
+
+TEST_F(RequestLogTest, EachRepairedCopyIsReported) {
+  const StoredState owner_snapshot = get_node(kOwner).disk;
+  commit_entry("t1");
+  restart_and_settle(kOwner);
+  restart_and_settle("a");
+  EXPECT_THAT(list_alarm_codes(kOwner), IsEmpty());
+
+  restart_node_on_disk(kOwner, owner_snapshot);
+  run_until_idle();
+  restart_node_on_disk("a", {});
+  run_until_idle();
+  EXPECT_THAT(list_alarm_codes(kOwner), ElementsAre("log_copy_repaired", "log_copy_repaired"));
+  EXPECT_EQ(get_owner_status().counters["log_repaired_copies"], 2U);
+}
+
+TEST_F(RequestLogTest, OwnerWithoutQuorumShowsTheHighestPositionThatHasAnswered) {
+  commit_entry("deleted");
+  const StoredState snapshot = get_node(kOwner).disk;
+  commit_entry("deleted", std::nullopt);
+  commit_entry("added");
+  stop_node("b");
+  stop_node("c");
+  restart_node_on_disk(kOwner, snapshot);
+  run_until_idle();
+  EXPECT_FALSE(get_owner().is_ready());
+  EXPECT_THAT(get_owner().get_entries(), ElementsAre(Key("added")));
+  EXPECT_EQ(get_node(kOwner).disk, snapshot);
+}
+
+TEST_F(RequestLogTest, RebuiltLogReusesNoIndex) {
+  const auto rebuild_log = [&](UnixTime time) {
+    for (const std::string& name : get_node_names()) {
+      get_node(name).wall_time = time;
+      restart_node_on_disk(name, {});
+    }
+    run_until_idle();
+  };
+  rebuild_log(UnixTime(std::chrono::seconds(1)));
+  for (int number = 0; number < 5000; ++number) {
+    get_owner().append("t1", "value");
+  }
+  commit_entry("t1");
+  const std::uint64_t last_index = get_owner().get_commit_index();
+  rebuild_log(UnixTime(std::chrono::milliseconds(1010)));
+  EXPECT_GT(append_entry("t1", "value"), last_index);
+}
+
+TEST_F(RequestLogTest, HintsShareOneWriteAndWaitForAQuorum) {
+  commit_entry("unchanged");
+  stop_node("a");
+  stop_node("b");
+  for (const char* key : {"unchanged", "first", "second", "first", "overridden"}) {
+    get_owner().save_hint(key, "value");
+  }
+  advance_time(kHintDelay);
+  EXPECT_THAT(get_node(kOwner).unsynced_writes, IsEmpty());
+
+  restart_and_settle("a");
+  commit_entry("overridden", std::nullopt);
+  advance_time(kHintDelay);
+  ASSERT_EQ(get_node(kOwner).unsynced_writes.size(), 1U);
+  run_until_idle();
+  expect_committed_keys({"first", "second", "unchanged"});
+  EXPECT_EQ(get_owner().get_commit_index(), 4U);
 }
 
 TEST(SmallRequestLogTest, EveryReplicaCountCommitsAndRestarts) {

@@ -80,9 +80,9 @@ TEST_F(StoreTest, FileInPlaceOfTheDirectoryIsNamed) {
 
 TEST_F(StoreTest, NewerFormatIsRefusedAndLeftUnchanged) {
   create_database();
-  SqliteConnection(database_path).execute_script("PRAGMA user_version = 2");
+  SqliteConnection(database_path).execute_script("PRAGMA user_version = 3");
   const std::string content = read_database();
-  EXPECT_THAT(get_load_error(), HasSubstr("format version is 2"));
+  EXPECT_THAT(get_load_error(), HasSubstr("format version is 3"));
   EXPECT_TRUE(read_database() == content);
 }
 
@@ -91,12 +91,34 @@ TEST_F(StoreTest, NewerFormatInTheWriteAheadLogIsRefusedAndLeftUnchanged) {
   {
     SqliteConnection crashed_program(database_path);
     crashed_program.set_checkpoint_on_close(false);
-    crashed_program.execute_script("PRAGMA user_version = 2");
+    crashed_program.execute_script("PRAGMA user_version = 3");
   }
   const std::string content = read_database();
-  EXPECT_THAT(get_load_error(), HasSubstr("format version is 2"));
+  EXPECT_THAT(get_load_error(), HasSubstr("format version is 3"));
   EXPECT_TRUE(read_database() == content);
   EXPECT_TRUE(fs::exists(get_wal_path(database_path)));
+}
+
+TEST_F(StoreTest, FirstWriteUpgradesAnOlderFormat) {
+  const auto read_version = [&] {
+    return SqliteConnection(database_path).query_value("PRAGMA user_version");
+  };
+  create_database();
+  SqliteConnection(database_path).execute_script("PRAGMA user_version = 1");
+  ASSERT_TRUE(load_directory(data_directory));
+  EXPECT_EQ(read_version(), "1");
+  create_database();
+  EXPECT_EQ(read_version(), "2");
+}
+
+TEST_F(StoreTest, WriteToADeletedFileFails) {
+  for (const fs::path& path : {get_wal_path(database_path), database_path}) {
+    Store store = open_store(data_directory);
+    ASSERT_TRUE(commit_mutations(store, {{"table", "key", "before"}}));
+    ASSERT_TRUE(fs::remove(path));
+    EXPECT_THAT(store.check_files().error(), HasSubstr("was deleted or replaced"));
+    EXPECT_FALSE(commit_mutations(store, {{"table", "key", "after"}}));
+  }
 }
 
 TEST_F(StoreTest, DatabaseOfAnotherProgramIsRefused) {

@@ -1,0 +1,162 @@
+#include "core/request_log/state_selection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace pomona {
+namespace {
+
+struct NamedHeader {
+  std::string description;
+  const LogHeader* header;
+};
+
+std::vector<NamedHeader> list_headers(const ReadCopies& copies) {
+  std::vector<NamedHeader> headers{{"the own copy", &copies.own}};
+  for (const auto& [name, header] : copies.replicas) {
+    headers.push_back({"the copy on " + name, &header});
+  }
+  return headers;
+}
+
+std::ptrdiff_t count_equal_copies(const ReadCopies& copies, const LogHeader& header) {
+  return std::ranges::count_if(list_headers(copies),
+                               [&](const NamedHeader& copy) { return is_same_state(*copy.header, header); });
+}
+
+// Returns the copy that names the latest replica set. A removed replica has no state, but names its
+// successors.
+const LogHeader& find_latest_membership(const ReadCopies& copies, const LogHeader& selected) {
+  const LogHeader* latest = &selected;
+  for (const auto& [description, header] : list_headers(copies)) {
+    if (!header->has_state() &&
+        header->replica_set_epoch > std::max(selected.position.epoch, latest->replica_set_epoch)) {
+      latest = header;
+    }
+  }
+  return *latest;
+}
+
+std::optional<std::string> find_content_conflict(const ReadCopies& copies, const LogHeader& selected) {
+  if (selected.is_damaged()) {
+    return "a copy is damaged, and no other has a state";
+  }
+  for (const auto& [description, header] : list_headers(copies)) {
+    if (header->position > selected.position) {
+      return fmt::format(
+          "{} is ahead of the others but lacks their format or network_id, so its data directory is that of "
+          "another network",
+          description);
+    }
+    if (header->has_state() && header->position == selected.position && header->digest != selected.digest &&
+        count_equal_copies(copies, *header) >= count_equal_copies(copies, selected)) {
+      return fmt::format(
+          "{} differs from another at epoch {}, index {}, and no majority shows which is intact", description,
+          selected.position.epoch, selected.position.index);
+    }
+  }
+  return std::nullopt;
+}
+
+// The own copy is written last, so it cannot be the only one that has adopted a network_id.
+std::optional<std::string> find_foreign_own_copy(const ReadCopies& copies) {
+  Provenance highest = Provenance::kNoState;
+  for (const auto& [name, header] : copies.replicas) {
+    highest = std::max(highest, get_provenance(header));
+  }
+  if (get_provenance(copies.own) != Provenance::kNetworkId || highest == Provenance::kNoState ||
+      highest == Provenance::kNetworkId) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the data directory belongs to network {}, and neither the configuration nor a replica does",
+      copies.own.network_id);
+}
+
+// A committed entry is on the own disk and on a majority of the replica set of its state.
+std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogHeader& selected,
+                                            const std::vector<std::string>& replicas) {
+  const std::vector<std::string> removed = list_removed_replicas(selected.replicas, replicas);
+  std::vector<std::string> empty;
+  for (const std::string& name : selected.replicas) {
+    const auto copy = copies.replicas.find(name);
+    if (!copies.own.has_state() && copy != copies.replicas.end() && !copy->second.has_state()) {
+      empty.push_back(name);
+    }
+  }
+  // A first start that was interrupted leaves a state without appends on a minority.
+  const bool may_be_first_state = removed.empty() && selected.position.index == 0;
+  if (selected.replicas.empty() || may_be_first_state ||
+      removed.size() + empty.size() < get_majority_count(selected.replicas.size())) {
+    return std::nullopt;
+  }
+  if (removed.empty()) {
+    return fmt::format("the own copy and those on {} are empty or damaged, so the others may be outdated",
+                       fmt::join(empty, ", "));
+  }
+  return fmt::format("the configuration lacks replicas {}, which may hold the only copies of saved requests",
+                     fmt::join(removed, ", "));
+}
+
+}  // namespace
+
+Provenance get_provenance(const LogHeader& header) {
+  if (!header.has_state()) {
+    return Provenance::kNoState;
+  }
+  if (header.format_version == 1) {
+    return Provenance::kFormat1;
+  }
+  return header.network_id.empty() ? Provenance::kDigest : Provenance::kNetworkId;
+}
+
+bool is_same_state(const LogHeader& first, const LogHeader& second) {
+  return first.position == second.position && first.digest == second.digest &&
+         get_provenance(first) == get_provenance(second);
+}
+
+std::vector<std::string> list_removed_replicas(const std::vector<std::string>& old_replicas,
+                                               const std::vector<std::string>& new_replicas) {
+  std::vector<std::string> removed = old_replicas;
+  std::erase_if(removed, [&](const std::string& name) { return std::ranges::count(new_replicas, name) > 0; });
+  return removed;
+}
+
+const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present) {
+  const auto compute_rank = [&](const LogHeader& header) {
+    return std::tuple(get_provenance(header), header.position, count_equal_copies(copies, header));
+  };
+  const LogHeader* best = &present;
+  for (const auto& [description, header] : list_headers(copies)) {
+    if (compute_rank(*header) > compute_rank(*best)) {
+      best = header;
+    }
+  }
+  return *best;
+}
+
+const std::vector<std::string>* find_latest_replica_set(const ReadCopies& copies, const LogHeader& selected) {
+  const LogHeader& latest = find_latest_membership(copies, selected);
+  return latest.has_state() || latest.replica_set_epoch != 0 ? &latest.replicas : nullptr;
+}
+
+std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const LogHeader& selected,
+                                              const std::vector<std::string>& replicas,
+                                              const std::string& network_id) {
+  if (const LogHeader& latest = find_latest_membership(copies, selected);
+      latest.replica_set_epoch > selected.position.epoch) {
+    return fmt::format("the configuration is outdated: the log has moved to the replicas {}",
+                       fmt::join(latest.replicas, ", "));
+  }
+  if (auto risk = network_id.empty() ? find_foreign_own_copy(copies) : std::nullopt) {
+    return risk;
+  }
+  if (auto risk = find_content_conflict(copies, selected)) {
+    return risk;
+  }
+  return find_lost_quorum(copies, selected, replicas);
+}
+
+}  // namespace pomona

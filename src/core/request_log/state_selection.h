@@ -1,0 +1,40 @@
+// Decides which of the copies that catch-up has read becomes the log's state, and when none may.
+#pragma once
+
+#include "core/request_log/log_copy.h"
+
+namespace pomona {
+
+// The headers of one generation of a log.
+struct ReadCopies {
+  LogHeader own;
+  std::map<std::string, LogHeader> replicas;  // Those that have answered, by name.
+};
+
+// How much of its origin a copy proves. A log's provenance only grows, so a copy that is ahead of one with a
+// higher provenance belongs to another log.
+enum class Provenance : std::uint8_t { kNoState, kFormat1, kDigest, kNetworkId };
+
+Provenance get_provenance(const LogHeader& header);
+
+// Returns whether two copies hold the same state.
+bool is_same_state(const LogHeader& first, const LogHeader& second);
+
+// Returns the members of `old_replicas` that `new_replicas` lacks.
+std::vector<std::string> list_removed_replicas(const std::vector<std::string>& old_replicas,
+                                               const std::vector<std::string>& new_replicas);
+
+// Returns the best of `copies` and `present`: by provenance, then by position, then by the number of copies
+// with that content. It prefers `present` to an equal one.
+const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present);
+
+// Returns the latest replica set that `copies` or `selected` name, or nullptr.
+const std::vector<std::string>* find_latest_replica_set(const ReadCopies& copies, const LogHeader& selected);
+
+// Returns why adopting `selected` could undo a committed entry although `copies` are a read quorum of
+// `replicas`, or nullopt. `network_id` is the configured one.
+std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const LogHeader& selected,
+                                              const std::vector<std::string>& replicas,
+                                              const std::string& network_id);
+
+}  // namespace pomona

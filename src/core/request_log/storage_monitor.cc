@@ -1,0 +1,30 @@
+#include "core/request_log/storage_monitor.h"
+
+#include <fmt/chrono.h>
+
+namespace pomona {
+
+void StorageMonitor::handle_storage_synced(std::uint64_t sequence) {
+  synced_sequence_ = sequence;
+  stall_deadline_ = kNever;
+  error_.reset();
+}
+
+void StorageMonitor::handle_storage_failed(std::string_view message) {
+  if (!std::exchange(error_, message)) {
+    ++failure_count_;
+    context_.raise_alarm("storage_failed", *error_);
+  }
+}
+
+void StorageMonitor::run_timer(Duration timeout) {
+  if (synced_sequence_ < context_.last_storage_sequence) {
+    stall_deadline_ = std::min(stall_deadline_, context_.now.monotonic + timeout);
+  }
+  if (get_next_deadline() <= context_.now.monotonic) {
+    handle_storage_failed(fmt::format("the disk has completed no write for {}",
+                                      duration_cast<std::chrono::milliseconds>(timeout)));
+  }
+}
+
+}  // namespace pomona

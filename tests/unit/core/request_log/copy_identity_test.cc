@@ -1,0 +1,247 @@
+// Damaged and foreign copies, generations, and the migration of format 1.
+#include "core/request_log/log_codec.h"
+#include "core/request_log/replica_session.h"
+#include "request_log_fixture.h"
+
+namespace pomona {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::Key;
+using testing::Optional;
+
+const Names kCopyHolders = {kOwner, "a", "b", "c"};
+
+class CopyIdentityTest : public RequestLogTest {
+ protected:
+  // Commits t1, and leaves in `old_disks` a state that also has the entry "deleted".
+  CopyIdentityTest() {
+    commit_entry("deleted");
+    commit_entry("t1", "old");
+    for (const std::string& name : kCopyHolders) {
+      old_disks[name] = get_node(name).disk;
+    }
+    commit_entry("deleted", std::nullopt);
+    commit_entry("t1", "new");
+  }
+
+  void restore_stale_entries(const std::string& name) {
+    get_node(name).disk["log/owner"] = old_disks[name]["log/owner"];
+  }
+
+  void edit_header(const std::string& name, const std::function<void(wire::LogHeader&)>& edit) {
+    std::string& row = get_node(name).disk["log_state"][kOwner];
+    wire::LogHeader header;
+    ASSERT_TRUE(header.ParseFromString(row));
+    edit(header);
+    row = header.SerializeAsString();
+  }
+
+  void convert_to_format_1(const std::string& name) {
+    edit_header(name, [](wire::LogHeader& header) {
+      header.clear_format_version();
+      header.clear_digest();
+      header.clear_network_id();
+      header.clear_holder();
+    });
+  }
+
+  void restart_all(const std::string& network_id = "production") {
+    for (const std::string& name : get_node_names()) {
+      get_node(name).network_id = network_id;
+      restart_node(name);
+    }
+    run_until_idle();
+  }
+
+  // Returns the owner's disk in another network, whose epoch is higher.
+  static StoredState make_staging_disk(const std::string& network_id) {
+    LogCluster staging;
+    staging.get_node(kOwner).network_id = network_id;
+    staging.get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+    staging.restart_node(kOwner);
+    staging.run_until_idle();
+    staging.append_entry("staging", "value");
+    staging.run_until_idle();
+    return staging.get_node(kOwner).disk;
+  }
+
+  void expect_intact_copies() {
+    ASSERT_EQ(get_write_error(), "");
+    for (const std::string& name : kCopyHolders) {
+      const LogCopy copy = load_stored_copy(name);
+      EXPECT_EQ(copy.entries, (LogEntries{{"t1", {"new", 4}}})) << name;
+      EXPECT_TRUE(copy.header.has_state()) << name;
+      EXPECT_EQ(copy.header.format_version, kLogFormatVersion) << name;
+      EXPECT_EQ(copy.header.network_id, get_node(name).network_id) << name;
+    }
+  }
+
+  std::map<std::string, StoredState> old_disks;
+};
+
+TEST_F(CopyIdentityTest, StaleEntriesUnderACurrentHeaderAreRefilled) {
+  restore_stale_entries(kOwner);
+  restore_stale_entries("a");
+  restart_all();
+  expect_intact_copies();
+  EXPECT_THAT(list_alarm_codes(kOwner), ElementsAre("log_copy_corrupt", "log_copy_repaired"));
+  EXPECT_THAT(list_alarm_codes("a"), ElementsAre("log_copy_corrupt"));
+}
+
+TEST_F(CopyIdentityTest, DamagedLastCopyIsKeptForTheOperator) {
+  restore_stale_entries(kOwner);
+  edit_configuration({});
+  restart_all();
+  restart_all();
+  EXPECT_THAT(get_write_error(), HasSubstr("a copy is damaged, and no other has a state"));
+  EXPECT_EQ(get_owner().find_state_digest(), std::nullopt);
+  recover_owner();
+  expect_committed_keys({"deleted", "t1"});
+}
+
+TEST_F(CopyIdentityTest, DirectoryOfAnotherNetworkOrRouterIsRefused) {
+  restart_all();
+  const StoredState& disk = get_node(kOwner).disk;
+  EXPECT_EQ(find_directory_conflict(make_settings(kOwner), disk), std::nullopt);
+  EXPECT_EQ(find_directory_conflict({.name = kOwner}, disk), std::nullopt);
+  EXPECT_THAT(find_directory_conflict(make_settings(kOwner), make_staging_disk("staging")),
+              Optional(HasSubstr("belongs to router owner of network staging")));
+  EXPECT_THAT(find_directory_conflict(make_settings("a"), disk),
+              Optional(HasSubstr("belongs to router owner of network production, but this is router a")));
+
+  convert_to_format_1(kOwner);
+  EXPECT_THAT(find_directory_conflict(make_settings("e"), disk),
+              Optional(HasSubstr("belongs to router owner")));
+  edit_header(kOwner, [](wire::LogHeader& header) { header.set_format_version(3); });
+  EXPECT_THAT(find_directory_conflict(make_settings(kOwner), disk), Optional(HasSubstr("of format 3")));
+}
+
+TEST_F(CopyIdentityTest, ForeignCopyOverwritesNothingWhenOnlyOneNetworkHasAnId) {
+  for (const auto& [network_id, staging_id] : {std::pair("", "staging"), std::pair("production", "")}) {
+    restart_all(network_id);
+    get_node(kOwner).disk = make_staging_disk(staging_id);
+    restart_all(network_id);
+    EXPECT_THAT(get_write_error(), HasSubstr("data directory"));
+    get_node(kOwner).disk = {};
+    restart_all(network_id);
+    expect_intact_copies();
+  }
+}
+
+TEST_F(CopyIdentityTest, ReplicaOfAnotherNetworkRefusesUntilItIsCorrected) {
+  restart_all();
+  get_node("c").network_id = "staging";
+  restart_node_on_disk("c", {});
+  commit_entry("t2");
+  EXPECT_EQ(get_owner_status().replicas[2].failure, "belongs to network staging");
+  EXPECT_THAT(list_alarm_codes("c"), ElementsAre("replica_session_refused"));
+  EXPECT_FALSE(load_stored_copy("c").header.has_state());
+
+  get_node("c").log->reconfigure({.name = "c", .network_id = "production"});
+  advance_time(kProbeInterval);
+  run_until_idle();
+  EXPECT_TRUE(get_owner_status().replicas[2].is_caught_up);
+}
+
+TEST_F(CopyIdentityTest, ReloadAdoptsANetworkIdButCannotChangeIt) {
+  for (const std::string& name : kCopyHolders) {
+    get_node(name).network_id = "production";
+  }
+  EXPECT_EQ(change_replicas(get_replicas()), "");
+  expect_intact_copies();
+  get_node(kOwner).network_id = "staging";
+  EXPECT_THAT(change_replicas(get_replicas()), HasSubstr("belongs to network production"));
+}
+
+TEST_F(CopyIdentityTest, HigherGenerationStartsEmptyAndEndsTheLowerOne) {
+  get_node(kOwner).generation = 1;
+  edit_configuration({"c", "d", "e"});
+  restart_and_settle(kOwner);
+  expect_committed_keys({});
+  EXPECT_THAT(list_alarm_codes(kOwner), ElementsAre("log_generation_ended"));
+
+  get_node(kOwner).generation = 0;
+  EXPECT_THAT(find_directory_conflict(make_settings(kOwner), get_node(kOwner).disk),
+              Optional(HasSubstr("belongs to generation 1")));
+  edit_configuration({"a", "b", "c"});
+  restart_node("a");
+  restart_node_on_disk(kOwner, {});
+  run_until_idle();
+  EXPECT_THAT(get_write_error(), HasSubstr("replica c holds generation 1"));
+}
+
+TEST_F(CopyIdentityTest, UnknownHeaderFieldsSurviveWritesAndTransfers) {
+  const std::string unknown_field("\xa0\x06\x07", 3);  // Field 100, with the value 7.
+  for (const std::string& name : kCopyHolders) {
+    get_node(name).disk["log_state"][kOwner] += unknown_field;
+  }
+  get_node(kOwner).disk = get_node("a").disk = {};
+  restart_all();
+  commit_entry("t2");
+  for (const std::string& name : kCopyHolders) {
+    EXPECT_EQ(load_stored_copy(name).header.unknown_fields, unknown_field) << name;
+  }
+}
+
+class MigrationTest : public CopyIdentityTest {
+ protected:
+  MigrationTest() {
+    std::ranges::for_each(kCopyHolders, [this](const std::string& name) { convert_to_format_1(name); });
+  }
+};
+
+TEST_F(MigrationTest, EmptyAndRolledBackCopiesAreRefilled) {
+  get_node(kOwner).disk = {};
+  get_node("a").disk = old_disks["a"];
+  convert_to_format_1("a");
+  restart_all();
+  expect_intact_copies();
+}
+
+TEST_F(MigrationTest, CopyWithAStalePageLosesAgainstTheOthers) {
+  std::map<std::string, StoredState> intact_disks;
+  for (const std::string& name : kCopyHolders) {
+    intact_disks[name] = get_node(name).disk;
+  }
+  for (const std::string& damaged_name : kCopyHolders) {
+    for (const std::string& name : kCopyHolders) {
+      get_node(name).disk = intact_disks[name];
+    }
+    restore_stale_entries(damaged_name);
+    restart_all();
+    expect_intact_copies();
+  }
+}
+
+TEST_F(MigrationTest, CopiesThatDifferWithoutAMajorityNeedAnOperator) {
+  restore_stale_entries(kOwner);
+  get_node("b").disk = get_node("c").disk = {};
+  restart_all();
+  EXPECT_THAT(get_write_error(), HasSubstr("no majority shows which is intact"));
+}
+
+TEST_F(MigrationTest, CopyKeepsItsFormatUntilTheOthersAreRead) {
+  get_node("c").is_disk_stalled = get_node("b").is_disk_stalled = true;
+  restart_all();
+  EXPECT_FALSE(get_owner().is_ready());
+  for (const std::string& name : kCopyHolders) {
+    EXPECT_EQ(load_stored_copy(name).header.format_version, 1U);
+    EXPECT_EQ(load_stored_copy(name).header.network_id, "");
+  }
+  EXPECT_THAT(get_owner().get_entries(), ElementsAre(Key("t1")));
+}
+
+TEST_F(MigrationTest, ConfigurationNeedsNoNetworkId) {
+  restart_all("");
+  expect_intact_copies();
+  EXPECT_THAT(get_owner_status().replicas, Each(Field(&ReplicaView::is_caught_up, true)));
+  EXPECT_THAT(list_alarm_codes(kOwner), testing::Not(Contains("log_copy_repaired")));
+}
+
+}  // namespace
+}  // namespace pomona
