@@ -240,3 +240,14 @@ def test_metrics_pass_promtool_and_show_the_state(ring, client):
     assert samples['pomona_link_reserved_bytes_per_second{link="r0_r1",neighbor="r1"}'] == 1e8
     assert samples['pomona_replica_connected{replica="r1"}'] == 1
     assert samples["pomona_topology_digest"] == int(ring.fetch("r0", "status")["topology_digest"][:12], 16)
+
+
+def test_a_restore_takes_its_path_and_is_saved_even_if_it_does_not_fit(client):
+    on_path = {**REQUEST, "restore": {"path": ["r3_r0", "r2_r3"]}}
+    too_large = {"tunnels": [{**REQUEST, "name": "large", "bandwidth_mbps": 1_000_000, "restore": {}}]}
+    assert is_valid_request("PUT", TUNNEL, on_path)
+    assert is_valid_request("POST", "/v1/tunnel-batches", too_large)
+
+    assert client.call("PUT", TUNNEL, on_path, expected_status=201, name="t")["path"] == ["r3_r0", "r2_r3"]
+    assert client.call("POST", "/v1/tunnel-batches", too_large, expected_status=200)[0]["status"] == 201
+    assert client.call("GET", TUNNEL, expected_status=200, name="large")["reason"]["code"] == "exceeds_capacity"
