@@ -250,4 +250,5 @@ def test_a_restore_takes_its_path_and_is_saved_even_if_it_does_not_fit(client):
 
     assert client.call("PUT", TUNNEL, on_path, expected_status=201, name="t")["path"] == ["r3_r0", "r2_r3"]
     assert client.call("POST", "/v1/tunnel-batches", too_large, expected_status=200)[0]["status"] == 201
-    assert client.call("GET", TUNNEL, expected_status=200, name="large")["reason"]["code"] == "exceeds_capacity"
+    large = client.call("GET", TUNNEL, expected_status=200, name="large")
+    assert large["reason"]["code"] == "exceeds_capacity"

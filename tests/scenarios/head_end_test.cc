@@ -320,5 +320,46 @@ TEST_F(Previews, DoNotDelayARequestThatArrivesAfterThem) {
   EXPECT_EQ(get_outcome(wait_for_reply(previews.back())), "refused: exceeds_capacity");
 }
 
+TEST_F(TightPacking, SurvivesARestartOfTheHeadEndOnAnEmptyDisk) {
+  restart_router("a", DiskChoice::kEmpty);
+  wait_for_convergence();
+
+  EXPECT_EQ(get_status("a").up_tunnel_count, tunnel_count);
+}
+
+using PathHints = Scenario;
+
+TEST_F(PathHints, AreSavedWithTheirRequest) {
+  start_network(make_diamond());
+  const PutTunnel put{
+      .name = "t", .spec = {.tail_end = "d", .bandwidth_mbps = 1}, .restore = RestoreOptions{{"ac", "cd"}}};
+  ASSERT_EQ(get_outcome(run_command("a", put)), "ok");
+
+  restart_router("a");
+  wait_for_convergence();
+
+  const std::vector<HistoryEntry> history = get_tunnel("a/t").history;
+  EXPECT_THAT(std::ranges::find(history, true, &HistoryEntry::is_up)->message,
+              testing::HasSubstr("metric 60"));
+}
+
+TEST_F(PathHints, FollowARestorationWithoutChangingTheRevision) {
+  start_network(make_diamond());
+  add_tunnel("a/small", {.tail_end = "d", .bandwidth_mbps = 600});
+  const std::uint64_t revision = get_tunnel("a/small").revision;
+  cut_link("bd");
+  run_for(3s);
+  add_tunnel("a/large", {.tail_end = "b", .bandwidth_mbps = 700});
+  repair_link("bd");
+  wait_for_convergence();
+
+  restart_router("a");
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("a/small"), ElementsAre("ac", "cd"));
+  EXPECT_EQ(get_events("a/small").back().setup.search_count, 0);
+  EXPECT_EQ(get_tunnel("a/small").revision, revision);
+}
+
 }  // namespace
 }  // namespace pomona

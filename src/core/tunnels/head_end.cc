@@ -19,9 +19,10 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& n
       groups_(context, settings, network),
       selector_(context, settings, network, table_, hints),
       engine_(context, settings, network, signaling, table_, selector_, boot_id),
-      lifecycle_(context, settings, network, signaling, table_, engine_),
+      path_hints_(context, log, table_),
+      lifecycle_(context, settings, network, signaling, table_, engine_, path_hints_),
       moves_(context, network, signaling, table_, selector_, engine_, lifecycle_),
-      requests_(context, settings, log, table_, groups_, engine_, lifecycle_),
+      requests_(context, settings, log, table_, groups_, engine_, lifecycle_, path_hints_),
       previewer_(context, settings, network, table_, groups_, selector_),
       tracer_(context, network, signaling) {}
 
@@ -47,6 +48,7 @@ void HeadEnd::load_saved_tunnels() {
   }
   if (log_.is_ready()) {
     table_.start_publishing();
+    path_hints_.remove_orphans();
     engine_.handle_topology_changed();  // Blocked setups may now preempt.
   }
 }
@@ -99,6 +101,7 @@ void HeadEnd::run_due_work() {
       previewer_.run_next_step();
     }
   }
+  path_hints_.run_due_work();
 }
 
 TimePoint HeadEnd::get_next_deadline() const {
@@ -106,7 +109,7 @@ TimePoint HeadEnd::get_next_deadline() const {
                                     ? context_.now.monotonic
                                     : std::min(engine_.get_next_deadline(), moves_.get_next_deadline());
   return std::min({std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline(),
-                   requests_.get_next_deadline()});
+                   requests_.get_next_deadline(), path_hints_.get_next_deadline()});
 }
 
 void HeadEnd::fill_status(StatusView& status) const {

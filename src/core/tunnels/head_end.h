@@ -70,6 +70,7 @@ class HeadEnd {
   GroupCatalog groups_;
   PathSelector selector_;
   SetupEngine engine_;
+  PathHintStore path_hints_;
   TunnelLifecycle lifecycle_;
   MoveScheduler moves_;
   RequestHandler requests_;

@@ -38,14 +38,15 @@ std::optional<CommandError> find_revision_error(const TunnelWrite& write, const 
 
 RequestHandler::RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log,
                                TunnelTable& table, GroupCatalog& groups, SetupEngine& engine,
-                               TunnelLifecycle& lifecycle)
+                               TunnelLifecycle& lifecycle, PathHintStore& path_hints)
     : context_(context),
       settings_(settings),
       log_(log),
       table_(table),
       groups_(groups),
       engine_(engine),
-      lifecycle_(lifecycle) {}
+      lifecycle_(lifecycle),
+      path_hints_(path_hints) {}
 
 void RequestHandler::submit_write(RequestId request, TunnelWrite write) {
   const TunnelId id = table_.make_id(get_name(write));
@@ -225,6 +226,9 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
   const auto value =
       operation.demand ? std::optional(encode_saved_tunnel(operation.demand->spec)) : std::nullopt;
   commits_.push_back({log_.append(make_tunnel_key(tunnel.name), value), tunnel.id});
+  if (tunnel.uncommitted) {
+    path_hints_.append_hint(tunnel.name, tunnel.uncommitted->route);
+  }
 }
 
 void RequestHandler::finish_commit(const PendingCommit& commit) {

@@ -19,7 +19,8 @@ using TunnelWrite = std::variant<PutTunnel, PatchTunnel, DeleteTunnel>;
 class RequestHandler {
  public:
   RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log, TunnelTable& table,
-                 GroupCatalog& groups, SetupEngine& engine, TunnelLifecycle& lifecycle);
+                 GroupCatalog& groups, SetupEngine& engine, TunnelLifecycle& lifecycle,
+                 PathHintStore& path_hints);
 
   void submit_write(RequestId request, TunnelWrite write);
 
@@ -83,6 +84,7 @@ class RequestHandler {
   GroupCatalog& groups_;
   SetupEngine& engine_;
   TunnelLifecycle& lifecycle_;
+  PathHintStore& path_hints_;
   std::map<TunnelId, std::list<Operation>> queues_;   // Only the front operation has started.
   std::map<std::uint64_t, PendingTimeout> timeouts_;  // By operation number, which is the order of arrival.
   std::deque<PendingCommit> commits_;

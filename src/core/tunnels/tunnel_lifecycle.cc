@@ -5,13 +5,15 @@
 namespace pomona {
 
 TunnelLifecycle::TunnelLifecycle(Context& context, const RouterSettings& settings, TeDatabase& network,
-                                 Signaling& signaling, TunnelTable& table, SetupEngine& engine)
+                                 Signaling& signaling, TunnelTable& table, SetupEngine& engine,
+                                 PathHintStore& path_hints)
     : context_(context),
       settings_(settings),
       network_(network),
       signaling_(signaling),
       table_(table),
-      engine_(engine) {}
+      engine_(engine),
+      path_hints_(path_hints) {}
 
 void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision) {
   Tunnel& tunnel = table_.find_or_insert(name);
@@ -20,6 +22,7 @@ void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec
     return;
   }
   tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
+  tunnel.last_route = path_hints_.load_hint(name);
   take_down(tunnel, ChangeCause::kStart,
             {ReasonCode::kStarting, "the head-end has started and has not signaled the tunnel yet"});
 }
@@ -47,6 +50,7 @@ void TunnelLifecycle::remove_tunnel(TunnelId id) {
   release_active(tunnel, ChangeCause::kRequest);
   if (tunnel.saved) {
     table_.record_deletion(tunnel);
+    path_hints_.remove_hint(tunnel.name);
   }
   table_.erase(id);
 }
@@ -82,6 +86,9 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
   tunnel.reason = std::move(reason);
   table_.record_change(tunnel, cause, tunnel.reason->message);
   engine_.start_setup(tunnel, std::move(goal));
+  if (!is_start) {
+    path_hints_.schedule_save(tunnel.id, /*follows_outage=*/true);
+  }
 }
 
 // Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
@@ -96,6 +103,7 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel, cause);
   tunnel.active = std::move(lsp);
+  path_hints_.schedule_save(tunnel.id, cause == ChangeCause::kRestoration);
   tunnel.last_route = {};
   tunnel.reason.reset();
   const PathCost cost = network_.measure_path(tunnel.active->edges);

@@ -2,6 +2,7 @@
 // removed. A saved tunnel always has either an active LSP or a restoration.
 #pragma once
 
+#include "core/tunnels/path_hint_store.h"
 #include "core/tunnels/setup_engine.h"
 
 namespace pomona {
@@ -9,7 +10,7 @@ namespace pomona {
 class TunnelLifecycle {
  public:
   TunnelLifecycle(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-                  TunnelTable& table, SetupEngine& engine);
+                  TunnelTable& table, SetupEngine& engine, PathHintStore& path_hints);
 
   // Takes on a request that the log holds at the start.
   void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
@@ -44,6 +45,7 @@ class TunnelLifecycle {
   Signaling& signaling_;
   TunnelTable& table_;
   SetupEngine& engine_;
+  PathHintStore& path_hints_;
   std::vector<TunnelId> settled_tunnels_;
 };
 

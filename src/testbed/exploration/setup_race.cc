@@ -10,7 +10,7 @@
 namespace pomona {
 namespace {
 
-const std::string kRaceTunnel = "race";
+constexpr const char* kRaceTunnel = "race";
 
 Mbps fetch_free_mbps(CheckedSimulator& network, const TopologyLink& link) {
   const auto views =

@@ -1,0 +1,83 @@
+#include "core/tunnels/path_hint_store.h"
+
+#include "core/signaling/message_codec.h"
+#include "core/wire/saved_requests.pb.h"
+
+namespace pomona {
+namespace {
+
+// An entry's key is this prefix and the tunnel's name.
+constexpr std::string_view kPathKeyPrefix = "path/";
+constexpr Duration kOutageQuietTime = std::chrono::seconds(1);
+// A link that keeps failing does not keep all hints stale.
+constexpr Duration kMaxSaveDelay = std::chrono::seconds(30);
+
+std::string make_path_key(std::string_view name) {
+  return std::string(kPathKeyPrefix).append(name);
+}
+
+std::string encode_path_hint(const Route& route) {
+  wire::SavedPath saved;
+  encode_ids(route, *saved.mutable_links());
+  return saved.SerializeAsString();
+}
+
+}  // namespace
+
+Route PathHintStore::load_hint(const std::string& name) const {
+  const auto entry = log_.get_entries().find(make_path_key(name));
+  wire::SavedPath saved;
+  if (entry == log_.get_entries().end() || !saved.ParseFromString(entry->second.value)) {
+    return {};
+  }
+  return decode_ids<Route>(saved.links());
+}
+
+void PathHintStore::remove_orphans() {
+  for (const auto& [key, entry] : log_.get_entries()) {
+    if (key.starts_with(kPathKeyPrefix) && table_.find_saved(key.substr(kPathKeyPrefix.size())) == nullptr) {
+      log_.save_hint(key, std::nullopt);
+    }
+  }
+}
+
+void PathHintStore::remove_hint(const std::string& name) {
+  log_.save_hint(make_path_key(name), std::nullopt);
+}
+
+void PathHintStore::append_hint(const std::string& name, const Route& route) {
+  if (load_hint(name) != route) {
+    log_.append(make_path_key(name), encode_path_hint(route));
+  }
+}
+
+void PathHintStore::schedule_save(TunnelId tunnel, bool follows_outage) {
+  if (unsaved_.empty()) {
+    unsaved_since_ = context_.now.monotonic;
+  }
+  unsaved_.insert(tunnel);
+  if (follows_outage) {
+    quiet_time_ = context_.now.monotonic + kOutageQuietTime;
+  }
+}
+
+void PathHintStore::run_due_work() {
+  for (WorkShare share(context_.budget);
+       get_next_deadline() <= context_.now.monotonic && share.take_step();) {
+    const Tunnel* tunnel = table_.find(unsaved_.extract(unsaved_.begin()).value());
+    if (tunnel == nullptr || !tunnel->saved) {
+      continue;
+    }
+    if (tunnel->active) {
+      log_.save_hint(make_path_key(tunnel->name), encode_path_hint(tunnel->active->route));
+    } else if (tunnel->reason->code != ReasonCode::kUnreachable) {
+      remove_hint(tunnel->name);  // After a restart it must not take the bandwidth of a tunnel that was up.
+    }
+  }
+}
+
+TimePoint PathHintStore::get_next_deadline() const {
+  return unsaved_.empty() ? kNever : std::min(quiet_time_, unsaved_since_ + kMaxSaveDelay);
+}
+
+}  // namespace pomona

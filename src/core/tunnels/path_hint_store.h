@@ -1,0 +1,39 @@
+// Saves each tunnel's last path in the request log, so that a restarted head-end repeats a packing that fits.
+// Nothing waits for a hint, and a stale or missing one costs only a search.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "core/request_log/request_log.h"
+#include "core/tunnels/tunnel_table.h"
+
+namespace pomona {
+
+class PathHintStore {
+ public:
+  PathHintStore(Context& context, RequestLog& log, TunnelTable& table)
+      : context_(context), log_(log), table_(table) {}
+
+  // Returns an empty route if the tunnel has no hint.
+  [[nodiscard]] Route load_hint(const std::string& name) const;
+  // Removes the hints that have outlived their tunnels. Requires that the table has all saved tunnels.
+  void remove_orphans();
+  void remove_hint(const std::string& name);
+  // Call it with the append of the request for `name`, whose disk write it then shares.
+  void append_hint(const std::string& name, const Route& route);
+
+  // The path of `tunnel` has changed. After an outage, all hints wait until the restoration has passed.
+  void schedule_save(TunnelId tunnel, bool follows_outage);
+  void run_due_work();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  Context& context_;
+  RequestLog& log_;
+  TunnelTable& table_;
+  absl::btree_set<TunnelId> unsaved_;
+  TimePoint unsaved_since_;
+  TimePoint quiet_time_;
+};
+
+}  // namespace pomona
