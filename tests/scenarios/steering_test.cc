@@ -64,6 +64,36 @@ TEST_F(Steering, OverlappingDrainsClearIndependently) {
   EXPECT_EQ(get_path("a/t"), short_path);
 }
 
+TEST_F(Steering, DrainCoversALinkThatJoinsItsSrlg) {
+  set_drain({DrainKind::kSrlg, "conduit"}, true);
+  const auto join_srlg = [](LinkSettings& link) { link.srlgs = {"conduit"}; };
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ac", join_srlg)), "ok");
+  wait_for_convergence();
+  EXPECT_TRUE(get_link("ac").is_drained);
+
+  set_drain({DrainKind::kSrlg, "conduit"}, false);
+  wait_for_convergence();
+  EXPECT_FALSE(get_link("ac").is_drained);
+}
+
+TEST_F(Steering, DeadRouterIsDrainedThroughANeighbor) {
+  const Drain drain{DrainKind::kRouter, "b"};
+  apply_action(KillRouterAction{"b"});
+  ASSERT_EQ(get_outcome(run_command("d", SetDrain{drain, true})), "ok");
+  wait_for_convergence();
+
+  apply_action(StartRouterAction{"b"});
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/t"), long_path);
+  EXPECT_EQ(get_events("a/t").back().cause, ChangeCause::kRestoration);
+  add_tunnel("a/terminating", {.tail_end = "b", .bandwidth_mbps = 100});
+
+  ASSERT_EQ(get_outcome(run_command("d", SetDrain{drain, false})), "ok");
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/t"), short_path);
+}
+
 TEST_F(Steering, DrainSurvivesARestartOnEmptyDisks) {
   set_drain({DrainKind::kLink, "bd"}, true);
 

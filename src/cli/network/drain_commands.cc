@@ -1,14 +1,24 @@
 #include "cli/network/network_commands.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
-#include "cli/network/drain_prediction.h"
+#include <csignal>
+
+#include "cli/common/link_selection.h"
+#include "cli/network/drain_outlook.h"
 #include "cli/network/drain_wait.h"
 
 namespace pomona {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+// From benchmarks/prediction: see journal/predictions.md.
+constexpr std::string_view kDrainRaceNote =
+    "Not exact: moves of one priority will race for the remaining bandwidth.";
+
+using DrainObstacles = std::map<TunnelName, DrainObstacle>;
 
 struct DrainOptions {
   SetDrain command;
@@ -30,53 +40,92 @@ void print_scope(const Json& document, std::string_view verb) {
                {{"Routers", "/routers"}, {"Links", "/links"}, {"Tunnels before", "/initial_tunnel_count"}});
 }
 
-Json encode_tunnels(const TunnelBandwidths& tunnels, const TunnelReasons& reasons) {
+Json encode_tunnels(const TunnelBandwidths& tunnels, const DrainObstacles& obstacles = {}) {
   Json rows = Json::array();
   for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
     Json& row = rows.emplace_back(encode_json(tunnel));
     row["bandwidth_mbps"] = bandwidth_mbps;
-    if (const auto reason = reasons.find(tunnel); reason != reasons.end()) {
-      row["reason"] = encode_json(reason->second);
+    if (const auto obstacle = obstacles.find(tunnel); obstacle != obstacles.end()) {
+      row["reason"] = encode_json(obstacle->second.reason);
+      row["blocking_tunnels"] = encode_json(obstacle->second.blocking_tunnels);
     }
   }
   return rows;
 }
 
-TunnelReasons explain_remaining_tunnels(Application& application, const DrainScope& scope,
-                                        const TunnelBandwidths& tunnels, RouterErrors& unanswered) {
-  TunnelReasons reasons = find_blocked_tunnels(application, scope.links, tunnels, unanswered);
+DrainObstacles explain_remaining_tunnels(Application& application, const Drain& drain,
+                                         const DrainScope& scope, const TunnelBandwidths& tunnels,
+                                         RouterErrors& unanswered) {
+  DrainObstacles obstacles =
+      predict_live_drain(application, drain, scope, tunnels, unanswered).prediction.staying_tunnels;
   for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
-    reasons.try_emplace(tunnel,
-                        Reason{ReasonCode::kSetupTimeout,
-                               "another path has room, but the move had not finished when the wait ended"});
+    obstacles.try_emplace(
+        tunnel, DrainObstacle{{ReasonCode::kSetupTimeout,
+                               "another path has room, but the move had not finished when the wait ended"}});
   }
-  return reasons;
+  return obstacles;
+}
+
+void report_drain_interruption(int signal_number) {
+  constexpr std::string_view kMessage =
+      "pomona: interrupted. A drain is in force while any router has saved it, which `pomona drain list` "
+      "shows. "
+      "Repeat the command to complete it.\n";
+  std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+// Returns whether any router has saved the change.
+bool submit_drain(Application& application, const SetDrain& command, const DrainScope& scope,
+                  RouterErrors& unanswered) {
+  std::signal(SIGINT, report_drain_interruption);
+  std::signal(SIGTERM, report_drain_interruption);
+  return !query_routers(application, scope.routers, make_command_call(command), unanswered).empty();
+}
+
+void print_preview(const Json& document) {
+  print_scope(document, "Dry run for");
+  print_table_unless_empty(document["tunnels"], {{"HEAD-END", "/head_end"},
+                                                 {"NAME", "/name"},
+                                                 {"BANDWIDTH", "/bandwidth_mbps"},
+                                                 {"CAN LEAVE", "/can_leave"},
+                                                 {"REASON", "/reason/message"}});
+  const Json& terminating = document["terminating_tunnels"];
+  print_table_unless_empty(
+      terminating,
+      {{"HEAD-END", "/head_end"}, {"STARTS OR ENDS THERE", "/name"}, {"BANDWIDTH", "/bandwidth_mbps"}});
+  print_line(fmt::format(
+      "\n{} of {} tunnels could not leave",
+      std::ranges::count_if(document["tunnels"], [](const Json& row) { return row.contains("reason"); }),
+      document["tunnels"].size()));
+  if (!terminating.empty()) {
+    print_line(
+        fmt::format("{} more start or end at the router, and are down while it is", terminating.size()));
+  }
+  if (!document["exact"].get<bool>()) {
+    print_line(kDrainRaceNote);
+  }
 }
 
 ExitStatus preview_drain(Application& application, const DrainOptions& options) {
+  const Drain& drain = options.command.drain;
   RouterErrors unanswered;
-  const DrainScope scope = find_scope(application, options.command, unanswered);
-  const TunnelBandwidths tunnels = find_tunnels(application, options.command.drain, scope, unanswered);
-  const TunnelReasons reasons = find_blocked_tunnels(application, scope.links, tunnels, unanswered);
+  const DrainScope scope = find_drain_scope(application, drain, unanswered);
+  const TunnelBandwidths tunnels = find_tunnels(application, drain, scope, unanswered);
+  const DrainOutlook outlook = predict_live_drain(application, drain, scope, tunnels, unanswered);
   Json document = describe_scope(options, scope);
-  document["initial_tunnel_count"] = tunnels.size();
-  for (Json& row : document["tunnels"] = encode_tunnels(tunnels, reasons)) {
+  document.update({{"initial_tunnel_count", tunnels.size()},
+                   {"exact", !outlook.prediction.has_race},
+                   {"terminating_tunnels", encode_tunnels(outlook.terminating_tunnels)}});
+  for (Json& row : document["tunnels"] = encode_tunnels(tunnels, outlook.prediction.staying_tunnels)) {
     row["can_leave"] = !row.contains("reason");
   }
   // The tunnels that need attention go last, beside the total, since a conduit carries thousands.
   std::ranges::stable_partition(document["tunnels"].get_ref<Json::array_t&>(),
                                 [](const Json& row) { return row["can_leave"].get<bool>(); });
-  const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
-    print_scope(document, "Dry run for");
-    print_line("");
-    print_table(document["tunnels"], {{"HEAD-END", "/head_end"},
-                                      {"NAME", "/name"},
-                                      {"BANDWIDTH", "/bandwidth_mbps"},
-                                      {"CAN LEAVE", "/can_leave"},
-                                      {"REASON", "/reason/message"}});
-    print_line(fmt::format("\n{} of {} tunnels could not leave", reasons.size(), tunnels.size()));
-  });
-  return reasons.empty() ? status : ExitStatus::kFailed;
+  const ExitStatus status = print_answers(application, document, unanswered, print_preview);
+  return outlook.prediction.staying_tunnels.empty() ? status : ExitStatus::kFailed;
 }
 
 ExitStatus drain_element(Application& application, const DrainOptions& options) {
@@ -86,19 +135,18 @@ ExitStatus drain_element(Application& application, const DrainOptions& options) 
   const Clock::time_point deadline = Clock::now() + std::chrono::seconds(options.timeout_s);
   const Drain& drain = options.command.drain;
   RouterErrors unanswered;
-  const DrainScope scope = find_scope(application, options.command, unanswered);
+  const DrainScope scope = find_drain_scope(application, drain, unanswered);
   TunnelBandwidths tunnels = find_tunnels(application, drain, scope, unanswered);
   Json document = describe_scope(options, scope);
   document["initial_tunnel_count"] = tunnels.size();
-  const bool is_saved =
-      !query_routers(application, scope.routers, make_command_call(options.command), unanswered).empty();
+  const bool is_saved = submit_drain(application, options.command, scope, unanswered);
   if (is_saved && options.waits) {
     tunnels = wait_until_drained(application, drain, scope, deadline, unanswered);
   }
   const bool has_failed_wait = is_saved && options.waits && !tunnels.empty();
   document["tunnels"] = encode_tunnels(
-      tunnels,
-      has_failed_wait ? explain_remaining_tunnels(application, scope, tunnels, unanswered) : TunnelReasons());
+      tunnels, has_failed_wait ? explain_remaining_tunnels(application, drain, scope, tunnels, unanswered)
+                               : DrainObstacles());
   const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
     const std::string_view progress = tunnels.empty() && unanswered.empty() ? "Drained" : "Draining";
     print_scope(document, is_saved ? progress : "Did not drain");
@@ -115,40 +163,50 @@ ExitStatus drain_element(Application& application, const DrainOptions& options) 
 
 ExitStatus undrain_element(Application& application, const DrainOptions& options) {
   const Clock::time_point deadline = Clock::now() + std::chrono::seconds(options.timeout_s);
-  RouterErrors unanswered;
-  const DrainScope scope = find_scope(application, options.command, unanswered);
+  const Drain& drain = options.command.drain;
   RouterErrors ignored;  // A router outside the scope that does not answer moves no tunnel.
-  auto statuses =
-      query_routers(application, options.waits ? select_routers(application) : std::vector<std::string>{},
-                    make_status_call(), ignored);
-  const bool is_saved =
-      !options.is_dry_run &&
-      !query_routers(application, scope.routers, make_command_call(options.command), unanswered).empty();
-  if (is_saved && !wait_until_reoptimized(application, std::move(statuses), deadline)) {
+  const auto statuses = query_routers(application, select_routers(application), make_status_call(), ignored);
+  const std::set<std::string> saved_at = group_saved_drains(statuses)[drain];
+  RouterErrors unanswered;
+  const DrainScope scope = find_undrain_scope(application, drain, saved_at, unanswered);
+  const bool is_cleared =
+      !options.is_dry_run && submit_drain(application, options.command, scope, unanswered);
+  if (is_cleared && options.waits && !wait_until_reoptimized(application, statuses, deadline)) {
     throw CliError(
         {ErrorCode::kTimeout,
          fmt::format("the drain is cleared, but tunnels still move after {} s", options.timeout_s)});
   }
-  return print_answers(application, describe_scope(options, scope), unanswered, [&](const Json& document) {
-    print_scope(document, is_saved ? "Undrained" : "Did not undrain");
+  Json document = describe_scope(options, scope);
+  document["was_drained"] = !saved_at.empty();
+  return print_answers(application, document, unanswered, [&](const Json& /*document*/) {
+    if (saved_at.empty() && unanswered.empty()) {
+      print_scope(document, "No drain is saved for");
+    } else {
+      print_scope(document, is_cleared && unanswered.empty() ? "Undrained" : "Did not undrain");
+    }
   });
 }
 
 ExitStatus list_drains(Application& application) {
   RouterErrors unanswered;
-  std::map<Drain, std::vector<std::string>> routers_by_drain;
-  for (const auto& [router, drains] :
-       query_routers(application, select_routers(application), make_drains_call(), unanswered)) {
-    for (const Drain& drain : drains) {
-      routers_by_drain[drain].push_back(router);
+  const std::vector<std::string> routers = select_routers(application);
+  const LinksByRouter links = query_routers(application, routers, make_links_call(false), unanswered);
+  Json rows = Json::array();
+  for (const auto& [drain, saved_at] :
+       group_saved_drains(query_routers(application, routers, make_status_call(), unanswered))) {
+    Json& row = rows.emplace_back(encode_json(drain));
+    row["routers"] = saved_at;
+    for (const std::string& router : select_links(links, drain).routers) {
+      if (!saved_at.contains(router) && (drain.kind != DrainKind::kRouter || router == drain.name)) {
+        row["missing_routers"].push_back(router);
+      }
     }
   }
-  Json rows = Json::array();
-  for (const auto& [drain, routers] : routers_by_drain) {
-    rows.emplace_back(encode_json(drain))["routers"] = routers;
-  }
   return print_answers(application, {{"drains", std::move(rows)}}, unanswered, [](const Json& document) {
-    print_table(document["drains"], {{"KIND", "/kind"}, {"NAME", "/name"}, {"SAVED AT", "/routers"}});
+    print_table(document["drains"], {{"KIND", "/kind"},
+                                     {"NAME", "/name"},
+                                     {"SAVED AT", "/routers"},
+                                     {"NOT SAVED AT", "/missing_routers"}});
   });
 }
 

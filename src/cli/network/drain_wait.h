@@ -9,10 +9,9 @@ namespace pomona {
 TunnelBandwidths wait_until_drained(Application& application, const Drain& drain, const DrainScope& scope,
                                     std::chrono::steady_clock::time_point deadline, RouterErrors& unanswered);
 
-// `pending` holds the routers' statuses from before the undrain.
-// Returns whether each router that answers was seen with a changed topology and without a pending move. Under
-// churn the routers are never idle together, so each needs to be idle only once.
-bool wait_until_reoptimized(Application& application, std::map<std::string, StatusView> pending,
+// `statuses` are from before the undrain. Returns whether each router that answers has finished the
+// reoptimization pass that followed.
+bool wait_until_reoptimized(Application& application, const std::map<std::string, StatusView>& statuses,
                             std::chrono::steady_clock::time_point deadline);
 
 }  // namespace pomona

@@ -2,12 +2,21 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+#include <nlohmann/json.hpp>
+
 #include "cli/network/live_network.h"
-#include "formats/workload/topology_index.h"
+#include "prediction/cut_prediction.h"
 #include "verify/checks/parallel.h"
 
 namespace pomona {
 namespace {
+
+constexpr std::size_t kMaxPrintedTunnelCount = 20;
+// From benchmarks/prediction: see journal/predictions.md.
+constexpr std::string_view kCutRaceNote =
+    "setups will race for the remaining bandwidth. In measured cuts with a race, 37 of 39 listed tunnels "
+    "stayed down, and 2 others.";
 
 struct WhatIfOptions {
   std::vector<std::string> targets;
@@ -17,101 +26,113 @@ struct WhatIfOptions {
 
 struct Cut {
   std::string name;
-  std::vector<std::size_t> links;
+  std::set<std::string> links;
 };
 
-Cut resolve_cut(const Topology& topology, const std::vector<std::string>& targets) {
-  const TopologyIndex index(topology);
-  Cut cut{.name = fmt::to_string(fmt::join(targets, ","))};
-  for (const std::string& target : targets) {
-    std::vector<std::size_t> links = index.get_target_links({CutTargetKind::kSrlg, target});
-    if (links.empty()) {
-      links = index.get_target_links({CutTargetKind::kLink, target});
+struct CutTargets {
+  std::map<std::string, std::set<std::string>> links_by_srlg;
+  std::map<std::string, bool> has_srlg_by_link;
+};
+
+CutTargets list_cut_targets(const ReportedNetwork& state) {
+  CutTargets targets;
+  for (const auto& [router, links] : state.links) {
+    for (const LinkView& link : links) {
+      targets.has_srlg_by_link[link.name] |= !link.srlgs.empty();
+      for (const std::string& srlg : link.srlgs) {
+        targets.links_by_srlg[srlg].insert(link.name);
+      }
     }
-    if (links.empty()) {
-      throw CliError(ExitStatus::kUsage, fmt::format("the network has no SRLG or link \"{:.80}\"", target));
+  }
+  return targets;
+}
+
+Cut resolve_cut(const CutTargets& targets, const std::vector<std::string>& names) {
+  Cut cut{.name = fmt::to_string(fmt::join(names, ","))};
+  for (const std::string& name : names) {
+    if (const auto srlg = targets.links_by_srlg.find(name); srlg != targets.links_by_srlg.end()) {
+      cut.links.insert(srlg->second.begin(), srlg->second.end());
+    } else if (targets.has_srlg_by_link.contains(name)) {
+      cut.links.insert(name);
+    } else {
+      throw CliError(ExitStatus::kUsage, fmt::format("the network has no SRLG or link \"{:.80}\"", name));
     }
-    cut.links.insert(cut.links.end(), links.begin(), links.end());
   }
   return cut;
 }
 
-std::vector<Cut> list_srlg_cuts(const Topology& topology) {
-  std::map<std::string, std::vector<std::size_t>> links_by_srlg;
-  for (std::size_t index = 0; index < topology.links.size(); ++index) {
-    for (const std::string& srlg : topology.links[index].srlgs) {
-      links_by_srlg[srlg].push_back(index);
-    }
-  }
+// A link without an SRLG is a risk of its own.
+std::vector<Cut> list_single_cuts(const CutTargets& targets) {
   std::vector<Cut> cuts;
-  cuts.reserve(links_by_srlg.size());
-  for (auto& [srlg, links] : links_by_srlg) {
-    cuts.push_back({srlg, std::move(links)});
+  cuts.reserve(targets.links_by_srlg.size());
+  for (const auto& [srlg, links] : targets.links_by_srlg) {
+    cuts.push_back({srlg, links});
+  }
+  for (const auto& [link, has_srlg] : targets.has_srlg_by_link) {
+    if (!has_srlg) {
+      cuts.push_back({link, {link}});
+    }
   }
   return cuts;
 }
 
 // Among equally full directions, those that gain the most come first.
-Json list_fullest_links(const LiveNetwork& network, const verify::LinkUsage& usage, std::size_t count) {
-  const verify::NetworkGraph& graph = network.graph;
-  const auto compute_percent = [&](verify::DirectionIndex direction) {
-    return std::floor(1000 * static_cast<double>(usage.reserved_mbps[direction]) /
-                      static_cast<double>(graph.get_direction(direction).reservable_mbps)) /
+Json list_fullest_links(const NetworkModel& before, const NetworkModel& after, std::size_t count) {
+  const Graph& graph = after.get_graph();
+  const auto compute_percent = [&](EdgeIndex edge) {
+    return std::floor(1000 * static_cast<double>(after.get_reserved_mbps(edge)) /
+                      graph.get_details(edge).reservable_mbps) /
            10;
   };
-  std::vector<verify::DirectionIndex> directions;
-  for (verify::DirectionIndex direction = 0; direction < graph.get_direction_count(); ++direction) {
-    if (usage.is_live[verify::get_link_index(direction)] && usage.reserved_mbps[direction] > 0 &&
-        graph.get_direction(direction).reservable_mbps > 0) {
-      directions.push_back(direction);
+  std::vector<EdgeIndex> edges;
+  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
+    if (after.get_reserved_mbps(edge) > 0 && graph.get_details(edge).reservable_mbps > 0) {
+      edges.push_back(edge);
     }
   }
-  std::ranges::stable_sort(directions, std::greater(), [&](verify::DirectionIndex direction) {
-    return std::pair(compute_percent(direction),
-                     usage.reserved_mbps[direction] - network.usage.reserved_mbps[direction]);
+  std::ranges::stable_sort(edges, std::greater(), [&](EdgeIndex edge) {
+    return std::pair(compute_percent(edge), after.get_reserved_mbps(edge) - before.get_reserved_mbps(edge));
   });
-  directions.resize(std::min(count, directions.size()));
+  edges.resize(std::min(count, edges.size()));
   Json rows = Json::array();
-  for (const verify::DirectionIndex direction : directions) {
-    rows.push_back({{"link", graph.get_link(direction).name},
-                    {"from", graph.get_router_name(graph.get_direction(direction).from)},
-                    {"reserved_before_mbps", network.usage.reserved_mbps[direction]},
-                    {"reserved_mbps", usage.reserved_mbps[direction]},
-                    {"reservable_mbps", graph.get_direction(direction).reservable_mbps},
-                    {"reserved_percent", compute_percent(direction)}});
+  for (const EdgeIndex edge : edges) {
+    rows.push_back({{"link", graph.get_link_name(edge)},
+                    {"from", graph.get_router_name(graph.get_edge(edge).from)},
+                    {"reserved_before_mbps", before.get_reserved_mbps(edge)},
+                    {"reserved_mbps", after.get_reserved_mbps(edge)},
+                    {"reservable_mbps", graph.get_details(edge).reservable_mbps},
+                    {"reserved_percent", compute_percent(edge)}});
   }
   return rows;
 }
 
-Json predict_cut(const LiveNetwork& network, const Cut& cut, std::size_t fullest_count) {
-  verify::LinkUsage usage = network.usage;
-  for (const std::size_t link : cut.links) {
-    usage.is_live[link] = false;
-  }
-  const std::vector<verify::Reroute> reroutes =
-      verify::plan_restoration(network.graph, network.tunnels, usage);
+Json describe_cut(const NetworkModel& model, const Cut& cut, std::size_t fullest_count) {
+  const CutPrediction prediction = predict_cut(model, cut.links);
   Mbps affected_mbps = 0;
+  for (const TunnelIndex index : prediction.affected) {
+    affected_mbps += model.get_tunnels()[index].view->spec.bandwidth_mbps;
+  }
   Mbps down_mbps = 0;
   Json down_tunnels = Json::array();
-  for (const verify::Reroute& reroute : reroutes) {
-    const verify::RoutedTunnel& tunnel = network.tunnels[reroute.tunnel_index];
-    affected_mbps += tunnel.bandwidth_mbps;
-    if (!reroute.path) {
-      down_mbps += tunnel.bandwidth_mbps;
-      down_tunnels.push_back({{"head_end", network.graph.get_router_name(tunnel.head_end)},
-                              {"name", tunnel.name},
-                              {"tail_end", network.graph.get_router_name(tunnel.tail_end)},
-                              {"bandwidth_mbps", tunnel.bandwidth_mbps},
-                              {"priority", tunnel.priority}});
-    }
+  for (const TunnelIndex index : prediction.down) {
+    const TunnelView& tunnel = *model.get_tunnels()[index].view;
+    down_mbps += tunnel.spec.bandwidth_mbps;
+    down_tunnels.push_back({{"head_end", tunnel.head_end},
+                            {"name", tunnel.name},
+                            {"tail_end", tunnel.spec.tail_end},
+                            {"bandwidth_mbps", tunnel.spec.bandwidth_mbps},
+                            {"priority", tunnel.spec.priority},
+                            {"preempted", prediction.victims.contains(index)}});
   }
   return {{"target", cut.name},
-          {"affected_tunnels", reroutes.size()},
+          {"affected_tunnels", prediction.affected.size()},
           {"affected_mbps", affected_mbps},
+          {"preempted_tunnels", prediction.victims.size()},
           {"down_tunnels", down_tunnels.size()},
           {"down_mbps", down_mbps},
+          {"exact", !prediction.has_race},
           {"down", std::move(down_tunnels)},
-          {"fullest_links", list_fullest_links(network, usage, fullest_count)}};
+          {"fullest_links", list_fullest_links(model, prediction.outcome, fullest_count)}};
 }
 
 void print_one_cut(const Json& document) {
@@ -119,34 +140,48 @@ void print_one_cut(const Json& document) {
   print_fields(cut, {{"Cut", "/target"},
                      {"Affected tunnels", "/affected_tunnels"},
                      {"Affected bandwidth", "/affected_mbps"},
+                     {"Preempted tunnels", "/preempted_tunnels"},
                      {"Would stay down", "/down_tunnels"},
                      {"Their bandwidth", "/down_mbps"}});
-  print_table_unless_empty(cut["down"], {{"HEAD-END", "/head_end"},
-                                         {"DOWN TUNNEL", "/name"},
-                                         {"TAIL-END", "/tail_end"},
-                                         {"BANDWIDTH", "/bandwidth_mbps"},
-                                         {"PRIORITY", "/priority"}});
-  print_line("");
-  print_table(cut["fullest_links"], {{"FULLEST LINK", "/link"},
-                                     {"FROM", "/from"},
-                                     {"NOW", "/reserved_before_mbps"},
-                                     {"AFTER", "/reserved_mbps"},
-                                     {"RESERVABLE", "/reservable_mbps"},
-                                     {"PERCENT", "/reserved_percent"}});
+  Json::array_t down = cut["down"];
+  down.resize(std::min(down.size(), kMaxPrintedTunnelCount));
+  print_table_unless_empty(down, {{"HEAD-END", "/head_end"},
+                                  {"DOWN TUNNEL", "/name"},
+                                  {"TAIL-END", "/tail_end"},
+                                  {"BANDWIDTH", "/bandwidth_mbps"},
+                                  {"PRIORITY", "/priority"},
+                                  {"PREEMPTED", "/preempted"}});
+  if (down.size() < cut["down"].size()) {
+    print_line(fmt::format("and {} more, which --json lists", cut["down"].size() - down.size()));
+  }
+  print_table_unless_empty(cut["fullest_links"], {{"FULLEST LINK", "/link"},
+                                                  {"FROM", "/from"},
+                                                  {"NOW", "/reserved_before_mbps"},
+                                                  {"AFTER", "/reserved_mbps"},
+                                                  {"RESERVABLE", "/reservable_mbps"},
+                                                  {"PERCENT", "/reserved_percent"}});
+  if (!cut["exact"].get<bool>()) {
+    print_line(fmt::format("\nNot exact: {}", kCutRaceNote));
+  }
 }
 
 void print_all_cuts(const Json& document) {
   const Json& cuts = document["cuts"];
-  print_table(cuts, {{"SRLG", "/target"},
+  print_table(cuts, {{"SRLG OR LINK", "/target"},
                      {"AFFECTED", "/affected_tunnels"},
                      {"BANDWIDTH", "/affected_mbps"},
+                     {"PREEMPTED", "/preempted_tunnels"},
                      {"STAY DOWN", "/down_tunnels"},
                      {"BANDWIDTH", "/down_mbps"},
+                     {"EXACT", "/exact"},
                      {"FULLEST LINK", "/fullest_links/0/link"},
                      {"PERCENT", "/fullest_links/0/reserved_percent"}});
   print_line(fmt::format("\n{} of {} cuts would leave tunnels down",
                          std::ranges::count_if(cuts, [](const Json& cut) { return !cut["down"].empty(); }),
                          cuts.size()));
+  if (std::ranges::any_of(cuts, [](const Json& cut) { return !cut["exact"].get<bool>(); })) {
+    print_line(fmt::format("Where it is not exact: {}", kCutRaceNote));
+  }
 }
 
 ExitStatus run_plan(Application& application, const WhatIfOptions& options) {
@@ -154,14 +189,14 @@ ExitStatus run_plan(Application& application, const WhatIfOptions& options) {
     throw CliError(ExitStatus::kUsage, "plan needs --cut SRLG or --all-srlgs");
   }
   RouterErrors unanswered;
-  const LiveNetwork network = read_live_network(application, select_routers(application), unanswered);
-  const Topology& topology = network.graph.get_topology();
-  const std::vector<Cut> cuts = options.covers_all_srlgs
-                                    ? list_srlg_cuts(topology)
-                                    : std::vector{resolve_cut(topology, options.targets)};
+  const ReportedNetwork state = read_live_network(application, unanswered);
+  const CutTargets targets = list_cut_targets(state);
+  const std::vector<Cut> cuts = options.covers_all_srlgs ? list_single_cuts(targets)
+                                                         : std::vector{resolve_cut(targets, options.targets)};
+  const NetworkModel model(state);
   std::vector<Json> predictions(cuts.size());
-  verify::run_in_parallel(cuts.size(), topology.routers.size(), [&](std::size_t index) {
-    predictions[index] = predict_cut(network, cuts[index], options.fullest_count);
+  verify::run_in_parallel(cuts.size(), state.links.size(), [&](std::size_t index) {
+    predictions[index] = describe_cut(model, cuts[index], options.fullest_count);
   });
   std::ranges::stable_sort(predictions, std::greater(), [](const Json& cut) {
     return std::pair(cut["down_mbps"].get<Mbps>(), cut["affected_mbps"].get<Mbps>());
@@ -180,7 +215,9 @@ void add_plan_command(Application& application) {
   CLI::Option* cut = command.add_option("--cut", options->targets, "SRLGs or links that are cut together")
                          ->type_name("SRLG")
                          ->delimiter(',');
-  command.add_flag("--all-srlgs", options->covers_all_srlgs, "Cut each SRLG by itself; the worst come first")
+  command
+      .add_flag("--all-srlgs", options->covers_all_srlgs,
+                "Cut each SRLG, and each link without one, by itself; the worst come first")
       ->excludes(cut);
   command.add_option("--fullest", options->fullest_count, "How many of the fullest link directions to list")
       ->check(CLI::Range(1, 1'000'000).description(""))

@@ -139,6 +139,27 @@ bool Database::has_own_adjacency() const {
                              [this](EdgeIndex edge) { return graph_.get_details(edge).adjacency_id != 0; });
 }
 
+bool Database::is_drain_advertised(DrainId drain) {
+  return std::ranges::any_of(advertised_drains_, [&](const auto& entry) {
+    return std::ranges::count(entry.second, drain) > 0 && graph_.get_node(entry.first).id != own_router_ &&
+           is_reachable(entry.first);
+  });
+}
+
+bool Database::take_drain_change() {
+  const std::uint64_t version = advertised_drains_.empty() ? 0 : graph_.get_routing_version();
+  return std::exchange(drains_routing_version_, version) != version;
+}
+
+void Database::set_advertised_drains(NodeIndex node, const std::vector<DrainId>& drains) {
+  if (!drains.empty()) {
+    advertised_drains_[node] = drains;
+  } else if (advertised_drains_.erase(node) == 0) {
+    return;
+  }
+  drains_routing_version_.reset();
+}
+
 PerKind<std::uint64_t> Database::get_digests() {
   update_unreachable_origins();
   PerKind<std::uint64_t> digests = total_digests_;
@@ -195,6 +216,7 @@ tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router,
   if (!content.replica_set_notice.empty()) {
     replica_set_notices_[content.router] = content.replica_set_notice;
   }
+  set_advertised_drains(origin.node, content.drains);
   // The graph must not depend on which of the two records arrived first.
   if (origin.records.bandwidth.is_present()) {
     set_usage(origin.node, *decoder_.decode_bandwidth(origin.records.bandwidth.body).value());
@@ -237,6 +259,7 @@ OriginIndex Database::find_or_add_origin(RouterId router) {
 void Database::remove_origin(OriginIndex index) {
   const Origin origin = std::exchange(origins_[index], {});
   if (origin.node != kNoNode) {
+    set_advertised_drains(origin.node, {});
     graph_.remove_router(origin.node);
   }
   origin_indexes_.erase(origin.router);

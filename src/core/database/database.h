@@ -73,6 +73,10 @@ class Database {
   UpdateProgress advance_reachability(WorkBudget& budget) { return reachability_.advance_update(budget); }
   bool is_reachable(NodeIndex node) { return reachability_.is_reachable(node); }
   std::size_t get_reachable_count() { return reachability_.get_reachable_count(); }
+  // Whether a reachable router other than this one lists `drain` in its record.
+  bool is_drain_advertised(DrainId drain);
+  // Returns whether a result of is_drain_advertised may have changed since the last call.
+  bool take_drain_change();
   // Each is a sum over the records of one kind from reachable routers.
   PerKind<std::uint64_t> get_digests();
   std::uint64_t get_combined_digest();
@@ -84,6 +88,7 @@ class Database {
  private:
   tl::expected<OriginIndex, std::string> apply_topology(RouterId router, const std::string& body);
   tl::expected<OriginIndex, std::string> apply_bandwidth(RouterId router, const std::string& body);
+  void set_advertised_drains(NodeIndex node, const std::vector<DrainId>& drains);
   void set_usage(NodeIndex node, const BandwidthContent& content);
   OriginIndex find_or_add_origin(RouterId router);
   void remove_origin(OriginIndex index);
@@ -98,6 +103,8 @@ class Database {
   std::vector<Origin> origins_;
   std::vector<OriginIndex> free_origins_;
   absl::flat_hash_map<RouterId, OriginIndex> origin_indexes_;
+  absl::flat_hash_map<NodeIndex, std::vector<DrainId>> advertised_drains_;  // No list is empty.
+  std::optional<std::uint64_t> drains_routing_version_;  // nullopt after a record with drains has changed.
   UnixTime changed_at_;
   UnixTime routing_changed_at_;
 

@@ -112,6 +112,9 @@ std::string encode_topology(const TopologyContent& content) {
   message.set_router(content.router);
   message.set_is_drained(content.is_drained);
   message.set_replica_set_notice(content.replica_set_notice);
+  for (const DrainId drain : content.drains) {
+    message.add_drain_ids(to_integer(drain));
+  }
   for (const AdvertisedLink& link : content.links) {
     encode_link(link, *message.add_links());
   }
@@ -147,6 +150,10 @@ tl::expected<const TopologyContent*, std::string> RecordDecoder::decode_topology
   }
   topology_.is_drained = topology_message_.is_drained();
   topology_.replica_set_notice = topology_message_.replica_set_notice();
+  topology_.drains.clear();
+  for (const std::uint64_t drain : topology_message_.drain_ids()) {
+    topology_.drains.push_back(DrainId{drain});
+  }
   topology_.links.resize(topology_message_.links_size());
   link_ids_.clear();
   for (int index = 0; AdvertisedLink & link : topology_.links) {

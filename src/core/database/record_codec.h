@@ -14,6 +14,7 @@ struct TopologyContent {
   std::vector<AdvertisedLink> links;
   bool is_drained = false;
   std::string replica_set_notice;  // Only the request log reads it.
+  std::vector<DrainId> drains;     // Saved here, for other routers to adopt.
 };
 
 // What a bandwidth record says about one link. It lists reserved rather than unreserved bandwidth, because

@@ -1,5 +1,7 @@
 #include "core/drains/drain_table.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -20,15 +22,17 @@ std::optional<Drain> parse_key(std::string_view key) {
   return kind ? std::optional(Drain{*kind, std::string(key.substr(separator + 1))}) : std::nullopt;
 }
 
-bool covers_link(const Drain& drain, const LinkSettings& link) {
-  return (drain.kind == DrainKind::kLink && drain.name == link.name) ||
-         (drain.kind == DrainKind::kSrlg && std::ranges::count(link.srlgs, drain.name) > 0);
+DrainId make_drain_id(const Drain& drain) {
+  return DrainId{to_integer(make_group_id(make_key(drain)))};
 }
 
-bool covers_anything(const Drain& drain, const RouterSettings& settings) {
+bool concerns_router(const Drain& drain, const RouterSettings& settings) {
   return (drain.kind == DrainKind::kRouter && drain.name == settings.name) ||
-         std::ranges::any_of(settings.links,
-                             [&](const LinkSettings& link) { return covers_link(drain, link); });
+         std::ranges::any_of(settings.links, [&](const LinkSettings& link) {
+           return drain.kind == DrainKind::kSrlg
+                      ? std::ranges::count(link.srlgs, drain.name) > 0
+                      : drain.name == (drain.kind == DrainKind::kLink ? link.name : link.neighbor);
+         });
 }
 
 }  // namespace
@@ -41,14 +45,14 @@ DrainTable::DrainTable(Context& context, const RouterSettings& settings, Request
 void DrainTable::submit_command(RequestId request, const SetDrain& command) {
   const Drain& drain = command.drain;
   // A saved drain can be cleared even after its link has left the configuration.
-  if (!covers_anything(drain, settings_) && !drains_.contains(drain)) {
+  if (!concerns_router(drain, settings_) && !drains_.contains(drain)) {
     context_.send_reply(
         request, make_error(ErrorCode::kNotFound, fmt::format("{} has no {} \"{:.80}\"", settings_.name,
                                                               get_enum_name(drain.kind), drain.name)));
   } else if (auto error = log_.find_write_error()) {
     context_.send_reply(request, tl::unexpected(std::move(*error)));
   } else {
-    const auto value = command.is_drained ? std::optional<std::string>("") : std::nullopt;
+    const auto value = command.is_drained ? std::optional(make_value(drain)) : std::nullopt;
     pending_commands_.push_back({log_.append(make_key(drain), value), request,
                                  context_.now.monotonic + settings_.timers.request_timeout});
   }
@@ -56,10 +60,14 @@ void DrainTable::submit_command(RequestId request, const SetDrain& command) {
 
 void DrainTable::load_drains() {
   drains_.clear();
+  link_identities_.clear();
   const LogEntries& entries = log_.get_entries();
   for (auto entry = entries.lower_bound(kKeyPrefix);
        entry != entries.end() && entry->first.starts_with(kKeyPrefix); ++entry) {
     if (std::optional<Drain> drain = parse_key(entry->first)) {
+      if (drain->kind == DrainKind::kLink) {
+        link_identities_.emplace(drain->name, absl::StrSplit(entry->second.value, ','));
+      }
       drains_.insert(std::move(*drain));
     }
   }
@@ -94,18 +102,77 @@ TimePoint DrainTable::get_next_deadline() const {
              : std::ranges::min(pending_commands_, {}, &PendingCommand::deadline).deadline;
 }
 
+void DrainTable::adopt_drains(const std::function<bool(DrainId)>& is_advertised) {
+  std::set<Drain> candidates{{DrainKind::kRouter, settings_.name}};
+  for (const LinkSettings& link : settings_.links) {
+    for (const std::string& srlg : link.srlgs) {
+      candidates.insert({DrainKind::kSrlg, srlg});
+    }
+  }
+  std::erase_if(candidates, [&](const Drain& drain) {
+    return drains_.contains(drain) || !is_advertised(make_drain_id(drain));
+  });
+  adopted_drains_ = std::move(candidates);
+}
+
+std::vector<DrainId> DrainTable::list_advertised_drains() const {
+  std::vector<DrainId> ids;
+  for (const Drain& drain : drains_) {
+    if (drain.kind == DrainKind::kSrlg ||
+        (drain.kind == DrainKind::kRouter && drain.name != settings_.name)) {
+      ids.push_back(make_drain_id(drain));
+    }
+  }
+  return ids;
+}
+
 bool DrainTable::is_router_drained() const {
-  return drains_.contains({DrainKind::kRouter, settings_.name});
+  return is_in_force({DrainKind::kRouter, settings_.name});
 }
 
 std::set<LinkId> DrainTable::get_drained_links() const {
+  const auto is_srlg_drained = [this](const std::string& srlg) {
+    return is_in_force({DrainKind::kSrlg, srlg});
+  };
   std::set<LinkId> links;
   for (const LinkSettings& link : settings_.links) {
-    if (std::ranges::any_of(drains_, [&](const Drain& drain) { return covers_link(drain, link); })) {
+    if (is_in_force({DrainKind::kLink, link.name}) || std::ranges::any_of(link.srlgs, is_srlg_drained) ||
+        is_renamed_drain(link)) {
       links.insert(make_link_id(link.name));
     }
   }
   return links;
+}
+
+bool DrainTable::is_in_force(const Drain& drain) const {
+  return drains_.contains(drain) || adopted_drains_.contains(drain);
+}
+
+// A drained link that has left the configuration counts as renamed to each new link to its neighbor.
+bool DrainTable::is_renamed_drain(const LinkSettings& link) const {
+  return std::ranges::any_of(link_identities_, [&](const auto& entry) {
+    const auto& [name, identity] = entry;
+    return identity.front() == link.neighbor &&
+           std::count(identity.begin() + 1, identity.end(), link.name) == 0 &&
+           std::ranges::count(settings_.links, name, &LinkSettings::name) == 0;
+  });
+}
+
+std::string DrainTable::make_value(const Drain& drain) const {
+  if (drain.kind != DrainKind::kLink) {
+    return "";
+  }
+  const auto drained = std::ranges::find(settings_.links, drain.name, &LinkSettings::name);
+  if (drained == settings_.links.end()) {
+    return absl::StrJoin(link_identities_.at(drain.name), ",");
+  }
+  std::string value = drained->neighbor;
+  for (const LinkSettings& link : settings_.links) {
+    if (link.neighbor == drained->neighbor && link.name != drain.name) {
+      value += "," + link.name;
+    }
+  }
+  return value;
 }
 
 }  // namespace pomona

@@ -1,8 +1,13 @@
 // The drains of one router. Each is an entry of the request log, so it survives what a tunnel survives. A
-// link is drained while any drain names it or one of its SRLGs.
+// link is drained while any drain names it, its former name, or one of its SRLGs.
+//
+// The drain of an SRLG or a router also applies where it was not saved: each router adopts those that a
+// reachable router advertises. That covers a link that joins the SRLG, and a router that was dead.
 #pragma once
 
 #include <deque>
+#include <functional>
+#include <map>
 #include <set>
 
 #include "core/request_log/request_log.h"
@@ -21,7 +26,12 @@ class DrainTable {
   bool finish_commands();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
+  // Replaces the adopted drains by those that concern this router, and for which `is_advertised` holds.
+  void adopt_drains(const std::function<bool(DrainId)>& is_advertised);
+
+  // The saved drains, and those of them that other routers may need to adopt.
   [[nodiscard]] const std::set<Drain>& get_drains() const { return drains_; }
+  [[nodiscard]] std::vector<DrainId> list_advertised_drains() const;
   [[nodiscard]] bool is_router_drained() const;
   [[nodiscard]] std::set<LinkId> get_drained_links() const;
 
@@ -32,10 +42,17 @@ class DrainTable {
     TimePoint deadline;  // kNever once the client has its reply.
   };
 
+  [[nodiscard]] bool is_in_force(const Drain& drain) const;
+  [[nodiscard]] bool is_renamed_drain(const LinkSettings& link) const;
+  [[nodiscard]] std::string make_value(const Drain& drain) const;
+
   Context& context_;
   const RouterSettings& settings_;
   RequestLog& log_;
   std::set<Drain> drains_;
+  std::set<Drain> adopted_drains_;
+  // For each drained link: its neighbor, and then the other links to that neighbor when the drain was saved.
+  std::map<std::string, std::vector<std::string>> link_identities_;
   std::deque<PendingCommand> pending_commands_;
 };
 

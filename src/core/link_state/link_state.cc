@@ -108,8 +108,17 @@ void LinkState::reconfigure(const RouterSettings& settings) {
   modules_->apply_adjacency_changes();
 }
 
-void LinkState::set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links) {
-  modules_->originator.set_drain_state(is_router_drained, drained_links);
+void LinkState::set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links,
+                                const std::vector<DrainId>& saved_drains) {
+  modules_->originator.set_drain_state(is_router_drained, drained_links, saved_drains);
+}
+
+bool LinkState::is_drain_advertised(DrainId drain) {
+  return modules_->database.is_drain_advertised(drain);
+}
+
+bool LinkState::take_drain_change() {
+  return modules_->database.take_drain_change();
 }
 
 void LinkState::set_replica_set_notice(std::string notice) {

@@ -27,7 +27,11 @@ class LinkState {
 
   // Closes each link that was removed or has a new neighbor. Every other adjacency stays up.
   void reconfigure(const RouterSettings& settings);
-  void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links);
+  void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links,
+                       const std::vector<DrainId>& saved_drains = {});
+  // See the same functions of Database.
+  [[nodiscard]] bool is_drain_advertised(DrainId drain);
+  [[nodiscard]] bool take_drain_change();
   // A topology record carries this for the request log, which the notices of all routers reach, by router.
   void set_replica_set_notice(std::string notice);
   std::map<std::string, std::string> take_replica_set_notices();

@@ -36,9 +36,12 @@ void Originator::reconfigure(const RouterSettings& settings) {
   update_bandwidth();
 }
 
-void Originator::set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links) {
-  if (is_router_drained != topology_.is_drained || drained_links != drained_links_) {
+void Originator::set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links,
+                                 const std::vector<DrainId>& saved_drains) {
+  if (is_router_drained != topology_.is_drained || drained_links != drained_links_ ||
+      saved_drains != topology_.drains) {
     topology_.is_drained = is_router_drained;
+    topology_.drains = saved_drains;
     drained_links_ = drained_links;
     update_topology();
   }

@@ -21,7 +21,8 @@ class Originator {
 
   // The first call originates the first record.
   void reconfigure(const RouterSettings& settings);
-  void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links);
+  void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links,
+                       const std::vector<DrainId>& saved_drains);
   void set_replica_set_notice(std::string notice);
   void handle_adjacency_change(AdjacencyChange change);
   void handle_bandwidth_changed() { has_unchecked_bandwidth_ = true; }

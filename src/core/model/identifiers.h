@@ -12,6 +12,7 @@ enum class RouterId : std::uint64_t {};
 enum class LinkId : std::uint64_t {};
 enum class GroupId : std::uint64_t {};  // An SRLG or an administrative group.
 enum class TunnelId : std::uint64_t {};
+enum class DrainId : std::uint64_t {};
 
 // Chosen by the caller of Router::submit_command, and returned with the reply.
 enum class RequestId : std::uint64_t {};

@@ -54,6 +54,9 @@ Router::Modules& Router::Modules::begin_input() {
 
 void Router::Modules::propagate_changes() {
   propagate_adjacency_changes();
+  if (link_state.take_drain_change()) {
+    apply_drains();
+  }
   const GraphChanges changes = link_state.take_graph_changes();
   network.handle_graph_changes(changes);
   head_end.handle_graph_changes(changes);
@@ -128,8 +131,10 @@ void Router::Modules::propagate_log_changes() {
 }
 
 void Router::Modules::apply_drains() {
+  drains.adopt_drains([this](DrainId drain) { return link_state.is_drain_advertised(drain); });
   // A router without any copy of its log may have been drained.
-  link_state.set_drain_state(drains.is_router_drained() || !drains_digest, drains.get_drained_links());
+  link_state.set_drain_state(drains.is_router_drained() || !drains_digest, drains.get_drained_links(),
+                             drains.list_advertised_drains());
 }
 
 void Router::Modules::run_congestion_control() {

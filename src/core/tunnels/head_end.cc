@@ -124,6 +124,7 @@ void HeadEnd::fill_status(StatusView& status) const {
   status.has_pending_work |=
       engine_.has_pending_work() || moves_.has_pending_work() || requests_.has_pending_work();
   engine_.fill_status(status);
+  moves_.fill_status(status);
 }
 
 void HeadEnd::finish_setup(std::optional<SetupResult> result) {

@@ -19,6 +19,8 @@ constexpr WorkUnits kReviewUnits = 2;
 // blocked it may have been a reservation too brief to be advertised.
 constexpr Duration kMinDrainRetryInterval = milliseconds(250);
 constexpr Duration kMaxDrainRetryInterval = milliseconds(2000);
+// Head-ends share no order of their moves, so each priority on a drain gets this long for a few attempts.
+constexpr Duration kDrainPriorityInterval = milliseconds(200);
 // The loads of one hot spot reach their links, and the head-ends, at different times, so each move may end on
 // a link that is asked next. After two moves within this time a tunnel declines, and the owner asks another
 // one.
@@ -49,6 +51,9 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
       due_reviews_.insert(due_reviews_.end(), id);
     }
   }
+  if (changes.has_set_drain) {
+    schedule_drain_moves();
+  }
   const bool is_trigger = changes.has_external_trigger();
   if (is_trigger) {
     schedule_reoptimization();
@@ -71,6 +76,7 @@ void MoveScheduler::schedule_reoptimization() {
   if (unvisited_count_ == 0 && !table_.get_all().empty()) {
     next_pass_step_ = context_.now.monotonic + kPassDelay + context_.draw_jitter(kPassJitter);
   }
+  scheduled_visit_count_ += table_.get_all().size() - std::min(unvisited_count_, table_.get_all().size());
   unvisited_count_ = table_.get_all().size();
 }
 
@@ -100,6 +106,9 @@ void MoveScheduler::run_due_work() {
     last_drain_retry_ = now;
     due_reviews_.merge(std::exchange(drain_blocked_tunnels_, {}));
   }
+  while (!deferred_drains_.empty() && deferred_drains_.begin()->first <= now) {
+    due_reviews_.insert(deferred_drains_.extract(deferred_drains_.begin()).value().second);
+  }
   if (penalty_retry_time_ <= now) {
     penalty_retry_time_ = kNever;
     schedule_reoptimization();
@@ -121,8 +130,44 @@ TimePoint MoveScheduler::get_next_deadline() const {
   if (!due_reviews_.empty() || lifecycle_.has_settled_tunnels()) {
     return context_.now.monotonic;
   }
-  return std::min(
-      {unvisited_count_ > 0 ? next_pass_step_ : kNever, get_drain_retry_time(), penalty_retry_time_});
+  return std::min({unvisited_count_ > 0 ? next_pass_step_ : kNever, get_drain_retry_time(),
+                   penalty_retry_time_, deferred_drains_.empty() ? kNever : deferred_drains_.begin()->first});
+}
+
+void MoveScheduler::fill_status(StatusView& status) const {
+  status.counters["reoptimizations_scheduled"] = scheduled_visit_count_;
+  status.counters["reoptimizations_started"] = scheduled_visit_count_ - unvisited_count_;
+}
+
+// Only the priorities that have reservations on a drained element delay the lower ones.
+void MoveScheduler::schedule_drain_moves() {
+  const Graph& graph = network_.get_graph();
+  std::array<bool, kPriorityCount> is_reserved{};
+  for (const Node& node : graph.get_nodes()) {
+    for (const EdgeIndex edge : node.out_edges) {
+      if (graph.get_edge(edge).is_usable && (node.is_drained || graph.get_edge(edge).is_drained)) {
+        Mbps previous_mbps = graph.get_details(edge).reservable_mbps;
+        for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+          const Mbps unreserved_mbps = graph.get_details(edge).unreserved_mbps[priority];
+          is_reserved[priority] |= unreserved_mbps < std::exchange(previous_mbps, unreserved_mbps);
+        }
+      }
+    }
+  }
+  TimePoint start_time = context_.now.monotonic;
+  for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+    drain_start_times_[priority] = start_time;
+    start_time += is_reserved[priority] ? kDrainPriorityInterval : Duration{};
+  }
+}
+
+void MoveScheduler::start_drain_move(Tunnel& tunnel) {
+  if (const TimePoint start_time = drain_start_times_[tunnel.saved->spec.priority];
+      context_.now.monotonic < start_time) {
+    deferred_drains_.emplace(start_time, tunnel.id);
+  } else {
+    start_move(tunnel, ChangeCause::kDrain);
+  }
 }
 
 TimePoint MoveScheduler::get_drain_retry_time() const {
@@ -145,7 +190,7 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     start_requested_move(tunnel);
   } else if (network_.count_drained(tunnel.active->edges) > 0 &&
              !drain_blocked_tunnels_.contains(tunnel.id)) {
-    start_move(tunnel, ChangeCause::kDrain);
+    start_drain_move(tunnel);
   }
 }
 

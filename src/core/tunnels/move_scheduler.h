@@ -22,10 +22,15 @@ class MoveScheduler {
 
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
-  [[nodiscard]] bool has_pending_work() const { return !due_reviews_.empty() || unvisited_count_ > 0; }
+  [[nodiscard]] bool has_pending_work() const {
+    return !due_reviews_.empty() || !deferred_drains_.empty() || unvisited_count_ > 0;
+  }
+  void fill_status(StatusView& status) const;
 
  private:
   [[nodiscard]] TimePoint get_drain_retry_time() const;
+  void schedule_drain_moves();
+  void start_drain_move(Tunnel& tunnel);
   // Starts the move that `tunnel` needs most, if it is up and has no setup.
   void review_tunnel(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
@@ -43,11 +48,14 @@ class MoveScheduler {
 
   std::set<TunnelId> due_reviews_;
 
-  std::set<TunnelId> drain_blocked_tunnels_;  // They found no way off a drained element.
+  std::array<TimePoint, kPriorityCount> drain_start_times_{};
+  std::set<std::pair<TimePoint, TunnelId>> deferred_drains_;  // They let higher priorities leave first.
+  std::set<TunnelId> drain_blocked_tunnels_;                  // They found no way off a drained element.
   bool has_ted_improved_ = false;
   TimePoint last_drain_retry_;
 
-  std::size_t unvisited_count_ = 0;  // The tunnels that the reoptimization pass has yet to visit.
+  std::size_t unvisited_count_ = 0;          // The tunnels that the reoptimization pass has yet to visit.
+  std::uint64_t scheduled_visit_count_ = 0;  // Of all passes so far.
   TunnelId last_visited_{};
   TimePoint next_pass_step_;
   TimePoint penalty_retry_time_ = kNever;  // The next pass for the tunnels that a penalty held back.

@@ -28,6 +28,7 @@ class DatabaseAudit {
   void run_checks() {
     for (const auto& partition : links_.find_partitions()) {
       check_agreement(partition);
+      check_srlg_drains(partition);
     }
     // The expected databases and routes are unknown if a router that did not answer takes part in the
     // network.
@@ -114,6 +115,28 @@ class DatabaseAudit {
       log_.add_violation(kOneMap, fmt::format("the {} routers in the partition of {} have different {}",
                                               partition.size(), graph_.get_router_name(partition.front()),
                                               digests.size() > 1 ? "digests" : "record versions"));
+    }
+  }
+
+  // The drain of an SRLG covers each of its links, wherever in the partition it is saved.
+  void check_srlg_drains(const std::vector<RouterIndex>& partition) {
+    std::set<Drain> drains;
+    for (const RouterIndex router : partition) {
+      if (const auto& status = snapshot_[router].status) {
+        drains.insert(status->drains.begin(), status->drains.end());
+      }
+    }
+    const auto is_drained = [&](const std::string& srlg) {
+      return drains.contains({DrainKind::kSrlg, srlg});
+    };
+    for (const RouterIndex router : partition) {
+      for (const DirectionIndex direction : graph_.get_outgoing(router)) {
+        if (const LinkView* link = links_.find_view(direction);
+            link != nullptr && !link->is_drained && std::ranges::any_of(link->srlgs, is_drained)) {
+          log_.add_violation(kSavedRequests, fmt::format("{} is not drained, although one of its SRLGs is",
+                                                         graph_.format_direction(direction)));
+        }
+      }
     }
   }
 

@@ -1,5 +1,5 @@
-// Central planners with perfect knowledge. They are yardsticks for reports and answers to "what if", and
-// never an input to a router (docs/report.md).
+// Central planners with perfect knowledge. They are yardsticks for reports, and never an input to a router
+// (docs/report.md).
 #pragma once
 
 #include "verify/checks/tunnel_set.h"

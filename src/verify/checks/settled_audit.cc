@@ -35,8 +35,8 @@ void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snaps
             links.find_view(get_reverse_direction(direction))->is_drained);
   };
   const auto touches_drain = [&](DirectionIndex direction) {
-    const std::vector<Drain>& drains = snapshot[graph.get_direction(direction).to].status->drains;
-    return is_drained(direction) || std::ranges::count(drains, DrainKind::kRouter, &Drain::kind) > 0;
+    const StatusView& next = *snapshot[graph.get_direction(direction).to].status;
+    return is_drained(direction) || std::ranges::count(next.drains, Drain{DrainKind::kRouter, next.name}) > 0;
   };
   const std::vector<RoutedTunnel> tunnels = list_up_tunnels(graph, snapshot);
   const TunnelSet set(graph, tunnels);

@@ -3,16 +3,13 @@
 #include <gmock/gmock.h>
 
 #include "tests/support/diamond_topology.h"
-#include "verify/checks/drain_planner.h"
 
 namespace pomona::verify {
 namespace {
 
 using namespace std::chrono_literals;
 using testing::ElementsAre;
-using testing::Field;
 using testing::FieldsAre;
-using testing::Pair;
 
 class PlannerTest : public testing::Test {
  protected:
@@ -50,34 +47,6 @@ TEST_F(PlannerTest, HonorsConstraintsAndTheDiversityOfOthers) {
   usage.is_live[0] = false;
   EXPECT_THAT(plan_restoration(graph, tunnels, usage),
               ElementsAre(FieldsAre(0, std::nullopt), FieldsAre(1, std::nullopt)));
-}
-
-TEST_F(PlannerTest, NamesWhatKeepsEachTunnelOnADrainedLink) {
-  add_tunnel(upper, 100);
-  add_tunnel(upper, 100, kLowestPriority, {.max_hops = 2, .include_admin_groups = {"gold"}});
-  add_tunnel(upper, 100, kLowestPriority, {.exclude_srlgs = {"south"}});
-  add_tunnel(upper, 100, kLowestPriority, {.diverse_from = "5"});
-  add_tunnel(upper, 600);
-  add_tunnel(lower, 500);
-  usage.is_live[0] = false;
-  const auto has_code = [](ReasonCode code) { return Field(&Reason::code, code); };
-  EXPECT_THAT(
-      plan_drain(graph, tunnels, {0, 1, 2, 3, 4}, usage, {}),
-      ElementsAre(Pair(1, has_code(ReasonCode::kAdminGroup)), Pair(2, has_code(ReasonCode::kExcludedSrlg)),
-                  Pair(3, Field(&Reason::message, "no undrained path to d is diverse from 5")),
-                  Pair(4, Field(&Reason::message, "no undrained path to d has 600 Mbit/s free"))));
-  EXPECT_THAT(plan_drain(graph, tunnels, {0}, usage, {graph.find_router("c").value()}),
-              ElementsAre(Pair(0, has_code(ReasonCode::kDrained))));
-}
-
-TEST_F(PlannerTest, ATunnelThatStaysOnADrainedLinkKeepsItsOtherReservations) {
-  constexpr DirectionIndex kFromBToA = 1;
-  add_tunnel({kFromBToA, 4, 6}, 600, kLowestPriority, {.explicit_hops = {{"a"}}});
-  add_tunnel({0, 2}, 500);
-  usage.is_live[0] = false;
-  EXPECT_THAT(plan_drain(graph, tunnels, {0, 1}, usage, {}),
-              ElementsAre(Pair(0, Field(&Reason::code, ReasonCode::kExplicitHop)),
-                          Pair(1, Field(&Reason::code, ReasonCode::kInsufficientBandwidth))));
 }
 
 TEST_F(PlannerTest, FloorIsTheNoticePlusOneRoundTripOnSurvivingLinks) {

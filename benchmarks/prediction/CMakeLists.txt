@@ -1,0 +1,3 @@
+add_executable(prediction_error prediction_error.cc)
+set_target_properties(prediction_error PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmark-bin)
+target_link_libraries(prediction_error PRIVATE prediction placement testbed_driver testbed_sim)

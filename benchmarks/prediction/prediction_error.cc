@@ -1,0 +1,174 @@
+// Measures the error of predictions: predicts the cut or the drain of each SRLG, applies it in the simulator,
+// and compares.
+//
+// Usage: prediction_error WORKLOAD cut|drain [SRLG...]
+// Without an SRLG it lists those for which the prediction names a tunnel or a race.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "formats/placement/router_settings.h"
+#include "prediction/cut_prediction.h"
+#include "prediction/drain_prediction.h"
+#include "testbed/driver/driver.h"
+#include "testbed/sim/simulator.h"
+#include "verify/access/fan_out.h"
+
+namespace pomona {
+namespace {
+
+constexpr Duration kSettlingTime = std::chrono::seconds(8);
+
+using TunnelMap = std::map<TunnelName, Mbps>;
+
+// The tunnels that a cut leaves down, or that stay on a drain.
+struct Expectation {
+  TunnelMap tunnels;
+  bool has_race = false;
+};
+
+ReportedNetwork read_state(Simulator& simulator) {
+  ReportedNetwork state;
+  for (const TopologyRouter& router : simulator.get_topology().routers) {
+    state.links[router.name] =
+        *query_routers(simulator, &RouterAccess::fetch_links, {&router.name, 1}).front();
+    std::ranges::move(*query_routers(simulator, &RouterAccess::fetch_tunnels, {&router.name, 1}).front(),
+                      std::back_inserter(state.tunnels));
+  }
+  return state;
+}
+
+std::map<std::string, std::set<std::string>> list_srlg_links(const Topology& topology) {
+  std::map<std::string, std::set<std::string>> links;
+  for (const TopologyLink& link : topology.links) {
+    for (const std::string& srlg : link.srlgs) {
+      links[srlg].insert(link.name);
+    }
+  }
+  return links;
+}
+
+template <typename Predicate>
+TunnelMap select_tunnels(const ReportedNetwork& state, const Predicate& is_selected) {
+  TunnelMap tunnels;
+  for (const TunnelView& tunnel : state.tunnels) {
+    if (const TunnelName name{tunnel.head_end, tunnel.name}; is_selected(name, tunnel)) {
+      tunnels.emplace(name, tunnel.spec.bandwidth_mbps);
+    }
+  }
+  return tunnels;
+}
+
+class Experiment {
+ public:
+  Experiment(Simulator& simulator, bool is_cut) : simulator_(simulator), is_cut_(is_cut) {}
+
+  void list_candidates() {
+    ReportedNetwork state = read_state(simulator_);
+    for (const auto& [srlg, links] : srlg_links_) {
+      if (const Expectation expected = predict_outcome(state, srlg);
+          expected.has_race || !expected.tunnels.empty()) {
+        fmt::print("{} {} {}\n", srlg, expected.tunnels.size(), expected.has_race ? "race" : "exact");
+      }
+    }
+  }
+
+  void measure_error(const std::string& srlg) {
+    ReportedNetwork before = read_state(simulator_);
+    const Expectation expected = predict_outcome(before, srlg);
+    const TunnelMap down_before =
+        select_tunnels(before, [](const TunnelName&, const TunnelView& tunnel) { return !tunnel.is_up; });
+    set_fault(srlg, true);
+    const TunnelMap actual =
+        select_tunnels(read_state(simulator_), [&](const TunnelName& name, const TunnelView& tunnel) {
+          return is_cut_ ? !tunnel.is_up && !down_before.contains(name)
+                         : std::ranges::find_first_of(tunnel.path, srlg_links_.at(srlg)) != tunnel.path.end();
+        });
+    set_fault(srlg, false);
+
+    TunnelMap common;
+    std::ranges::set_intersection(expected.tunnels, actual, std::inserter(common, common.end()));
+    const auto describe_tunnels = [](const TunnelMap& tunnels) {
+      Mbps total_mbps = 0;
+      for (const auto& [name, bandwidth_mbps] : tunnels) {
+        total_mbps += bandwidth_mbps;
+      }
+      return fmt::format("{} ({} Mbit/s)", tunnels.size(), total_mbps);
+    };
+    fmt::print("{} {}: predicted {}, actual {}, both {}\n", srlg, expected.has_race ? "race" : "exact",
+               describe_tunnels(expected.tunnels), describe_tunnels(actual), describe_tunnels(common));
+    std::fflush(stdout);
+  }
+
+ private:
+  Expectation predict_outcome(ReportedNetwork& state, const std::string& srlg) const {
+    if (!is_cut_) {
+      state.drains = {{DrainKind::kSrlg, srlg}};
+      const DrainPrediction prediction = predict_drain(NetworkModel(state), srlg_links_.at(srlg));
+      return {
+          select_tunnels(state, [&](const TunnelName& name,
+                                    const TunnelView&) { return prediction.staying_tunnels.contains(name); }),
+          prediction.has_race};
+    }
+    const CutPrediction prediction = predict_cut(NetworkModel(state), srlg_links_.at(srlg));
+    Expectation expected{.has_race = prediction.has_race};
+    for (const TunnelIndex index : prediction.down) {
+      const ModelTunnel& tunnel = prediction.outcome.get_tunnels()[index];
+      expected.tunnels.emplace(tunnel.get_name(), tunnel.view->spec.bandwidth_mbps);
+    }
+    return expected;
+  }
+
+  void set_fault(const std::string& srlg, bool is_active) {
+    if (is_cut_) {
+      const CutTarget target{CutTargetKind::kSrlg, srlg};
+      simulator_.apply_action(is_active ? WorkloadAction(CutAction{target}) : RepairAction{target},
+                              [](const auto&) {});
+    } else {
+      const Drain drain{DrainKind::kSrlg, srlg};
+      for (const std::string& router :
+           find_drain_routers(drain, simulator_.get_topology(), simulator_.get_faults().get_index())) {
+        simulator_.submit_command(router, SetDrain{drain, is_active}, [](const Reply&) {});
+      }
+    }
+    run_for(simulator_, kSettlingTime);
+  }
+
+  Simulator& simulator_;
+  bool is_cut_;
+  std::map<std::string, std::set<std::string>> srlg_links_ = list_srlg_links(simulator_.get_topology());
+};
+
+int run_experiment(std::span<const std::string> arguments) {
+  if (arguments.size() < 2 || (arguments[1] != "cut" && arguments[1] != "drain")) {
+    fmt::print(stderr, "usage: prediction_error WORKLOAD cut|drain [SRLG...]\n");
+    return 2;
+  }
+  auto workload = read_workload(arguments[0]);
+  if (!workload) {
+    fmt::print(stderr, "{}\n", workload.error());
+    return 2;
+  }
+  workload->events.clear();
+  Simulator simulator(workload->topology, make_router_settings(workload->topology, {}));
+  if (const auto report = run_workload(simulator, *workload, {}); !report) {
+    fmt::print(stderr, "{}\n", report.error());
+    return 1;
+  }
+  run_for(simulator, kSettlingTime);
+  Experiment experiment(simulator, arguments[1] == "cut");
+  if (arguments.size() == 2) {
+    experiment.list_candidates();
+  }
+  for (const std::string& srlg : arguments.subspan(2)) {
+    experiment.measure_error(srlg);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace pomona
+
+int main(int argc, char** argv) {
+  return pomona::run_experiment(std::vector<std::string>(argv + 1, argv + argc));
+}

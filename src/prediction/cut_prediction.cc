@@ -1,0 +1,167 @@
+#include "prediction/cut_prediction.h"
+
+#include <algorithm>
+
+#include "core/paths/diverse_pair.h"
+#include "core/placement/placement.h"
+#include "prediction/model_query.h"
+
+namespace pomona {
+namespace {
+
+FailureScenario resolve_failure(const Graph& graph, const std::set<std::string>& links) {
+  FailureScenario failure;
+  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
+    if (links.contains(std::string(graph.get_link_name(edge)))) {
+      failure.edges.push_back(edge);
+    }
+  }
+  return failure;
+}
+
+class CutPredictor {
+ public:
+  CutPredictor(const NetworkModel& model, const std::set<std::string>& links)
+      : initial_(model), result_{model}, failure_(resolve_failure(model.get_graph(), links)) {
+    std::set<TunnelIndex> affected;
+    for (const EdgeIndex edge : failure_.edges) {
+      view_.set_avoided(edge, true);
+      affected.insert(model.get_tunnels_on(edge).begin(), model.get_tunnels_on(edge).end());
+    }
+    result_.affected.assign(affected.begin(), affected.end());
+  }
+
+  CutPrediction run_prediction() && {
+    apply_plan(compute_plan());
+    while (restore_down_tunnels()) {
+    }
+    std::ranges::copy_if(list_down_tunnels(), std::back_inserter(result_.down),
+                         [this](TunnelIndex index) { return !initial_.get_tunnels()[index].edges.empty(); });
+    result_.has_race = has_race();
+    return std::move(result_);
+  }
+
+ private:
+  std::vector<PlannedTunnel> compute_plan() {
+    std::vector<PlannedTunnel> tunnels;
+    for (const TunnelIndex index : result_.affected) {
+      const ModelTunnel& tunnel = model_.get_tunnels()[index];
+      const TunnelSpec& spec = tunnel.view->spec;
+      tunnels.push_back(
+          {.id = tunnel.id,
+           .bandwidth_mbps = spec.bandwidth_mbps,
+           .priority = spec.priority,
+           .is_head_end_routed = !tunnel.partners.empty() || !spec.constraints.explicit_hops.empty(),
+           .constraints = tunnel.constraints,
+           .current_edges = {tunnel.edges.begin(), tunnel.edges.end()}});
+    }
+    Placement placement(model_.get_graph(), finder_, failure_, std::move(tunnels));
+    for (WorkBudget budget; !placement.run_step(budget); budget.begin_slice()) {
+    }
+    return placement.get_tunnels();
+  }
+
+  // The entries that preempt are signaled after the others.
+  void apply_plan(std::vector<PlannedTunnel> plan) {
+    std::map<TunnelId, TunnelIndex> indexes;
+    for (const TunnelIndex index : result_.affected) {
+      indexes.emplace(model_.get_tunnels()[index].id, index);
+      model_.set_path(index, {});
+    }
+    std::ranges::stable_sort(plan, {}, &PlannedTunnel::needs_preemption);
+    for (const PlannedTunnel& entry : plan) {
+      signal_path(indexes.at(entry.id), entry.planned_edges, entry.needs_preemption);
+    }
+  }
+
+  // Returns whether the ledgers admit it.
+  bool signal_path(TunnelIndex index, std::span<const EdgeIndex> edges, bool may_preempt) {
+    const auto victims = model_.find_victims(index, edges);
+    if (!victims || (!victims->empty() && !may_preempt)) {
+      return false;
+    }
+    for (const TunnelIndex victim : *victims) {
+      model_.set_path(victim, {});
+      result_.victims.insert(victim);
+    }
+    model_.set_path(index, edges);
+    return true;
+  }
+
+  [[nodiscard]] std::vector<TunnelIndex> list_down_tunnels() const {
+    std::vector<TunnelIndex> indexes;
+    for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
+      if (model_.get_tunnels()[index].edges.empty()) {
+        indexes.push_back(index);
+      }
+    }
+    model_.sort_for_setup(indexes);
+    return indexes;
+  }
+
+  // Returns whether one came up. Repeating it ends, because a tunnel preempts only lower priorities.
+  bool restore_down_tunnels() {
+    bool has_progress = false;
+    for (const TunnelIndex index : list_down_tunnels()) {
+      has_progress |= search_path(index, AdmissionLevel::kUnreservedOnly) || move_partner(index) ||
+                      (model_.get_tunnels()[index].view->spec.priority < kLowestPriority &&
+                       search_path(index, AdmissionLevel::kPreempt));
+    }
+    return has_progress;
+  }
+
+  bool search_path(TunnelIndex index, AdmissionLevel level) {
+    ModelQuery query(model_, index);
+    query.get().level = level;
+    std::optional<Path> path = finder_.find_path(view_, query.get());
+    return path && signal_path(index, path->edges, level == AdmissionLevel::kPreempt);
+  }
+
+  bool move_partner(TunnelIndex index) {
+    for (const TunnelIndex partner : model_.get_tunnels()[index].partners) {
+      if (model_.get_tunnels()[partner].edges.empty()) {
+        continue;
+      }
+      ModelQuery own_query(model_, index, partner);
+      ModelQuery partner_query(model_, partner);
+      if (auto pair = find_diverse_pair(finder_, view_, own_query.get(), partner_query.get())) {
+        model_.set_path(partner, pair->second.edges);
+        model_.set_path(index, pair->first.edges);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // One setup that preempts one victim is a sequence, and a tunnel that can never fit competes with none.
+  bool has_race() {
+    const auto can_compete = [this](TunnelIndex index) {
+      return can_ever_fit_after_cut(ModelQuery(model_, index).get());
+    };
+    const bool is_short = !result_.victims.empty() || std::ranges::any_of(result_.down, can_compete);
+    return is_short &&
+           (std::ranges::count_if(result_.affected, can_compete) > 1 || result_.victims.size() > 1);
+  }
+
+  bool can_ever_fit_after_cut(PathQuery query) {
+    query.level = AdmissionLevel::kEmptyNetwork;
+    query.diverse_links = {};
+    query.diverse_srlgs = {};
+    return finder_.find_path(view_, query).has_value();
+  }
+
+  const NetworkModel& initial_;
+  CutPrediction result_;
+  NetworkModel& model_ = result_.outcome;
+  FailureScenario failure_;
+  BandwidthView view_{model_.get_graph()};
+  PathFinder finder_{model_.get_graph(), RouterId{}};
+};
+
+}  // namespace
+
+CutPrediction predict_cut(const NetworkModel& model, const std::set<std::string>& links) {
+  return CutPredictor(model, links).run_prediction();
+}
+
+}  // namespace pomona

@@ -1,0 +1,20 @@
+// Predicts the outcome of a cut: the routers' plan first, then each head-end's own search for the tunnels
+// that the plan leaves out and for the victims of preemptions.
+#pragma once
+
+#include "prediction/network_model.h"
+
+namespace pomona {
+
+struct CutPrediction {
+  NetworkModel outcome;
+  std::vector<TunnelIndex> affected;  // Up on a link of the cut.
+  std::set<TunnelIndex> victims;      // Preempted, whether or not they return.
+  std::vector<TunnelIndex> down;      // Up before the cut and down after it, in the order of their setups.
+  // Several setups compete for bandwidth that does not suffice, so their timing decides which succeed.
+  bool has_race = false;
+};
+
+CutPrediction predict_cut(const NetworkModel& model, const std::set<std::string>& links);
+
+}  // namespace pomona

@@ -1,0 +1,153 @@
+#include "prediction/drain_prediction.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/paths/path_finder.h"
+#include "prediction/model_query.h"
+
+namespace pomona {
+namespace {
+
+constexpr std::size_t kMaxNamedBlockerCount = 3;
+
+// Returns the constraints one step at a time: each step adds one to the previous step's, and names it.
+std::vector<std::pair<Constraints, Reason>> list_constraint_steps(const Constraints& all) {
+  std::vector<std::pair<Constraints, Reason>> steps{{{}, {ReasonCode::kDrained, "exists"}}};
+  const auto add_step = [&](auto field, ReasonCode code, std::string requirement) {
+    if (Constraints constraints = steps.back().first; constraints.*field != all.*field) {
+      constraints.*field = all.*field;
+      steps.emplace_back(std::move(constraints), Reason{code, std::move(requirement)});
+    }
+  };
+  add_step(&Constraints::include_admin_groups, ReasonCode::kAdminGroup, "meets include_admin_groups");
+  add_step(&Constraints::exclude_admin_groups, ReasonCode::kAdminGroup, "meets exclude_admin_groups");
+  add_step(&Constraints::exclude_srlgs, ReasonCode::kExcludedSrlg, "meets exclude_srlgs");
+  add_step(&Constraints::explicit_hops, ReasonCode::kExplicitHop, "visits explicit_hops");
+  add_step(&Constraints::max_hops, ReasonCode::kMaxHops,
+           fmt::format("meets max_hops {}", all.max_hops.value_or(0)));
+  add_step(&Constraints::max_delay, ReasonCode::kMaxDelay,
+           fmt::format("meets max_delay_us {}", all.max_delay.value_or(Duration()).count()));
+  return steps;
+}
+
+std::string describe_blockers(std::span<const TunnelName> tunnels) {
+  std::vector<std::string> names;
+  for (const TunnelName& tunnel : tunnels.first(std::min(tunnels.size(), kMaxNamedBlockerCount))) {
+    names.push_back(fmt::format("{}/{}", tunnel.head_end, tunnel.name));
+  }
+  return fmt::format(
+      "; blocked by lower priorities: {}{}", fmt::join(names, ", "),
+      names.size() < tunnels.size() ? fmt::format(" and {} more", tunnels.size() - names.size()) : "");
+}
+
+class DrainPredictor {
+ public:
+  explicit DrainPredictor(NetworkModel model) : model_(std::move(model)) {}
+
+  DrainPrediction run_prediction(const std::set<std::string>& links) {
+    std::vector<TunnelIndex> indexes;
+    for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
+      if (!list_drained_edges(model_.get_tunnels()[index].edges).empty()) {
+        indexes.push_back(index);
+      }
+    }
+    model_.sort_for_setup(indexes);
+    // A move frees bandwidth and risks that an earlier tunnel may have needed.
+    while (std::ranges::count_if(indexes, [this](TunnelIndex index) { return move_tunnel(index); }) > 0) {
+    }
+
+    DrainPrediction prediction;
+    for (const TunnelIndex index : indexes) {
+      const ModelTunnel& tunnel = model_.get_tunnels()[index];
+      if (std::ranges::any_of(list_drained_edges(tunnel.edges), [&](EdgeIndex edge) {
+            return links.contains(std::string(graph_.get_link_name(edge)));
+          })) {
+        const DrainObstacle& obstacle = prediction.staying_tunnels[tunnel.get_name()] = find_obstacle(index);
+        prediction.has_race |= obstacle.reason.code == ReasonCode::kInsufficientBandwidth &&
+                               moved_priorities_.contains(tunnel.view->spec.priority);
+      }
+    }
+    return prediction;
+  }
+
+ private:
+  // Lists an edge once if it is drained, and once if it enters a drained transit router.
+  [[nodiscard]] EdgeList list_drained_edges(std::span<const EdgeIndex> edges) const {
+    EdgeList drained;
+    for (const EdgeIndex index : edges) {
+      const Edge& edge = graph_.get_edge(index);
+      const bool enters_drain = index != edges.back() && graph_.get_node(edge.to).is_drained;
+      drained.insert(drained.end(), (edge.is_drained ? 1U : 0U) + (enters_drain ? 1U : 0U), index);
+    }
+    return drained;
+  }
+
+  // Returns whether the tunnel found a path with fewer drained elements.
+  bool move_tunnel(TunnelIndex index) {
+    const ModelTunnel& tunnel = model_.get_tunnels()[index];
+    const std::size_t drained_count = list_drained_edges(tunnel.edges).size();
+    std::optional<Path> path =
+        drained_count == 0 ? std::nullopt : finder_.find_path(view_, ModelQuery(model_, index).get());
+    if (!path || list_drained_edges(path->edges).size() >= drained_count) {
+      return false;
+    }
+    model_.set_path(index, path->edges);
+    moved_priorities_.insert(tunnel.view->spec.priority);
+    return true;
+  }
+
+  // Names the first requirement that no path meets together with the earlier ones. Bandwidth is the last, so
+  // it is the reason only if freeing some would help.
+  DrainObstacle find_obstacle(TunnelIndex index) {
+    const ModelTunnel& tunnel = model_.get_tunnels()[index];
+    const TunnelSpec& spec = tunnel.view->spec;
+    const auto make_obstacle = [&](ReasonCode code, std::string_view requirement) {
+      return DrainObstacle{{code, fmt::format("no undrained path to {} {}", spec.tail_end, requirement)}};
+    };
+    for (const auto& [constraints, reason] : list_constraint_steps(spec.constraints)) {
+      const ResolvedConstraints resolved = resolve_constraints(constraints);
+      if (!finder_.find_path(view_, {.source = tunnel.head_end,
+                                     .destination = tunnel.tail_end,
+                                     .level = AdmissionLevel::kIgnoreBandwidth,
+                                     .constraints = &resolved})) {
+        return make_obstacle(reason.code, reason.message);
+      }
+    }
+    ModelQuery query(model_, index);
+    query.get().allows_drained = false;
+    query.get().level = AdmissionLevel::kIgnoreBandwidth;
+    if (!tunnel.partners.empty() && !finder_.find_path(view_, query.get())) {
+      return make_obstacle(ReasonCode::kDiversity,
+                           "is diverse from " + model_.get_tunnels()[tunnel.partners.front()].view->name);
+    }
+    DrainObstacle obstacle = make_obstacle(ReasonCode::kInsufficientBandwidth,
+                                           fmt::format("has {} Mbit/s free", spec.bandwidth_mbps));
+    query.get().level = AdmissionLevel::kPreempt;
+    if (const std::optional<Path> path = finder_.find_path(view_, query.get())) {
+      for (const TunnelIndex victim :
+           model_.find_victims(index, path->edges).value_or(std::vector<TunnelIndex>())) {
+        obstacle.blocking_tunnels.push_back(model_.get_tunnels()[victim].get_name());
+      }
+    }
+    if (!obstacle.blocking_tunnels.empty()) {
+      obstacle.reason.message += describe_blockers(obstacle.blocking_tunnels);
+    }
+    return obstacle;
+  }
+
+  NetworkModel model_;
+  const Graph& graph_ = model_.get_graph();
+  BandwidthView view_{graph_};
+  PathFinder finder_{graph_, RouterId{}};
+  std::set<Priority> moved_priorities_;  // Moves of different priorities do not race.
+};
+
+}  // namespace
+
+DrainPrediction predict_drain(NetworkModel model, const std::set<std::string>& links) {
+  return DrainPredictor(std::move(model)).run_prediction(links);
+}
+
+}  // namespace pomona

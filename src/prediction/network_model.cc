@@ -1,0 +1,159 @@
+#include "prediction/network_model.h"
+
+#include <algorithm>
+
+#include "core/ledger/victim_selection.h"
+
+namespace pomona {
+namespace {
+
+AdvertisedLink advertise_link(const LinkView& link, const std::set<Drain>& drains) {
+  const auto is_srlg_drained = [&](const std::string& srlg) {
+    return drains.contains({DrainKind::kSrlg, srlg});
+  };
+  return {.settings = {.name = link.name,
+                       .neighbor = link.neighbor,
+                       .capacity_mbps = link.capacity_mbps,
+                       .reservable_mbps = link.reservable_mbps,
+                       .metric = link.metric,
+                       .delay = link.delay,
+                       .srlgs = link.srlgs,
+                       .admin_groups = link.admin_groups},
+          .adjacency_id = link.is_up ? 1U : 0U,
+          .is_drained = link.is_drained || drains.contains({DrainKind::kLink, link.name}) ||
+                        std::ranges::any_of(link.srlgs, is_srlg_drained)};
+}
+
+}  // namespace
+
+NetworkModel::NetworkModel(const ReportedNetwork& state) {
+  add_routers(state);
+  edge_tunnels_.resize(graph_.get_edges().size());
+  for (const TunnelView& view : state.tunnels) {
+    add_tunnel(view);
+  }
+  link_partners();
+  for (const auto& [router, links] : state.links) {
+    for (const LinkView& link : links) {
+      const EdgeIndex edge =
+          graph_.find_edge(graph_.find_node(make_router_id(router)), make_link_id(link.name));
+      add_reservation(edge, 0, std::max<Mbps>(link.reserved_mbps - get_reserved_mbps(edge), 0));
+    }
+  }
+}
+
+Mbps NetworkModel::get_reserved_mbps(EdgeIndex edge) const {
+  return graph_.get_details(edge).reservable_mbps - graph_.get_edge(edge).free_mbps;
+}
+
+void NetworkModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges) {
+  ModelTunnel& tunnel = tunnels_[index];
+  const TunnelSpec& spec = tunnel.view->spec;
+  for (const EdgeIndex edge : tunnel.edges) {
+    std::erase(edge_tunnels_[edge], index);
+    add_reservation(edge, spec.priority, -spec.bandwidth_mbps);
+  }
+  tunnel.edges.assign(edges.begin(), edges.end());
+  for (const EdgeIndex edge : tunnel.edges) {
+    edge_tunnels_[edge].push_back(index);
+    add_reservation(edge, spec.priority, spec.bandwidth_mbps);
+  }
+}
+
+std::optional<std::vector<TunnelIndex>> NetworkModel::find_victims(TunnelIndex index,
+                                                                   std::span<const EdgeIndex> edges) const {
+  const TunnelSpec& spec = tunnels_[index].view->spec;
+  std::vector<TunnelIndex> victims;
+  for (const EdgeIndex edge : edges) {
+    Mbps missing_mbps = spec.bandwidth_mbps - graph_.get_edge(edge).free_mbps;
+    if (missing_mbps <= 0) {
+      continue;
+    }
+    std::vector<TunnelShare> candidates;
+    for (const TunnelIndex other : edge_tunnels_[edge]) {
+      const TunnelSpec& other_spec = tunnels_[other].view->spec;
+      if (other == index || std::ranges::count(victims, other) > 0) {
+        missing_mbps -= other_spec.bandwidth_mbps;
+      } else if (other_spec.priority > spec.priority) {
+        candidates.push_back({tunnels_[other].id, other_spec.bandwidth_mbps, other_spec.priority});
+      }
+    }
+    const std::vector<TunnelId> selected = select_victims(std::move(candidates), missing_mbps);
+    if (selected.empty() && missing_mbps > 0) {
+      return std::nullopt;
+    }
+    std::ranges::copy_if(edge_tunnels_[edge], std::back_inserter(victims), [&](TunnelIndex other) {
+      return std::ranges::count(selected, tunnels_[other].id) > 0;
+    });
+  }
+  return victims;
+}
+
+void NetworkModel::sort_for_setup(std::vector<TunnelIndex>& indexes) const {
+  std::ranges::sort(indexes, {}, [this](TunnelIndex index) {
+    const ModelTunnel& tunnel = tunnels_[index];
+    return std::tuple(tunnel.view->spec.priority, -tunnel.view->spec.bandwidth_mbps, tunnel.id);
+  });
+}
+
+void NetworkModel::add_routers(const ReportedNetwork& state) {
+  for (const auto& [router, links] : state.links) {
+    std::vector<AdvertisedLink> advertised;
+    advertised.reserve(links.size());
+    for (const LinkView& link : links) {
+      advertised.push_back(advertise_link(link, state.drains));
+    }
+    graph_.set_router(router, advertised, state.drains.contains({DrainKind::kRouter, router}));
+  }
+  graph_.take_changes();
+}
+
+// A tunnel through a router that did not answer is left out.
+void NetworkModel::add_tunnel(const TunnelView& view) {
+  const RouterId head_end = make_router_id(view.head_end);
+  std::vector<EdgeIndex> edges;
+  NodeIndex node = graph_.find_node(head_end);
+  for (const std::string& link : view.path) {
+    edges.push_back(graph_.find_edge(node, make_link_id(link)));
+    if (edges.back() == kNoEdge) {
+      return;
+    }
+    node = graph_.get_edge(edges.back()).to;
+  }
+  tunnels_.push_back({.view = &view,
+                      .id = make_tunnel_id(head_end, view.name),
+                      .head_end = graph_.find_node(head_end),
+                      .tail_end = graph_.find_node(make_router_id(view.spec.tail_end))});
+  if (view.spec.constraints != Constraints{}) {
+    tunnels_.back().constraints =
+        std::make_shared<ResolvedConstraints>(resolve_constraints(view.spec.constraints));
+  }
+  set_path(static_cast<TunnelIndex>(tunnels_.size() - 1), edges);
+}
+
+void NetworkModel::link_partners() {
+  absl::flat_hash_map<TunnelId, TunnelIndex> indexes;
+  for (TunnelIndex index = 0; index < tunnels_.size(); ++index) {
+    indexes.emplace(tunnels_[index].id, index);
+  }
+  for (TunnelIndex index = 0; index < tunnels_.size(); ++index) {
+    const TunnelView& view = *tunnels_[index].view;
+    const auto partner =
+        indexes.find(make_tunnel_id(make_router_id(view.head_end), view.spec.constraints.diverse_from));
+    if (partner != indexes.end()) {
+      tunnels_[index].partners.push_back(partner->second);
+      tunnels_[partner->second].partners.push_back(index);
+    }
+  }
+}
+
+void NetworkModel::add_reservation(EdgeIndex edge, Priority priority, Mbps delta_mbps) {
+  LinkBandwidth bandwidth;
+  for (Priority level = 0; level < kPriorityCount; ++level) {
+    bandwidth.unreserved_mbps[level] =
+        graph_.get_details(edge).unreserved_mbps[level] - (level >= priority ? delta_mbps : 0);
+  }
+  graph_.set_bandwidth(edge, bandwidth);
+}
+
+}  // namespace pomona

@@ -1,0 +1,68 @@
+// A copy of a network's links and tunnels, on which a prediction moves reservations.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "core/database/graph.h"
+#include "core/model/views.h"
+#include "core/paths/constraints.h"
+
+namespace pomona {
+
+// What the routers that answer report.
+struct ReportedNetwork {
+  std::map<std::string, std::vector<LinkView>> links;  // By router. Reservation lists are not needed.
+  std::vector<TunnelView> tunnels;
+  std::set<Drain> drains;
+};
+
+using TunnelIndex = std::uint32_t;
+
+struct ModelTunnel {
+  const TunnelView* view = nullptr;
+  TunnelId id{};
+  NodeIndex head_end = kNoNode;
+  NodeIndex tail_end = kNoNode;
+  std::shared_ptr<const ResolvedConstraints> constraints;
+  std::vector<TunnelIndex> partners;  // Diversity binds both tunnels.
+  std::vector<EdgeIndex> edges;       // Empty while down.
+
+  [[nodiscard]] TunnelName get_name() const { return {view->head_end, view->name}; }
+};
+
+class NetworkModel {
+ public:
+  // `state` must outlive the model and its copies. A link is usable if both ends report it up. Bandwidth that
+  // no listed tunnel accounts for stays reserved.
+  explicit NetworkModel(const ReportedNetwork& state);
+
+  // Shows the model's reservations exactly.
+  [[nodiscard]] const Graph& get_graph() const { return graph_; }
+  [[nodiscard]] std::span<const ModelTunnel> get_tunnels() const { return tunnels_; }
+  [[nodiscard]] std::span<const TunnelIndex> get_tunnels_on(EdgeIndex edge) const {
+    return edge_tunnels_[edge];
+  }
+  [[nodiscard]] Mbps get_reserved_mbps(EdgeIndex edge) const;
+
+  // Moves the tunnel's reservations to `edges`, which may be empty.
+  void set_path(TunnelIndex index, std::span<const EdgeIndex> edges);
+  // The tunnels that the ledgers along `edges` would preempt for this one, or nullopt if one would refuse it.
+  [[nodiscard]] std::optional<std::vector<TunnelIndex>> find_victims(TunnelIndex index,
+                                                                     std::span<const EdgeIndex> edges) const;
+  // Sorts in the order in which a head-end signals: by priority, then the largest first.
+  void sort_for_setup(std::vector<TunnelIndex>& indexes) const;
+
+ private:
+  void add_routers(const ReportedNetwork& state);
+  void add_tunnel(const TunnelView& view);
+  void link_partners();
+  void add_reservation(EdgeIndex edge, Priority priority, Mbps delta_mbps);
+
+  Graph graph_;
+  std::vector<ModelTunnel> tunnels_;
+  std::vector<std::vector<TunnelIndex>> edge_tunnels_;
+};
+
+}  // namespace pomona

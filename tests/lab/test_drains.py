@@ -1,0 +1,130 @@
+"""Drains and predictions while the network changes."""
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lab_harness import POMONA, make_link, make_topology, wait_until
+
+NORTH = ["a_b", "b_z"]
+SOUTH = ["a_d", "d_z"]
+
+
+def make_square(*extra_links):
+    return make_topology([
+        make_link("a", "b", srlgs=["c1"], metric=10), make_link("b", "z", srlgs=["c2"], metric=10),
+        make_link("a", "d", srlgs=["c3"], metric=20), make_link("d", "z", srlgs=["c4"], metric=20),
+        *extra_links])
+
+
+@pytest.fixture
+def lab(create_lab):
+    """The tunnel a/gold fills 60% of the northern path."""
+    square = create_lab(make_square())
+    square.add_tunnel("a", "gold", "z", 6000, priority=0)
+    return square
+
+
+def get_path(lab, name):
+    return lab.fetch("a", f"tunnels/{name}")["path"]
+
+
+def test_plan_names_the_victim_and_cuts_each_link_without_an_srlg(create_lab):
+    lab = create_lab(make_square(make_link("z", "spur")))
+    lab.add_tunnel("a", "gold", "z", 6000, priority=0)
+    lab.add_tunnel("a", "bronze", "z", 6000)
+    lab.add_tunnel("z", "single-homed", "spur", 100)
+    cuts = {cut["target"]: cut for cut in lab.run_json("plan", "--all-srlgs")["cuts"]}
+    assert [(tunnel["name"], tunnel["preempted"]) for tunnel in cuts["c1"]["down"]] == [("bronze", True)]
+    assert [tunnel["name"] for tunnel in cuts["z_spur"]["down"]] == ["single-homed"]
+    assert len(cuts) == 5 and all(cut["exact"] for cut in cuts.values())
+
+
+def test_drain_names_terminating_and_blocking_tunnels(lab):
+    lab.add_tunnel("a", "bronze", "z", 6000)
+    preview = lab.run_json("drain", "router", "z", "--dry-run")
+    assert [tunnel["name"] for tunnel in preview["terminating_tunnels"]] == ["bronze", "gold"]
+    assert "2 more start or end at the router" in lab.run("drain", "router", "z", "--dry-run").stdout
+    [gold] = lab.run_json("drain", "srlg", "c2", "--wait", expected_status=1)["tunnels"]
+    assert gold["blocking_tunnels"] == [{"head_end": "a", "name": "bronze"}]
+
+
+def test_drain_covers_a_link_that_joins_the_srlg(create_lab):
+    topology = make_square(make_link("a", "e", metric=50), make_link("e", "z", metric=50))
+    lab = create_lab(topology)
+    lab.add_tunnel("a", "t", "z", 1000)
+    lab.run("drain", "srlg", "c1", "--wait")
+    topology["links"][3]["srlgs"] = ["c1"]
+    lab.run("lab", "apply", lab.write_topology(topology))
+    wait_until(lambda: get_path(lab, "t") == ["a_e", "e_z"])
+    assert lab.add_tunnel("a", "new", "z", 1000)["path"] == ["a_e", "e_z"]
+    lab.run("undrain", "srlg", "c1", "--wait")
+    assert not lab.fetch_link("d", "d_z")["drained"]
+
+
+def test_drain_covers_a_renamed_link_but_not_its_parallel_one(create_lab):
+    topology = make_square(make_link("a", "b", name="parallel", metric=90))
+    lab = create_lab(topology)
+    lab.add_tunnel("a", "t", "z", 1000)
+    lab.run("drain", "link", "a_b", "--wait")
+    topology["links"][0]["name"] = "renamed"
+    lab.run("lab", "apply", lab.write_topology(topology))
+    lab.run("lab", "kill", "b")
+    lab.run("lab", "start", "b")
+    lab.wait_until_ready("b")
+    for router in "ab":
+        assert lab.fetch_link(router, "renamed")["drained"]
+        assert not lab.fetch_link(router, "parallel")["drained"]
+    assert lab.run("undrain", "link", "renamed").stdout.startswith("No drain is saved")
+    lab.run("undrain", "link", "a_b")
+    wait_until(lambda: get_path(lab, "t") == ["renamed", "b_z"])
+
+
+def test_dead_router_is_drained_through_its_neighbors(lab):
+    lab.run("lab", "kill", "b")
+    wait_until(lambda: get_path(lab, "gold") == SOUTH)
+    assert lab.run_json("drain", "router", "b", "--wait")["routers"] == ["a", "z"]
+    lab.run("lab", "start", "b")
+    lab.run("check", "--wait")
+    assert get_path(lab, "gold") == lab.add_tunnel("a", "new", "z", 1000)["path"] == SOUTH
+    lab.run("undrain", "router", "b", "--wait")
+    assert get_path(lab, "gold") == NORTH and lab.run_json("drain", "list")["drains"] == []
+
+
+def test_interrupted_drain_is_reported_and_completed_by_a_repeat(lab):
+    lab.add_tunnel("a", "bronze", "z", 6000)
+    with subprocess.Popen([POMONA, "--lab", lab.directory, "drain", "srlg", "c2", "--wait"],
+                          stderr=subprocess.PIPE, text=True) as command:
+        wait_until(lambda: lab.fetch("b", "drains")["drains"] and lab.fetch("z", "drains")["drains"])
+        command.send_signal(signal.SIGINT)
+        assert "Repeat the command" in command.stderr.read()
+    assert lab.call_api("z", "DELETE", "/v1/drains/srlg/c2")[0] == 204
+    assert lab.run_json("drain", "list")["drains"][0]["missing_routers"] == ["z"]
+    assert lab.fetch_link("z", "b_z")["drained"]
+    lab.run("drain", "srlg", "c2")
+    assert lab.run_json("drain", "list")["drains"] == [{"kind": "srlg", "name": "c2", "routers": ["b", "z"]}]
+
+
+def test_undrain_waits_only_for_its_own_moves_under_continuous_writes(create_lab):
+    lab = create_lab(make_square(make_link("a", "far", delay_us=40_000)))
+    lab.add_tunnel("a", "gold", "z", 1000)
+    lab.run("drain", "link", "a_b", "--wait")
+    is_finished = threading.Event()
+
+    def write_tunnel(name):
+        bandwidth_mbps = 1
+        while not is_finished.is_set():
+            bandwidth_mbps = 3 - bandwidth_mbps
+            lab.add_tunnel("a", name, "far", bandwidth_mbps)
+
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(write_tunnel, f"churn{index}") for index in range(4)]
+        try:
+            lab.run("undrain", "link", "a_b", "--wait", "--timeout", 20)
+            assert get_path(lab, "gold") == NORTH
+        finally:
+            is_finished.set()
+    for writer in writers:
+        writer.result()
