@@ -19,7 +19,7 @@ class PathHintStore {
   // Removes the hints that have outlived their tunnels. Requires that the table has all saved tunnels.
   void remove_orphans();
   void remove_hint(const std::string& name);
-  // Call it with the append of the request for `name`, whose disk write it then shares.
+  // Call it just before appending the request for `name`, whose disk write and commit it then shares.
   void append_hint(const std::string& name, const Route& route);
 
   // The path of `tunnel` has changed. After an outage, all hints wait until the restoration has passed.

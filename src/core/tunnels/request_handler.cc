@@ -223,12 +223,12 @@ void RequestHandler::fail_committed_change(TunnelId id, Reason reason) {
 
 void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
   operation.phase = Phase::kSaving;
-  const auto value =
-      operation.demand ? std::optional(encode_saved_tunnel(operation.demand->spec)) : std::nullopt;
-  commits_.push_back({log_.append(make_tunnel_key(tunnel.name), value), tunnel.id});
   if (tunnel.uncommitted) {
     path_hints_.append_hint(tunnel.name, tunnel.uncommitted->route);
   }
+  const auto value =
+      operation.demand ? std::optional(encode_saved_tunnel(operation.demand->spec)) : std::nullopt;
+  commits_.push_back({log_.append(make_tunnel_key(tunnel.name), value), tunnel.id});
 }
 
 void RequestHandler::finish_commit(const PendingCommit& commit) {
