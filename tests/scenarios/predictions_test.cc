@@ -81,6 +81,16 @@ TEST_F(Predictions, CutNamesTheVictimAndNotThePreemptor) {
   EXPECT_THAT(check_cut("ab"), ElementsAre("bronze"));
 }
 
+TEST_F(Predictions, CutNamesNoVictimOnALinkThatADownstreamVictimFrees) {
+  start_network({{"ab"}, {"bc"}, {.name = "ac", .capacity_mbps = 500}});
+  add_tunnel("a/gold", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 1});
+  add_tunnel("a/long", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 6});
+  add_tunnel("a/short", {.tail_end = "b", .bandwidth_mbps = 500});
+  add_tunnel("b/fixed", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 0});
+
+  EXPECT_THAT(check_cut("ac"), ElementsAre("long"));
+}
+
 TEST_F(Predictions, CutFollowsAVictimToItsNewPath) {
   start_network({{"ad"}, {.name = "ad2", .metric = 20}, {.name = "ad3", .capacity_mbps = 500, .metric = 30}});
   add_tunnel("a/gold", {.tail_end = "d", .bandwidth_mbps = 700, .priority = 0});
