@@ -471,7 +471,7 @@ paths:
     post:
       operationId: reloadConfiguration
       summary: Read the configuration file again, as on SIGHUP, and return the verdict
-      description: An invalid file gets 400, and changes nothing.
+      description: An invalid file gets 400. After any refusal, only the keys, tokens and certificate have changed.
       responses:
         "204": {description: The configuration is applied.}
         "409": {$ref: "#/components/responses/Refused"}
@@ -822,6 +822,8 @@ components:
         up_tunnel_count: {type: integer}
         down_tunnel_count: {type: integer}
         has_unadvertised_changes: {type: boolean, description: An own record waits for its pacing timer.}
+        configuration_error: {type: string, description: Why the last reload failed. Empty if the router runs its file.}
+        api_certificate_expiry_unix_us: {$ref: "#/components/schemas/UnixTime"}
         has_pending_work: {type: boolean, description: "A request, a setup or a scheduled move is unfinished."}
         has_pending_moves: {type: boolean, description: The part of that work that moves tunnels which are up.}
         replicas:

@@ -16,6 +16,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses tunnel writes"
 
+      # The next restart would apply the file, whatever it does to tunnels.
+      - alert: PomonaReloadFailed
+        expr: pomona_config_last_reload_successful == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has refused its configuration file"
+
+      - alert: PomonaCertificateExpiring
+        expr: pomona_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The API certificate of {{ $labels.instance }} expires within 14 days"
+
       - alert: PomonaTunnelsDown
         expr: pomona_tunnels{state="down"} > 0
         for: 30s

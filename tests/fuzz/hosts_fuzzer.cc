@@ -9,7 +9,7 @@ void run_input(std::string_view input) {
   const Topology topology = make_diamond_topology();
   const auto configs =
       parse_hosts(input)
-          .and_then([&](const std::vector<Host>& hosts) { return update_plan({.hosts = hosts}, topology); })
+          .and_then([&](const HostTable& table) { return update_plan({.hosts = table.hosts}, topology); })
           .and_then([&](const DeploymentPlan& plan) { return make_router_configs(topology, plan, {}); });
   POMONA_CHECK(configs ? configs->size() == topology.routers.size() : !configs.error().empty(),
                "expected a configuration for each router, or a message");

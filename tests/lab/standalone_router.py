@@ -62,6 +62,10 @@ capacity_mbps = 1000
         command = [POMONAD, "--config", self.config_file, *arguments]
         return subprocess.run(command, capture_output=True, text=True, timeout=20)
 
+    def run_reload_command(self):
+        command = [POMONAD, "--reload", str(self.process.pid)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
     def start(self, environment=None):
         with open(self.directory / "log", "w") as log:
             self.process = subprocess.Popen([POMONAD, "--config", self.config_file], stderr=log,

@@ -171,7 +171,7 @@ def test_sighup_adds_and_removes_a_link_and_keeps_the_others(pair):
     ("emulation = true", "emulation = 1", "expected true or false"),
     ('"data"', '"other"', "data_directory changed, which needs a restart"),
 ])
-def test_a_refused_reload_changes_nothing(pair, old_text, new_text, message):
+def test_a_refused_reload_is_reported_and_changes_only_the_secrets(pair, old_text, new_text, message):
     b = pair[0]
     b.edit_config("capacity_mbps = 1000", "capacity_mbps = 2000")
     b.edit_config(old_text, new_text)
@@ -179,7 +179,19 @@ def test_a_refused_reload_changes_nothing(pair, old_text, new_text, message):
     status, body = reload_router(b)
     assert status == 400
     assert message in body["error"]["message"]
+    assert b.call("GET", "/v1/status")[0] == 401
+    assert message in b.call("GET", "/v1/status", token=NEW_SECRET)[1]["configuration_error"]
+
+    b.write_secrets("admin.token", ADMIN_TOKEN)
+    result = b.run_reload_command()
+    assert result.returncode == 1
+    assert message in result.stderr
     assert b.get_links()["b-c"]["capacity_mbps"] == 1000
+
+    b.edit_config(new_text, old_text)
+    assert b.run_reload_command().returncode == 0
+    assert b.call("GET", "/v1/status")[1]["configuration_error"] == ""
+    assert b.get_links()["b-c"]["capacity_mbps"] == 2000
     assert_undisturbed(*pair)
 
 

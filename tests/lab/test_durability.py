@@ -193,14 +193,15 @@ def test_replaced_replica_restores_a_lost_disk(lab):
     assert fetch_bandwidths(lab) == {"t1": 10}
 
 
-def test_replacement_without_a_lab_takes_the_file_and_the_address(lab):
+def test_replacement_without_a_lab_takes_the_file_and_the_address(lab, tmp_path):
     first, second, third = fetch_replicas(lab)
     spare = list_spare_routers(lab)[0]
     address = tomllib.loads(lab.get_config_path(spare).read_text())["listen"]
     config_path = lab.get_config_path(HEAD_END)
     config_text = config_path.read_text()
-    command = ["--inventory", lab.directory / "inventory.json", "router", "replace-replica", HEAD_END, third,
-               spare]
+    inventory_path = tmp_path / "inventory.json"  # Without a plan beside it.
+    inventory_path.write_text((lab.directory / "inventory.json").read_text())
+    command = ["--inventory", inventory_path, "router", "replace-replica", HEAD_END, third, spare]
     for options, expected_message in [
         (["--config", config_path], "--address is required"),
         (["--address", address], "--config is required"),

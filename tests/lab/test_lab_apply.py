@@ -1,9 +1,12 @@
 """`pomona lab apply`: live changes of the topology."""
 import json
+import signal
+import subprocess
+import tomllib
 
 import pytest
 
-from lab_harness import make_link, make_ring, make_topology, wait_until
+from lab_harness import POMONA, make_link, make_ring, make_topology, wait_until
 
 
 def apply_topology(lab, topology, **options):
@@ -82,3 +85,88 @@ def test_invalid_topology_changes_nothing(ring):
     config_text = ring.get_config_path("r0").read_text()
     assert "metric is 0" in apply_topology(ring, make_ring(metric=0), expected_status=2)["error"]["message"]
     assert ring.get_config_path("r0").read_text() == config_text
+
+
+def test_change_that_breaks_a_constraint_is_refused_unless_forced(create_lab):
+    lab = create_lab(make_ring(admin_groups=["core"]))
+    lab.add_tunnel("r0", "grouped", "r2", 100, include_admin_groups=["core"])
+    lab.add_tunnel("r0", "free", "r2", 100)
+    path = lab.write_topology(make_ring(admin_groups=["Core"]))
+    for command in (["config", "check"], ["lab", "apply"]):
+        error = lab.run_json(*command, path, expected_status=1)["error"]
+        assert error["blocking_tunnels"] == [{"head_end": "r0", "name": "grouped"}]
+    assert lab.fetch("r0", "tunnels/grouped")["state"] == "up"
+    lab.run("lab", "apply", path, "--force")
+    wait_until(lambda: lab.fetch("r0", "tunnels/grouped")["state"] == "down")
+
+
+def test_forced_change_lowers_a_capacity_below_its_reservations(create_lab):
+    lab = create_lab(make_topology([make_link("a", "b")]))
+    lab.add_tunnel("a", "big", "b", 8000)
+    lab.run("lab", "apply", lab.write_topology(make_topology([make_link("a", "b", capacity_mbps=1000)])),
+            "--force")
+    assert lab.fetch_link("a", "a_b")["capacity_mbps"] == 1000
+    assert lab.fetch("a", "tunnels/big")["state"] == "down"
+
+
+def test_only_link_of_a_tunnel_is_replaced_in_one_change(create_lab):
+    lab = create_lab(make_topology([make_link("a", "b")]))
+    lab.add_tunnel("a", "t", "b", 100)
+    apply_topology(lab, make_topology([make_link("a", "b", name="new")]))
+    tunnel = lab.fetch("a", "tunnels/t")
+    assert tunnel["path"] == ["new"]
+    assert all(entry["state"] == "up" for entry in tunnel["history"])
+
+
+def test_new_router_with_a_retired_name_is_ready_and_empty(create_lab):
+    with_router = make_topology([*make_ring(5)["links"], make_link("x", "r0")])
+    lab = create_lab(with_router)
+    lab.add_tunnel("x", "t", "r0", 100)
+    lab.run("drain", "router", "x")
+    path = lab.write_topology(make_ring(5))
+    error = lab.run_json("lab", "apply", path, "--force", expected_status=1)["error"]
+    assert error["blocking_tunnels"] == [{"head_end": "x", "name": "t"}]
+    lab.run("lab", "apply", path, "--accept-data-loss")
+    apply_topology(lab, with_router)
+    status = lab.fetch("x", "status")
+    assert (status["ready"], status["drains"], lab.fetch("x", "tunnels")["tunnels"]) == (True, [], [])
+
+
+def test_router_that_lab_up_left_out_resumes_with_its_tunnels(create_lab):
+    with_router = make_topology([*make_ring(5)["links"], make_link("x", "r0")])
+    lab = create_lab(with_router)
+    lab.add_tunnel("x", "t", "r0", 100)
+    for topology in (make_ring(5), with_router):
+        lab.run("lab", "down")
+        lab.start(topology)
+    assert lab.fetch("x", "tunnels/t")["bandwidth_mbps"] == 100
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_interrupted_apply_is_undone_or_reported_and_completed(ring, signal_number):
+    # The new link to the dead router stays down, and the command waits for it.
+    ring.run("lab", "kill", "r2")
+    topology = make_topology([*make_ring()["links"], make_link("r0", "r2"), make_link("r0", "r4")])
+    command = [POMONA, "--lab", ring.directory, "lab", "apply", ring.write_topology(topology)]
+    with subprocess.Popen(command) as process:
+        wait_until(lambda: ring.fetch("r0", "status")["link_count"] == 4)
+        process.send_signal(signal_number)
+    is_killed = signal_number == signal.SIGKILL
+    assert ring.run_json("lab", "status", expected_status=int(is_killed))["unfinished_change"] == is_killed
+    if is_killed:
+        assert apply_topology(ring, make_ring())["removed"] == 1
+        ring.run("lab", "status")
+    assert ring.fetch("r0", "status")["link_count"] == 2
+    assert len(ring.list_process_ids()) == 3
+
+
+def test_settings_of_lab_up_are_kept(create_lab):
+    lab = create_lab(make_ring(), "--set", "timers.keepalive_interval_ms=100", "--set", "log_level=debug")
+    apply_topology(lab, make_ring(5))
+    network_id = json.loads((lab.directory / "plan.json").read_text())["network_id"]
+    for arguments, is_same_network in [([], True), (["--fresh"], False)]:
+        lab.run("lab", "down")
+        lab.start(make_ring(5), *arguments)
+        config = tomllib.loads(lab.get_config_path("r4").read_text())
+        assert (config["log_level"], config["timers"]["keepalive_interval_ms"]) == ("debug", 100)
+        assert (config["network_id"] == network_id) == is_same_network

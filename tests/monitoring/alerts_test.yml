@@ -23,6 +23,25 @@ tests:
           - exp_labels: {severity: critical, instance: r1}
             exp_annotations: {summary: r1 refuses tunnel writes}
 
+  - name: a refused reload, and a certificate near its expiry
+    interval: 15s
+    input_series:
+      - {series: 'pomona_config_last_reload_successful{instance="r1"}', values: 0x8}
+      - {series: 'pomona_config_last_reload_successful{instance="r2"}', values: 1 1 0 1x5}
+      - {series: 'pomona_api_certificate_expiry_timestamp_seconds{instance="r1"}', values: 86400x8}
+      - {series: 'pomona_api_certificate_expiry_timestamp_seconds{instance="r2"}', values: 8640000x8}
+    alert_rule_test:
+      - alertname: PomonaReloadFailed
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: r1 has refused its configuration file}
+      - alertname: PomonaCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: The API certificate of r1 expires within 14 days}
+
   - name: tunnels that stay down
     interval: 15s
     input_series:

@@ -130,6 +130,16 @@ std::filesystem::path Application::get_lab_directory() const {
   return options_.lab_directory;
 }
 
+std::optional<std::filesystem::path> Application::find_deployment_directory() const {
+  if (!options_.api_url.empty()) {
+    return std::nullopt;
+  }
+  const std::filesystem::path directory =
+      options_.inventory_file.empty() ? get_lab_directory()
+                                      : std::filesystem::absolute(options_.inventory_file).parent_path();
+  return exists(directory / "plan.json") ? std::optional(directory) : std::nullopt;
+}
+
 const Inventory& Application::get_inventory() {
   if (!inventory_) {
     inventory_ = load_inventory();

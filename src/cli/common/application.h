@@ -53,6 +53,8 @@ class Application {
   // The functions below are for handlers. They throw CliError if the options do not provide the result.
   [[nodiscard]] const GlobalOptions& get_options() const { return options_; }
   [[nodiscard]] std::filesystem::path get_lab_directory() const;
+  // The inventory's directory, if it has a plan.json: a lab, or the output of `config generate`.
+  [[nodiscard]] std::optional<std::filesystem::path> find_deployment_directory() const;
   // From --lab, --inventory or --api, with --token-file, POMONA_TOKEN and --ca-file applied.
   const Inventory& get_inventory();
   [[nodiscard]] ClientOptions get_client_options() const;

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "cli/common/router_query.h"
-#include "formats/deployment/deployment_plan.h"
+#include "formats/deployment/host_directories.h"
 #include "formats/files/files.h"
 #include "testbed/lab/lab_directory.h"
 
@@ -48,86 +48,179 @@ void print_replicas(const Application& application, const StatusView& status, co
   });
 }
 
-LabDirectory get_lab_for_option(const Application& application, std::string_view option) {
-  if (application.get_options().lab_directory.empty()) {
-    throw CliError(ExitStatus::kUsage, fmt::format("{} is required without --lab", option));
+// The directory of the inventory, if it is a lab or the output of `config generate`.
+struct Deployment {
+  LabDirectory directory;
+  FileDescriptor lock;
+  DeploymentPlan plan;
+  fs::path config_file;  // Of the router whose replica is replaced.
+};
+
+std::optional<Deployment> open_deployment(const Application& application, const std::string& router) {
+  const std::optional<fs::path> root = application.find_deployment_directory();
+  if (!root) {
+    return std::nullopt;
   }
-  return LabDirectory(application.get_lab_directory());
+  const LabDirectory directory(*root);
+  FileDescriptor lock = directory.lock_files();
+  DeploymentPlan plan = require_value(read_plan(directory.get_plan_file()));
+  if (!plan.routers.contains(router)) {
+    return std::nullopt;
+  }
+  const fs::path file = exists(directory.get_settings_file())
+                            ? directory.get_router_files(router).config
+                            : get_generated_config_file(*root, plan, router);
+  return Deployment{directory, std::move(lock), std::move(plan), file};
 }
 
-Endpoint resolve_replica_address(const Application& application, const ReplaceOptions& options) {
+Endpoint resolve_replica_address(const std::optional<Deployment>& deployment, const ReplaceOptions& options) {
+  if (deployment && !deployment->plan.routers.contains(options.new_replica)) {
+    throw CliError(ExitStatus::kUsage, fmt::format("the plan has no router \"{}\"", options.new_replica));
+  }
   if (!options.address.empty()) {
     return require_value(parse_endpoint(options.address));
   }
-  const DeploymentPlan plan =
-      require_value(read_plan(get_lab_for_option(application, "--address").get_plan_file()));
-  if (!plan.routers.contains(options.new_replica)) {
-    throw CliError(ExitStatus::kUsage, fmt::format("the lab has no router \"{}\"", options.new_replica));
+  if (!deployment) {
+    throw CliError(ExitStatus::kUsage, "--address is required without a plan.json beside the inventory");
   }
-  return get_link_endpoint(plan, options.new_replica);
+  return get_link_endpoint(deployment->plan, options.new_replica);
 }
 
-// A file that already has the replacement is returned as it is, so an interrupted command can be repeated.
-RouterConfig replace_configured_replica(RouterConfig config, const ReplaceOptions& options,
-                                        Endpoint address) {
-  std::vector<std::string>& replicas = config.settings.replicas;
-  if (config.settings.name != options.router) {
-    throw CliError(ExitStatus::kUsage, fmt::format("the configuration file is that of {}, not of {}",
-                                                   config.settings.name, options.router));
+// The router's own file comes first.
+std::vector<fs::path> list_config_files(const std::optional<Deployment>& deployment,
+                                        const ReplaceOptions& options) {
+  std::vector<fs::path> files;
+  if (!options.config_file.empty()) {
+    files.push_back(fs::weakly_canonical(options.config_file));
   }
-  const bool has_old_replica = config.replica_addresses.erase(options.old_replica) > 0;
-  const bool has_new_replica = config.replica_addresses.contains(options.new_replica);
-  if (has_old_replica == has_new_replica || options.new_replica == options.router) {
+  if (deployment && exists(deployment->config_file) &&
+      std::ranges::count(files, fs::weakly_canonical(deployment->config_file)) == 0) {
+    files.push_back(deployment->config_file);
+  }
+  if (files.empty()) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("--config is required, since the inventory's directory has no file of {}",
+                               options.router));
+  }
+  return files;
+}
+
+// A set that already has the replacement is returned as it is, so an interrupted command can be repeated.
+std::vector<std::string> replace_member(std::vector<std::string> replicas, const ReplaceOptions& options) {
+  if (std::ranges::count(replicas, options.old_replica) ==
+          std::ranges::count(replicas, options.new_replica) ||
+      options.new_replica == options.router) {
     throw CliError(ExitStatus::kUsage,
                    fmt::format("OLD must be one of the replicas of {} ({}), and NEW another router",
                                options.router, fmt::join(replicas, ", ")));
   }
   std::ranges::replace(replicas, options.old_replica, options.new_replica);
-  config.replica_addresses[options.new_replica] = std::move(address);
+  return replicas;
+}
+
+// Returns the router's file with the new replica set. If the router has refused that file, the replacement
+// starts from the set that it runs with.
+RouterConfig make_new_config(const fs::path& file, const StatusView& status,
+                             const std::optional<Deployment>& deployment, const ReplaceOptions& options) {
+  RouterConfig config = require_value(read_router_config(file, RelativePaths::kKeep));
+  if (config.settings.name != options.router) {
+    throw CliError(ExitStatus::kUsage, fmt::format("the configuration file is that of {}, not of {}",
+                                                   config.settings.name, options.router));
+  }
+  std::vector<std::string>& replicas = config.settings.replicas;
+  const auto is_planned = [&](const ReplicaView& replica) {
+    return deployment->plan.routers.contains(replica.name);
+  };
+  if (deployment && !status.configuration_error.empty() && std::ranges::all_of(status.replicas, is_planned)) {
+    replicas.clear();
+    for (const ReplicaView& replica : status.replicas) {
+      replicas.push_back(replica.name);
+      config.replica_addresses.try_emplace(replica.name, get_link_endpoint(deployment->plan, replica.name));
+    }
+  }
+  config.replica_addresses[options.new_replica] = resolve_replica_address(deployment, options);
+  replicas = replace_member(replicas, options);
   return config;
 }
 
-void rewrite_and_reload(Application& application, const ReplaceOptions& options, const fs::path& config_file,
-                        const Endpoint& address) {
-  const std::string old_text = require_value(read_file(config_file));
-  const RouterConfig old_config = require_value(parse_router_config(old_text, config_file));
-  const RouterConfig new_config = replace_configured_replica(old_config, options, address);
-  if (new_config != old_config) {
-    require_value(write_file(fs::path(config_file) += ".bak", old_text), ExitStatus::kFailed);
-    require_value(write_router_config(new_config, config_file), ExitStatus::kFailed);
-    // After a power loss the router must not start with an empty file, or with the replica that it has left.
-    require_value(sync_directory(fs::absolute(config_file).parent_path()), ExitStatus::kFailed);
-  }
-  const auto reply = application.get_client().call_router(options.router, make_reload_call());
-  // Without a verdict the router may be using the new set, so the file has to keep it.
-  if (!reply && reply.error().code != ErrorCode::kUnavailable && reply.error().code != ErrorCode::kTimeout) {
-    require_value(write_file(config_file, old_text), ExitStatus::kFailed);
-  }
-  require_value(reply);
+void record_replacement(DeploymentPlan& plan, const std::vector<std::string>& replicas,
+                        const ReplaceOptions& options) {
+  RouterPlacement& placement = plan.routers.at(options.router);
+  placement.replicas = replicas;
+  std::erase(placement.replaced_replicas, options.new_replica);
+  std::erase(placement.replaced_replicas, options.old_replica);
+  placement.replaced_replicas.push_back(options.old_replica);
 }
 
-ExitStatus replace_replica(Application& application, const ReplaceOptions& options) {
+// Writes the new set to the plan and to every file of the router, and reloads it. Returns the first file.
+fs::path rewrite_and_reload(Application& application, const ReplaceOptions& options) {
   ApiClient& client = application.get_client();
-  const Endpoint address = resolve_replica_address(application, options);
-  // Writes pause until the new replica answers, so an unreachable one is refused before anything changes.
-  require_value(client.call_router(options.router, make_ping_call()));
+  const StatusView status = require_value(client.call_router(options.router, make_status_call()));
+  std::optional<Deployment> deployment = open_deployment(application, options.router);
+  const std::vector<fs::path> files = list_config_files(deployment, options);
+  const RouterConfig new_config = make_new_config(files.front(), status, deployment, options);
+  // The replacement cannot complete before the new replica answers.
   if (std::ranges::count(client.get_router_names(), options.new_replica) > 0) {
     require_value(client.call_router(options.new_replica, make_ping_call()));
   }
-  if (options.config_file.empty()) {
-    const LabDirectory lab = get_lab_for_option(application, "--config");
-    const auto lock = lab.lock_files();
-    rewrite_and_reload(application, options, lab.get_router_files(options.router).config, address);
-  } else {
-    rewrite_and_reload(application, options, options.config_file, address);
-  }
 
+  std::map<fs::path, std::string> old_texts;
+  std::map<fs::path, std::string> new_texts;
+  for (const fs::path& file : files) {
+    const std::string text = require_value(read_file(file));
+    RouterConfig config = require_value(parse_router_config(text, file, RelativePaths::kKeep));
+    const std::string normalized_text = format_router_config(config);
+    config.settings.replicas = new_config.settings.replicas;
+    config.replica_addresses = new_config.replica_addresses;
+    if (format_router_config(config) != normalized_text) {
+      old_texts[file] = text;
+      new_texts[file] = format_router_config(config);
+    }
+  }
+  if (deployment) {
+    const fs::path plan_file = deployment->directory.get_plan_file();
+    old_texts[plan_file] = require_value(read_file(plan_file));
+    record_replacement(deployment->plan, new_config.settings.replicas, options);
+    require_value(write_plan(plan_file, deployment->plan), ExitStatus::kFailed);
+  }
+  for (const auto& [file, text] : new_texts) {
+    if (file == files.front() && !options.config_file.empty()) {
+      require_value(write_file(fs::path(file) += ".bak", old_texts.at(file)), ExitStatus::kFailed);
+    }
+    require_value(write_file(file, text), ExitStatus::kFailed);
+  }
+  // After a power loss the router must not start with an empty file, or with the replica that it has left.
+  for (const auto& [file, text] : old_texts) {
+    require_value(sync_directory(file.parent_path()), ExitStatus::kFailed);
+  }
+  const auto reply = client.call_router(options.router, make_reload_call());
+  // Without a verdict the router may be using the new set, so the files have to keep it. So do files that are
+  // yet to replace one that the router refuses.
+  if (!reply && reply.error().code != ErrorCode::kUnavailable && reply.error().code != ErrorCode::kTimeout &&
+      reply.error().message != status.configuration_error) {
+    for (const auto& [file, text] : old_texts) {
+      require_value(write_file(file, text), ExitStatus::kFailed);
+    }
+    if (reply.error().code != ErrorCode::kNotReady) {
+      std::ignore =
+          client.call_router(options.router, make_reload_call());  // Clears its configuration_error.
+    }
+  }
+  if (reply || reply.error().message != status.configuration_error) {
+    require_value(reply);
+  }
+  return files.front();
+}
+
+ExitStatus replace_replica(Application& application, const ReplaceOptions& options) {
+  const fs::path config_file = rewrite_and_reload(application, options);
   const auto is_caught_up = [&](const StatusView& status) {
     const auto replica = std::ranges::find(status.replicas, options.new_replica, &ReplicaView::name);
     if (replica == status.replicas.end()) {
-      throw CliError(ExitStatus::kFailed,
-                     fmt::format("{} has reloaded, but from another file than the one that was changed",
-                                 options.router));
+      throw CliError(
+          ExitStatus::kFailed,
+          fmt::format("{} does not use the changed file yet; install {} on its host, and repeat this command",
+                      options.router, config_file.string()));
     }
     return replica->is_caught_up && status.is_ready;
   };
@@ -166,9 +259,10 @@ void add_replica_commands(Application& application) {
   replace.add_option("OLD", options->old_replica, "The replica to remove")->required();
   replace.add_option("NEW", options->new_replica, "The router that replaces it")->required();
   replace
-      .add_option("--config", options->config_file, "The configuration file of ROUTER (default: the lab's)")
+      .add_option("--config", options->config_file,
+                  "The file that ROUTER reads, if it is not in the inventory's directory")
       ->type_name("FILE");
-  replace.add_option("--address", options->address, "The listen address of NEW (default: the lab's)")
+  replace.add_option("--address", options->address, "The listen address of NEW (default: as in the plan)")
       ->type_name("HOST:PORT");
 
   const auto router = std::make_shared<std::string>();

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/common/output.h"
+#include "cli/network/deployment_audit.h"
 #include "verify/api_access/api_router_access.h"
 #include "verify/checks/live_audit.h"
 
@@ -16,6 +17,7 @@ constexpr std::size_t kMaxPrintedViolations = 30;
 struct CheckOptions {
   bool waits = false;
   bool requires_all_up = false;
+  bool requires_redundancy = false;
   double wait_timeout_s = 30;
 };
 
@@ -45,12 +47,22 @@ ExitStatus run_check(Application& application, const CheckOptions& options) {
       require_value(create_api_session(application.get_inventory(), application.get_client_options()));
   const std::vector<std::string> routers = session.client->get_router_names();
   ApiRouterAccess access(std::move(session));
-  const verify::LiveAudit audit = verify::audit_live_network(
+  verify::LiveAudit audit = verify::audit_live_network(
       access, routers,
       {.wait_timeout = options.waits ? std::optional(convert_seconds(options.wait_timeout_s)) : std::nullopt,
        .requires_all_up = options.requires_all_up});
-  print_document(application.get_options().is_json, encode_result(audit),
-                 [&](const Json&) { print_result(audit); });
+  const DeploymentAudit deployment =
+      audit_deployment(application, audit.unanswered_routers, options.requires_redundancy,
+                       convert_seconds(options.waits ? options.wait_timeout_s : 0));
+  audit.violations.insert(audit.violations.end(), deployment.violations.begin(), deployment.violations.end());
+  Json document = encode_result(audit);
+  if (!deployment.shared_copies.empty()) {
+    document["shared_copies"] = deployment.shared_copies;
+  }
+  print_document(application.get_options().is_json, document, [&](const Json&) {
+    print_shared_copies(deployment);
+    print_result(audit);
+  });
   return audit.violations.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
 }
 
@@ -64,6 +76,8 @@ void add_check_command(Application& application) {
   CLI::Option* wait = command.add_flag(
       "--wait", options->waits, "Wait until tunnels have stopped moving, and require current databases");
   command.add_flag("--all-up", options->requires_all_up, "Also fail while any link or tunnel is down");
+  command.add_flag("--redundant", options->requires_redundancy,
+                   "Also require every router to be ready, with all of its replicas caught up");
   command
       .add_option("--wait-timeout", options->wait_timeout_s,
                   "Seconds after which --wait reports what it finds")

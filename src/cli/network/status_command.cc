@@ -12,6 +12,8 @@ void print_router_status(const Json& status) {
                         {"Boot ID", "/boot_id"},
                         {"Ready", "/ready"},
                         {"Not ready because", "/not_ready_reason"},
+                        {"Reload failed", "/configuration_error"},
+                        {"Certificate expires", "/api_certificate_expiry_unix_us"},
                         {"Links", "/link_count"},
                         {"Links up", "/up_link_count"},
                         {"Reachable routers", "/reachable_router_count"},

@@ -1,8 +1,14 @@
-// `config generate`: the configuration files and secrets of a real network, in one directory for each host.
+// `config generate` writes the configuration files and secrets of a real network, in one directory for each
+// host. `config check` predicts what they will do to its tunnels.
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
+#include "cli/common/output.h"
 #include "cli/testbed/command_groups.h"
 #include "cli/testbed/lab_launch.h"
+#include "cli/testbed/topology_impact.h"
+#include "formats/deployment/host_directories.h"
 #include "formats/deployment/secrets_directory.h"
 #include "formats/files/files.h"
 
@@ -11,74 +17,167 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kDefaultDataRoot = "/var/lib/pomona";
+
 struct ConfigOptions {
   std::string topology_path;
   std::string output_directory = "pomona-config";
-  std::string data_root = "/var/lib/pomona";
+  std::optional<std::string> data_root;
   PlanOptions plan;
+  bool accepts_data_loss = false;
+  bool prunes_certificates = false;
 };
 
-// The paths of the secrets are relative, so the host's directory works wherever it is installed.
-void write_host_files(RouterConfig config, const DeploymentPlan& plan, const ConfigOptions& options) {
-  const fs::path root = options.output_directory;
-  const std::string& router = config.settings.name;
-  const fs::path host_directory = root / "hosts" / plan.routers.at(router).host;
-  create_directories(host_directory / "secrets");
-  config.data_directory = fs::absolute(options.data_root) / router;
-  for (const fs::path& secret : set_secret_paths(config, "secrets", plan)) {
-    require_value(read_file(root / secret).and_then([&](const std::string& content) {
-      return write_file(host_directory / secret, content, FileAccess::kOwnerOnly);
-    }),
-                  ExitStatus::kFailed);
+void require_data_loss_consent(const ConfigOptions& options, const std::string& cause) {
+  if (!options.accepts_data_loss) {
+    throw CliError(ExitStatus::kUsage,
+                   cause + "; to go ahead anyway, or if the data is moved too, give --accept-data-loss");
   }
-  require_value(write_router_config(config, host_directory / (router + ".toml")), ExitStatus::kFailed);
+}
+
+// A plan of release 0.1.0 does not record the root, but the generated files show it.
+void update_data_root(DeploymentPlan& plan, GeneratedConfigs& existing, const ConfigOptions& options) {
+  if (plan.data_root.empty() && !existing.empty()) {
+    plan.data_root = existing.begin()->second.data_directory.parent_path();
+  }
+  const auto normalize = [](const fs::path& path) {
+    return (absolute(path) / "").lexically_normal().parent_path().string();
+  };
+  if (plan.data_root.empty()) {
+    plan.data_root = normalize(options.data_root.value_or(kDefaultDataRoot));
+  } else if (options.data_root && normalize(*options.data_root) != normalize(plan.data_root)) {
+    require_data_loss_consent(
+        options,
+        fmt::format("the saved requests are under {}, and every router would start empty", plan.data_root));
+    plan.data_root = normalize(*options.data_root);
+    for (auto& [router, config] : existing) {
+      config.data_directory = fs::path(plan.data_root) / router;
+    }
+  }
+}
+
+// A router that was left out of the topology by mistake still runs, and a new generation would end its log.
+void reinstate_running_routers(const Application& application, DeploymentPlan& plan, const Topology& topology,
+                               const fs::path& root) {
+  for (const std::string& router : list_returning_routers(plan, topology)) {
+    require_value(create_missing_secrets(root / "secrets", plan));  // Trusts a returning host again.
+    DeploymentPlan reinstated = plan;
+    reinstate_router(reinstated, router);
+    if (std::ranges::count(plan.hosts, reinstated.routers.at(router).host, &Host::name) > 0) {
+      Inventory inventory =
+          require_value(make_inventory({.routers = {{.name = router}}}, reinstated, root / "secrets"));
+      inventory.ca_file = inventory.ca_file.empty() ? "" : root / inventory.ca_file;
+      const auto status = require_value(ApiClient::create(inventory, application.get_client_options()))
+                              ->call_router(router, make_status_call());
+      if (status && status->name == router) {
+        plan = std::move(reinstated);
+        continue;
+      }
+    }
+    print_error_line(fmt::format(
+        "{} has the name of a retired router. It is a new one, and needs an empty data directory", router));
+  }
+}
+
+std::size_t count_replica_changes(const DeploymentPlan& before, const DeploymentPlan& after) {
+  return std::ranges::count_if(after.routers, [&](const auto& entry) {
+    return before.routers.contains(entry.first) &&
+           !std::ranges::is_permutation(before.routers.at(entry.first).replicas, entry.second.replicas);
+  });
+}
+
+// The plan is written before the files that follow from it, so an interrupted run is completed by the next.
+void write_deployment(const Topology& topology, const DeploymentPlan& previous, const DeploymentPlan& plan,
+                      const GeneratedConfigs& configs, const ConfigOptions& options) {
+  const fs::path root = options.output_directory;
+  require_value(create_missing_secrets(root / "secrets", plan));
+  if (options.prunes_certificates) {
+    require_value(prune_trusted_certificates(root / "secrets", plan), ExitStatus::kFailed);
+  }
+  const Inventory inventory = require_value(make_inventory(topology, plan, root / "secrets"));
+  require_value(write_plan(root / "plan.json", plan)
+                    .and_then([&] { return write_inventory(root / "inventory.json", inventory); })
+                    .and_then([&] { return sync_directory(root); })
+                    .and_then([&] { return write_host_directories(root, previous, plan, configs); }),
+                ExitStatus::kFailed);
 }
 
 ExitStatus generate_configs(const Application& application, const ConfigOptions& options) {
   const fs::path root = options.output_directory;
   const Topology topology = require_value(read_topology(options.topology_path));
+  require_value(create_directory_tree(root), ExitStatus::kFailed);
+  const FileDescriptor lock = LabDirectory(root).lock_files();
   const DeploymentPlan previous = require_value(read_plan(root / "plan.json"));
-  const DeploymentPlan plan =
-      require_value(update_plan(apply_plan_options(previous, options.plan), topology));
-  const auto configs = require_value(make_router_configs(topology, plan, {}));
-  require_value(create_missing_secrets(root / "secrets", plan)
-                    .and_then([&] { return write_plan(root / "plan.json", plan); })
-                    .and_then([&] { return make_inventory(topology, plan, root / "secrets"); })
-                    .and_then([&](const Inventory& inventory) {
-                      return write_inventory(root / "inventory.json", inventory);
-                    })
-                    .and_then([&] { return sync_directory(root); }),
-                ExitStatus::kFailed);
-  for (const auto& [router, placement] : previous.routers) {
-    if (!plan.routers.contains(router) || plan.routers.at(router).host != placement.host) {
-      fs::remove(root / "hosts" / placement.host / (router + ".toml"));
-    }
+  GeneratedConfigs existing = require_value(read_generated_configs(root, previous));
+
+  DeploymentPlan plan = apply_plan_options(previous, options.plan);
+  update_data_root(plan, existing, options);
+  reinstate_running_routers(application, plan, topology, root);
+  // A router gives up one replica in one change, and none in the change that gives its log an identity.
+  const std::size_t max_replacement_count = plan.network_id.empty() ? 0 : 1;
+  plan.network_id = plan.network_id.empty() ? generate_network_id() : plan.network_id;
+  plan = require_value(update_plan(std::move(plan), topology, max_replacement_count));
+  if (const auto cause = find_data_loss(previous, plan)) {
+    require_data_loss_consent(options, *cause + ". Change one host or router at a time");
   }
-  for (const RouterConfig& config : configs) {
-    write_host_files(config, plan, options);
-  }
-  return print_result(
-      application, {{"routers", configs.size()}, {"hosts", plan.hosts.size()}, {"directory", root.string()}},
-      "Wrote {routers} routers on {hosts} hosts. Copy {directory}/hosts/HOST to /etc/pomona on each host.");
+  const GeneratedConfigs configs =
+      require_value(make_generated_configs(topology, plan, existing, options.plan.settings));
+  write_deployment(topology, previous, plan, configs, options);
+
+  const std::size_t postponed_count = count_replica_changes(plan, require_value(update_plan(plan, topology)));
+  std::string sentence =
+      "Wrote {routers} routers on {hosts} hosts. Copy {directory}/hosts/HOST to /etc/pomona on each host.";
+  sentence +=
+      count_replica_changes(previous, plan) > 0 ? "\n{replica_changes} routers get another replica." : "";
+  sentence += postponed_count > 0
+                  ? "\nThe copies of {postponed_replica_changes} routers can be spread better. Once `check "
+                    "--wait --redundant` passes with these files, generate them again."
+                  : "";
+  return print_result(application,
+                      {{"routers", configs.size()},
+                       {"hosts", plan.hosts.size()},
+                       {"directory", root.string()},
+                       {"replica_changes", count_replica_changes(previous, plan)},
+                       {"postponed_replica_changes", postponed_count}},
+                      sentence);
+}
+
+ExitStatus check_topology(Application& application, const ConfigOptions& options) {
+  require_no_impact(predict_topology_impact(application, require_value(read_topology(options.topology_path))),
+                    "");
+  return print_result(application, {{"blocking_tunnels", Json::array()}}, "The change takes no tunnel down.");
 }
 
 }  // namespace
 
 void add_config_command(Application& application) {
   const auto options = std::make_shared<ConfigOptions>();
+  CLI::App& group = application.add_group("config", "Configure a real network");
   CLI::App& command =
-      add_lab_command(application, application.add_group("config", "Configure a real network"), "generate",
-                      "Write each router's configuration file and secrets",
+      add_lab_command(application, group, "generate", "Write each router's configuration file and secrets",
                       [&application, options] { return generate_configs(application, *options); });
   command.add_option("TOPOLOGY", options->topology_path, "A topology file")->required();
   command
-      .add_option("--output", options->output_directory, "Secrets, ports and replicas found there are kept")
+      .add_option("--output", options->output_directory,
+                  "Secrets, ports, replicas and settings found there are kept")
       ->type_name("DIR")
       ->capture_default_str();
-  command.add_option("--data-root", options->data_root, "The parent of the routers' data directories")
-      ->type_name("DIR")
-      ->capture_default_str();
+  command
+      .add_option("--data-root", options->data_root,
+                  fmt::format("The parent of the routers' data directories (default: as last time, or {})",
+                              kDefaultDataRoot))
+      ->type_name("DIR");
   add_plan_options(command, options->plan);
+  command.add_flag("--accept-data-loss", options->accepts_data_loss,
+                   "Permit a change that leaves saved requests behind");
+  command.add_flag("--prune-certificates", options->prunes_certificates,
+                   "Stop trusting the generated certificates that were replaced");
+
+  add_lab_command(application, group, "check",
+                  "Name the tunnels that a new topology would take down or delete",
+                  [&application, options] { return check_topology(application, *options); })
+      .add_option("TOPOLOGY", options->topology_path, "A topology file")
+      ->required();
 }
 
 }  // namespace pomona

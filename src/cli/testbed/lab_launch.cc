@@ -1,5 +1,8 @@
 #include "cli/testbed/lab_launch.h"
 
+#include <fmt/core.h>
+
+#include "cli/common/output.h"
 #include "cli/testbed/command_groups.h"
 #include "cli/testbed/policy_options.h"
 
@@ -16,14 +19,36 @@ void add_base_port_option(CLI::App& command, PlanOptions& options) {
 void add_plan_options(CLI::App& command, PlanOptions& options) {
   add_base_port_option(command, options);
   const auto store_hosts = [&options](const std::string& path) {
-    auto hosts = read_hosts(path);
-    if (!hosts) {
-      throw CLI::ValidationError(hosts.error());
+    auto table = read_hosts(path);
+    if (!table) {
+      throw CLI::ValidationError(table.error());
     }
-    options.hosts = std::move(*hosts);
+    for (const std::string& column : table->ignored_columns) {
+      print_error_line(fmt::format("{}: the column \"{}\" is ignored", path, column));
+    }
+    options.hosts = std::move(table->hosts);
   };
   command.add_option_function<std::string>("--hosts", store_hosts, "A CSV table of the machines")
       ->type_name("FILE");
+  const auto store_settings = [&options](const std::vector<std::string>& assignments) {
+    for (const std::string& assignment : assignments) {
+      const std::size_t separator = assignment.find('=');
+      if (separator == std::string::npos) {
+        throw CLI::ValidationError("--set", fmt::format("expected KEY=VALUE, found \"{:.80}\"", assignment));
+      }
+      options.settings[assignment.substr(0, separator)] = assignment.substr(separator + 1);
+    }
+    RouterConfig config;
+    if (const auto result = apply_overrides(config, options.settings); !result) {
+      throw CLI::ValidationError("--set", result.error());
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--set", store_settings,
+          "Set log_level, tls_group, timers.KEY or limits.KEY of every router; later runs keep it")
+      ->allow_extra_args(false)
+      ->type_name("KEY=VALUE");
 }
 
 void add_launch_options(CLI::App& command, LaunchOptions& options) {
@@ -41,7 +66,7 @@ LabLaunch::LabLaunch(const LabDirectory& directory, Topology topology, const Lau
   const auto start = std::chrono::steady_clock::now();
   create_directories(directory.get_root());
   const FileDescriptor lock = directory.lock_commands();
-  lab_ = prepare_lab(directory, std::move(topology), options.plan, options.settings);
+  lab_ = prepare_lab(directory, std::move(topology), options.plan, options.settings, options.clears_data);
   catch_interrupts();
   guard_.emplace(directory);
   start_lab(*lab_, options.clears_data);

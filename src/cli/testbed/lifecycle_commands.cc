@@ -6,6 +6,7 @@
 #include "cli/common/output.h"
 #include "cli/testbed/command_groups.h"
 #include "cli/testbed/lab_launch.h"
+#include "cli/testbed/topology_impact.h"
 #include "testbed/lab/reconfiguration.h"
 
 namespace pomona {
@@ -14,6 +15,8 @@ namespace {
 struct LifecycleOptions {
   std::string topology_path;
   LaunchOptions launch;
+  bool is_forced = false;
+  bool accepts_data_loss = false;
 };
 
 ExitStatus run_prepare(const Application& application, const LifecycleOptions& options) {
@@ -21,7 +24,7 @@ ExitStatus run_prepare(const Application& application, const LifecycleOptions& o
   Topology topology = require_value(read_topology(options.topology_path));
   create_directories(directory.get_root());
   const FileDescriptor lock = directory.lock_commands();
-  const Lab lab = prepare_lab(directory, std::move(topology), options.launch.plan, {});
+  const Lab lab = prepare_lab(directory, std::move(topology), options.launch.plan, {}, false);
   const auto crosses_hosts = [&](const TopologyLink& link) {
     return lab.plan.routers.at(link.a).host != lab.plan.routers.at(link.b).host;
   };
@@ -44,10 +47,19 @@ ExitStatus run_up(const Application& application, const LifecycleOptions& option
                       "Started {routers} routers in {duration_s} s.");
 }
 
-ExitStatus run_apply(const Application& application, const LifecycleOptions& options) {
+ExitStatus run_apply(Application& application, const LifecycleOptions& options) {
   Topology topology = require_value(read_topology(options.topology_path));
   const FileDescriptor lock = lock_existing_lab(application);
-  const ReconfigurationResult result = reconfigure_lab(load_lab(application), std::move(topology));
+  const Lab lab = load_lab(application);
+  const TopologyImpact impact = predict_topology_impact(application, topology);
+  require_no_impact(
+      {options.is_forced || options.accepts_data_loss ? std::vector<TunnelName>() : impact.failing_tunnels,
+       options.accepts_data_loss ? std::vector<TunnelName>() : impact.deleted_tunnels},
+      "; --force permits the first, and --accept-data-loss both");
+  // An interrupt takes effect where the change can be undone, or else not at all.
+  catch_interrupts();
+  const ReconfigurationResult result =
+      reconfigure_lab(lab, std::move(topology), options.is_forced || options.accepts_data_loss);
   if (result.refusals.empty()) {
     return print_result(application,
                         {{"added", result.added_routers.size()},
@@ -88,7 +100,10 @@ void add_lifecycle_commands(Application& application, CLI::App& group) {
       add_topology_command("prepare", "Write the plan and the secrets that all hosts of a lab share",
                            run_prepare),
       options->launch.plan);
-  add_topology_command("apply", "Change the topology of the running lab", run_apply);
+  CLI::App& apply = add_topology_command("apply", "Change the topology of the running lab", run_apply);
+  apply.add_flag("--force", options->is_forced, "Apply a change that takes tunnels down");
+  apply.add_flag("--accept-data-loss", options->accepts_data_loss,
+                 "Like --force, and also remove routers that have saved tunnels");
   add_lab_command(application, group, "down", "Stop the routers; their data directories stay",
                   [&application] { return run_down(application); });
 }

@@ -24,6 +24,9 @@ struct RunOptions {
 };
 
 void require_matching_lab(const Lab& lab, const Workload& workload) {
+  if (lab.settings.is_changing) {
+    throw CliError(ExitStatus::kFailed, std::string(kUnfinishedChangeMessage));
+  }
   if (lab.topology != workload.topology) {
     throw CliError(ExitStatus::kUsage,
                    "the lab's topology differs from the workload's; use `lab apply` first");

@@ -65,6 +65,9 @@ void print_status(const Json& document) {
   for (const Json& message : document["unexpected_exits"]) {
     print_line(message.get<std::string>());
   }
+  if (document["unfinished_change"].get<bool>()) {
+    print_line(kUnfinishedChangeMessage);
+  }
 }
 
 ExitStatus run_status(Application& application) {
@@ -77,9 +80,11 @@ ExitStatus run_status(Application& application) {
   }
   const Json document{{"routers", describe_routers(lab, application.get_client())},
                       {"cuts", cuts},
-                      {"unexpected_exits", find_unexpected_exits(lab.directory, lab.inventory)}};
+                      {"unexpected_exits", find_unexpected_exits(lab.directory, lab.inventory)},
+                      {"unfinished_change", lab.settings.is_changing}};
   print_document(application.get_options().is_json, document, print_status);
-  return document["unexpected_exits"].empty() ? ExitStatus::kDone : ExitStatus::kFailed;
+  return document["unexpected_exits"].empty() && !lab.settings.is_changing ? ExitStatus::kDone
+                                                                           : ExitStatus::kFailed;
 }
 
 }  // namespace

@@ -160,6 +160,9 @@ struct StatusView {
   bool has_pending_moves = false;         // The part of that work that moves tunnels which are up.
   std::vector<ReplicaView> replicas;
   std::vector<Drain> drains;
+  // The daemon sets these two.
+  std::string configuration_error;  // Why the last reload failed. Empty after a start or a successful one.
+  std::optional<UnixTime> api_certificate_expiry;
   Counters counters;
 };
 

@@ -1,4 +1,4 @@
 pomona_add_module(http
   DEPENDS http_server model
-  PRIVATE_DEPENDS api absl::strings prometheus-cpp::core
+  PRIVATE_DEPENDS api config absl::strings prometheus-cpp::core
   TEST_DEPENDS api test_support)

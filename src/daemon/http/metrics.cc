@@ -54,6 +54,13 @@ void add_router_metrics(MetricSet& metrics, const StatusView& status, UnixTime s
                     {{"router", status.name}, {"version", status.version}});
   metrics.add_gauge("start_timestamp_seconds", "When the router started.", to_seconds(start_time));
   metrics.add_gauge("ready", "Whether the router accepts tunnel writes.", status.is_ready);
+  metrics.add_gauge("config_last_reload_successful",
+                    "Whether the router has applied its file at the last attempt.",
+                    status.configuration_error.empty());
+  if (status.api_certificate_expiry) {
+    metrics.add_gauge("api_certificate_expiry_timestamp_seconds", "When the API's certificate expires.",
+                      to_seconds(*status.api_certificate_expiry));
+  }
   const std::string tunnels_help = "Saved tunnels of this head-end.";
   metrics.add_gauge("tunnels", tunnels_help, status.up_tunnel_count, {{"state", "up"}});
   metrics.add_gauge("tunnels", tunnels_help, status.down_tunnel_count, {{"state", "down"}});

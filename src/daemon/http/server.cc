@@ -4,6 +4,7 @@
 
 #include "daemon/http/background_worker.h"
 #include "daemon/http/endpoints.h"
+#include "formats/config/secrets.h"
 
 namespace pomona {
 namespace {
@@ -27,7 +28,10 @@ class HttpServer::Service : public HttpService {
                   std::bind_front(&BackgroundWorker::submit_job, &worker)} {}
 
   [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override {
-    const auto matches = [&](const std::string& token) { return is_same_token(credentials.token, token); };
+    const auto matches = [&](const std::string& token) {
+      return is_token_hash(token) ? is_same_token(hash_token(credentials.token), token)
+                                  : is_same_token(credentials.token, token);
+    };
     if (std::ranges::any_of(settings_.tokens, matches)) {
       return Access::kAdmin;
     }

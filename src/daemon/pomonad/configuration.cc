@@ -5,6 +5,7 @@
 #include "core/model/link_state_timing.h"
 #include "daemon/transport/sockets.h"
 #include "formats/config/secrets.h"
+#include "formats/files/files.h"
 
 namespace pomona {
 namespace {
@@ -52,31 +53,66 @@ HttpSettings make_http_settings(const RouterConfig& config, const std::string& a
           .max_event_bytes = config.limits.max_event_bytes};
 }
 
-}  // namespace
-
-tl::expected<Configuration, std::string> load_configuration(const std::filesystem::path& file) {
-  auto config = read_router_config(file);
-  if (!config) {
-    return tl::unexpected(config.error());
-  }
-  const auto secrets = read_secrets(*config);
+// Reads the files that `config` names. `file` is its own.
+tl::expected<Configuration, std::string> complete_configuration(RouterConfig config,
+                                                                const std::filesystem::path& file) {
+  const auto secrets = read_secrets(config);
   if (!secrets) {
     return tl::unexpected(secrets.error());
   }
-  auto tls = TlsContext::create(config->tls_group, secrets->network_keys);
+  auto tls = TlsContext::create(config.tls_group, secrets->network_keys);
   if (!tls) {
     return tl::unexpected(fmt::format("{}: {}", file.string(), tls.error()));
   }
-  const auto api_address = resolve_listen_address(config->api.listen);
+  const auto api_address = resolve_listen_address(config.api.listen);
   if (!api_address) {
     return tl::unexpected(fmt::format("{}: api.listen: {}", file.string(), api_address.error()));
   }
-  HttpSettings http = make_http_settings(*config, *api_address, *secrets);
+  HttpSettings http = make_http_settings(config, *api_address, *secrets);
   if (const auto error = find_http_settings_error(http)) {
     return tl::unexpected(fmt::format("{}: api: {}", file.string(), *error));
   }
-  TransportSettings transport = make_transport_settings(*config, std::move(*tls));
-  return Configuration{std::move(*config), std::move(transport), std::move(http)};
+  TransportSettings transport = make_transport_settings(config, std::move(*tls));
+  Configuration configuration{std::move(config), std::move(transport), std::move(http)};
+  if (const std::filesystem::path& certificate_file = configuration.router.api.certificate_file;
+      !certificate_file.empty()) {
+    const auto validity = parse_file(certificate_file, parse_certificate_validity);
+    if (!validity) {
+      return tl::unexpected(validity.error());
+    }
+    configuration.certificate = *validity;
+  }
+  return configuration;
+}
+
+}  // namespace
+
+tl::expected<Configuration, std::string> load_configuration(const std::filesystem::path& file) {
+  return read_router_config(file).and_then(
+      [&](RouterConfig config) { return complete_configuration(std::move(config), file); });
+}
+
+tl::expected<Configuration, std::string> reload_secrets(RouterConfig current,
+                                                        const std::filesystem::path& file) {
+  if (const auto next = read_router_config(file)) {
+    current.network_key_file = next->network_key_file;
+    current.api.admin_token_file = next->api.admin_token_file;
+    current.api.read_only_token_file = next->api.read_only_token_file;
+  }
+  // What the API has set since stays in force.
+  for (auto& [name, link] : current.links) {
+    link.load_mbps.reset();
+    link.emulated_state.reset();
+  }
+  return complete_configuration(std::move(current), file);
+}
+
+std::optional<std::string> find_certificate_error(const Configuration& configuration) {
+  const auto error =
+      configuration.certificate ? find_validity_error(*configuration.certificate) : std::nullopt;
+  return error ? std::optional(
+                     fmt::format("{}: {}", configuration.router.api.certificate_file.string(), *error))
+               : std::nullopt;
 }
 
 std::optional<std::string> find_restart_only_change(const RouterConfig& current, const RouterConfig& next) {

@@ -4,6 +4,7 @@
 
 #include "daemon/http/server.h"
 #include "daemon/transport/transport.h"
+#include "formats/config/certificate_validity.h"
 #include "formats/config/router_config.h"
 
 namespace pomona {
@@ -12,9 +13,18 @@ struct Configuration {
   RouterConfig router;
   TransportSettings transport;
   HttpSettings http;
+  std::optional<CertificateValidity> certificate;  // Of the API.
 };
 
 tl::expected<Configuration, std::string> load_configuration(const std::filesystem::path& file);
+
+// Returns `current` with the keys and tokens that `file` names, or else those of `current`, read anew. A
+// revoked secret must not stay valid because the rest of the file is refused.
+tl::expected<Configuration, std::string> reload_secrets(RouterConfig current,
+                                                        const std::filesystem::path& file);
+
+// Returns a message if clients refuse the API's certificate now, or nullopt. The router runs nevertheless.
+std::optional<std::string> find_certificate_error(const Configuration& configuration);
 
 // Returns a message that names a key which differs and which only a restart applies, or nullopt.
 std::optional<std::string> find_restart_only_change(const RouterConfig& current, const RouterConfig& next);

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "core/request_log/copy_storage.h"
+#include "daemon/pomonad/reload_request.h"
 #include "daemon/transport/clock.h"
 
 namespace pomona {
@@ -49,11 +50,10 @@ tl::expected<Daemon::Resources, std::string> Daemon::open_resources(const Router
 Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, Resources resources,
                const SignalReceiver& signals, Log& log)
     : config_file_(std::move(config_file)),
-      config_(std::move(configuration.router)),
+      config_(configuration.router),
       log_(log),
-      signal_watch_(
-          loop_.get_poller(), signals.get_descriptor(),
-          [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal().value_or(0)); }),
+      signal_watch_(loop_.get_poller(), signals.get_descriptor(),
+                    [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal()); }),
       transport_(loop_.get_poller(), std::move(resources.listener), std::move(configuration.transport),
                  [&log](std::string_view code, std::string_view message) {
                    log.write_entry(LogLevel::kWarning, code, message);
@@ -62,6 +62,7 @@ Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, 
             resources.stored_state, std::bind_front(&Daemon::publish_events, this)) {
   log_.set_level(config_.log_level);
   signal_watch_.set_events(EPOLLIN);
+  record_certificate(configuration);
   submit_configured_loads();
 }
 
@@ -79,10 +80,12 @@ void Daemon::serve_until_stopped() {
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");
 }
 
-void Daemon::handle_signal(int number) {
-  if (number == SIGHUP) {
-    reload_configuration([](const Reply& /*reply*/) {});
-  } else if (number == SIGTERM || number == SIGINT) {
+void Daemon::handle_signal(ReceivedSignal signal) {
+  if (signal.number == SIGHUP) {
+    reload_configuration([signal](const Reply& reply) {
+      send_reload_verdict(signal.sender, reply ? ReloadVerdict() : tl::unexpected(reply.error().message));
+    });
+  } else if (signal.number == SIGTERM || signal.number == SIGINT) {
     is_stopping_ = true;
   }
 }
@@ -129,6 +132,7 @@ void Daemon::start_waiting_reload() {
 }
 
 Reply Daemon::apply_host_configuration(Configuration configuration) {
+  record_certificate(configuration);
   config_ = std::move(configuration.router);
   log_.set_level(config_.log_level);
   transport_.apply_settings(std::move(configuration.transport));
@@ -141,11 +145,23 @@ Reply Daemon::apply_host_configuration(Configuration configuration) {
   return Done{};
 }
 
+void Daemon::record_certificate(const Configuration& configuration) {
+  certificate_expiry_ =
+      configuration.certificate ? std::optional(configuration.certificate->end) : std::nullopt;
+  if (const auto error = find_certificate_error(configuration)) {
+    log_.write_entry(LogLevel::kError, "certificate_invalid", *error);
+  }
+}
+
 void Daemon::finish_reload(const Reply& reply) {
+  configuration_error_ = reply ? "" : reply.error().message;
   if (reply) {
     log_.write_entry(LogLevel::kInfo, "reloaded", config_file_.string());
   } else {
     log_.write_entry(LogLevel::kError, "reload_failed", reply.error().message);
+    if (auto secrets = reload_secrets(config_, config_file_)) {
+      std::ignore = apply_host_configuration(std::move(*secrets));
+    }
   }
   for (const ReplyHandler& handle_reply : std::exchange(running_reload_handlers_, {})) {
     handle_reply(reply);

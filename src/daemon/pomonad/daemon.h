@@ -29,12 +29,13 @@ class Daemon : private ApiBackend {
          const SignalReceiver& signals, Log& log);
 
   void serve_until_stopped();
-  void handle_signal(int number);
+  void handle_signal(ReceivedSignal signal);
   void publish_events(const std::vector<Event>& events, UnixTime time);
   void submit_configured_loads();
 
   void start_waiting_reload();
   Reply apply_host_configuration(Configuration configuration);
+  void record_certificate(const Configuration& configuration);
   void finish_reload(const Reply& reply);
 
   // ApiBackend.
@@ -60,6 +61,8 @@ class Daemon : private ApiBackend {
   RouterHost host_;
   std::unique_ptr<HttpServer> http_;
   bool is_stopping_ = false;
+  std::string configuration_error_;
+  std::optional<UnixTime> certificate_expiry_;
   // One reload runs at a time. Requests that arrive meanwhile share the next one, which reads the file again.
   std::vector<ReplyHandler> running_reload_handlers_;
   std::vector<ReplyHandler> waiting_reload_handlers_;

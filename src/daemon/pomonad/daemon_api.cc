@@ -59,6 +59,8 @@ std::vector<RouteView> Daemon::get_routes() {
 
 StatusView Daemon::get_status() {
   StatusView status = host_.run_query(std::mem_fn(&Router::get_status));
+  status.configuration_error = configuration_error_;
+  status.api_certificate_expiry = certificate_expiry_;
   const TransportCounters& transport = transport_.get_counters();
   status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
                           {"slices", host_.get_slice_count()},

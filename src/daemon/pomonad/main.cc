@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "daemon/pomonad/daemon.h"
+#include "daemon/pomonad/reload_request.h"
 #include "daemon/transport/sockets.h"
 
 namespace pomona {
@@ -14,21 +15,41 @@ constexpr int kExitInvalidInput = 2;
 struct Options {
   std::filesystem::path config_file;
   bool is_check_only = false;
+  std::optional<pid_t> reloaded_process;
 };
 
 // Returns the exit status in place of the options if the arguments are wrong, or ask for a text.
 tl::expected<Options, int> parse_options(int argument_count, char** arguments) {
   Options options;
   CLI::App parser("Runs one Pomona router. SIGHUP reloads its configuration.", "pomonad");
-  parser.add_option("--config", options.config_file, "The router's TOML file")->required()->type_name("FILE");
-  parser.add_flag("--check", options.is_check_only, "Validate the file and its secrets, then exit");
+  CLI::Option* config =
+      parser.add_option("--config", options.config_file, "The router's TOML file")->type_name("FILE");
+  parser.add_flag("--check", options.is_check_only, "Validate the file and its secrets, then exit")
+      ->needs(config);
+  parser
+      .add_option("--reload", options.reloaded_process,
+                  "Make a running router reload, and report its verdict")
+      ->type_name("PID")
+      ->check(CLI::Range(1, std::numeric_limits<pid_t>::max()))
+      ->excludes(config);
   parser.set_version_flag("--version", "pomonad " POMONA_VERSION);
   try {
     parser.parse(argument_count, arguments);
+    if (!options.reloaded_process && config->empty()) {
+      throw CLI::RequiredError("--config");
+    }
   } catch (const CLI::ParseError& error) {
     return tl::unexpected(parser.exit(error) == 0 ? 0 : kExitInvalidInput);
   }
   return options;
+}
+
+int run_reload(pid_t process) {
+  const ReloadVerdict verdict = request_reload(process);
+  if (!verdict) {
+    fmt::print(stderr, "pomonad: {}\n", verdict.error());
+  }
+  return verdict ? 0 : kExitFailure;
 }
 
 int run_daemon(const Options& options) {
@@ -39,6 +60,10 @@ int run_daemon(const Options& options) {
     return kExitInvalidInput;
   }
   if (options.is_check_only) {
+    if (const auto error = find_certificate_error(*configuration)) {
+      fmt::print(stderr, "pomonad: {}\n", *error);
+      return kExitInvalidInput;
+    }
     fmt::print("{}: valid\n", options.config_file.string());
     return 0;
   }
@@ -57,7 +82,11 @@ int run_daemon(const Options& options) {
 int main(int argument_count, char** arguments) {
   try {
     const auto options = pomona::parse_options(argument_count, arguments);
-    return options ? pomona::run_daemon(*options) : options.error();
+    if (!options) {
+      return options.error();
+    }
+    return options->reloaded_process ? pomona::run_reload(*options->reloaded_process)
+                                     : pomona::run_daemon(*options);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "pomonad: %s\n", error.what());
     return pomona::kExitFailure;

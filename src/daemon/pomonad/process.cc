@@ -24,9 +24,11 @@ SignalReceiver::SignalReceiver() {
   std::signal(SIGXFSZ, SIG_IGN);
 }
 
-std::optional<int> SignalReceiver::take_signal() const {
+ReceivedSignal SignalReceiver::take_signal() const {
   signalfd_siginfo info{};
-  return read(descriptor_.get(), &info, sizeof(info)) > 0 ? std::optional<int>(info.ssi_signo) : std::nullopt;
+  return read(descriptor_.get(), &info, sizeof(info)) > 0
+             ? ReceivedSignal{static_cast<int>(info.ssi_signo), static_cast<pid_t>(info.ssi_pid)}
+             : ReceivedSignal();
 }
 
 void notify_service_manager(std::string_view state) {

@@ -1,13 +1,17 @@
 // What the daemon needs from the operating system and the service manager.
 #pragma once
 
-#include <optional>
 #include <string_view>
 
 #include "core/model/units.h"
 #include "formats/files/file_descriptor.h"
 
 namespace pomona {
+
+struct ReceivedSignal {
+  int number = 0;
+  pid_t sender = 0;
+};
 
 // Delivers SIGHUP, SIGINT and SIGTERM through a descriptor, and ignores SIGPIPE and SIGXFSZ.
 // Create it before any thread, and before the first read of the configuration, so that no reload request is
@@ -17,8 +21,8 @@ class SignalReceiver {
   SignalReceiver();
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
-  // Returns the number of a pending signal. It never blocks.
-  [[nodiscard]] std::optional<int> take_signal() const;
+  // Returns a pending signal, or one with the number 0. It never blocks.
+  [[nodiscard]] ReceivedSignal take_signal() const;
 
  private:
   FileDescriptor descriptor_;

@@ -64,6 +64,16 @@ void Connection::start_accepting(const TlsContext& context, TlsChannel::KeySelec
   tls_.emplace(context, std::move(select_key));
 }
 
+void Connection::apply_keys(const std::vector<NetworkKey>& keys) {
+  if (is_active() && tls_->is_peer_revoked(keys)) {
+    fail("the peer has proved no network key that this router still lists");
+  } else if (phase_ == Phase::kEstablished) {
+    for (const KeyProof& proof : tls_->prove_keys(keys)) {
+      append_key_proof(queued_plaintext_, proof);
+    }
+  }
+}
+
 void Connection::queue_frame(std::string_view frame, FramePriority priority) {
   append_frame(queued_plaintext_, frame);
   queued_priority_ = std::max(queued_priority_, priority);
@@ -213,6 +223,8 @@ void Connection::consume_plaintext() {
       break;
     } else if (const auto* marker = std::get_if<Marker>(&**item)) {
       handle_marker(*marker, now);
+    } else if (const auto* proof = std::get_if<KeyProof>(&**item)) {
+      tls_->add_peer_proof(*proof);
     } else {
       handle_frame(std::get<std::string_view>(**item), now);
     }

@@ -53,6 +53,9 @@ class Connection {
   void start_dialing(const TlsContext& context, const Preamble& preamble, const NetworkKey& key);
   void start_accepting(const TlsContext& context, TlsChannel::KeySelector select_key);
 
+  // Fails the connection unless the peer has proved one of `keys`, and proves the new ones to the peer.
+  void apply_keys(const std::vector<NetworkKey>& keys);
+
   // Requires kEstablished. All frames up to the next flush_frames() share one write.
   void queue_frame(std::string_view frame, FramePriority priority);
   void flush_frames(TimePoint now);

@@ -15,6 +15,8 @@ struct EncodedMarker {
   boost::endian::big_int64_buf_t time_us;
 };
 
+constexpr std::uint32_t kKeyProofPrefix = 0xFFFF'FFFC;
+
 std::string_view get_bytes(const auto& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
 }
@@ -33,11 +35,24 @@ std::optional<StreamItem> consume_marker(std::string_view& stream) {
   return Marker{static_cast<Marker::Kind>(marker.kind.value()), TimePoint(Duration(marker.time_us.value()))};
 }
 
+std::optional<StreamItem> consume_key_proof(std::string_view& stream) {
+  KeyProof proof{};
+  if (!peek_value(stream.substr(sizeof(Prefix)), proof)) {
+    return std::nullopt;
+  }
+  stream.remove_prefix(sizeof(Prefix) + sizeof(proof));
+  return proof;
+}
+
 }  // namespace
 
 void append_frame(std::string& stream, std::string_view frame) {
   POMONA_CHECK(frame.size() <= kMaxFrameBytes, "a frame has {} bytes", frame.size());
   stream.append(get_bytes(Prefix(frame.size()))).append(frame);
+}
+
+void append_key_proof(std::string& stream, const KeyProof& proof) {
+  stream.append(get_bytes(Prefix(kKeyProofPrefix))).append(get_bytes(proof));
 }
 
 void prepend_marker(std::string& stream, const Marker& marker) {
@@ -55,6 +70,9 @@ tl::expected<std::optional<StreamItem>, std::string> consume_item(std::string_vi
   const std::size_t size = prefix.value();
   if (size >= static_cast<std::size_t>(Marker::Kind::kFramesDue)) {
     return consume_marker(stream);
+  }
+  if (size == kKeyProofPrefix) {
+    return consume_key_proof(stream);
   }
   if (size > kMaxFrameBytes) {
     return tl::unexpected(fmt::format("a frame has {} bytes, and the limit is {}", size, kMaxFrameBytes));

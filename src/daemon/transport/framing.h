@@ -1,8 +1,9 @@
 // The plaintext of a connection is a sequence of items, each with a 4-byte prefix in network order. The
 // prefix of a frame is its length. The few largest values introduce a marker of link emulation and its 8-byte
-// time.
+// time, and the value below them a key proof.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -27,9 +28,13 @@ struct Marker {
   bool operator==(const Marker&) const = default;
 };
 
-using StreamItem = std::variant<std::string_view, Marker>;
+// Shows that the sender holds another network key than that of the handshake.
+using KeyProof = std::array<unsigned char, 32>;
+
+using StreamItem = std::variant<std::string_view, Marker, KeyProof>;
 
 void append_frame(std::string& stream, std::string_view frame);
+void append_key_proof(std::string& stream, const KeyProof& proof);
 void prepend_marker(std::string& stream, const Marker& marker);
 
 // Removes the first item from `stream` and returns it, or returns nullopt if it is incomplete. A length above

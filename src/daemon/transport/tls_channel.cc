@@ -2,6 +2,8 @@
 
 #include <openssl/err.h>
 
+#include <algorithm>
+
 #include "core/model/invariant.h"
 
 namespace pomona {
@@ -10,6 +12,7 @@ namespace {
 // AES-GCM allows 2^24.5 records for one key (RFC 8446, section 5.5).
 constexpr std::uint32_t kRecordsPerKey = 1U << 22U;
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
+constexpr std::size_t kMaxPeerProofCount = 64;
 
 }  // namespace
 
@@ -69,6 +72,46 @@ tl::expected<void, std::string> TlsChannel::encrypt(std::string_view plaintext) 
     return tl::unexpected("TLS: " + take_tls_error());
   }
   return {};
+}
+
+std::vector<KeyProof> TlsChannel::prove_keys(const std::vector<NetworkKey>& keys) {
+  std::vector<KeyProof> proofs;
+  std::vector<std::string> key_ids;
+  for (const NetworkKey& key : keys) {
+    if (key.id != key_.id) {
+      key_ids.push_back(key.id);
+      if (std::ranges::count(proved_key_ids_, key.id) == 0) {
+        proofs.push_back(compute_proof(key, SSL_is_server(ssl_.get()) == 1));
+      }
+    }
+  }
+  proved_key_ids_ = std::move(key_ids);
+  return proofs;
+}
+
+void TlsChannel::add_peer_proof(const KeyProof& proof) {
+  if (peer_proofs_.size() == kMaxPeerProofCount) {
+    peer_proofs_.erase(peer_proofs_.begin());
+  }
+  peer_proofs_.push_back(proof);
+}
+
+bool TlsChannel::is_peer_revoked(const std::vector<NetworkKey>& keys) const {
+  return !key_.id.empty() && std::ranges::none_of(keys, [&](const NetworkKey& key) {
+    return key.id == key_.id ||
+           (!peer_proofs_.empty() &&
+            std::ranges::count(peer_proofs_, compute_proof(key, SSL_is_server(ssl_.get()) != 1)) > 0);
+  });
+}
+
+// The exporter of RFC 8446, section 7.5, binds the proof to this connection, and the label to one end of it.
+KeyProof TlsChannel::compute_proof(const NetworkKey& key, bool is_acceptor) const {
+  const std::string_view label = is_acceptor ? "EXPERIMENTAL pomona acceptor" : "EXPERIMENTAL pomona dialer";
+  KeyProof proof{};
+  POMONA_CHECK(SSL_export_keying_material(ssl_.get(), proof.data(), proof.size(), label.data(), label.size(),
+                                          key.secret.data(), key.secret.size(), 1) == 1,
+               "{}", take_tls_error());
+  return proof;
 }
 
 tl::expected<void, std::string> TlsChannel::continue_handshake() {
@@ -152,6 +195,7 @@ int TlsChannel::find_key(SSL* ssl, const unsigned char* identity, std::size_t id
     channel.refusal_ = key.error();
     return 0;
   }
+  channel.key_ = *key;
   *session = channel.create_session(*key);
   return 1;
 }

@@ -7,6 +7,7 @@
 #include <functional>
 #include <utility>
 
+#include "daemon/transport/framing.h"
 #include "daemon/transport/preamble.h"
 #include "daemon/transport/tls_context.h"
 
@@ -36,8 +37,17 @@ class TlsChannel {
   // Both ends have proved the key.
   [[nodiscard]] bool is_established() const { return is_established_; }
 
+  // Returns a proof for each of `keys` that this end has not proved yet. Requires is_established().
+  [[nodiscard]] std::vector<KeyProof> prove_keys(const std::vector<NetworkKey>& keys);
+  // A proof is verified only when it is needed, because this end may get the key later than its peer.
+  void add_peer_proof(const KeyProof& proof);
+  // Returns whether the peer has used a key, and has proved none of `keys`.
+  [[nodiscard]] bool is_peer_revoked(const std::vector<NetworkKey>& keys) const;
+
  private:
   explicit TlsChannel(const TlsContext& context);
+
+  [[nodiscard]] KeyProof compute_proof(const NetworkKey& key, bool is_acceptor) const;
 
   tl::expected<void, std::string> continue_handshake();
   // Interprets a failed OpenSSL call, which is no error if it only needs more input.
@@ -63,6 +73,8 @@ class TlsChannel {
   NetworkKey key_;
   KeySelector select_key_;
   std::string refusal_;
+  std::vector<std::string> proved_key_ids_;
+  std::vector<KeyProof> peer_proofs_;  // The latest ones.
 };
 
 }  // namespace pomona

@@ -63,6 +63,11 @@ void Transport::update_streams() {
     events_.discard_events(id);
     entry = streams_.erase(entry);
   }
+  for (const auto& connection : connections_) {
+    connection->apply_keys(settings_.tls.get_keys());
+    unflushed_connections_.push_back(connection.get());
+  }
+  flush_frames();
 }
 
 void Transport::configure_stream(const StreamId& id, const std::string& peer,
@@ -70,7 +75,11 @@ void Transport::configure_stream(const StreamId& id, const std::string& peer,
   Stream& stream = streams_[id];
   const auto old_address = stream.dialer ? std::optional(stream.dialer->get_endpoint()) : std::nullopt;
   if (stream.peer != peer || old_address != dial_address) {
-    close_connections(id, "the configured peer changed");
+    // The handshake has named the peer, so a working connection outlasts the address that it was dialed at.
+    if (stream.peer != peer || stream.connection == nullptr ||
+        stream.connection->get_phase() != Connection::Phase::kEstablished) {
+      close_connections(id, "the configured peer changed");
+    }
     stream.peer = peer;
     stream.dialer = dial_address ? std::make_unique<Dialer>(*dial_address) : nullptr;
   }
@@ -232,6 +241,7 @@ void Transport::handle_established(Connection& connection) {
     stream.dialer->handle_established(read_monotonic_clock());
   }
   handle_event(connection, StreamEvent::Kind::kConnected, {});
+  connection.apply_keys(settings_.tls.get_keys());
 }
 
 void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) {

@@ -38,7 +38,7 @@ class Transport : private Connection::Listener {
   Transport(Poller& poller, FileDescriptor listener, TransportSettings settings,
             FailureHandler report_failure);
 
-  // Established connections stay, whatever key they used, unless their stream is removed or its peer changes.
+  // A connection stays unless its stream is removed, its peer changes, or the peer has proved no listed key.
   void apply_settings(TransportSettings settings);
   // From now on dials only the replicas `names`, each at the last address that any settings had for it.
   void select_replicas(const std::vector<std::string>& names);

@@ -300,6 +300,8 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add_optional("has_pending_moves", status.has_pending_moves);
   fields.add("replicas", status.replicas);
   fields.add("drains", status.drains);
+  fields.add_optional("configuration_error", status.configuration_error);
+  fields.add_if_set("api_certificate_expiry_unix_us", status.api_certificate_expiry);
   fields.add("counters", status.counters);
 }
 

@@ -22,6 +22,11 @@ struct LimitsTable {
   std::size_t& max_tunnels;
 };
 
+// The keys of the root table that ConfigOverrides may set.
+struct OverrideTable {
+  RouterConfig& config;
+};
+
 // In the file, a link or a replica is one table. RouterConfig splits it between the protocol and the host.
 struct RootTable {
   RouterConfig config;
@@ -80,22 +85,28 @@ void bind_fields(auto& binder, RestorationPolicy& restoration) {
   binder.bind_optional("plans", restoration.plans);
 }
 
+void bind_fields(auto& binder, OverrideTable& table) {
+  RouterConfig& config = table.config;
+  LimitsTable limits{config.limits, config.settings.max_tunnels};
+  binder.bind_optional("tls_group", config.tls_group);
+  binder.bind_optional("log_level", config.log_level);
+  binder.bind_table("limits", limits);
+  binder.bind_table("timers", config.settings.timers);
+}
+
 void bind_fields(auto& binder, RootTable& root) {
   RouterConfig& config = root.config;
-  LimitsTable limits{config.limits, config.settings.max_tunnels};
+  OverrideTable overridable{config};
+  bind_fields(binder, overridable);
   binder.bind_required("name", config.settings.name);
   binder.bind_optional("network_id", config.settings.network_id);
   binder.bind_optional("generation", config.settings.generation);
   binder.bind_required("data_directory", config.data_directory);
   binder.bind_optional("listen", config.listen);
   binder.bind_required("network_key_file", config.network_key_file);
-  binder.bind_optional("tls_group", config.tls_group);
-  binder.bind_optional("log_level", config.log_level);
   binder.bind_optional("flooding", config.settings.flooding);
   binder.bind_optional("emulation", config.is_emulation_enabled);
   binder.bind_table("api", config.api);
-  binder.bind_table("limits", limits);
-  binder.bind_table("timers", config.settings.timers);
   binder.bind_table("restoration", config.settings.restoration);
   binder.bind_tables("links", root.links);
   binder.bind_tables("replicas", root.replicas);

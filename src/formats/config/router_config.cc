@@ -1,5 +1,7 @@
 #include "formats/config/router_config.h"
 
+#include <absl/strings/numbers.h>
+
 #include "formats/config/file_schema.h"
 #include "formats/config/table_binders.h"
 #include "formats/files/files.h"
@@ -105,12 +107,55 @@ tl::expected<RootTable, std::string> parse_tables(std::string_view text) {
 
 }  // namespace
 
-tl::expected<RouterConfig, std::string> read_router_config(const std::filesystem::path& file) {
-  return read_file(file).and_then([&](const std::string& text) { return parse_router_config(text, file); });
+std::optional<std::string> find_config_error(const RouterConfig& config) {
+  const auto error = find_settings_error(config.settings);
+  return error ? error : find_host_error(config);
+}
+
+tl::expected<void, std::string> apply_overrides(RouterConfig& config, const ConfigOverrides& overrides) {
+  for (const auto& [key, value] : overrides) {
+    toml::table root;
+    const std::size_t dot = key.find('.');
+    toml::table& table = dot == std::string::npos
+                             ? root
+                             : *root.insert(key.substr(0, dot), toml::table()).first->second.as_table();
+    const std::string name = dot == std::string::npos ? key : key.substr(dot + 1);
+    if (std::int64_t number = 0; absl::SimpleAtoi(value, &number)) {
+      table.insert(name, number);
+    } else {
+      table.insert(name, value);
+    }
+    OverrideTable fields{config};
+    TableReader reader(root, "");
+    bind_fields(reader, fields);
+    if (const auto error = reader.find_error()) {
+      return tl::unexpected(error->substr(error->find(' ') + 1));  // Without the line number.
+    }
+  }
+  return {};
+}
+
+RouterConfig replace_links(RouterConfig config, RouterConfig source) {
+  for (auto& [name, link] : source.links) {
+    if (const auto existing = config.links.find(name); existing != config.links.end()) {
+      link.load_mbps = existing->second.load_mbps;
+      link.emulated_state = existing->second.emulated_state;
+    }
+  }
+  config.settings.links = std::move(source.settings.links);
+  config.links = std::move(source.links);
+  return config;
+}
+
+tl::expected<RouterConfig, std::string> read_router_config(const std::filesystem::path& file,
+                                                           RelativePaths paths) {
+  return read_file(file).and_then(
+      [&](const std::string& text) { return parse_router_config(text, file, paths); });
 }
 
 tl::expected<RouterConfig, std::string> parse_router_config(std::string_view text,
-                                                            const std::filesystem::path& file) {
+                                                            const std::filesystem::path& file,
+                                                            RelativePaths paths) {
   if (text.size() > kMaxConfigBytes) {
     return tl::unexpected(fmt::format("{}: the file has {} bytes, and the limit is {}", file.string(),
                                       text.size(), kMaxConfigBytes));
@@ -120,11 +165,11 @@ tl::expected<RouterConfig, std::string> parse_router_config(std::string_view tex
     return tl::unexpected(fmt::format("{}:{}", file.string(), root.error()));
   }
   RouterConfig config = convert_to_config(std::move(*root));
-  resolve_relative_paths(config, file.parent_path());
-  for (const auto& error : {find_settings_error(config.settings), find_host_error(config)}) {
-    if (error) {
-      return tl::unexpected(fmt::format("{}: {}", file.string(), *error));
-    }
+  if (paths == RelativePaths::kResolve) {
+    resolve_relative_paths(config, file.parent_path());
+  }
+  if (const auto error = find_config_error(config)) {
+    return tl::unexpected(fmt::format("{}: {}", file.string(), *error));
   }
   return config;
 }

@@ -66,11 +66,28 @@ struct RouterConfig {
   bool operator==(const RouterConfig&) const = default;
 };
 
-// Reads and validates `file`, whose directory is the base of relative paths. It opens no other file. An error
-// names the file, the line and the key.
-tl::expected<RouterConfig, std::string> read_router_config(const std::filesystem::path& file);
+// Returns a message that names the first invalid value, or nullopt.
+std::optional<std::string> find_config_error(const RouterConfig& config);
+
+// Values for log_level, tls_group, and the keys of [timers] and [limits], such as "timers.hold_time_ms".
+using ConfigOverrides = std::map<std::string, std::string>;
+
+tl::expected<void, std::string> apply_overrides(RouterConfig& config, const ConfigOverrides& overrides);
+
+// Returns `config` with the links of `source`. A link of both keeps its load and its emulated state.
+RouterConfig replace_links(RouterConfig config, RouterConfig source);
+
+enum class RelativePaths : std::uint8_t {
+  kResolve,  // They start at the file's directory.
+  kKeep,     // For a file that is written again.
+};
+
+// Reads and validates `file`. It opens no other file. An error names the file, the line and the key.
+tl::expected<RouterConfig, std::string> read_router_config(const std::filesystem::path& file,
+                                                           RelativePaths paths = RelativePaths::kResolve);
 tl::expected<RouterConfig, std::string> parse_router_config(std::string_view text,
-                                                            const std::filesystem::path& file);
+                                                            const std::filesystem::path& file,
+                                                            RelativePaths paths = RelativePaths::kResolve);
 
 std::string format_router_config(const RouterConfig& config);
 // Replaces `file` atomically, so a concurrent start or reload reads a complete version.

@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
 
@@ -15,6 +16,8 @@ namespace pomona {
 namespace {
 
 using Values = std::vector<std::string>;
+
+constexpr std::string_view kTokenHashPrefix = "sha256:";
 
 tl::expected<void, std::string> check_mode(const std::filesystem::path& file) {
   using std::filesystem::perms;
@@ -66,7 +69,10 @@ tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config) {
     }
     *values = std::move(*content);
   }
-  if (std::ranges::find_first_of(secrets.read_only_tokens, secrets.admin_tokens) !=
+  const auto get_hash = [](const std::string& value) {
+    return is_token_hash(value) ? value : hash_token(value);
+  };
+  if (std::ranges::find_first_of(secrets.read_only_tokens, secrets.admin_tokens, {}, get_hash, get_hash) !=
       secrets.read_only_tokens.end()) {
     return tl::unexpected(fmt::format("{}: a read-only token is also listed as an admin token",
                                       config.api.read_only_token_file.string()));
@@ -82,6 +88,16 @@ tl::expected<Values, std::string> read_secret_file(const std::filesystem::path& 
 
 tl::expected<void, std::string> write_secret_file(const Values& values, const std::filesystem::path& file) {
   return write_file(file, fmt::format("{}\n", fmt::join(values, "\n")), FileAccess::kOwnerOnly);
+}
+
+bool is_token_hash(std::string_view value) {
+  return value.starts_with(kTokenHashPrefix);
+}
+
+std::string hash_token(std::string_view token) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(), digest.data());
+  return fmt::format("{}{:02x}", kTokenHashPrefix, fmt::join(digest, ""));
 }
 
 std::string generate_secret() {

@@ -28,6 +28,10 @@ tl::expected<std::vector<std::string>, std::string> read_secret_file(const std::
 tl::expected<void, std::string> write_secret_file(const std::vector<std::string>& values,
                                                   const std::filesystem::path& file);
 
+// A token file may list "sha256:" and a token's hash in place of the token. hash_token returns that form.
+bool is_token_hash(std::string_view value);
+std::string hash_token(std::string_view token);
+
 // Returns 256 random bits as hexadecimal digits.
 std::string generate_secret();
 

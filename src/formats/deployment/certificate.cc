@@ -7,11 +7,26 @@
 
 #include <memory>
 
+#include "formats/config/certificate_validity.h"
+#include "formats/config/secrets.h"
+
 namespace pomona {
 namespace {
 
 template <typename Object>
 using Owner = std::unique_ptr<Object, void (*)(Object*)>;
+
+constexpr int kValidityDays = 3650;
+
+Owner<X509> parse_certificate(const std::string& pem) {
+  const Owner<BIO> text(BIO_new_mem_buf(pem.c_str(), -1), BIO_free_all);
+  return {PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free};
+}
+
+bool add_name_entry(X509_NAME* name, int identifier, const std::string& value) {
+  return X509_NAME_add_entry_by_NID(name, identifier, MBSTRING_ASC,
+                                    reinterpret_cast<const unsigned char*>(value.c_str()), -1, -1, 0) == 1;
+}
 
 bool is_ip_address(const std::string& address) {
   return Owner<ASN1_OCTET_STRING>(a2i_IPADDRESS(address.c_str()), ASN1_OCTET_STRING_free) != nullptr;
@@ -24,19 +39,19 @@ bool add_extension(X509* certificate, int identifier, const std::string& value) 
 }
 
 bool fill_certificate(X509* certificate, EVP_PKEY* key, const Host& host) {
-  constexpr int kValidityDays = 3650;
-  constexpr int kLspIdBits = 127;
-  const Owner<BIGNUM> lsp_id(BN_new(), BN_free);
+  constexpr int kSerialNumberBits = 127;
+  const Owner<BIGNUM> serial_number(BN_new(), BN_free);
   X509_NAME* name = X509_get_subject_name(certificate);
   // The validity starts a day early, for hosts whose clocks are behind.
-  return lsp_id && BN_rand(lsp_id.get(), kLspIdBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
-         BN_to_ASN1_INTEGER(lsp_id.get(), X509_get_serialNumber(certificate)) != nullptr &&
+  return serial_number &&
+         BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1 &&
+         BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) != nullptr &&
          X509_set_version(certificate, X509_VERSION_3) == 1 &&
          X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr &&
          X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) != nullptr &&
-         X509_NAME_add_entry_by_NID(name, NID_commonName, MBSTRING_ASC,
-                                    reinterpret_cast<const unsigned char*>(host.name.c_str()), -1, -1,
-                                    0) == 1 &&
+         add_name_entry(name, NID_commonName, host.name) &&
+         // OpenSSL finds a trusted certificate by its subject, so those of a rotation must differ in it.
+         add_name_entry(name, NID_serialNumber, generate_secret().substr(0, 16)) &&
          X509_set_issuer_name(certificate, name) == 1 && X509_set_pubkey(certificate, key) == 1 &&
          add_extension(certificate, NID_basic_constraints, "critical,CA:FALSE") &&
          add_extension(certificate, NID_subject_alt_name,
@@ -67,13 +82,47 @@ tl::expected<Certificate, std::string> generate_certificate(const Host& host) {
   return Certificate{get_text(certificate_text), get_text(key_text)};
 }
 
-bool is_valid_certificate(const std::string& certificate_pem, const Host& host) {
-  const Owner<BIO> text(BIO_new_mem_buf(certificate_pem.c_str(), -1), BIO_free_all);
-  const Owner<X509> certificate(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
-  return certificate && X509_cmp_current_time(X509_get0_notAfter(certificate.get())) > 0 &&
-         (is_ip_address(host.address)
-              ? X509_check_ip_asc(certificate.get(), host.address.c_str(), 0)
-              : X509_check_host(certificate.get(), host.address.c_str(), 0, 0, nullptr)) == 1;
+std::optional<std::string> find_certificate_error(const std::string& certificate_pem, const Host& host) {
+  const auto validity = parse_certificate_validity(certificate_pem);
+  if (auto error = validity ? find_validity_error(*validity) : validity.error()) {
+    return error;
+  }
+  const Owner<X509> certificate = parse_certificate(certificate_pem);
+  if ((is_ip_address(host.address)
+           ? X509_check_ip_asc(certificate.get(), host.address.c_str(), 0)
+           : X509_check_host(certificate.get(), host.address.c_str(), 0, 0, nullptr)) != 1) {
+    return fmt::format("the certificate does not name {}, the address of the host {}", host.address,
+                       host.name);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_generated_host(const std::string& certificate_pem) {
+  const auto validity = parse_certificate_validity(certificate_pem);
+  // The two ends of the period come from two readings of the clock.
+  if (!validity || std::chrono::round<std::chrono::minutes>(validity->end - validity->start) !=
+                       std::chrono::days(kValidityDays + 1)) {
+    return std::nullopt;
+  }
+  const Owner<X509> certificate = parse_certificate(certificate_pem);
+  std::array<char, ub_common_name + 1> name{};
+  if (X509_self_signed(certificate.get(), 0) != 1 || X509_check_ca(certificate.get()) != 0 ||
+      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_commonName, name.data(),
+                                name.size()) < 0) {
+    return std::nullopt;
+  }
+  return name.data();
+}
+
+std::vector<std::string> split_certificates(const std::string& pem) {
+  constexpr std::string_view kFirstLine = "-----BEGIN CERTIFICATE-----";
+  constexpr std::string_view kLastLine = "-----END CERTIFICATE-----";
+  std::vector<std::string> certificates;
+  for (std::size_t start = pem.find(kFirstLine), end = 0;
+       (end = pem.find(kLastLine, start)) != std::string::npos; start = pem.find(kFirstLine, end)) {
+    certificates.push_back(pem.substr(start, end + kLastLine.size() - start));
+  }
+  return certificates;
 }
 
 }  // namespace pomona

@@ -14,7 +14,14 @@ struct Certificate {
 // so there is no authority whose key could sign for another host.
 tl::expected<Certificate, std::string> generate_certificate(const Host& host);
 
-// Returns whether `certificate_pem` is a certificate for `host.address` that has not expired.
-bool is_valid_certificate(const std::string& certificate_pem, const Host& host);
+// Returns why `certificate_pem` is not a current certificate for `host.address`, or nullopt.
+std::optional<std::string> find_certificate_error(const std::string& certificate_pem, const Host& host);
+
+// Returns the name of the host for which generate_certificate made `certificate_pem`, or nullopt for a
+// certificate of another origin.
+std::optional<std::string> find_generated_host(const std::string& certificate_pem);
+
+// Returns the certificates of a PEM file, each as its exact text without the last line feed.
+std::vector<std::string> split_certificates(const std::string& pem);
 
 }  // namespace pomona

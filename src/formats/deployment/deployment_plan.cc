@@ -1,23 +1,31 @@
 #include "formats/deployment/deployment_plan.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
-#include <set>
-
+#include "formats/config/secrets.h"
 #include "formats/files/json_file.h"
 #include "formats/placement/router_settings.h"
 #include "formats/workload/topology_index.h"
 
 namespace pomona {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, address, weight, members)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterPlacement, host, port_index, replicas)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeploymentPlan, base_port, hosts, routers)
+// A plan of release 0.1.0 lacks some fields.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Host, name, address, weight, members, listen)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterPlacement, host, site, port_index, generation, replicas,
+                                                replaced_replicas)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeploymentPlan, network_id, generation, base_port, data_root,
+                                                settings, hosts, routers, removed_routers)
 
 namespace {
 
 constexpr std::uint32_t kPortsPerRouter = 2;
 constexpr std::uint32_t kMaxPort = 65'535;
+constexpr std::size_t kMaxLostCopyCount = 2;  // A committed entry is on at least three disks.
+
+const Host& get_host(const DeploymentPlan& plan, const std::string& router) {
+  return plan.hosts.at(std::ranges::find(plan.hosts, plan.routers.at(router).host, &Host::name) -
+                       plan.hosts.begin());
+}
 
 std::uint32_t get_api_port(const DeploymentPlan& plan, const RouterPlacement& placement) {
   return plan.base_port + kPortsPerRouter * placement.port_index;
@@ -37,7 +45,8 @@ std::map<std::string, RouterPlacement> place_routers(const DeploymentPlan& plan,
     const std::string& name = topology.routers[router].name;
     const std::string& host = plan.hosts[host_indices[router]].name;
     RouterPlacement& placement = placements[name] =
-        plan.routers.contains(name) ? plan.routers.at(name) : RouterPlacement{};
+        plan.routers.contains(name) ? plan.routers.at(name) : RouterPlacement{.generation = plan.generation};
+    placement.site = topology.routers[router].site;
     if (std::exchange(placement.host, host) != host) {
       do {
         placement.port_index = next_port_indices[host_indices[router]]++;
@@ -47,22 +56,53 @@ std::map<std::string, RouterPlacement> place_routers(const DeploymentPlan& plan,
   return placements;
 }
 
-void complete_replicas(DeploymentPlan& plan, const Topology& topology,
-                       const std::vector<std::size_t>& host_indices) {
-  const TopologyIndex index(topology);
-  ReplicaSets replicas;
-  for (const TopologyRouter& router : topology.routers) {
-    auto& kept = replicas.emplace_back();
-    for (const std::string& name : std::exchange(plan.routers.at(router.name).replicas, {})) {
-      if (const auto replica = index.find_router(name)) {
-        kept.push_back(*replica);
-      }
+// Returns whether `router` still has the disk that it had in `before`.
+bool keeps_disk(const DeploymentPlan& before, const DeploymentPlan& after, const std::string& router) {
+  return before.routers.contains(router) && after.routers.contains(router) &&
+         (before.routers.at(router).host == after.routers.at(router).host ||
+          get_host(before, router).address == get_host(after, router).address);
+}
+
+std::vector<std::size_t> find_routers(const TopologyIndex& index, const std::vector<std::string>& names) {
+  std::vector<std::size_t> routers;
+  for (const std::string& name : names) {
+    if (const auto router = index.find_router(name)) {
+      routers.push_back(*router);
     }
   }
-  replicas = place_replicas(host_indices, std::move(replicas));
+  return routers;
+}
+
+void update_replicas(DeploymentPlan& plan, const Topology& topology,
+                     const std::vector<std::size_t>& host_indices, const std::set<std::string>& moved_routers,
+                     std::size_t max_replacement_count) {
+  const TopologyIndex index(topology);
+  const auto has_moved = [&](std::size_t router) {
+    return moved_routers.contains(topology.routers[router].name);
+  };
+  std::vector<ExistingReplicas> existing;
+  for (std::size_t owner = 0; owner < topology.routers.size(); ++owner) {
+    RouterPlacement& placement = plan.routers.at(topology.routers[owner].name);
+    std::erase_if(placement.replaced_replicas,
+                  [&](const std::string& name) { return !index.find_router(name); });
+    ExistingReplicas& set = existing.emplace_back();
+    set.replicas = find_routers(index, placement.replicas);
+    set.excluded_routers = find_routers(index, placement.replaced_replicas);
+    // A replica that has moved has an empty disk, so replacing it discards no further copy.
+    const std::size_t moved_count =
+        set.replicas.size() - std::ranges::stable_partition(set.replicas, has_moved).size();
+    const std::size_t removed_count = placement.replicas.size() - set.replicas.size();
+    if (removed_count + moved_count + (has_moved(owner) ? 1 : 0) < kMaxLostCopyCount) {
+      set.max_replacement_count = max_replacement_count - std::min(max_replacement_count, removed_count);
+    }
+  }
+  const ReplicaSets replicas =
+      place_replicas(list_failure_domains(topology, host_indices), std::move(existing));
   for (std::size_t owner = 0; owner < replicas.size(); ++owner) {
+    std::vector<std::string>& names = plan.routers.at(topology.routers[owner].name).replicas;
+    names.clear();
     for (const std::size_t replica : replicas[owner]) {
-      plan.routers.at(topology.routers[owner].name).replicas.push_back(topology.routers[replica].name);
+      names.push_back(topology.routers[replica].name);
     }
   }
 }
@@ -71,11 +111,56 @@ void complete_replicas(DeploymentPlan& plan, const Topology& topology,
 
 DeploymentPlan apply_plan_options(DeploymentPlan plan, const PlanOptions& options) {
   plan.base_port = options.base_port.value_or(plan.base_port);
-  plan.hosts = options.hosts.value_or(plan.hosts);
+  const std::vector<Host> previous_hosts = std::exchange(plan.hosts, options.hosts.value_or(plan.hosts));
+  for (Host& host : plan.hosts) {
+    const auto previous = std::ranges::find(previous_hosts, host.address, &Host::address);
+    if (previous == previous_hosts.end()) {
+      continue;
+    }
+    // Another bind address would need a restart of the host's routers.
+    if (host.listen.empty() && previous->listen == host.address) {
+      host.listen = host.address;
+    }
+    // A host that is only renamed keeps its routers.
+    if (std::ranges::count(plan.hosts, previous->name, &Host::name) == 0 &&
+        std::ranges::count(previous_hosts, host.name, &Host::name) == 0) {
+      for (auto& [router, placement] : plan.routers) {
+        placement.host = placement.host == previous->name ? host.name : placement.host;
+      }
+    }
+  }
+  for (const auto& [key, value] : options.settings) {
+    plan.settings[key] = value;
+  }
   return plan;
 }
 
-tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology) {
+std::string generate_network_id() {
+  return generate_secret().substr(0, 16);
+}
+
+std::vector<std::string> list_returning_routers(const DeploymentPlan& plan, const Topology& topology) {
+  std::vector<std::string> routers;
+  for (const TopologyRouter& router : topology.routers) {
+    if (plan.removed_routers.contains(router.name)) {
+      routers.push_back(router.name);
+    }
+  }
+  return routers;
+}
+
+void reinstate_router(DeploymentPlan& plan, const std::string& router) {
+  RouterPlacement placement = std::move(plan.removed_routers.extract(router).mapped());
+  while (std::ranges::any_of(plan.routers, [&](const auto& other) {
+    return other.second.host == placement.host && other.second.port_index == placement.port_index;
+  })) {
+    ++placement.port_index;
+  }
+  plan.routers.emplace(router, std::move(placement));
+}
+
+tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology,
+                                                      std::size_t max_replacement_count) {
   std::map<std::string, std::string> previous_hosts;
   for (const auto& [router, placement] : plan.routers) {
     previous_hosts.emplace(router, placement.host);
@@ -84,8 +169,18 @@ tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const
   if (!host_indices) {
     return tl::unexpected(host_indices.error());
   }
-  plan.routers = place_routers(plan, topology, *host_indices);
-  complete_replicas(plan, topology, *host_indices);
+  // One counter for all names also exceeds the generation of a router whose removal no plan has recorded.
+  const auto is_new = [&](const TopologyRouter& router) { return !plan.routers.contains(router.name); };
+  plan.generation += !plan.routers.empty() && std::ranges::any_of(topology.routers, is_new) ? 1 : 0;
+  plan.removed_routers.merge(std::exchange(plan.routers, place_routers(plan, topology, *host_indices)));
+  std::set<std::string> moved_routers;
+  for (const auto& [router, placement] : plan.routers) {
+    plan.removed_routers.erase(router);
+    if (previous_hosts.contains(router) && previous_hosts.at(router) != placement.host) {
+      moved_routers.insert(router);
+    }
+  }
+  update_replicas(plan, topology, *host_indices, moved_routers, max_replacement_count);
   for (const auto& [router, placement] : plan.routers) {
     if (get_api_port(plan, placement) + 1 > kMaxPort) {
       return tl::unexpected(
@@ -96,9 +191,73 @@ tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const
   return plan;
 }
 
+std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after) {
+  for (const auto& [owner, placement] : before.routers) {
+    if (!after.routers.contains(owner)) {
+      continue;
+    }
+    std::vector<std::string> lost_copies;
+    if (!keeps_disk(before, after, owner)) {
+      lost_copies.push_back(owner);
+    }
+    for (const std::string& replica : placement.replicas) {
+      if (!keeps_disk(before, after, replica) ||
+          std::ranges::count(after.routers.at(owner).replicas, replica) == 0) {
+        lost_copies.push_back(replica);
+      }
+    }
+    if (lost_copies.size() > std::min(kMaxLostCopyCount, placement.replicas.size())) {
+      return fmt::format(
+          "{} store the saved requests of {}, and all of them move to other hosts or are removed",
+          fmt::join(lost_copies, ", "), owner);
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> list_shared_domains(const DeploymentPlan& plan, const std::string& owner,
+                                             std::vector<std::string> replicas) {
+  replicas.insert(replicas.begin(), owner);
+  std::erase_if(replicas, [&](const std::string& router) { return !plan.routers.contains(router); });
+  std::vector<std::string> messages;
+  for (const auto& kind :
+       {std::pair("site", &RouterPlacement::site), std::pair("host", &RouterPlacement::host)}) {
+    std::map<std::string, std::vector<std::string>> copies;  // By domain.
+    for (const std::string& router : replicas) {
+      copies[plan.routers.at(router).*kind.second].push_back(router);
+    }
+    for (const auto& domain : copies) {
+      const auto is_outside = [&](const auto& entry) { return entry.second.*kind.second != domain.first; };
+      if (!domain.first.empty() && domain.second.size() > 1 &&
+          std::ranges::any_of(plan.routers, is_outside)) {
+        messages.push_back(fmt::format("the saved requests of {} have {} copies in the {} {}: {}", owner,
+                                       domain.second.size(), kind.first, domain.first,
+                                       fmt::join(domain.second, ", ")));
+      }
+    }
+  }
+  return messages;
+}
+
 tl::expected<DeploymentPlan, std::string> read_plan(const std::filesystem::path& path) {
-  std::error_code error;
-  return exists(path, error) || error ? read_json_file<DeploymentPlan>(path) : DeploymentPlan{};
+  if (std::error_code error; !exists(path, error) && !error) {
+    return DeploymentPlan{};
+  }
+  auto plan = read_json_file<DeploymentPlan>(path);
+  if (!plan) {
+    return plan;
+  }
+  const auto has_host = [&](const auto& entry) {
+    return std::ranges::count(plan->hosts, entry.second.host, &Host::name) > 0;
+  };
+  if (plan->routers.empty() || !std::ranges::all_of(plan->routers, has_host)) {
+    return tl::unexpected(path.string() + ": the plan lists no router, or one on an unknown host");
+  }
+  // Release 0.1.0 bound the address that others dial.
+  for (Host& host : plan->hosts) {
+    host.listen = plan->network_id.empty() && host.listen.empty() ? host.address : host.listen;
+  }
+  return plan;
 }
 
 tl::expected<void, std::string> write_plan(const std::filesystem::path& path, const DeploymentPlan& plan) {
@@ -106,14 +265,14 @@ tl::expected<void, std::string> write_plan(const std::filesystem::path& path, co
 }
 
 bool uses_api_tls(const DeploymentPlan& plan) {
-  return plan.hosts.size() > 1 || !is_loopback({.host = plan.hosts.at(0).address});
+  const Host& host = plan.hosts.at(0);
+  return plan.hosts.size() > 1 || !is_loopback({.host = host.address}) ||
+         !is_loopback({.host = get_bind_address(host)});
 }
 
 Endpoint get_api_endpoint(const DeploymentPlan& plan, const std::string& router) {
-  const RouterPlacement& placement = plan.routers.at(router);
-  const auto host = std::ranges::find(plan.hosts, placement.host, &Host::name);
-  return {plan.hosts.at(host - plan.hosts.begin()).address,
-          static_cast<std::uint16_t>(get_api_port(plan, placement))};
+  return {get_host(plan, router).address,
+          static_cast<std::uint16_t>(get_api_port(plan, plan.routers.at(router)))};
 }
 
 Endpoint get_link_endpoint(const DeploymentPlan& plan, const std::string& router) {
@@ -125,15 +284,22 @@ Endpoint get_link_endpoint(const DeploymentPlan& plan, const std::string& router
 tl::expected<std::vector<RouterConfig>, std::string> make_router_configs(const Topology& topology,
                                                                          const DeploymentPlan& plan,
                                                                          const RouterSettings& defaults) {
+  RouterConfig base{.settings = defaults};
+  base.settings.network_id = plan.network_id;
+  if (const auto result = apply_overrides(base, plan.settings); !result) {
+    return tl::unexpected(result.error());
+  }
   std::vector<RouterConfig> configs;
-  for (RouterSettings& settings : make_router_settings(topology, defaults)) {
+  for (RouterSettings& settings : make_router_settings(topology, base.settings)) {
+    settings.generation = plan.routers.at(settings.name).generation;
     settings.replicas = plan.routers.at(settings.name).replicas;
     if (const auto error = find_settings_error(settings)) {
       return tl::unexpected(fmt::format("router {}: {}", settings.name, *error));
     }
-    RouterConfig& config = configs.emplace_back();
-    config.listen = get_link_endpoint(plan, settings.name);
-    config.api.listen = get_api_endpoint(plan, settings.name);
+    RouterConfig& config = configs.emplace_back(base);
+    const std::string bind_address = get_bind_address(get_host(plan, settings.name));
+    config.listen = {bind_address, get_link_endpoint(plan, settings.name).port};
+    config.api.listen = {bind_address, get_api_endpoint(plan, settings.name).port};
     for (const LinkSettings& link : settings.links) {
       config.links[link.name].address = get_link_endpoint(plan, link.neighbor);
     }

@@ -1,12 +1,12 @@
 #include "formats/deployment/hosts.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <numeric>
 #include <set>
 
 #include "core/model/field_checks.h"
+#include "formats/config/endpoint.h"
 #include "formats/csv/csv_table.h"
 #include "formats/files/files.h"
 #include "formats/units/quantities.h"
@@ -19,23 +19,24 @@ using Assignment = std::vector<std::optional<std::size_t>>;  // The host of each
 
 constexpr std::int64_t kMaxWeight = 1'000'000;
 
+ErrorMessage find_address_error(std::string_view column, const std::string& address) {
+  if (parse_endpoint(format_endpoint({address, 1})) && !address.starts_with('[')) {
+    return std::nullopt;
+  }
+  return fmt::format("{} is \"{:.80}\"; expected an IP address or a DNS name, without a port", column,
+                     address);
+}
+
 tl::expected<Host, std::string> parse_host(const std::vector<std::string>& cells) {
   const auto weight = parse_whole_number(cells[2].empty() ? "1" : cells[2]);
   if (!weight) {
     return tl::unexpected("weight " + weight.error());
   }
-  Host host{cells[0], cells[1], *weight, split_csv_list(cells[3])};
-  const auto is_address_character = [](char character) {
-    return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == ':';
-  };
-  // One colon would be a port; an IPv6 address has more.
-  if (!std::ranges::all_of(host.address, is_address_character) ||
-      std::ranges::count(host.address, ':') == 1) {
-    return tl::unexpected(fmt::format(
-        "address is \"{:.80}\"; expected an IP address or a DNS name, without a port", host.address));
-  }
+  Host host{cells[0], cells[1], *weight, split_csv_list(cells[3]), cells[4]};
   for (const ErrorMessage& error :
-       {find_name_error("host", host.name), find_range_error("weight", host.weight, 1, kMaxWeight)}) {
+       {find_address_error("address", host.address),
+        host.listen.empty() ? std::nullopt : find_address_error("listen", host.listen),
+        find_name_error("host", host.name), find_range_error("weight", host.weight, 1, kMaxWeight)}) {
     if (error) {
       return tl::unexpected(*error);
     }
@@ -43,7 +44,7 @@ tl::expected<Host, std::string> parse_host(const std::vector<std::string>& cells
   return host;
 }
 
-tl::expected<std::vector<Host>, std::string> convert_table(const CsvTable& table) {
+tl::expected<HostTable, std::string> convert_table(const CsvTable& table) {
   std::vector<Host> hosts;
   std::set<std::string> names;
   std::set<std::string> addresses;
@@ -60,7 +61,7 @@ tl::expected<std::vector<Host>, std::string> convert_table(const CsvTable& table
   if (hosts.empty()) {
     return tl::unexpected<std::string>("the table lists no host");
   }
-  return hosts;
+  return HostTable{std::move(hosts), table.ignored_columns};
 }
 
 // Returns the hosts of the routers that a `members` list or `previous_hosts` determines.
@@ -134,13 +135,24 @@ void grow_region(const NeighborLists& neighbors, std::size_t host, std::size_t q
 
 }  // namespace
 
-tl::expected<std::vector<Host>, std::string> parse_hosts(std::string_view text) {
+std::string get_bind_address(const Host& host) {
+  if (!host.listen.empty()) {
+    return host.listen;
+  }
+  if (is_loopback({.host = host.address})) {
+    return host.address;
+  }
+  return host.address.find(':') == std::string::npos ? "0.0.0.0" : "::";
+}
+
+tl::expected<HostTable, std::string> parse_hosts(std::string_view text) {
   constexpr std::array kColumns{CsvColumn{"host", true, "name"}, CsvColumn{"address", true},
-                                CsvColumn{"weight"}, CsvColumn{"routers", false, "router"}};
+                                CsvColumn{"weight"}, CsvColumn{"routers", false, "router"},
+                                CsvColumn{"listen", false, "bind"}};
   return parse_csv_table(text, kColumns).and_then(convert_table);
 }
 
-tl::expected<std::vector<Host>, std::string> read_hosts(const std::filesystem::path& path) {
+tl::expected<HostTable, std::string> read_hosts(const std::filesystem::path& path) {
   return parse_file(path, parse_hosts);
 }
 

@@ -138,7 +138,7 @@ class FaultRound {
 
 Duration add_mixed_faults(Timeline& timeline, const Topology& topology, Duration start,
                           std::size_t fault_count, Random& random) {
-  const ReplicaSets replicas = place_replicas(std::vector<std::size_t>(topology.routers.size()));
+  const ReplicaSets replicas = place_replicas(list_failure_domains(topology));
   const std::size_t round_size =
       std::clamp(topology.routers.size() / 4, kMinFaultsPerRound, kMaxFaultsPerRound);
   for (std::size_t added_count = 0; added_count + 1 < fault_count;

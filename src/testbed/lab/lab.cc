@@ -13,7 +13,8 @@ namespace pomona {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorationPolicy, feedback, detours, plans)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterSettings, flooding, restoration)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LabSettings, local_host, has_link_delay, router_defaults)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LabSettings, local_host, has_link_delay, router_defaults,
+                                                is_changing)
 
 void require_lab(const LabDirectory& directory) {
   if (!exists(directory.get_settings_file())) {
@@ -25,11 +26,13 @@ void require_lab(const LabDirectory& directory) {
 Lab load_lab(const LabDirectory& directory) {
   require_lab(directory);
   const FileDescriptor lock = directory.lock_files();
-  return {.directory = directory,
+  Lab lab{.directory = directory,
           .topology = get_or_throw(read_topology(directory.get_topology_file())),
           .plan = get_or_throw(read_plan(directory.get_plan_file())),
           .settings = get_or_throw(read_json_file<LabSettings>(directory.get_settings_file())),
           .inventory = get_or_throw(read_inventory(directory.get_inventory_file()))};
+  lab.settings.router_defaults.timers = get_planned_timers(lab.plan);
+  return lab;
 }
 
 void save_lab(Lab& lab) {
@@ -101,17 +104,44 @@ RouterConfigs make_local_configs(const Lab& lab) {
     for (const LinkSettings& link : config.settings.links) {
       config.links.at(link.name).emulated_delay = lab.settings.has_link_delay ? link.delay : Duration{};
     }
+    if (const auto error = find_config_error(config)) {
+      throw LabInputError(fmt::format("router {}: {}", name, *error));
+    }
     configs.emplace(name, std::move(config));
   }
   return configs;
 }
 
-void adopt_configured_replicas(const LabDirectory& directory, DeploymentPlan& plan) {
+Timers get_planned_timers(const DeploymentPlan& plan) {
+  RouterConfig config;
+  get_or_throw<LabInputError>(apply_overrides(config, plan.settings));
+  return config.settings.timers;
+}
+
+DeploymentPlan update_lab_plan(const LabDirectory& directory, DeploymentPlan plan, const Topology& topology,
+                               std::size_t max_replacement_count) {
+  for (const std::string& router : list_returning_routers(plan, topology)) {
+    if (exists(directory.get_router_files(router).config)) {
+      reinstate_router(plan, router);
+    }
+  }
   for (auto& [router, placement] : plan.routers) {
     const std::filesystem::path file = directory.get_router_files(router).config;
     // A power loss can leave this file unreadable. It is generated, so the plan's replicas then stand.
     if (const auto config = read_router_config(file)) {
       placement.replicas = config->settings.replicas;
+    }
+  }
+  return get_or_throw<LabInputError>(update_plan(std::move(plan), topology, max_replacement_count));
+}
+
+void set_aside_retired_data(const LabDirectory& directory, const DeploymentPlan& before,
+                            const DeploymentPlan& after) {
+  for (const auto& [router, placement] : after.routers) {
+    const RouterFiles files = directory.get_router_files(router);
+    if (placement.generation > before.generation && exists(files.data)) {
+      rename(files.data, fmt::format("{}.before-generation-{}", files.data.string(), placement.generation));
+      remove(files.config);
     }
   }
 }

@@ -11,8 +11,12 @@ namespace pomona {
 struct LabSettings {
   std::string local_host;  // This machine's name in the plan.
   bool has_link_delay = true;
-  RouterSettings router_defaults;  // Only the policies are saved.
+  RouterSettings router_defaults;  // Only the policies are saved. The timers follow the plan.
+  bool is_changing = false;        // A `lab apply` has started, and has not finished.
 };
+
+inline constexpr std::string_view kUnfinishedChangeMessage =
+    "a change of the topology is unfinished; run `lab apply` with the new or the previous topology";
 
 struct Lab {
   LabDirectory directory;
@@ -43,9 +47,17 @@ using RouterConfigs = std::map<std::string, RouterConfig>;  // By router.
 // Returns the configuration of each local router, with no cut or load in force.
 RouterConfigs make_local_configs(const Lab& lab);
 
-// Copies the replicas of the local routers from their files into `plan`, since an operator may have replaced
-// one.
-void adopt_configured_replicas(const LabDirectory& directory, DeploymentPlan& plan);
+// Returns the timers that the routers of `plan` run with.
+Timers get_planned_timers(const DeploymentPlan& plan);
+
+// Like update_plan. It first takes the replicas of the local routers from their files, which are ahead of the
+// plan after an interrupted change. A router that `lab up` has only left out still has its file, and resumes.
+DeploymentPlan update_lab_plan(const LabDirectory& directory, DeploymentPlan plan, const Topology& topology,
+                               std::size_t max_replacement_count);
+
+// Renames the data directory that a retired router has left for each new one of its name.
+void set_aside_retired_data(const LabDirectory& directory, const DeploymentPlan& before,
+                            const DeploymentPlan& after);
 
 using ProcessIds = std::map<std::string, std::optional<std::int64_t>>;  // By router.
 

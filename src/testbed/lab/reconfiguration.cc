@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "formats/placement/replica_placement.h"
+#include "testbed/lab/config_difference.h"
 #include "testbed/lab/lab_error.h"
 #include "testbed/lab/shutdown.h"
 #include "testbed/lab/startup.h"
@@ -9,170 +11,150 @@
 namespace pomona {
 namespace {
 
+using Refusals = std::vector<ReloadRefusal>;
+
 std::vector<std::string> list_names(const RouterConfigs& configs) {
   std::vector<std::string> names(configs.size());
   std::ranges::transform(configs, names.begin(), &RouterConfigs::value_type::first);
   return names;
 }
 
-RouterConfigs read_local_configs(const Lab& lab) {
-  RouterConfigs configs;
-  for (const std::string& router : list_local_routers(lab)) {
-    configs.emplace(router, get_or_throw(read_router_config(lab.directory.get_router_files(router).config)));
+FaultState read_faults(const Lab& lab) {
+  FaultState faults(lab.topology);
+  for (const CutAction& cut : read_cuts(lab.directory, lab.topology)) {
+    faults.apply_action(cut);
   }
-  return configs;
+  return faults;
 }
 
-// Returns `current` with the links of `planned`. What an operator has edited elsewhere stays.
-RouterConfig merge_links(RouterConfig current, RouterConfig planned) {
-  for (auto& [name, link] : planned.links) {
-    if (const auto existing = current.links.find(name); existing != current.links.end()) {
-      link.load_mbps = existing->second.load_mbps;
-      link.emulated_state = existing->second.emulated_state;
+Lab make_next_lab(const Lab& lab, Topology topology) {
+  const std::vector<std::string> routers = list_local_routers(lab);
+  const auto get_state = [&](const std::string& router) { return probe_process_state(lab, router); };
+  if (!routers.empty() &&
+      std::ranges::count(routers, ProcessState::kDead, get_state) == std::ssize(routers)) {
+    throw LabError("the lab is down; start it with `lab up`");
+  }
+  // A replacement that only spreads the copies better can wait until every router runs.
+  const bool are_all_running =
+      std::ranges::count(routers, ProcessState::kRunning, get_state) == std::ssize(routers);
+  Lab next = lab;
+  next.topology = std::move(topology);
+  next.plan = update_lab_plan(lab.directory, lab.plan, next.topology, are_all_running ? kReplicaCount : 0);
+  next.settings.is_changing = false;
+  return next;
+}
+
+// Returns `current` with the routers and links that only `next` has.
+Lab make_transition_lab(Lab current, const Lab& next) {
+  const TopologyIndex index(current.topology);
+  for (const TopologyRouter& router : next.topology.routers) {
+    if (!index.find_router(router.name)) {
+      current.topology.routers.push_back(router);
+      current.plan.routers.emplace(router.name, next.plan.routers.at(router.name));
+      current.plan.removed_routers.erase(router.name);
     }
   }
-  current.settings.links = std::move(planned.settings.links);
-  current.links = std::move(planned.links);
+  std::ranges::copy_if(next.topology.links, std::back_inserter(current.topology.links),
+                       [&](const TopologyLink& link) { return !index.find_link(link.name); });
+  current.plan.generation = next.plan.generation;
+  current.settings.is_changing = true;
   return current;
 }
 
-// A link may have joined or left an SRLG that is cut.
-void set_emulated_states(const FaultState& faults, RouterConfig& config) {
-  for (auto& [name, link] : config.links) {
-    const EmulationState state =
-        faults.get_link_end_state(*faults.get_index().find_link(name), config.settings.name);
-    if (link.emulated_state.value_or(EmulationState::kUp) != state) {
-      link.emulated_state = state;
-    }
+// A router applies any valid file at its start.
+Refusals reload_or_restart(const Lab& lab, const RouterConfigs& configs, bool is_forced) {
+  Refusals refusals = reload_routers(lab, configs);
+  if (is_forced) {
+    RouterConfigs restarted;
+    std::erase_if(refusals, [&](const ReloadRefusal& refusal) {
+      return !refusal.error.blocking_tunnels.empty() &&
+             restarted.insert(*configs.find(refusal.router)).second;
+    });
+    stop_routers(lab.directory, list_names(restarted));
+    start_routers(lab.directory, restarted);
+    wait_until_ready(lab, list_names(restarted));
   }
+  return refusals;
 }
 
-// The difference between two versions of a lab, in its local routers.
-struct ConfigDifference {
-  RouterConfigs added;
-  RouterConfigs changed;
-  RouterConfigs changed_before;
-  RouterConfigs removed;
-  ReplicaTargets replicas;
-};
-
-ConfigDifference compare_labs(const Lab& current, const Lab& next, const FaultState& faults) {
-  ConfigDifference difference{.removed = read_local_configs(current)};
-  for (auto& [router, planned] : make_local_configs(next)) {
-    auto before = difference.removed.extract(router);
-    RouterConfig after = before ? merge_links(before.mapped(), planned) : planned;
-    set_emulated_states(faults, after);
-    if (!before) {
-      difference.added.emplace(router, std::move(after));
-      continue;
-    }
-    if (planned.replica_addresses != after.replica_addresses) {
-      if (probe_process_state(current, router) != ProcessState::kRunning) {
-        throw LabError(fmt::format("the router {} needs other replicas; start or resume it first", router));
-      }
-      difference.replicas.emplace(router, planned.replica_addresses);
-    }
-    if (after != before.mapped()) {
-      if (probe_process_state(current, router) == ProcessState::kPaused) {
-        throw LabError(fmt::format("the router {} is paused and cannot reload; resume it first", router));
-      }
-      difference.changed.emplace(router, std::move(after));
-      difference.changed_before.insert(std::move(before));
-    }
+Refusals change_links(const Lab& lab, const Lab& next, const ConfigDifference& difference, bool is_forced) {
+  start_routers(lab.directory, difference.added);
+  // The tunnels of the links to remove may need the new ones.
+  const RouterConfigs extending_configs = make_extending_configs(difference);
+  if (Refusals refusals = reload_routers(lab, extending_configs); !refusals.empty()) {
+    return refusals;
   }
-  return difference;
-}
-
-// Returns `after` with the links that it removes from `before`, without reservable bandwidth.
-RouterConfig retain_removed_links(const RouterConfig& before, RouterConfig after) {
-  std::vector<LinkSettings>& links = after.settings.links;
-  for (LinkSettings link : before.settings.links) {
-    const auto match = std::ranges::find(links, link.name, &LinkSettings::name);
-    if (match == links.end() || match->neighbor != link.neighbor) {
-      link.reservable_mbps = 0;
-      after.links[link.name] = before.links.at(link.name);
-      (match == links.end() ? links.emplace_back() : *match) = std::move(link);
-    }
-  }
-  return after;
-}
-
-// Returns the configurations of a first step that empties the links to remove, and ends no adjacency. So a
-// refusal at one router flaps no link at the others.
-RouterConfigs make_emptying_configs(const ConfigDifference& difference, const Lab& next) {
-  RouterConfigs configs;
-  for (const auto& [router, after] : difference.changed) {
-    configs.emplace(router, retain_removed_links(difference.changed_before.at(router), after));
-  }
-  for (const auto& [router, before] : difference.removed) {
-    for (LinkSettings& link : configs.emplace(router, before).first->second.settings.links) {
-      if (next.plan.routers.contains(link.neighbor)) {
-        link.reservable_mbps = 0;
-      }
-    }
-  }
-  return configs;
-}
-
-std::vector<ReloadRefusal> reload_changed_routers(const Lab& lab, const Lab& next,
-                                                  const ConfigDifference& difference) {
+  wait_for_new_links(lab, difference.changed_before, extending_configs);
   const RouterConfigs emptying_configs = make_emptying_configs(difference, next);
-  std::vector<ReloadRefusal> refusals = reload_routers(lab, emptying_configs);
-  return refusals.empty() && emptying_configs != difference.changed ? reload_routers(lab, difference.changed)
-                                                                    : refusals;
+  Refusals refusals = reload_or_restart(lab, emptying_configs, is_forced);
+  if (is_interrupted()) {
+    throw LabError("interrupted; the topology is unchanged");
+  }
+  return refusals.empty() && emptying_configs != difference.changed
+             ? reload_or_restart(lab, difference.changed, is_forced)
+             : refusals;
 }
 
-void roll_back(const Lab& lab, const ConfigDifference& difference) {
+// Returns the routers to the links of `previous`, unless one refuses that too.
+void roll_back(const Lab& transition, Lab previous, const ConfigDifference& difference) {
   RouterConfigs configs = difference.changed_before;
   configs.insert(difference.removed.begin(), difference.removed.end());
-  const std::vector<ReloadRefusal> refusals = reload_routers(lab, configs);
-  stop_routers(lab.directory, list_names(difference.added));
-  if (!refusals.empty()) {
-    throw LabError(fmt::format("the change was refused, and the router {} refused to undo it: {}",
-                               refusals.front().router, refusals.front().error.message));
+  if (const Refusals refusals = reload_routers(transition, configs); !refusals.empty()) {
+    throw LabError(fmt::format("the change failed, and the router {} refused to undo it: {}; {}",
+                               refusals.front().router, refusals.front().error.message,
+                               kUnfinishedChangeMessage));
   }
+  stop_routers(previous.directory, list_names(difference.added));
+  for (const auto& [router, config] : difference.added) {
+    if (config.settings.generation > previous.plan.generation) {
+      remove(previous.directory.get_router_files(router).config);
+    }
+  }
+  previous.plan.generation = transition.plan.generation;
+  save_lab(previous);
+}
+
+// The replicas of a new router on another host may not be running before that host applies the change too.
+std::vector<std::string> list_startable_routers(const Lab& lab, const RouterConfigs& configs) {
+  std::vector<std::string> routers;
+  for (const auto& [router, config] : configs) {
+    if (std::ranges::all_of(config.settings.replicas, std::bind_front(is_local_router, std::cref(lab)))) {
+      routers.push_back(router);
+    }
+  }
+  return routers;
 }
 
 }  // namespace
 
-ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology) {
-  const auto is_alive = [&](const std::string& router) {
-    return probe_process_state(lab, router) != ProcessState::kDead;
-  };
-  if (const auto routers = list_local_routers(lab);
-      !routers.empty() && std::ranges::none_of(routers, is_alive)) {
-    throw LabError("the lab is down; start it with `lab up`");
-  }
-  Lab next = lab;
-  next.topology = std::move(topology);
-  adopt_configured_replicas(lab.directory, next.plan);
-  next.plan = get_or_throw<LabInputError>(update_plan(next.plan, next.topology));
-  FaultState faults(next.topology);
-  for (const CutAction& cut : read_cuts(lab.directory, next.topology)) {
-    faults.apply_action(cut);
-  }
+ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, bool is_forced) {
+  Lab next = make_next_lab(lab, std::move(topology));
+  const FaultState faults = read_faults(next);
   const ConfigDifference difference = compare_labs(lab, next, faults);
-  ReconfigurationResult result{list_names(difference.added), list_names(difference.changed),
-                               list_names(difference.removed)};
-  // An earlier attempt that failed while it replaced replicas has left its new routers running.
-  RouterConfigs stopped_additions = difference.added;
-  std::erase_if(stopped_additions, [&](const auto& entry) { return is_alive(entry.first); });
+  Lab transition = make_transition_lab(lab, next);
+  set_aside_retired_data(lab.directory, lab.plan, next.plan);
+  save_lab(transition);
+  Refusals refusals;
   try {
-    start_routers(lab.directory, stopped_additions);
-    result.refusals = reload_changed_routers(lab, next, difference);
+    refusals = change_links(transition, next, difference, is_forced);
   } catch (const std::exception&) {
-    roll_back(lab, difference);
+    roll_back(transition, lab, difference);
     throw;
   }
-  if (!result.refusals.empty()) {
-    roll_back(lab, difference);
-    return {.refusals = std::move(result.refusals)};
+  if (!refusals.empty()) {
+    roll_back(transition, lab, difference);
+    return {.refusals = std::move(refusals)};
   }
-  replace_replicas(lab, difference.replicas);
-  stop_routers(lab.directory, result.removed_routers);
+  replace_replicas(transition, difference.replicas);
+  const std::vector<std::string> removed_routers = list_names(difference.removed);
+  stop_routers(lab.directory, removed_routers);
+  for (const std::string& router : removed_routers) {
+    remove(lab.directory.get_router_files(router).config);
+  }
   save_lab(next);
   write_cuts(lab.directory, faults.list_link_actions());
-  return result;
+  wait_until_ready(next, list_startable_routers(next, difference.added));
+  return {list_names(difference.added), list_names(difference.changed), removed_routers};
 }
 
 }  // namespace pomona

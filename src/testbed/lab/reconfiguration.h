@@ -13,7 +13,11 @@ struct ReconfigurationResult {
 };
 
 // Starts the new local routers, reloads the changed ones, moves replicas, and then stops the removed ones,
-// whose data directories stay. Cuts and loads stay in force.
-ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology);
+// whose data directories stay. Cuts and loads stay in force. With `is_forced`, a router whose tunnels cannot
+// move is restarted with its new links.
+//
+// Meanwhile the directory records the routers and links of both topologies, and LabSettings::is_changing. So
+// after a failure at any step, a call with any topology completes the change or undoes it.
+ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, bool is_forced);
 
 }  // namespace pomona

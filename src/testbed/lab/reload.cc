@@ -12,6 +12,18 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReloadTimeout = 30s;  // A router first moves the tunnels that no longer fit.
+constexpr Duration kLinkUpTimeout = 3s;
+
+// Returns false if `is_done` is still false at `deadline`.
+bool poll_until(std::chrono::steady_clock::time_point deadline, const std::function<bool()>& is_done) {
+  while (!is_done()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return true;
+}
 
 // Returns `config` without one of the replicas that `target` lacks, and filled up from `target`.
 RouterConfig advance_replicas(RouterConfig config, const std::map<std::string, Endpoint>& target) {
@@ -40,15 +52,13 @@ void wait_for_replicas(const Lab& lab, const ReplicaTargets& targets) {
     const auto is_waiting = [&expected = target](const ReplicaView& replica) {
       return !replica.is_caught_up && expected.contains(replica.name);
     };
-    const auto has_caught_up = [&](const ApiResult<StatusView>& status) {
+    const auto has_caught_up = [&, &router = owner] {
+      const auto status = client->call_router(router, make_status_call());
       return status && std::ranges::none_of(status->replicas, is_waiting);
     };
-    while (!has_caught_up(client->call_router(owner, make_status_call()))) {
-      if (std::chrono::steady_clock::now() > deadline) {
-        throw LabError(fmt::format(
-            "the new replicas of {} have not caught up; run `lab apply` again once they have", owner));
-      }
-      std::this_thread::sleep_for(20ms);
+    if (!poll_until(deadline, has_caught_up)) {
+      throw LabError(fmt::format(
+          "the new replicas of {} have not caught up; run `lab apply` again once they have", owner));
     }
   }
 }
@@ -74,6 +84,37 @@ std::vector<ReloadRefusal> reload_routers(const Lab& lab, const RouterConfigs& c
     }
   }
   return refusals;
+}
+
+void wait_for_new_links(const Lab& lab, const RouterConfigs& before, const RouterConfigs& after) {
+  const auto client = get_or_throw(ApiClient::create(lab.inventory));
+  const auto deadline = std::chrono::steady_clock::now() + kLinkUpTimeout;
+  for (const auto& entry : after) {
+    const auto is_pending = [&](const LinkView& link) {
+      const auto config = entry.second.links.find(link.name);
+      return !link.is_up && !before.at(entry.first).links.contains(link.name) &&
+             config != entry.second.links.end() &&
+             config->second.emulated_state.value_or(EmulationState::kUp) == EmulationState::kUp;
+    };
+    poll_until(deadline, [&] {
+      const auto links = client->call_router(entry.first, make_links_call());
+      return !links || std::ranges::none_of(*links, is_pending);
+    });
+  }
+}
+
+void wait_until_ready(const Lab& lab, const std::vector<std::string>& routers) {
+  const auto client = get_or_throw(ApiClient::create(lab.inventory));
+  const auto deadline = std::chrono::steady_clock::now() + kReloadTimeout;
+  for (const std::string& router : routers) {
+    ApiResult<StatusView> status;
+    if (!poll_until(deadline, [&] {
+          return (status = client->call_router(router, make_status_call())) && status->is_ready;
+        })) {
+      throw LabError(fmt::format("the router {} is not ready: {}", router,
+                                 status ? status->not_ready_reason : status.error().message));
+    }
+  }
 }
 
 void replace_replicas(const Lab& lab, ReplicaTargets targets) {

@@ -13,6 +13,12 @@ struct ReloadRefusal {
 // Writes `configs`, and makes the running routers among them reload, all at once.
 std::vector<ReloadRefusal> reload_routers(const Lab& lab, const RouterConfigs& configs);
 
+// Waits until the links that `after` has and `before` lacks are up. It gives up on a link without an error.
+void wait_for_new_links(const Lab& lab, const RouterConfigs& before, const RouterConfigs& after);
+
+// Throws, with the cause, if a router does not become ready.
+void wait_until_ready(const Lab& lab, const std::vector<std::string>& routers);
+
 // By owner: the replicas that it is to have, with their addresses.
 using ReplicaTargets = std::map<std::string, std::map<std::string, Endpoint>>;
 

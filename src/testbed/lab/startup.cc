@@ -65,17 +65,28 @@ void run_in_parallel(const RouterConfigs& configs, const std::function<void(cons
 }  // namespace
 
 Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOptions& options,
-                LabSettings settings) {
+                LabSettings settings, bool is_fresh) {
   require_stopped_lab(directory);
-  DeploymentPlan plan = apply_plan_options(get_or_throw(read_plan(directory.get_plan_file())), options);
-  adopt_configured_replicas(directory, plan);
-  plan = get_or_throw<LabInputError>(update_plan(std::move(plan), topology));
-  get_or_throw<LabInputError>(make_router_configs(topology, plan, settings.router_defaults));
+  const DeploymentPlan previous = get_or_throw(read_plan(directory.get_plan_file()));
+  DeploymentPlan plan = apply_plan_options(previous, options);
   if (settings.local_host.empty() && plan.hosts.size() == 1) {
     settings.local_host = plan.hosts.front().name;
   }
-  get_or_throw(create_missing_secrets(directory.get_secrets_directory(), plan));
+  // Each machine of a larger lab has its own copy of the plan, and all must name the same network.
+  const bool is_only_copy = plan.hosts.size() == 1 || settings.local_host.empty() || previous.routers.empty();
+  if (is_fresh && plan.hosts.size() == 1) {
+    plan = {.base_port = plan.base_port, .settings = plan.settings, .hosts = plan.hosts};
+  }
+  if (plan.network_id.empty() && is_only_copy) {
+    plan.network_id = generate_network_id();
+  }
+  const bool has_new_hosts = plan.hosts != previous.hosts;
+  plan = update_lab_plan(directory, std::move(plan), topology, has_new_hosts ? 1 : 0);
+  settings.router_defaults.timers = get_planned_timers(plan);
   Lab lab{directory, std::move(topology), std::move(plan), std::move(settings)};
+  make_local_configs(lab);  // Refuses invalid settings before any file changes.
+  get_or_throw<LabInputError>(create_missing_secrets(directory.get_secrets_directory(), lab.plan));
+  set_aside_retired_data(directory, previous, lab.plan);
   save_lab(lab);
   write_cuts(directory, {});
   return lab;
@@ -97,6 +108,9 @@ void start_lab(Lab& lab, bool clears_data) {
 }
 
 void start_routers(const LabDirectory& directory, const RouterConfigs& configs) {
+  if (configs.empty()) {
+    return;
+  }
   const std::filesystem::path daemon = find_daemon_executable();
   for (const auto& [name, config] : configs) {
     require_free_port(name, config.api.listen);

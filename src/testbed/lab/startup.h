@@ -6,9 +6,10 @@
 namespace pomona {
 
 // Extends the directory's plan to `topology`, and creates the missing secrets. A lab that spans machines
-// needs the same result on each of them. Refuses a lab that is running.
+// needs the same result on each of them. Refuses a lab that is running. With `is_fresh`, a lab on one machine
+// becomes a new network.
 Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOptions& options,
-                LabSettings settings);
+                LabSettings settings, bool is_fresh);
 
 // Starts the local routers from their data directories, with no cut or load in force. With `clears_data` it
 // deletes those directories first.

@@ -138,6 +138,26 @@ TEST_F(TransportPair, RefusesAnUnknownKey) {
   expect_refusal("network key that this router does not list");
 }
 
+TEST_F(TransportPair, ClosesTheConnectionOfAPeerThatHasOnlyARemovedKey) {
+  for (TestHost* host : {&a, &b}) {
+    a.settings.tls = b.settings.tls = make_tls({"key"});
+    connect_hosts();
+    host->settings.tls = make_tls({"new key"});
+    apply_settings();
+    ASSERT_TRUE(run_until([&] { return !a.events.empty() && !b.events.empty(); }));
+    EXPECT_THAT(host->events, ElementsAre(HasSubstr("closed: the peer has proved no network key")));
+  }
+}
+
+TEST_F(TransportPair, KeepsTheConnectionWhenTheAddressOfItsPeerChanges) {
+  connect_hosts();
+  a.settings.links[0].address.host = "localhost";
+  apply_settings();
+  b.send_frame(link, "frame");
+  run_until([&] { return !a.events.empty(); });
+  EXPECT_THAT(a.events, ElementsAre("frame"));
+}
+
 TEST_F(TransportPair, RefusesALinkOfAnotherNeighbor) {
   b.settings.links[0].neighbor = "a2";
   expect_refusal("dialed link a-b, which this router does not accept");
@@ -151,6 +171,13 @@ TEST_F(TransportPair, RefusesADialerThatExpectsAnotherRouter) {
 TEST_F(TransportPair, FindsTheSharedKeyAndKeepsTheConnectionThroughARotation) {
   a.settings.tls = make_tls({"new key", "key"});
   connect_hosts();
+  b.settings.tls = make_tls({"key", "new key"});
+  apply_settings();
+  // A frame arrives after the key proof that precedes it.
+  a.send_frame(link, "frame");
+  b.send_frame(link, "frame");
+  run_until([&] { return !a.events.empty() && !b.events.empty(); });
+  b.events.clear();
   a.settings.tls = b.settings.tls = make_tls({"new key"});
   apply_settings();
   a.send_frame(link, "frame");

@@ -47,5 +47,10 @@ TEST_F(SecretFile, RefusesATokenWithBothRoles) {
   EXPECT_THAT(read_secrets(config).error(), HasSubstr("also listed as an admin token"));
 }
 
+TEST(HashToken, IsTheSha256OfTheToken) {
+  // The test vector of FIPS 180-2, appendix B.1.
+  EXPECT_EQ(hash_token("abc"), "sha256:ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
+}
+
 }  // namespace
 }  // namespace pomona

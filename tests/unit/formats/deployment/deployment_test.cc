@@ -17,7 +17,8 @@ using testing::HasSubstr;
 class Deployment : public testing::Test {
  protected:
   DeploymentPlan make_plan(std::string_view hosts_text) {
-    return update_plan({.hosts = parse_hosts(hosts_text).value()}, topology).value();
+    return update_plan({.network_id = "test", .hosts = parse_hosts(hosts_text).value().hosts}, topology)
+        .value();
   }
 
   Topology topology = read_bundled_workload().topology;
@@ -74,6 +75,86 @@ TEST_F(Deployment, ChangesOnlyWhatANewTopologyRequires) {
   }
 }
 
+TEST_F(Deployment, KeepsCopiesApartWhileHostsAreRemoved) {
+  DeploymentPlan plan = make_plan("host,address\nh1,x1\nh2,x2\nh3,x3\nh4,x4\nh5,x5\nh6,x6\n");
+  while (plan.hosts.size() > 4) {
+    const DeploymentPlan before = plan;
+    plan.hosts.pop_back();
+    plan = update_plan(plan, topology).value();
+    EXPECT_EQ(find_data_loss(before, plan), std::nullopt);
+    for (const auto& [router, placement] : plan.routers) {
+      EXPECT_THAT(list_shared_domains(plan, router, placement.replicas), testing::IsEmpty());
+      const auto is_new = [&, &owner = router](const std::string& replica) {
+        return std::ranges::count(before.routers.at(owner).replicas, replica) == 0;
+      };
+      EXPECT_LE(std::ranges::count_if(placement.replicas, is_new), 1);
+    }
+    EXPECT_EQ(update_plan(plan, topology), plan);
+  }
+}
+
+TEST_F(Deployment, NamesCopiesThatShareASiteOrAHost) {
+  const DeploymentPlan plan =
+      make_plan("host,address,routers\nh1,x1,s000-1 s001-1\nh2,x2,s000-2\nh3,x3,s002-1\n");
+  EXPECT_THAT(list_shared_domains(plan, "s000-1", {"s000-2", "s001-1", "s002-1"}),
+              ElementsAre(HasSubstr("2 copies in the site s000: s000-1, s000-2"),
+                          HasSubstr("2 copies in the host h1: s000-1, s001-1")));
+}
+
+TEST_F(Deployment, FindsAChangeOfHostsThatLeavesAllCopiesBehind) {
+  const DeploymentPlan before = make_plan("host,address\nh1,x1\nh2,x2\nh3,x3\nh4,x4\n");
+  const auto change_hosts = [&](std::string_view text) {
+    return update_plan(apply_plan_options(before, {.hosts = parse_hosts(text).value().hosts}), topology)
+        .value();
+  };
+  EXPECT_THAT(find_data_loss(before, change_hosts("host,address\nh1,x1\ng2,y2\ng3,y3\ng4,y4\n")),
+              testing::Optional(HasSubstr("store the saved requests of")));
+  EXPECT_EQ(find_data_loss(before, change_hosts("host,address\nh1,x1\nh2,x2\ng3,y3\ng4,y4\n")), std::nullopt);
+  const DeploymentPlan renamed = change_hosts("host,address\ng4,x4\ng3,x3\ng2,x2\ng1,x1\n");
+  for (const auto& [router, placement] : before.routers) {
+    EXPECT_EQ(get_api_endpoint(renamed, router), get_api_endpoint(before, router));
+  }
+}
+
+TEST_F(Deployment, GivesAReusedNameAHigherGenerationUnlessItsRouterIsReinstated) {
+  topology.routers.push_back({.name = "reused"});
+  Topology smaller = topology;
+  smaller.routers.pop_back();
+  const DeploymentPlan first = make_plan("host,address\nh1,x1\n");
+  DeploymentPlan plan = update_plan(first, smaller).value();
+  EXPECT_THAT(list_returning_routers(plan, topology), ElementsAre("reused"));
+  const auto configs = make_router_configs(topology, update_plan(plan, topology).value(), {}).value();
+  EXPECT_EQ(configs.front().settings.generation, 0);
+  EXPECT_EQ(configs.back().settings.generation, 1);
+  EXPECT_EQ(configs.back().settings.network_id, "test");
+  reinstate_router(plan, "reused");
+  EXPECT_EQ(update_plan(plan, topology).value().routers.at("reused"), first.routers.at("reused"));
+}
+
+TEST_F(Deployment, BindsTheWildcardAddressAndDialsTheHostsAddress) {
+  const DeploymentPlan plan = make_plan(
+      "host,address,listen,routers\nh1,one.example,,s000-1\nh2,2001:db8::2,,s000-2\nh3,192.0.2.3,10.0.0.3,"
+      "s000-3\n"
+      "h4,127.0.0.4,,s000-4\n");
+  const auto configs = make_router_configs(topology, plan, {}).value();
+  std::vector<std::string> addresses;
+  for (const RouterConfig& config : std::span(configs).first(4)) {
+    EXPECT_EQ(config.api.listen.host, config.listen.host);
+    addresses.push_back(config.listen.host + " " + get_link_endpoint(plan, config.settings.name).host);
+  }
+  EXPECT_THAT(addresses, ElementsAre("0.0.0.0 one.example", ":: 2001:db8::2", "10.0.0.3 192.0.2.3",
+                                     "127.0.0.4 127.0.0.4"));
+}
+
+TEST_F(Deployment, KeepsTheBindAddressesOfAPlanOfTheFirstRelease) {
+  const auto path = directory.get_path() / "plan.json";
+  ASSERT_TRUE(
+      write_file(path, R"({"base_port": 10000, "hosts": [{"name": "h", "address": "192.0.2.1", "weight": 1,
+      "members": []}], "routers": {"a": {"host": "h", "port_index": 0, "replicas": []}}})"));
+  const DeploymentPlan plan = apply_plan_options(read_plan(path).value(), {.hosts = {{{"h", "192.0.2.1"}}}});
+  EXPECT_EQ(get_bind_address(plan.hosts.at(0)), "192.0.2.1");
+}
+
 TEST_F(Deployment, RefusesPortsPastTheLast) {
   EXPECT_TRUE(update_plan({.base_port = 65'416}, topology));
   EXPECT_THAT(update_plan({.base_port = 65'417}, topology).error(), HasSubstr("leaves no ports"));
@@ -97,7 +178,13 @@ TEST_F(Deployment, KeepsSecretsAndRenewsOnlyTheCertificateOfAMovedHost) {
   const auto before = read_secrets(make_plan("host,address\nh1,one.example\nh2,192.0.2.2\n"));
   const auto after = read_secrets(make_plan("host,address\nh1,one.example\nh2,2001:db8::2\n"));
   EXPECT_THAT(after, ElementsAre(before[0], before[1], testing::Ne(before[2])));
-  EXPECT_TRUE(is_valid_certificate(after[2], {.address = "2001:db8::2"}));
+  EXPECT_EQ(find_certificate_error(after[2], {.address = "2001:db8::2"}), std::nullopt);
+
+  const auto read_trusted = [&] { return read_file(directory.get_path() / "trusted.pem").value(); };
+  EXPECT_EQ(read_trusted(), before[1] + before[2] + after[2]);
+  ASSERT_TRUE(prune_trusted_certificates(directory.get_path(),
+                                         make_plan("host,address\nh1,one.example\nh2,2001:db8::2\n")));
+  EXPECT_EQ(read_trusted(), after[1] + after[2]);
 }
 
 }  // namespace

@@ -1,0 +1,98 @@
+#include "cli/network/deployment_audit.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/common/router_query.h"
+#include "formats/deployment/deployment_plan.h"
+#include "formats/placement/replica_placement.h"
+
+namespace pomona {
+namespace {
+
+constexpr std::chrono::milliseconds kRedundancyPollInterval{200};
+
+std::vector<std::string> list_replica_names(const StatusView& status) {
+  std::vector<std::string> names(status.replicas.size());
+  std::ranges::transform(status.replicas, names.begin(), &ReplicaView::name);
+  return names;
+}
+
+std::optional<std::string> find_redundancy_error(const StatusView& status, const DeploymentPlan& plan,
+                                                 std::size_t router_count) {
+  if (!status.is_ready) {
+    return "is not ready: " + status.not_ready_reason;
+  }
+  for (const ReplicaView& replica : status.replicas) {
+    if (!replica.is_connected || !replica.is_caught_up) {
+      return fmt::format("has no current copy on its replica {}", replica.name);
+    }
+  }
+  const std::vector<std::string> replicas = list_replica_names(status);
+  if (const std::size_t expected_count = std::min(kReplicaCount, router_count - 1);
+      replicas.size() < expected_count) {
+    return fmt::format("has {} replicas; expected {}", replicas.size(), expected_count);
+  }
+  const auto planned = plan.routers.find(status.name);
+  if (planned != plan.routers.end() && !std::ranges::is_permutation(replicas, planned->second.replicas)) {
+    return fmt::format("runs with the replicas {}, but plan.json has {}", fmt::join(replicas, ", "),
+                       fmt::join(planned->second.replicas, ", "));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+DeploymentAudit audit_deployment(Application& application, const std::vector<std::string>& skipped_routers,
+                                 bool requires_redundancy, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const auto directory = application.find_deployment_directory();
+  const DeploymentPlan plan =
+      directory ? require_value(read_plan(*directory / "plan.json")) : DeploymentPlan();
+  std::vector<std::string> routers = select_routers(application);
+  const std::size_t router_count = routers.size();
+  std::erase_if(routers,
+                [&](const std::string& router) { return std::ranges::count(skipped_routers, router) > 0; });
+  while (true) {
+    DeploymentAudit audit;
+    RouterErrors unanswered;
+    const auto statuses = query_routers(application, routers, make_status_call(), unanswered);
+    for (const auto& [router, status] : statuses) {
+      if (const auto error =
+              requires_redundancy ? find_redundancy_error(status, plan, router_count) : std::nullopt) {
+        audit.violations.push_back({"redundancy", fmt::format("{} {}", router, *error)});
+      }
+    }
+    for (const auto& [router, error] : requires_redundancy ? unanswered : RouterErrors()) {
+      audit.violations.push_back(
+          {"redundancy", fmt::format("the copies of {} are unknown: {}", router, error.message)});
+    }
+    if (!audit.violations.empty() && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kRedundancyPollInterval);
+      continue;
+    }
+    for (const auto& [router, status] : statuses) {
+      if (!status.configuration_error.empty()) {
+        audit.violations.push_back({"configuration", fmt::format("{} has not applied its file: {}", router,
+                                                                 status.configuration_error)});
+      }
+      std::ranges::move(list_shared_domains(plan, router, list_replica_names(status)),
+                        std::back_inserter(audit.shared_copies));
+    }
+    return audit;
+  }
+}
+
+void print_shared_copies(const DeploymentAudit& audit) {
+  constexpr std::size_t kMaxPrintedCount = 10;
+  const std::size_t printed_count = std::min(audit.shared_copies.size(), kMaxPrintedCount);
+  for (const std::string& message : std::span(audit.shared_copies).first(printed_count)) {
+    print_line("note: " + message);
+  }
+  if (printed_count < audit.shared_copies.size()) {
+    print_line(fmt::format("note: --json lists {} more", audit.shared_copies.size() - printed_count));
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,48 @@
+#include "formats/config/certificate_validity.h"
+
+#include <fmt/chrono.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+
+#include <memory>
+
+namespace pomona {
+namespace {
+
+UnixTime convert_certificate_time(const ASN1_TIME* time) {
+  std::tm fields{};
+  ASN1_TIME_to_tm(time, &fields);
+  return UnixTime(std::chrono::seconds(timegm(&fields)));
+}
+
+std::string format_certificate_time(UnixTime time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time.time_since_epoch());
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(seconds.count()));
+}
+
+}  // namespace
+
+tl::expected<CertificateValidity, std::string> parse_certificate_validity(const std::string& pem) {
+  const std::unique_ptr<BIO, void (*)(BIO*)> text(BIO_new_mem_buf(pem.c_str(), -1), BIO_free_all);
+  const std::unique_ptr<X509, void (*)(X509*)> certificate(
+      PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  if (!certificate) {
+    ERR_clear_error();
+    return tl::unexpected<std::string>("the file holds no PEM certificate");
+  }
+  return CertificateValidity{convert_certificate_time(X509_get0_notBefore(certificate.get())),
+                             convert_certificate_time(X509_get0_notAfter(certificate.get()))};
+}
+
+std::optional<std::string> find_validity_error(const CertificateValidity& validity) {
+  const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+  if (now > validity.end) {
+    return "the certificate expired at " + format_certificate_time(validity.end);
+  }
+  if (now < validity.start) {
+    return "the certificate is not valid before " + format_certificate_time(validity.start);
+  }
+  return std::nullopt;
+}
+
+}  // namespace pomona

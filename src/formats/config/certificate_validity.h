@@ -1,0 +1,23 @@
+// The validity period of an X.509 certificate.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "core/model/units.h"
+
+namespace pomona {
+
+struct CertificateValidity {
+  UnixTime start;
+  UnixTime end;
+};
+
+// Reads the first certificate of `pem`.
+tl::expected<CertificateValidity, std::string> parse_certificate_validity(const std::string& pem);
+
+// Returns a message if the system's clock is outside `validity`, or nullopt.
+std::optional<std::string> find_validity_error(const CertificateValidity& validity);
+
+}  // namespace pomona

@@ -1,0 +1,31 @@
+// The output of `config generate` below hosts/: for each host, what is installed there as /etc/pomona.
+#pragma once
+
+#include "formats/deployment/deployment_plan.h"
+
+namespace pomona {
+
+using GeneratedConfigs = std::map<std::string, RouterConfig>;  // By router.
+
+std::filesystem::path get_generated_config_file(const std::filesystem::path& root, const DeploymentPlan& plan,
+                                                const std::string& router);
+
+// Returns the files of the routers of `plan` that exist, with whatever an operator has edited.
+tl::expected<GeneratedConfigs, std::string> read_generated_configs(const std::filesystem::path& root,
+                                                                   const DeploymentPlan& plan);
+
+// Returns the complete configuration of each router. One that is in `existing` keeps every value that neither
+// the topology, the plan's placement nor `new_settings` determines.
+tl::expected<GeneratedConfigs, std::string> make_generated_configs(const Topology& topology,
+                                                                   const DeploymentPlan& plan,
+                                                                   const GeneratedConfigs& existing,
+                                                                   const ConfigOverrides& new_settings);
+
+// Writes `configs` and the secrets that each host needs, and removes the files of routers that have left the
+// host that `previous` names.
+tl::expected<void, std::string> write_host_directories(const std::filesystem::path& root,
+                                                       const DeploymentPlan& previous,
+                                                       const DeploymentPlan& plan,
+                                                       const GeneratedConfigs& configs);
+
+}  // namespace pomona

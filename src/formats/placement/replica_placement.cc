@@ -1,0 +1,156 @@
+#include "formats/placement/replica_placement.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <set>
+
+namespace pomona {
+namespace {
+
+// Each cost exceeds every possible sum of the smaller ones.
+constexpr int kOwnerPairCost = 1;
+constexpr int kReplicaPairCost = 10;
+constexpr int kThirdCopyCost = 100;
+constexpr int kExcludedRouterCost = 1000;
+
+// `get_domain(0)` is the domain of the owner, and the following indices are those of its replicas.
+int compute_sharing_cost(std::size_t replica_count, const auto& get_domain) {
+  int cost = 0;
+  for (std::size_t copy = 1; copy <= replica_count; ++copy) {
+    int shared_count = 0;
+    for (std::size_t earlier = 0; earlier < copy; ++earlier) {
+      if (get_domain(earlier) == get_domain(copy)) {
+        cost += earlier == 0 ? kOwnerPairCost : kReplicaPairCost;
+        cost += ++shared_count > 1 ? kThirdCopyCost : 0;
+      }
+    }
+  }
+  return cost;
+}
+
+class ReplicaPlacer {
+ public:
+  ReplicaPlacer(std::span<const FailureDomains> routers, const std::vector<ExistingReplicas>& existing)
+      : routers_(routers), copy_counts_(routers.size()) {
+    std::set<std::size_t> sites;
+    std::set<std::size_t> hosts;
+    for (std::size_t router = 0; router < routers.size(); ++router) {
+      sites.insert(routers[router].site);
+      hosts.insert(routers[router].host);
+      candidates_.emplace(0, router);
+    }
+    site_count_ = sites.size();
+    host_count_ = hosts.size();
+    for (const ExistingReplicas& owner : existing) {
+      std::ranges::for_each(owner.replicas, [&](std::size_t replica) { add_copy_count(replica, 1); });
+    }
+  }
+
+  std::vector<std::size_t> choose_replicas(std::size_t owner, ExistingReplicas set) {
+    const std::vector<std::size_t> previous = set.replicas;
+    while (set.replicas.size() < std::min(kReplicaCount, routers_.size() - 1)) {
+      set.replicas.push_back(find_best_choice(owner, set, set.replicas.size()).router);
+      add_copy_count(set.replicas.back(), 1);
+    }
+    while (true) {
+      Choice best{.cost = compute_cost(owner, set.replicas)};
+      const int current_cost = best.cost;
+      const auto is_previous = [&](std::size_t index) {
+        return index < previous.size() && previous[index] == set.replicas[index];
+      };
+      for (std::size_t index = 0;
+           index < set.replicas.size() && best.cost > compute_min_cost(set.replicas.size()); ++index) {
+        if (set.max_replacement_count > 0 || !is_previous(index)) {
+          best = std::ranges::min(best, find_best_choice(owner, set, index), {}, &Choice::cost);
+        }
+      }
+      if (best.cost == current_cost) {
+        return std::move(set.replicas);
+      }
+      set.max_replacement_count -= is_previous(best.index) ? 1 : 0;
+      add_copy_count(std::exchange(set.replicas[best.index], best.router), -1);
+      add_copy_count(best.router, 1);
+    }
+  }
+
+ private:
+  struct Choice {
+    int cost = std::numeric_limits<int>::max();
+    std::size_t index = 0;  // Into the replica set.
+    std::size_t router = 0;
+  };
+
+  [[nodiscard]] int compute_cost(std::size_t owner, const std::vector<std::size_t>& replicas) const {
+    const auto get_router = [&](std::size_t copy) {
+      return routers_[copy == 0 ? owner : replicas[copy - 1]];
+    };
+    return compute_sharing_cost(replicas.size(), [&](std::size_t copy) { return get_router(copy).site; }) +
+           compute_sharing_cost(replicas.size(), [&](std::size_t copy) { return get_router(copy).host; });
+  }
+
+  // A round-robin assignment to the domains is the best that any network with so many of them allows.
+  [[nodiscard]] int compute_min_cost(std::size_t replica_count) const {
+    return compute_sharing_cost(replica_count, [&](std::size_t copy) { return copy % site_count_; }) +
+           compute_sharing_cost(replica_count, [&](std::size_t copy) { return copy % host_count_; });
+  }
+
+  // Returns the best new member for `index` of the set, which may be its end.
+  [[nodiscard]] Choice find_best_choice(std::size_t owner, const ExistingReplicas& set,
+                                        std::size_t index) const {
+    std::vector<std::size_t> trial = set.replicas;
+    trial.resize(std::max(trial.size(), index + 1));
+    const int min_cost = compute_min_cost(trial.size());
+    Choice best;
+    for (const auto& [copy_count, router] : candidates_) {
+      if (router == owner || std::ranges::count(set.replicas, router) > 0) {
+        continue;
+      }
+      trial[index] = router;
+      const bool is_excluded = std::ranges::count(set.excluded_routers, router) > 0;
+      const int cost = compute_cost(owner, trial) + (is_excluded ? kExcludedRouterCost : 0);
+      best = std::ranges::min(best, Choice{cost, index, router}, {}, &Choice::cost);
+      if (best.cost == min_cost) {
+        break;
+      }
+    }
+    return best;
+  }
+
+  void add_copy_count(std::size_t router, int difference) {
+    candidates_.erase({copy_counts_[router], router});
+    candidates_.emplace(copy_counts_[router] += difference, router);
+  }
+
+  std::span<const FailureDomains> routers_;
+  std::size_t site_count_ = 0;
+  std::size_t host_count_ = 0;
+  std::vector<int> copy_counts_;                      // By router: the copies that it stores for others.
+  std::set<std::pair<int, std::size_t>> candidates_;  // Each router, after its copy count.
+};
+
+}  // namespace
+
+std::vector<FailureDomains> list_failure_domains(const Topology& topology,
+                                                 std::span<const std::size_t> hosts) {
+  std::map<std::string_view, std::size_t> first_routers;  // By site.
+  std::vector<FailureDomains> domains;
+  for (std::size_t router = 0; router < topology.routers.size(); ++router) {
+    const std::string& site = topology.routers[router].site;
+    domains.push_back({.site = site.empty() ? router : first_routers.emplace(site, router).first->second,
+                       .host = hosts.empty() ? 0 : hosts[router]});
+  }
+  return domains;
+}
+
+ReplicaSets place_replicas(std::span<const FailureDomains> routers, std::vector<ExistingReplicas> existing) {
+  existing.resize(routers.size());
+  ReplicaPlacer placer(routers, existing);
+  ReplicaSets replicas;
+  for (std::size_t owner = 0; owner < routers.size(); ++owner) {
+    replicas.push_back(placer.choose_replicas(owner, std::move(existing[owner])));
+  }
+  return replicas;
+}
+
+}  // namespace pomona
