@@ -58,12 +58,9 @@ std::optional<ApiRequest> find_router_request(const Path& resource) {
 
 }  // namespace
 
-DashboardService::DashboardService(boost::asio::io_context& io, ApiClient& client, const Topology& topology,
-                                   std::string key)
-    : client_(&client),
-      poller_(io, client),
-      topology_json_(format_topology(topology)),
-      key_(std::move(key)) {}
+DashboardService::DashboardService(boost::asio::io_context& io, NetworkPoller::ClientLoader load_client,
+                                   std::function<Topology()> load_topology, std::string key)
+    : poller_(io, std::move(load_client)), load_topology_(std::move(load_topology)), key_(std::move(key)) {}
 
 tl::expected<Access, HttpResponse> DashboardService::authorize(const Credentials& credentials) const {
   if (!is_loopback_host(credentials.host)) {
@@ -101,7 +98,7 @@ void DashboardService::route_request(const HttpRequest& request, const ResponseH
 
 void DashboardService::serve_view(const Path& path, const ResponseHandler& respond) {
   if (path == Path{"topology"}) {
-    respond({.body = topology_json_});
+    respond({.body = format_topology(load_topology_())});
     return;
   }
   if (path == Path{"network"}) {
@@ -114,7 +111,7 @@ void DashboardService::serve_view(const Path& path, const ResponseHandler& respo
     respond(make_not_found_response());
     return;
   }
-  client_->send_request(path[1], *request, [respond](ApiResult<ApiResponse> response) {
+  poller_.get_client().send_request(path[1], *request, [respond](ApiResult<ApiResponse> response) {
     respond(response ? HttpResponse{.status = response->status, .body = std::move(response->body)}
                      : make_error_response(502, "unavailable", response.error().message));
   });

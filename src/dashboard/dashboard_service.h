@@ -12,9 +12,10 @@ namespace pomona {
 
 class DashboardService : public HttpService {
  public:
-  // `topology` supplies the title, the coordinates, and the links of routers that never answer. It may be
-  // empty.
-  DashboardService(boost::asio::io_context& io, ApiClient& client, const Topology& topology, std::string key);
+  // The topology supplies the title, the coordinates, and the links of routers that never answer. It may be
+  // empty, and is loaded for each request.
+  DashboardService(boost::asio::io_context& io, NetworkPoller::ClientLoader load_client,
+                   std::function<Topology()> load_topology, std::string key);
 
   [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override;
   void handle_request(const HttpRequest& request, const ResponseHandler& respond) override;
@@ -23,9 +24,8 @@ class DashboardService : public HttpService {
   void route_request(const HttpRequest& request, const ResponseHandler& respond);
   void serve_view(const std::vector<std::string>& path, const ResponseHandler& respond);
 
-  ApiClient* client_;
   NetworkPoller poller_;
-  std::string topology_json_;
+  std::function<Topology()> load_topology_;
   std::string key_;
 };
 

@@ -30,13 +30,21 @@ ApiCall<std::string> make_undecoded_call(ApiRequest request) {
 
 }  // namespace
 
-NetworkPoller::NetworkPoller(boost::asio::io_context& io, ApiClient& client)
-    : client_(&client),
-      interval_(std::max<Duration>(kMinInterval, kIntervalPerRouter * std::ssize(client.get_router_names()))),
-      start_timer_(io),
-      deadline_timer_(io) {
-  for (const std::string& name : client.get_router_names()) {
-    routers_.push_back({.name = name});
+NetworkPoller::NetworkPoller(boost::asio::io_context& io, ClientLoader load_client)
+    : load_client_(std::move(load_client)), start_timer_(io), deadline_timer_(io) {
+  update_client();
+}
+
+// Replacing the client drops its unfinished calls.
+void NetworkPoller::update_client() {
+  if (std::unique_ptr<ApiClient> client = load_client_()) {
+    client_ = std::move(client);
+    pending_count_ = 0;
+    routers_.clear();
+    for (const std::string& name : client_->get_router_names()) {
+      routers_.push_back({.name = name});
+    }
+    interval_ = std::max<Duration>(kMinInterval, kIntervalPerRouter * std::ssize(routers_));
   }
 }
 
@@ -54,6 +62,7 @@ void NetworkPoller::request_document(DocumentHandler handle_document) {
 
 // A router that is still pending from an earlier round gets no second request.
 void NetworkPoller::start_round() {
+  update_client();
   is_round_running_ = true;
   round_start_ = std::chrono::steady_clock::now();
   for (RouterState& router : routers_) {

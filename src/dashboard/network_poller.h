@@ -16,8 +16,14 @@ class NetworkPoller {
   // "links" are the router's own responses.
   using DocumentHandler = std::function<void(const std::string&)>;
 
-  // `client` runs on `io`, and must be destroyed before `io` runs without this object.
-  NetworkPoller(boost::asio::io_context& io, ApiClient& client);
+  // Returns a client on the poller's io_context, or nullptr if the inventory has not changed since the last
+  // call.
+  using ClientLoader = std::function<std::unique_ptr<ApiClient>()>;
+
+  // Calls `load_client` now, when it must return a client, and before each round.
+  NetworkPoller(boost::asio::io_context& io, ClientLoader load_client);
+
+  [[nodiscard]] ApiClient& get_client() { return *client_; }
 
   // Calls `handle_document` with the result of the running round, or else of the next one.
   void request_document(DocumentHandler handle_document);
@@ -29,13 +35,15 @@ class NetworkPoller {
     std::string fields;  // The members of its JSON object, other than the name.
   };
 
+  void update_client();
   void start_round();
   void poll_router(RouterState& router);
   void finish_router(RouterState& router, std::string fields);
   void finish_round();
 
-  ApiClient* client_;
-  Duration interval_;
+  ClientLoader load_client_;
+  std::unique_ptr<ApiClient> client_;
+  Duration interval_{};
   boost::asio::steady_timer start_timer_;
   boost::asio::steady_timer deadline_timer_;
   std::chrono::steady_clock::time_point round_start_;

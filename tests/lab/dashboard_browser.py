@@ -1,8 +1,13 @@
 """Runs `pomona dashboard`, and a headless Chromium that shows it."""
 import contextlib
 import os
+import select
 import shutil
+import socket
+import socketserver
 import subprocess
+import threading
+import urllib.parse
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -31,6 +36,32 @@ def serve_dashboard(*arguments):
         finally:
             server.terminate()
     assert server.returncode == 0
+
+
+@contextlib.contextmanager
+def serve_stallable_proxy(url, port):
+    """Yield `url` through a TCP proxy on `port`, and an Event. The proxy forwards only while it is set."""
+    parts = urllib.parse.urlsplit(url)
+    is_forwarding = threading.Event()
+    is_forwarding.set()
+
+    def forward_connection(client, *_):
+        with contextlib.suppress(OSError), socket.create_connection((parts.hostname, parts.port)) as server:
+            peers = {client: server, server: client}
+            while data := (source := select.select(list(peers), [], [])[0][0]).recv(65536):
+                is_forwarding.wait()
+                peers[source].sendall(data)
+
+    class Proxy(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+
+    with Proxy(("127.0.0.1", port), forward_connection) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            yield parts._replace(netloc=f"127.0.0.1:{port}").geturl(), is_forwarding
+        finally:
+            is_forwarding.set()
+            proxy.shutdown()
 
 
 class Browser(webdriver.Chrome):

@@ -7,7 +7,7 @@ import pytest
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 
-from dashboard_browser import Browser, serve_dashboard
+from dashboard_browser import Browser, serve_dashboard, serve_stallable_proxy
 from lab_harness import make_link, make_ring, make_topology, wait_until
 
 FULL_COLOR = "ffe066"
@@ -117,9 +117,81 @@ def test_paused_router_does_not_stop_the_updates(lab, page):
     page.wait_for_text("#links", "4 / 4")
 
 
+def test_stalled_connection_marks_the_page_stale_until_it_recovers(lab, url, browser, reserve_ports):
+    with serve_stallable_proxy(url, reserve_ports()) as (proxy_url, is_forwarding):
+        browser.get(proxy_url)
+        browser.wait_for_text("#links", "4 / 4")
+        browser.wait_for_text("#age", "updated")
+        is_forwarding.clear()
+        lab.run("lab", "cut", "river")
+        wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "body.stale"), timeout_s=10)
+        assert "out of date" in browser.find_element(By.ID, "connection-error").text
+        is_forwarding.set()
+        browser.wait_for_text("#links", "3 / 4")
+        wait_until(lambda: not browser.find_elements(By.CSS_SELECTOR, "body.stale"))
+
+
+def test_dead_router_is_one_fault_and_makes_totals_incomplete(lab, page):
+    lab.add_tunnel("r0", "video", "r2", 1000)
+    page.wait_for_text("#tunnels", "1 / 1")
+    lab.run("lab", "kill", "r0")
+    page.wait_for_text("#overview", "Dead routers" + "r0")
+    page.wait_for_text("#tunnels", "0 / 1 incomplete")
+    assert "Cut SRLGs" not in page.get_text("#overview") and "Down links" not in page.get_text("#overview")
+    lab.run("lab", "down")
+    for total in ("#links", "#tunnels", "#congested", "#agreement", "#databases"):
+        page.wait_for_text(total, "unknown")
+
+
+def test_added_and_removed_routers_are_followed(lab, page):
+    topology = make_topology([*make_ring()["links"], make_link("r0", "new")])
+    lab.run("lab", "apply", lab.write_topology(topology))
+    page.wait_for_text("#routers", "5 / 5")
+    lab.run("lab", "kill", "new")
+    page.wait_for_text("#overview", "Dead routers" + "new")
+    lab.run("lab", "start", "new")
+    lab.wait_until_ready("new")
+    lab.run("lab", "apply", lab.write_topology(make_ring()))
+    page.wait_for_text("#routers", "4 / 4")
+
+
+def test_tunnel_of_a_paused_head_end_is_never_shown_as_current(lab, page):
+    lab.add_tunnel("r0", "video", "r1", 1000)
+    lab.add_tunnel("r2", "voice", "r3", 1000)
+    search_for(page, "r0/video")
+    page.wait_for_text("#details", "Path" + "r0_r1")
+    lab.run("lab", "pause", "r0")
+    wait_until(lambda: page.find_elements(By.CSS_SELECTOR, "#details.stale")
+               or "unknown" in page.get_text("#details"), timeout_s=8)
+    search_for(page, "r2/voice")
+    page.wait_for_text("#details", "Path" + "r2_r3")
+    lab.run("lab", "pause", "r2")
+    search_for(page, "r2/other")
+    wait_until(lambda: "r2/other" in page.get_text("#details h2"), timeout_s=5)
+    assert "Path" not in page.get_text("#details")
+
+
+def test_search_finds_parts_of_names_and_long_lists_open(lab, page):
+    for index in range(17):
+        lab.add_tunnel("r0", f"Video{index}", "r1", 100 - index)
+    page.wait_for_text("#tunnels", "17 / 17")
+    search_for(page, "video16")
+    page.follow_link("#details", "r0/Video16")
+    page.follow_link("#details", "r0_r1")
+    page.wait_for_text("#details", "and 2 more")
+    page.find_element(By.CSS_SELECTOR, "#details button").click()
+    page.wait_for_text("#details", "r0/Video16")
+
+    lab.run("drain", "srlg", "river")
+    page.wait_for_text("#overview", "Drains" + "river" + "srlg")
+    lab.run("lab", "kill", "r1")
+    page.follow_link("#overview", "17 down")
+    page.wait_for_text("#details", "r0/Video0" + "100M" + "down")
+
+
 def test_wrong_key_and_unknown_name_are_explained(page, url):
     search_for(page, "r9")
-    page.wait_for_text("#details", "no router of this name")
+    page.wait_for_text("#details", "Nothing matches")
     page.get(url + "0")
     page.wait_for_text("#connection-error", "access key")
 

@@ -1,4 +1,5 @@
 """Drains and predictions while the network changes."""
+import json
 import signal
 import subprocess
 import threading
@@ -40,6 +41,23 @@ def test_plan_names_the_victim_and_cuts_each_link_without_an_srlg(create_lab):
     assert [(tunnel["name"], tunnel["preempted"]) for tunnel in cuts["c1"]["down"]] == [("bronze", True)]
     assert [tunnel["name"] for tunnel in cuts["z_spur"]["down"]] == ["single-homed"]
     assert len(cuts) == 5 and all(cut["exact"] for cut in cuts.values())
+
+
+def test_dry_run_of_a_diverse_tunnel_gives_the_answer_of_the_real_command(lab):
+    def add_diverse_tunnel(partner, *options):
+        result = lab.run("--json", "tunnel", "add", "a/second", "--to", "z", "--bandwidth", "1G",
+                         "--diverse-from", partner, *options, expected_status=None)
+        answer = json.loads(result.stdout)
+        return result.returncode, answer.get("path"), answer.get("error", {}).get("code")
+
+    lab.run("lab", "cut", "c4")
+    lab.run("check", "--wait")
+    for partner in ("missing", "gold"):
+        preview = add_diverse_tunnel(partner, "--dry-run")
+        assert preview[0] != 0 and preview == add_diverse_tunnel(partner)
+    lab.run("lab", "repair", "c4")
+    lab.run("check", "--wait")
+    assert add_diverse_tunnel("gold", "--dry-run") == add_diverse_tunnel("gold") == (0, SOUTH, None)
 
 
 def test_drain_names_terminating_and_blocking_tunnels(lab):

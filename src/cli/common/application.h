@@ -57,12 +57,13 @@ class Application {
   [[nodiscard]] std::optional<std::filesystem::path> find_deployment_directory() const;
   // From --lab, --inventory or --api, with --token-file, POMONA_TOKEN and --ca-file applied.
   const Inventory& get_inventory();
+  // Reads the inventory again, whereas get_inventory keeps the first result.
+  [[nodiscard]] Inventory load_inventory() const;
   [[nodiscard]] ClientOptions get_client_options() const;
   // For blocking calls, on an io_context of its own.
   ApiClient& get_client();
 
  private:
-  [[nodiscard]] Inventory load_inventory() const;
   [[nodiscard]] std::unique_ptr<ApiClient> create_client(const Inventory& inventory) const;
   ExitStatus run_selected_command();
 

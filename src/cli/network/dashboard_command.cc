@@ -19,19 +19,60 @@ struct DashboardOptions {
   std::string topology_path;
 };
 
-Topology load_topology(const Application& application, const DashboardOptions& options) {
-  const std::string& path =
-      options.topology_path.empty() ? application.get_options().lab_directory : options.topology_path;
-  return path.empty() ? Topology() : require_value(read_topology(path));
-}
+// Follows the files, which `lab apply` and `config generate` replace. An unreadable one changes nothing.
+class NetworkFiles {
+ public:
+  NetworkFiles(Application& application, boost::asio::io_context& io, const DashboardOptions& options)
+      : application_(application),
+        io_(io),
+        topology_path_(options.topology_path.empty() ? application.get_options().lab_directory
+                                                     : options.topology_path),
+        topology_(topology_path_.empty() ? Topology() : require_value(read_topology(topology_path_))) {}
+
+  Topology load_topology() {
+    return topology_ = topology_path_.empty() ? topology_ : read_topology(topology_path_).value_or(topology_);
+  }
+
+  std::unique_ptr<ApiClient> load_client() {
+    if (endpoints_.empty()) {
+      return create_client_if_changed(application_.get_inventory());
+    }
+    try {
+      return application_.get_options().api_url.empty()
+                 ? create_client_if_changed(application_.load_inventory())
+                 : nullptr;
+    } catch (const CliError&) {
+      return nullptr;
+    }
+  }
+
+ private:
+  std::unique_ptr<ApiClient> create_client_if_changed(const Inventory& inventory) {
+    std::vector<std::string> endpoints{inventory.token, inventory.ca_file};
+    for (const InventoryRouter& router : inventory.routers) {
+      endpoints.insert(endpoints.end(), {router.name, router.api});
+    }
+    if (endpoints == endpoints_) {
+      return nullptr;
+    }
+    auto client = require_value(ApiClient::create(io_, inventory, application_.get_client_options()));
+    endpoints_ = std::move(endpoints);
+    return client;
+  }
+
+  Application& application_;
+  boost::asio::io_context& io_;
+  std::string topology_path_;
+  Topology topology_;
+  std::vector<std::string> endpoints_;  // The fields of the inventory that the current client depends on.
+};
 
 ExitStatus serve_dashboard(Application& application, const DashboardOptions& options) {
   boost::asio::io_context io(/*concurrency_hint=*/1);
-  const auto client =
-      require_value(ApiClient::create(io, application.get_inventory(), application.get_client_options()));
+  NetworkFiles files(application, io, options);
   const std::string key = generate_secret();
-  const auto service =
-      std::make_shared<DashboardService>(io, *client, load_topology(application, options), key);
+  const auto service = std::make_shared<DashboardService>(
+      io, [&files] { return files.load_client(); }, [&files] { return files.load_topology(); }, key);
   const auto listener = require_value(
       HttpListener::listen(io, {.port = options.port, .max_body_bytes = 0}, service), ExitStatus::kFailed);
   boost::asio::signal_set signals(io, SIGINT, SIGTERM);

@@ -2,16 +2,18 @@
 import { getAccessKey } from "./location.js";
 
 /** Returns the JSON document at /api/SEGMENTS, or throws an Error with a message for the user. */
-export async function fetchView(...segments) {
+export async function fetchView(signal, ...segments) {
+  const throwUnanswered = () => {
+    throw new Error("`pomona dashboard` does not answer.");
+  };
   const response = await fetch(`api/${segments.map(encodeURIComponent).join("/")}`, {
     headers: { Authorization: `Bearer ${getAccessKey()}` },
-  }).catch(() => {
-    throw new Error("`pomona dashboard` does not answer, so this page is out of date.");
-  });
+    signal,
+  }).catch(throwUnanswered);
   if (response.status === 401) {
     throw new Error("The access key is not valid. Open the address that `pomona dashboard` printed.");
   }
-  const body = await response.json();
+  const body = await response.json().catch(throwUnanswered);
   if (!response.ok) {
     throw new Error(body.error.message);
   }

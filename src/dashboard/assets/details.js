@@ -6,6 +6,7 @@ import {
 } from "./elements.js";
 import { formatSelectionUrl } from "./location.js";
 import { MEASURES } from "./network.js";
+import { loadMatches } from "./search.js";
 
 export const NO_HIGHLIGHT = { routers: [], links: [], isDashed: false };
 
@@ -44,9 +45,13 @@ function createHistory(history) {
   return createElement("ol", { className: "history" }, ...history.map(createEntry).reverse());
 }
 
-async function loadTunnel(reference, network) {
+async function loadTunnel(reference, { network }, signal) {
   const [headEnd, name] = reference.split("/");
-  const tunnel = await fetchView("routers", headEnd, "tunnels", name);
+  const { status, error } = getEntry(network.routers, "router", headEnd);
+  if (!status) {
+    throw new Error(`The state is unknown, because ${headEnd} does not answer: ${error}`);
+  }
+  const tunnel = await fetchView(signal, "routers", headEnd, "tunnels", name);
   const isUp = tunnel.state === "up";
   const path = isUp ? tunnel.path : tunnel.last_path;
   const partner = tunnel.diverse_from && `${headEnd}/${tunnel.diverse_from}`;
@@ -69,13 +74,13 @@ async function loadTunnel(reference, network) {
   };
 }
 
-async function loadRouter(name, network) {
+async function loadRouter(name, { network }, signal) {
   const { status, error, links } = getEntry(network.routers, "router", name);
   const highlight = { ...NO_HIGHLIGHT, routers: [name] };
   if (!status) {
     return { highlight, elements: [createElement("p", { className: "down" }, error)] };
   }
-  const { tunnels } = status.ready ? await fetchView("routers", name, "tunnels") : { tunnels: [] };
+  const { tunnels } = status.ready ? await fetchView(signal, "routers", name, "tunnels") : { tunnels: [] };
   tunnels.sort((first, second) => first.state.localeCompare(second.state) || first.name.localeCompare(second.name));
   return {
     highlight,
@@ -100,12 +105,13 @@ async function loadRouter(name, network) {
   };
 }
 
-async function loadDirection({ name, from }) {
-  const { links } = await fetchView("routers", from, "links");
+async function loadDirection({ name, from }, signal) {
+  const { links } = await fetchView(signal, "routers", from, "links");
   const view = getEntry(new Map(links.map((link) => [link.name, link])), "link", name);
   const reservations = view.reservations.sort((first, second) => second.bandwidth_mbps - first.bandwidth_mbps);
   return [
-    createElement("h3", {}, "From ", createSelectionLink("router", from)),
+    createElement("h3", {}, "From ", createSelectionLink("router", from),
+      createText("warning", view.congested ? " congested" : "")),
     createTable([
       [
         `${formatBandwidth(view.reserved_mbps)} of ${formatBandwidth(view.reservable_mbps)} reserved`,
@@ -116,11 +122,11 @@ async function loadDirection({ name, from }) {
     createTable(reservations, (reservation) => [
       createSelectionLink("tunnel", `${reservation.head_end}/${reservation.tunnel}`),
       formatBandwidth(reservation.bandwidth_mbps),
-    ], 15),
+    ], 15, `From ${from}`),
   ];
 }
 
-async function loadLink(name, network) {
+async function loadLink(name, { network }, signal) {
   const { a, b, state, srlgs, directions } = getEntry(network.links, "link", name);
   return {
     highlight: { routers: [a, b], links: [name], isDashed: state === "down" },
@@ -129,24 +135,31 @@ async function loadLink(name, network) {
         ["State", createStateText(state)],
         ...srlgs.map((srlg) => ["SRLG", createSelectionLink("srlg", srlg)]),
       ]),
-      ...(await Promise.all(directions.map(loadDirection))).flat(),
+      ...(await Promise.all(directions.map((direction) => loadDirection(direction, signal)))).flat(),
     ],
   };
 }
 
-async function loadSrlg(name, network) {
+async function loadSrlg(name, { network }) {
   const links = getEntry(network.srlgs, "SRLG", name).map((link) => link.name);
   return { highlight: { ...NO_HIGHLIGHT, links }, elements: createLinkSection("Links", links, network) };
 }
 
-const LOADERS = { tunnel: loadTunnel, router: loadRouter, link: loadLink, srlg: loadSrlg };
+const LOADERS = { tunnel: loadTunnel, router: loadRouter, link: loadLink, srlg: loadSrlg, search: loadMatches };
 
-/** A failure becomes a message in the panel. */
-export async function loadDetails({ kind, name }, network) {
-  const { elements, highlight } = await LOADERS[kind](name, network).catch((error) => ({
-    elements: [createElement("p", { className: "down" }, error.message)],
-    highlight: NO_HIGHLIGHT,
-  }));
+function createPanel(name, elements, highlight = NO_HIGHLIGHT) {
   const closeLink = createElement("a", { href: formatSelectionUrl(null), ariaLabel: "Close" }, "×");
   return { elements: [createElement("h2", {}, name, closeLink), ...elements], highlight };
+}
+
+export function createLoadingDetails({ name }) {
+  return createPanel(name, [createElement("p", { className: "muted" }, "Loading…")]);
+}
+
+/** A failure becomes a message in the panel. */
+export function loadDetails({ kind, name }, scene, signal) {
+  return LOADERS[kind](name, scene, signal).then(
+    ({ elements, highlight }) => createPanel(name, elements, highlight),
+    (error) => createPanel(name, [createElement("p", { className: "down" }, error.message)]),
+  );
 }

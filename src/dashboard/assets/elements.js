@@ -24,11 +24,14 @@ export function createMeter(ratio) {
   return createElement("span", {}, createElement("meter", { value: ratio }), formatPercent(ratio));
 }
 
-/** Shows the first `maxRowCount` of `items`, and counts the rest. `createCells` returns an item's cells. */
-export function createTable(items, createCells = (cells) => cells, maxRowCount = 500) {
-  const rows = items.slice(0, maxRowCount).map(createCells);
-  if (items.length > maxRowCount) {
-    rows.push([createText("muted", `and ${formatCount(items.length - maxRowCount)} more`)]);
+/** The keys of the tables whose button for more rows has been pressed. */
+export const expandedTables = new Set();
+
+/** Shows the first `maxRowCount` of `items`, and a button for the rest. `createCells` returns an item's cells. */
+export function createTable(items, createCells = (cells) => cells, maxRowCount = 500, key = "") {
+  const rows = (expandedTables.has(key) ? items : items.slice(0, maxRowCount)).map(createCells);
+  if (items.length > rows.length) {
+    rows.push([createElement("button", { value: key }, `and ${formatCount(items.length - rows.length)} more`)]);
   }
   const createRow = (cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
   return createElement("table", {}, ...rows.map(createRow));
@@ -36,20 +39,23 @@ export function createTable(items, createCells = (cells) => cells, maxRowCount =
 
 /** Returns the elements of a titled table, or none if there are no items. */
 export function createSection(title, items, createCells, maxRowCount) {
-  return items.length === 0 ? [] : [createElement("h3", {}, title), createTable(items, createCells, maxRowCount)];
+  const table = createTable(items, createCells, maxRowCount, title);
+  return items.length === 0 ? [] : [createElement("h3", {}, title), table];
 }
 
-/** Leaves unchanged children alone, so that a refresh keeps the focus and the selected text in them. */
+/** Replaces only the nodes that differ, so that a refresh keeps the focus and the selected text. */
 export function updateChildren(parent, children) {
   children.forEach((child, index) => {
-    const current = parent.children[index];
+    const current = parent.childNodes[index];
     if (!current) {
       parent.append(child);
-    } else if (!current.isEqualNode(child)) {
+    } else if (current.cloneNode().isEqualNode(child.cloneNode())) {
+      updateChildren(current, [...child.childNodes]);
+    } else {
       current.replaceWith(child);
     }
   });
-  [...parent.children].slice(children.length).forEach((child) => child.remove());
+  [...parent.childNodes].slice(children.length).forEach((child) => child.remove());
 }
 
 export function formatCount(count) {

@@ -1,71 +1,130 @@
 // Connects the page's parts: it polls the network, and redraws on each answer and on each input.
 import { fetchView } from "./api.js";
-import { NO_HIGHLIGHT, loadDetails } from "./details.js";
-import { formatPercent, updateChildren } from "./elements.js";
+import { NO_HIGHLIGHT, createLoadingDetails, loadDetails } from "./details.js";
+import { expandedTables, formatPercent, updateChildren } from "./elements.js";
 import { formatSelectionUrl, getSelection } from "./location.js";
 import { NetworkMap, SCALE_COLORS } from "./map.js";
 import { MEASURES, buildNetwork } from "./network.js";
 import { createOverview, createSummary } from "./overview.js";
+import { resolveQuery } from "./search.js";
 
 const RETRY_INTERVAL_MS = 2000;
+const AGE_UPDATE_INTERVAL_MS = 250;
+const STALE_MARGIN_MS = 1000;
+const TIMEOUT_MARGIN_MS = 10_000;
 const TOOLTIP_OFFSET_PX = 14;
 
 const getElement = (id) => document.getElementById(id);
 const map = new NetworkMap(getElement("map"));
 const scene = { topology: null, network: null, measure: MEASURES.reserved, highlight: NO_HIGHLIGHT };
+const panel = document.querySelector("aside");
+// The times are those at which the shown data was last known to be current.
+const polling = { intervalMs: 1000, networkTime: Date.now(), detailsTime: null, error: null };
+let detailsRequest = null; // The AbortController of the running load.
+
+// A round of the server starts within one interval of a request, and ends within another.
+const getMaxAnswerTimeMs = () => 2 * polling.intervalMs;
+const createTimeout = () => AbortSignal.timeout(getMaxAnswerTimeMs() + TIMEOUT_MARGIN_MS);
+const isStale = (time) => time !== null && Date.now() - time > getMaxAnswerTimeMs() + STALE_MARGIN_MS;
+
+function showAge() {
+  const ageText = `${Math.max(Math.floor((Date.now() - polling.networkTime) / 1000), 0)} s`;
+  const isNetworkStale = isStale(polling.networkTime) || polling.error !== null;
+  const warning = scene.network ? `This page is ${ageText} out of date.` : "This page has no data.";
+  getElement("age").textContent = scene.network ? `updated ${ageText} ago` : "";
+  document.body.classList.toggle("stale", isNetworkStale);
+  getElement("details").classList.toggle("stale", isStale(polling.detailsTime));
+  Object.assign(getElement("connection-error"), {
+    hidden: !isNetworkStale,
+    textContent: `${warning} ${polling.error ?? ""}`,
+  });
+}
+
+// A panel that changed between a press and its release would lose the click.
+function updatePanel(id, elements) {
+  if (!panel.querySelector("a:active")) {
+    updateChildren(getElement(id), elements);
+  }
+}
 
 function showNetwork() {
   if (scene.network) {
     updateChildren(getElement("summary"), createSummary(scene.network));
-    updateChildren(getElement("overview"), createOverview(scene.network, scene.measure));
+    updatePanel("overview", createOverview(scene.network, scene.measure));
     map.showScene(scene);
   }
 }
 
+function showDetails({ elements, highlight }) {
+  updatePanel("details", elements);
+  scene.highlight = highlight;
+  map.showScene(scene);
+}
+
+/** Returns whether the panel shows the result. */
 async function refreshDetails() {
-  if (!scene.network) {
-    return;
-  }
-  const fragment = location.hash;
   const selection = getSelection();
-  const details = selection ? await loadDetails(selection, scene.network) : { elements: [], highlight: NO_HIGHLIGHT };
-  if (location.hash === fragment) {
-    updateChildren(getElement("details"), details.elements);
-    scene.highlight = details.highlight;
-    map.showScene(scene);
+  if (!selection || detailsRequest) {
+    return false;
+  }
+  const request = (detailsRequest = new AbortController());
+  const startTime = Date.now();
+  const isSearch = selection.kind === "search";
+  const signal = isSearch ? request.signal : AbortSignal.any([request.signal, createTimeout()]);
+  const details = await loadDetails(selection, scene, signal);
+  if (request.signal.aborted) {
+    return false;
+  }
+  detailsRequest = null;
+  polling.detailsTime = isSearch ? null : startTime;
+  showDetails(details);
+  return true;
+}
+
+async function showSelection() {
+  detailsRequest?.abort();
+  detailsRequest = polling.detailsTime = null;
+  if (scene.network) {
+    const selection = getSelection();
+    showDetails(selection ? createLoadingDetails(selection) : { elements: [], highlight: NO_HIGHLIGHT });
+    panel.scrollTop = 0;
+    if (await refreshDetails()) {
+      map.revealHighlight();
+    }
   }
 }
 
 async function refreshNetwork() {
-  if (!scene.topology) {
-    scene.topology = await fetchView("topology");
+  const startTime = Date.now();
+  const snapshot = await fetchView(createTimeout(), "network");
+  polling.intervalMs = snapshot.interval_ms;
+  const networkTime = Math.min(Date.now(), startTime + getMaxAnswerTimeMs());
+  const previous = scene.network;
+  if (snapshot.routers.map((router) => router.name).join() !== [...(previous?.routers.keys() ?? [""])].join()) {
+    scene.topology = await fetchView(createTimeout(), "topology");
     getElement("network-name").textContent = scene.topology.name;
   }
-  const snapshot = await fetchView("network");
-  scene.network = buildNetwork(snapshot, scene.network?.links.values() ?? scene.topology.links);
+  scene.network = buildNetwork(snapshot, scene.topology, previous);
+  polling.networkTime = networkTime;
   showNetwork();
-  refreshDetails();
+  if (!previous) {
+    showSelection();
+  } else if (getSelection()?.kind !== "search") {
+    refreshDetails(); // A search reads every tunnel, so it is not repeated.
+  }
 }
 
 // The server paces its answers. A hidden tab gets no animation frame, so it stops polling.
 async function pollNetwork() {
-  const errorElement = getElement("connection-error");
   try {
     await refreshNetwork();
-    errorElement.hidden = true;
+    polling.error = null;
     requestAnimationFrame(pollNetwork);
   } catch (error) {
-    Object.assign(errorElement, { hidden: false, textContent: error.message });
+    polling.error = error.message;
     setTimeout(() => requestAnimationFrame(pollNetwork), RETRY_INTERVAL_MS);
   }
-}
-
-function resolveQuery(name) {
-  if (name.includes("/")) {
-    return { kind: "tunnel", name };
-  }
-  const { links, srlgs } = scene.network ?? {};
-  return { kind: links?.has(name) ? "link" : srlgs?.has(name) ? "srlg" : "router", name };
+  showAge();
 }
 
 function findElementAtPointer(event) {
@@ -93,14 +152,24 @@ getElement("legend").addEventListener("change", (event) => {
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   const query = event.target.elements.query.value.trim();
-  location.hash = formatSelectionUrl(query ? resolveQuery(query) : null);
+  location.hash = formatSelectionUrl(query ? resolveQuery(query, scene.network) : null);
 });
 getElement("map").addEventListener("click", (event) => {
-  if (!map.wasDragged) {
-    location.hash = formatSelectionUrl(findElementAtPointer(event));
+  const element = map.viewport.wasDragged ? null : findElementAtPointer(event);
+  if (element) {
+    location.hash = formatSelectionUrl(element);
+  }
+});
+getElement("zoom").addEventListener("click", (event) => map.viewport.zoomBy(Number(event.target.value ?? 1)));
+panel.addEventListener("click", (event) => {
+  if (event.target.matches("button")) {
+    expandedTables.add(event.target.value);
+    showNetwork();
+    refreshDetails();
   }
 });
 getElement("map").addEventListener("pointermove", showTooltip);
 getElement("map").addEventListener("pointerleave", showTooltip);
-addEventListener("hashchange", refreshDetails);
+addEventListener("hashchange", showSelection);
+setInterval(showAge, AGE_UPDATE_INTERVAL_MS);
 pollNetwork();

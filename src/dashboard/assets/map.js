@@ -50,15 +50,22 @@ export class NetworkMap {
     this.#viewport = new Viewport(canvas, () => this.#scheduleDraw());
   }
 
-  get wasDragged() {
-    return this.#viewport.wasDragged;
+  get viewport() {
+    return this.#viewport;
+  }
+
+  revealHighlight() {
+    const { network, highlight } = this.#scene;
+    const ends = highlight.links.flatMap((name) => [network.links.get(name)?.a, network.links.get(name)?.b]);
+    const positions = [...highlight.routers, ...ends].map((name) => this.#positions.get(name));
+    this.#viewport.revealPositions(positions.filter(Boolean));
   }
 
   /** `scene` is {network, topology, measure, highlight: {routers, links, isDashed}}. */
   showScene(scene) {
     const links = [...scene.network.links.values()];
     const names = [...new Set([...scene.network.routers.keys(), ...links.map((link) => link.b)])];
-    if (names.some((name) => !this.#positions.has(name))) {
+    if (names.length !== this.#positions.size || names.some((name) => !this.#positions.has(name))) {
       this.#positions = computeLayout(names, links, scene.topology.routers);
       this.#viewport.fitPositions([...this.#positions.values()]);
     }

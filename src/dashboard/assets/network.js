@@ -25,10 +25,10 @@ function getLinkState(directions) {
 }
 
 /** `knownLinks` supplies the links whose two routers do not answer. */
-function mergeLinks(routers, knownLinks) {
+function mergeLinks(routers, knownLinks, drains) {
   const links = new Map();
   for (const router of routers.values()) {
-    const isDrained = router.status?.drains.some((drain) => drain.kind === "router");
+    const isDrained = drains.some(({ kind, name }) => kind === "router" && name === router.name);
     for (const view of router.links) {
       if (!links.has(view.name)) {
         links.set(view.name, { name: view.name, a: router.name, b: view.neighbor, srlgs: view.srlgs, directions: [] });
@@ -48,18 +48,25 @@ function mergeLinks(routers, knownLinks) {
   return links;
 }
 
-/** Returns {routers, links, srlgs}, three maps by name. `snapshot` is the document of /api/network. */
-export function buildNetwork(snapshot, knownLinks) {
+/** Returns {routers, links, srlgs, drains}; the first three are maps by name. `snapshot` is /api/network. */
+export function buildNetwork(snapshot, topology, previous) {
   const routers = new Map();
+  const drainsByKey = new Map();
   for (const { name, status = null, links, error } of snapshot.routers) {
-    routers.set(name, { name, status, error, links: links?.links ?? [] });
+    // A router that is not ready may not know its tunnels, so the last count stays.
+    const tunnelCount = status?.ready
+      ? status.up_tunnel_count + status.down_tunnel_count
+      : previous?.routers.get(name)?.tunnelCount ?? 0;
+    routers.set(name, { name, status, error, tunnelCount, links: links?.links ?? [] });
+    status?.drains.forEach((drain) => drainsByKey.set(`${drain.kind}/${drain.name}`, drain));
   }
-  const links = mergeLinks(routers, knownLinks);
+  const drains = [...drainsByKey.values()];
+  const links = mergeLinks(routers, [...topology.links, ...(previous?.links.values() ?? [])], drains);
   const srlgs = new Map();
   for (const link of links.values()) {
     link.srlgs.forEach((srlg) => addToGroup(srlgs, srlg, link));
   }
-  return { routers, links, srlgs };
+  return { routers, links, srlgs, drains };
 }
 
 export function listAnsweringRouters(network) {
@@ -73,17 +80,27 @@ export function groupByDigest(network, digestField) {
   return [...groups.values()].sort((first, second) => second.length - first.length);
 }
 
-/** Returns the SRLGs whose links are all down, largest first, and the down links outside them. */
+/** Returns the routers that do not answer, and to which no neighbor has a link that is up. */
+export function findDeadRouters(network) {
+  const directions = [...network.links.values()].flatMap((link) => link.directions);
+  const listNeighbors = (state) =>
+    new Set(directions.filter((view) => view.state === state).map((view) => view.neighbor));
+  const [reached, lost] = [listNeighbors("up"), listNeighbors("down")];
+  return [...network.routers.values()].filter(({ name, status }) => !status && lost.has(name) && !reached.has(name));
+}
+
+/** Explains the down links that no dead router explains: by SRLGs, largest first, and then singly. */
 export function findCuts(network) {
-  const isDown = (link) => link.state === "down";
-  const candidates = [...network.srlgs].filter(([, links]) => links.every(isDown));
-  const covered = new Set();
+  const deadNames = new Set(findDeadRouters(network).map((router) => router.name));
+  const unexplained = new Set(
+    [...network.links.values()].filter(({ state, a, b }) => state === "down" && !deadNames.has(a) && !deadNames.has(b)),
+  );
+  const candidates = [...network.srlgs].filter(([, links]) => links.every((link) => link.state === "down"));
   const srlgs = [];
   for (const [name, links] of candidates.sort((first, second) => second[1].length - first[1].length)) {
-    if (links.some((link) => !covered.has(link))) {
+    if (links.filter((link) => unexplained.delete(link)).length > 0) {
       srlgs.push({ name, links });
-      links.forEach((link) => covered.add(link));
     }
   }
-  return { srlgs, links: [...network.links.values()].filter((link) => isDown(link) && !covered.has(link)) };
+  return { srlgs, links: [...unexplained] };
 }

@@ -1,6 +1,7 @@
 // The totals in the header, and the lists of what needs attention.
 import { createElement, createMeter, createSection, createSelectionLink, createText, formatCount } from "./elements.js";
-import { findCuts, groupByDigest, listAnsweringRouters } from "./network.js";
+import { findCuts, findDeadRouters, groupByDigest, listAnsweringRouters } from "./network.js";
+import { DOWN_QUERY } from "./search.js";
 
 const MAX_ROW_COUNT = 20;
 const FULLEST_DIRECTION_COUNT = 6;
@@ -9,30 +10,44 @@ function listDirections(network) {
   return [...network.links.values()].flatMap((link) => link.directions);
 }
 
-function createTotal(id, title, className, text) {
-  return createElement("div", {}, createElement("dt", {}, title), createElement("dd", { id, className }, text));
+/** `coverage` is the share of the routers that the value includes. A partial value is never shown as good. */
+function createTotal(id, title, className, text, coverage = 1) {
+  const value =
+    coverage === 0
+      ? createElement("dd", { id, className: "muted" }, "unknown")
+      : createElement("dd", { id, className: coverage < 1 && className === "up" ? "warning" : className }, text);
+  if (coverage > 0 && coverage < 1) {
+    value.append(createElement("small", {}, " incomplete"));
+  }
+  return createElement("div", {}, createElement("dt", {}, title), value);
 }
 
-function createRatioTotal(id, title, count, total) {
-  return createTotal(id, title, count === total ? "up" : "down", `${formatCount(count)} / ${formatCount(total)}`);
+function createRatioTotal(id, title, count, total, coverage) {
+  const text = `${formatCount(count)} / ${formatCount(total)}`;
+  return createTotal(id, title, count === total ? "up" : "down", text, coverage);
 }
 
 export function createSummary(network) {
   const statuses = listAnsweringRouters(network).map((router) => router.status);
-  const sumField = (field) => statuses.reduce((sum, status) => sum + status[field], 0);
-  const upLinks = [...network.links.values()].filter((link) => ["up", "drained"].includes(link.state));
-  const upTunnelCount = sumField("up_tunnel_count");
+  const readyStatuses = statuses.filter((status) => status.ready);
+  const [coverage, readyCoverage] = [statuses, readyStatuses].map((list) => list.length / (network.routers.size || 1));
+  const links = [...network.links.values()];
+  const upLinkCount = links.filter((link) => ["up", "drained"].includes(link.state)).length;
+  const linkCoverage = coverage === 0 || links.some((link) => link.state === "unknown") ? coverage : 1;
+  const upTunnelCount = readyStatuses.reduce((sum, status) => sum + status.up_tunnel_count, 0);
+  const tunnelCount = [...network.routers.values()].reduce((sum, router) => sum + router.tunnelCount, 0);
   const congestedCount = listDirections(network).filter((direction) => direction.congested).length;
   const countAgreeing = (field) => groupByDigest(network, field)[0]?.length ?? 0;
   // Bandwidth records differ for as long as reservations keep changing, which is no fault.
-  const areDatabasesEqual = countAgreeing("database_digest") === statuses.length;
+  const [databaseClass, databaseText] =
+    countAgreeing("database_digest") === statuses.length ? ["up", "equal"] : ["muted", "differ"];
   return [
-    createRatioTotal("routers", "Routers ready", sumField("ready"), network.routers.size),
-    createRatioTotal("links", "Links up", upLinks.length, network.links.size),
-    createRatioTotal("tunnels", "Tunnels up", upTunnelCount, upTunnelCount + sumField("down_tunnel_count")),
-    createTotal("congested", "Congested", congestedCount > 0 ? "warning" : "up", formatCount(congestedCount)),
-    createRatioTotal("agreement", "Same topology", countAgreeing("topology_digest"), statuses.length),
-    createTotal("databases", "Databases", areDatabasesEqual ? "up" : "muted", areDatabasesEqual ? "equal" : "differ"),
+    createRatioTotal("routers", "Routers ready", readyStatuses.length, network.routers.size),
+    createRatioTotal("links", "Links up", upLinkCount, links.length, linkCoverage),
+    createRatioTotal("tunnels", "Tunnels up", upTunnelCount, tunnelCount, readyCoverage),
+    createTotal("congested", "Congested", congestedCount > 0 ? "warning" : "up", formatCount(congestedCount), coverage),
+    createRatioTotal("agreement", "Same topology", countAgreeing("topology_digest"), statuses.length, coverage),
+    createTotal("databases", "Databases", databaseClass, databaseText, coverage),
   ];
 }
 
@@ -42,16 +57,19 @@ export function createOverview(network, measure) {
   const routers = [...network.routers.values()];
   const failingHeadEnds = routers.filter((router) => router.status?.down_tunnel_count > 0);
   const drainedLinks = [...network.links.values()].filter((link) => link.state === "drained");
+  const deadRouters = findDeadRouters(network);
+  const unreadyRouters = routers.filter((router) => !router.status?.ready && !deadRouters.includes(router));
   const cuts = findCuts(network);
   const directions = listDirections(network).sort((first, second) => measure(second) - measure(first));
   return [
-    ...createList("Routers not ready", "router", routers.filter((router) => !router.status?.ready), (router) =>
+    ...createList("Dead routers", "router", deadRouters, () => createText("down", "no answer, links down")),
+    ...createList("Routers not ready", "router", unreadyRouters, (router) =>
       router.status ? createText("warning", router.status.not_ready_reason) : createText("down", "no answer"),
     ),
     ...createList("Cut SRLGs", "srlg", cuts.srlgs, (srlg) => createText("down", `${srlg.links.length} down`)),
     ...createList("Down links", "link", cuts.links, () => createText("down", "down")),
     ...createList("Head-ends with down tunnels", "router", failingHeadEnds, (router) =>
-      createText("down", `${formatCount(router.status.down_tunnel_count)} down`),
+      createSelectionLink("search", DOWN_QUERY, `${formatCount(router.status.down_tunnel_count)} down`),
     ),
     ...createList("Different topology", "router", groupByDigest(network, "topology_digest").slice(1).flat(), (router) =>
       createText("warning", `reaches ${formatCount(router.status.reachable_router_count)}`),
@@ -59,9 +77,10 @@ export function createOverview(network, measure) {
     ...createList("Congested directions", "link", directions.filter((direction) => direction.congested), (direction) =>
       createText("warning", `from ${direction.from}`),
     ),
+    ...createSection("Drains", network.drains, ({ kind, name }) => [createSelectionLink(kind, name), kind]),
     ...createList("Drained links", "link", drainedLinks, () => ""),
     ...createList("Fullest directions", "link", directions.slice(0, FULLEST_DIRECTION_COUNT), (direction) =>
-      createMeter(measure(direction)),
+      createElement("span", {}, createMeter(measure(direction)), createText("muted", ` from ${direction.from}`)),
     ),
   ];
 }

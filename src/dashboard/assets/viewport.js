@@ -13,27 +13,24 @@ export class Viewport {
   #zoom = 1;
   #pan = { x: 0, y: 0 };
   #dragDistance = 0;
+  #pointers = new Map(); // The last position of each pressed pointer.
+  #handleChange;
 
   constructor(element, handleChange) {
     this.#element = element;
-    const listen = (type, changeView) =>
-      element.addEventListener(type, (event) => {
-        changeView(event);
-        handleChange();
-      });
-    listen("wheel", (event) => this.#zoomAtPointer(event));
-    listen("dblclick", () => this.#resetView());
+    this.#handleChange = handleChange;
+    element.addEventListener("wheel", (event) => {
+      event.preventDefault();
+      this.zoomBy(Math.exp(-event.deltaY * ZOOM_PER_WHEEL_PX), this.#getOffset(event));
+    });
+    element.addEventListener("dblclick", () => this.#resetView());
     element.addEventListener("pointerdown", (event) => {
       this.#dragDistance = 0;
+      this.#pointers.set(event.pointerId, this.#getOffset(event));
       element.setPointerCapture(event.pointerId);
     });
-    element.addEventListener("pointermove", (event) => {
-      if (element.hasPointerCapture(event.pointerId)) {
-        this.#pan = { x: this.#pan.x + event.movementX, y: this.#pan.y + event.movementY };
-        this.#dragDistance += Math.hypot(event.movementX, event.movementY);
-        handleChange();
-      }
-    });
+    element.addEventListener("lostpointercapture", (event) => this.#pointers.delete(event.pointerId));
+    element.addEventListener("pointermove", (event) => this.#followPointer(event));
     new ResizeObserver(handleChange).observe(element);
   }
 
@@ -71,18 +68,53 @@ export class Viewport {
     });
   }
 
-  #resetView() {
-    this.#zoom = 1;
-    this.#pan = { x: 0, y: 0 };
-  }
-
-  #zoomAtPointer(event) {
-    event.preventDefault();
-    const zoom = Math.min(Math.max(this.#zoom * Math.exp(-event.deltaY * ZOOM_PER_WHEEL_PX), MIN_ZOOM), MAX_ZOOM);
-    const x = event.offsetX - this.#element.clientWidth / 2;
-    const y = event.offsetY - this.#element.clientHeight / 2;
+  /** The point at the offset {x, y} from the element's center stays where it is. */
+  zoomBy(requestedFactor, { x, y } = { x: 0, y: 0 }) {
+    const zoom = Math.min(Math.max(this.#zoom * requestedFactor, MIN_ZOOM), MAX_ZOOM);
     const factor = zoom / this.#zoom;
     this.#pan = { x: x + (this.#pan.x - x) * factor, y: y + (this.#pan.y - y) * factor };
     this.#zoom = zoom;
+    this.#handleChange();
+  }
+
+  /** Centers the first of `positions`, unless one is visible. */
+  revealPositions(positions) {
+    const { clientWidth, clientHeight } = this.#element;
+    const points = positions.map(this.createProjection());
+    if (points.length > 0 && !points.some(({ x, y }) => x > 0 && x < clientWidth && y > 0 && y < clientHeight)) {
+      this.#panBy(clientWidth / 2 - points[0].x, clientHeight / 2 - points[0].y);
+    }
+  }
+
+  #getOffset(event) {
+    return { x: event.offsetX - this.#element.clientWidth / 2, y: event.offsetY - this.#element.clientHeight / 2 };
+  }
+
+  #panBy(dx, dy) {
+    this.#pan = { x: this.#pan.x + dx, y: this.#pan.y + dy };
+    this.#handleChange();
+  }
+
+  // One pointer pans, and two pinch.
+  #followPointer(event) {
+    const previous = this.#pointers.get(event.pointerId);
+    if (!previous) {
+      return;
+    }
+    const current = this.#getOffset(event);
+    const measureDistance = (first, second) => Math.hypot(first.x - second.x, first.y - second.y);
+    const other = [...this.#pointers.values()].find((point) => point !== previous);
+    this.#pointers.set(event.pointerId, current);
+    this.#dragDistance += measureDistance(current, previous);
+    if (other) {
+      this.zoomBy(measureDistance(current, other) / (measureDistance(previous, other) || 1), other);
+    } else {
+      this.#panBy(current.x - previous.x, current.y - previous.y);
+    }
+  }
+
+  #resetView() {
+    this.#zoom = 1;
+    this.#panBy(-this.#pan.x, -this.#pan.y);
   }
 }
