@@ -15,8 +15,8 @@ namespace {
 constexpr std::size_t kMaxPrintedTunnelCount = 20;
 // From benchmarks/prediction: see journal/predictions.md.
 constexpr std::string_view kCutRaceNote =
-    "setups will race for the remaining bandwidth. In measured cuts with a race, 37 of 39 listed tunnels "
-    "stayed down, and 2 others.";
+    "setups will race for the remaining bandwidth. In measured cuts with a race, 40 of 41 listed tunnels "
+    "stayed down, and no others.";
 
 struct WhatIfOptions {
   std::vector<std::string> targets;
