@@ -12,7 +12,7 @@
 namespace pomona {
 namespace {
 
-struct RunOptions {
+struct SimRunOptions {
   std::string workload_directory;
   std::string report_file;
   RouterSettings router_defaults;
@@ -20,7 +20,7 @@ struct RunOptions {
   CpuModel cpu_model{.core_count = 0};
 };
 
-ExitStatus run_simulation(const RunOptions& options, bool is_json) {
+ExitStatus run_simulation(const SimRunOptions& options, bool is_json) {
   const Workload workload = require_value(read_workload(options.workload_directory));
   std::ranges::for_each(workload.warnings, print_error_line);
   require_writable_report(options.report_file);
@@ -67,7 +67,7 @@ void add_cpu_model_options(CLI::App& command, CpuModel& model) {
 }
 
 void add_run_command(Application& application, CLI::App& group) {
-  auto options = std::make_shared<RunOptions>();
+  auto options = std::make_shared<SimRunOptions>();
   CLI::App& command = application.add_command(
       group, "run", "Run a workload in virtual time",
       [&application, options] { return run_simulation(*options, application.get_options().is_json); });

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "daemon/transport/connection.h"
 #include "daemon/transport/dialer.h"

@@ -86,7 +86,7 @@ Status update_certificates(const fs::path& directory, const DeploymentPlan& plan
   for (const std::string& certificate : split_certificates(*trusted_pem)) {
     const auto host = find_generated_host(certificate);
     if (host && !current_certificates.contains(certificate) &&
-        !(keeps_replaced && std::ranges::count(plan.hosts, *host, &Host::name) > 0)) {
+        (!keeps_replaced || std::ranges::count(plan.hosts, *host, &Host::name) == 0)) {
       absl::StrReplaceAll({{certificate + '\n', ""}, {certificate, ""}}, &*trusted_pem);
     }
   }
