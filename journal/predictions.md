@@ -26,6 +26,10 @@ Drains have no plan, so under shortage the order of arrival decides within a pri
 | --- | --- | --- | --- | --- |
 | Largest first | `conduit-225` | 623, 122 | 209, 122 | 152, 40 |
 | Largest first | `conduit-227` | 847, 101 | 75, 67 | 37, 7 |
+| Head-end by head-end | `conduit-225` | 257, 122 | 209, 122 | 58, 30 |
+| Head-end by head-end | `conduit-227` | 204, 124 | 75, 67 | 8, 4 |
+
+The second order is the one in use: its counts are closer, though its bandwidth for `conduit-227` is not. Neither names the right tunnels.
 
 Between priorities, a head-end waits 200 ms for each higher priority that its database shows on a drained element. An ordering by acknowledgment
 would need the drained links' owners to coordinate all head-ends, and a drain with one priority pays nothing for the wait.

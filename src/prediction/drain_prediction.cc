@@ -53,7 +53,12 @@ class DrainPredictor {
         indexes.push_back(index);
       }
     }
+    // Head-ends do not coordinate their moves, so each takes its turn within a priority.
     model_.sort_for_setup(indexes);
+    std::ranges::stable_sort(indexes, {}, [this](TunnelIndex index) {
+      const ModelTunnel& tunnel = model_.get_tunnels()[index];
+      return std::pair(tunnel.view->spec.priority, graph_.get_node(tunnel.head_end).id);
+    });
     // A move frees bandwidth and risks that an earlier tunnel may have needed.
     while (std::ranges::count_if(indexes, [this](TunnelIndex index) { return move_tunnel(index); }) > 0) {
     }

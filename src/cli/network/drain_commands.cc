@@ -17,7 +17,7 @@ using Clock = std::chrono::steady_clock;
 // From benchmarks/prediction: see journal/predictions.md.
 constexpr std::string_view kDrainRaceNote =
     "Not exact: moves of one priority will race for the remaining bandwidth. In measured drains with a race, "
-    "9% to 34% as many tunnels stayed as predicted, largely other ones, with 67% to 100% of the predicted "
+    "37% to 81% as many tunnels stayed as predicted, mostly other ones, with 54% to 100% of the predicted "
     "bandwidth.";
 
 using DrainObstacles = std::map<TunnelName, DrainObstacle>;
