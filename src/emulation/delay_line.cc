@@ -14,7 +14,7 @@ void DelayLine::set_state(EmulationState state) {
 }
 
 void DelayLine::drop_segments_after(TimePoint cut_time) {
-  entries_.erase(std::ranges::upper_bound(entries_, cut_time, {}, &Entry::due_time), entries_.end());
+  entries_.erase(std::ranges::upper_bound(entries_, cut_time, {}, &Entry::get_due_time), entries_.end());
   has_dropped_ = true;
 }
 
@@ -33,17 +33,18 @@ void DelayLine::push_segment(TimePoint now, Segment segment, Duration slack) {
   }
   // A decreased delay must not let a segment overtake an earlier one.
   const TimePoint due_time =
-      entries_.empty() ? now + delay_ : std::max(now + delay_, entries_.back().due_time);
-  const TimePoint deadline = due_time + slack;
+      entries_.empty() ? now + delay_ : std::max(now + delay_, entries_.back().get_due_time());
+  const TimePoint deadline = slack == Duration::max() ? kNever : due_time + slack;
   // Earlier segments leave no later than this one.
   for (auto entry = entries_.rbegin(); entry != entries_.rend() && entry->deadline > deadline; ++entry) {
     entry->deadline = deadline;
   }
-  entries_.push_back({std::move(segment), due_time, deadline});
+  segment.due_time = due_time;
+  entries_.push_back({std::move(segment), deadline});
 }
 
 std::optional<DelayLine::Segment> DelayLine::pop_due_segment(TimePoint now) {
-  if (entries_.empty() || entries_.front().due_time > now) {
+  if (entries_.empty() || entries_.front().get_due_time() > now) {
     return std::nullopt;
   }
   Segment segment = std::move(entries_.front().segment);
@@ -52,7 +53,7 @@ std::optional<DelayLine::Segment> DelayLine::pop_due_segment(TimePoint now) {
 }
 
 TimePoint DelayLine::get_next_due_time() const {
-  return entries_.empty() ? kNever : entries_.front().due_time;
+  return entries_.empty() ? kNever : entries_.front().get_due_time();
 }
 
 TimePoint DelayLine::get_delivery_deadline() const {
@@ -60,8 +61,8 @@ TimePoint DelayLine::get_delivery_deadline() const {
 }
 
 TimePoint DelayLine::get_last_due_time(TimePoint limit) const {
-  const auto first_later = std::ranges::upper_bound(entries_, limit, {}, &Entry::due_time);
-  return first_later == entries_.begin() ? TimePoint::min() : std::prev(first_later)->due_time;
+  const auto first_later = std::ranges::upper_bound(entries_, limit, {}, &Entry::get_due_time);
+  return first_later == entries_.begin() ? TimePoint::min() : std::prev(first_later)->get_due_time();
 }
 
 }  // namespace pomona

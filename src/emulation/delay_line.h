@@ -24,6 +24,7 @@ class DelayLine {
   struct Segment {
     std::string bytes;
     bool is_close = false;  // The end of the stream, which has no bytes.
+    TimePoint due_time;
   };
 
   explicit DelayLine(Duration delay = {}) : delay_(delay) {}
@@ -34,7 +35,8 @@ class DelayLine {
   // Applies a cut that began at `cut_time` and dropped something. What was due by then is still delivered.
   void drop_segments_after(TimePoint cut_time);
 
-  // A host that batches wake-ups may deliver the segment up to `slack` after it is due.
+  // A host that batches wake-ups may deliver the segment up to `slack` after it is due. With Duration::max(),
+  // the segment asks for no wake-up.
   void push_bytes(TimePoint now, std::string bytes, Duration slack = {});
   void push_close(TimePoint now);
 
@@ -56,8 +58,9 @@ class DelayLine {
  private:
   struct Entry {
     Segment segment;
-    TimePoint due_time;
     TimePoint deadline;
+
+    [[nodiscard]] TimePoint get_due_time() const { return segment.due_time; }
   };
 
   void push_segment(TimePoint now, Segment segment, Duration slack);
@@ -65,7 +68,7 @@ class DelayLine {
   Duration delay_;
   bool is_cut_ = false;
   bool has_dropped_ = false;
-  std::deque<Entry> entries_;  // Both `due_time` and `deadline` are non-decreasing.
+  std::deque<Entry> entries_;  // Both the due time and `deadline` are non-decreasing.
 };
 
 }  // namespace pomona

@@ -28,10 +28,10 @@ class SimulatedBackend final : public ApiBackend {
 
   QueryResult<std::vector<TunnelView>> get_tunnel_page(std::string_view after_name,
                                                        std::size_t max_count) override {
-    return read_router([=](const Router& router) { return router.get_tunnel_page(after_name, max_count); });
+    return read_router([=](Router& router) { return router.get_tunnel_page(after_name, max_count); });
   }
   QueryResult<TunnelView> get_tunnel(std::string_view name) override {
-    return read_router([name](const Router& router) { return router.get_tunnel(name); });
+    return read_router([name](Router& router) { return router.get_tunnel(name); });
   }
   std::vector<LinkView> get_links() override { return read_router(&Router::get_links); }
   std::vector<LinkSummary> get_link_summaries() override { return read_router(&Router::get_link_summaries); }

@@ -83,7 +83,9 @@ void Scenario::TearDown() {
   network_->check_convergence();
   network_->check_release_of_all_tunnels();
   for (const Violation& violation : network_->get_violations()) {
-    ADD_FAILURE() << violation.promise << ": " << violation.message;
+    if (!allowed_violation_text_ || violation.message.find(*allowed_violation_text_) == std::string::npos) {
+      ADD_FAILURE() << violation.promise << ": " << violation.message;
+    }
   }
 }
 

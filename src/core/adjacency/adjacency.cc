@@ -56,7 +56,8 @@ void Adjacency::close_connection(TimePoint now) {
   connection_.reset();
 }
 
-tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, TimePoint now) {
+tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, TimePoint now,
+                                                        TimePoint arrival_time) {
   Connection& connection = *connection_;
   if (frame.has_hello() == connection.peer_nonce.has_value()) {
     return tl::unexpected<std::string>(frame.has_hello() ? "the peer sent a second hello"
@@ -72,10 +73,11 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
   }
   apply_peer_timers(frame.lease());
   const Timers timers = get_negotiated_timers();
-  if (auto result = connection.lease.handle_message(frame.lease(), now, timers); !result) {
+  if (auto result = connection.lease.handle_message(frame.lease(), std::min(now, arrival_time), timers);
+      !result) {
     return result;
   }
-  if (auto result = connection.pacer.handle_frame(frame, now, timers); !result) {
+  if (auto result = connection.pacer.handle_frame(frame, std::min(now, arrival_time), timers); !result) {
     return result;
   }
   connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
@@ -102,11 +104,8 @@ void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
   connection_->lease.extend_term(message, now, get_negotiated_timers());
 }
 
-void Adjacency::handle_keepalive_tick(TimePoint now) {
-  // A recent frame replaces the keepalive. That takes time from the lease's slack, which long links need for
-  // their round trip.
-  const Duration skip_window = timers_.keepalive_interval / 4 - delay_;
-  if (connection_ && now - connection_->lease.get_last_send_time() >= skip_window) {
+void Adjacency::handle_keepalive_tick() {
+  if (connection_) {
     connection_->is_keepalive_due = true;
   }
 }
@@ -158,6 +157,12 @@ TimePoint Adjacency::get_next_deadline() const {
   const bool is_damped = connection_->peer_nonce && !connection_->has_sent_ready;
   return std::min({get_expiry(), is_damped ? damper_.get_release_time() : kNever,
                    connection_->pacer.get_send_time(may_send_payload())});
+}
+
+LinkTiming Adjacency::get_timing() const {
+  LinkTiming timing = connection_->lease.get_timing();
+  timing.round_trip = std::max(timing.round_trip, 2 * delay_);
+  return timing;
 }
 
 Timers Adjacency::get_negotiated_timers() const {

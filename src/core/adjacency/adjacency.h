@@ -30,10 +30,12 @@ class Adjacency {
   void open_connection(TimePoint now, std::uint64_t nonce);
   void close_connection(TimePoint now);
   // Adds the parts that the frame's fragments complete. After an error the caller closes the connection.
-  tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now);
+  // `arrival_time` is that of a frame that waited.
+  tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now,
+                                               TimePoint arrival_time = kNever);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
-  void handle_keepalive_tick(TimePoint now);
+  void handle_keepalive_tick();
   void set_writable(bool is_writable);
 
   [[nodiscard]] bool needs_frame(TimePoint now) const;
@@ -58,6 +60,9 @@ class Adjacency {
     return connection_ ? connection_->lease.get_expiry() : kNever;
   }
   [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool is_keepalive_due() const { return connection_ && connection_->is_keepalive_due; }
+  // Requires a connection.
+  [[nodiscard]] LinkTiming get_timing() const;
   // Returns 0 until the peer's hello has arrived.
   [[nodiscard]] std::uint32_t get_protocol_version() const {
     return connection_ ? connection_->protocol_version : 0;

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/model/ticks.h"
-
 namespace pomona {
 
 AdjacencyTable::AdjacencyTable(Context& context, const RouterSettings& settings) : context_(context) {
@@ -34,7 +32,8 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
   links_.clear();
   std::ranges::transform(adjacencies_, std::back_inserter(links_), &Adjacency::get_link);
   keepalive_interval_ = settings.timers.keepalive_interval;
-  next_tick_ = std::min(next_tick_, get_next_tick(context_.now, keepalive_interval_));
+  // A random phase keeps the routers of one machine from ticking together.
+  schedule_tick(context_.now.monotonic + context_.draw_jitter(keepalive_interval_));
 }
 
 void AdjacencyTable::handle_connected(LinkId link) {
@@ -61,13 +60,13 @@ void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause, 
   }
 }
 
-bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame) {
+bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time) {
   Adjacency* adjacency = find_adjacency(link);
   if (adjacency == nullptr || !adjacency->is_connected()) {
     return false;
   }
   const bool was_up = adjacency->is_up();
-  if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic); !result) {
+  if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic, arrival_time); !result) {
     const bool is_incompatible = frame.has_hello() && find_version_error(frame.hello());
     handle_protocol_error(link, result.error(), is_incompatible ? "incompatible_version" : "protocol_error");
   } else if (adjacency->is_up() && !was_up) {
@@ -94,9 +93,9 @@ bool AdjacencyTable::run_timers() {
   if (context_.now.monotonic < next_tick_) {
     return false;
   }
-  next_tick_ = get_next_tick(context_.now, keepalive_interval_);
+  next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
-    adjacency.handle_keepalive_tick(context_.now.monotonic);
+    adjacency.handle_keepalive_tick();
   }
   return true;
 }

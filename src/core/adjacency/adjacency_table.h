@@ -20,9 +20,11 @@ class AdjacencyTable {
   void handle_closed(LinkId link, std::string_view cause);
   void handle_protocol_error(LinkId link, std::string_view cause, std::string alarm_code = "protocol_error");
   // Returns whether the adjacency is up after `frame`.
-  bool handle_frame(LinkId link, wire::Frame& frame);
+  bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time);
 
   void expire_leases();
+  // The next keepalive tick is at `time` at the latest.
+  void schedule_tick(TimePoint time) { next_tick_ = std::min(next_tick_, time); }
   // Returns whether a keepalive tick has passed.
   bool run_timers();
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -16,7 +16,8 @@ class FramePacer {
   [[nodiscard]] SendBudgets get_budgets() const {
     return {.signaling_bytes = window_.get_free_bytes(),
             .flooding_bytes = get_bulk_budget(flooding_stream_),
-            .plan_bytes = get_bulk_budget(plan_stream_)};
+            .plan_bytes = get_bulk_budget(plan_stream_),
+            .age_bytes = window_.get_free_age_bytes()};
   }
 
   // When an acknowledgment, a fragment or a probe needs a frame, or kNever.

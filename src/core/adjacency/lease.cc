@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace pomona {
 
@@ -11,7 +12,7 @@ Lease::Lease(TimePoint connected_at, const Timers& timers)
       expires_at_(connected_at + timers.hold_time),
       last_sent_at_(epoch_) {}
 
-tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message, TimePoint now,
+tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message, TimePoint received_at,
                                                       const Timers& timers) {
   if (message.timestamp_us() == 0) {
     return tl::unexpected<std::string>("the frame has no timestamp_us");
@@ -21,8 +22,16 @@ tl::expected<void, std::string> Lease::handle_message(const wire::Lease& message
                                       message.echo_timestamp_us(), get_timestamp(last_sent_at_)));
   }
   peer_timestamp_us_ = message.timestamp_us();
-  peer_timestamp_received_at_ = now;
-  extend_term(message, now, timers);
+  timing_.received_at = received_at;
+  timing_.echoed_at = epoch_ + Duration(message.echo_timestamp_us());
+  if (message.echo_timestamp_us() != 0) {
+    const Duration elapsed = std::max(received_at - timing_.echoed_at, Duration{});
+    const Duration round_trip =
+        elapsed - Duration(std::min<std::uint64_t>(message.echo_delay_us(), elapsed.count()));
+    // One late frame does not count.
+    timing_.round_trip = std::min(round_trip, std::exchange(last_round_trip_, round_trip));
+  }
+  extend_term(message, received_at, timers);
   return {};
 }
 
@@ -47,7 +56,7 @@ void Lease::fill_message(wire::Lease& message, TimePoint now) {
   message.set_timestamp_us(get_timestamp(now));
   echoed_timestamp_us_ = peer_timestamp_us_;
   message.set_echo_timestamp_us(peer_timestamp_us_);
-  message.set_echo_delay_us(peer_timestamp_us_ == 0 ? 0 : (now - peer_timestamp_received_at_).count());
+  message.set_echo_delay_us(peer_timestamp_us_ == 0 ? 0 : (now - timing_.received_at).count());
 }
 
 std::uint64_t Lease::get_timestamp(TimePoint time) const {

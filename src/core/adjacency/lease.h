@@ -6,6 +6,7 @@
 
 #include <tl/expected.hpp>
 
+#include "core/model/evidence_limits.h"
 #include "core/model/settings.h"
 #include "core/wire/link_state.pb.h"
 
@@ -16,7 +17,7 @@ class Lease {
   // The first term covers the handshake.
   Lease(TimePoint connected_at, const Timers& timers);
 
-  tl::expected<void, std::string> handle_message(const wire::Lease& message, TimePoint now,
+  tl::expected<void, std::string> handle_message(const wire::Lease& message, TimePoint received_at,
                                                  const Timers& timers);
   // The part of handle_message that can move the expiry. It ignores an invalid echo.
   void extend_term(const wire::Lease& message, TimePoint now, const Timers& timers);
@@ -25,7 +26,8 @@ class Lease {
   // Whether the peer's lease rests on so old an echo that it should not wait for the next tick.
   [[nodiscard]] bool is_echo_urgent(const Timers& timers) const;
   [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }
-  [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
+  // `round_trip` is the measured one.
+  [[nodiscard]] const LinkTiming& get_timing() const { return timing_; }
 
  private:
   [[nodiscard]] std::uint64_t get_timestamp(TimePoint time) const;
@@ -35,7 +37,8 @@ class Lease {
   TimePoint last_sent_at_;
   std::uint64_t peer_timestamp_us_ = 0;
   std::uint64_t echoed_timestamp_us_ = 0;
-  TimePoint peer_timestamp_received_at_;
+  LinkTiming timing_;
+  Duration last_round_trip_{};
 };
 
 }  // namespace pomona

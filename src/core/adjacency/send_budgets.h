@@ -11,6 +11,7 @@ struct SendBudgets {
   std::ptrdiff_t signaling_bytes = 0;
   std::ptrdiff_t flooding_bytes = 0;
   std::ptrdiff_t plan_bytes = 0;
+  std::ptrdiff_t age_bytes = 0;  // For the evidence ages of a keepalive.
 
   [[nodiscard]] bool is_any_exhausted() const {
     return signaling_bytes == 0 || flooding_bytes == 0 || plan_bytes == 0;

@@ -162,8 +162,8 @@ void LinkState::close_link(LinkId link, std::string_view cause) {
   modules_->apply_adjacency_changes();
 }
 
-bool LinkState::handle_frame(LinkId link, wire::Frame& frame) {
-  const bool is_up = modules_->adjacencies.handle_frame(link, frame);
+bool LinkState::handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time) {
+  const bool is_up = modules_->adjacencies.handle_frame(link, frame, arrival_time);
   modules_->apply_adjacency_changes();
   if (!is_up) {
     return false;
@@ -219,6 +219,23 @@ void LinkState::set_writable(LinkId link, bool is_writable) {
 SendBudgets LinkState::get_send_budgets(LinkId link) const {
   const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
   return adjacency == nullptr ? SendBudgets{} : adjacency->get_send_budgets();
+}
+
+LinkTiming LinkState::get_timing(LinkId link) const {
+  return modules_->adjacencies.find_adjacency(link)->get_timing();
+}
+
+void LinkState::schedule_keepalives(TimePoint time) {
+  modules_->adjacencies.schedule_tick(time);
+}
+
+bool LinkState::is_keepalive_due(LinkId link) const {
+  const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
+  return adjacency != nullptr && adjacency->is_keepalive_due();
+}
+
+TimePoint LinkState::get_liveness_deadline() const {
+  return modules_->adjacencies.get_next_deadline();
 }
 
 bool LinkState::needs_frame(LinkId link) const {

@@ -12,6 +12,7 @@
 #include "core/database/graph.h"
 #include "core/link_state/local_link_source.h"
 #include "core/model/context.h"
+#include "core/model/evidence_limits.h"
 #include "core/wire/frame.pb.h"
 
 namespace pomona {
@@ -51,7 +52,9 @@ class LinkState {
   void close_link(LinkId link, std::string_view cause);
   // Returns whether the adjacency is up, so that the rest of `frame` belongs to it. It adds the parts that
   // the frame's fragments complete.
-  bool handle_frame(LinkId link, wire::Frame& frame);
+  bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time = kNever);
+  // Requires a connection on `link`.
+  [[nodiscard]] LinkTiming get_timing(LinkId link) const;
 
   // Returns the changes since the last call, in order. A new adjacency follows the end of the old one.
   std::vector<AdjacencyChange> take_adjacency_changes();
@@ -71,6 +74,11 @@ class LinkState {
   // All are 0 unless the adjacency is up and the link is writable. They grow only in handle_frame and
   // set_writable.
   [[nodiscard]] SendBudgets get_send_budgets(LinkId link) const;
+  // The next keepalives leave at `time` at the latest.
+  void schedule_keepalives(TimePoint time);
+  [[nodiscard]] bool is_keepalive_due(LinkId link) const;
+  // The next keepalive tick, or the earliest end of a lease.
+  [[nodiscard]] TimePoint get_liveness_deadline() const;
   [[nodiscard]] bool needs_frame(LinkId link) const;
   // Adds under 256 KiB to `frame`, which the caller must send. `link` needs a frame, or its adjacency is up.
   // Returns whether the added part is only a keepalive. If `is_shared`, records leave half of their budget to

@@ -13,7 +13,7 @@
 namespace pomona {
 
 enum class FramePriority : std::uint8_t {
-  kKeepalive,  // Only renews the lease, so a host may send it a few milliseconds late to share a wake-up.
+  kKeepalive,  // Only renews the lease and the evidence, so it need not wake the peer.
   kNormal,
 };
 
@@ -49,6 +49,9 @@ struct Output {
   bool has_new_replica_names = false;  // Router::get_replica_names() may have changed.
   // The host starts the next slice at this time at the latest. A time in the past means that work remains.
   TimePoint next_deadline = kNever;
+  // A keepalive needs no slice of its own, but every slice from this time on must receive those that have
+  // arrived. It is never before `next_deadline`.
+  TimePoint read_deadline = kNever;
   WorkUnits work_units = 0;  // What the slice has spent. The simulator's CPU model reads it.
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "core/model/evidence_limits.h"
 #include "core/model/field_checks.h"
 
 namespace pomona {
@@ -12,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kFailureReportDeadline = 2s;  // Promise P3.
 constexpr std::size_t kMaxReplicaCount = 15;
 constexpr std::int64_t kMaxTunnelCount = 10'000'000;
 
@@ -26,12 +26,6 @@ ErrorMessage find_timer_error(std::string_view field, Duration value, Duration m
     return std::nullopt;
   }
   return fmt::format("{} is {} ms; expected {} to {} ms", field, value / 1ms, minimum / 1ms, maximum / 1ms);
-}
-
-// A one-way failure is detected within keepalive_interval + hold_time, and a second, silent failure that
-// blocks its notice within another hold_time.
-Duration compute_double_detection_time(const Timers& timers) {
-  return timers.keepalive_interval + 2 * timers.hold_time;
 }
 
 ErrorMessage find_timers_error(const Timers& timers) {
@@ -48,20 +42,13 @@ ErrorMessage find_timers_error(const Timers& timers) {
     return fmt::format("hold_time is {} ms; expected at least twice keepalive_interval ({} ms)",
                        timers.hold_time / 1ms, timers.keepalive_interval / 1ms);
   }
-  if (compute_double_detection_time(timers) > kFailureReportDeadline) {
-    return fmt::format(
-        "keepalive_interval + 2 * hold_time is {} ms; expected at most {} ms, the deadline for "
-        "reporting a failure",
-        compute_double_detection_time(timers) / 1ms, kFailureReportDeadline / 1ms);
-  }
   return std::nullopt;
 }
 
 // A lease is renewed one round trip plus one keepalive interval after its start, and one more interval is
 // left as slack.
 Duration compute_max_delay(const Timers& timers) {
-  return std::min(timers.hold_time / 2 - timers.keepalive_interval,
-                  kFailureReportDeadline - compute_double_detection_time(timers));
+  return timers.hold_time / 2 - timers.keepalive_interval;
 }
 
 // Returns an upper bound of the size of `link` in a topology record.

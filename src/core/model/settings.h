@@ -81,7 +81,7 @@ inline constexpr std::size_t kMaxTopologyRecordBytes = std::size_t{128} << 10U;
 std::optional<std::string> find_link_error(std::string_view router, const LinkSettings& link);
 
 // Returns a message that names the first invalid field, or nullopt. Timers and delays are invalid if a lease
-// could expire on a healthy link, or if a failure could stay unreported for more than 2 s.
+// could expire on a healthy link.
 std::optional<std::string> find_settings_error(const RouterSettings& settings);
 
 }  // namespace pomona

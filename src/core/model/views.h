@@ -26,12 +26,14 @@ enum class ChangeCause : std::uint8_t {
   kReoptimization,
   kDiversity,
   kConstraintViolation,
+  kUnconfirmed,  // The evidence for the path has expired or returned, or the path was replaced for lack of
+                 // it.
 };
 
 constexpr auto get_enum_names(ChangeCause /*tag*/) {
   return std::to_array<std::string_view>({"request", "start", "link_failure", "preemption", "restoration",
                                           "congestion", "drain", "capacity_change", "reoptimization",
-                                          "diversity", "constraint_violation"});
+                                          "diversity", "constraint_violation", "unconfirmed"});
 }
 
 struct HistoryEntry {

@@ -5,6 +5,7 @@
 #include <array>
 #include <tuple>
 
+#include "core/model/evidence_limits.h"
 #include "core/paths/best_values.h"
 #include "core/paths/edge_filter.h"
 
@@ -241,6 +242,15 @@ ExplanationStep run_explanation_step(PathFinder& finder, const BandwidthView& vi
       reason.blocking_links = list_blocking_links(view, failed.get_query(), relaxed.get_query(), *path);
     }
     return {std::move(reason)};
+  }
+  PathQuery unlimited = relaxed.get_query();
+  unlimited.limits_path_length = false;
+  if (const auto path = finder.find_path(view, unlimited)) {
+    return {Reason{ReasonCode::kMaxDelay,
+                   fmt::format("the path to {} has {} links and {} us of delay; a failure is reported within "
+                               "2 s only up to {} us",
+                               view.get_graph().get_router_name(query.destination), path->edges.size(),
+                               path->delay.count(), get_max_path_delay(path->edges.size()).count())}};
   }
   return {make_reason(view.get_graph(), ReasonCode::kUnreachable, query)};
 }

@@ -1,5 +1,6 @@
 #include "core/paths/path_check.h"
 
+#include "core/model/evidence_limits.h"
 #include "core/paths/explicit_route.h"
 
 namespace pomona {
@@ -60,7 +61,8 @@ std::optional<ReasonCode> check_path(const BandwidthView& view, const PathQuery&
     metric += graph.get_edge(edge).metric;
     delay += Duration(graph.get_edge(edge).delay_us);
   }
-  if (constraints.max_delay && delay > *constraints.max_delay) {
+  if ((constraints.max_delay && delay > *constraints.max_delay) ||
+      (query.limits_path_length && delay > get_max_path_delay(edges.size()))) {
     return ReasonCode::kMaxDelay;
   }
   if (!visits_waypoints(graph, query, edges)) {

@@ -1,5 +1,6 @@
 #include "core/paths/path_finder.h"
 
+#include "core/model/evidence_limits.h"
 #include "core/paths/explicit_route.h"
 #include "core/paths/path_check.h"
 
@@ -40,6 +41,15 @@ std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQ
   // A search that has fallen back to the least delay no longer tracks the metric.
   if (query.max_metric && path.metric > *query.max_metric) {
     return std::nullopt;
+  }
+  if (const Duration max_delay = get_max_path_delay(path.edges.size());
+      query.limits_path_length && path.delay > max_delay) {
+    // Each repetition has a lower bound, so its path has more hops or passes.
+    ResolvedConstraints constraints = get_constraints(query);
+    constraints.max_delay = max_delay;
+    PathQuery bounded_query = query;
+    bounded_query.constraints = &constraints;
+    return find_path(view, bounded_query, discouraged);
   }
   return path;
 }

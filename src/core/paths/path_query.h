@@ -65,6 +65,7 @@ struct PathQuery {
   // A credited edge that is congested stays admitted, but counts as congested, so that one move leaves every
   // congested link that it can.
   bool leaves_congested_links = false;
+  bool limits_path_length = true;  // To get_max_path_delay, which promise P3 needs.
 };
 
 // Effort counts the comparisons of two labels, and kEdgeEffort for each edge examined. This limit bounds the

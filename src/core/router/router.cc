@@ -28,6 +28,7 @@ Output Router::finish_slice() {
     modules_->update_deadline();
   }
   modules_->context.output.next_deadline = modules_->next_deadline;
+  modules_->context.output.read_deadline = modules_->read_deadline;
   modules_->context.output.work_units = modules_->context.budget.get_spent_units();
   return std::exchange(modules_->context.output, {});
 }
@@ -42,8 +43,8 @@ void Router::handle_link_closed(LinkId link, std::string_view cause) {
   modules_->propagate_changes();
 }
 
-void Router::handle_link_frame(LinkId link, std::string_view bytes) {
-  modules_->receive_frame(link, bytes);
+void Router::handle_link_frame(LinkId link, std::string_view bytes, TimePoint arrival_time) {
+  modules_->receive_frame(link, bytes, arrival_time);
 }
 
 void Router::set_link_writable(LinkId link, bool is_writable) {
@@ -61,6 +62,7 @@ void Router::handle_session_closed(const SessionId& session) {
 }
 
 void Router::handle_session_frame(const SessionId& session, std::string_view bytes) {
+  modules_->report_evidence();
   modules_->begin_input().log.handle_session_frame(session, bytes);
   modules_->propagate_log_changes();
 }
@@ -70,6 +72,7 @@ std::vector<std::string> Router::get_replica_names() const {
 }
 
 void Router::handle_storage_synced(std::uint64_t sequence) {
+  modules_->report_evidence();
   modules_->begin_input().log.handle_storage_synced(sequence);
   modules_->propagate_log_changes();
 }
@@ -79,22 +82,25 @@ void Router::handle_storage_failed(std::string_view message) {
 }
 
 void Router::submit_command(RequestId request, Command command) {
+  modules_->report_evidence();
   modules_->begin_input().execute_command(request, std::move(command));
 }
 
-tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnels() const {
+tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnels() {
   return get_tunnel_page({}, SIZE_MAX);
 }
 
 tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnel_page(std::string_view after_name,
-                                                                            std::size_t max_count) const {
+                                                                            std::size_t max_count) {
+  modules_->report_evidence();
   if (auto error = modules_->log.find_read_error()) {
     return tl::unexpected(std::move(*error));
   }
   return modules_->head_end.get_tunnels(after_name, max_count);
 }
 
-tl::expected<TunnelView, CommandError> Router::get_tunnel(std::string_view name) const {
+tl::expected<TunnelView, CommandError> Router::get_tunnel(std::string_view name) {
+  modules_->report_evidence();
   if (auto error = modules_->log.find_read_error()) {
     return tl::unexpected(std::move(*error));
   }
@@ -140,6 +146,7 @@ std::vector<RouteView> Router::get_routes() {
 }
 
 StatusView Router::get_status() {
+  modules_->report_evidence();
   const std::optional<CommandError> write_error = modules_->log.find_write_error();
   const std::set<Drain>& drains = modules_->drains.get_drains();
   StatusView status{.name = modules_->settings.name,

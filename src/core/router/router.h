@@ -33,7 +33,8 @@ class Router {
   // connection replaces the previous one. A malformed frame closes its connection and raises an alarm.
   void handle_link_connected(LinkId link);
   void handle_link_closed(LinkId link, std::string_view cause);
-  void handle_link_frame(LinkId link, std::string_view bytes);
+  // `arrival_time` is for a frame that has waited. It must not precede the sending of the frame.
+  void handle_link_frame(LinkId link, std::string_view bytes, TimePoint arrival_time = kNever);
   // While a connection is not writable, the router sends only keepalives on it. A new connection is writable.
   void set_link_writable(LinkId link, bool is_writable);
 
@@ -52,11 +53,11 @@ class Router {
   void submit_command(RequestId request, Command command);
 
   // Tunnel queries fail with kNotReady until the request log has caught up, and once it is superseded.
-  [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels() const;
+  [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels();
   // The first `max_count` tunnels whose names follow `after_name`.
   [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(
-      std::string_view after_name, std::size_t max_count) const;
-  [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
+      std::string_view after_name, std::size_t max_count);
+  [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name);
   [[nodiscard]] std::vector<LinkView> get_links() const;
   [[nodiscard]] std::vector<LinkSummary> get_link_summaries() const;
   [[nodiscard]] DatabaseView get_database();

@@ -1,4 +1,5 @@
 // Splits a received frame among the modules, and builds at most one frame for each link in each slice.
+#include <fmt/core.h>
 #include <google/protobuf/arena.h>
 
 #include <algorithm>
@@ -54,13 +55,18 @@ void Router::Modules::preview_frame(LinkId link, std::string_view bytes, TimePoi
   }
 }
 
-void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
+void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoint arrival_time) {
   ScratchFrame frame;
   const bool is_decoded = frame.decode(bytes);
   if (is_decoded && is_keepalive(*frame) && link_state.is_adjacency_up(link)) {
     // An invalid lease ends the adjacency, a late one is answered at once, and any may open the send window.
     const bool was_blocked = link_state.get_send_budgets(link).is_any_exhausted();
-    if (!link_state.handle_frame(link, *frame) || was_blocked || link_state.needs_frame(link)) {
+    const bool is_up = link_state.handle_frame(link, *frame, arrival_time);
+    if (is_up) {
+      signaling.get_evidence().set_timing(link, link_state.get_timing(link));
+      receive_ages(link, *frame);
+    }
+    if (!is_up || was_blocked || link_state.needs_frame(link)) {
       begin_input().propagate_changes();
     }
     return;
@@ -70,12 +76,14 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
     link_state.close_link(link, "a frame does not decode");
   } else if (const auto error = find_batch_error(frame->signaling(), link)) {
     link_state.close_link(link, *error);
-  } else if (link_state.handle_frame(link, *frame)) {
+  } else if (link_state.handle_frame(link, *frame, arrival_time)) {
     propagate_changes();  // A detour must know the failures that this frame reports.
+    signaling.get_evidence().set_timing(link, link_state.get_timing(link));
     if (frame->has_scarcity_reports() && reports.handle_reports(frame->scarcity_reports())) {
       head_end.handle_bandwidth_improved();
     }
     signaling.handle_batch(link, frame->signaling());
+    receive_ages(link, *frame);
     for (wire::PlanMessage& message : *frame->mutable_plan_messages()) {
       planning.handle_message(std::move(message));
     }
@@ -83,6 +91,26 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes) {
     return;
   }
   propagate_changes();
+}
+
+void Router::Modules::receive_ages(LinkId link, const wire::Frame& frame) {
+  EvidenceTable& evidence = signaling.get_evidence();
+  evidence.handle_ages(link, {frame.lsp_ages().data(), static_cast<std::size_t>(frame.lsp_ages_size())});
+  if (evidence.get_change_time() <= context.now.monotonic) {
+    begin_input();
+  }
+}
+
+void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
+  EvidenceTable& evidence = signaling.get_evidence();
+  const std::vector<std::uint32_t> ages =
+      evidence.list_ages(link, max_bytes / sizeof(std::uint32_t), context.now.monotonic);
+  frame.mutable_lsp_ages()->Add(ages.begin(), ages.end());
+  if (evidence.take_overdue_list(link, context.now.monotonic)) {
+    context.raise_alarm("link_too_slow", fmt::format("link {} cannot carry the evidence for its tunnels in "
+                                                     "time; their head-ends may report them unconfirmed",
+                                                     ledger.get_link(link).get_view().name));
+  }
 }
 
 TimePoint Router::Modules::get_payload_time(LinkId link) const {
@@ -103,6 +131,9 @@ void Router::Modules::send_frames() {
     const bool has_signaling = has_payload && signaling.has_messages_for(link);
     ScratchFrame frame;
     const SendBudgets budgets = link_state.get_send_budgets(link);
+    if (link_state.is_keepalive_due(link)) {
+      fill_ages(link, *frame, budgets.age_bytes);
+    }
     const bool is_lease_only = link_state.fill_frame(link, *frame, has_payload) && !has_payload;
     if (has_signaling) {
       if (reports.has_reports_for(link)) {

@@ -32,7 +32,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       network(context, settings, link_state.get_graph(), ledger),
       reports(context, settings, network),
       crankback(network),
-      signaling(settings, ledger, crankback),
+      signaling(context, settings, ledger, crankback),
       log(context, settings, stored_state),
       drains(context, settings, log),
       planning(context, settings, network, signaling.get_hops()),
@@ -156,7 +156,16 @@ void Router::Modules::run_deferrable_work() {
   planning.run_due_work();
 }
 
+// Runs after the frames of a slice, whose ages may renew evidence, and before each report of a tunnel.
+void Router::Modules::report_evidence() {
+  if (signaling.get_evidence().get_change_time() <= context.now.monotonic) {
+    begin_input().signaling.report_evidence_changes();
+    head_end.handle_messages();
+  }
+}
+
 void Router::Modules::run_timers() {
+  report_evidence();
   propagate_log_changes();
   link_state.run_timers();
   propagate_changes();
@@ -175,10 +184,13 @@ void Router::Modules::run_timers() {
 }
 
 void Router::Modules::update_deadline() {
+  const EvidenceTable& evidence = signaling.get_evidence();
+  link_state.schedule_keepalives(evidence.get_tick_time());
+  read_deadline = std::min(link_state.get_liveness_deadline(), evidence.get_change_time());
   next_deadline =
-      std::min({link_state.get_next_deadline(), log.get_next_deadline(), drains.get_next_deadline(),
-                disk_fallback_time, network.get_next_deadline(), planning.get_next_deadline(),
-                head_end.get_next_deadline(), congestion.get_next_deadline()});
+      std::min({read_deadline, link_state.get_next_deadline(), log.get_next_deadline(),
+                drains.get_next_deadline(), disk_fallback_time, network.get_next_deadline(),
+                planning.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
   if (signaling.has_unnotified_victims()) {
     next_deadline = context.now.monotonic;
   }

@@ -28,13 +28,16 @@ struct Router::Modules {
   void apply_drains();
   void run_congestion_control();
   void run_deferrable_work();
+  void report_evidence();
   // What each slice does after its inputs.
   void run_timers();
   void update_deadline();
 
   // In router_frames.cc.
   void preview_frame(LinkId link, std::string_view bytes, TimePoint now);
-  void receive_frame(LinkId link, std::string_view bytes);
+  void receive_frame(LinkId link, std::string_view bytes, TimePoint arrival_time);
+  void receive_ages(LinkId link, const wire::Frame& frame);
+  void fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   void send_frames();
   // When `link` next has signaling or plan messages to send.
   [[nodiscard]] TimePoint get_payload_time(LinkId link) const;
@@ -64,6 +67,7 @@ struct Router::Modules {
   // Most slices of an idle router only receive keepalives. They touch no other module, whose memory is cold.
   bool has_work = false;
   TimePoint next_deadline = TimePoint::min();
+  TimePoint read_deadline = TimePoint::min();
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the best known tunnels, if catch-up has not finished.
   // Of the states that catch-up has passed to `head_end` and to `drains`.

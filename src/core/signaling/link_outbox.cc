@@ -50,7 +50,8 @@ bool LinkOutbox::empty() const {
          notices_.empty() && probes_.empty();
 }
 
-std::size_t LinkOutbox::fill_batch(HopTable& hops, wire::SignalingBatch& batch, std::size_t max_bytes) {
+std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, TimePoint now,
+                                   wire::SignalingBatch& batch, std::size_t max_bytes) {
   BatchFiller filler(max_bytes);
   filler.drain(path_tears_, [&](LspId lsp) {
     batch.add_path_tears(to_integer(lsp.tunnel));
@@ -60,8 +61,14 @@ std::size_t LinkOutbox::fill_batch(HopTable& hops, wire::SignalingBatch& batch, 
   filler.drain(path_errors_, [&](const PathErrMessage& error) {
     return encode_and_measure(error, batch.add_path_errors());
   });
-  filler.drain(resvs_, [&](const ResvMessage& resv) {
-    return hops.find(resv.lsp) != nullptr ? encode_and_measure(resv, batch.add_resvs()) : 0;
+  filler.drain(resvs_, [&](ResvMessage& resv) -> std::size_t {
+    const Hop* hop = hops.find(resv.lsp);
+    if (hop == nullptr || hop->in_label != resv.label) {
+      return 0;
+    }
+    resv.age_ms = evidence.start_listing(hop->in_label, hop->in_link, now);
+    resv.age_limit = evidence.get_limit(hop->in_label);
+    return encode_and_measure(resv, batch.add_resvs());
   });
   filler.drain(paths_, [&](LspId lsp) -> std::size_t {
     Hop* hop = hops.find(lsp);
@@ -69,6 +76,7 @@ std::size_t LinkOutbox::fill_batch(HopTable& hops, wire::SignalingBatch& batch, 
       return 0;
     }
     hop->phase = HopPhase::kPathSent;
+    hop->path.round_trip += evidence.get_round_trip(hop->out_link);
     return encode_and_measure(hop->path, batch.add_paths());
   });
   filler.drain(notices_,

@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "core/signaling/evidence_table.h"
 #include "core/signaling/hop_table.h"
 #include "core/wire/signaling.pb.h"
 
@@ -23,7 +24,8 @@ class LinkOutbox {
   [[nodiscard]] bool empty() const;
 
   // Moves messages into `batch`, releases first, until they reach `max_bytes`. Returns their number.
-  std::size_t fill_batch(HopTable& hops, wire::SignalingBatch& batch, std::size_t max_bytes);
+  std::size_t fill_batch(HopTable& hops, EvidenceTable& evidence, TimePoint now, wire::SignalingBatch& batch,
+                         std::size_t max_bytes);
 
  private:
   std::vector<LspId> path_tears_;

@@ -7,6 +7,8 @@
 namespace pomona {
 namespace {
 
+using std::chrono::milliseconds;
+
 constexpr int kMaxRouteSize = kMaxHopCount;
 constexpr std::uint32_t kMaxCrankbackCount = 16;
 
@@ -131,6 +133,8 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
   encoded.set_hop_index(message.hop_index);
   encoded.set_crankback_budget(message.crankback_budget);
   encoded.set_crankback_count(message.crankback_count);
+  encoded.set_round_trip_us(
+      static_cast<std::uint32_t>(std::min(message.round_trip, kMaxEvidenceAge).count()));
   encoded.set_is_head_end_routed(message.is_head_end_routed);
   encoded.set_may_wait(message.may_wait);
   encode_ids(message.victims, *encoded.mutable_victims());
@@ -153,6 +157,7 @@ PathMessage decode_message(const wire::Path& encoded) {
           .hop_index = encoded.hop_index() + 1,
           .crankback_budget = encoded.crankback_budget(),
           .crankback_count = encoded.crankback_count(),
+          .round_trip = Duration(encoded.round_trip_us()),
           .explicit_route = decode_ids<Route>(encoded.explicit_route()),
           .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr,
           .victims = decode_ids<std::vector<TunnelId>>(encoded.victims())};
@@ -161,6 +166,9 @@ PathMessage decode_message(const wire::Path& encoded) {
 void encode_message(const ResvMessage& message, wire::Resv& encoded) {
   encode_lsp(message.lsp, encoded);
   encoded.set_label(message.label);
+  encoded.set_age_ms(message.age_ms);
+  encoded.set_age_limit_ms(static_cast<std::uint32_t>(message.age_limit.age / milliseconds(1)));
+  encoded.set_hop_allowance_ms(static_cast<std::uint32_t>(message.age_limit.hop_allowance / milliseconds(1)));
   encoded.set_crankback_count(message.crankback_count);
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
   encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
@@ -174,7 +182,11 @@ ResvMessage decode_message(const wire::Resv& encoded) {
                       .label = encoded.label(),
                       .crankback_count = encoded.crankback_count(),
                       .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
-                      .recorded_route = decode_ids<Route>(encoded.recorded_route())};
+                      .recorded_route = decode_ids<Route>(encoded.recorded_route()),
+                      .age_ms = encoded.age_ms(),
+                      .age_limit = {milliseconds(encoded.age_limit_ms()),
+                                    std::clamp<Duration>(milliseconds(encoded.hop_allowance_ms()),
+                                                         kMinHopAllowance, kMaxHopAllowance)}};
   for (const wire::TunnelName& victim : encoded.victims()) {
     message.victims.push_back({victim.head_end(), victim.name()});
   }

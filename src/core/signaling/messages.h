@@ -9,6 +9,7 @@
 
 #include "core/ledger/reservation.h"
 #include "core/model/commands.h"
+#include "core/model/evidence_limits.h"
 #include "core/paths/constraints.h"
 
 namespace pomona {
@@ -32,6 +33,7 @@ struct PathMessage {
   std::uint32_t hop_index = 0;  // Of the link in `explicit_route` that the holder of this message sends on.
   std::uint32_t crankback_budget = 0;
   std::uint32_t crankback_count = 0;
+  Duration round_trip{};  // Of the links that the Path has crossed.
   Route explicit_route;
   std::shared_ptr<const ResolvedConstraints> constraints;  // Null if there are none.
   std::vector<TunnelId> victims;  // Up to kMaxPathVictimCount that the links passed have claimed.
@@ -46,6 +48,8 @@ struct ResvMessage {
   BandwidthSamples samples;
   Route recorded_route;
   std::vector<TunnelName> victims;
+  std::uint32_t age_ms = 0;
+  AgeLimit age_limit;
 };
 
 struct PathErrMessage {
@@ -91,7 +95,15 @@ struct ProbeMessage {
   std::vector<ProbeHop> hops;
 };
 
+// For the own head-end only: the evidence for an established LSP has expired, or has returned. It precedes
+// the Resv of an LSP whose evidence is too old from the start.
+struct EvidenceMessage {
+  LspId lsp;
+  bool is_confirmed = false;
+};
+
 // A message that travels upstream, and ends at the head-end.
-using UpstreamMessage = std::variant<ResvMessage, PathErrMessage, NoticeMessage, ProbeMessage>;
+using UpstreamMessage =
+    std::variant<ResvMessage, PathErrMessage, NoticeMessage, ProbeMessage, EvidenceMessage>;
 
 }  // namespace pomona

@@ -29,8 +29,10 @@ ReserveRequest make_reserve_request(const PathMessage& path, std::size_t upstrea
 
 }  // namespace
 
-Signaling::Signaling(const RouterSettings& settings, Ledger& ledger, CrankbackRouter& crankback_router)
-    : settings_(settings),
+Signaling::Signaling(const Context& context, const RouterSettings& settings, Ledger& ledger,
+                     CrankbackRouter& crankback_router)
+    : context_(context),
+      settings_(settings),
       own_id_(make_router_id(settings.name)),
       ledger_(ledger),
       crankback_router_(crankback_router) {}
@@ -51,6 +53,7 @@ std::vector<UpstreamMessage> Signaling::take_head_end_messages() {
 }
 
 void Signaling::handle_adjacency_up(LinkId link) {
+  evidence_.set_timing(link, {});
   outboxes_.try_emplace(link);
 }
 
@@ -66,6 +69,7 @@ void Signaling::handle_adjacency_down(LinkId link) {
     }
   }
   outboxes_.erase(link);
+  evidence_.remove_link(link);
   resume_waiting_hops();
 }
 
@@ -98,7 +102,14 @@ bool Signaling::has_messages_for(LinkId link) const {
 }
 
 void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t max_bytes) {
-  sent_message_count_ += outboxes_.at(link).fill_batch(hops_, batch, max_bytes);
+  sent_message_count_ +=
+      outboxes_.at(link).fill_batch(hops_, evidence_, context_.now.monotonic, batch, max_bytes);
+}
+
+void Signaling::report_evidence_changes() {
+  for (const auto [label, is_confirmed] : evidence_.take_changes(context_.now.monotonic)) {
+    head_end_messages_.emplace_back(EvidenceMessage{hops_.find_by_label(label)->path.lsp, is_confirmed});
+  }
 }
 
 void Signaling::fill_status(StatusView& status) const {
@@ -176,7 +187,10 @@ void Signaling::terminate_path(PathMessage path, LinkId in_link) {
   }
   ResvMessage resv{
       .lsp = path.lsp, .crankback_count = path.crankback_count, .recorded_route = get_recorded_route(path)};
-  confirm_hop(hops_.insert(std::move(path), in_link, kNoLink), std::move(resv));
+  const AgeLimit limit = AgeLimit::compute_for_tail_end(path.explicit_route.size(), path.round_trip);
+  Hop& hop = hops_.insert(std::move(path), in_link, kNoLink);
+  evidence_.confirm_tail_end(hop.in_label, limit);
+  confirm_hop(hop, std::move(resv));
 }
 
 void Signaling::refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason) {
@@ -207,9 +221,11 @@ tl::expected<Admission, ReasonCode> Signaling::reserve_next_link(const PathMessa
 void Signaling::handle_message(ResvMessage resv, LinkId link) {
   Hop* hop = find_hop_by_out_link(resv.lsp, link);
   if (hop == nullptr || hop->phase != HopPhase::kPathSent) {
+    evidence_.unbind_label(link, resv.label);
     return;
   }
   hop->out_label = resv.label;
+  evidence_.confirm_hop(hop->in_label, link, resv.label, resv.age_ms, resv.age_limit);
   if (resv.recorded_route.size() > hop->path.hop_index) {
     hop->path.explicit_route = resv.recorded_route;
   }
@@ -268,6 +284,9 @@ void Signaling::confirm_hop(Hop& hop, ResvMessage resv) {
   if (hop.out_link != kNoLink) {
     contention_.remove(hop.out_link, hop.path);
     append_sample(resv.samples, hop.out_link);
+  }
+  if (hop.in_link == kNoLink && !evidence_.start_watching(hop.in_label, context_.now.monotonic)) {
+    head_end_messages_.emplace_back(EvidenceMessage{hop.path.lsp, false});
   }
   send_upstream(hop.in_link, std::move(resv));
 }
@@ -334,6 +353,7 @@ void Signaling::release_hop(Hop& hop) {
     ledger_.release(hop.out_link, hop.path.lsp);
     contention_.remove(hop.out_link, hop.path);
   }
+  evidence_.remove_hop(hop.in_label, hop.in_link, hop.out_link, hop.out_label);
   hops_.erase(hop);
 }
 

@@ -27,7 +27,8 @@ class CrankbackRouter {
 
 class Signaling {
  public:
-  Signaling(const RouterSettings& settings, Ledger& ledger, CrankbackRouter& crankback_router);
+  Signaling(const Context& context, const RouterSettings& settings, Ledger& ledger,
+            CrankbackRouter& crankback_router);
 
   // Head-end calls. Every answer, even an immediate refusal, arrives through take_head_end_messages().
   void start_setup(PathMessage path);
@@ -56,6 +57,10 @@ class Signaling {
 
   [[nodiscard]] bool has_messages_for(LinkId link) const;
   void fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t max_bytes);
+
+  // Tells the head-end of each LSP whose evidence has expired or returned.
+  void report_evidence_changes();
+  [[nodiscard]] EvidenceTable& get_evidence() { return evidence_; }
 
   [[nodiscard]] const HopTable& get_hops() const { return hops_; }
   void fill_status(StatusView& status) const;
@@ -98,12 +103,14 @@ class Signaling {
     }
   }
 
+  const Context& context_;
   const RouterSettings& settings_;
   const RouterId own_id_;
   Ledger& ledger_;
   CrankbackRouter& crankback_router_;
   HopTable hops_;
   ContentionTable contention_;
+  EvidenceTable evidence_;
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
   std::deque<std::pair<LspId, std::size_t>> unnotified_victims_;  // A claimant, and the next victim's index.

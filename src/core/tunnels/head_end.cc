@@ -21,7 +21,7 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& n
       engine_(context, settings, network, signaling, table_, selector_, boot_id),
       path_hints_(context, log, table_),
       lifecycle_(context, settings, network, signaling, table_, engine_, path_hints_),
-      moves_(context, network, signaling, table_, selector_, engine_, lifecycle_),
+      moves_(context, settings, network, signaling, table_, selector_, engine_, lifecycle_),
       requests_(context, settings, log, table_, groups_, engine_, lifecycle_, path_hints_),
       previewer_(context, settings, network, table_, groups_, selector_),
       tracer_(context, network, signaling) {}
@@ -115,7 +115,7 @@ TimePoint HeadEnd::get_next_deadline() const {
 void HeadEnd::fill_status(StatusView& status) const {
   for (const auto& [id, tunnel] : table_.get_all()) {
     if (tunnel.saved) {
-      ++(tunnel.active ? status.up_tunnel_count : status.down_tunnel_count);
+      ++(tunnel.is_up() ? status.up_tunnel_count : status.down_tunnel_count);
     }
     status.has_pending_moves |=
         tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove && engine_.has_pending_work();
@@ -186,6 +186,19 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
     const auto cause =
         static_cast<MoveCause>(std::ranges::find(kMoveNoticeKinds, notice.kind) - kMoveNoticeKinds.begin());
     moves_.handle_move_request(*tunnel, {notice.link, edge, cause});
+  }
+}
+
+void HeadEnd::handle_message(const EvidenceMessage& evidence) {
+  const auto [tunnel, role] = find_owner(evidence.lsp);
+  if (tunnel == nullptr) {
+    return;
+  }
+  if (role == LspRole::kActive) {
+    lifecycle_.set_confirmed(*tunnel, evidence.is_confirmed);
+    moves_.schedule_replacement(*tunnel);
+  } else if (!evidence.is_confirmed) {
+    handle_lsp_lost(*tunnel, role, ChangeCause::kUnconfirmed, {});
   }
 }
 

@@ -56,6 +56,7 @@ class HeadEnd {
   void handle_message(ResvMessage resv);
   void handle_message(const PathErrMessage& error);
   void handle_message(const NoticeMessage& notice);
+  void handle_message(const EvidenceMessage& evidence);
   void handle_message(const ProbeMessage& probe) { tracer_.handle_probe(probe); }
   void handle_lost_edges(std::vector<EdgeIndex> lost_edges);
   void handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason);

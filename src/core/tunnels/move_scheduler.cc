@@ -34,10 +34,11 @@ constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
 
 }  // namespace
 
-MoveScheduler::MoveScheduler(Context& context, const TeDatabase& network, Signaling& signaling,
-                             TunnelTable& table, PathSelector& selector, SetupEngine& engine,
-                             TunnelLifecycle& lifecycle)
+MoveScheduler::MoveScheduler(Context& context, const RouterSettings& settings, const TeDatabase& network,
+                             Signaling& signaling, TunnelTable& table, PathSelector& selector,
+                             SetupEngine& engine, TunnelLifecycle& lifecycle)
     : context_(context),
+      settings_(settings),
       network_(network),
       signaling_(signaling),
       table_(table),
@@ -80,10 +81,24 @@ void MoveScheduler::schedule_reoptimization() {
   unvisited_count_ = table_.get_all().size();
 }
 
+void MoveScheduler::schedule_replacement(const Tunnel& tunnel) {
+  if (!tunnel.is_up()) {
+    deferred_reviews_.emplace(get_replacement_time(tunnel), tunnel.id);
+  }
+}
+
+TimePoint MoveScheduler::get_replacement_time(const Tunnel& tunnel) const {
+  return tunnel.unconfirmed_since == kNever ? kNever : tunnel.unconfirmed_since + settings_.timers.hold_time;
+}
+
 void MoveScheduler::handle_move_failed(Tunnel& tunnel, SetupResult result) {
   const ChangeCause cause = result.goal.cause;
   if (cause == ChangeCause::kConstraintViolation) {
     lifecycle_.take_down(tunnel, cause, std::move(*result.reason));
+    return;
+  }
+  if (cause == ChangeCause::kUnconfirmed) {
+    lifecycle_.take_down(tunnel, cause, *tunnel.reason);
     return;
   }
   const std::vector<LinkId>& links = result.goal.links_to_leave;
@@ -106,8 +121,8 @@ void MoveScheduler::run_due_work() {
     last_drain_retry_ = now;
     due_reviews_.merge(std::exchange(drain_blocked_tunnels_, {}));
   }
-  while (!deferred_drains_.empty() && deferred_drains_.begin()->first <= now) {
-    due_reviews_.insert(deferred_drains_.extract(deferred_drains_.begin()).value().second);
+  while (!deferred_reviews_.empty() && deferred_reviews_.begin()->first <= now) {
+    due_reviews_.insert(deferred_reviews_.extract(deferred_reviews_.begin()).value().second);
   }
   if (penalty_retry_time_ <= now) {
     penalty_retry_time_ = kNever;
@@ -131,7 +146,8 @@ TimePoint MoveScheduler::get_next_deadline() const {
     return context_.now.monotonic;
   }
   return std::min({unvisited_count_ > 0 ? next_pass_step_ : kNever, get_drain_retry_time(),
-                   penalty_retry_time_, deferred_drains_.empty() ? kNever : deferred_drains_.begin()->first});
+                   penalty_retry_time_,
+                   deferred_reviews_.empty() ? kNever : deferred_reviews_.begin()->first});
 }
 
 void MoveScheduler::fill_status(StatusView& status) const {
@@ -164,7 +180,7 @@ void MoveScheduler::schedule_drain_moves() {
 void MoveScheduler::start_drain_move(Tunnel& tunnel) {
   if (const TimePoint start_time = drain_start_times_[tunnel.saved->spec.priority];
       context_.now.monotonic < start_time) {
-    deferred_drains_.emplace(start_time, tunnel.id);
+    deferred_reviews_.emplace(start_time, tunnel.id);
   } else {
     start_move(tunnel, ChangeCause::kDrain);
   }
@@ -184,7 +200,9 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   std::erase_if(tunnel.move_requests, [&](const MoveRequest& request) {
     return std::ranges::count(tunnel.active->edges, request.edge) == 0;
   });
-  if (tunnel.saved->constraints && !selector_.is_permitted(tunnel, *tunnel.active)) {
+  if (get_replacement_time(tunnel) <= context_.now.monotonic) {
+    start_move(tunnel, ChangeCause::kUnconfirmed);
+  } else if (tunnel.saved->constraints && !selector_.is_permitted(tunnel, *tunnel.active)) {
     start_move(tunnel, ChangeCause::kConstraintViolation);
   } else if (!tunnel.move_requests.empty()) {
     start_requested_move(tunnel);
@@ -228,7 +246,8 @@ void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<Li
                .demand = tunnel.saved,
                .deadline = context_.now.monotonic + kMoveTimeout,
                .links_to_leave = std::move(links_to_leave),
-               .allows_drained = cause == ChangeCause::kDrain || cause == ChangeCause::kConstraintViolation});
+               .allows_drained = cause == ChangeCause::kDrain || cause == ChangeCause::kConstraintViolation ||
+                                 cause == ChangeCause::kUnconfirmed});
 }
 
 void MoveScheduler::continue_reoptimization() {
@@ -247,7 +266,7 @@ void MoveScheduler::continue_reoptimization() {
         time > context_.now.monotonic) {
       penalty_retry_time_ =
           std::min(penalty_retry_time_, std::max(time, context_.now.monotonic + kMinPenaltyRetryInterval));
-    } else if (entry->second.is_idle()) {
+    } else if (entry->second.is_idle() && entry->second.is_up()) {
       start_move(entry->second, ChangeCause::kReoptimization);
     }
   }

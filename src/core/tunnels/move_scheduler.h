@@ -11,19 +11,22 @@ namespace pomona {
 
 class MoveScheduler {
  public:
-  MoveScheduler(Context& context, const TeDatabase& network, Signaling& signaling, TunnelTable& table,
-                PathSelector& selector, SetupEngine& engine, TunnelLifecycle& lifecycle);
+  MoveScheduler(Context& context, const RouterSettings& settings, const TeDatabase& network,
+                Signaling& signaling, TunnelTable& table, PathSelector& selector, SetupEngine& engine,
+                TunnelLifecycle& lifecycle);
 
   void handle_graph_changes(const GraphChanges& changes);
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
   void schedule_reoptimization();
+  // A tunnel that stays unconfirmed for one hold time gets a new LSP, so no lost release leaves it down.
+  void schedule_replacement(const Tunnel& tunnel);
 
   void handle_move_failed(Tunnel& tunnel, SetupResult result);
 
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const {
-    return !due_reviews_.empty() || !deferred_drains_.empty() || unvisited_count_ > 0;
+    return !due_reviews_.empty() || !deferred_reviews_.empty() || unvisited_count_ > 0;
   }
   void fill_status(StatusView& status) const;
 
@@ -31,6 +34,7 @@ class MoveScheduler {
   [[nodiscard]] TimePoint get_drain_retry_time() const;
   void schedule_drain_moves();
   void start_drain_move(Tunnel& tunnel);
+  [[nodiscard]] TimePoint get_replacement_time(const Tunnel& tunnel) const;
   // Starts the move that `tunnel` needs most, if it is up and has no setup.
   void review_tunnel(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
@@ -39,6 +43,7 @@ class MoveScheduler {
   void continue_reoptimization();
 
   Context& context_;
+  const RouterSettings& settings_;
   const TeDatabase& network_;
   Signaling& signaling_;
   TunnelTable& table_;
@@ -47,10 +52,11 @@ class MoveScheduler {
   TunnelLifecycle& lifecycle_;
 
   std::set<TunnelId> due_reviews_;
+  // Unconfirmed tunnels, and those that let higher priorities leave a drain first.
+  std::set<std::pair<TimePoint, TunnelId>> deferred_reviews_;
 
   std::array<TimePoint, kPriorityCount> drain_start_times_{};
-  std::set<std::pair<TimePoint, TunnelId>> deferred_drains_;  // They let higher priorities leave first.
-  std::set<TunnelId> drain_blocked_tunnels_;                  // They found no way off a drained element.
+  std::set<TunnelId> drain_blocked_tunnels_;  // They found no way off a drained element.
   bool has_ted_improved_ = false;
   TimePoint last_drain_retry_;
 

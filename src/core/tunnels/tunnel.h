@@ -172,10 +172,11 @@ struct Tunnel {
   std::shared_ptr<const Demand> saved;  // Null until the first request is committed.
   std::uint64_t revision = 0;
 
-  std::optional<Lsp> active;         // The tunnel is up exactly while it has one.
-  std::unique_ptr<Lsp> uncommitted;  // Reserved for a client's request that is being saved.
-  SetupSlot reroute;                 // A restoration or a move, for `saved`.
-  SetupSlot change;                  // A client's request.
+  std::optional<Lsp> active;
+  TimePoint unconfirmed_since = kNever;  // When the evidence for `active` expired.
+  std::unique_ptr<Lsp> uncommitted;      // Reserved for a client's request that is being saved.
+  SetupSlot reroute;                     // A restoration or a move, for `saved`.
+  SetupSlot change;                      // A client's request.
   ReleasedBandwidth released;
   std::vector<MoveRequest> move_requests;
   // Of its last two moves away from congestion, oldest first.
@@ -187,7 +188,8 @@ struct Tunnel {
   std::optional<Reason> reason;
   std::vector<HistoryEntry> history;
 
-  // Whether it is up, and no other LSP is on its way.
+  [[nodiscard]] bool is_up() const { return active && unconfirmed_since == kNever; }
+  // Whether it has an active LSP, and no other LSP is on its way.
   [[nodiscard]] bool is_idle() const { return active && !uncommitted && !reroute && !change; }
   // Returns nullptr if no LSP has `role`.
   [[nodiscard]] const Lsp* find_lsp(LspRole role) const;

@@ -62,6 +62,23 @@ void TunnelLifecycle::cancel_move(Tunnel& tunnel) {
   }
 }
 
+void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed) {
+  tunnel.unconfirmed_since = is_confirmed ? kNever : context_.now.monotonic;
+  tunnel.last_route = is_confirmed ? Route() : tunnel.active->route;
+  tunnel.path_changed = context_.now.wall;
+  if (is_confirmed) {
+    tunnel.reason.reset();
+    if (tunnel.reroute && tunnel.reroute->cause == ChangeCause::kUnconfirmed) {
+      cancel_move(tunnel);
+    }
+  } else {
+    tunnel.reason = {ReasonCode::kUnconfirmed, fmt::format("the path has not been confirmed for {} ms",
+                                                           kMaxEvidenceAge / std::chrono::milliseconds(1))};
+  }
+  table_.record_change(tunnel, ChangeCause::kUnconfirmed,
+                       is_confirmed ? "the path is confirmed again" : tunnel.reason->message);
+}
+
 void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason) {
   const bool is_start = cause == ChangeCause::kStart;
   // After a restart, the TED shows this head-end's old reservations until the link owners advertise again.
@@ -93,7 +110,7 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
 
 // Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
 void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace) {
-  if (!tunnel.active || tunnel.active->route != lsp.route) {
+  if (!tunnel.is_up() || tunnel.active->route != lsp.route) {
     tunnel.path_changed = context_.now.wall;
   }
   if (cause == ChangeCause::kCongestion) {
@@ -126,6 +143,7 @@ void TunnelLifecycle::release_active(Tunnel& tunnel, ChangeCause cause) {
     }
     signaling_.tear_down(tunnel.active->id);
     tunnel.active.reset();
+    tunnel.unconfirmed_since = kNever;
     engine_.wake_partners(tunnel);
   }
 }

@@ -28,6 +28,8 @@ class TunnelLifecycle {
   void activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
   void cancel_move(Tunnel& tunnel);
 
+  // The evidence for the active LSP has expired or returned. The reservation stays in both cases.
+  void set_confirmed(Tunnel& tunnel, bool is_confirmed);
   // Reports the tunnel down, releases its path and starts its restoration.
   void take_down(Tunnel& tunnel, ChangeCause cause, Reason reason);
 

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kMaxHistorySize = 16;
 
 TunnelState get_state(const Tunnel& tunnel) {
-  return tunnel.active ? TunnelState::kUp : TunnelState::kDown;
+  return tunnel.is_up() ? TunnelState::kUp : TunnelState::kDown;
 }
 
 // Returns whether the saved request of `tunnel`, or its change in progress, has `partner` as diverse_from.
@@ -115,7 +115,7 @@ void TunnelTable::record_change(Tunnel& tunnel, ChangeCause cause, std::string m
   if (tunnel.history.size() == kMaxHistorySize) {
     tunnel.history.erase(tunnel.history.begin());
   }
-  tunnel.history.push_back({context_.now.wall, tunnel.active.has_value(), cause, std::move(message)});
+  tunnel.history.push_back({context_.now.wall, tunnel.is_up(), cause, std::move(message)});
   publish_event(tunnel, get_state(tunnel), cause, trace);
 }
 
@@ -153,10 +153,10 @@ TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) c
                   .head_end = settings_.name,
                   .spec = tunnel.saved->spec,
                   .revision = tunnel.revision,
-                  .is_up = tunnel.active.has_value(),
+                  .is_up = tunnel.is_up(),
                   .path_changed = tunnel.path_changed,
                   .reason = tunnel.reason};
-  if (tunnel.active) {
+  if (tunnel.is_up()) {
     view.path = network_.get_link_names(tunnel.active->edges);
     view.path_delay = network_.measure_path(tunnel.active->edges).delay;
   } else {

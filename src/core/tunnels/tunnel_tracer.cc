@@ -13,7 +13,7 @@ TunnelTracer::TunnelTracer(Context& context, const TeDatabase& network, Signalin
     : context_(context), network_(network), signaling_(signaling) {}
 
 void TunnelTracer::start_trace(RequestId request, const Tunnel& tunnel) {
-  if (!tunnel.active) {
+  if (!tunnel.is_up()) {
     CommandError error{ErrorCode::kRefused,
                        fmt::format("{} is down: {}", tunnel.name, tunnel.reason->message), tunnel.reason};
     context_.send_reply(request, tl::unexpected(std::move(error)));

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "core/model/evidence_limits.h"
 #include "core/request_log/copy_storage.h"
 #include "daemon/pomonad/reload_request.h"
 #include "daemon/transport/clock.h"
@@ -74,6 +75,7 @@ void Daemon::serve_until_stopped() {
   notify_service_manager("READY=1");
   while (!is_stopping_) {
     host_.run_ready_work();
+    http_->set_load_shedding(loop_.get_lag() > kMaxWakeupDelay);
     loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline());
   }
   notify_service_manager("STOPPING=1");

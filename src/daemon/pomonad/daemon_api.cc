@@ -34,11 +34,11 @@ Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes) {
 
 tl::expected<std::vector<TunnelView>, CommandError> Daemon::get_tunnel_page(std::string_view after_name,
                                                                             std::size_t max_count) {
-  return host_.run_query([&](const Router& router) { return router.get_tunnel_page(after_name, max_count); });
+  return host_.run_query([&](Router& router) { return router.get_tunnel_page(after_name, max_count); });
 }
 
 tl::expected<TunnelView, CommandError> Daemon::get_tunnel(std::string_view name) {
-  return host_.run_query([name](const Router& router) { return router.get_tunnel(name); });
+  return host_.run_query([name](Router& router) { return router.get_tunnel(name); });
 }
 
 std::vector<LinkView> Daemon::get_links() {

@@ -65,7 +65,12 @@ bool RouterHost::has_inputs() const {
 
 void RouterHost::begin_slice() {
   ++slice_count_;
-  const Instant now = read_clocks();
+  Instant now = read_clocks();
+  if (now.monotonic >= read_deadline_) {
+    transport_.read_quiet_frames();
+    transport_.run_timers(read_monotonic_clock());
+    now = read_clocks();
+  }
   const std::vector<StreamEvent> events = transport_.take_events();
   for (const StreamEvent& event : events) {
     const auto* link = std::get_if<LinkId>(&event.stream);
@@ -77,8 +82,12 @@ void RouterHost::begin_slice() {
   for (const StreamEvent& event : events) {
     if (const auto* link = std::get_if<LinkId>(&event.stream)) {
       deliver_link_event(*link, event);
-    } else {
-      deliver_session_event(std::get<SessionId>(event.stream), event);
+    }
+  }
+  // A session's frame may cause a reply, which must see the evidence that the links have brought.
+  for (const StreamEvent& event : events) {
+    if (const auto* session = std::get_if<SessionId>(&event.stream)) {
+      deliver_session_event(*session, event);
     }
   }
   for (const StorageResult& result : storage_results_.take_values()) {
@@ -99,7 +108,7 @@ void RouterHost::deliver_link_event(LinkId link, const StreamEvent& event) {
     case StreamEvent::Kind::kConnected:
       return router_.handle_link_connected(link);
     case StreamEvent::Kind::kFrame:
-      return router_.handle_link_frame(link, event.data);
+      return router_.handle_link_frame(link, event.data, event.arrival_time);
     case StreamEvent::Kind::kBlocked:
     case StreamEvent::Kind::kWritable:
       return router_.set_link_writable(link, event.kind == StreamEvent::Kind::kWritable);
@@ -125,6 +134,7 @@ void RouterHost::deliver_session_event(const SessionId& session, const StreamEve
 void RouterHost::finish_slice() {
   Output output = router_.finish_slice();
   next_deadline_ = output.next_deadline;
+  read_deadline_ = output.read_deadline;
   // Read before any frame leaves, so that no event of a neighbor precedes the event that caused it.
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.

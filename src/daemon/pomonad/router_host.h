@@ -64,6 +64,7 @@ class RouterHost {
   EventHandler publish_events_;
   Router router_;
   TimePoint next_deadline_{};
+  TimePoint read_deadline_{};
   std::uint64_t slice_count_ = 0;
   std::uint64_t last_request_number_ = 0;
   std::deque<std::pair<RequestId, Command>> commands_;

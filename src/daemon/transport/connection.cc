@@ -15,15 +15,20 @@ constexpr std::size_t kMaxReadBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 20U;
 constexpr std::size_t kMaxIdleBufferBytes = 1024;
 
-// How late a delayed segment may leave, in order to share a wake-up. See journal/event-loop.md.
+// How late a delayed segment may leave, in order to share a wake-up.
 constexpr Duration kFrameSlack = std::chrono::microseconds(50);
-constexpr Duration kKeepaliveSlack = std::chrono::milliseconds(10);
+// The low-water mark of a local link. It holds the keepalives of one interval for up to about 100 LSPs.
+constexpr int kWakeupBytes = 1024;
 
 // Above every delay that a configuration permits.
 constexpr Duration kMaxMarkedDelay = std::chrono::seconds(1);
 
 Duration get_slack(Marker::Kind kind) {
-  return kind == Marker::Kind::kKeepalivesDue ? kKeepaliveSlack : kFrameSlack;
+  return kind == Marker::Kind::kKeepalivesDue ? Duration::max() : kFrameSlack;
+}
+
+Marker make_ports_marker(std::uint16_t sender_port, std::uint16_t receiver_port) {
+  return {Marker::Kind::kPorts, TimePoint(Duration(std::int64_t{sender_port} << 16U | receiver_port))};
 }
 
 void append_buffer(std::string& buffer, std::string suffix) {
@@ -81,25 +86,29 @@ void Connection::queue_frame(std::string_view frame, FramePriority priority) {
 }
 
 void Connection::flush_frames(TimePoint now) {
-  const bool has_frames = !queued_plaintext_.empty();
   const FramePriority priority = std::exchange(queued_priority_, FramePriority::kKeepalive);
-  const Marker::Kind kind = has_frames && priority == FramePriority::kKeepalive ? Marker::Kind::kKeepalivesDue
-                                                                                : Marker::Kind::kFramesDue;
-  const bool is_held_by_peer = has_frames && has_common_clock_ && outgoing_.get_delay() > Duration::zero() &&
-                               outgoing_.is_empty() && outgoing_.is_passing();
-  if (is_held_by_peer) {
-    last_marked_due_time_ = std::max(last_marked_due_time_, now + outgoing_.get_delay());
-    prepend_marker(queued_plaintext_, {kind, last_marked_due_time_});
-    send_ciphertext(encrypt_queued_plaintext());
-  } else if (std::string ciphertext = encrypt_queued_plaintext(); !ciphertext.empty()) {
-    outgoing_.push_bytes(now, std::move(ciphertext), get_slack(kind));
+  const bool is_marked = !queued_plaintext_.empty() && locality_ == Locality::kLocal;
+  const TimePoint due_time = std::max(last_marked_due_time_, now + outgoing_.get_delay());
+  if (is_marked) {
+    prepend_marker(queued_plaintext_, {priority == FramePriority::kKeepalive ? Marker::Kind::kKeepalivesDue
+                                                                             : Marker::Kind::kFramesDue,
+                                       due_time});
+  }
+  std::string ciphertext = encrypt_queued_plaintext(priority);
+  if (is_marked && outgoing_.is_empty() && outgoing_.is_passing()) {
+    last_marked_due_time_ = due_time;
+    send_ciphertext(std::move(ciphertext));
+  } else if (!ciphertext.empty()) {
+    outgoing_.push_bytes(now, std::move(ciphertext), kFrameSlack);
     run_timers(now);
   }
 }
 
-std::string Connection::encrypt_queued_plaintext() {
+std::string Connection::encrypt_queued_plaintext(FramePriority priority) {
   if (!queued_plaintext_.empty()) {
-    const auto result = tls_->encrypt(queued_plaintext_);
+    const bool is_padded = locality_ == Locality::kSameAddress ||
+                           (locality_ == Locality::kLocal && priority != FramePriority::kKeepalive);
+    const auto result = tls_->encrypt(queued_plaintext_, is_padded ? kWakeupBytes : 0);
     erase_prefix(queued_plaintext_, queued_plaintext_.size());
     if (!result) {
       fail(result.error());
@@ -118,7 +127,7 @@ void Connection::set_emulation(Duration delay, EmulationState state) {
       phase_ != Phase::kFinished) {
     outgoing_.drop_segments_after(TimePoint::min());
     prepend_marker(queued_plaintext_, {Marker::Kind::kCut, now});
-    send_ciphertext(encrypt_queued_plaintext());
+    send_ciphertext(encrypt_queued_plaintext(FramePriority::kNormal));
   }
 }
 
@@ -202,14 +211,43 @@ void Connection::read_socket() {
   }
   if (phase_ == Phase::kHandshaking) {
     if (tls_->is_established()) {
-      phase_ = Phase::kEstablished;
-      timeout_time_ = kNever;
-      has_common_clock_ = is_peer_on_this_machine(socket_);
-      environment_.listener.handle_established(*this);
+      handle_established();
     }
     flush_frames(read_monotonic_clock());
   }
   consume_plaintext();
+  update_low_water_mark(std::cmp_equal(size, buffer.size()) || tls_->has_partial_record() ||
+                        !received_plaintext_.empty());
+}
+
+void Connection::read_quiet_frames() {
+  if (phase_ == Phase::kEstablished && low_water_mark_ > 1) {
+    read_socket();
+  }
+}
+
+void Connection::handle_established() {
+  phase_ = Phase::kEstablished;
+  timeout_time_ = kNever;
+  if (const auto ports = find_local_ports(socket_); ports && std::holds_alternative<LinkId>(*peer_.stream)) {
+    locality_ = Locality::kSameAddress;
+    prepend_marker(queued_plaintext_, make_ports_marker(ports->own_port, ports->peer_port));
+  }
+  environment_.listener.handle_established(*this);
+}
+
+void Connection::handle_ports_marker(const Marker& marker) {
+  const auto ports = find_local_ports(socket_);
+  const bool is_direct = ports && marker == make_ports_marker(ports->peer_port, ports->own_port);
+  locality_ = is_direct ? Locality::kLocal : Locality::kRemote;
+}
+
+// The remainder of a write may be shorter than the mark.
+void Connection::update_low_water_mark(bool is_read_incomplete) {
+  const int mark = locality_ == Locality::kLocal && !is_read_incomplete ? kWakeupBytes : 1;
+  if (phase_ == Phase::kEstablished && std::exchange(low_water_mark_, mark) != mark) {
+    set_low_water_mark(socket_, mark);
+  }
 }
 
 void Connection::consume_plaintext() {
@@ -233,7 +271,9 @@ void Connection::consume_plaintext() {
 }
 
 void Connection::handle_marker(const Marker& marker, TimePoint now) {
-  if (marker.time > now + kMaxMarkedDelay) {
+  if (marker.kind == Marker::Kind::kPorts) {
+    handle_ports_marker(marker);
+  } else if (marker.time > now + kMaxMarkedDelay) {
     fail("an emulation marker is too far in the future");
   } else if (marker.kind == Marker::Kind::kCut) {
     incoming_.drop_segments_after(marker.time);
@@ -244,8 +284,13 @@ void Connection::handle_marker(const Marker& marker, TimePoint now) {
 
 void Connection::handle_frame(std::string_view frame, TimePoint now) {
   ++environment_.counters.frames_received;
+  if (locality_ == Locality::kSameAddress) {
+    locality_ = Locality::kRemote;  // The peer has sent no kPorts marker, so the address is that of a proxy.
+  }
   if (incoming_marker_.time <= now && incoming_.is_empty()) {
-    environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, std::string(frame));
+    const bool is_marked = incoming_marker_.time != TimePoint();
+    environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, std::string(frame),
+                                       is_marked ? incoming_marker_.time : now);
   } else {
     incoming_.push_bytes(incoming_marker_.time, std::string(frame), get_slack(incoming_marker_.kind));
     environment_.listener.schedule_connection(*this);
@@ -254,7 +299,8 @@ void Connection::handle_frame(std::string_view frame, TimePoint now) {
 
 void Connection::report_due_frames(TimePoint now) {
   while (auto segment = incoming_.pop_due_segment(now)) {
-    environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, std::move(segment->bytes));
+    environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, std::move(segment->bytes),
+                                       segment->due_time);
   }
 }
 
@@ -293,7 +339,7 @@ void Connection::write_socket() {
   watch_.set_events(is_blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   if (phase_ == Phase::kEstablished && std::exchange(is_blocked_, is_blocked) != is_blocked) {
     environment_.listener.handle_event(
-        *this, is_blocked ? StreamEvent::Kind::kBlocked : StreamEvent::Kind::kWritable, {});
+        *this, is_blocked ? StreamEvent::Kind::kBlocked : StreamEvent::Kind::kWritable, {}, kNever);
   }
 }
 

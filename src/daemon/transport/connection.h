@@ -2,7 +2,10 @@
 //
 // The emulated delay is served at one of two places. By default the sender holds the ciphertext. If both ends
 // read the same clock, the sender writes at once with a marker, and the receiver holds the frames. Then a
-// frame in flight does not need the sender's CPU again, as on a fiber. See journal/event-loop.md.
+// frame in flight does not need the sender's CPU again, as on a fiber.
+//
+// On such a local link, keepalives wake nobody: the socket has a low-water mark, and every other write is
+// padded to it. The receiver reads them with read_quiet_frames, and the marker tells it when they arrived.
 #pragma once
 
 #include "daemon/transport/framing.h"
@@ -28,7 +31,8 @@ class Connection {
     virtual ~Listener() = default;
     virtual void handle_established(Connection& connection) = 0;
     // Reports kFrame, kBlocked and kWritable.
-    virtual void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) = 0;
+    virtual void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data,
+                              TimePoint arrival_time) = 0;
     // A read has made has_timers() true.
     virtual void schedule_connection(Connection& connection) = 0;
     // The connection is still in the phase in which it failed, and finishes afterwards.
@@ -60,6 +64,9 @@ class Connection {
   void queue_frame(std::string_view frame, FramePriority priority);
   void flush_frames(TimePoint now);
 
+  // Reads the keepalives that have not made the socket readable.
+  void read_quiet_frames();
+
   // Delivers the segments that are due, and applies the timeout of the current phase.
   void run_timers(TimePoint now);
   [[nodiscard]] bool has_timers() const {
@@ -86,13 +93,22 @@ class Connection {
   [[nodiscard]] Peer& get_peer() { return peer_; }
 
  private:
+  enum class Locality : std::uint8_t {
+    kRemote,
+    kSameAddress,  // Until the peer's kPorts marker shows whether a proxy lies between.
+    kLocal,
+  };
+
+  void handle_established();
+  void handle_ports_marker(const Marker& marker);
+  void update_low_water_mark(bool is_read_incomplete);
   void handle_socket_events(std::uint32_t events);
   void read_socket();
   void consume_plaintext();
   void handle_frame(std::string_view frame, TimePoint now);
   void handle_marker(const Marker& marker, TimePoint now);
   void report_due_frames(TimePoint now);
-  std::string encrypt_queued_plaintext();
+  std::string encrypt_queued_plaintext(FramePriority priority);
   void send_ciphertext(std::string ciphertext);
   void write_socket();
   void finish();
@@ -102,7 +118,8 @@ class Connection {
   FramePriority queued_priority_ = FramePriority::kKeepalive;  // The highest among the queued frames.
   bool is_blocked_ = false;
   TimePoint timeout_time_;
-  bool has_common_clock_ = false;
+  Locality locality_ = Locality::kRemote;
+  int low_water_mark_ = 1;
   TimePoint last_marked_due_time_;  // Of the frames that the peer holds for this end.
   Marker incoming_marker_;          // The latest due time that the peer has sent.
   DelayLine outgoing_;              // Ciphertext.

@@ -15,7 +15,7 @@ struct EncodedMarker {
   boost::endian::big_int64_buf_t time_us;
 };
 
-constexpr std::uint32_t kKeyProofPrefix = 0xFFFF'FFFC;
+constexpr std::uint32_t kKeyProofPrefix = 0xFFFF'FFFB;
 
 std::string_view get_bytes(const auto& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
@@ -68,7 +68,7 @@ tl::expected<std::optional<StreamItem>, std::string> consume_item(std::string_vi
     return std::nullopt;
   }
   const std::size_t size = prefix.value();
-  if (size >= static_cast<std::size_t>(Marker::Kind::kFramesDue)) {
+  if (size >= static_cast<std::size_t>(Marker::Kind::kPorts)) {
     return consume_marker(stream);
   }
   if (size == kKeyProofPrefix) {

@@ -17,9 +17,11 @@ namespace pomona {
 // Sent only between processes of one machine, because `time` is a reading of its monotonic clock.
 struct Marker {
   enum class Kind : std::uint32_t {
-    kFramesDue = 0xFFFF'FFFD,  // The following frames arrive at `time`.
-    kKeepalivesDue,            // The same, and they are not urgent.
-    kCut,                      // The link was cut at `time`, so frames due later never arrive.
+    // `time` holds the sender's two port numbers, which show whether a proxy lies between.
+    kPorts = 0xFFFF'FFFC,
+    kFramesDue,      // The following frames arrive at `time`.
+    kKeepalivesDue,  // The same, and they wake nobody.
+    kCut,            // The link was cut at `time`, so frames due later never arrive.
   };
 
   Kind kind = Kind::kFramesDue;

@@ -97,16 +97,22 @@ tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint
   return listener;
 }
 
-bool is_peer_on_this_machine(const FileDescriptor& socket) {
+std::optional<PortPair> find_local_ports(const FileDescriptor& socket) {
   SocketAddress own_address;
   SocketAddress peer_address;
   if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own_address.storage), &own_address.length) !=
           0 ||
       getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer_address.storage), &peer_address.length) !=
           0) {
-    return false;
+    return std::nullopt;
   }
-  return convert_to_endpoint(peer_address).host == convert_to_endpoint(own_address).host;
+  const Endpoint own = convert_to_endpoint(own_address);
+  const Endpoint peer = convert_to_endpoint(peer_address);
+  return own.host == peer.host ? std::optional(PortPair{own.port, peer.port}) : std::nullopt;
+}
+
+void set_low_water_mark(const FileDescriptor& socket, int byte_count) {
+  setsockopt(socket.get(), SOL_SOCKET, SO_RCVLOWAT, &byte_count, sizeof(byte_count));
 }
 
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address) {

@@ -26,8 +26,15 @@ Endpoint convert_to_endpoint(const SocketAddress& address);
 
 tl::expected<FileDescriptor, std::string> open_listener(const Endpoint& endpoint);
 
-// Returns whether both ends of a connected socket have the same IP address.
-bool is_peer_on_this_machine(const FileDescriptor& socket);
+struct PortPair {
+  std::uint16_t own_port = 0;
+  std::uint16_t peer_port = 0;
+};
+
+// Returns the ports of a connection whose ends have the same address, and so read the same clock.
+std::optional<PortPair> find_local_ports(const FileDescriptor& socket);
+// `socket` becomes readable only when it holds `byte_count` bytes, or is closed.
+void set_low_water_mark(const FileDescriptor& socket, int byte_count);
 
 // The socket becomes writable once it is connected. A failure appears on its first read or write.
 tl::expected<FileDescriptor, std::string> start_connect(const SocketAddress& address);

@@ -15,7 +15,8 @@ struct StreamEvent {
 
   StreamId stream;
   Kind kind = Kind::kFrame;
-  std::string data;  // The frame, or the cause of the close.
+  std::string data;                 // The frame, or the cause of the close.
+  TimePoint arrival_time = kNever;  // Of a frame that waited before it was read.
 };
 
 struct TransportCounters {

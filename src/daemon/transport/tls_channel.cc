@@ -53,7 +53,8 @@ tl::expected<void, std::string> TlsChannel::decrypt(std::string_view ciphertext,
   std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
   while (!input_.empty()) {
     std::size_t size = 0;
-    if (SSL_read_ex(ssl_.get(), record.data(), record.size(), &size) != 1) {
+    has_partial_record_ = SSL_read_ex(ssl_.get(), record.data(), record.size(), &size) != 1;
+    if (has_partial_record_) {
       return check_failure();
     }
     plaintext.append(record.data(), size);
@@ -61,7 +62,9 @@ tl::expected<void, std::string> TlsChannel::decrypt(std::string_view ciphertext,
   return {};
 }
 
-tl::expected<void, std::string> TlsChannel::encrypt(std::string_view plaintext) {
+tl::expected<void, std::string> TlsChannel::encrypt(std::string_view plaintext,
+                                                    std::size_t min_record_bytes) {
+  SSL_set_block_padding(ssl_.get(), plaintext.size() < min_record_bytes ? min_record_bytes : 0);
   records_since_key_update_ += 1 + plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH;
   if (records_since_key_update_ >= kRecordsPerKey &&
       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {

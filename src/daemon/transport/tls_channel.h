@@ -28,8 +28,9 @@ class TlsChannel {
 
   // Consumes all of `ciphertext`, and appends what it decrypts to `plaintext`. An error ends the channel.
   tl::expected<void, std::string> decrypt(std::string_view ciphertext, std::string& plaintext);
-  // Requires is_established().
-  tl::expected<void, std::string> encrypt(std::string_view plaintext);
+  // Requires is_established(). A record is padded to `min_record_bytes` (RFC 8446, section 5.4).
+  tl::expected<void, std::string> encrypt(std::string_view plaintext, std::size_t min_record_bytes = 0);
+  [[nodiscard]] bool has_partial_record() const { return has_partial_record_; }
 
   // The bytes to send, which either call above may produce.
   [[nodiscard]] std::string take_ciphertext() { return std::exchange(output_, {}); }
@@ -67,6 +68,7 @@ class TlsChannel {
   std::string_view input_;
   std::string output_;
   bool is_established_ = false;
+  bool has_partial_record_ = false;
   std::size_t records_since_key_update_ = 0;
 
   std::string identity_;

@@ -103,6 +103,12 @@ void Transport::set_emulation_state(LinkId link, EmulationState state) {
   }
 }
 
+void Transport::read_quiet_frames() {
+  for (const auto& connection : connections_) {
+    connection->read_quiet_frames();
+  }
+}
+
 void Transport::queue_frame(const StreamId& stream, std::string_view frame, FramePriority priority) {
   if (Connection* connection = find_announced_connection(stream)) {
     connection->queue_frame(frame, priority);
@@ -207,7 +213,7 @@ void Transport::release_stream(Connection& connection, std::string_view cause) {
   entry->second.connection = nullptr;
   next_dial_time_ = {};
   if (connection.get_phase() == Connection::Phase::kEstablished) {
-    handle_event(connection, StreamEvent::Kind::kClosed, std::string(cause));
+    handle_event(connection, StreamEvent::Kind::kClosed, std::string(cause), kNever);
   }
 }
 
@@ -240,12 +246,13 @@ void Transport::handle_established(Connection& connection) {
   if (stream.dialer) {
     stream.dialer->handle_established(read_monotonic_clock());
   }
-  handle_event(connection, StreamEvent::Kind::kConnected, {});
+  handle_event(connection, StreamEvent::Kind::kConnected, {}, kNever);
   connection.apply_keys(settings_.tls.get_keys());
 }
 
-void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) {
-  events_.push_event({*connection.get_peer().stream, kind, std::move(data)});
+void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std::string data,
+                             TimePoint arrival_time) {
+  events_.push_event({*connection.get_peer().stream, kind, std::move(data), arrival_time});
 }
 
 void Transport::handle_failure(Connection& connection, std::string_view cause) {

@@ -46,6 +46,8 @@ class Transport : private Connection::Listener {
   // Requires a configured link.
   void set_emulation_state(LinkId link, EmulationState state);
 
+  // Reads the keepalives that wake nobody. Call it before a lease or evidence may expire.
+  void read_quiet_frames();
   [[nodiscard]] bool has_events() const { return events_.has_events(); }
   [[nodiscard]] std::vector<StreamEvent> take_events() { return events_.take_batch(); }
 
@@ -92,7 +94,8 @@ class Transport : private Connection::Listener {
   Connection* find_announced_connection(const StreamId& id);
   static std::string describe_stream(const Stream& stream);
   void handle_established(Connection& connection) override;
-  void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data) override;
+  void handle_event(Connection& connection, StreamEvent::Kind kind, std::string data,
+                    TimePoint arrival_time) override;
   void handle_failure(Connection& connection, std::string_view cause) override;
 
   // transport_handshakes.cc

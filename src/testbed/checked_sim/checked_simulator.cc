@@ -27,8 +27,11 @@ CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<R
   simulator_.set_observer(
       {.on_event = [this](const std::string& router,
                           const RecordedEvent& entry) { handle_event(router, entry.event); },
-       .on_output = [this](const std::string& router,
-                           const Output& output) { trace_.write_frames(router, output); }});
+       .on_output =
+           [this](const std::string& router, Output& output) {
+             output_hook_(router, output);
+             trace_.write_frames(router, output);
+           }});
   trace_.write_note(fmt::format(
       "wakeup {} us, slice {} us, sync {} us, management delay {} us, send buffer {} bytes, power loss {}",
       options.wakeup_latency.count(), options.slice_time.count(), options.sync_latency.count(),

@@ -12,6 +12,7 @@ using verify::Violation;
 class CheckedSimulator {
  public:
   using EventListener = std::function<void(const std::string& router, const Event&)>;
+  using OutputHook = std::function<void(const std::string& router, Output&)>;
 
   CheckedSimulator(const Topology& topology, const std::vector<RouterSettings>& settings,
                    const SimulatorOptions& options, const TraceOptions& trace = {});
@@ -44,6 +45,8 @@ class CheckedSimulator {
   // For queries. The checks would not know of a fault that is injected there.
   [[nodiscard]] Simulator& get_simulator() { return simulator_; }
   void set_event_listener(EventListener listener) { event_listener_ = std::move(listener); }
+  // `hook` may change a router's output before its host performs it.
+  void set_output_hook(OutputHook hook) { output_hook_ = std::move(hook); }
 
  private:
   void process_item(const verify::HistoryItem& item);
@@ -61,6 +64,7 @@ class CheckedSimulator {
   verify::ViolationLog log_{std::numeric_limits<std::size_t>::max()};
   verify::HistoryChecker checker_;
   EventListener event_listener_;
+  OutputHook output_hook_ = [](const std::string& /*router*/, Output& /*output*/) {};
   std::size_t collected_count_ = 0;  // Of the violations in `log_`.
   std::vector<Violation> violations_;
 

@@ -37,7 +37,9 @@ std::string read_process_field(pid_t id, std::string_view file, std::string_view
 // Runs in the child of vfork, which shares the parent's memory, so it makes system calls only.
 [[noreturn]] void execute_daemon(const char* const* arguments, int null_device, int log,
                                  const char* lock_path) {
-  setsid();
+  // A session of its own would be a scheduler group of its own (sched(7), autogroup), and a router yields the
+  // core only within its group.
+  setpgid(0, 0);
   // A reload that arrives before the daemon handles SIGHUP must not end it.
   signal(SIGHUP, SIG_IGN);
   struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};

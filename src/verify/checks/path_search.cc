@@ -4,6 +4,8 @@
 
 #include <queue>
 
+#include "core/model/evidence_limits.h"
+
 namespace pomona::verify {
 namespace {
 
@@ -236,7 +238,14 @@ std::optional<Path> find_path(const NetworkGraph& graph, RouterIndex head_end, R
   if (waypoints.empty() || waypoints.back().router != tail_end) {
     waypoints.push_back({tail_end, false});
   }
-  return LabelSearch(graph, constraints, std::move(waypoints)).find_path(head_end, is_usable);
+  std::optional<Path> path =
+      LabelSearch(graph, constraints, std::move(waypoints)).find_path(head_end, is_usable);
+  Duration delay{};
+  for (const DirectionIndex direction : path.value_or(Path())) {
+    delay += graph.get_direction(direction).delay;
+  }
+  // Routers refuse a path that is too long for P3, and need not find a shorter one of a higher metric.
+  return path && delay <= get_max_path_delay(path->size()) ? path : std::nullopt;
 }
 
 bool has_loose_hops(const Constraints& constraints) {

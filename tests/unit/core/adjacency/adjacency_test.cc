@@ -66,14 +66,12 @@ TEST_F(AdjacencyTest, LeaseCountsFromSendTimeRatherThanReadTime) {
   EXPECT_EQ(near_end.get_expiry(), send_time - 5ms + 800ms);
 }
 
-TEST_F(AdjacencyTest, RecentFrameReplacesKeepalive) {
+TEST_F(AdjacencyTest, EveryTickSendsAKeepalive) {
   while (near_end.needs_frame(now) || far_end.needs_frame(now)) {  // The handshake, and the window's probes.
     exchange_frames();
   }
-  near_end.handle_keepalive_tick(now + 20ms);
-  EXPECT_FALSE(near_end.needs_frame(now + 20ms));
-  near_end.handle_keepalive_tick(now + 60ms);
-  EXPECT_TRUE(near_end.needs_frame(now + 60ms));
+  near_end.handle_keepalive_tick();
+  EXPECT_TRUE(near_end.needs_frame(now));
 }
 
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {

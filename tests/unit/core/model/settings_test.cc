@@ -23,8 +23,7 @@ TEST(SettingsTest, DefaultTimersAllowIntercontinentalDelay) {
               HasSubstr("at most 200000"));
 }
 
-TEST(SettingsTest, RejectsTimersThatBreakLeasesOrFailureDeadline) {
-  EXPECT_THAT(get_error([](auto& settings) { settings.timers.hold_time = 950ms; }), HasSubstr("2100 ms"));
+TEST(SettingsTest, RejectsTimersThatBreakLeases) {
   EXPECT_THAT(get_error([](auto& settings) { settings.timers.hold_time = 300ms; }), HasSubstr("twice"));
   EXPECT_THAT(get_error([](auto& settings) { settings.timers.keepalive_interval = 0ms; }),
               HasSubstr("keepalive_interval is 0 ms"));

@@ -25,7 +25,7 @@ struct TestRouter {
           {.name = link, .capacity_mbps = 1000, .reservable_mbps = link == "ab" ? 1000 : 500});
     }
     ledger.configure(settings.links);
-    signaling.emplace(settings, ledger, detours);
+    signaling.emplace(context, settings, ledger, detours);
     for (const std::string& link : link_names) {
       signaling->handle_adjacency_up(make_link_id(link));
     }

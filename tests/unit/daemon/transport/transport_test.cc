@@ -92,6 +92,10 @@ class TransportPair : public testing::Test {
       return !host.events.empty() && host.events.back() == "connected";
     };
     ASSERT_TRUE(run_until([&] { return is_connected(a) && is_connected(b); }));
+    // The ends' first markers are still on their way.
+    for (const TestHost* host : {&a, &b}) {
+      run_for(host->settings.links.empty() ? 0ms : host->settings.links[0].emulated_delay + 5ms);
+    }
     a.events.clear();
     b.events.clear();
   }
@@ -215,6 +219,32 @@ TEST_F(TransportPair, DeliversADelayedFrameWithoutItsSenderOnOneMachine) {
   a.is_stalled = true;
   run_until([&] { return !b.events.empty(); });
   EXPECT_THAT(b.events, ElementsAre("frame"));
+}
+
+TEST_F(TransportPair, KeepaliveOnOneMachineWakesNobodyAndKeepsItsArrivalTime) {
+  connect_hosts();
+  a.transport->queue_frame(link, "keepalive", FramePriority::kKeepalive);
+  a.transport->flush_frames();
+  const TimePoint send_time = read_monotonic_clock();
+  run_for(20ms);
+  EXPECT_THAT(b.events, IsEmpty());
+  b.transport->read_quiet_frames();
+  const std::vector<StreamEvent> events = b.transport->take_events();
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_LE(events[0].arrival_time, send_time);
+
+  a.transport->queue_frame(link, "keepalive", FramePriority::kKeepalive);
+  a.transport->flush_frames();
+  a.send_frame(link, "x");
+  run_until([&] { return b.events.size() == 2; });
+  EXPECT_THAT(b.events, ElementsAre("keepalive", "x"));
+}
+
+TEST(ClockTest, CountsTheTimeForWhichTheMachineWasSuspended) {
+  const Duration before = read_clock(CLOCK_BOOTTIME);
+  const Duration now = read_monotonic_clock().time_since_epoch();
+  EXPECT_EQ(kMonotonicClock, CLOCK_BOOTTIME);
+  EXPECT_GE(now, before);
 }
 
 TEST_P(EmulatedLink, DelaysFramesAndTheClose) {

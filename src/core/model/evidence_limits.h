@@ -1,0 +1,57 @@
+// The time limits that promise P3 puts on the evidence for an LSP, and so on the length of its path. See
+// docs/protocol/evidence.md.
+#pragma once
+
+#include <algorithm>
+
+#include "core/model/units.h"
+
+namespace pomona {
+
+// P3: a tunnel that has lost a link is reported up for at most this long.
+inline constexpr Duration kFailureReportDeadline = std::chrono::seconds(2);
+// The longest delay of a wake-up that the limits below allow for.
+inline constexpr Duration kMaxWakeupDelay = std::chrono::milliseconds(100);
+// A head-end reports a tunnel up only while its evidence is younger.
+inline constexpr Duration kMaxEvidenceAge = kFailureReportDeadline - kMaxWakeupDelay;
+// The age that the routers of a working path keep the head-end's evidence below.
+inline constexpr Duration kTargetEvidenceAge = kMaxEvidenceAge - 2 * kMaxWakeupDelay;
+// What remains of that for the hops and the round trip, after the tail-end has waited for a keepalive.
+inline constexpr Duration kPathAgeBudget = kTargetEvidenceAge - std::chrono::milliseconds(200);
+
+// The time for which one hop may hold evidence before it passes it on.
+inline constexpr Duration kMinHopAllowance = std::chrono::milliseconds(5);
+inline constexpr Duration kMaxHopAllowance = std::chrono::milliseconds(60);
+
+// Returns the largest one-way delay of a path of `hop_count` links.
+constexpr Duration get_max_path_delay(std::size_t hop_count) {
+  return (kPathAgeBudget - kMinHopAllowance * static_cast<Duration::rep>(hop_count)) / 2;
+}
+
+// What the latest frame of a neighbor has shown about its link, on this router's clock.
+struct LinkTiming {
+  TimePoint received_at;  // When that frame arrived.
+  TimePoint echoed_at;    // When this router sent the frame that it echoes.
+  Duration round_trip{};  // The measured one, or twice the declared delay if that is more.
+};
+
+// The age at which a router sends its evidence for an LSP upstream, without waiting for its next keepalive.
+struct AgeLimit {
+  Duration age{};
+  Duration hop_allowance{};
+
+  // `hop_count` is at least 1.
+  static constexpr AgeLimit compute_for_tail_end(std::size_t hop_count, Duration round_trip) {
+    const auto count = static_cast<Duration::rep>(hop_count);
+    const Duration allowance =
+        std::clamp((kPathAgeBudget - round_trip) / count, kMinHopAllowance, kMaxHopAllowance);
+    return {kTargetEvidenceAge - std::min(kPathAgeBudget, count * allowance + round_trip), allowance};
+  }
+
+  // Returns the limit of the router that is one link upstream.
+  [[nodiscard]] constexpr AgeLimit extend(Duration link_round_trip) const {
+    return {std::min(age + hop_allowance + link_round_trip, kMaxEvidenceAge), hop_allowance};
+  }
+};
+
+}  // namespace pomona

@@ -1,0 +1,185 @@
+#include "core/signaling/evidence_table.h"
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A listed age has the label in its upper 20 bits, and age_ms in the others.
+constexpr std::uint32_t kAgeBitCount = 12;
+constexpr std::uint32_t kUnconfirmedAgeMs = (1U << kAgeBitCount) - 1;
+// Covers the rounding of an age and the drift between two clocks.
+constexpr milliseconds kAgeMargin{1};
+// While evidence is overdue, a router looks for newer evidence at least this often.
+constexpr milliseconds kMaxRetryInterval{20};
+
+TimePoint compute_confirmation_time(const LinkTiming& timing, std::uint32_t age_ms) {
+  return age_ms < kUnconfirmedAgeMs ? timing.echoed_at - milliseconds(age_ms) : TimePoint::min();
+}
+
+}  // namespace
+
+void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
+  set_entry(label, kNever, limit);
+}
+
+void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
+                                const AgeLimit& downstream_limit) {
+  LinkEntries& link = links_.at(out_link);
+  link.labels_by_out_label[out_label] = label;
+  set_entry(label, compute_confirmation_time(link.timing, age_ms),
+            downstream_limit.extend(link.timing.round_trip));
+}
+
+void EvidenceTable::unbind_label(LinkId out_link, Label out_label) {
+  links_.at(out_link).labels_by_out_label.erase(out_label);
+}
+
+void EvidenceTable::remove_hop(Label label, LinkId in_link, LinkId out_link, Label out_label) {
+  if (label >= entries_.size()) {
+    return;
+  }
+  if (const auto link = links_.find(out_link); link != links_.end()) {
+    auto& labels = link->second.labels_by_out_label;
+    if (const auto match = labels.find(out_label); match != labels.end() && match->second == label) {
+      labels.erase(match);
+    }
+  }
+  const std::uint32_t index = entries_[label].list_index;
+  if (index != kNotListed) {
+    std::vector<Label>& labels = in_link == kNoLink ? watched_labels_ : links_.at(in_link).labels;
+    entries_[labels.back()].list_index = index;
+    labels[index] = labels.back();
+    labels.pop_back();
+  }
+  entries_[label] = {};
+}
+
+std::uint32_t EvidenceTable::start_listing(Label label, LinkId in_link, TimePoint now) {
+  LinkEntries& link = links_.at(in_link);
+  add_to_list(link.labels, label);
+  return take_age_ms(entries_[label], link, now);
+}
+
+bool EvidenceTable::start_watching(Label label, TimePoint now) {
+  add_to_list(watched_labels_, label);
+  const TimePoint expiry = entries_[label].confirmed_at + kMaxEvidenceAge;
+  entries_[label].is_expired = expiry <= now;
+  change_time_ = std::min(change_time_, expiry);
+  return expiry > now;
+}
+
+AgeLimit EvidenceTable::get_limit(Label label) const {
+  return {milliseconds(entries_[label].age_limit_ms), milliseconds(entries_[label].hop_allowance_ms)};
+}
+
+std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t max_count, TimePoint now) {
+  const auto match = links_.find(in_link);
+  if (match == links_.end()) {
+    return {};
+  }
+  LinkEntries& link = match->second;
+  std::vector<std::uint32_t> ages(std::min(max_count, link.labels.size()));
+  link.tick_time = kNever;
+  if (link.unlisted_count == 0) {
+    link.unlisted_count = link.labels.size();
+    link.pass_start = now;
+  }
+  link.unlisted_count = std::min(link.unlisted_count, link.labels.size());
+  link.unlisted_count -= std::min(link.unlisted_count, ages.size());
+  for (std::uint32_t& age : ages) {
+    link.next_list_index = link.next_list_index + 1 < link.labels.size() ? link.next_list_index + 1 : 0;
+    const Label label = link.labels[link.next_list_index];
+    age = label << kAgeBitCount | take_age_ms(entries_[label], link, now);
+  }
+  return ages;
+}
+
+bool EvidenceTable::take_overdue_list(LinkId in_link, TimePoint now) {
+  const auto match = links_.find(in_link);
+  if (match == links_.end() || match->second.unlisted_count == 0 ||
+      now < match->second.pass_start + kPathAgeBudget) {
+    return false;
+  }
+  return std::exchange(match->second.quiet_until, now + std::chrono::minutes(1)) <= now;
+}
+
+void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> ages) {
+  const LinkEntries& link = links_.at(out_link);
+  for (const std::uint32_t age : ages) {
+    const auto match = link.labels_by_out_label.find(age >> kAgeBitCount);
+    if (match == link.labels_by_out_label.end()) {
+      continue;
+    }
+    Entry& entry = entries_[match->second];
+    entry.confirmed_at =
+        std::max(entry.confirmed_at, compute_confirmation_time(link.timing, age & kUnconfirmedAgeMs));
+    if (entry.is_expired) {
+      change_time_ = TimePoint::min();
+    }
+  }
+}
+
+TimePoint EvidenceTable::get_tick_time() const {
+  TimePoint time = kNever;
+  for (const auto& [id, link] : links_) {
+    time = std::min(time, link.tick_time);
+  }
+  return time;
+}
+
+std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
+  std::vector<Change> changes;
+  if (now < change_time_) {
+    return changes;
+  }
+  change_time_ = kNever;
+  for (const Label label : watched_labels_) {
+    Entry& entry = entries_[label];
+    const TimePoint expiry = entry.confirmed_at + kMaxEvidenceAge;
+    if (std::exchange(entry.is_expired, expiry <= now) != (expiry <= now)) {
+      changes.push_back({label, expiry > now});
+    }
+    if (expiry > now) {
+      change_time_ = std::min(change_time_, expiry);
+    }
+  }
+  return changes;
+}
+
+void EvidenceTable::set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit) {
+  if (label >= entries_.size()) {
+    entries_.resize(label + 1);
+  }
+  entries_[label] = {.confirmed_at = confirmed_at,
+                     .age_limit_ms = static_cast<std::uint16_t>(limit.age / milliseconds(1)),
+                     .hop_allowance_ms = static_cast<std::uint8_t>(limit.hop_allowance / milliseconds(1))};
+}
+
+void EvidenceTable::add_to_list(std::vector<Label>& labels, Label label) {
+  entries_[label].list_index = static_cast<std::uint32_t>(labels.size());
+  labels.push_back(label);
+}
+
+// The age counts back from the arrival of the frame that the outgoing one echoes. The neighbor subtracts it
+// from the time at which it sent that frame, so the clocks of the two routers need not agree.
+std::uint32_t EvidenceTable::take_age_ms(const Entry& entry, LinkEntries& link, TimePoint now) {
+  const TimePoint received_at = link.timing.received_at;
+  const TimePoint evidence_time = std::min(entry.confirmed_at, received_at);
+  if (evidence_time < received_at - milliseconds(kUnconfirmedAgeMs) + 2 * kAgeMargin) {
+    return kUnconfirmedAgeMs;
+  }
+  // Evidence that has already expired at the head-end is not worth an early keepalive.
+  if (now < evidence_time + kMaxEvidenceAge) {
+    const Duration retry_interval =
+        std::min(kMaxRetryInterval, milliseconds(entry.hop_allowance_ms) - 2 * kAgeMargin);
+    link.tick_time = std::min(
+        link.tick_time, std::max(evidence_time + milliseconds(entry.age_limit_ms), now + retry_interval));
+  }
+  return static_cast<std::uint32_t>(
+      (std::chrono::ceil<milliseconds>(received_at - evidence_time) + kAgeMargin).count());
+}
+
+}  // namespace pomona

@@ -1,0 +1,92 @@
+// The evidence that each established LSP still works from this router to its tail-end. Keepalives carry its
+// age upstream, so a head-end notices a loss although every report of it is lost. See
+// docs/protocol/evidence.md.
+//
+// An entry is named by its hop's incoming label. Entries are apart from the hops because every tick reads
+// all.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "core/model/evidence_limits.h"
+#include "core/model/identifiers.h"
+
+namespace pomona {
+
+using Label = std::uint32_t;
+
+class EvidenceTable {
+ public:
+  void set_timing(LinkId link, const LinkTiming& timing) { links_[link].timing = timing; }
+  // These require a set_timing for `link`.
+  [[nodiscard]] Duration get_round_trip(LinkId link) const { return links_.at(link).timing.round_trip; }
+  void remove_link(LinkId link) { links_.erase(link); }
+
+  void confirm_tail_end(Label label, const AgeLimit& limit);
+  // A Resv with `out_label` and `age_ms` has arrived on `out_link`. `downstream_limit` is that of its sender.
+  void confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
+                   const AgeLimit& downstream_limit);
+  // The neighbor on `out_link` has given `out_label` to another LSP.
+  void unbind_label(LinkId out_link, Label out_label);
+  void remove_hop(Label label, LinkId in_link, LinkId out_link, Label out_label);
+
+  // The hop's Resv leaves on `in_link`, whose keepalives list it from now on. Returns the Resv's age_ms.
+  std::uint32_t start_listing(Label label, LinkId in_link, TimePoint now);
+  // This router is the head-end of the hop, and reports it. Returns whether it is confirmed at `now`.
+  bool start_watching(Label label, TimePoint now);
+  [[nodiscard]] AgeLimit get_limit(Label label) const;
+
+  // Returns up to `max_count` ages for a keepalive on `in_link`. The next call continues after them.
+  [[nodiscard]] std::vector<std::uint32_t> list_ages(LinkId in_link, std::size_t max_count, TimePoint now);
+  // Returns true once each time that `in_link` becomes too slow to list every age before it expires.
+  [[nodiscard]] bool take_overdue_list(LinkId in_link, TimePoint now);
+  void handle_ages(LinkId out_link, std::span<const std::uint32_t> ages);
+  // When a keepalive must leave so that no listed age passes its limit.
+  [[nodiscard]] TimePoint get_tick_time() const;
+
+  struct Change {
+    Label label = 0;
+    bool is_confirmed = false;
+  };
+  // Returns the watched hops whose evidence has expired or returned since the last call.
+  [[nodiscard]] std::vector<Change> take_changes(TimePoint now);
+  // When take_changes next has a result, at the earliest.
+  [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
+
+ private:
+  static constexpr std::uint32_t kNotListed = UINT32_MAX;
+
+  struct Entry {
+    TimePoint confirmed_at = TimePoint::min();  // Every link downstream has worked at or after this time.
+    std::uint32_t list_index = kNotListed;      // In LinkEntries::labels, or in watched_labels_.
+    std::uint16_t age_limit_ms = 0;
+    std::uint8_t hop_allowance_ms = 0;
+    bool is_expired = false;  // For a watched hop, as last reported.
+  };
+
+  struct LinkEntries {
+    LinkTiming timing;
+    std::vector<Label> labels;  // The listed hops that enter by this link.
+    std::size_t next_list_index = 0;
+    std::size_t unlisted_count = 0;  // Of the pass over `labels` that began at `pass_start`.
+    TimePoint pass_start;
+    TimePoint quiet_until;  // No overdue list is reported before this time.
+    TimePoint tick_time = kNever;
+    absl::flat_hash_map<Label, Label> labels_by_out_label;  // The hops that leave by this link.
+  };
+
+  void set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit);
+  void add_to_list(std::vector<Label>& labels, Label label);
+  // Returns the age of `entry` for a frame that leaves on `link` at `now`, and schedules its next one.
+  static std::uint32_t take_age_ms(const Entry& entry, LinkEntries& link, TimePoint now);
+
+  std::vector<Entry> entries_;  // By label.
+  absl::flat_hash_map<LinkId, LinkEntries> links_;
+  std::vector<Label> watched_labels_;
+  TimePoint change_time_ = kNever;
+};
+
+}  // namespace pomona

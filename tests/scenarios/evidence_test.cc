@@ -1,0 +1,100 @@
+// Promise P3 without any failure report: a head-end relies on the age of its evidence.
+#include "core/wire/frame.pb.h"
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::HasSubstr;
+
+class EvidenceTest : public Scenario {
+ protected:
+  // Routers a, b, c, ... in a line.
+  static std::vector<ScenarioLink> make_chain(int link_count, Duration delay) {
+    std::vector<ScenarioLink> links;
+    for (char router = 'a'; router < 'a' + link_count; ++router) {
+      links.push_back({.name = {router, static_cast<char>(router + 1)}, .delay = delay});
+    }
+    return links;
+  }
+
+  // Stops the evidence that `router` passes upstream, and nothing else.
+  void drop_ages_of(const std::string& router) {
+    allow_violations("lost its path by unconfirmed");
+    get_network().set_output_hook([router](const std::string& sender, Output& output) {
+      for (LinkFrame& link_frame : output.link_frames) {
+        if (wire::Frame frame; sender == router && frame.ParseFromString(link_frame.bytes)) {
+          frame.clear_lsp_ages();
+          link_frame.bytes = frame.SerializeAsString();
+        }
+      }
+    });
+  }
+};
+
+// Each router is paused just before it would notice the failure of the next one.
+TEST_F(EvidenceTest, CascadeOfSilentFailuresEndsATunnelWithinTheDeadline) {
+  start_network(make_chain(7, 1ms));
+  add_tunnel("a/t", {.tail_end = "h", .bandwidth_mbps = 100});
+  run_for(3s);
+  for (const std::string router : {"g", "f", "e", "d"}) {
+    apply_action(PauseRouterAction{router});
+    run_for(495ms);
+  }
+  const TunnelView tunnel = get_tunnel("a/t");
+  EXPECT_FALSE(tunnel.is_up);
+  EXPECT_EQ(tunnel.reason->code, ReasonCode::kUnconfirmed);
+  EXPECT_EQ(get_link("ab").reserved_mbps, 100);
+  for (const std::string router : {"g", "f", "e", "d"}) {
+    apply_action(ResumeRouterAction{router});
+  }
+  wait_for_convergence();
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+}
+
+TEST_F(EvidenceTest, LongestPermittedPathStaysUp) {
+  start_network(make_chain(25, 27ms));
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 100});
+  run_for(60s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+TEST_F(EvidenceTest, PathThatIsTooLongForTheDeadlineIsRefused) {
+  start_network(make_chain(25, 28ms));
+  const Reply reply = put_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 100});
+  EXPECT_EQ(get_outcome(reply), "refused: max_delay");
+  EXPECT_THAT(reply.error().message, HasSubstr("within 2 s only up to 687500 us"));
+}
+
+TEST_F(EvidenceTest, SearchTakesAHigherMetricWhereTheLeastIsTooLong) {
+  std::vector<ScenarioLink> links = make_chain(5, 190ms);
+  links.push_back({.name = "af", .metric = 1000});
+  start_network(links);
+  add_tunnel("a/t", {.tail_end = "f", .bandwidth_mbps = 100});
+  EXPECT_EQ(get_path("a/t"), Path{"af"});
+}
+
+TEST_F(EvidenceTest, TunnelReturnsOnItsOwnLspWithNewerEvidence) {
+  start_network(make_chain(3, 1ms));
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  drop_ages_of("c");
+  run_for(2s);
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  drop_ages_of("");
+  run_for(450ms);
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 1);
+}
+
+TEST_F(EvidenceTest, TunnelThatStaysUnconfirmedGetsANewLsp) {
+  start_network(make_chain(3, 1ms));
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  drop_ages_of("c");
+  run_for(2800ms);
+  EXPECT_TRUE(get_tunnel("a/t").is_up);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 2);
+  drop_ages_of("");
+}
+
+}  // namespace
+}  // namespace pomona
