@@ -36,6 +36,11 @@ CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<R
       "wakeup {} us, slice {} us, sync {} us, management delay {} us, send buffer {} bytes, power loss {}",
       options.wakeup_latency.count(), options.slice_time.count(), options.sync_latency.count(),
       options.management_delay.count(), options.send_buffer_bytes, options.power_loss_probability));
+  if (options.cpu_model) {
+    trace_.write_note(fmt::format("{} machines of {} cores, wake-up cost {} us",
+                                  options.cpu_model->machine_count, options.cpu_model->core_count,
+                                  options.cpu_model->wakeup_cost.count()));
+  }
   trace_.write_network();
 }
 
@@ -76,6 +81,13 @@ void CheckedSimulator::jump_wall_clock(const std::string& router, Duration amoun
   trace_.write_note(fmt::format("wall clock of {} jumps by {} us", router, amount.count()));
   simulator_.jump_wall_clock(router, amount);
   update_exemptions().record_clock_jump(router, amount);
+}
+
+void CheckedSimulator::set_link_conditions(const std::string& link, LinkConditions conditions) {
+  trace_.write_note(fmt::format("link {} has a queue of {} us, and a rate of {} kbit/s", link,
+                                conditions.queueing_delay.count(), conditions.rate_kbps));
+  simulator_.set_link_conditions(link, conditions);
+  update_exemptions().record_link_impairment(link, conditions.queueing_delay, conditions.rate_kbps > 0);
 }
 
 void CheckedSimulator::set_disk_health(const std::string& router, DiskHealth health) {

@@ -22,6 +22,7 @@ class CheckedSimulator {
   void submit_listing(const std::string& router);
   void apply_action(const WorkloadAction& action);
   void jump_wall_clock(const std::string& router, Duration amount);
+  void set_link_conditions(const std::string& link, LinkConditions conditions);
   void set_disk_health(const std::string& router, DiskHealth health);
   void partition_management_network(const std::set<std::string>& side);
   void reset_sessions(const std::string& router);
@@ -42,6 +43,7 @@ class CheckedSimulator {
   [[nodiscard]] const std::vector<Violation>& get_violations() const { return violations_; }
   [[nodiscard]] const Topology& get_topology() const { return simulator_.get_topology(); }
   [[nodiscard]] const verify::Exemptions& get_exemptions() const { return checker_.get_exemptions(); }
+  [[nodiscard]] const verify::NetworkMirror& get_mirror() const { return checker_.get_mirror(); }
   // For queries. The checks would not know of a fault that is injected there.
   [[nodiscard]] Simulator& get_simulator() { return simulator_; }
   void set_event_listener(EventListener listener) { event_listener_ = std::move(listener); }

@@ -14,11 +14,11 @@ using namespace std::chrono_literals;
 
 class Exploration {
  public:
-  Exploration(CheckedSimulator& network, Random& random)
+  Exploration(CheckedSimulator& network, Random& random, LargeDimension large_dimension)
       : network_(network),
         random_(random),
         loss_budget_(network.get_simulator()),
-        requests_(network, random),
+        requests_(network, random, large_dimension),
         faults_(network, loss_budget_, random),
         reconfigurer_(network, loss_budget_, random) {}
 
@@ -51,6 +51,9 @@ class Exploration {
         [this] { faults_.cut_srlg(); },
         [this] { faults_.flap_link(); },
         [this] { faults_.partition_links(); },
+        [this] { faults_.cascade_silent_failures(); },
+        [this] { faults_.queue_along_path(); },
+        [this] { faults_.slow_link(); },
         [this] { faults_.set_load(); },
         [this] { faults_.kill_router(); },
         [this] { faults_.kill_many_routers(); },
@@ -115,11 +118,12 @@ class Exploration {
 
 std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trace) {
   Random random(seed);
-  const Topology topology = generate_topology(random);
+  const LargeDimension large_dimension = draw_large_dimension(random);
+  const Topology topology = generate_topology(random, large_dimension);
   const RouterSettings defaults = generate_router_defaults(random);
   const SimulatorOptions options = generate_simulator_options(random);
   CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
-  Exploration(network, random).run_rounds();
+  Exploration(network, random, large_dimension).run_rounds();
   return network.get_violations();
 }
 

@@ -41,6 +41,48 @@ void FaultInjector::partition_links() {
   }
 }
 
+void FaultInjector::cascade_silent_failures() {
+  const verify::NetworkGraph& graph = network_.get_mirror().get_graph();
+  const verify::Path path = draw_tunnel_path();
+  Duration delay{};
+  for (auto hop = path.rbegin(); hop != path.rend(); ++hop) {
+    const CutTarget link{CutTargetKind::kLink, graph.get_link(*hop).name};
+    const std::string router = graph.get_router_name(graph.get_direction(*hop).to);
+    const Duration duration = random_.draw_duration(2s, 6s);
+    schedule_end(delay, {.end = [=, this, is_pause = random_.draw_chance(0.5)] {
+                   is_pause ? begin_pause(router, duration) : begin_cut(link, CutMode::kSilent, duration);
+                 }});
+    delay += random_.draw_duration(Timers{}.hold_time / 2, Timers{}.hold_time);
+  }
+}
+
+void FaultInjector::queue_along_path() {
+  const verify::NetworkGraph& graph = network_.get_mirror().get_graph();
+  const verify::Path path = draw_tunnel_path();
+  const LinkConditions conditions{.queueing_delay = random_.draw_chance(0.5)
+                                                        ? random_.draw_log_duration(5ms, 200ms)
+                                                        : random_.draw_duration(200ms, 500ms)};
+  const Duration duration = random_.draw_duration(1s, 10s);
+  for (const verify::DirectionIndex direction : path) {
+    begin_impairment(graph.get_link(direction).name, conditions, duration);
+  }
+  // The notice of this failure passes every queue.
+  if (!path.empty() && random_.draw_chance(0.5)) {
+    const CutTarget link{CutTargetKind::kLink, graph.get_link(path.back()).name};
+    schedule_end(duration / 4, {.end = [=, this] { begin_cut(link, CutMode::kSilent, duration); }});
+  }
+}
+
+void FaultInjector::slow_link() {
+  const std::string link = random_.draw_element(network_.get_topology().links).name;
+  const std::int64_t rate_kbps = random_.draw_element(std::array{64, 256, 2000});
+  begin_impairment(link, {.rate_kbps = rate_kbps}, random_.draw_duration(1s, 20s));
+  // A new connection exchanges its databases over the slow link.
+  if (random_.draw_chance(0.7)) {
+    begin_cut({CutTargetKind::kLink, link}, CutMode::kSignal, 1ms);
+  }
+}
+
 void FaultInjector::set_load() {
   const TopologyLink link = random_.draw_element(network_.get_topology().links);
   const std::string& from = random_.draw_chance(0.5) ? link.a : link.b;
@@ -75,10 +117,8 @@ void FaultInjector::kill_many_routers() {
 
 void FaultInjector::pause_router() {
   const std::string router = draw_router();
-  if (get_process_state(router) == ProcessState::kRunning && allows_silent_failure()) {
-    network_.apply_action(PauseRouterAction{router});
-    schedule_end(draw_fault_duration(),
-                 {.end = [this, router] { network_.apply_action(ResumeRouterAction{router}); }});
+  if (allows_silent_failure()) {
+    begin_pause(router, draw_fault_duration());
   }
 }
 
@@ -160,6 +200,27 @@ bool FaultInjector::allows_silent_failure() const {
 ProcessState FaultInjector::get_process_state(const std::string& router) const {
   const FaultState& faults = network_.get_simulator().get_faults();
   return faults.get_process_state(faults.get_index().find_router(router).value());
+}
+
+verify::Path FaultInjector::draw_tunnel_path() {
+  std::vector<verify::Path> paths(1);
+  for (const auto& [id, tunnel] : network_.get_mirror().get_tunnels()) {
+    paths.insert(paths.end(), tunnel.path.size(), tunnel.path);
+  }
+  std::ranges::sort(paths);  // The mirror's order is not seeded.
+  return random_.draw_element(paths);
+}
+
+void FaultInjector::begin_impairment(const std::string& link, LinkConditions conditions, Duration duration) {
+  network_.set_link_conditions(link, conditions);
+  schedule_end(duration, {.end = [this, link] { network_.set_link_conditions(link, {}); }});
+}
+
+void FaultInjector::begin_pause(const std::string& router, Duration duration) {
+  if (get_process_state(router) == ProcessState::kRunning) {
+    network_.apply_action(PauseRouterAction{router});
+    schedule_end(duration, {.end = [this, router] { network_.apply_action(ResumeRouterAction{router}); }});
+  }
 }
 
 void FaultInjector::begin_cut(const CutTarget& target, CutMode mode, Duration duration) {

@@ -19,6 +19,11 @@ class FaultInjector {
   void cut_srlg();
   void flap_link();
   void partition_links();
+  // Silent failures that follow each other toward a head-end, so that each may hide the previous one's
+  // notice.
+  void cascade_silent_failures();
+  void queue_along_path();
+  void slow_link();
   void set_load();
   void kill_router();
   void kill_many_routers();
@@ -45,6 +50,11 @@ class FaultInjector {
   [[nodiscard]] bool allows_silent_failure() const;
   [[nodiscard]] ProcessState get_process_state(const std::string& router) const;
 
+  // Returns the path of an up tunnel, more often a long one, or an empty path.
+  [[nodiscard]] verify::Path draw_tunnel_path();
+
+  void begin_impairment(const std::string& link, LinkConditions conditions, Duration duration);
+  void begin_pause(const std::string& router, Duration duration);
   void begin_cut(const CutTarget& target, CutMode mode, Duration duration);
   void begin_outage(const std::string& router);
   void start_router(const std::string& router);

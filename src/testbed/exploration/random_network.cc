@@ -29,16 +29,49 @@ void add_link(Topology& topology, std::size_t a, std::size_t b, const LinkProfil
   topology.links.push_back(std::move(link));
 }
 
+// Machines are up to three times slower than the calibrated one.
+std::optional<CpuModel> draw_cpu_model(Random& random) {
+  if (random.draw_chance(0.4)) {
+    return std::nullopt;
+  }
+  CpuModel model{.machine_count = random.draw_integer<std::size_t>(1, 3),
+                 .core_count = random.draw_integer<std::size_t>(1, 4)};
+  for (CpuModel::Cost* cost :
+       {&model.wakeup_cost, &model.frame_cost, &model.byte_cost, &model.work_unit_cost}) {
+    *cost *= random.draw_integer(1, 3);
+  }
+  return model;
+}
+
 }  // namespace
 
-Topology generate_topology(Random& random) {
-  const LinkProfile profile{.max_delay = random.draw_element(std::array<Duration, 4>{0us, 500us, 5ms, 20ms}),
-                            .max_metric = random.draw_element(std::array{1U, 3U, 100U}),
-                            .min_capacity_mbps = random.draw_element(std::array<Mbps, 3>{1000, 4000, 10'000}),
-                            .srlg_probability = random.draw_element(std::array{0.05, 0.15, 0.3})};
-  const auto router_count = random.draw_integer<std::size_t>(
+LargeDimension draw_large_dimension(Random& random) {
+  using enum LargeDimension;
+  return random.draw_chance(0.03) ? random.draw_element(std::array{kRouters, kPathLength, kLinks, kTunnels})
+                                  : kNone;
+}
+
+Topology generate_topology(Random& random, LargeDimension large_dimension) {
+  LinkProfile profile{.max_delay = random.draw_element(std::array<Duration, 4>{0us, 500us, 5ms, 20ms}),
+                      .max_metric = random.draw_element(std::array{1U, 3U, 100U}),
+                      .min_capacity_mbps = random.draw_element(std::array<Mbps, 3>{1000, 4000, 10'000}),
+                      .srlg_probability = random.draw_element(std::array{0.05, 0.15, 0.3})};
+  auto router_count = random.draw_integer<std::size_t>(
       2, random.draw_element(std::array<std::size_t, 8>{4, 6, 6, 8, 8, 8, 12, 20}));
-  const bool is_ring = random.draw_chance(0.6);
+  bool is_ring = random.draw_chance(0.6);
+  std::size_t further_link_count = random.draw_index((router_count * 3 / 2) + 1);
+  if (large_dimension == LargeDimension::kRouters) {
+    router_count = random.draw_integer<std::size_t>(40, 80);
+    further_link_count = router_count;
+  } else if (large_dimension == LargeDimension::kPathLength) {
+    router_count = random.draw_integer<std::size_t>(30, 60);
+    further_link_count = 0;
+    is_ring = true;
+    // P3's evidence must cross the longest path in time.
+    profile.max_delay = std::min<Duration>(profile.max_delay, 5ms);
+  } else if (large_dimension == LargeDimension::kLinks) {
+    further_link_count = random.draw_integer<std::size_t>(60, 200);
+  }
 
   Topology topology{.name = "random"};
   for (std::size_t index = 0; index < router_count; ++index) {
@@ -50,7 +83,7 @@ Topology generate_topology(Random& random) {
   if (is_ring) {
     add_link(topology, router_count - 1, 0, profile, random);
   }
-  for (std::size_t count = random.draw_index(router_count * 3 / 2 + 1); count > 0; --count) {
+  for (std::size_t count = further_link_count; count > 0; --count) {
     const std::size_t a = random.draw_index(router_count);
     const std::size_t b = (a + 1 + random.draw_index(router_count - 1)) % router_count;
     add_link(topology, a, b, profile, random);
@@ -82,6 +115,7 @@ SimulatorOptions generate_simulator_options(Random& random) {
   return {.seed = random.draw_bits(),
           .wakeup_latency = random.draw_log_duration(10us, 3ms),
           .slice_time = random.draw_log_duration(5us, 1ms),
+          .cpu_model = draw_cpu_model(random),
           .sync_latency = random.draw_log_duration(100us, 50ms),
           .management_delay = random.draw_log_duration(20us, 20ms),
           .max_wall_clock_offset = random.draw_element(std::array<Duration, 3>{0s, 1s, 24h}),

@@ -13,8 +13,13 @@ inline constexpr auto kRandomAdminGroups = std::to_array<std::string_view>({"red
 
 inline constexpr Mbps kMaxRandomCapacityMbps = 10'000;
 
-// Returns a connected topology of 2 to 20 routers: a ring or a tree, with random further links.
-Topology generate_topology(Random& random);
+// A few seeds make one dimension large, to reach the bounds of slices, frames and windows.
+enum class LargeDimension : std::uint8_t { kNone, kRouters, kPathLength, kLinks, kTunnels };
+
+LargeDimension draw_large_dimension(Random& random);
+
+// Returns a connected topology, usually of 2 to 20 routers: a ring or a tree, with random further links.
+Topology generate_topology(Random& random, LargeDimension large_dimension);
 
 // Returns the timers and policies that all routers of the network share.
 RouterSettings generate_router_defaults(Random& random);

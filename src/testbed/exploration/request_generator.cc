@@ -2,13 +2,11 @@
 
 #include <fmt/core.h>
 
-#include "testbed/exploration/random_network.h"
-
 namespace pomona {
 
 using namespace std::chrono_literals;
 
-RequestGenerator::RequestGenerator(CheckedSimulator& network, Random& random)
+RequestGenerator::RequestGenerator(CheckedSimulator& network, Random& random, LargeDimension large_dimension)
     : network_(network),
       random_(random),
       max_bandwidth_mbps_(random.draw_element(std::array<Mbps, 3>{1000, 4000, kMaxRandomCapacityMbps})),
@@ -16,7 +14,11 @@ RequestGenerator::RequestGenerator(CheckedSimulator& network, Random& random)
       constraint_probability_(random.draw_element(std::array{0.0, 0.0, 0.05, 0.2})) {
   const std::vector<TopologyRouter>& routers = network.get_topology().routers;
   const std::size_t head_end_count = 1 + random.draw_index(routers.size());
-  const std::size_t tunnel_count = random.draw_element(std::array<std::size_t, 3>{3, 12, 40});
+  std::size_t tunnel_count = random.draw_element(std::array<std::size_t, 3>{3, 12, 40});
+  if (large_dimension == LargeDimension::kTunnels) {
+    tunnel_count = random.draw_integer<std::size_t>(300, 1000);
+    max_bandwidth_mbps_ /= 20;
+  }
   for (std::size_t index = 0; index < tunnel_count; ++index) {
     tunnels_.push_back({routers[random.draw_index(head_end_count)].name, fmt::format("t{}", index)});
   }

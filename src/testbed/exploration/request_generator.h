@@ -4,13 +4,14 @@
 #include <map>
 
 #include "testbed/checked_sim/checked_simulator.h"
+#include "testbed/exploration/random_network.h"
 
 namespace pomona {
 
 class RequestGenerator {
  public:
   // Draws the traffic profile of the seed.
-  RequestGenerator(CheckedSimulator& network, Random& random);
+  RequestGenerator(CheckedSimulator& network, Random& random, LargeDimension large_dimension);
 
   // Requests most tunnel names at once.
   void submit_burst();

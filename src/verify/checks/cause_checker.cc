@@ -35,7 +35,7 @@ void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply) {
   if (reply.error != ErrorCode::kNotReady && !call.is_queued && period.last_down_time < call.sent &&
       last_overload_time_ < call.sent && !exemptions_.may_fail_write(head_end, call.sent) &&
       !exemptions_.has_lacked_feedback(head_end, call.sent) &&
-      !may_lose_new_path(call.tunnel, kLowestPriority)) {
+      !exemptions_.has_had_impaired_links(call.sent) && !may_lose_new_path(call.tunnel, kLowestPriority)) {
     log_.add_violation(
         kSavedRequests,
         fmt::format("no fault explains the error {} of a write of {}", get_enum_name(*reply.error),
@@ -89,7 +89,9 @@ void CauseChecker::handle_adjacency_event(UnixTime time, DirectionIndex directio
                                           const AdjacencyEvent& event) {
   if (event.is_up || mirror_.get_direction(direction).adjacency_up_since == kEndOfTime ||
       mirror_.get_direction(get_reverse_direction(direction)).adjacency_up_since == kEndOfTime ||
-      exemptions_.may_lose_adjacency(event.link)) {
+      exemptions_.may_lose_adjacency(
+          event.link, std::min(mirror_.get_direction(direction).adjacency_up_since,
+                               mirror_.get_direction(get_reverse_direction(direction)).adjacency_up_since))) {
     return;
   }
   const auto is_explained = [=, this] {
@@ -158,7 +160,7 @@ bool CauseChecker::may_lose_path(UnixTime time, const MirroredTunnel& tunnel, Ch
     default:
       return std::ranges::any_of(
                  tunnel.path, [&](DirectionIndex direction) { return may_have_failed(direction, time); }) ||
-             exemptions_.may_miss_reroute_deadline(time);
+             exemptions_.may_lack_evidence(tunnel.path) || exemptions_.may_miss_reroute_deadline(time);
   }
 }
 

@@ -10,6 +10,9 @@ constexpr std::size_t kMaxSilentFailureCount = 2;
 // A new adjacency exchanges its records, their origin jumps, and its new record floods, all within this time.
 constexpr Duration kVersionJumpTime = std::chrono::seconds(2);
 
+// A lease covers a queue of less than this in each direction, and so does the evidence of a whole path.
+constexpr Duration kToleratedQueueingDelay = std::chrono::milliseconds(250);
+
 template <typename Key>
 bool has_time_since(const std::map<Key, UnixTime>& times, const Key& key, UnixTime since) {
   const auto time = times.find(key);
@@ -71,6 +74,16 @@ void Exemptions::record_disk_health(const std::string& router, bool is_healthy) 
   update_fault_end(disk_fault_ends_[router], !is_healthy, now_);
 }
 
+void Exemptions::record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow) {
+  std::vector<Impairment>& impairments = impairments_[link];
+  if (!impairments.empty()) {
+    impairments.back().end = std::min(impairments.back().end, now_);
+  }
+  if (queueing_delay > Duration::zero() || is_slow) {
+    impairments.push_back({queueing_delay, is_slow, now_});
+  }
+}
+
 void Exemptions::record_management_partition(const std::set<std::string>& side) {
   record_replication_fault();
   for (const TopologyRouter& owner : mirror_.get_graph().get_topology().routers) {
@@ -127,6 +140,41 @@ bool Exemptions::may_raise_alarm(const AlarmEvent& alarm) const {
                                                            "log_generation_ended", "replica_unavailable",
                                                            "replica_unresponsive", "storage_failed"};
   return replication_alarms.contains(alarm.code) && has_had_replication_faults_;
+}
+
+// No send window can foresee that a rate which it has measured drops. The next connection must last.
+bool Exemptions::may_lose_adjacency(const std::string& link, UnixTime up_since) const {
+  const Impairment impairment = get_impairment(link);
+  return removed_links_.contains(link) || impairment.queueing_delay >= kToleratedQueueingDelay ||
+         (impairment.is_slow && impairment.start >= up_since);
+}
+
+bool Exemptions::may_lack_evidence(const Path& path) const {
+  Duration round_trip_delay{};
+  for (const DirectionIndex direction : path) {
+    const Impairment impairment = get_impairment(mirror_.get_graph().get_link(direction).name);
+    round_trip_delay += impairment.is_slow ? kToleratedQueueingDelay : 2 * impairment.queueing_delay;
+  }
+  return round_trip_delay >= kToleratedQueueingDelay;
+}
+
+bool Exemptions::has_had_impaired_links(UnixTime since) const {
+  return std::ranges::any_of(impairments_, [&](const auto& entry) {
+    return !entry.second.empty() && entry.second.back().end >= since - options_.recovery_time;
+  });
+}
+
+Exemptions::Impairment Exemptions::get_impairment(const std::string& link) const {
+  Impairment worst;
+  if (const auto impairments = impairments_.find(link); impairments != impairments_.end()) {
+    for (const Impairment& impairment : impairments->second) {
+      if (impairment.end >= now_ - kRerouteDeadline - (2 * impairment.queueing_delay)) {
+        worst = {std::max(worst.queueing_delay, impairment.queueing_delay),
+                 worst.is_slow || impairment.is_slow, impairment.start};
+      }
+    }
+  }
+  return worst;
 }
 
 // An old record can only surface when an adjacency comes up.

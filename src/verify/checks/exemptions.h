@@ -23,6 +23,8 @@ class Exemptions {
   void record_action(const WorkloadAction& action);
   void record_clock_jump(const std::string& router, Duration amount);
   void record_disk_health(const std::string& router, bool is_healthy);
+  // A queue in both directions of the link, or a low bit rate. Zero and false end it.
+  void record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow);
   // An empty `side` ends the partition.
   void record_management_partition(const std::set<std::string>& side);
   // A fault of a process, of a disk or of the management network.
@@ -35,9 +37,11 @@ class Exemptions {
   // `status` must be exact: no replica may have failed without its owner knowing.
   void record_replicas(const StatusView& status);
 
-  [[nodiscard]] bool may_lose_adjacency(const std::string& link) const {
-    return removed_links_.contains(link);
-  }
+  [[nodiscard]] bool may_lose_adjacency(const std::string& link, UnixTime up_since = kEndOfTime) const;
+  // Whether queues or slow links on `path` may have made the head-end's evidence too old.
+  [[nodiscard]] bool may_lack_evidence(const Path& path) const;
+  // Whether any link has been impaired since `time`, which may delay setups and records without a bound.
+  [[nodiscard]] bool has_had_impaired_links(UnixTime since) const;
   // The checker judges constraints by the SRLGs and administrative groups of the topology.
   [[nodiscard]] bool has_changed_groups() const { return has_changed_groups_; }
   // Whether a link may admit less than the topology says.
@@ -71,6 +75,15 @@ class Exemptions {
     std::set<std::string> caught_up_replicas;
   };
 
+  struct Impairment {
+    Duration queueing_delay{};
+    bool is_slow = false;
+    UnixTime start;
+    UnixTime end = kEndOfTime;
+  };
+
+  // Returns the worst of what has recently applied to the link.
+  [[nodiscard]] Impairment get_impairment(const std::string& link) const;
   [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;
   void record_silent_failure();
   void record_link_changes(const RouterSettings& settings);
@@ -80,6 +93,7 @@ class Exemptions {
   UnixTime now_;
   std::map<std::string, std::vector<LinkSettings>> initial_links_;  // By router.
   std::set<std::string> removed_links_;
+  std::map<std::string, std::vector<Impairment>> impairments_;  // By link, oldest first.
   bool has_changed_groups_ = false;
   bool has_lowered_capacities_ = false;
   bool has_had_replication_faults_ = false;

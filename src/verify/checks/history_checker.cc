@@ -254,7 +254,8 @@ void HistoryChecker::handle_reply(UnixTime time, const ClientReply& reply) {
   const std::vector<Finding>& refusals = requests_.get_needless_refusals();
   const std::size_t refusal_count = refusals.size();
   requests_.handle_reply(time, reply);
-  if (refusals.size() > refusal_count && !exemptions_.has_restricted_links()) {
+  if (refusals.size() > refusal_count && !exemptions_.has_restricted_links() &&
+      !exemptions_.has_had_impaired_links(time - options_.timers.request_timeout)) {
     log_.add_violation(kSavedRequests, "a path had room throughout for " + refusals.back().message, time);
   }
   causes_.handle_reply(time, reply);

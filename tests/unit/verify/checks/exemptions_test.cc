@@ -71,6 +71,24 @@ TEST_F(ExemptionsTest, RemovingALinkExcusesOnlyItsAdjacencyUntilItIsBack) {
   EXPECT_FALSE(exemptions.may_lose_adjacency(removed_link));
 }
 
+TEST_F(ExemptionsTest, ShortQueuesExcuseNothingAndLongOnesOnlyUntilTheyHaveDrained) {
+  const Path path = graph.resolve_path(0, std::vector<std::string>{"ab", "bd"}).value();
+  exemptions.record_link_impairment("ab", 100ms, /*is_slow=*/false);
+  EXPECT_FALSE(exemptions.may_lack_evidence(path));
+  exemptions.record_link_impairment("bd", 100ms, /*is_slow=*/false);
+  EXPECT_TRUE(exemptions.may_lack_evidence(path));
+  EXPECT_FALSE(exemptions.may_lose_adjacency("bd"));
+  exemptions.record_link_impairment("bd", 0ms, /*is_slow=*/false);
+  advance_time(3s);
+  EXPECT_FALSE(exemptions.may_lack_evidence(path));
+}
+
+TEST_F(ExemptionsTest, SlowLinkExcusesOnlyTheAdjacencyThatMeasuredAHigherRate) {
+  exemptions.record_link_impairment("ab", 0ms, /*is_slow=*/true);
+  EXPECT_TRUE(exemptions.may_lose_adjacency("ab", simulator.get_time() - 1s));
+  EXPECT_FALSE(exemptions.may_lose_adjacency("ab", simulator.get_time() + 1s));
+}
+
 TEST_F(ExemptionsTest, CutExcusesNoUnresponsiveReplica) {
   apply_action(CutAction{.target = {.name = topology.links.front().name}});
   EXPECT_FALSE(exemptions.has_had_replication_faults());
