@@ -166,13 +166,7 @@ void CheckedSimulator::process_item(const verify::HistoryItem& item) {
 void CheckedSimulator::collect_violations() {
   for (const auto logged = log_.get_violations(); collected_count_ < logged.size(); ++collected_count_) {
     const Violation& violation = logged[collected_count_];
-    // A missed deadline is reported after its time. P3's other violations, such as a broken path, are not.
-    const bool is_missed_deadline =
-        violation.promise == verify::kUpMeansUp && violation.time && *violation.time < simulator_.get_time();
-    const bool is_exempt =
-        (violation.promise == verify::kConstraints && get_exemptions().has_changed_groups()) ||
-        (is_missed_deadline && get_exemptions().may_miss_reroute_deadline(*violation.time));
-    if (!is_exempt) {
+    if (violation.promise != verify::kConstraints || !get_exemptions().has_changed_groups()) {
       trace_.write_note(fmt::format("VIOLATION {}: {}", violation.promise, violation.message));
       violations_.push_back(violation);
     }

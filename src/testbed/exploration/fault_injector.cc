@@ -1,5 +1,7 @@
 #include "testbed/exploration/fault_injector.h"
 
+#include <ranges>
+
 #include "testbed/exploration/random_network.h"
 
 namespace pomona {
@@ -45,9 +47,9 @@ void FaultInjector::cascade_silent_failures() {
   const verify::NetworkGraph& graph = network_.get_mirror().get_graph();
   const verify::Path path = draw_tunnel_path();
   Duration delay{};
-  for (auto hop = path.rbegin(); hop != path.rend(); ++hop) {
-    const CutTarget link{CutTargetKind::kLink, graph.get_link(*hop).name};
-    const std::string router = graph.get_router_name(graph.get_direction(*hop).to);
+  for (const verify::DirectionIndex direction : std::views::reverse(path)) {
+    const CutTarget link{CutTargetKind::kLink, graph.get_link(direction).name};
+    const std::string router = graph.get_router_name(graph.get_direction(direction).to);
     const Duration duration = random_.draw_duration(2s, 6s);
     schedule_end(delay, {.end = [=, this, is_pause = random_.draw_chance(0.5)] {
                    is_pause ? begin_pause(router, duration) : begin_cut(link, CutMode::kSilent, duration);
@@ -97,16 +99,10 @@ void FaultInjector::set_load() {
 }
 
 void FaultInjector::kill_router() {
-  // A kill may be a power loss, which no neighbor sees.
-  if (allows_silent_failure()) {
-    begin_outage(draw_router());
-  }
+  begin_outage(draw_router());
 }
 
 void FaultInjector::kill_many_routers() {
-  if (!allows_silent_failure()) {
-    return;
-  }
   const double probability = random_.draw_element(std::array{0.5, 1.0});
   for (const TopologyRouter& router : network_.get_topology().routers) {
     if (random_.draw_chance(probability)) {
@@ -117,9 +113,7 @@ void FaultInjector::kill_many_routers() {
 
 void FaultInjector::pause_router() {
   const std::string router = draw_router();
-  if (allows_silent_failure()) {
-    begin_pause(router, draw_fault_duration());
-  }
+  begin_pause(router, draw_fault_duration());
 }
 
 void FaultInjector::snapshot_disk() {
@@ -188,13 +182,8 @@ Duration FaultInjector::draw_fault_duration() {
 }
 
 CutMode FaultInjector::draw_cut_mode() {
-  const CutMode mode = random_.draw_element(
+  return random_.draw_element(
       std::array{CutMode::kSignal, CutMode::kSignal, CutMode::kSilent, CutMode::kOneWay});
-  return mode == CutMode::kSignal || allows_silent_failure() ? mode : CutMode::kSignal;
-}
-
-bool FaultInjector::allows_silent_failure() const {
-  return exceeds_silent_failure_limit_ || !network_.get_exemptions().is_at_silent_failure_limit();
 }
 
 ProcessState FaultInjector::get_process_state(const std::string& router) const {

@@ -47,7 +47,6 @@ class FaultInjector {
   [[nodiscard]] std::set<std::string> draw_side();
   [[nodiscard]] Duration draw_fault_duration();
   [[nodiscard]] CutMode draw_cut_mode();
-  [[nodiscard]] bool allows_silent_failure() const;
   [[nodiscard]] ProcessState get_process_state(const std::string& router) const;
 
   // Returns the path of an up tunnel, more often a long one, or an empty path.
@@ -66,8 +65,6 @@ class FaultInjector {
   std::map<std::uint64_t, Fault> faults_;
   std::uint64_t last_fault_number_ = 0;
   std::set<std::string> routers_with_snapshot_;
-  // Beyond the limit only the deadline of P3 is waived. Most seeds stay within it, to check that deadline.
-  bool exceeds_silent_failure_limit_ = random_.draw_chance(0.3);
 };
 
 }  // namespace pomona

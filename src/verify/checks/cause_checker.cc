@@ -160,7 +160,7 @@ bool CauseChecker::may_lose_path(UnixTime time, const MirroredTunnel& tunnel, Ch
     default:
       return std::ranges::any_of(
                  tunnel.path, [&](DirectionIndex direction) { return may_have_failed(direction, time); }) ||
-             exemptions_.may_lack_evidence(tunnel.path) || exemptions_.may_miss_reroute_deadline(time);
+             exemptions_.may_lack_evidence(tunnel.path);
   }
 }
 

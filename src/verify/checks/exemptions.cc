@@ -6,7 +6,6 @@
 namespace pomona::verify {
 namespace {
 
-constexpr std::size_t kMaxSilentFailureCount = 2;
 // A new adjacency exchanges its records, their origin jumps, and its new record floods, all within this time.
 constexpr Duration kVersionJumpTime = std::chrono::seconds(2);
 
@@ -34,18 +33,9 @@ Exemptions::Exemptions(const NetworkMirror& mirror, const CheckerOptions& option
 
 void Exemptions::record_action(const WorkloadAction& action) {
   std::visit(Overloaded{
-                 [&](const CutAction& cut) {
-                   if (cut.mode != CutMode::kSignal) {
-                     record_silent_failure();
-                   }
-                 },
-                 [&](const PauseRouterAction& /*pause*/) {
-                   record_replication_fault();
-                   record_silent_failure();
-                 },
+                 [&](const PauseRouterAction& /*pause*/) { record_replication_fault(); },
                  [&](const KillRouterAction& kill) {
                    record_replication_fault();
-                   record_silent_failure();  // It may be a power loss, which no neighbor sees.
                    replication_[kill.router].is_ready = false;
                    for (auto& [owner, replication] : replication_) {
                      replication.caught_up_replicas.erase(kill.router);
@@ -223,32 +213,6 @@ bool Exemptions::has_lacked_feedback(const std::string& router, UnixTime sent) c
 bool Exemptions::has_had_outage(const std::string& router, UnixTime since) const {
   return !mirror_.is_running(router) || has_time_since(process_start_times_, router, since) ||
          has_time_since(disk_fault_ends_, router, since);
-}
-
-bool Exemptions::is_at_silent_failure_limit() const {
-  return silent_failure_times_.size() == kMaxSilentFailureCount &&
-         now_ <= silent_failure_times_.front() + kRerouteDeadline;
-}
-
-bool Exemptions::may_miss_reroute_deadline(UnixTime deadline) const {
-  return std::ranges::any_of(excess_silent_failure_times_, [&](UnixTime time) {
-    return time <= deadline && deadline <= time + kRerouteDeadline;
-  });
-}
-
-// Failures of one instant, such as the cuts of a partition, are detected together and count once.
-void Exemptions::record_silent_failure() {
-  const UnixTime now = now_;
-  if (!silent_failure_times_.empty() && silent_failure_times_.back() == now) {
-    return;
-  }
-  if (is_at_silent_failure_limit()) {
-    excess_silent_failure_times_.push_back(now);
-  }
-  silent_failure_times_.push_back(now);
-  if (silent_failure_times_.size() > kMaxSilentFailureCount) {
-    silent_failure_times_.pop_front();
-  }
 }
 
 void Exemptions::record_link_changes(const RouterSettings& settings) {

@@ -3,7 +3,6 @@
 // journal/fault-exploration.md justifies them.
 #pragma once
 
-#include <deque>
 #include <set>
 
 #include "core/model/context.h"
@@ -63,11 +62,6 @@ class Exemptions {
   // Whether `owner` may still wait for a member of its new replica set.
   [[nodiscard]] bool may_use_old_replicas(const std::string& owner) const;
 
-  // P3's deadline covers two detections in a row. These return whether a further silent failure would exceed
-  // that limit now, and whether one that did may have delayed a notice that was due at `deadline`.
-  [[nodiscard]] bool is_at_silent_failure_limit() const;
-  [[nodiscard]] bool may_miss_reroute_deadline(UnixTime deadline) const;
-
  private:
   // What an owner last reported, without what has failed since.
   struct Replication {
@@ -85,7 +79,6 @@ class Exemptions {
   // Returns the worst of what has recently applied to the link.
   [[nodiscard]] Impairment get_impairment(const std::string& link) const;
   [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;
-  void record_silent_failure();
   void record_link_changes(const RouterSettings& settings);
 
   const NetworkMirror& mirror_;
@@ -112,8 +105,6 @@ class Exemptions {
 
   std::map<std::string, Replication> replication_;  // By owner.
   std::set<std::string> owners_with_new_replicas_;  // Until they are seen ready.
-  std::deque<UnixTime> silent_failure_times_;       // The latest ones, up to the limit.
-  std::vector<UnixTime> excess_silent_failure_times_;
 };
 
 }  // namespace pomona::verify

@@ -135,16 +135,5 @@ TEST_F(ExemptionsTest, PartitionExcusesOnlyTheWritesOfTheIsolatedOwner) {
   EXPECT_FALSE(exemptions.may_fail_write("b", simulator.get_time()));
 }
 
-TEST_F(ExemptionsTest, OnlyAThirdSilentFailureWaivesTheRerouteDeadline) {
-  for (const char* router : {"a", "b"}) {
-    apply_action(PauseRouterAction{router});
-    advance_time(500ms);
-  }
-  EXPECT_FALSE(exemptions.may_miss_reroute_deadline(simulator.get_time() + 1s));
-  apply_action(PauseRouterAction{"c"});
-  EXPECT_TRUE(exemptions.may_miss_reroute_deadline(simulator.get_time() + 1s));
-  EXPECT_FALSE(exemptions.may_miss_reroute_deadline(simulator.get_time() + 3s));
-}
-
 }  // namespace
 }  // namespace pomona::verify
