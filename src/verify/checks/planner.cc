@@ -81,36 +81,6 @@ bool LinkUsage::has_capacity(const NetworkGraph& graph, DirectionIndex direction
          reserved_mbps[direction] + bandwidth_mbps <= graph.get_direction(direction).reservable_mbps;
 }
 
-std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const RoutedTunnel> tunnels,
-                                      LinkUsage& usage) {
-  TunnelSet set(graph, tunnels);
-  std::vector<Reroute> reroutes;
-  const auto is_live = [&](DirectionIndex direction) -> bool {
-    return usage.is_live[get_link_index(direction)];
-  };
-  for (std::size_t index = 0; index < tunnels.size(); ++index) {
-    if (!std::ranges::all_of(tunnels[index].path, is_live)) {
-      usage.add_reservation(tunnels[index].path, -tunnels[index].bandwidth_mbps);
-      set.set_path(index, {});
-      reroutes.push_back({.tunnel_index = index});
-    }
-  }
-  std::ranges::stable_sort(reroutes, {}, [&](const Reroute& reroute) {
-    return std::pair(tunnels[reroute.tunnel_index].priority, -tunnels[reroute.tunnel_index].bandwidth_mbps);
-  });
-  for (Reroute& reroute : reroutes) {
-    const Mbps bandwidth_mbps = tunnels[reroute.tunnel_index].bandwidth_mbps;
-    reroute.path = set.find_path(reroute.tunnel_index, [&](DirectionIndex direction) {
-      return usage.has_capacity(graph, direction, bandwidth_mbps);
-    });
-    if (reroute.path) {
-      usage.add_reservation(*reroute.path, bandwidth_mbps);
-      set.set_path(reroute.tunnel_index, *reroute.path);
-    }
-  }
-  return reroutes;
-}
-
 std::vector<std::optional<Duration>> compute_floors(const NetworkGraph& graph,
                                                     std::span<const RoutedTunnel> tunnels,
                                                     const std::vector<bool>& is_live,

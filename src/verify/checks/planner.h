@@ -22,13 +22,6 @@ struct Reroute {
   std::optional<Path> path;  // nullopt: the tunnel stays down.
 };
 
-// Releases each tunnel whose path has a link that is not live, then places them one by one without
-// preemption: by priority, largest first, each on its path of least metric with room. Returns one Reroute for
-// each of them, in that order, and updates `usage`. `tunnels` needs only those tunnels and their diverse
-// partners.
-std::vector<Reroute> plan_restoration(const NetworkGraph& graph, std::span<const RoutedTunnel> tunnels,
-                                      LinkUsage& usage);
-
 // Returns each tunnel's floor: the least delay from any end of `failed_links` to its head-end, plus the least
 // round trip to its tail-end, both over live links. A tunnel whose ends are disconnected has none.
 std::vector<std::optional<Duration>> compute_floors(const NetworkGraph& graph,

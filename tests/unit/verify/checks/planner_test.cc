@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/support/diamond_topology.h"
+#include "verify/checks/priority_planner.h"
 
 namespace pomona::verify {
 namespace {
@@ -34,10 +35,10 @@ TEST_F(PlannerTest, RestoresByPriorityThenSizeWithoutPreemption) {
   add_tunnel(upper, 200, 0);
   add_tunnel(lower, 250);
   usage.is_live[1] = false;
-  EXPECT_THAT(
-      plan_restoration(graph, tunnels, usage),
-      ElementsAre(FieldsAre(3, lower), FieldsAre(1, lower), FieldsAre(2, std::nullopt), FieldsAre(0, lower)));
-  EXPECT_THAT(usage.reserved_mbps, ElementsAre(0, 0, 0, 0, 950, 0, 950, 0));
+  const RestorationPlan plan = plan_by_priority(graph, tunnels, usage, /*may_preempt=*/false);
+  EXPECT_THAT(plan.reroutes, ElementsAre(FieldsAre(3, lower), FieldsAre(1, lower), FieldsAre(2, std::nullopt),
+                                         FieldsAre(0, lower)));
+  EXPECT_EQ(plan.net_mbps, 700);
 }
 
 TEST_F(PlannerTest, HonorsConstraintsAndTheDiversityOfOthers) {
@@ -45,7 +46,7 @@ TEST_F(PlannerTest, HonorsConstraintsAndTheDiversityOfOthers) {
   add_tunnel(upper, 100);
   add_tunnel(lower, 100, kLowestPriority, {.diverse_from = "1"});
   usage.is_live[0] = false;
-  EXPECT_THAT(plan_restoration(graph, tunnels, usage),
+  EXPECT_THAT(plan_by_priority(graph, tunnels, usage, /*may_preempt=*/false).reroutes,
               ElementsAre(FieldsAre(0, std::nullopt), FieldsAre(1, std::nullopt)));
 }
 
