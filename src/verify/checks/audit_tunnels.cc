@@ -90,7 +90,7 @@ class TunnelAudit {
       }
     }
     // An unconfirmed tunnel keeps its reservations.
-    if (!view.is_up && view.reason && get_enum_name(view.reason->code) == "unconfirmed") {
+    if (!view.is_up && view.reason && view.reason->code == ReasonCode::kUnconfirmed) {
       for (const DirectionIndex direction : graph_.resolve_path(head_end, view.last_path).value_or(Path())) {
         unclaimed_[direction].erase(id);
       }
