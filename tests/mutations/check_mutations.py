@@ -17,7 +17,7 @@ PATCH_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = PATCH_DIRECTORY.parents[1]
 # Exploration must detect every mutation. One short workload reaches only these.
 WORKLOAD_MUTATIONS = {"adjacency_loss_keeps_downstream_state", "catch_up_ignores_newer_state",
-                      "lease_outlasts_the_deadline", "ledger_admits_too_much"}
+                      "evidence_outlasts_the_deadline", "ledger_admits_too_much"}
 
 
 class SourceCopy:

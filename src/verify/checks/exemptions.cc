@@ -122,6 +122,9 @@ void Exemptions::record_replicas(const StatusView& status) {
 
 // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
 bool Exemptions::may_raise_alarm(const AlarmEvent& alarm) const {
+  if (alarm.code == "link_too_slow") {
+    return has_had_impaired_links(now_);
+  }
   // These follow from adjacency losses, each of which needs its own cause, and from the workload's loads.
   if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
     return true;
