@@ -19,5 +19,7 @@ simulator's state. `check --wait` waited for a rest that a network with customer
 
 ## What exploration showed
 
+Without P3's evidence, cascades and queues broke the deadline in 7 of 3,000 seeds; with it, in none.
+
 A link whose rate drops to 64 kbit/s under an open send window loses its lease once (3 of 3,000 seeds). No window can
 foresee that, so it is exempt. The next connection on the slow link is not.
