@@ -7,6 +7,7 @@
 #include <zlib.h>
 
 #include <memory>
+#include <random>
 #include <system_error>
 
 namespace pomona {
@@ -90,18 +91,21 @@ tl::expected<void, std::string> write_file(const std::filesystem::path& path, st
     }
     return {};
   }
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);  // The mode is 0600.
+  // Unlike mkstemp, open applies the umask.
+  const std::string temporary_path = fmt::format("{}.{:08x}", path.string(), std::random_device()());
+  const int descriptor = open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                              access == FileAccess::kShared ? 0644 : 0600);
   if (descriptor < 0) {
     return make_file_error(path, describe_errno());
   }
-  constexpr mode_t kSharedMode = 0644;
-  if (!write_and_close(descriptor, content, is_compressed) ||
-      (access == FileAccess::kShared && chmod(temporary_path.c_str(), kSharedMode) != 0) ||
+  if (!write_and_close(descriptor, content, is_compressed) || !sync_path(temporary_path) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     const std::string cause = describe_errno();
     unlink(temporary_path.c_str());
     return make_file_error(path, cause);
+  }
+  if (!sync_path(path.has_parent_path() ? path.parent_path() : ".")) {
+    return make_file_error(path, describe_errno());
   }
   return {};
 }

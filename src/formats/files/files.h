@@ -26,13 +26,13 @@ auto parse_file(const std::filesystem::path& path, const Parser& parse) {
 tl::expected<void, std::string> create_directory_tree(const std::filesystem::path& path);
 
 enum class FileAccess : std::uint8_t {
-  kShared,     // Mode 0644.
+  kShared,     // Mode 0644, less the umask.
   kOwnerOnly,  // Mode 0600, for secrets.
 };
 
-// Replaces `path` atomically: a reader sees the old content or the new one. The content is compressed if
-// `path` ends in ".gz". It is not synced to the disk. A symbolic link, a device or a pipe is written through,
-// not replaced.
+// Replaces `path` atomically: a reader sees the old content or the new one, also after a power loss. The
+// content is compressed if `path` ends in ".gz". A symbolic link, a device or a pipe is written through, not
+// replaced.
 tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
                                            FileAccess access = FileAccess::kShared);
 

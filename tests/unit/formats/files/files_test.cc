@@ -1,6 +1,7 @@
 #include "formats/files/files.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "tests/support/temporary_directory.h"
 
@@ -26,6 +27,14 @@ TEST_F(Files, CompressesOnlyAPathThatEndsInGz) {
   EXPECT_LT(file_size(compressed_path), content.size() / 10);
   EXPECT_EQ(read_file(plain_path), content);
   EXPECT_EQ(read_file(compressed_path), content);
+}
+
+TEST_F(Files, AppliesTheUmask) {
+  const mode_t original_mask = umask(077);
+  const auto result = write_file(plain_path, "content");
+  umask(original_mask);
+  ASSERT_TRUE(result);
+  EXPECT_EQ(status(plain_path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
 }
 
 TEST_F(Files, RefusesATruncatedGzipFile) {
