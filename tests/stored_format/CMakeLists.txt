@@ -1,1 +1,1 @@
-pomona_add_test(stored_format_test LABEL unit SOURCES stored_format_test.cc DEPENDS request_log router storage)
+pomona_add_test(stored_format_test LABEL unit SOURCES stored_format_test.cc DEPENDS request_log router storage tunnels)

@@ -5,6 +5,7 @@
 #include "../unit/daemon/storage/storage_fixture.h"
 #include "core/request_log/copy_storage.h"
 #include "core/router/router.h"
+#include "core/tunnels/saved_tunnel.h"
 #include "daemon/storage/snapshot.h"
 
 namespace pomona {
@@ -58,6 +59,41 @@ TEST_F(StoredFormatTest, Version1HoldsItsTunnelsAndDrains) {
 
   EXPECT_THAT(router.get_status().drains,
               ElementsAre(Drain{DrainKind::kLink, "link-2"}, Drain{DrainKind::kSrlg, "conduit-2"}));
+}
+
+TEST_F(StoredFormatTest, Version1IsRefusedUnderAnotherName) {
+  const StoredState state = load_fixture("stored-format-1");
+  EXPECT_EQ(find_directory_conflict({.name = "west", .network_id = "production"}, state), std::nullopt);
+  EXPECT_NE(find_directory_conflict({.name = "north"}, state), std::nullopt);
+}
+
+TEST_F(StoredFormatTest, InvalidSavedTunnelIsListedAsDownAndCanBeDeleted) {
+  const TunnelSpec spec{.tail_end = "east", .bandwidth_mbps = 10, .priority = 99};
+  const LogEntry entry{encode_saved_tunnel(spec, ""), 1};
+  Context context;
+  CopyStorage(context, "west", "west")
+      .write_changes({.promised_epoch = 1, .position = {1, 1}, .digest = hash_entry("tunnel/t", &entry)},
+                     {{"tunnel/t", entry}});
+  StoredState state;
+  apply_storage_write(state, context.output.storage_writes.front());
+  Router router({.name = "west"}, state, 1, {});
+  recover_router(router);
+  const TunnelView tunnel = router.get_tunnel("t").value();
+  EXPECT_EQ(tunnel.spec, spec);
+  EXPECT_EQ(tunnel.reason.value().code, ReasonCode::kInvalidRequest);
+
+  router.submit_command(RequestId{2}, DeleteTunnel{"t"});
+  recover_router(router);
+  EXPECT_THAT(router.get_tunnels().value(), testing::IsEmpty());
+}
+
+TEST(SavedTunnelTest, ChangeKeepsOnlyTheUnknownFieldsOfThePreviousValue) {
+  const std::string unknown_field("\xa0\x06\x07", 3);  // Field 100, with the value 7.
+  const Constraints constraints{Duration(5000),    4,   {"gold"}, {"satellite"}, {"bridge"},
+                                {{"east", false}}, "t2"};
+  const std::string previous = encode_saved_tunnel({"east", 20, 2, constraints, "old"}, "") + unknown_field;
+  const TunnelSpec spec{.tail_end = "north", .bandwidth_mbps = 10};
+  EXPECT_EQ(encode_saved_tunnel(spec, previous), encode_saved_tunnel(spec, "") + unknown_field);
 }
 
 TEST_F(StoredFormatTest, Version1HoldsTheCopyOfAnotherRouter) {

@@ -42,6 +42,9 @@ void HeadEnd::load_saved_tunnels() {
     std::optional<TunnelSpec> spec = decode_saved_tunnel(entry.value);
     if (const auto error = spec ? find_spec_error(settings_.name, name, *spec) : "it does not decode") {
       context_.raise_alarm("invalid_saved_tunnel", fmt::format("saved tunnel \"{:.80}\": {}", name, *error));
+      if (is_valid_name(name)) {
+        lifecycle_.load_invalid_tunnel(name, std::move(spec).value_or(TunnelSpec()), entry.index, *error);
+      }
     } else {
       lifecycle_.load_saved_tunnel(name, std::move(*spec), entry.index);
     }

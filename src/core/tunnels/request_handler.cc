@@ -226,8 +226,12 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
   if (tunnel.uncommitted) {
     path_hints_.append_hint(tunnel.name, tunnel.uncommitted->route);
   }
-  const auto value =
-      operation.demand ? std::optional(encode_saved_tunnel(operation.demand->spec)) : std::nullopt;
+  std::optional<std::string> value;
+  if (operation.demand) {
+    const auto previous = log_.get_entries().find(make_tunnel_key(tunnel.name));
+    value = encode_saved_tunnel(operation.demand->spec,
+                                previous == log_.get_entries().end() ? "" : previous->second.value);
+  }
   commits_.push_back({log_.append(make_tunnel_key(tunnel.name), value), tunnel.id});
 }
 

@@ -8,9 +8,15 @@ std::string make_tunnel_key(std::string_view name) {
   return std::string(kTunnelKeyPrefix).append(name);
 }
 
-std::string encode_saved_tunnel(const TunnelSpec& spec) {
+std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previous_value) {
   const Constraints& constraints = spec.constraints;
   wire::SavedTunnel saved;
+  if (!saved.ParseFromString(previous_value)) {
+    saved.Clear();
+  }
+  saved.clear_max_delay_us();
+  saved.clear_max_hops();
+  saved.clear_explicit_hops();
   saved.set_tail_end(spec.tail_end);
   saved.set_bandwidth_mbps(static_cast<std::uint64_t>(spec.bandwidth_mbps));
   saved.set_priority(spec.priority);
@@ -23,7 +29,7 @@ std::string encode_saved_tunnel(const TunnelSpec& spec) {
     saved.set_max_hops(*constraints.max_hops);
   }
   const auto copy_names = [](const std::vector<std::string>& names, auto* field) {
-    field->Add(names.begin(), names.end());
+    field->Assign(names.begin(), names.end());
   };
   copy_names(constraints.include_admin_groups, saved.mutable_include_admin_groups());
   copy_names(constraints.exclude_admin_groups, saved.mutable_exclude_admin_groups());

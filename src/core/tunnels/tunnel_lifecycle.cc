@@ -27,6 +27,18 @@ void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec
             {ReasonCode::kStarting, "the head-end has started and has not signaled the tunnel yet"});
 }
 
+void TunnelLifecycle::load_invalid_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision,
+                                          const std::string& error) {
+  Tunnel& tunnel = table_.find_or_insert(name);
+  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
+  release_active(tunnel, ChangeCause::kStart);
+  tunnel.revision = revision;
+  tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
+  tunnel.path_changed = context_.now.wall;
+  tunnel.reason = {ReasonCode::kInvalidRequest, "the saved request is invalid: " + error};
+  table_.record_change(tunnel, ChangeCause::kStart, tunnel.reason->message);
+}
+
 void TunnelLifecycle::commit_change(Tunnel& tunnel, std::shared_ptr<const Demand> demand,
                                     std::uint64_t revision) {
   tunnel.saved = std::move(demand);

@@ -13,6 +13,9 @@ class TunnelLifecycle {
                   TunnelTable& table, SetupEngine& engine, PathHintStore& path_hints);
 
   // Takes on a request that the log holds at the start.
+  // Lists a saved tunnel that cannot be signaled as down, until a client replaces or deletes it.
+  void load_invalid_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision,
+                           const std::string& error);
   void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
 
   // The log has committed `demand`. Unless only the description differs, the caller goes on with
