@@ -1,1 +1,1 @@
-pomona_add_module(testbed_exploration DEPENDS testbed_checked_sim PRIVATE_DEPENDS placement)
+pomona_add_module(testbed_exploration DEPENDS testbed_checked_sim PRIVATE_DEPENDS placement request_log)

@@ -4,6 +4,7 @@
 #include "testbed/exploration/fault_injector.h"
 #include "testbed/exploration/random_network.h"
 #include "testbed/exploration/reconfigurer.h"
+#include "testbed/exploration/replica_procedures.h"
 #include "testbed/exploration/request_generator.h"
 #include "testbed/exploration/setup_race.h"
 
@@ -27,6 +28,9 @@ class Exploration {
     // Some seeds begin while the routers are still starting.
     if (random_.draw_chance(0.8)) {
       network_.check_startup();
+      if (random_.draw_chance(0.15)) {
+        reuse_router_name(network_, random_);
+      }
     } else {
       network_.run_for(random_.draw_log_duration(100us, 1s));
     }
@@ -39,6 +43,9 @@ class Exploration {
       check_setup_race(network_, random_);
       reconfigurer_.clear_drains();
       network_.check_release_of_all_tunnels();
+    }
+    if (network_.get_violations().empty() && random_.draw_chance(0.15)) {
+      check_replica_mistake(network_, random_);
     }
   }
 
@@ -57,6 +64,7 @@ class Exploration {
         [this] { faults_.set_load(); },
         [this] { faults_.kill_router(); },
         [this] { faults_.kill_many_routers(); },
+        [this] { faults_.lose_site(); },
         [this] { faults_.pause_router(); },
         [this] { faults_.snapshot_disk(); },
         [this] { faults_.degrade_disk(); },
@@ -120,7 +128,8 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
   Random random(seed);
   const LargeDimension large_dimension = draw_large_dimension(random);
   const Topology topology = generate_topology(random, large_dimension);
-  const RouterSettings defaults = generate_router_defaults(random);
+  RouterSettings defaults = generate_router_defaults(random);
+  defaults.network_id = "explored";
   const SimulatorOptions options = generate_simulator_options(random);
   CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
   Exploration(network, random, large_dimension).run_rounds();

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "testbed/exploration/disk_faults.h"
 #include "testbed/exploration/random_network.h"
 
 namespace pomona {
@@ -111,15 +112,19 @@ void FaultInjector::kill_many_routers() {
   }
 }
 
+void FaultInjector::lose_site() {
+  for (const std::string& router : draw_side()) {
+    begin_outage(router, /*disk_loss_probability=*/1);
+  }
+}
+
 void FaultInjector::pause_router() {
   const std::string router = draw_router();
   begin_pause(router, draw_fault_duration());
 }
 
 void FaultInjector::snapshot_disk() {
-  const std::string router = draw_router();
-  network_.apply_action(SnapshotDiskAction{router});
-  routers_with_snapshot_.insert(router);
+  network_.apply_action(SnapshotDiskAction{draw_router()});
 }
 
 void FaultInjector::degrade_disk() {
@@ -218,18 +223,30 @@ void FaultInjector::begin_cut(const CutTarget& target, CutMode mode, Duration du
                {.end = [this, target] { network_.apply_action(RepairAction{target}); }, .is_outage = true});
 }
 
-void FaultInjector::begin_outage(const std::string& router) {
+void FaultInjector::begin_outage(const std::string& router, double disk_loss_probability) {
   if (get_process_state(router) != ProcessState::kDead) {
     network_.apply_action(KillRouterAction{router});
-    schedule_end(draw_fault_duration(), {.end = [this, router] { start_router(router); }, .is_outage = true});
+    schedule_end(
+        draw_fault_duration(),
+        {.end = [this, router, disk_loss_probability] { start_router(router, disk_loss_probability); },
+         .is_outage = true});
   }
 }
 
-void FaultInjector::start_router(const std::string& router) {
+void FaultInjector::start_router(const std::string& router, double disk_loss_probability) {
+  Simulator& simulator = network_.get_simulator();
   DiskChoice disk = DiskChoice::kKept;
-  if (random_.draw_chance(0.5) && loss_budget_.try_lose_disk(router)) {
-    disk = routers_with_snapshot_.contains(router) && random_.draw_chance(0.7) ? DiskChoice::kSnapshot
-                                                                               : DiskChoice::kEmpty;
+  if (random_.draw_chance(disk_loss_probability) && loss_budget_.try_lose_disk(router)) {
+    if (disk_loss_probability < 1 && random_.draw_chance(0.3)) {
+      restore_stale_page(simulator, router, random_);
+    } else if (disk_loss_probability < 1 && simulator.get_disk(router).get_snapshot() &&
+               random_.draw_chance(0.7)) {
+      disk = DiskChoice::kSnapshot;
+    } else {
+      disk = DiskChoice::kEmpty;
+    }
+  } else if (random_.draw_chance(0.2)) {
+    offer_foreign_directory(simulator, router, random_);
   }
   network_.apply_action(StartRouterAction{router, disk});
 }

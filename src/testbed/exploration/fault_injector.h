@@ -27,6 +27,8 @@ class FaultInjector {
   void set_load();
   void kill_router();
   void kill_many_routers();
+  // Several routers fail together, and return on empty disks as far as the loss budget allows.
+  void lose_site();
   void pause_router();
   void snapshot_disk();
   void degrade_disk();
@@ -55,8 +57,8 @@ class FaultInjector {
   void begin_impairment(const std::string& link, LinkConditions conditions, Duration duration);
   void begin_pause(const std::string& router, Duration duration);
   void begin_cut(const CutTarget& target, CutMode mode, Duration duration);
-  void begin_outage(const std::string& router);
-  void start_router(const std::string& router);
+  void begin_outage(const std::string& router, double disk_loss_probability = 0.5);
+  void start_router(const std::string& router, double disk_loss_probability);
   void schedule_end(Duration duration, Fault fault);
 
   CheckedSimulator& network_;
@@ -64,7 +66,6 @@ class FaultInjector {
   Random& random_;
   std::map<std::uint64_t, Fault> faults_;
   std::uint64_t last_fault_number_ = 0;
-  std::set<std::string> routers_with_snapshot_;
 };
 
 }  // namespace pomona

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/request_log/copy_storage.h"
+
 namespace pomona {
 namespace {
 
@@ -57,6 +59,14 @@ void LossBudget::forget_repaired_losses() {
 bool LossBudget::can_lose_copy(const std::string& owner, const std::string& router) {
   std::set<std::string> routers = losses_[owner].routers;
   routers.insert(router);
+  // An owner cannot tell a replica that has never received a state from one that has lost it.
+  const auto lacks_state = [&](const std::string& holder) {
+    return !read_stored_header(simulator_.get_disk(holder).get_durable_state(), owner).has_state();
+  };
+  const std::vector<std::string>& replicas = simulator_.get_settings(owner).replicas;
+  if (!std::ranges::all_of(replicas, lacks_state)) {
+    std::ranges::copy_if(replicas, std::inserter(routers, routers.end()), lacks_state);
+  }
   return routers.size() <= std::min(kMaxLostCopyCount, simulator_.get_settings(owner).replicas.size());
 }
 

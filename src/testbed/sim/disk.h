@@ -37,6 +37,9 @@ class SimulatedDisk {
   void discard_unsynced_writes();
 
   void save_snapshot() { snapshot_ = durable_state_; }
+  [[nodiscard]] const std::optional<StoredState>& get_snapshot() const { return snapshot_; }
+  // Requires that the router is not running.
+  void replace_content(StoredState state) { durable_state_ = std::move(state); }
   // Returns false if `choice` is kSnapshot and no snapshot was saved.
   [[nodiscard]] bool select_content(DiskChoice choice);
 

@@ -63,6 +63,7 @@ class SimulatedHost {
 
   [[nodiscard]] ProcessState get_state() const { return state_; }
   [[nodiscard]] std::uint64_t get_boot_id() const { return boot_id_; }
+  void edit_settings(RouterSettings settings) { settings_ = std::move(settings); }
   [[nodiscard]] const RouterSettings& get_settings() const { return settings_; }
   [[nodiscard]] std::vector<std::string> get_replica_names() const { return router_->get_replica_names(); }
   // Of all boots; 0 without a CPU model.

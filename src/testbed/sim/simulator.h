@@ -43,6 +43,9 @@ class Simulator final : public Testbed {
   // Separates `side` from the other routers on the management network. An empty set heals the partition.
   void partition_management_network(std::set<std::string> side);
   void reset_sessions(const std::string& router);
+  SimulatedDisk& get_disk(const std::string& router) { return get_host(router).get_disk(); }
+  // Replaces the configuration of the router `settings.name`, which must not be running.
+  void edit_settings(const RouterSettings& settings) { get_host(settings.name).edit_settings(settings); }
 
   // Runs `handler` inside run_until, after `delay` of virtual time.
   void schedule_handler(Duration delay, Scheduler::Task handler);

@@ -129,9 +129,9 @@ bool Exemptions::may_raise_alarm(const AlarmEvent& alarm) const {
   if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
     return true;
   }
-  static const std::set<std::string> replication_alarms = {"log_copy_corrupt",     "log_copy_repaired",
-                                                           "log_generation_ended", "replica_unavailable",
-                                                           "replica_unresponsive", "storage_failed"};
+  static const std::set<std::string> replication_alarms = {
+      "log_catch_up_blocked", "log_copy_corrupt",     "log_copy_repaired", "log_generation_ended",
+      "replica_unavailable",  "replica_unresponsive", "storage_failed"};
   return replication_alarms.contains(alarm.code) && has_had_replication_faults_;
 }
 
