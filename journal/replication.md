@@ -10,6 +10,7 @@ The log is a map, and a replica that connects gets all of it. Shipping only the 
 history, compaction, and trust that equal positions mean equal content. A typical router has 67 tunnels, a few
 kilobytes, and the limit of 20,000 is a few megabytes. The replica compares the state with its copy and writes only
 the rows that differ, so a reconnect costs one small transaction. Suffix shipping was not built.
+[stored-format-2.md](stored-format-2.md) replaced the whole-state transfer, and the pause during a change of replicas.
 
 ## Changing the replica set
 

@@ -179,6 +179,29 @@ def test_corrupt_database_is_refused_and_then_refilled(lab):
     assert lab.fetch(HEAD_END, "tunnels/t1")["description"] == "recognizable"
 
 
+def test_directory_of_another_router_is_refused(lab):
+    lab.run("lab", "down")
+    data_directory = Path(lab.get_router(HEAD_END)["data_dir"])
+    shutil.rmtree(data_directory)
+    shutil.copytree(lab.get_router("r1")["data_dir"], data_directory)
+    result = subprocess.run([POMONAD, "--config", lab.get_config_path(HEAD_END)], capture_output=True,
+                            text=True, timeout=30)
+    assert result.returncode == 1
+    assert "belongs to router r1" in result.stderr
+
+
+def test_deleted_data_files_acknowledge_nothing_and_are_refilled(lab):
+    lab.add_tunnel(HEAD_END, "before", "r1", 10)
+    shutil.rmtree(lab.get_router(HEAD_END)["data_dir"])
+    assert put_tunnel(lab, "during")[0] == 503
+    wait_for_reason(lab, "was deleted or replaced")
+    assert lab.fetch(HEAD_END, "tunnels/before")["state"] == "up"
+
+    kill_routers(lab, HEAD_END)
+    start_routers(lab, HEAD_END)
+    assert "before" in fetch_bandwidths(lab)
+
+
 def test_replaced_replica_restores_a_lost_disk(lab):
     first, second, third = fetch_replicas(lab)
     spare = list_spare_routers(lab)[0]
