@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: "Loads of {{ $labels.instance }} have expired and count as 0"
 
+      # The repair of a router's own copy precedes its first scrape, so the counter starts above 0.
+      - alert: PomonaLogCopyRepaired
+        expr: pomona_log_repaired_copies_total > 0 unless pomona_log_repaired_copies_total == pomona_log_repaired_copies_total offset 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A copy of the saved requests of {{ $labels.instance }} was lost or damaged, and is refilled"
+
       - alert: PomonaReplicaQuorumLost
         expr: 2 * sum without (replica) (pomona_replica_connected * pomona_replica_caught_up) <= pomona_replicas
         for: 30s

@@ -93,6 +93,18 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: Loads of r1 have expired and count as 0}
 
+  - name: a repaired copy is reported for 15 minutes
+    interval: 1m
+    input_series:
+      - {series: 'pomona_log_repaired_copies_total{instance="r1"}', values: 0x10 1x10}
+      - {series: 'pomona_log_repaired_copies_total{instance="r2"}', values: 1x20}
+    alert_rule_test:
+      - alertname: PomonaLogCopyRepaired
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: "A copy of the saved requests of r1 was lost or damaged, and is refilled"}
+
   - name: two of three replicas are a quorum, and a router without replicas needs none
     interval: 1m
     input_series:
