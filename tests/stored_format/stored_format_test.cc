@@ -69,7 +69,7 @@ TEST_F(StoredFormatTest, Version1IsRefusedUnderAnotherName) {
 
 TEST_F(StoredFormatTest, InvalidSavedTunnelIsListedAsDownAndCanBeDeleted) {
   const TunnelSpec spec{.tail_end = "east", .bandwidth_mbps = 10, .priority = 99};
-  const LogEntry entry{encode_saved_tunnel(spec, ""), 1};
+  const LogEntry entry{encode_saved_tunnel(spec), 1};
   Context context;
   CopyStorage(context, "west", "west")
       .write_changes({.promised_epoch = 1, .position = {1, 1}, .digest = hash_entry("tunnel/t", &entry)},
@@ -87,15 +87,6 @@ TEST_F(StoredFormatTest, InvalidSavedTunnelIsListedAsDownAndCanBeDeleted) {
   EXPECT_THAT(router.get_tunnels().value(), testing::IsEmpty());
 }
 
-TEST(SavedTunnelTest, ChangeKeepsOnlyTheUnknownFieldsOfThePreviousValue) {
-  const std::string unknown_field("\xa0\x06\x07", 3);  // Field 100, with the value 7.
-  const Constraints constraints{Duration(5000),    4,   {"gold"}, {"satellite"}, {"bridge"},
-                                {{"east", false}}, "t2"};
-  const std::string previous = encode_saved_tunnel({"east", 20, 2, constraints, "old"}, "") + unknown_field;
-  const TunnelSpec spec{.tail_end = "north", .bandwidth_mbps = 10};
-  EXPECT_EQ(encode_saved_tunnel(spec, previous), encode_saved_tunnel(spec, "") + unknown_field);
-}
-
 TEST_F(StoredFormatTest, Version1HoldsTheCopyOfAnotherRouter) {
   Context context;
   const LogCopy copy = CopyStorage(context, "west", "east").load_copy(load_fixture("stored-format-1"));
@@ -103,6 +94,21 @@ TEST_F(StoredFormatTest, Version1HoldsTheCopyOfAnotherRouter) {
   EXPECT_EQ(copy.header.promised_epoch, copy.header.position.epoch);
   EXPECT_THAT(copy.header.replicas, ElementsAre("west"));
   EXPECT_THAT(copy.entries, ElementsAre(Key("tunnel/reverse")));
+}
+
+TEST_F(StoredFormatTest, Version2MatchesItsDigestsAndNamesItsRouter) {
+  const StoredState state = load_fixture("stored-format-2");
+  Context context;
+  EXPECT_THAT(CopyStorage(context, "west", "west").load_copy(state).entries,
+              ElementsAre(Key("drain/link/east_west"), Key("path/plain"), Key("tunnel/plain")));
+  EXPECT_TRUE(CopyStorage(context, "west", "east").load_copy(state).header.has_state());
+  EXPECT_THAT(context.output.events, testing::IsEmpty());
+  EXPECT_NE(find_directory_conflict({.name = "east"}, state), std::nullopt);
+
+  Router router({.name = "west", .replicas = {"east"}}, state, 1, {});
+  recover_router(router);
+  EXPECT_EQ(router.get_tunnel("plain").value().revision, 1'799'440'011'982'436U);
+  EXPECT_EQ(router.get_tunnel("plain").value().spec, (TunnelSpec{.tail_end = "east", .bandwidth_mbps = 250}));
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ inline constexpr std::string_view kTunnelKeyPrefix = "tunnel/";
 
 std::string make_tunnel_key(std::string_view name);
 // Keeps the fields of `previous_value`, the tunnel's present entry or empty, that this release does not know.
-std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previous_value);
+std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previous_value = "");
 std::optional<TunnelSpec> decode_saved_tunnel(const std::string& bytes);
 
 }  // namespace pomona

@@ -20,6 +20,15 @@ TEST(SavedTunnel, KeepsEveryField) {
   EXPECT_EQ(decode_saved_tunnel(encode_saved_tunnel(spec)), spec);
 }
 
+TEST(SavedTunnel, ChangeKeepsOnlyTheUnknownFieldsOfThePreviousValue) {
+  const std::string unknown_field("\xa0\x06\x07", 3);  // Field 100, with the value 7.
+  const Constraints constraints{Duration(5000),    4,   {"gold"}, {"satellite"}, {"bridge"},
+                                {{"east", false}}, "t2"};
+  const std::string previous = encode_saved_tunnel({"east", 20, 2, constraints, "old"}) + unknown_field;
+  const TunnelSpec spec{.tail_end = "north", .bandwidth_mbps = 10};
+  EXPECT_EQ(encode_saved_tunnel(spec, previous), encode_saved_tunnel(spec) + unknown_field);
+}
+
 TEST(SavedTunnel, RefusesTruncatedBytes) {
   const std::string bytes = encode_saved_tunnel({.tail_end = "tail-end", .bandwidth_mbps = 1});
   EXPECT_EQ(decode_saved_tunnel(bytes.substr(0, 4)), std::nullopt);
