@@ -12,8 +12,10 @@ constexpr int kMaxRejectedHelloCount = 3;
 
 void ReplicaSession::handle_closed() {
   const std::optional<Connection> closed = std::exchange(connection_, std::nullopt);
-  if (closed && closed->completed_count == 0 && rejected_hello_count_ < kMaxRejectedHelloCount &&
-      ++rejected_hello_count_ == kMaxRejectedHelloCount) {
+  if (!closed || closed->completed_count != 0 || rejected_hello_count_ == kMaxRejectedHelloCount) {
+    return;
+  }
+  if (++rejected_hello_count_ == kMaxRejectedHelloCount) {
     report_changes();
   }
 }
