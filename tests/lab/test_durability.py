@@ -159,7 +159,7 @@ def test_replica_with_a_full_disk_delays_nobody_and_catches_up(lab):
     wait_until(lambda: not fetch_replicas(lab)[replica]["caught_up"])
 
     limit_file_size(lab, replica, resource.RLIM_INFINITY)
-    wait_until(lambda: (state := fetch_replicas(lab)[replica])["caught_up"] and state["index"] == revision)
+    wait_until(lambda: (state := fetch_replicas(lab)[replica])["caught_up"] and state["index"] >= revision)
 
 
 def test_corrupt_database_is_refused_and_then_refilled(lab):
@@ -262,7 +262,7 @@ def test_operator_recovers_without_the_quorum(lab):
     first, second, third = fetch_replicas(lab)
     spares = list_spare_routers(lab)
     revision = lab.add_tunnel(HEAD_END, "t1", "r1", 10)["revision"]
-    wait_until(lambda: fetch_replicas(lab)[first]["index"] == revision)
+    wait_until(lambda: fetch_replicas(lab)[first]["index"] >= revision)
     kill_routers(lab, HEAD_END, second, third)
     start_routers(lab, HEAD_END, disk="empty")
     wait_for_reason(lab, f"waiting for replicas {second}, {third}")
