@@ -582,7 +582,7 @@ components:
     EventKind: {enum: [tunnel, ledger, adjacency, congestion, alarm]}
     ReasonCode:
       enum: [unreachable, exceeds_capacity, insufficient_bandwidth, admin_group, excluded_srlg, max_delay,
-             max_hops, explicit_hop, diversity, drained, congested, link_down, preempted, setup_timeout, invalid_request, starting,
+             max_hops, explicit_hop, diversity, drained, congested, link_down, preempted, setup_timeout, invalid_saved_tunnel, starting,
              unconfirmed]
     Cause:
       enum: [request, start, link_failure, preemption, restoration, congestion, drain, capacity_change,

@@ -80,7 +80,7 @@ TEST_F(StoredFormatTest, InvalidSavedTunnelIsListedAsDownAndCanBeDeleted) {
   recover_router(router);
   const TunnelView tunnel = router.get_tunnel("t").value();
   EXPECT_EQ(tunnel.spec, spec);
-  EXPECT_EQ(tunnel.reason.value().code, ReasonCode::kInvalidRequest);
+  EXPECT_EQ(tunnel.reason.value().code, ReasonCode::kInvalidSavedTunnel);
 
   router.submit_command(RequestId{2}, DeleteTunnel{"t"});
   recover_router(router);

@@ -35,7 +35,7 @@ void TunnelLifecycle::load_invalid_tunnel(const std::string& name, TunnelSpec sp
   tunnel.revision = revision;
   tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
   tunnel.path_changed = context_.now.wall;
-  tunnel.reason = {ReasonCode::kInvalidRequest, "the saved request is invalid: " + error};
+  tunnel.reason = {ReasonCode::kInvalidSavedTunnel, "the saved request is invalid: " + error};
   table_.record_change(tunnel, ChangeCause::kStart, tunnel.reason->message);
 }
 
