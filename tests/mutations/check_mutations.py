@@ -48,25 +48,29 @@ class SourceCopy:
         return self.build_directory / "bin/pomona"
 
 
-def run_json(*command) -> dict:
-    return json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
-
-
 def explore_seeds(pomona: Path, seed_count: int, job_count: int) -> dict | None:
     """Returns the `seed` and the `output` of the first failing seed, or None."""
-    failures = run_json(pomona, "--json", "sim", "explore", f"--seed-count={seed_count}",
-                        f"--jobs={job_count}", "--max-failures=1")["failures"]
-    return min(failures, key=lambda entry: entry["seed"], default=None)
+    exploration = subprocess.run([pomona, "--json", "sim", "explore", f"--seed-count={seed_count}",
+                                  f"--jobs={job_count}", "--max-failures=1"], stdout=subprocess.PIPE,
+                                 check=False)
+    return min(json.loads(exploration.stdout)["failures"], key=lambda entry: entry["seed"], default=None)
+
+
+def find_violation(*command) -> str | None:
+    """Returns the first violation of the report. A router that aborts a simulation leaves no report."""
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if not result.stdout:
+        return f"status {result.returncode}: {result.stderr.splitlines()[-1]}"
+    violations = json.loads(result.stdout)["violations"]
+    return next((f"{entry['promise']}: {entry['message']}" for entry in violations), None)
 
 
 def run_workloads(pomona: Path, directory: Path) -> dict[str, str | None]:
-    """Returns the first violation that each command reports for the workload beside this script, or None."""
+    """Returns what each command finds in the workload beside this script."""
     workload = PATCH_DIRECTORY / "workload"
-    reports = {"sim run": run_json(pomona, "--json", "sim", "run", workload),
-               "lab run": run_json(pomona, "--json", "--lab", directory / "lab", "lab", "run", workload,
-                                   "--fresh")}
-    return {command: next((f"{entry['promise']}: {entry['message']}" for entry in report["violations"]), None)
-            for command, report in reports.items()}
+    return {"sim run": find_violation(pomona, "--json", "sim", "run", workload),
+            "lab run": find_violation(pomona, "--json", "--lab", directory / "lab", "lab", "run", workload,
+                                      "--fresh")}
 
 
 def format_failure(failure: dict | None) -> str | None:
