@@ -9,9 +9,7 @@ namespace {
 // kMaxTopologyRecordBytes.
 constexpr std::ptrdiff_t kFrameBudgetBytes = std::ptrdiff_t{32} * 1024;
 
-// What the receiver spends on one entry of a batch. The sender only copies it.
-constexpr WorkUnits kTopologyInstallUnits = 56;
-constexpr WorkUnits kBandwidthInstallUnits = 6;
+// What copying one entry into a batch costs.
 constexpr WorkUnits kEntryUnits = 1;
 
 bool has_bandwidth_work(const FloodingNeighbor& neighbor) {
@@ -20,8 +18,9 @@ bool has_bandwidth_work(const FloodingNeighbor& neighbor) {
 }
 
 // Until then digests are expected to differ, on a slow link for a long time.
-bool has_sent_all_records(const FloodingNeighbor& neighbor) {
-  return neighbor.is_writable && !neighbor.queues.topology.has_work() && !has_bandwidth_work(neighbor);
+bool has_exchanged_all_records(const FloodingNeighbor& neighbor) {
+  return neighbor.is_writable && !neighbor.queues.topology.has_work() && !has_bandwidth_work(neighbor) &&
+         neighbor.backlog.empty();
 }
 
 }  // namespace
@@ -45,13 +44,6 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
     neighbor.digest_monitors.topology.record_peer_digest(message.digests().topology());
     neighbor.digest_monitors.bandwidth.record_peer_digest(message.digests().bandwidth());
   }
-  if (!message.has_topology() && !message.has_bandwidth()) {
-    return {};
-  }
-  context_.budget.charge(
-      (kTopologyInstallUnits * message.topology().bodies_size()) +
-      (kBandwidthInstallUnits * message.bandwidth().bodies_size()) +
-      (kEntryUnits * (message.topology().content_hashes_size() + message.bandwidth().content_hashes_size())));
   tl::expected<void, std::string> result;
   if (message.has_topology()) {
     result = synchronizer_.handle_batch(neighbor, RecordKind::kTopology, message.topology());
@@ -65,7 +57,7 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
 void Flooder::handle_keepalive_tick() {
   digests_ = database_.get_digests();
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    neighbor.is_digest_due = has_sent_all_records(neighbor);
+    neighbor.is_digest_due = has_exchanged_all_records(neighbor);
     if (!neighbor.is_digest_due) {
       continue;
     }
@@ -125,7 +117,7 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_byt
 TimePoint Flooder::get_next_deadline() const {
   TimePoint deadline = search_ || has_pending_bandwidth() ? search_schedule_.get_start_time() : kNever;
   for (const FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    if (neighbor.is_writable && neighbor.is_flush_due.topology) {
+    if ((neighbor.is_writable && neighbor.is_flush_due.topology) || !neighbor.backlog.empty()) {
       return context_.now.monotonic;
     }
     if (neighbor.is_writable) {
@@ -232,13 +224,8 @@ bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::
     if (topology_queue.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
       topology_queue.start_announcing();
     }
-    // Topology records cost the receiver more for their size, and it installs a frame in one step.
-    const std::ptrdiff_t withheld_bytes =
-        std::max<std::ptrdiff_t>(0, remaining_bytes - (kFrameBudgetBytes / 2));
-    remaining_bytes -= withheld_bytes;
     fill_batch(neighbor, RecordKind::kTopology, *frame.mutable_flooding()->mutable_topology(),
                remaining_bytes);
-    remaining_bytes += withheld_bytes;
   }
   const bool has_bandwidth = neighbor.is_flush_due.bandwidth && remaining_bytes > 0;
   if (has_bandwidth) {

@@ -1,10 +1,19 @@
 #pragma once
 
+#include <list>
+
 #include "core/flooding/digest_monitor.h"
 #include "core/flooding/flooding_topology.h"
 #include "core/flooding/send_queue.h"
 
 namespace pomona {
+
+// A batch that did not fit in the work budget of the slice in which it arrived.
+struct UnfinishedBatch {
+  RecordKind kind{};
+  wire::RecordBatch batch;
+  int next_index = 0;  // Counts the records, and then the announcements.
+};
 
 // The flooding state of one adjacency, which ends with it.
 struct FloodingNeighbor {
@@ -19,6 +28,8 @@ struct FloodingNeighbor {
   // synchronized exactly.
   PerKind<SendQueue> queues;
   PerKind<DigestMonitor> digest_monitors;
+  std::list<UnfinishedBatch> backlog;  // Oldest first.
+  std::size_t backlog_bytes = 0;
 };
 
 }  // namespace pomona

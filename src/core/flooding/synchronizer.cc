@@ -9,6 +9,17 @@
 namespace pomona {
 namespace {
 
+// The cost of an entry of a batch, and what installing a newer record adds.
+constexpr WorkUnits kEntryUnits = 1;
+constexpr PerKind<WorkUnits> kInstallUnits{.topology = 56, .bandwidth = 6};
+constexpr int kAnnouncementsPerStep = 128;
+// Beyond this, a neighbor's backlog is applied at once, so that its memory has a bound.
+constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 20U;
+
+int count_entries(const wire::RecordBatch& batch) {
+  return batch.bodies_size() + batch.content_hashes_size();
+}
+
 bool are_valid_headers(const wire::RecordHeaders& headers, int expected_count) {
   return headers.origins_size() == expected_count && headers.incarnations_size() == expected_count &&
          headers.sequences_size() == expected_count && std::ranges::count(headers.incarnations(), 0) == 0;
@@ -68,7 +79,6 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
     return tl::unexpected(
         fmt::format("a {} batch has arrays of different lengths, or incarnation 0", get_enum_name(kind)));
   }
-  neighbor.has_announced_topology |= kind == RecordKind::kTopology && batch.ends_summary();
   if (batch.requests_summary()) {
     announce_database(neighbor, kind);
   }
@@ -77,22 +87,76 @@ tl::expected<void, std::string> Synchronizer::handle_batch(FloodingNeighbor& nei
       neighbor.queues[kind].add_required(origin);
     }
   }
-  const std::span routers(batch.records().origins().data(), batch.bodies_size());
-  for (int index = 0; index < batch.bodies_size(); ++index) {
-    if (index % Database::kMaxPrefetchCount == 0) {
-      database_.prefetch_origins(
-          kind, routers.subspan(index, std::min(Database::kMaxPrefetchCount, routers.size() - index)));
-    }
-    const std::string& body = batch.bodies(index);
-    const RecordVersion version = get_version(batch.records(), index, compute_content_hash(body));
-    if (auto result = handle_record(neighbor, kind, RouterId{routers[index]}, version, body); !result) {
+  int next_index = 0;
+  while (neighbor.backlog.empty() && !context_.budget.is_exhausted()) {
+    if (auto result = run_batch_step(neighbor, kind, batch, next_index);
+        !result || next_index == count_entries(batch)) {
       return result;
     }
   }
-  for (int index = 0; index < batch.content_hashes_size(); ++index) {
-    handle_announcement(neighbor, kind, RouterId{batch.announcements().origins(index)},
-                        get_version(batch.announcements(), index, batch.content_hashes(index)));
+  neighbor.backlog.push_back({kind, batch, next_index});
+  neighbor.backlog_bytes += sizeof(UnfinishedBatch) + neighbor.backlog.back().batch.ByteSizeLong();
+  tl::expected<void, std::string> result;
+  while (result && neighbor.backlog_bytes > kMaxBacklogBytes) {
+    result = run_backlog_step(neighbor);
   }
+  return result;
+}
+
+bool Synchronizer::has_backlog() const {
+  return std::ranges::any_of(neighbors_,
+                             [](const FloodingNeighbor& neighbor) { return !neighbor.backlog.empty(); });
+}
+
+tl::expected<void, Synchronizer::BacklogError> Synchronizer::process_backlog() {
+  for (WorkShare share(context_.budget, kEntryUnits); has_backlog() && share.take_step();) {
+    do {
+      backlog_turn_ = (backlog_turn_ + 1) % neighbors_.size();
+    } while (neighbors_[backlog_turn_].backlog.empty());
+    if (auto result = run_backlog_step(neighbors_[backlog_turn_]); !result) {
+      return tl::unexpected(BacklogError{neighbors_[backlog_turn_].link, std::move(result.error())});
+    }
+  }
+  return {};
+}
+
+tl::expected<void, std::string> Synchronizer::run_backlog_step(FloodingNeighbor& neighbor) {
+  auto& [kind, batch, next_index] = neighbor.backlog.front();
+  auto result = run_batch_step(neighbor, kind, batch, next_index);
+  if (next_index == count_entries(batch)) {
+    neighbor.backlog_bytes -= sizeof(UnfinishedBatch) + batch.ByteSizeLong();
+    neighbor.backlog.pop_front();
+  }
+  return result;
+}
+
+tl::expected<void, std::string> Synchronizer::run_batch_step(FloodingNeighbor& neighbor, RecordKind kind,
+                                                             const wire::RecordBatch& batch,
+                                                             int& next_index) {
+  const int first_index = next_index;
+  if (next_index < batch.bodies_size()) {
+    const int end_index =
+        std::min(batch.bodies_size(), next_index + static_cast<int>(Database::kMaxPrefetchCount));
+    const std::span routers(batch.records().origins().data(), batch.bodies_size());
+    database_.prefetch_origins(kind, routers.subspan(next_index, end_index - next_index));
+    for (; next_index < end_index; ++next_index) {
+      const std::string& body = batch.bodies(next_index);
+      const RecordVersion version = get_version(batch.records(), next_index, compute_content_hash(body));
+      if (auto result = handle_record(neighbor, kind, RouterId{routers[next_index]}, version, body);
+          !result) {
+        return result;
+      }
+    }
+  } else {
+    for (; next_index < std::min(count_entries(batch), first_index + kAnnouncementsPerStep); ++next_index) {
+      const int index = next_index - batch.bodies_size();
+      handle_announcement(neighbor, kind, RouterId{batch.announcements().origins(index)},
+                          get_version(batch.announcements(), index, batch.content_hashes(index)));
+    }
+  }
+  context_.budget.charge(kEntryUnits * (next_index - first_index));
+  neighbor.has_announced_topology |=
+      kind == RecordKind::kTopology && batch.ends_summary() && next_index == count_entries(batch);
   return {};
 }
 
@@ -129,6 +193,7 @@ tl::expected<void, std::string> Synchronizer::handle_record(FloodingNeighbor& ne
     if (!installed) {
       return tl::unexpected(installed.error());
     }
+    context_.budget.charge(kInstallUnits[kind]);
     flood_record(kind, *installed);
     neighbor.queues[kind].remove_record(installed->origin);
     activity_.has_bandwidth_from_parent |=

@@ -19,7 +19,7 @@ class Synchronizer {
     bool has_bandwidth_from_parent = false;
   };
 
-  Synchronizer(const Context& context, Database& database) : context_(context), database_(database) {}
+  Synchronizer(Context& context, Database& database) : context_(context), database_(database) {}
   void set_record_max_age(Duration max_age) { record_max_age_ = max_age; }
 
   // Starts by announcing the whole database to the neighbor.
@@ -32,8 +32,16 @@ class Synchronizer {
 
   // Queues a record that is in the database for every neighbor.
   void flood_record(RecordKind kind, InstalledRecord record);
+  // Applies what fits in the work budget. The remainder joins the neighbor's backlog.
   tl::expected<void, std::string> handle_batch(FloodingNeighbor& neighbor, RecordKind kind,
                                                const wire::RecordBatch& batch);
+  [[nodiscard]] bool has_backlog() const;
+  struct BacklogError {
+    LinkId link{};
+    std::string message;
+  };
+  // The neighbors take turns. After an error the caller ends that adjacency.
+  tl::expected<void, BacklogError> process_backlog();
   void start_summary_exchange(FloodingNeighbor& neighbor, RecordKind kind);
 
   // Whether some neighbor has announced its whole topology, and every requested record of it has arrived.
@@ -50,6 +58,10 @@ class Synchronizer {
     LinkId link{};
   };
 
+  // Applies a few entries of `batch` from `next_index`, which it advances.
+  tl::expected<void, std::string> run_batch_step(FloodingNeighbor& neighbor, RecordKind kind,
+                                                 const wire::RecordBatch& batch, int& next_index);
+  tl::expected<void, std::string> run_backlog_step(FloodingNeighbor& neighbor);
   tl::expected<void, std::string> handle_record(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
                                                 RecordVersion version, const std::string& body);
   void handle_announcement(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
@@ -57,10 +69,11 @@ class Synchronizer {
   void complete_request(RecordKind kind, RouterId router, RecordVersion version);
   void announce_database(FloodingNeighbor& neighbor, RecordKind kind);
 
-  const Context& context_;
+  Context& context_;
   Database& database_;
   Duration record_max_age_{};
   std::vector<FloodingNeighbor> neighbors_;
+  std::size_t backlog_turn_ = 0;
   // Unanswered requests. A record that several neighbors announce is requested from only one.
   PerKind<absl::flat_hash_map<RouterId, Request>> requests_;
   PerKind<std::optional<RecordVersion>> conflicting_versions_;

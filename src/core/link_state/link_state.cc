@@ -193,6 +193,9 @@ std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
 
 void LinkState::run_timers() {
   const bool is_tick = modules_->adjacencies.run_timers();
+  if (const auto result = modules_->flooder.get_synchronizer().process_backlog(); !result) {
+    close_link(result.error().link, result.error().message);
+  }
   for (const RecordKind kind : kRecordKinds) {
     if (const auto version = modules_->flooder.get_synchronizer().take_conflicting_version(kind)) {
       modules_->originator.handle_conflicting_version(kind, *version);

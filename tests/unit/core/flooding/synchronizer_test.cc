@@ -172,5 +172,33 @@ TEST_F(SynchronizerQueueTest, RefusesArraysOfDifferentLengths) {
   EXPECT_THAT(send_batch(kFirstLink, batch), HasSubstr("different lengths"));
 }
 
+TEST(SynchronizerBacklogTest, LargeBatchIsAppliedInOrderOverSeveralSlices) {
+  constexpr std::uint64_t kVersionCount = 200;
+  Receiver receiver;
+  const std::string body = encode_topology(make_topology("b", "a"));
+  wire::RecordBatch batch;
+  batch.set_ends_summary(true);
+  for (std::uint64_t sequence = 1; sequence <= kVersionCount; ++sequence) {
+    Receiver::add_header(*batch.mutable_records(), {.sequence = sequence});
+    batch.add_bodies(body);
+  }
+  ASSERT_EQ(receiver.send_batch(kFirstLink, batch), "");
+  ASSERT_EQ(receiver.send_record(kFirstLink, {.sequence = kVersionCount + 1, .body = "invalid"}), "");
+
+  tl::expected<void, Synchronizer::BacklogError> result;
+  EXPECT_FALSE(receiver.synchronizer.is_topology_loaded());
+  while (receiver.synchronizer.has_backlog() && result) {
+    ASSERT_LT(receiver.context.budget.get_spent_units(), 2 * WorkBudget::kSliceUnits);
+    receiver.context.budget.begin_slice();
+    result = receiver.synchronizer.process_backlog();
+  }
+
+  const OriginIndex origin = receiver.database.find_origin(make_router_id("b"));
+  EXPECT_EQ(receiver.database.get_record(kTopology, origin).version.sequence, kVersionCount);
+  EXPECT_TRUE(receiver.synchronizer.is_topology_loaded());
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().link, kFirstLink);
+}
+
 }  // namespace
 }  // namespace pomona
