@@ -62,13 +62,14 @@ void RequestLog::append_due_hints() {
   }
   // The comparison below needs the appends of this slice.
   owner_->flush_appends();
-  hint_deadline_ = kNever;
-  for (auto& [key, value] : std::exchange(hints_, {})) {
-    const LogEntry* entry = owner_->get_copy().get_written_entries().find_entry(key);
-    if (entry != nullptr ? value != entry->value : value.has_value()) {
-      owner_->append_entry(key, std::move(value));
+  for (WorkShare share(context_.budget); !hints_.empty() && share.take_step();) {
+    auto hint = hints_.extract(hints_.begin());
+    const LogEntry* entry = owner_->get_copy().get_written_entries().find_entry(hint.key());
+    if (entry != nullptr ? hint.mapped() != entry->value : hint.mapped().has_value()) {
+      owner_->append_entry(std::move(hint.key()), std::move(hint.mapped()));
     }
   }
+  hint_deadline_ = hints_.empty() ? kNever : hint_deadline_;
 }
 
 std::uint64_t RequestLog::get_commit_index() const {

@@ -93,7 +93,7 @@ tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnels() {
 tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnel_page(std::string_view after_name,
                                                                             std::size_t max_count) {
   modules_->report_evidence();
-  if (auto error = modules_->log.find_read_error()) {
+  if (auto error = modules_->find_read_error()) {
     return tl::unexpected(std::move(*error));
   }
   return modules_->head_end.get_tunnels(after_name, max_count);
@@ -101,7 +101,7 @@ tl::expected<std::vector<TunnelView>, CommandError> Router::get_tunnel_page(std:
 
 tl::expected<TunnelView, CommandError> Router::get_tunnel(std::string_view name) {
   modules_->report_evidence();
-  if (auto error = modules_->log.find_read_error()) {
+  if (auto error = modules_->find_read_error()) {
     return tl::unexpected(std::move(*error));
   }
   return modules_->head_end.get_tunnel(name);
@@ -147,7 +147,8 @@ std::vector<RouteView> Router::get_routes() {
 
 StatusView Router::get_status() {
   modules_->report_evidence();
-  const std::optional<CommandError> write_error = modules_->log.find_write_error();
+  const std::optional<CommandError> write_error =
+      modules_->head_end.is_loading() ? modules_->find_read_error() : modules_->log.find_write_error();
   const std::set<Drain>& drains = modules_->drains.get_drains();
   StatusView status{.name = modules_->settings.name,
                     .version = POMONA_VERSION,

@@ -6,11 +6,19 @@
 
 namespace pomona {
 
+std::optional<CommandError> Router::Modules::find_read_error() const {
+  std::optional<CommandError> error = log.find_read_error();
+  if (!error && head_end.is_loading()) {
+    error = CommandError{ErrorCode::kNotReady, fmt::format("{} is loading its saved tunnels", settings.name)};
+  }
+  return error;
+}
+
 void Router::Modules::execute_command(RequestId request, Command command) {
   const bool needs_log = !std::holds_alternative<SetLoads>(command) &&
                          !std::holds_alternative<Reconfigure>(command) &&
                          !std::holds_alternative<RecoverRequestLog>(command);
-  if (auto error = log.find_read_error(); error && needs_log) {
+  if (auto error = find_read_error(); error && needs_log) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }

@@ -43,6 +43,7 @@ struct Router::Modules {
   [[nodiscard]] TimePoint get_payload_time(LinkId link) const;
 
   // In router_commands.cc.
+  [[nodiscard]] std::optional<CommandError> find_read_error() const;
   void execute_command(RequestId request, Command command);
   void begin_reconfiguration(RequestId request, RouterSettings new_settings);
   void finish_reconfiguration(CapacityChangeResult result);

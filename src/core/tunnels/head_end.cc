@@ -4,57 +4,24 @@
 
 #include <algorithm>
 
-#include "core/tunnels/saved_tunnel.h"
-
 namespace pomona {
 
 HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
                  RequestLog& log, const PlanHints& hints, std::uint64_t boot_id)
     : context_(context),
-      settings_(settings),
       network_(network),
       signaling_(signaling),
-      log_(log),
       table_(context, settings, network),
       groups_(context, settings, network),
       selector_(context, settings, network, table_, hints),
       engine_(context, settings, network, signaling, table_, selector_, boot_id),
       path_hints_(context, log, table_),
       lifecycle_(context, settings, network, signaling, table_, engine_, path_hints_),
+      loader_(context, settings, log, table_, engine_, lifecycle_, path_hints_),
       moves_(context, settings, network, signaling, table_, selector_, engine_, lifecycle_),
       requests_(context, settings, log, table_, groups_, engine_, lifecycle_, path_hints_),
       previewer_(context, settings, network, table_, groups_, selector_),
       tracer_(context, network, signaling) {}
-
-void HeadEnd::load_saved_tunnels() {
-  const LogEntries& entries = log_.get_entries();
-  for (auto next = table_.get_all().begin(); next != table_.get_all().end();) {
-    const Tunnel& tunnel = (next++)->second;
-    if (!entries.contains(make_tunnel_key(tunnel.name))) {
-      lifecycle_.remove_tunnel(tunnel.id);
-    }
-  }
-  for (const auto& [key, entry] : entries) {
-    if (!key.starts_with(kTunnelKeyPrefix)) {
-      continue;
-    }
-    const std::string name = key.substr(kTunnelKeyPrefix.size());
-    std::optional<TunnelSpec> spec = decode_saved_tunnel(entry.value);
-    if (const auto error = spec ? find_spec_error(settings_.name, name, *spec) : "it does not decode") {
-      context_.raise_alarm("invalid_saved_tunnel", fmt::format("saved tunnel \"{:.80}\": {}", name, *error));
-      if (is_valid_name(name)) {
-        lifecycle_.load_invalid_tunnel(name, std::move(spec).value_or(TunnelSpec()), entry.index, *error);
-      }
-    } else {
-      lifecycle_.load_saved_tunnel(name, std::move(*spec), entry.index);
-    }
-  }
-  if (log_.is_ready()) {
-    table_.start_publishing();
-    path_hints_.remove_orphans();
-    engine_.handle_topology_changed();  // Blocked setups may now preempt.
-  }
-}
 
 void HeadEnd::trace_tunnel(RequestId request, const std::string& name) {
   if (const Tunnel* tunnel = table_.find_saved(name)) {
@@ -95,7 +62,8 @@ void HeadEnd::handle_messages() {
 
 void HeadEnd::run_due_work() {
   tracer_.expire_probes();
-  if (network_.get_loading_end_time() <= context_.now.monotonic) {
+  loader_.run_due_steps();
+  if (!loader_.has_due_step() && network_.get_loading_end_time() <= context_.now.monotonic) {
     moves_.run_due_work();
     for (WorkShare share(context_.budget); engine_.has_due_step() && share.take_step();) {
       finish_setup(engine_.run_next_step());
@@ -108,6 +76,9 @@ void HeadEnd::run_due_work() {
 }
 
 TimePoint HeadEnd::get_next_deadline() const {
+  if (loader_.has_due_step()) {
+    return context_.now.monotonic;
+  }
   const TimePoint search_time = previewer_.has_pending_work()
                                     ? context_.now.monotonic
                                     : std::min(engine_.get_next_deadline(), moves_.get_next_deadline());

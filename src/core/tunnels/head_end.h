@@ -3,6 +3,7 @@
 
 #include "core/tunnels/move_scheduler.h"
 #include "core/tunnels/request_handler.h"
+#include "core/tunnels/saved_tunnel_loader.h"
 #include "core/tunnels/tunnel_previewer.h"
 #include "core/tunnels/tunnel_tracer.h"
 
@@ -15,9 +16,10 @@ class HeadEnd {
 
   // Takes on the tunnels of the request log, and drops all others. Called with the own disk's entries if
   // catch-up is slow, and again when it has finished.
-  void load_saved_tunnels();
+  void load_saved_tunnels() { loader_.start_loading(); }
+  [[nodiscard]] bool is_loading() const { return loader_.is_loading(); }
 
-  // These require that the request log is ready.
+  // These require that the request log is ready, and that its tunnels are loaded.
   void submit_write(RequestId request, TunnelWrite write) {
     requests_.submit_write(request, std::move(write));
   }
@@ -63,16 +65,15 @@ class HeadEnd {
   void handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge);
 
   Context& context_;
-  const RouterSettings& settings_;
   TeDatabase& network_;
   Signaling& signaling_;
-  RequestLog& log_;
   TunnelTable table_;
   GroupCatalog groups_;
   PathSelector selector_;
   SetupEngine engine_;
   PathHintStore path_hints_;
   TunnelLifecycle lifecycle_;
+  SavedTunnelLoader loader_;
   MoveScheduler moves_;
   RequestHandler requests_;
   TunnelPreviewer previewer_;

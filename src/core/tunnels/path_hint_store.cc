@@ -1,6 +1,7 @@
 #include "core/tunnels/path_hint_store.h"
 
 #include "core/signaling/message_codec.h"
+#include "core/tunnels/saved_tunnel.h"
 #include "core/wire/saved_requests.pb.h"
 
 namespace pomona {
@@ -33,11 +34,10 @@ Route PathHintStore::load_hint(const std::string& name) const {
   return decode_ids<Route>(saved.links());
 }
 
-void PathHintStore::remove_orphans() {
-  for (const auto& [key, entry] : log_.get_entries()) {
-    if (key.starts_with(kPathKeyPrefix) && table_.find_saved(key.substr(kPathKeyPrefix.size())) == nullptr) {
-      log_.save_hint(key, std::nullopt);
-    }
+void PathHintStore::remove_if_orphan(const std::string& key) {
+  if (key.starts_with(kPathKeyPrefix) &&
+      !log_.get_entries().contains(make_tunnel_key(key.substr(kPathKeyPrefix.size())))) {
+    log_.save_hint(key, std::nullopt);
   }
 }
 

@@ -16,8 +16,8 @@ class PathHintStore {
 
   // Returns an empty route if the tunnel has no hint.
   [[nodiscard]] Route load_hint(const std::string& name) const;
-  // Removes the hints that have outlived their tunnels. Requires that the table has all saved tunnels.
-  void remove_orphans();
+  // Removes the log's entry `key` if it is a hint that has outlived its tunnel.
+  void remove_if_orphan(const std::string& key);
   void remove_hint(const std::string& name);
   // Call it just before appending the request for `name`, whose disk write and commit it then shares.
   void append_hint(const std::string& name, const Route& route);

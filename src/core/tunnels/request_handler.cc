@@ -9,6 +9,9 @@
 namespace pomona {
 namespace {
 
+// The cost of applying a committed write, and of its event and reply.
+constexpr WorkUnits kFinishUnits = 24;
+
 const std::string& get_name(const TunnelWrite& write) {
   return std::visit([](const auto& command) -> const std::string& { return command.name; }, write);
 }
@@ -320,17 +323,26 @@ void RequestHandler::finish_operation(TunnelId id, Reply reply) {
 }
 
 void RequestHandler::finish_writes() {
-  while (!commits_.empty() && commits_.front().index <= log_.get_commit_index()) {
-    const PendingCommit commit = commits_.front();
-    commits_.pop_front();
-    finish_commit(commit);
-  }
-  while (get_next_deadline() <= context_.now.monotonic) {
-    expire_operation(timeouts_.begin()->first, timeouts_.begin()->second.tunnel);
+  for (WorkShare share(context_.budget, kFinishUnits);
+       get_next_deadline() <= context_.now.monotonic && share.take_step();) {
+    if (has_finished_commit()) {
+      const PendingCommit commit = commits_.front();
+      commits_.pop_front();
+      finish_commit(commit);
+    } else {
+      expire_operation(timeouts_.begin()->first, timeouts_.begin()->second.tunnel);
+    }
   }
 }
 
+bool RequestHandler::has_finished_commit() const {
+  return !commits_.empty() && commits_.front().index <= log_.get_commit_index();
+}
+
 TimePoint RequestHandler::get_next_deadline() const {
+  if (has_finished_commit()) {
+    return context_.now.monotonic;
+  }
   return timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline;
 }
 

@@ -27,7 +27,7 @@ class RequestHandler {
   // May erase the tunnel, so the caller keeps no reference to it.
   void finish_setup(SetupResult result);
 
-  // Finishes the writes that have been committed, and those that have timed out.
+  // Finishes the writes that have been committed, and those that have timed out, within the work budget.
   void finish_writes();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool has_pending_work() const { return !queues_.empty(); }
@@ -69,6 +69,7 @@ class RequestHandler {
   void start_timeout(Operation& operation, TunnelId id);
   void start_setup(Operation& operation, Tunnel& tunnel);
   void save_request(Operation& operation, const Tunnel& tunnel);
+  [[nodiscard]] bool has_finished_commit() const;
   void finish_commit(const PendingCommit& commit);
   void apply_change(TunnelId id);
   void fail_committed_change(TunnelId id, Reason reason);

@@ -123,11 +123,8 @@ void TunnelTable::record_deletion(const Tunnel& tunnel) {
   publish_event(tunnel, TunnelState::kDeleted, ChangeCause::kRequest, {});
 }
 
-void TunnelTable::start_publishing() {
-  is_publishing_ = true;
-  for (const auto& [id, tunnel] : tunnels_) {
-    publish_event(tunnel, get_state(tunnel), ChangeCause::kStart, {});
-  }
+void TunnelTable::publish_state(const Tunnel& tunnel) {
+  publish_event(tunnel, get_state(tunnel), ChangeCause::kStart, {});
 }
 
 void TunnelTable::publish_event(const Tunnel& tunnel, TunnelState state, ChangeCause cause,

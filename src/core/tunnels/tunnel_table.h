@@ -38,7 +38,9 @@ class TunnelTable {
   void record_deletion(const Tunnel& tunnel);
 
   // Events start when the request log has caught up: before that, a tunnel may never have been committed.
-  void start_publishing();
+  void start_publishing() { is_publishing_ = true; }
+  // Publishes the state that `tunnel` had reached before that.
+  void publish_state(const Tunnel& tunnel);
   [[nodiscard]] bool is_publishing() const { return is_publishing_; }
 
   [[nodiscard]] TunnelView make_view(const Tunnel& tunnel, bool includes_history) const;
