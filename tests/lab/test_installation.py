@@ -61,7 +61,9 @@ def test_systemd_accepts_the_unit(root):
     unit = (root / "usr/lib/systemd/system/pomonad@.service").read_text()
     instance = root / "pomonad@lax-1.service"
     instance.write_text(unit.replace("=pomonad ", f"={root}/usr/bin/pomonad "))
-    assert run_tool("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", instance) == ""
+    assert "Slice=system-pomonad.slice" in unit
+    for path in (instance, root / "usr/lib/systemd/system/system-pomonad.slice"):
+        assert run_tool("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", path) == ""
 
 
 def test_man_pages_render_and_cover_the_options(root):

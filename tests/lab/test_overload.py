@@ -1,7 +1,12 @@
 """Routers that wait long for a core."""
 import contextlib
 import os
+import signal
 import subprocess
+import threading
+import time
+
+import pytest
 
 from lab_harness import wait_until
 
@@ -10,7 +15,7 @@ BUSY_PROCESS_COUNT = 30
 
 @contextlib.contextmanager
 def saturate_core(core):
-    # Each has a session of its own, like a router, because Linux may share the CPU by session.
+    # Each has a session of its own, because Linux may share the CPU by session.
     processes = [subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"],
                                   start_new_session=True) for _ in range(BUSY_PROCESS_COUNT)]
     try:
@@ -36,3 +41,56 @@ def test_routers_on_a_saturated_core_keep_their_adjacencies(ring):
         ring.add_tunnel("r0", "video", "r2", 100)
     assert ring.fetch("r0", "tunnels/video")["state"] == "up"
     assert sum_counter(ring, "adjacency_losses") == 0
+
+
+@contextlib.contextmanager
+def throttle_process(process_id, stop_duration_s):
+    """Let the process run for 1 ms after each `stop_duration_s`."""
+    is_finished = threading.Event()
+
+    def alternate_signals():
+        while not is_finished.wait(0.001):
+            os.kill(process_id, signal.SIGSTOP)
+            time.sleep(stop_duration_s)
+            os.kill(process_id, signal.SIGCONT)
+
+    thread = threading.Thread(target=alternate_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+def test_late_router_sheds_writes_until_it_runs_on_time(ring):
+    responses = []
+
+    def is_write_shed():
+        responses.append(ring.call_api("r0", "DELETE", "/v1/tunnels/absent"))
+        return responses[-1][0] == 503
+
+    # Every keepalive tick is then at least 200 ms late.
+    with throttle_process(ring.get_router("r0")["pid"], stop_duration_s=0.4):
+        wait_until(is_write_shed)
+        assert responses[-1][1]["error"]["code"] == "overloaded"
+        assert ring.fetch("r0", "status")["counters"]["api_shed_requests"] == 1
+    wait_until(lambda: not is_write_shed())
+    assert responses[-1][0] == 404
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs a core that no router uses")
+def test_load_on_another_core_sheds_no_request(ring):
+    busy_core, *other_cores = os.sched_getaffinity(0)
+    for process_id in ring.list_process_ids():
+        for thread_id in os.listdir(f"/proc/{process_id}/task"):
+            os.sched_setaffinity(int(thread_id), other_cores)
+    with saturate_core(busy_core):
+        for index in range(50):
+            ring.add_tunnel("r0", f"video{index}", "r2", 100)
+    assert sum_counter(ring, "api_shed_requests") == 0
+    assert sum_counter(ring, "adjacency_losses") == 0
+
+
+def test_routers_of_a_lab_share_one_session(ring):
+    assert len({os.getsid(process_id) for process_id in ring.list_process_ids()}) == 1

@@ -27,6 +27,28 @@ TEST_F(OverloadTest, RoutersThatRunTwiceASecondKeepTheirAdjacency) {
   EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
 }
 
+TEST_F(OverloadTest, RouterThatRunsLateExtendsItsLeasesUntilItRunsOnTime) {
+  start_network({{"ab"}});
+  for (int tick = 0; tick < 2; ++tick) {
+    apply_action(PauseRouterAction{"a"});
+    run_for(350ms);
+    apply_action(ResumeRouterAction{"a"});
+    run_for(10ms);
+  }
+  cut_link("ab", CutMode::kSilent);
+  run_for(900ms);
+  EXPECT_EQ(count_adjacency_losses("a"), 0);
+  run_for(710ms);
+  EXPECT_EQ(count_adjacency_losses("a"), 1);
+
+  repair_link("ab");
+  run_for(15s);
+  cut_link("ab", CutMode::kSilent);
+  run_for(810ms);
+  EXPECT_EQ(count_adjacency_losses("a"), 2);
+  repair_link("ab");
+}
+
 TEST_F(OverloadTest, RequestTimesOutWhileTheNextHopDoesNotRun) {
   start_network({{"ab"}}, {.timers = {.request_timeout = 300ms}});
   apply_action(PauseRouterAction{"b"});

@@ -104,7 +104,8 @@ void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
   connection_->lease.extend_term(message, now, get_negotiated_timers());
 }
 
-void Adjacency::handle_keepalive_tick() {
+void Adjacency::handle_keepalive_tick(Duration lease_grace) {
+  lease_grace_ = lease_grace;
   if (connection_) {
     connection_->is_keepalive_due = true;
   }

@@ -35,7 +35,8 @@ class Adjacency {
                                                TimePoint arrival_time = kNever);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
-  void handle_keepalive_tick();
+  // Until the next tick, a lease lasts `lease_grace` longer.
+  void handle_keepalive_tick(Duration lease_grace = {});
   void set_writable(bool is_writable);
 
   [[nodiscard]] bool needs_frame(TimePoint now) const;
@@ -57,7 +58,7 @@ class Adjacency {
   // Returns 0 unless the adjacency is up.
   [[nodiscard]] std::uint64_t get_id() const;
   [[nodiscard]] TimePoint get_expiry() const {
-    return connection_ ? connection_->lease.get_expiry() : kNever;
+    return connection_ ? connection_->lease.get_expiry() + lease_grace_ : kNever;
   }
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool is_keepalive_due() const { return connection_ && connection_->is_keepalive_due; }
@@ -102,6 +103,7 @@ class Adjacency {
   FlapDamper damper_;
   Timers timers_;
   Duration delay_;
+  Duration lease_grace_{};
   std::string router_;
   std::string link_name_;
   std::string neighbor_;

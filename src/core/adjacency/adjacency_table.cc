@@ -32,6 +32,7 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
   links_.clear();
   std::ranges::transform(adjacencies_, std::back_inserter(links_), &Adjacency::get_link);
   keepalive_interval_ = settings.timers.keepalive_interval;
+  hold_time_ = settings.timers.hold_time;
   // A random phase keeps the routers of one machine from ticking together.
   schedule_tick(context_.now.monotonic + context_.draw_jitter(keepalive_interval_));
 }
@@ -93,11 +94,28 @@ bool AdjacencyTable::run_timers() {
   if (context_.now.monotonic < next_tick_) {
     return false;
   }
+  const Duration lease_grace = update_lease_grace();
   next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
-    adjacency.handle_keepalive_tick();
+    adjacency.handle_keepalive_tick(lease_grace);
+    earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }
   return true;
+}
+
+// A router that runs late delays its own echoes, and its neighbors probably share its machine. Ending their
+// adjacencies would add to the load. P3 rests on evidence, so a longer lease costs only time.
+Duration AdjacencyTable::update_lease_grace() {
+  // A router that has used more CPU time waits that many times longer for a core.
+  constexpr int kGracePerLag = 32;
+  constexpr Duration kToleratedLag = std::chrono::milliseconds(5);
+  const Duration excess_lag = context_.now.monotonic - next_tick_ - kToleratedLag;
+  tick_lag_ = tick_lag_ * 7 / 8;
+  // One stall does not count.
+  if (std::exchange(was_tick_late_, excess_lag > Duration{})) {
+    tick_lag_ = std::max(tick_lag_, std::min(excess_lag, 2 * hold_time_ / kGracePerLag));
+  }
+  return std::min(hold_time_, kGracePerLag * tick_lag_);
 }
 
 TimePoint AdjacencyTable::get_next_deadline() const {

@@ -40,17 +40,21 @@ class AdjacencyTable {
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
 
  private:
+  Duration update_lease_grace();
   void end_connection(Adjacency& adjacency, std::string_view cause);
   // Also asks the host to close the connection.
   void abort_connection(Adjacency& adjacency, std::string_view cause);
 
   Context& context_;
   Duration keepalive_interval_{};
+  Duration hold_time_{};
+  Duration tick_lag_{};  // The decaying peak of how late the ticks have run.
+  bool was_tick_late_ = false;
   std::vector<Adjacency> adjacencies_;  // In the order of the settings.
   std::vector<LinkId> links_;           // The same order. Searching these touches one cache line.
   std::vector<AdjacencyChange> changes_;
   TimePoint next_tick_ = kNever;
-  TimePoint earliest_expiry_ = kNever;  // A lower bound, since leases are only extended.
+  TimePoint earliest_expiry_ = kNever;  // A lower bound, since only a tick shortens leases.
   std::uint64_t loss_count_ = 0;
 };
 

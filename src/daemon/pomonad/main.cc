@@ -68,6 +68,7 @@ int run_daemon(const Options& options) {
     return 0;
   }
   raise_descriptor_limit();
+  request_short_time_slice();
   Log log;
   const auto result = Daemon::run(options.config_file, std::move(*configuration), signals, log);
   if (!result) {

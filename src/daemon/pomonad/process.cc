@@ -1,8 +1,11 @@
 #include "daemon/pomonad/process.h"
 
+#include <sched.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -29,6 +32,25 @@ ReceivedSignal SignalReceiver::take_signal() const {
   return read(descriptor_.get(), &info, sizeof(info)) > 0
              ? ReceivedSignal{static_cast<int>(info.ssi_signo), static_cast<pid_t>(info.ssi_pid)}
              : ReceivedSignal();
+}
+
+void request_short_time_slice() {
+  // As in sched_setattr(2). The kernel's header conflicts with <sched.h>.
+  struct {
+    std::uint32_t size;
+    std::uint32_t policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns;
+    std::uint64_t deadline_ns;
+    std::uint64_t period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
+      (attributes.policy == SCHED_OTHER || attributes.policy == SCHED_BATCH)) {
+    attributes.runtime_ns = 250'000;
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
 }
 
 void notify_service_manager(std::string_view state) {

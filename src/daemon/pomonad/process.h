@@ -28,6 +28,11 @@ class SignalReceiver {
   FileDescriptor descriptor_;
 };
 
+// Asks for a kernel time slice as long as a slice of the router's work. Linux 6.12 or later honors it, and
+// may charge a thread that yields for its whole time slice: 3 ms by default. Call it before any thread
+// starts.
+void request_short_time_slice();
+
 // Sends a state such as "READY=1" as in sd_notify(3), if systemd started this process.
 void notify_service_manager(std::string_view state);
 
