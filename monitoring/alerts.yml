@@ -57,6 +57,19 @@ groups:
         annotations:
           summary: "{{ $labels.link }} of {{ $labels.instance }} keeps failing, and optional moves avoid it"
 
+      - alert: PomonaLinkTooSlow
+        expr: increase(pomona_overdue_age_lists_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A link of {{ $labels.instance }} is too slow for the evidence of its tunnels"
+
+      - alert: PomonaRouterOverloaded
+        expr: increase(pomona_api_shed_requests_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests for lack of CPU time or memory"
+
       - alert: PomonaLoadFeedStopped
         expr: increase(pomona_load_expirations_total[15m]) > 0
         labels: {severity: warning}

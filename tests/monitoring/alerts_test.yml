@@ -105,6 +105,25 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: "A copy of the saved requests of r1 was lost or damaged, and is refilled"}
 
+  - name: a link that is too slow, and a router that keeps shedding load
+    interval: 1m
+    input_series:
+      - {series: 'pomona_overdue_age_lists_total{instance="r1"}', values: 0 0 4}
+      - {series: 'pomona_overdue_age_lists_total{instance="r2"}', values: 4 4 4}
+      - {series: 'pomona_api_shed_requests_total{instance="r1"}', values: 0+5x12}
+      - {series: 'pomona_api_shed_requests_total{instance="r2"}', values: 0 5+0x11}
+    alert_rule_test:
+      - alertname: PomonaLinkTooSlow
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: A link of r1 is too slow for the evidence of its tunnels}
+      - alertname: PomonaRouterOverloaded
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: r1 refuses requests for lack of CPU time or memory}
+
   - name: two of three replicas are a quorum, and a router without replicas needs none
     interval: 1m
     input_series:

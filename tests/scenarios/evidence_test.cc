@@ -52,6 +52,32 @@ TEST_F(EvidenceTest, CascadeOfSilentFailuresEndsATunnelWithinTheDeadline) {
   EXPECT_TRUE(get_tunnel("a/t").is_up);
 }
 
+// The queues hold the notice of the cut for 2 s, which no declared delay shows.
+TEST_F(EvidenceTest, QueuesDoNotDelayTheReportOfACut) {
+  start_network(make_chain(9, 1ms));
+  add_tunnel("a/t", {.tail_end = "j", .bandwidth_mbps = 100});
+  run_for(3s);
+  const auto set_queues = [this](Duration delay) {
+    for (const std::string link : {"ab", "bc", "cd", "de", "ef", "fg", "gh", "hi"}) {
+      get_simulator().set_link_conditions(link, {.queueing_delay = delay});
+    }
+  };
+  set_queues(250ms);
+  cut_link("ij", CutMode::kSilent);
+  run_for(1950ms);
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  EXPECT_EQ(get_status("a").counters.at("adjacency_losses"), 0);
+  set_queues({});
+  repair_link("ij");
+}
+
+TEST_F(EvidenceTest, LongestPermittedPathStaysUpWithTheLongestKeepaliveInterval) {
+  start_network(make_chain(25, 27ms), {.timers = {.keepalive_interval = 400ms, .hold_time = 900ms}});
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 100});
+  run_for(60s);
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
 TEST_F(EvidenceTest, LongestPermittedPathStaysUp) {
   start_network(make_chain(25, 27ms));
   add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 100});

@@ -29,5 +29,34 @@ TEST_P(SlowLink, BurstOfRestorationsKeepsTheAdjacency) {
 
 INSTANTIATE_TEST_SUITE_P(KbitPerSecond, SlowLink, testing::Values(64, 512));
 
+// 64 kbit/s carry the ages of about 1,000 LSPs in time.
+TEST_F(SlowLink, LinkThatCannotCarryItsAgesKeepsItsAdjacencyAndRaisesAnAlarm) {
+  allow_violations("unconfirmed");
+  start_network({{.name = "ab", .capacity_mbps = 10'000}});
+  for (std::size_t index = 0; index < 1500; ++index) {
+    add_tunnel("a/t" + std::to_string(index), {.tail_end = "b", .bandwidth_mbps = 1});
+  }
+  EXPECT_EQ(get_status("b").counters.at("overdue_age_lists"), 0);
+  std::vector<std::string> alarm_codes;
+  get_network().set_event_listener([&](const std::string& /*router*/, const Event& event) {
+    if (const auto* alarm = std::get_if<AlarmEvent>(&event)) {
+      alarm_codes.push_back(alarm->code);
+    }
+  });
+
+  cut_link("ab");
+  get_simulator().set_link_conditions("ab", {.rate_kbps = 64});
+  repair_link("ab");
+  run_for(15s);
+
+  get_network().set_event_listener([](const std::string& /*router*/, const Event& /*event*/) {});
+  EXPECT_THAT(alarm_codes, testing::Contains("link_too_slow"));
+  EXPECT_GT(get_status("b").counters.at("overdue_age_lists"), 0);
+  EXPECT_EQ(get_status("b").counters.at("adjacency_losses"), 1);
+  get_simulator().set_link_conditions("ab", {});
+  run_for(15s);
+  EXPECT_EQ(get_status("a").down_tunnel_count, 0);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -1,6 +1,7 @@
 #include "core/signaling/evidence_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pomona {
 namespace {
@@ -103,6 +104,7 @@ bool EvidenceTable::take_overdue_list(LinkId in_link, TimePoint now) {
       now < match->second.pass_start + kPathAgeBudget) {
     return false;
   }
+  ++overdue_list_count_;
   return std::exchange(match->second.quiet_until, now + std::chrono::minutes(1)) <= now;
 }
 

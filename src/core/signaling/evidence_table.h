@@ -43,6 +43,8 @@ class EvidenceTable {
   [[nodiscard]] std::vector<std::uint32_t> list_ages(LinkId in_link, std::size_t max_count, TimePoint now);
   // Returns true once each time that `in_link` becomes too slow to list every age before it expires.
   [[nodiscard]] bool take_overdue_list(LinkId in_link, TimePoint now);
+  // The keepalives that left while their link was too slow.
+  [[nodiscard]] std::uint64_t get_overdue_list_count() const { return overdue_list_count_; }
   void handle_ages(LinkId out_link, std::span<const std::uint32_t> ages);
   // When a keepalive must leave so that no listed age passes its limit.
   [[nodiscard]] TimePoint get_tick_time() const;
@@ -87,6 +89,7 @@ class EvidenceTable {
   absl::flat_hash_map<LinkId, LinkEntries> links_;
   std::vector<Label> watched_labels_;
   TimePoint change_time_ = kNever;
+  std::uint64_t overdue_list_count_ = 0;
 };
 
 }  // namespace pomona

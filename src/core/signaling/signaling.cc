@@ -115,6 +115,7 @@ void Signaling::report_evidence_changes() {
 void Signaling::fill_status(StatusView& status) const {
   status.counters["signaling_messages_sent"] = sent_message_count_;
   status.counters["paths_refused"] = refused_path_count_;
+  status.counters["overdue_age_lists"] = evidence_.get_overdue_list_count();
   status.counters["detours"] = crankback_count_;
 }
 

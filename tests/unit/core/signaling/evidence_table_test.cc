@@ -1,0 +1,108 @@
+#include "core/signaling/evidence_table.h"
+
+#include <gmock/gmock.h>
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+
+class EvidenceTableTest : public testing::Test {
+ protected:
+  static constexpr LinkId kInLink{1};
+  static constexpr LinkId kOutLink{2};
+  static constexpr Label kLabel = 16;
+  static constexpr Label kOutLabel = 40;
+  static constexpr TimePoint kStart{100s};
+  static constexpr AgeLimit kDownstreamLimit{1000ms, 60ms};
+
+  static std::uint32_t encode_age(Label label, std::uint32_t age_ms) { return label << 12U | age_ms; }
+
+  EvidenceTableTest() {
+    table.set_timing(kInLink, {.received_at = kStart});
+    table.set_timing(kOutLink, {.received_at = kStart, .echoed_at = kStart, .round_trip = 10ms});
+    table.confirm_hop(kLabel, kOutLink, kOutLabel, 100, kDownstreamLimit);
+  }
+
+  void receive_age(TimePoint echoed_at, std::uint32_t age_ms) {
+    table.set_timing(kOutLink, {.received_at = echoed_at + 1h, .echoed_at = echoed_at});
+    table.handle_ages(kOutLink, std::vector{encode_age(kOutLabel, age_ms)});
+  }
+
+  EvidenceTable table;
+};
+
+TEST_F(EvidenceTableTest, EvidenceCountsFromTheEchoAndNotFromTheArrival) {
+  ASSERT_TRUE(table.start_watching(kLabel, kStart));
+  receive_age(kStart + 1s, 300);
+  EXPECT_THAT(table.take_changes(kStart + 2599ms), IsEmpty());
+  EXPECT_EQ(table.get_change_time(), kStart + 2600ms);
+  EXPECT_THAT(table.take_changes(kStart + 2600ms), ElementsAre(FieldsAre(kLabel, false)));
+  EXPECT_EQ(table.get_change_time(), kNever);
+}
+
+TEST_F(EvidenceTableTest, OnlyRecentEvidenceConfirmsAnExpiredHop) {
+  EXPECT_FALSE(table.start_watching(kLabel, kStart + 5s));
+  receive_age(kStart + 5s, 1900);
+  receive_age(kStart + 5s, 4095);
+  EXPECT_THAT(table.take_changes(kStart + 5s), IsEmpty());
+  receive_age(kStart + 5s, 1899);
+  EXPECT_THAT(table.take_changes(kStart + 5s), ElementsAre(FieldsAre(kLabel, true)));
+}
+
+TEST_F(EvidenceTableTest, AgeOfAReusedLabelConfirmsNothing) {
+  ASSERT_TRUE(table.start_watching(kLabel, kStart));
+  table.unbind_label(kOutLink, kOutLabel);
+  receive_age(kStart + 1s, 1);
+  EXPECT_THAT(table.take_changes(kStart + 1800ms), ElementsAre(FieldsAre(kLabel, false)));
+}
+
+TEST_F(EvidenceTableTest, RemovingAHopKeepsTheNewOwnerOfItsOutgoingLabel) {
+  table.confirm_hop(kLabel + 1, kOutLink, kOutLabel, 100, kDownstreamLimit);
+  ASSERT_TRUE(table.start_watching(kLabel + 1, kStart));
+  table.remove_hop(kLabel, kInLink, kOutLink, kOutLabel);
+  receive_age(kStart + 1s, 1);
+  EXPECT_THAT(table.take_changes(kStart + 2s), IsEmpty());
+}
+
+TEST_F(EvidenceTableTest, HopIsListedFromItsResvUntilItsRemoval) {
+  EXPECT_THAT(table.list_ages(kInLink, 10, kStart), IsEmpty());
+  EXPECT_EQ(table.start_listing(kLabel, kInLink, kStart), 101);
+  table.set_timing(kInLink, {.received_at = kStart + 200ms});
+  EXPECT_THAT(table.list_ages(kInLink, 10, kStart + 350ms), ElementsAre(encode_age(kLabel, 301)));
+  table.set_timing(kInLink, {.received_at = kStart + 1h});
+  EXPECT_THAT(table.list_ages(kInLink, 10, kStart + 1h), ElementsAre(encode_age(kLabel, 4095)));
+  table.remove_hop(kLabel, kInLink, kOutLink, kOutLabel);
+  EXPECT_THAT(table.list_ages(kInLink, 10, kStart + 1h), IsEmpty());
+}
+
+TEST_F(EvidenceTableTest, TickIsDueAtTheAgeLimitAndRepeatsUntilTheEvidenceHasExpired) {
+  table.start_listing(kLabel, kInLink, kStart);
+  EXPECT_EQ(table.get_tick_time(), kStart - 100ms + 1070ms);
+  std::ignore = table.list_ages(kInLink, 10, kStart + 1s);
+  EXPECT_EQ(table.get_tick_time(), kStart + 1020ms);
+  std::ignore = table.list_ages(kInLink, 10, kStart + 1800ms);
+  EXPECT_EQ(table.get_tick_time(), kNever);
+}
+
+TEST_F(EvidenceTableTest, PartialListsTakeTurnsAndASlowPassIsReportedOnce) {
+  for (const Label label : {20, 21, 22}) {
+    table.confirm_tail_end(label, kDownstreamLimit);
+    table.start_listing(label, kInLink, kStart);
+  }
+  std::vector<std::uint32_t> ages;
+  std::vector<bool> reports;
+  for (const Duration elapsed : {0ms, 1500ms, 3000ms, 3100ms, 4600ms}) {
+    ages.push_back(table.list_ages(kInLink, 1, kStart + elapsed).at(0) >> 12U);
+    reports.push_back(table.take_overdue_list(kInLink, kStart + elapsed));
+  }
+  EXPECT_THAT(ages, ElementsAre(21, 22, 20, 21, 22));
+  EXPECT_THAT(reports, ElementsAre(false, true, false, false, false));
+  EXPECT_EQ(table.get_overdue_list_count(), 2);
+}
+
+}  // namespace
+}  // namespace pomona
