@@ -222,13 +222,13 @@ TEST_F(LedgerTest, GrantsEachOfManyClaimsWhenItsOwnVictimLeaves) {
 }
 
 TEST_F(LedgerTest, RefusesAClaimWithTooManyVictimsAndChangesNothing) {
-  constexpr auto kLimitMbps = static_cast<Mbps>(kMaxVictimCount) + 1;
-  configure_link(kLimitMbps, kLimitMbps);
-  for (int index = 0; index < kLimitMbps; ++index) {
+  constexpr auto kReservableMbps = static_cast<Mbps>(kMaxVictimCount) + 1;
+  configure_link(kReservableMbps, kReservableMbps);
+  for (int index = 0; index < kReservableMbps; ++index) {
     ASSERT_EQ(reserve("low" + std::to_string(index), 1), Admission::kReserved);
   }
-  EXPECT_EQ(reserve("high", kLimitMbps, 0, ReserveMode::kPreempt), insufficient);
-  EXPECT_EQ(reserve("high", kLimitMbps - 1, 0, ReserveMode::kPreempt), Admission::kClaimed);
+  EXPECT_EQ(reserve("high", kReservableMbps, 0, ReserveMode::kPreempt), insufficient);
+  EXPECT_EQ(reserve("high", kReservableMbps - 1, 0, ReserveMode::kPreempt), Admission::kClaimed);
 }
 
 }  // namespace
