@@ -46,4 +46,4 @@ after a change to the request log.
   `Pitfalls.FramesBufferedDuringAPauseDoNotRenewTheLease` checks the lease's own bound instead.
 - The simulator replaces SQLite, so the fsync mutation is in the protocol. A lab cannot detect a missing fsync either,
   because SIGKILL keeps the page cache. `SyncFailureTest` intercepts `fsync` to check the real store.
-- The mutations ran in the simulator only. `lab run` uses the same checkers, from `testbed/verify`.
+- The mutations ran in the simulator only. `lab run` uses the same checkers, from `verify/checks`.

@@ -8,7 +8,7 @@ the decisions and the bugs.
 
 ## Decisions
 
-**The checkers are the lab's.** `CheckedSimulator` feeds `testbed/verify` directly, at the moment of each event.
+**The checkers are the lab's.** `CheckedSimulator` feeds `verify/checks` directly, at the moment of each event.
 Generating a workload for the driver would have needed no new code, but a workload cannot express a patch,
 `If-Match`, a reconfiguration, a failing disk or a fault that depends on the state of the run, such as the limit
 on lost copies.
