@@ -122,8 +122,10 @@ class ChangePlanner {
       }
     }
     Submission submission{.row_index = index};
-    if (!has_all_columns_) {
-      submission.expected_revision = saved == nullptr ? kNoRevision : saved->revision;
+    if (saved == nullptr) {
+      submission.expected_revision = kNoRevision;
+    } else if (!has_all_columns_) {
+      submission.expected_revision = saved->revision;
     }
     changes_.push_back({.submission = submission,
                         .has_path = options_.paths.contains(name),

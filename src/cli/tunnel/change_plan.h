@@ -27,7 +27,7 @@ struct Submission {
   std::size_t row_index = 0;
   // diverse_from must name an existing tunnel. So one tunnel of each cycle is first submitted without it.
   bool omits_partner = false;
-  // Set if the table lacks columns, whose values a concurrent write may have changed.
+  // Set for a new tunnel, and if the table lacks columns, whose values a concurrent write may have changed.
   std::optional<std::uint64_t> expected_revision;
 
   bool operator==(const Submission&) const = default;

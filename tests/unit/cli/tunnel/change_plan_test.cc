@@ -66,6 +66,14 @@ TEST(ChangePlan, KeepsTheSavedValueOfAnAbsentColumnAndClearsThatOfAnEmptyCell) {
   EXPECT_THAT(plan.waves, ElementsAre(ElementsAre(Submission{.expected_revision = 9})));
 }
 
+TEST(ChangePlan, CreatesATunnelOnlyIfItDoesNotExistAlsoFromATableWithAllColumns) {
+  TunnelRequestTable table = parse_rows("new,a,b,2\nsaved,a,b,1\n");
+  table.columns = list_all_tunnel_columns();
+  EXPECT_THAT(
+      plan_changes(table, make_network("saved,a,b,5\n"), {}).value().waves,
+      ElementsAre(ElementsAre(Submission{.expected_revision = kNoRevision}, Submission{.row_index = 1})));
+}
+
 TEST(ChangePlan, WarnsOfAPrunedPartnerOrReverseDirection) {
   EXPECT_THAT(plan_changes(parse_rows("p,a,b,1,7,q\n"), make_network("p,a,b,1,7,q\nq,a,b,1\np,b,a,1\n"),
                            {.prunes = true})
