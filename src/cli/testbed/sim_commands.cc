@@ -66,7 +66,7 @@ void add_cpu_model_options(CLI::App& command, CpuModel& model) {
   }
 }
 
-void add_run_command(Application& application, CLI::App& group) {
+void add_sim_run_command(Application& application, CLI::App& group) {
   auto options = std::make_shared<SimRunOptions>();
   CLI::App& command = application.add_command(
       group, "run", "Run a workload in virtual time",
@@ -85,7 +85,7 @@ void add_run_command(Application& application, CLI::App& group) {
 
 void add_sim_commands(Application& application) {
   CLI::App& group = application.add_group("sim", "Run networks in virtual time");
-  add_run_command(application, group);
+  add_sim_run_command(application, group);
   add_explore_command(application, group);
 }
 
