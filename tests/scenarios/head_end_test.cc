@@ -310,6 +310,7 @@ using Previews = Scenario;
 TEST_F(Previews, DoNotDelayARequestThatArrivesAfterThem) {
   start_network(make_diamond(), {}, {.slice_time = 1ms});
   std::vector<PendingReply> previews;
+  previews.reserve(2000);
   for (int index = 0; index < 2000; ++index) {
     previews.push_back(submit_command("a", PreviewTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 1001}}));
   }

@@ -34,6 +34,7 @@ class Predictions : public Scenario {
     wait_for_convergence();
     for (const ModelTunnel& tunnel : prediction.outcome.get_tunnels()) {
       std::vector<std::string> path;
+      path.reserve(tunnel.edges.size());
       for (const EdgeIndex edge : tunnel.edges) {
         path.emplace_back(prediction.outcome.get_graph().get_link_name(edge));
       }
