@@ -92,5 +92,7 @@ def test_load_on_another_core_sheds_no_request(ring):
     assert sum_counter(ring, "adjacency_losses") == 0
 
 
-def test_routers_of_a_lab_share_one_session(ring):
-    assert len({os.getsid(process_id) for process_id in ring.list_process_ids()}) == 1
+def test_routers_of_a_lab_share_one_session_apart_from_their_caller(ring):
+    sessions = {os.getsid(process_id) for process_id in ring.list_process_ids()}
+    assert os.getsid(0) not in sessions
+    assert len(sessions) == 1

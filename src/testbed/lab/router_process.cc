@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -11,6 +13,7 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <functional>
 #include <span>
 
 #include "formats/files/files.h"
@@ -37,8 +40,6 @@ std::string read_process_field(pid_t id, std::string_view file, std::string_view
 // Runs in the child of vfork, which shares the parent's memory, so it makes system calls only.
 [[noreturn]] void execute_daemon(const char* const* arguments, int null_device, int log,
                                  const char* lock_path) {
-  // A session of its own would be a scheduler group of its own (sched(7), autogroup), and a router yields the
-  // core only within its group.
   setpgid(0, 0);
   // A reload that arrives before the daemon handles SIGHUP must not end it.
   signal(SIGHUP, SIG_IGN);
@@ -103,6 +104,35 @@ pid_t RouterProcess::spawn(const std::filesystem::path& daemon, const RouterFile
     throw std::system_error(errno, std::generic_category(), "cannot start " + daemon.string());
   }
   return id;
+}
+
+std::vector<pid_t> RouterProcess::spawn_session(const std::filesystem::path& daemon,
+                                                std::span<const RouterFiles> routers) {
+  const std::size_t byte_count = routers.size() * sizeof(pid_t);
+  void* memory = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  // The routers become children of this process when their launcher exits.
+  const pid_t launcher = memory != MAP_FAILED && prctl(PR_SET_CHILD_SUBREAPER, 1) == 0 ? fork() : -1;
+  if (launcher < 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot start " + daemon.string());
+  }
+  const std::span shared_ids(static_cast<pid_t*>(memory), routers.size());
+  if (launcher == 0) {
+    setsid();
+    try {
+      std::ranges::transform(routers, shared_ids.begin(), std::bind_front(spawn, daemon));
+    } catch (const std::exception&) {
+      _exit(1);
+    }
+    _exit(0);
+  }
+  TEMP_FAILURE_RETRY(waitpid(launcher, nullptr, 0));
+  std::vector<pid_t> ids(shared_ids.begin(), shared_ids.end());
+  munmap(memory, byte_count);
+  // If the launcher failed, this reports the cause.
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    ids[index] = ids[index] != 0 ? ids[index] : spawn(daemon, routers[index]);
+  }
+  return ids;
 }
 
 bool RouterProcess::is_paused() const {

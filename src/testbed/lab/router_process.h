@@ -6,6 +6,8 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "core/model/units.h"
 #include "testbed/lab/lab_directory.h"
@@ -20,9 +22,14 @@ class RouterProcess {
  public:
   static std::optional<RouterProcess> find(const RouterFiles& files);
 
-  // Starts `daemon` in a session of its own, and returns its ID once it holds the lock. No other thread may
-  // call find() with `files` meanwhile: the child would inherit that descriptor, and unlock by closing it.
+  // Starts `daemon` in a process group of its own, and returns its ID once it holds the lock. No other thread
+  // may call find() with `files` meanwhile: the child would inherit that descriptor, and unlock by closing
+  // it.
   static pid_t spawn(const std::filesystem::path& daemon, const RouterFiles& files);
+  // The same for several routers, which share a new session. Linux may make that a scheduler group
+  // (sched(7)): they then yield the core to each other, and together cannot starve the caller.
+  static std::vector<pid_t> spawn_session(const std::filesystem::path& daemon,
+                                          std::span<const RouterFiles> routers);
 
   [[nodiscard]] pid_t get_id() const { return id_; }
   [[nodiscard]] bool is_paused() const;

@@ -121,13 +121,15 @@ void start_routers(const LabDirectory& directory, const RouterConfigs& configs) 
     create_directories(files.data);
     get_or_throw(write_router_config(config, files.config));
   });
-  std::mutex mutex;
+  std::vector<RouterFiles> routers;
+  for (const auto& [name, config] : configs) {
+    routers.push_back(directory.get_router_files(name));
+  }
+  const std::vector<pid_t> ids = RouterProcess::spawn_session(daemon, routers);
   ProcessIds process_ids;
-  run_in_parallel(configs, [&](const RouterConfig& config) {
-    const pid_t id = RouterProcess::spawn(daemon, directory.get_router_files(config.settings.name));
-    const std::scoped_lock lock(mutex);
-    process_ids.emplace(config.settings.name, id);
-  });
+  for (auto id = ids.begin(); const auto& [name, config] : configs) {
+    process_ids.emplace(name, *id++);
+  }
   record_process_ids(directory, process_ids);
 }
 
