@@ -35,6 +35,8 @@ class AdjacencyTable {
   [[nodiscard]] const Adjacency* find_adjacency(LinkId link) const;
   // Returns 0 unless the adjacency is up.
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
+  // Whether the ticks of the last seconds have waited long for a core.
+  [[nodiscard]] bool is_running_late() const { return tick_lag_ > std::chrono::milliseconds(20); }
   [[nodiscard]] std::size_t get_link_count() const { return adjacencies_.size(); }
   [[nodiscard]] std::size_t get_up_link_count() const;
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }

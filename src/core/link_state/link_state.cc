@@ -237,6 +237,10 @@ bool LinkState::is_keepalive_due(LinkId link) const {
   return adjacency != nullptr && adjacency->is_keepalive_due();
 }
 
+bool LinkState::is_running_late() const {
+  return modules_->adjacencies.is_running_late();
+}
+
 TimePoint LinkState::get_liveness_deadline() const {
   return modules_->adjacencies.get_next_deadline();
 }

@@ -77,6 +77,8 @@ class LinkState {
   // The next keepalives leave at `time` at the latest.
   void schedule_keepalives(TimePoint time);
   [[nodiscard]] bool is_keepalive_due(LinkId link) const;
+  // Only a keepalive tick changes the result.
+  [[nodiscard]] bool is_running_late() const;
   // The next keepalive tick, or the earliest end of a lease.
   [[nodiscard]] TimePoint get_liveness_deadline() const;
   [[nodiscard]] bool needs_frame(LinkId link) const;

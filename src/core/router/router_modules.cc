@@ -153,7 +153,10 @@ void Router::Modules::run_deferrable_work() {
   head_end.run_due_work();
   head_end.handle_messages();
   run_congestion_control();
-  planning.run_due_work();
+  // Plans would take most of a saturated machine, and be stale before they are complete.
+  if (!link_state.is_running_late()) {
+    planning.run_due_work();
+  }
 }
 
 // Runs after the frames of a slice, whose ages may renew evidence, and before each report of a tunnel.
@@ -187,10 +190,12 @@ void Router::Modules::update_deadline() {
   const EvidenceTable& evidence = signaling.get_evidence();
   link_state.schedule_keepalives(evidence.get_tick_time());
   read_deadline = std::min(link_state.get_liveness_deadline(), evidence.get_change_time());
-  next_deadline =
-      std::min({read_deadline, link_state.get_next_deadline(), log.get_next_deadline(),
-                drains.get_next_deadline(), disk_fallback_time, network.get_next_deadline(),
-                planning.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
+  next_deadline = std::min({read_deadline, link_state.get_next_deadline(), log.get_next_deadline(),
+                            drains.get_next_deadline(), disk_fallback_time, network.get_next_deadline(),
+                            head_end.get_next_deadline(), congestion.get_next_deadline()});
+  if (!link_state.is_running_late()) {
+    next_deadline = std::min(next_deadline, planning.get_next_deadline());
+  }
   if (signaling.has_unnotified_victims()) {
     next_deadline = context.now.monotonic;
   }

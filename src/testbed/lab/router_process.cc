@@ -13,7 +13,6 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <functional>
 #include <span>
 
 #include "formats/files/files.h"
@@ -52,6 +51,33 @@ std::string read_process_field(pid_t id, std::string_view file, std::string_view
   }
   constexpr int kCannotExecute = 127;
   _exit(kCannotExecute);
+}
+
+// Runs in the child of fork, so its workers are processes. An ID stays 0 if its router was not started.
+[[noreturn]] void run_launcher(const std::filesystem::path& daemon, std::span<const RouterFiles> routers,
+                               std::span<pid_t> shared_ids) {
+  setsid();
+  // All routers together would otherwise weigh as much as one busy process of another session. This needs
+  // CAP_SYS_NICE, or a raised RLIMIT_NICE.
+  constexpr std::string_view kGroupNiceValue = "-15";
+  std::ignore = write(FileDescriptor(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC)).get(),
+                      kGroupNiceValue.data(), kGroupNiceValue.size());
+  for (std::size_t worker = 0; worker < std::min(kSpawnThreadCount, routers.size()); ++worker) {
+    if (fork() != 0) {
+      continue;
+    }
+    try {
+      for (std::size_t index = worker; index < routers.size(); index += kSpawnThreadCount) {
+        shared_ids[index] = RouterProcess::spawn(daemon, routers[index]);
+      }
+    } catch (const std::exception&) {
+      _exit(1);
+    }
+    _exit(0);
+  }
+  while (wait(nullptr) > 0 || errno == EINTR) {
+  }
+  _exit(0);
 }
 
 // Only the parent can learn how a process ended.
@@ -117,13 +143,7 @@ std::vector<pid_t> RouterProcess::spawn_session(const std::filesystem::path& dae
   }
   const std::span shared_ids(static_cast<pid_t*>(memory), routers.size());
   if (launcher == 0) {
-    setsid();
-    try {
-      std::ranges::transform(routers, shared_ids.begin(), std::bind_front(spawn, daemon));
-    } catch (const std::exception&) {
-      _exit(1);
-    }
-    _exit(0);
+    run_launcher(daemon, routers, shared_ids);
   }
   TEMP_FAILURE_RETRY(waitpid(launcher, nullptr, 0));
   std::vector<pid_t> ids(shared_ids.begin(), shared_ids.end());
