@@ -122,5 +122,22 @@ TEST_F(EvidenceTest, TunnelThatStaysUnconfirmedGetsANewLsp) {
   drop_ages_of("");
 }
 
+TEST_F(EvidenceTest, HeadEndReplacesNoLspWhileItRunsLate) {
+  start_network(make_chain(3, 1ms));
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  drop_ages_of("c");
+  for (int tick = 0; tick < 15; ++tick) {
+    apply_action(PauseRouterAction{"a"});
+    run_for(300ms);
+    apply_action(ResumeRouterAction{"a"});
+    run_for(10ms);
+  }
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 1);
+  run_for(3s);
+  EXPECT_GT(get_status("a").counters.at("setup_attempts"), 1);
+  drop_ages_of("");
+}
+
 }  // namespace
 }  // namespace pomona

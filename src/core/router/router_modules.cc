@@ -150,6 +150,7 @@ void Router::Modules::run_congestion_control() {
 
 void Router::Modules::run_deferrable_work() {
   signaling.notify_further_victims(context.budget);
+  head_end.suspend_replacements(link_state.is_running_late());
   head_end.run_due_work();
   head_end.handle_messages();
   run_congestion_control();

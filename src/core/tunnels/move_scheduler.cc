@@ -200,7 +200,10 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   std::erase_if(tunnel.move_requests, [&](const MoveRequest& request) {
     return std::ranges::count(tunnel.active->edges, request.edge) == 0;
   });
-  if (get_replacement_time(tunnel) <= context_.now.monotonic) {
+  const bool needs_replacement = get_replacement_time(tunnel) <= context_.now.monotonic;
+  if (needs_replacement && are_replacements_suspended_) {
+    deferred_reviews_.emplace(context_.now.monotonic + settings_.timers.hold_time, tunnel.id);
+  } else if (needs_replacement) {
     start_move(tunnel, ChangeCause::kUnconfirmed);
   } else if (tunnel.saved->constraints && !selector_.is_permitted(tunnel, *tunnel.active)) {
     start_move(tunnel, ChangeCause::kConstraintViolation);

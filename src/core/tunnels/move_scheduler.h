@@ -20,6 +20,9 @@ class MoveScheduler {
   void schedule_reoptimization();
   // A tunnel that stays unconfirmed for one hold time gets a new LSP, so no lost release leaves it down.
   void schedule_replacement(const Tunnel& tunnel);
+  // On a saturated machine, evidence is late for lack of CPU time, and replacements would take the rest of
+  // it.
+  void suspend_replacements(bool is_suspended) { are_replacements_suspended_ = is_suspended; }
 
   void handle_move_failed(Tunnel& tunnel, SetupResult result);
 
@@ -57,6 +60,7 @@ class MoveScheduler {
 
   std::array<TimePoint, kPriorityCount> drain_start_times_{};
   std::set<TunnelId> drain_blocked_tunnels_;  // They found no way off a drained element.
+  bool are_replacements_suspended_ = false;
   bool has_ted_improved_ = false;
   TimePoint last_drain_retry_;
 
