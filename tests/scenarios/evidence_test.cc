@@ -12,7 +12,8 @@ class EvidenceTest : public Scenario {
   // Routers a, b, c, ... in a line.
   static std::vector<ScenarioLink> make_chain(int link_count, Duration delay) {
     std::vector<ScenarioLink> links;
-    for (char router = 'a'; router < 'a' + link_count; ++router) {
+    for (int index = 0; index < link_count; ++index) {
+      const auto router = static_cast<char>('a' + index);
       links.push_back({.name = {router, static_cast<char>(router + 1)}, .delay = delay});
     }
     return links;
