@@ -75,6 +75,8 @@ void Connection::apply_keys(const std::vector<NetworkKey>& keys) {
   } else if (phase_ == Phase::kEstablished) {
     for (const KeyProof& proof : tls_->prove_keys(keys)) {
       append_key_proof(queued_plaintext_, proof);
+      // Unlike a keepalive, a proof must wake the peer, whose next reload depends on it.
+      queued_priority_ = std::max(queued_priority_, FramePriority::kNormal);
     }
   }
 }
