@@ -144,3 +144,43 @@ the cost to restoration was not measured.
 | 768 expansions and 16 commands in a slice, in place of 4,096 and 256 | 0, 5, 2 | 13, 181, 227 |
 | ... and a tolerated delay of 15 ms | 0, 2 | 1, 372 |
 | ... and, instead, every bandwidth record deferred | 0, 0 | 0, 1 |
+
+## One work budget
+
+The control above read the whole machine's run queue, so load on other cores made a request take 3 s. Its TCP urgent data broke links behind a proxy,
+and its urgent slices were a second mode in seven modules of the core. `fc0a392` is the last commit that has it.
+
+These figures are the prototype's: 600 test processes with unlimited work, on 3 cores for 8 s.
+
+| Option | Expired leases | Tunnels unconfirmed, of 40,000 |
+| --- | --- | --- |
+| One thread; the same with a kernel time slice of 250 µs | 3,230; 3,385 | 35,463; 34,212 |
+| **One thread that yields after each 250 µs, in one scheduler group (chosen)** | 0 | 0 |
+| ... after 500 µs; after 1 ms; with a group for each router | 0; 1,359; 0 | 120; 24,726; 2,495 |
+| Work in a second thread at nice 19: one group; a group for each router | 0; 3,960 | 0; 26,657 |
+| A second thread, and the event loop at `SCHED_RR`, which needs a privilege | 0 | 0 |
+
+### In the daemon
+
+That alone did not carry over. A real slice also receives and sends up to 8 frames, and on 4 cores a router waits about 170 ms for each millisecond that
+it has run. The runs below are `pomona-600` and its driver on 4 cores of a 32-core virtual machine with Linux 7.3, while compilers kept most other
+cores busy. Each row is one or two runs, and the rows add up. A loss is one end's expired lease.
+
+| Change | Result |
+| --- | --- |
+| The budget and the yield | 60,000 losses in 150 s, from the cold start on |
+| Received records wait for the budget | The cold start converges after 2,800 losses. The initial load collapses |
+| A kernel time slice of 300 µs. A yield seems to forfeit the remainder of one, by default 2.8 ms | First 10 s of the load: 39 losses, against 3,000 |
+| A router that runs late extends its leases, as Lifeguard does for SWIM | 30 to 210 losses in the first minute, but only 8,000 tunnels after two. Of 800,000 searches, at most 25,000 were followed by a setup |
+| Planning is suspended meanwhile; the routers' group has its own session, at nice -15 | No loss in the cold start, and the load finishes. Then 19,000 tunnels are unconfirmed, and their replacements keep them so |
+| Replacements are suspended too | One run: 63 losses in the load, after which no tunnel was down, and about 1,000 more from the burst on. The other: 2,000 losses, and the load had not finished after 3 minutes |
+
+What failed:
+
+- **The short time slice without the yield**: 5,400 losses in 20 s. A time slice of 100 µs, and `SCHED_BATCH`, were no better than 300 µs.
+- **Yielding before each sleep too**: 1,000 losses in 10 s.
+- **A group with the default weight.** Compilers in other sessions took 40% of the 4 cores, and the cold start had over 3,000 losses.
+- **Starting the routers one at a time** lost nothing, but took 100 s.
+
+So this density is not yet safe, as it was under the overload control on a quiet host. Most losses are all the links of one router, which stalled for over 1.5 s.
+Received signaling and the frames of a slice are not yet charged to the budget.
