@@ -173,7 +173,7 @@ cores busy. Each row is one or two runs, and the rows add up. A loss is one end'
 | A kernel time slice of 300 µs. A yield seems to forfeit the remainder of one, by default 2.8 ms | First 10 s of the load: 39 losses, against 3,000 |
 | A router that runs late extends its leases, as Lifeguard does for SWIM | 30 to 210 losses in the first minute, but only 8,000 tunnels after two. Of 800,000 searches, at most 25,000 were followed by a setup |
 | Planning is suspended meanwhile; the routers' group has its own session, at nice -15 | No loss in the cold start, and the load finishes. Then 19,000 tunnels are unconfirmed, and their replacements keep them so |
-| Replacements are suspended too | One run: 63 losses in the load, after which no tunnel was down, and about 1,000 more from the burst on. The other: 2,000 losses, and the load had not finished after 3 minutes |
+| Replacements are suspended too | One run: 63 losses in the load, after which no tunnel was down, then 2,000 more from the burst on, with 24,000 tunnels down 4 minutes later. The other: 2,000 losses, and the load had not finished after 3 minutes |
 
 What failed:
 
