@@ -27,4 +27,11 @@ Digests wait while records are queued, because a slow exchange would otherwise l
 | Real routers, 2,000 restorations through a proxy of 512 and of 64 kbit/s | All restored, no adjacency lost |
 | Simulated `pomona-600`, p99 of its two signaled cuts (one run each, with this release's other changes) | 27.2 and 30.5 ms; 26.9 and 29.8 ms in 0.1.0 |
 
+Exploration later found two cases in which keepalives escaped these rules:
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 8000472 | Overdue evidence caused a tick every 3 ms, and every tick sent a keepalive whatever the window. On 64 kbit/s they queued until the lease expired | A full window admits one keepalive for each interval |
+| 8000799 | A socket that was briefly unwritable got keepalives without ages, twice in a row on a path of 13 hops. A working tunnel was reported `unconfirmed` | Only the window bounds the ages |
+
 Not covered: a shaper whose burst allowance passes the probes, and is far larger than what its rate delivers in a lease.

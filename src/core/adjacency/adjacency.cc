@@ -118,7 +118,7 @@ void Adjacency::set_writable(bool is_writable) {
 }
 
 bool Adjacency::needs_frame(TimePoint now) const {
-  return connection_ && (connection_->is_keepalive_due || has_handshake_message(now) ||
+  return connection_ && (get_keepalive_time() <= now || has_handshake_message(now) ||
                          connection_->pacer.get_send_time(may_send_payload()) <= now);
 }
 
@@ -147,6 +147,24 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
   return is_keepalive;
 }
 
+// Ages also enter a socket that is not writable: the window bounds them, and a keepalive without them would
+// make the evidence a whole interval older.
+SendBudgets Adjacency::get_send_budgets() const {
+  const SendBudgets budgets = is_up() ? connection_->pacer.get_budgets() : SendBudgets{};
+  return may_send_payload() ? budgets : SendBudgets{.age_bytes = budgets.age_bytes};
+}
+
+// Overdue evidence causes a tick every few milliseconds. On a slow link, those keepalives would queue until
+// the lease expires, so a full window admits only one for each keepalive_interval.
+TimePoint Adjacency::get_keepalive_time() const {
+  if (!connection_->is_keepalive_due) {
+    return kNever;
+  }
+  return connection_->pacer.get_budgets().age_bytes > 0
+             ? TimePoint{}
+             : connection_->lease.get_last_send_time() + timers_.keepalive_interval;
+}
+
 std::uint64_t Adjacency::get_id() const {
   return is_up() ? compute_id() : 0;
 }
@@ -156,7 +174,7 @@ TimePoint Adjacency::get_next_deadline() const {
     return kNever;
   }
   const bool is_damped = connection_->peer_nonce && !connection_->has_sent_ready;
-  return std::min({get_expiry(), is_damped ? damper_.get_release_time() : kNever,
+  return std::min({get_expiry(), is_damped ? damper_.get_release_time() : kNever, get_keepalive_time(),
                    connection_->pacer.get_send_time(may_send_payload())});
 }
 

@@ -52,9 +52,7 @@ class Adjacency {
   [[nodiscard]] const std::string& get_neighbor() const { return neighbor_; }
   [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
   [[nodiscard]] bool is_up() const { return connection_ && connection_->is_up; }
-  [[nodiscard]] SendBudgets get_send_budgets() const {
-    return may_send_payload() ? connection_->pacer.get_budgets() : SendBudgets{};
-  }
+  [[nodiscard]] SendBudgets get_send_budgets() const;
   // Returns 0 unless the adjacency is up.
   [[nodiscard]] std::uint64_t get_id() const;
   [[nodiscard]] TimePoint get_expiry() const {
@@ -94,6 +92,7 @@ class Adjacency {
   [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
   void apply_peer_timers(const wire::Lease& message);
   [[nodiscard]] bool may_send_payload() const { return is_up() && connection_->is_writable; }
+  [[nodiscard]] TimePoint get_keepalive_time() const;
   [[nodiscard]] std::uint64_t compute_id() const;
   [[nodiscard]] bool is_ready(TimePoint now) const;
   [[nodiscard]] bool has_handshake_message(TimePoint now) const;

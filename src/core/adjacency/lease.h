@@ -26,6 +26,7 @@ class Lease {
   // Whether the peer's lease rests on so old an echo that it should not wait for the next tick.
   [[nodiscard]] bool is_echo_urgent(const Timers& timers) const;
   [[nodiscard]] TimePoint get_expiry() const { return expires_at_; }
+  [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
   // `round_trip` is the measured one.
   [[nodiscard]] const LinkTiming& get_timing() const { return timing_; }
 

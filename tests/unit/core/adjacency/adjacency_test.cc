@@ -74,6 +74,28 @@ TEST_F(AdjacencyTest, EveryTickSendsAKeepalive) {
   EXPECT_TRUE(near_end.needs_frame(now));
 }
 
+TEST_F(AdjacencyTest, FullWindowAdmitsOneKeepaliveForEachInterval) {
+  while (near_end.needs_frame(now) || far_end.needs_frame(now)) {
+    exchange_frames();
+  }
+  while (near_end.get_send_budgets().age_bytes > 0) {
+    take_frame(near_end);
+  }
+  near_end.handle_keepalive_tick();
+  EXPECT_FALSE(near_end.needs_frame(now + 199ms));
+  EXPECT_EQ(near_end.get_next_deadline(), now + 200ms);
+  EXPECT_TRUE(near_end.needs_frame(now + 200ms));
+}
+
+TEST_F(AdjacencyTest, UnwritableSocketTakesAgesButNoPayload) {
+  while (near_end.needs_frame(now) || far_end.needs_frame(now)) {
+    exchange_frames();
+  }
+  near_end.set_writable(false);
+  EXPECT_GT(near_end.get_send_budgets().age_bytes, 0);
+  EXPECT_EQ(near_end.get_send_budgets().signaling_bytes, 0);
+}
+
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
   EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(kLaterVersion); }), "");
   EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);
