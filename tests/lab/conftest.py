@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from deployed_network import Network
 from lab_harness import Lab, make_ring, reserve_port_block
 
 
@@ -47,3 +48,11 @@ def create_lab(tmp_path, reserve_ports):
 def ring(create_lab):
     """A running ring of r0 to r3, with the links r0_r1, r1_r2, r2_r3 and r3_r0."""
     return create_lab(make_ring())
+
+
+@pytest.fixture
+def network(tmp_path, reserve_ports):
+    """A generated network, whose routers are killed after the test."""
+    network = Network(tmp_path, reserve_ports())
+    yield network
+    network.stop_routers(*network.processes)

@@ -6,85 +6,8 @@ import tomllib
 
 import pytest
 
-from lab_harness import POMONAD, Lab, make_link, make_ring, make_topology, run_pomona
-
-
-class Network(Lab):
-    """A generated directory, with one host for each router, and the installed copies of their files."""
-
-    def __init__(self, directory, base_port):
-        super().__init__(directory / "network", base_port)
-        self.root = directory
-        self.processes = {}
-
-    def run(self, *arguments, **options):
-        return run_pomona("--inventory", self.directory / "inventory.json", *arguments, **options)
-
-    def generate(self, topology, *arguments, addresses=None, **options):
-        addresses = {f"r{index}": f"127.0.0.{index + 1}" for index in range(16)} | (addresses or {})
-        names = [router["name"] for router in topology["routers"]]
-        hosts_path = self.root / "hosts.csv"
-        hosts_path.write_text("host,address,routers\n"
-                              + "".join(f"{name},{addresses[name]},{name}\n" for name in names))
-        if not self.directory.exists():
-            arguments += ("--data-root", self.root / "data", "--base-port", self.base_port)
-        return run_pomona("config", "generate", self.write_topology(topology), "--hosts", hosts_path,
-                          "--output", self.directory, *arguments, **options)
-
-    def get_generated_path(self, router):
-        return self.directory / "hosts" / router / f"{router}.toml"
-
-    def get_config_path(self, router):
-        return self.root / "etc" / router / f"{router}.toml"
-
-    def install(self, router):
-        shutil.copytree(self.get_generated_path(router).parent, self.get_config_path(router).parent,
-                        dirs_exist_ok=True)
-
-    def start_routers(self, *routers):
-        for router in routers:
-            self.install(router)
-            self.processes[router] = subprocess.Popen([POMONAD, "--config", self.get_config_path(router)])
-
-    def stop_routers(self, *routers):
-        for router in routers:
-            self.processes[router].kill()
-            self.processes.pop(router).wait()
-
-    def reload_router(self, router):
-        return subprocess.run([POMONAD, "--reload", str(self.processes[router].pid)], capture_output=True,
-                              text=True, timeout=60)
-
-    def roll_out(self, *routers):
-        for router in routers or self.processes:
-            self.install(router)
-            result = self.reload_router(router)
-            assert result.returncode == 0, result.stderr
-
-    def deploy(self, topology):
-        self.generate(topology)
-        self.start_routers(*(router["name"] for router in topology["routers"]))
-        self.wait_for_redundancy()
-
-    def wait_for_redundancy(self):
-        return self.run("check", "--wait", "--redundant")
-
-    def fetch_replicas(self, router):
-        return {replica["name"] for replica in self.fetch(router, "status")["replicas"]}
-
-
-@pytest.fixture
-def network(tmp_path, reserve_ports):
-    network = Network(tmp_path, reserve_ports())
-    yield network
-    network.stop_routers(*network.processes)
-
-
-def make_sites(site_count, routers_per_site):
-    topology = make_ring(site_count * routers_per_site)
-    for index, router in enumerate(topology["routers"]):
-        router["site"] = f"s{index // routers_per_site}"
-    return topology
+from deployed_network import make_sites
+from lab_harness import POMONAD, make_link, make_ring, make_topology, wait_until
 
 
 def run_openssl(directory, command):
@@ -167,6 +90,51 @@ def test_router_that_was_left_out_by_mistake_keeps_its_generation_and_a_retired_
     network.start_routers("r5")
     network.wait_for_redundancy()
     assert network.fetch("r5", "status")["drains"] == []
+
+
+def test_router_that_was_left_out_by_mistake_keeps_its_tunnels_although_it_is_stopped(network):
+    topology = make_topology([*make_ring(5)["links"], make_link("r0", "r5")])
+    network.deploy(topology)
+    network.add_tunnel("r5", "saved", "r1", 100)
+    network.generate(make_ring(5))
+    network.stop_routers("r5")
+    assert "r5 does not answer" in network.generate(topology, expected_status=2).stderr
+    network.processes["r5"] = subprocess.Popen([POMONAD, "--config", network.get_config_path("r5")])
+    wait_until(lambda: network.generate(topology, expected_status=None).returncode == 0)
+    network.roll_out()
+    network.wait_for_redundancy()
+    assert network.fetch("r5", "tunnels/saved")["bandwidth_mbps"] == 100
+
+
+def test_repeated_generation_without_a_rollout_replaces_no_second_replica(network):
+    network.deploy(make_ring(12))
+    for _ in range(3):
+        assert "can be spread better" in network.generate(make_sites(4, 3)).stdout
+    network.roll_out()
+    network.wait_for_redundancy()
+
+
+def test_retirement_of_a_second_replica_before_the_rollout_of_the_first_is_refused(network):
+    def make_star(leaves):
+        return make_topology([make_link("r0", leaf) for leaf in leaves])
+
+    network.deploy(make_star(["r1", "r2", "r3", "r4", "r5"]))
+    assert network.fetch_replicas("r0") == {"r1", "r2", "r3"}
+    network.generate(make_star(["r2", "r3", "r4", "r5"]))
+    result = network.generate(make_star(["r3", "r4", "r5"]), expected_status=2)
+    assert "r0 runs with the replicas r1, r2" in result.stderr
+
+
+def test_hosts_that_are_given_up_without_a_rollout_count_together(network):
+    topology = make_ring(4)
+    network.deploy(topology)
+
+    def move_routers(count, **options):
+        return network.generate(topology, moved_routers=[f"r{index}" for index in range(count)], **options)
+
+    move_routers(1)
+    move_routers(2)
+    assert "r0, r1, r2 store the saved requests of r0" in move_routers(3, expected_status=2).stderr
 
 
 def test_refused_reload_fails_and_shows_in_check_and_metrics(network):

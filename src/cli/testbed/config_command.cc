@@ -56,9 +56,48 @@ void update_data_root(DeploymentPlan& plan, GeneratedConfigs& existing, const Co
   }
 }
 
+struct Rollout {
+  RunningReplicas replicas;
+  bool is_complete =
+      false;  // Every router answers, with the replicas and the link count of its generated file.
+};
+
+// Asks the routers of the last run what they use, since its files may never have been installed.
+Rollout fetch_rollout(const Application& application, const GeneratedConfigs& generated,
+                      const fs::path& root) {
+  const auto inventory = read_inventory(root / "inventory.json");
+  if (!inventory) {
+    return {};
+  }
+  ClientOptions client_options = application.get_client_options();
+  client_options.fan_out = inventory->routers.size();  // A network that is out of reach costs one timeout.
+  const auto client = ApiClient::create(*inventory, client_options);
+  if (!client) {
+    return {};
+  }
+  Rollout rollout{.is_complete = true};
+  const std::vector<std::string>& routers = (*client)->get_router_names();
+  const auto statuses = (*client)->call_routers(routers, make_status_call());
+  for (std::size_t index = 0; index < routers.size(); ++index) {
+    const auto& status = statuses[index];
+    if (!status || status->name != routers[index]) {
+      rollout.is_complete = false;
+      continue;
+    }
+    std::vector<std::string>& replicas = rollout.replicas[status->name];
+    std::ranges::transform(status->replicas, std::back_inserter(replicas), &ReplicaView::name);
+    const auto config = generated.find(status->name);
+    rollout.is_complete = rollout.is_complete && config != generated.end() &&
+                          config->second.settings.links.size() == status->link_count &&
+                          std::ranges::is_permutation(config->second.settings.replicas, replicas);
+  }
+  return rollout;
+}
+
 // A router that was left out of the topology by mistake still runs, and a new generation would end its log.
-void reinstate_running_routers(const Application& application, DeploymentPlan& plan, const Topology& topology,
-                               const fs::path& root) {
+// Returns the other routers of `topology` that have the name of a removed one.
+std::vector<std::string> reinstate_running_routers(const Application& application, DeploymentPlan& plan,
+                                                   const Topology& topology, const fs::path& root) {
   for (const std::string& router : list_returning_routers(plan, topology)) {
     require_value(create_missing_secrets(root / "secrets", plan));  // Trusts a returning host again.
     DeploymentPlan reinstated = plan;
@@ -71,12 +110,44 @@ void reinstate_running_routers(const Application& application, DeploymentPlan& p
                               ->call_router(router, make_status_call());
       if (status && status->name == router) {
         plan = std::move(reinstated);
-        continue;
       }
+    }
+  }
+  return list_returning_routers(plan, topology);
+}
+
+DeploymentPlan make_safe_plan(const Application& application, const Topology& topology,
+                              const DeploymentPlan& previous, DeploymentPlan plan,
+                              const GeneratedConfigs& existing, const ConfigOptions& options) {
+  const fs::path root = options.output_directory;
+  const std::vector<std::string> reused_names = reinstate_running_routers(application, plan, topology, root);
+  // A router gives up one replica in one change, and none in the change that gives its log an identity.
+  const std::size_t max_replacement_count = plan.network_id.empty() ? 0 : 1;
+  plan.network_id = plan.network_id.empty() ? generate_network_id() : plan.network_id;
+  DeploymentPlan updated = require_value(update_plan(plan, topology, max_replacement_count));
+  if (reused_names.empty() && !moves_copies(previous, updated)) {
+    return updated;
+  }
+  const Rollout rollout = fetch_rollout(application, existing, root);
+  if (!rollout.is_complete && !rollout.replicas.empty()) {
+    updated = require_value(update_plan(plan, topology, /*max_replacement_count=*/0));
+  }
+  if (const auto cause = find_data_loss(previous, updated, rollout.replicas)) {
+    require_data_loss_consent(options,
+                              *cause + ". Change one host or router at a time, and roll each change out");
+  }
+  for (const std::string& router : reused_names) {
+    if (!rollout.is_complete) {
+      require_data_loss_consent(
+          options,
+          fmt::format("{} does not answer, and its removal may not be rolled out. Start it to keep its "
+                      "saved requests, which a new router of that name erases",
+                      router));
     }
     print_error_line(fmt::format(
         "{} has the name of a retired router. It is a new one, and needs an empty data directory", router));
   }
+  return updated;
 }
 
 std::size_t count_replica_changes(const DeploymentPlan& before, const DeploymentPlan& after) {
@@ -97,7 +168,6 @@ void write_deployment(const Topology& topology, const DeploymentPlan& previous, 
   const Inventory inventory = require_value(make_inventory(topology, plan, root / "secrets"));
   require_value(write_plan(root / "plan.json", plan)
                     .and_then([&] { return write_inventory(root / "inventory.json", inventory); })
-                    .and_then([&] { return sync_directory(root); })
                     .and_then([&] { return write_host_directories(root, previous, plan, configs); }),
                 ExitStatus::kFailed);
 }
@@ -112,14 +182,7 @@ ExitStatus generate_configs(const Application& application, const ConfigOptions&
 
   DeploymentPlan plan = apply_plan_options(previous, options.plan);
   update_data_root(plan, existing, options);
-  reinstate_running_routers(application, plan, topology, root);
-  // A router gives up one replica in one change, and none in the change that gives its log an identity.
-  const std::size_t max_replacement_count = plan.network_id.empty() ? 0 : 1;
-  plan.network_id = plan.network_id.empty() ? generate_network_id() : plan.network_id;
-  plan = require_value(update_plan(std::move(plan), topology, max_replacement_count));
-  if (const auto cause = find_data_loss(previous, plan)) {
-    require_data_loss_consent(options, *cause + ". Change one host or router at a time");
-  }
+  plan = make_safe_plan(application, topology, previous, std::move(plan), existing, options);
   const GeneratedConfigs configs =
       require_value(make_generated_configs(topology, plan, existing, options.plan.settings));
   write_deployment(topology, previous, plan, configs, options);

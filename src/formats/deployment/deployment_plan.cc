@@ -63,6 +63,24 @@ bool keeps_disk(const DeploymentPlan& before, const DeploymentPlan& after, const
           get_host(before, router).address == get_host(after, router).address);
 }
 
+bool has_replica(const DeploymentPlan& plan, const std::string& owner, const std::string& replica) {
+  return std::ranges::count(plan.routers.at(owner).replicas, replica) > 0;
+}
+
+// Returns the routers whose copies of the log of `owner` are of no use under `after`. A router that is
+// missing from `running` may have moved already, and not have started yet.
+std::vector<std::string> list_lost_copies(const DeploymentPlan& before, const DeploymentPlan& after,
+                                          const std::string& owner, const RunningReplicas& running) {
+  std::vector<std::string> copies =
+      running.contains(owner) ? running.at(owner) : before.routers.at(owner).replicas;
+  copies.insert(copies.begin(), owner);
+  std::erase_if(copies, [&](const std::string& router) {
+    return keeps_disk(before, after, router) && (running.empty() || running.contains(router)) &&
+           (router == owner || has_replica(after, owner, router));
+  });
+  return copies;
+}
+
 std::vector<std::size_t> find_routers(const TopologyIndex& index, const std::vector<std::string>& names) {
   std::vector<std::size_t> routers;
   for (const std::string& name : names) {
@@ -191,25 +209,31 @@ tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const
   return plan;
 }
 
-std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after) {
+bool moves_copies(const DeploymentPlan& before, const DeploymentPlan& after) {
+  return std::ranges::any_of(before.routers, [&](const auto& entry) {
+    return after.routers.contains(entry.first) && !list_lost_copies(before, after, entry.first, {}).empty();
+  });
+}
+
+std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after,
+                                          const RunningReplicas& running) {
   for (const auto& [owner, placement] : before.routers) {
-    if (!after.routers.contains(owner)) {
+    if (!after.routers.contains(owner) || list_lost_copies(before, after, owner, {}).empty()) {
       continue;
     }
-    std::vector<std::string> lost_copies;
-    if (!keeps_disk(before, after, owner)) {
-      lost_copies.push_back(owner);
-    }
-    for (const std::string& replica : placement.replicas) {
-      if (!keeps_disk(before, after, replica) ||
-          std::ranges::count(after.routers.at(owner).replicas, replica) == 0) {
-        lost_copies.push_back(replica);
-      }
-    }
+    const std::vector<std::string> lost_copies = list_lost_copies(before, after, owner, running);
     if (lost_copies.size() > std::min(kMaxLostCopyCount, placement.replicas.size())) {
       return fmt::format(
-          "{} store the saved requests of {}, and all of them move to other hosts or are removed",
+          "{} store the saved requests of {}, and all of them move to other hosts, are removed or do not "
+          "answer",
           fmt::join(lost_copies, ", "), owner);
+    }
+    std::vector<std::string> removed =
+        running.contains(owner) ? running.at(owner) : std::vector<std::string>();
+    std::erase_if(removed, [&](const std::string& name) { return has_replica(after, owner, name); });
+    if (removed.size() > 1) {
+      return fmt::format("{} runs with the replicas {}, and refuses to give up more than one in a reload",
+                         owner, fmt::join(removed, ", "));
     }
   }
   return std::nullopt;

@@ -56,9 +56,16 @@ void reinstate_router(DeploymentPlan& plan, const std::string& router);
 tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology,
                                                       std::size_t max_replacement_count = 1);
 
+// The replicas that each router runs with, for the routers that answer. Empty if the network is out of reach.
+using RunningReplicas = std::map<std::string, std::vector<std::string>>;
+
+// Returns whether a router of both plans moves to another machine, or gets another replica.
+bool moves_copies(const DeploymentPlan& before, const DeploymentPlan& after);
+
 // Returns a message if a router of both plans keeps too few of its copies on the same hosts to be sure of its
-// saved requests, or nullopt.
-std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after);
+// saved requests, or nullopt. `running` adds what an earlier change that is not rolled out gives up.
+std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after,
+                                          const RunningReplicas& running = {});
 
 // Returns a message for each site or host that stores several copies of the log of `owner`, unless it is the
 // network's only one.
