@@ -189,10 +189,6 @@ fs::path rewrite_and_reload(Application& application, const ReplaceOptions& opti
     }
     require_value(write_file(file, text), ExitStatus::kFailed);
   }
-  // After a power loss the router must not start with an empty file, or with the replica that it has left.
-  for (const auto& [file, text] : old_texts) {
-    require_value(sync_directory(file.parent_path()), ExitStatus::kFailed);
-  }
   const auto reply = client.call_router(options.router, make_reload_call());
   // Without a verdict the router may be using the new set, so the files have to keep it. So do files that are
   // yet to replace one that the router refuses.

@@ -82,7 +82,8 @@ tl::expected<void, std::string> create_directory_tree(const std::filesystem::pat
 }
 
 tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
-                                           FileAccess access) {
+                                           FileAccess access, FileDurability durability) {
+  const bool needs_sync = durability == FileDurability::kSynced;
   const bool is_compressed = path.extension() == ".gz";
   if (struct stat status{}; lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
     const int descriptor = open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC);
@@ -98,13 +99,13 @@ tl::expected<void, std::string> write_file(const std::filesystem::path& path, st
   if (descriptor < 0) {
     return make_file_error(path, describe_errno());
   }
-  if (!write_and_close(descriptor, content, is_compressed) || !sync_path(temporary_path) ||
+  if (!write_and_close(descriptor, content, is_compressed) || (needs_sync && !sync_path(temporary_path)) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     const std::string cause = describe_errno();
     unlink(temporary_path.c_str());
     return make_file_error(path, cause);
   }
-  if (!sync_path(path.has_parent_path() ? path.parent_path() : ".")) {
+  if (needs_sync && !sync_path(path.has_parent_path() ? path.parent_path() : ".")) {
     return make_file_error(path, describe_errno());
   }
   return {};

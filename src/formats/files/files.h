@@ -30,11 +30,17 @@ enum class FileAccess : std::uint8_t {
   kOwnerOnly,  // Mode 0600, for secrets.
 };
 
+enum class FileDurability : std::uint8_t {
+  kSynced,
+  kCached,  // A power loss may empty the file. For one that is written anew before its next use after a boot.
+};
+
 // Replaces `path` atomically: a reader sees the old content or the new one, also after a power loss. The
 // content is compressed if `path` ends in ".gz". A symbolic link, a device or a pipe is written through, not
 // replaced.
 tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
-                                           FileAccess access = FileAccess::kShared);
+                                           FileAccess access = FileAccess::kShared,
+                                           FileDurability durability = FileDurability::kSynced);
 
 // Syncs `directory` and the files directly in it to the disk.
 tl::expected<void, std::string> sync_directory(const std::filesystem::path& directory);

@@ -53,8 +53,6 @@ void save_lab(Lab& lab) {
   get_or_throw(write_plan(directory.get_plan_file(), lab.plan));
   get_or_throw(write_json_file(directory.get_settings_file(), lab.settings));
   get_or_throw(write_inventory(directory.get_inventory_file(), inventory));
-  get_or_throw(
-      sync_directory(directory.get_root()));  // The plan must survive a power loss, as the data does.
   lab.inventory = get_or_throw(read_inventory(directory.get_inventory_file()));  // Resolves the CA file.
 }
 

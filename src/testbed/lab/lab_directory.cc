@@ -5,6 +5,9 @@
 
 #include <system_error>
 
+#include "formats/files/files.h"
+#include "testbed/lab/lab_error.h"
+
 namespace pomona {
 namespace {
 
@@ -17,6 +20,10 @@ FileDescriptor lock_file(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+void write_lab_config(const RouterConfig& config, const std::filesystem::path& file) {
+  get_or_throw(write_file(file, format_router_config(config), FileAccess::kShared, FileDurability::kCached));
+}
 
 LabDirectory::LabDirectory(const std::filesystem::path& root) : root_(weakly_canonical(absolute(root))) {}
 

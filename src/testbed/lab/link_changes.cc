@@ -28,7 +28,7 @@ void save_link_changes(const LabDirectory& directory, const std::string& router,
       link.load_mbps = changes.loads_mbps.at(name);
     }
   }
-  get_or_throw(write_router_config(config, file));
+  write_lab_config(config, file);
 }
 
 }  // namespace pomona

@@ -69,7 +69,7 @@ std::vector<ReloadRefusal> reload_routers(const Lab& lab, const RouterConfigs& c
   std::vector<std::string> running_routers;
   for (const auto& [router, config] : configs) {
     const FileDescriptor lock = lab.directory.lock_files();
-    get_or_throw(write_router_config(config, lab.directory.get_router_files(router).config));
+    write_lab_config(config, lab.directory.get_router_files(router).config);
     if (probe_process_state(lab, router) == ProcessState::kRunning) {
       running_routers.push_back(router);
     }
@@ -127,8 +127,7 @@ void replace_replicas(const Lab& lab, ReplicaTargets targets) {
     }
     if (const std::vector<ReloadRefusal> refusals = reload_routers(lab, after); !refusals.empty()) {
       for (const ReloadRefusal& refusal : refusals) {
-        get_or_throw(write_router_config(before.at(refusal.router),
-                                         lab.directory.get_router_files(refusal.router).config));
+        write_lab_config(before.at(refusal.router), lab.directory.get_router_files(refusal.router).config);
       }
       throw LabError(fmt::format("the links have changed, but {}; then run `lab apply` again",
                                  refusals.front().error.message));

@@ -119,7 +119,7 @@ void start_routers(const LabDirectory& directory, const RouterConfigs& configs) 
   run_in_parallel(configs, [&](const RouterConfig& config) {
     const RouterFiles files = directory.get_router_files(config.settings.name);
     create_directories(files.data);
-    get_or_throw(write_router_config(config, files.config));
+    write_lab_config(config, files.config);
   });
   std::vector<RouterFiles> routers;
   for (const auto& [name, config] : configs) {
