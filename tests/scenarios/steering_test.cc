@@ -51,6 +51,31 @@ INSTANTIATE_TEST_SUITE_P(Steering, Draining,
                                          Drain{DrainKind::kSrlg, "conduit"}),
                          [](const auto& lsp) { return std::string(get_enum_name(lsp.param.kind)); });
 
+TEST_F(Steering, RouterWithoutAnyCopyOfItsDrainsAttractsNoTunnel) {
+  start_network({{.name = "ym"},
+                 {.name = "mz"},
+                 {.name = "yz", .metric = 100},
+                 {.name = "zn"},
+                 {.name = "zo"},
+                 {.name = "zp"}});
+  add_tunnel("y/t", {.tail_end = "z", .bandwidth_mbps = 100});
+  const std::vector<ReplicaView> replicas = get_status("m").replicas;
+  for (const ReplicaView& replica : replicas) {
+    apply_action(KillRouterAction{replica.name});
+  }
+
+  restart_router("m", DiskChoice::kEmpty);
+  run_for(30s);
+  EXPECT_EQ(get_status("m").up_link_count, 2);
+  EXPECT_THAT(get_path("y/t"), ElementsAre("yz"));
+
+  for (const ReplicaView& replica : replicas) {
+    apply_action(StartRouterAction{replica.name});
+  }
+  run_for(30s);
+  EXPECT_THAT(get_path("y/t"), ElementsAre("ym", "mz"));
+}
+
 TEST_F(Steering, OverlappingDrainsClearIndependently) {
   set_drain({DrainKind::kLink, "bd"}, true);
   set_drain({DrainKind::kSrlg, "conduit"}, true);
