@@ -14,7 +14,7 @@ using testing::HasSubstr;
 using testing::Key;
 using testing::Optional;
 
-const Names kCopyHolders = {kOwner, "a", "b", "c"};
+const Names copy_holders = {kOwner, "a", "b", "c"};
 
 class CopyIdentityTest : public RequestLogTest {
  protected:
@@ -22,7 +22,7 @@ class CopyIdentityTest : public RequestLogTest {
   CopyIdentityTest() {
     commit_entry("deleted");
     commit_entry("t1", "old");
-    for (const std::string& name : kCopyHolders) {
+    for (const std::string& name : copy_holders) {
       old_disks[name] = get_node(name).disk;
     }
     commit_entry("deleted", std::nullopt);
@@ -72,7 +72,7 @@ class CopyIdentityTest : public RequestLogTest {
 
   void expect_intact_copies() {
     ASSERT_EQ(get_write_error(), "");
-    for (const std::string& name : kCopyHolders) {
+    for (const std::string& name : copy_holders) {
       const LogCopy copy = load_stored_copy(name);
       EXPECT_EQ(copy.entries, (LogEntries{{"t1", {"new", 4}}})) << name;
       EXPECT_TRUE(copy.header.has_state()) << name;
@@ -149,7 +149,7 @@ TEST_F(CopyIdentityTest, ReplicaOfAnotherNetworkRefusesUntilItIsCorrected) {
 }
 
 TEST_F(CopyIdentityTest, ReloadAdoptsANetworkIdButCannotChangeIt) {
-  for (const std::string& name : kCopyHolders) {
+  for (const std::string& name : copy_holders) {
     get_node(name).network_id = "production";
   }
   EXPECT_EQ(change_replicas(get_replicas()), "");
@@ -177,13 +177,13 @@ TEST_F(CopyIdentityTest, HigherGenerationStartsEmptyAndEndsTheLowerOne) {
 
 TEST_F(CopyIdentityTest, UnknownHeaderFieldsSurviveWritesAndTransfers) {
   const std::string unknown_field("\xa0\x06\x07", 3);  // Field 100, with the value 7.
-  for (const std::string& name : kCopyHolders) {
+  for (const std::string& name : copy_holders) {
     get_node(name).disk["log_state"][kOwner] += unknown_field;
   }
   get_node(kOwner).disk = get_node("a").disk = {};
   restart_all();
   commit_entry("t2");
-  for (const std::string& name : kCopyHolders) {
+  for (const std::string& name : copy_holders) {
     EXPECT_EQ(load_stored_copy(name).header.unknown_fields, unknown_field) << name;
   }
 }
@@ -191,7 +191,7 @@ TEST_F(CopyIdentityTest, UnknownHeaderFieldsSurviveWritesAndTransfers) {
 class MigrationTest : public CopyIdentityTest {
  protected:
   MigrationTest() {
-    std::ranges::for_each(kCopyHolders, [this](const std::string& name) { convert_to_format_1(name); });
+    std::ranges::for_each(copy_holders, [this](const std::string& name) { convert_to_format_1(name); });
   }
 };
 
@@ -205,11 +205,11 @@ TEST_F(MigrationTest, EmptyAndRolledBackCopiesAreRefilled) {
 
 TEST_F(MigrationTest, CopyWithAStalePageLosesAgainstTheOthers) {
   std::map<std::string, StoredState> intact_disks;
-  for (const std::string& name : kCopyHolders) {
+  for (const std::string& name : copy_holders) {
     intact_disks[name] = get_node(name).disk;
   }
-  for (const std::string& damaged_name : kCopyHolders) {
-    for (const std::string& name : kCopyHolders) {
+  for (const std::string& damaged_name : copy_holders) {
+    for (const std::string& name : copy_holders) {
       get_node(name).disk = intact_disks[name];
     }
     restore_stale_entries(damaged_name);
@@ -229,7 +229,7 @@ TEST_F(MigrationTest, CopyKeepsItsFormatUntilTheOthersAreRead) {
   get_node("c").is_disk_stalled = get_node("b").is_disk_stalled = true;
   restart_all();
   EXPECT_FALSE(get_owner().is_ready());
-  for (const std::string& name : kCopyHolders) {
+  for (const std::string& name : copy_holders) {
     EXPECT_EQ(load_stored_copy(name).header.format_version, 1U);
     EXPECT_EQ(load_stored_copy(name).header.network_id, "");
   }
