@@ -153,13 +153,16 @@ class Census {
 
   Census(FrameKind kind, const Script& script, WireSchema& schema) {
     run_script(kind, script, schema, [this](const Message& message) { add_message(message); });
+    std::string missing_names;
     for (const auto& [type, count] : types_) {
       for (int index = 0; index < type->field_count(); ++index) {
         const Descriptor* nested_type = type->field(index)->message_type();
-        POMONA_CHECK(nested_type == nullptr || std::ranges::count(types_, nested_type, &TypeCount::type) > 0,
-                     "the script sends no {}, so the fuzzer cannot reach its handler", nested_type->name());
+        if (nested_type != nullptr && std::ranges::count(types_, nested_type, &TypeCount::type) == 0) {
+          missing_names += " " + nested_type->name();
+        }
       }
     }
+    POMONA_CHECK(missing_names.empty(), "the script sends no message of these types:{}", missing_names);
   }
 
   [[nodiscard]] const TypeCount& select_type(std::size_t selector) const {

@@ -23,15 +23,15 @@ void read_views(Router& router) {
 }  // namespace
 
 FuzzNetwork::FuzzNetwork(SimulatorObserver observer)
-    : simulator_(make_diamond_topology(), make_router_settings(make_diamond_topology())) {
+    : simulator_(make_diamond_topology(),
+                 make_router_settings(make_diamond_topology(), {.network_id = "fuzz"})) {
   simulator_.set_observer(std::move(observer));
   run_for(500ms);
   submit_command("a", PutTunnel{"large", {.tail_end = "d", .bandwidth_mbps = 600}});
-  submit_command("a", PutTunnel{"small",
-                                {.tail_end = "d",
-                                 .bandwidth_mbps = 370,
-                                 .priority = 5,
-                                 .constraints = {.max_delay = 20ms, .exclude_srlgs = {"east"}}}});
+  submit_command(
+      "a",
+      PutTunnel{"small",
+                {.tail_end = "d", .bandwidth_mbps = 370, .priority = 5, .constraints = {.max_delay = 20ms}}});
   run_for(100ms);
 }
 

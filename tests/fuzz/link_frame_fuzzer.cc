@@ -12,7 +12,9 @@ void run_script(FuzzNetwork& network) {
   // are under a third of the advertised figure, so the refusal also causes a scarcity report.
   network.submit_command("a", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 25}});
   network.submit_command("b", PutTunnel{"racing", {.tail_end = "d", .bandwidth_mbps = 25}});
-  network.submit_command("d", PutTunnel{"reverse", {.tail_end = "a", .bandwidth_mbps = 100}});
+  network.submit_command(
+      "d", PutTunnel{"reverse",
+                     {.tail_end = "a", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"south"}}}});
   network.submit_command("a", TraceTunnel{"large"});
   network.run_for(1500ms);  // The planners send their hints.
 
@@ -20,7 +22,7 @@ void run_script(FuzzNetwork& network) {
   network.run_for(100ms);
   network.submit_command("c",
                          PutTunnel{"preemptor", {.tail_end = "d", .bandwidth_mbps = 700, .priority = 0}});
-  network.run_for(100ms);
+  network.run_for(1600ms);  // A request preempts after 1.5 pacing intervals.
   network.apply_action(RepairAction{{CutTargetKind::kLink, "bd"}});
   network.submit_command("c", SetLoads{{{"cd", 500}}});
   network.run_for(900ms);
@@ -28,8 +30,17 @@ void run_script(FuzzNetwork& network) {
   network.submit_command("a", PatchTunnel{"small", {.bandwidth_mbps = 200}});
   network.submit_command("a", DeleteTunnel{"large"});
   network.apply_action(KillRouterAction{"b"});
+  // A topology record that exceeds the send window of a slow link travels in fragments.
+  network.get_simulator().set_link_conditions("ab", {.rate_kbps = 64});
+  RouterSettings settings = network.get_simulator().get_settings("b");
+  for (LinkSettings& link : settings.links) {
+    for (char letter = 'a'; letter <= 'z'; ++letter) {
+      link.srlgs.emplace_back(60, letter);
+    }
+  }
+  network.get_simulator().edit_settings(settings);
   network.apply_action(StartRouterAction{"b", DiskChoice::kEmpty});
-  network.run_for(600ms);
+  network.run_for(1500ms);
 }
 
 }  // namespace

@@ -63,6 +63,8 @@ class FieldEditor {
         return edit_scalar(&Reflection::GetUInt32, &Reflection::SetUInt32);
       case FieldDescriptor::CPPTYPE_UINT64:
         return edit_scalar(&Reflection::GetUInt64, &Reflection::SetUInt64);
+      case FieldDescriptor::CPPTYPE_ENUM:
+        return edit_scalar(&Reflection::GetEnumValue, &Reflection::SetEnumValue);
       case FieldDescriptor::CPPTYPE_STRING:
         return edit_scalar(&Reflection::GetString, &Reflection::SetString);
       case FieldDescriptor::CPPTYPE_MESSAGE:
@@ -117,7 +119,7 @@ class FieldEditor {
     }
   }
 
-  template <std::unsigned_integral Value>
+  template <std::integral Value>
   [[nodiscard]] Value change_value(Value value) const {
     const auto candidates = std::to_array<std::uint64_t>(
         {edit_.operand % 8U, value + static_cast<std::uint64_t>(static_cast<std::int8_t>(edit_.operand)),

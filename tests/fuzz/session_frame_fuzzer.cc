@@ -22,10 +22,24 @@ void run_script(FuzzNetwork& network) {
   network.run_for(50ms);
   restart_router(network, "a", DiskChoice::kEmpty);
   network.submit_command("a", DeleteTunnel{"large"});
-  restart_router(network, "b", DiskChoice::kKept);
+  network.apply_action(KillRouterAction{"b"});
+  network.run_for(50ms);
+  // The copy at b now differs from the owner's, so the transfer starts with a summary.
+  network.submit_command("a", PatchTunnel{"small", {.bandwidth_mbps = 300}});
+  network.run_for(50ms);
+  network.apply_action(StartRouterAction{"b", DiskChoice::kKept});
+  network.run_for(400ms);
   restart_router(network, "a", DiskChoice::kKept);
   network.submit_command("a", PatchTunnel{"small", {.bandwidth_mbps = 200}});
-  network.run_for(50ms);
+  network.run_for(5100ms);  // Idle sessions send probes.
+
+  // A router of another network refuses every session.
+  RouterSettings settings = network.get_simulator().get_settings("d");
+  settings.network_id = "other";
+  network.apply_action(KillRouterAction{"d"});
+  network.get_simulator().edit_settings(settings);
+  network.apply_action(StartRouterAction{"d", DiskChoice::kEmpty});
+  network.run_for(400ms);
 }
 
 }  // namespace
