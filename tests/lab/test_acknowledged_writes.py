@@ -1,6 +1,6 @@
 """Tries to lose a write, or to undo a deletion, within the limits of P2 and by the manual's procedures.
 
-POMONA_TEST_ROUNDS repeats the faults of each test, with other routers and disk faults.
+POMONA_TEST_ROUNDS repeats the faults of each test, and POMONA_TEST_SEED chooses other routers and faults.
 """
 import contextlib
 import os
@@ -12,7 +12,7 @@ import pytest
 
 from deployed_network import make_sites
 from lab_harness import make_link, wait_until
-from write_recorder import WriteRecorder
+from write_recorder import RouterClient, WriteRecorder
 
 ROUND_COUNT = int(os.environ.get("POMONA_TEST_ROUNDS", "2"))
 PAGE_BYTES = 4096
@@ -161,3 +161,19 @@ def test_every_read_shows_the_last_acknowledged_write(network, inject_faults):
             inject_faults(injector)
             network.wait_for_redundancy()
     print("acknowledged writes:", sum(map(recorder.get_acknowledged_count, recorder.clients)))
+
+
+def test_recorder_detects_the_loss_of_all_copies(network):
+    topology = make_sites(4, 1)
+    network.deploy(topology)
+    network.add_tunnel("r0", "t0", "r1", 1, description="saved")
+    client = RouterClient(network, "r0", ["r1"])
+    client.candidates["t0"] = ["saved"]
+    assert client.check_saved_state() and client.violations == []
+    routers = sorted(network.processes)
+    network.stop_routers(*routers)
+    shutil.rmtree(network.root / "data")
+    network.start_routers(*routers)
+    network.wait_for_redundancy()
+    assert client.check_saved_state()
+    assert client.violations == ["r0/t0 is None, expected one of ['saved']"]

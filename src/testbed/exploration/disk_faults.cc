@@ -43,7 +43,8 @@ void offer_foreign_directory(Simulator& simulator, const std::string& router, Ra
   const RouterSettings& settings = simulator.get_settings(router);
   const std::string& other = random.draw_element(simulator.get_topology().routers).name;
   StoredState directory = simulator.get_disk(other).get_durable_state();
-  if (other == router || list_stored_owners(directory).empty() || random.draw_chance(0.5)) {
+  // Without any header a directory has no identity. It would be a lost disk that the budget does not count.
+  if (other == router || directory["log_state"].empty() || random.draw_chance(0.5)) {
     directory = make_staging_directory(simulator.get_disk(router).get_durable_state(), settings);
   }
   if (!find_directory_conflict(settings, directory)) {
