@@ -26,7 +26,7 @@ class Damping : public Scenario {
 
 TEST_F(Damping, TunnelAvoidsFlappingLinkUntilThePenaltyHasDecayed) {
   flap_link("bd", 12);
-  EXPECT_EQ(get_down_count("a/t"), 3);
+  EXPECT_EQ(std::ranges::count(get_events("a/t"), ChangeCause::kRestoration, &TunnelEvent::cause), 3);
   EXPECT_TRUE(get_link("bd").is_unstable);
 
   run_for(13min);

@@ -36,6 +36,8 @@ TEST_F(Pitfalls, FramesBufferedDuringAPauseDoNotRenewTheLease) {
   apply_action(ResumeRouterAction{"a"});
   run_for(Timers{}.hold_time - 300ms);
 
+  EXPECT_FALSE(get_link("ab").is_up);
+  run_for(Timers{}.keepalive_interval + 60ms);  // The other end may still send a repair.
   EXPECT_FALSE(get_tunnel("a/t").is_up);
 }
 

@@ -29,11 +29,11 @@ class Plans : public Scenario {
     cut_link("bc2");
   }
 
-  void expect_planned_restoration(const std::string& tunnel) {
+  void expect_planned_restoration(const std::string& tunnel, std::uint32_t attempt_count = 0) {
     const TunnelEvent event = get_events(tunnel).back();
     EXPECT_EQ(event.cause, ChangeCause::kRestoration) << tunnel;
     EXPECT_TRUE(event.setup.used_plan) << tunnel;
-    EXPECT_EQ(event.setup.attempt_count, 1) << tunnel;
+    EXPECT_EQ(event.setup.attempt_count, attempt_count) << tunnel;
     EXPECT_EQ(event.setup.crankback_count, 0) << tunnel;
   }
 };
@@ -65,19 +65,31 @@ TEST_F(Plans, CoverManyTunnelsThatAddLittleBandwidth) {
   }
 }
 
-TEST_F(Plans, AreUsedByARetryOnceASecondFailureConfirmsTheCut) {
-  add_tunnels(4, 400);
+TEST_F(Plans, AreNotUsedForASingleLinkOfTheConduit) {
+  add_tunnels(1, 400);
   wait_for_convergence();
   const std::string first_link = get_path("a/t0").back();
 
   cut_link(first_link);
-  run_for(4ms);  // The head-end has stopped waiting for evidence, and has signaled the other link.
-  cut_link(first_link == "bc1" ? "bc2" : "bc1");
   run_for(20ms);
 
-  const TunnelEvent event = get_events("a/t0").back();
-  EXPECT_EQ(event.setup.attempt_count, 2);
-  EXPECT_TRUE(event.setup.used_plan);
+  EXPECT_THAT(get_path("a/t0"), ElementsAre("ab", first_link == "bc1" ? "bc2" : "bc1"));
+  EXPECT_FALSE(get_events("a/t0").back().setup.used_plan);
+}
+
+TEST_F(Plans, ReturnAfterARestartOfEitherEnd) {
+  add_tunnels(4, 400);
+  for (const std::string router : {"b", "c"}) {
+    restart_router(router);
+    wait_for_convergence();
+  }
+
+  cut_conduit();
+  run_for(20ms);
+
+  for (int index = 0; index < 4; ++index) {
+    expect_planned_restoration(fmt::format("a/t{}", index));
+  }
 }
 
 TEST_F(Plans, LeaveTheLargestTunnelDownUnderShortageWithoutAnAttempt) {
@@ -93,7 +105,7 @@ TEST_F(Plans, LeaveTheLargestTunnelDownUnderShortageWithoutAnAttempt) {
     expect_planned_restoration(fmt::format("a/t{}", index));
   }
   EXPECT_EQ(get_tunnel("a/large").reason.value_or(Reason{}).code, ReasonCode::kInsufficientBandwidth);
-  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), attempt_count + 6);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), attempt_count);
 }
 
 TEST_F(Plans, DoNotKeepATunnelDownOnceItFits) {
@@ -123,7 +135,8 @@ TEST_F(Plans, PreemptWhereFreeBandwidthDoesNotSuffice) {
 
   EXPECT_THAT(get_path("a/first"), ElementsAre("ab", "bc4"));
   EXPECT_THAT(get_path("a/second"), ElementsAre("ab", "bc3"));
-  expect_planned_restoration("a/second");
+  expect_planned_restoration("a/first");
+  EXPECT_EQ(get_tunnel("b/victim").reason.value_or(Reason{}).code, ReasonCode::kPreempted);
 }
 
 using SitePlans = Scenario;
@@ -151,6 +164,7 @@ TEST_F(SitePlans, CoverTheCutOfAllLinksThatLeaveASite) {
   EXPECT_THAT(get_path("a/first"), ElementsAre("ab1"));
   EXPECT_THAT(get_path("a/second"), ElementsAre("ab2"));
   EXPECT_TRUE(get_events("a/second").back().setup.used_plan);
+  run_for(50ms);  // No repair comes for it.
   EXPECT_FALSE(get_tunnel("a/inside").is_up);
 }
 

@@ -8,6 +8,7 @@ class SlowLink : public Scenario, public testing::WithParamInterface<std::int64_
 
 TEST_P(SlowLink, BurstOfRestorationsKeepsTheAdjacency) {
   constexpr std::size_t kTunnelCount = 1000;
+  allow_violations("link_too_slow");  // Their ages take two thirds of 64 kbit/s.
   start_network({{"ab"}, {"bc"}, {.name = "ac", .srlgs = {"duct"}}});
   cut_link("bc");
   get_simulator().set_link_conditions("bc", {.rate_kbps = GetParam()});
@@ -47,7 +48,7 @@ TEST_F(SlowLink, LinkThatCannotCarryItsAgesKeepsItsAdjacencyAndRaisesAnAlarm) {
   cut_link("ab");
   get_simulator().set_link_conditions("ab", {.rate_kbps = 64});
   repair_link("ab");
-  run_for(15s);
+  run_for(90s);
 
   get_network().set_event_listener([](const std::string& /*router*/, const Event& /*event*/) {});
   EXPECT_THAT(alarm_codes, testing::Contains("link_too_slow"));

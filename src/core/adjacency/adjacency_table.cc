@@ -151,7 +151,9 @@ std::size_t AdjacencyTable::get_up_link_count() const {
 void AdjacencyTable::end_connection(Adjacency& adjacency, std::string_view cause) {
   if (adjacency.is_up()) {
     ++loss_count_;
-    changes_.push_back({.link = adjacency.get_link(), .is_up = false});
+    changes_.push_back({.link = adjacency.get_link(),
+                        .is_up = false,
+                        .is_silent = adjacency.get_expiry() <= context_.now.monotonic});
     context_.output.events.emplace_back(
         AdjacencyEvent{.link = adjacency.get_link_name(), .is_up = false, .message = std::string(cause)});
   }

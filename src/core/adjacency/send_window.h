@@ -26,9 +26,9 @@ class SendWindow {
   // These return 0 instead of a remainder that is not worth a frame. An acknowledgment is then on its way.
   [[nodiscard]] std::ptrdiff_t get_free_bytes() const { return get_free_bytes(size_bytes_); }
   [[nodiscard]] std::ptrdiff_t get_free_bulk_bytes() const { return get_free_bytes(get_bulk_limit()); }
-  // The ages of a keepalive take up to half of the window, and a quarter more than signaling can fill.
+  // The ages of a keepalive go before all other payload, since an LSP without them is signaled again.
   [[nodiscard]] std::ptrdiff_t get_free_age_bytes() const {
-    return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 4 - flight_bytes_, 0, size_bytes_ / 2);
+    return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - flight_bytes_, 0, size_bytes_);
   }
   [[nodiscard]] std::ptrdiff_t get_size_bytes() const { return size_bytes_; }
 

@@ -58,10 +58,14 @@ std::optional<Element> find_common_element(const std::vector<LinkFailure>& failu
 
 // Suspects a router or a site that explains more than `best_count` of `failures`, and removes those. Returns
 // false if there is none. A site must also explain more than any router.
-bool suspect_router_or_site(const Graph& graph, SrlgIndex& srlg_index, std::size_t best_count,
-                            std::vector<LinkFailure>& failures, FailureDiagnosis& diagnosis) {
+bool suspect_router_or_site(const Graph& graph, SrlgIndex& srlg_index, NodeIndex own_node,
+                            std::size_t best_count, std::vector<LinkFailure>& failures,
+                            FailureDiagnosis& diagnosis) {
   const auto list_ends = [&](EdgeIndex edge) {
-    return std::array{graph.get_edge(edge).from, graph.get_edge(edge).to};
+    absl::InlinedVector<NodeIndex, 2> ends;
+    std::ranges::remove_copy(std::array{graph.get_edge(edge).from, graph.get_edge(edge).to},
+                             std::back_inserter(ends), own_node);
+    return ends;
   };
   const auto list_sites = [&](EdgeIndex edge) { return srlg_index.list_site_srlgs(edge); };
   const auto erase_explained = [&](const auto& list_elements, auto element) {
@@ -81,14 +85,6 @@ bool suspect_router_or_site(const Graph& graph, SrlgIndex& srlg_index, std::size
   return site || router;
 }
 
-// The first failures of a site's cut may all lie in one conduit.
-bool may_be_site_cut(SrlgIndex& srlg_index, const std::vector<LinkFailure>& failures, const Candidate& best) {
-  std::size_t best_count = best.failure_count - 1;
-  return find_common_element<GroupId>(failures, best_count,
-                                      [&](EdgeIndex edge) { return srlg_index.list_site_srlgs(edge); })
-      .has_value();
-}
-
 // The cut lies somewhere along the link, so the other links of its conduit end within about its delay.
 TimePoint compute_evidence_deadline(const Graph& graph, const LinkFailure& failure) {
   return failure.time +
@@ -98,12 +94,13 @@ TimePoint compute_evidence_deadline(const Graph& graph, const LinkFailure& failu
 }  // namespace
 
 FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
-                                   std::vector<LinkFailure> failures) {
+                                   std::vector<LinkFailure> failures, NodeIndex own_node) {
   FailureDiagnosis diagnosis;
   while (true) {
     const std::vector<Candidate> candidates = find_best_candidates(graph, srlg_index, failures);
-    if (suspect_router_or_site(graph, srlg_index, candidates.empty() ? 1 : candidates.front().failure_count,
-                               failures, diagnosis)) {
+    if (suspect_router_or_site(graph, srlg_index, own_node,
+                               candidates.empty() ? 1 : candidates.front().failure_count, failures,
+                               diagnosis)) {
       continue;
     }
     if (candidates.empty()) {
@@ -112,8 +109,7 @@ FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
     for (const Candidate& candidate : candidates) {
       (candidate.is_confirmed() ? diagnosis.suspects : diagnosis.unconfirmed_srlgs).push_back(candidate.srlg);
     }
-    const bool is_certain = candidates.size() == 1 && candidates.front().is_confirmed() &&
-                            !may_be_site_cut(srlg_index, failures, candidates.front());
+    const bool is_certain = candidates.size() == 1 && candidates.front().is_confirmed();
     std::erase_if(failures, [&](const LinkFailure& failure) {
       const auto srlgs = graph.get_srlgs(failure.edge);
       const bool is_explained = std::ranges::any_of(candidates, [&](const Candidate& candidate) {

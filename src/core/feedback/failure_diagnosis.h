@@ -23,6 +23,6 @@ struct FailureDiagnosis {
 
 // `failures` has one entry for each link.
 FailureDiagnosis diagnose_failures(const Graph& graph, SrlgIndex& srlg_index,
-                                   std::vector<LinkFailure> failures);
+                                   std::vector<LinkFailure> failures, NodeIndex own_node = kNoNode);
 
 }  // namespace pomona

@@ -30,6 +30,10 @@ class SrlgIndex {
   [[nodiscard]] SrlgList list_srlgs(EdgeIndex edge);
   // Whether `srlg` is that of the site of `node`.
   [[nodiscard]] bool encloses(GroupId srlg, NodeIndex node) { return find_site(node) == srlg; }
+  // A router without a site shares it only with itself.
+  [[nodiscard]] bool share_site(NodeIndex first, NodeIndex second) {
+    return first == second || (find_site(first) != kNoSite && find_site(first) == find_site(second));
+  }
 
  private:
   static constexpr GroupId kNoSite{};

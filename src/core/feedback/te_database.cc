@@ -226,14 +226,17 @@ void TeDatabase::record_observation(EdgeIndex edge, Mbps free_mbps) {
   next_expiry_ = std::min(next_expiry_, expiry);
 }
 
-void TeDatabase::record_failure(EdgeIndex edge) {
+bool TeDatabase::has_failed(EdgeIndex edge) const {
+  const EdgeIndex reverse = graph_.get_edge(edge).reverse;
+  return std::ranges::any_of(
+      failures_, [&](const LinkFailure& failure) { return failure.edge == edge || failure.edge == reverse; });
+}
+
+bool TeDatabase::record_failure(EdgeIndex edge) {
   const TimePoint now = context_.now.monotonic;
   last_failure_time_ = now;
-  const auto is_same_link = [&](const LinkFailure& failure) {
-    return failure.edge == edge || failure.edge == graph_.get_edge(edge).reverse;
-  };
-  if (std::ranges::any_of(failures_, is_same_link)) {
-    return;
+  if (has_failed(edge)) {
+    return false;
   }
   if (failures_.size() == kMaxFailureCount) {
     failures_.erase(failures_.begin());
@@ -241,6 +244,7 @@ void TeDatabase::record_failure(EdgeIndex edge) {
   failures_.push_back({edge, now});
   is_diagnosis_current_ = false;
   next_expiry_ = std::min(next_expiry_, now + kFeedbackLifetime);
+  return true;
 }
 
 void TeDatabase::update_diagnosis() {
@@ -258,15 +262,15 @@ void TeDatabase::update_diagnosis() {
   for (const EdgeIndex edge : std::exchange(avoided_edges_, {})) {
     bandwidth_.set_avoided(edge, false);
   }
-  const bool needs_diagnosis = settings_.restoration.feedback || settings_.restoration.plans;
-  diagnosis_ = needs_diagnosis ? diagnose_failures(graph_, srlg_index_, failures_) : FailureDiagnosis{};
+  const bool needs_diagnosis = settings_.restoration.feedback || settings_.restoration.repairs_segments();
+  diagnosis_ = needs_diagnosis ? diagnose_failures(graph_, srlg_index_, failures_, get_own_node())
+                               : FailureDiagnosis{};
   for (const GroupId srlg : diagnosis_.suspects) {
     std::ranges::copy_if(srlg_index_.find_edges(srlg), std::back_inserter(avoided_edges_), is_usable);
   }
   for (const NodeIndex router : diagnosis_.suspected_routers) {
-    if (router != get_own_node()) {  // Without its outgoing edges, a router can still be a tail-end.
-      std::ranges::copy_if(graph_.get_node(router).out_edges, std::back_inserter(avoided_edges_), is_usable);
-    }
+    // Without its outgoing edges, a router can still be a tail-end.
+    std::ranges::copy_if(graph_.get_node(router).out_edges, std::back_inserter(avoided_edges_), is_usable);
   }
   for (const EdgeIndex edge : avoided_edges_) {
     bandwidth_.set_avoided(edge, true);

@@ -49,11 +49,18 @@ class TeDatabase {
   // Learns from a PathErr for the own path `edges`. Returns the edge that it names, or kNoEdge if that is
   // unknown.
   EdgeIndex record_path_error(EdgeList edges, const PathErrMessage& error);
+  // The link of `edge` has failed, whatever the database says. Returns whether that is news.
+  bool record_failure(EdgeIndex edge);
+  [[nodiscard]] bool has_failed(EdgeIndex edge) const;
   void handle_graph_changes(const GraphChanges& changes);
 
   // Edges that have failed although the database still shows them as usable.
   [[nodiscard]] std::span<const EdgeIndex> get_failed_edges();
   [[nodiscard]] const FailureDiagnosis& get_diagnosis();
+  // Whether `edge` is down, or the current diagnosis suspects it.
+  [[nodiscard]] bool is_suspect(EdgeIndex edge) const {
+    return !graph_.get_edge(edge).is_usable || bandwidth_.is_avoided(edge);
+  }
   // Whether PathQuery::honors_avoided prunes any usable edge.
   [[nodiscard]] bool has_avoided_edges();
   [[nodiscard]] TimePoint get_last_failure_time() const { return last_failure_time_; }
@@ -76,7 +83,6 @@ class TeDatabase {
 
  private:
   void record_observation(EdgeIndex edge, Mbps free_mbps);
-  void record_failure(EdgeIndex edge);
   void update_diagnosis();
 
   Context& context_;

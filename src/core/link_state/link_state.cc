@@ -129,6 +129,10 @@ std::map<std::string, std::string> LinkState::take_replica_set_notices() {
   return modules_->database.take_replica_set_notices();
 }
 
+void LinkState::set_withdrawal_delay(Duration delay) {
+  modules_->originator.set_withdrawal_delay(delay);
+}
+
 void LinkState::handle_bandwidth_changed() {
   modules_->originator.handle_bandwidth_changed();
 }

@@ -36,6 +36,8 @@ class LinkState {
   // A topology record carries this for the request log, which the notices of all routers reach, by router.
   void set_replica_set_notice(std::string notice);
   std::map<std::string, std::string> take_replica_set_notices();
+  // The record of a lost link waits this long, which leaves the CPU to the repairs.
+  void set_withdrawal_delay(Duration delay);
   // A value that `source` returns has changed. This only sets a flag.
   void handle_bandwidth_changed();
 

@@ -55,6 +55,8 @@ void Originator::set_replica_set_notice(std::string notice) {
 void Originator::handle_adjacency_change(AdjacencyChange change) {
   if (change.is_up) {
     schedule_link_up();
+  } else if (withdrawal_delay_ > Duration{}) {
+    withdrawal_due_at_ = std::min(withdrawal_due_at_, context_.now.monotonic + withdrawal_delay_);
   } else {
     update_topology();
   }
@@ -70,7 +72,8 @@ void Originator::run_timers() {
     loading_ends_at_ = kNever;
     align_link_up();
   }
-  if (now >= std::min(get_link_up_time(), penalty_ends_at_) || is_replacement_due(RecordKind::kTopology)) {
+  if (now >= std::min({get_link_up_time(), penalty_ends_at_, withdrawal_due_at_}) ||
+      is_replacement_due(RecordKind::kTopology)) {
     update_topology();
   }
   if (now >= bandwidth_check_at_) {
@@ -90,8 +93,8 @@ TimePoint Originator::get_next_deadline() const {
 }
 
 TimePoint Originator::get_pacing_deadline() const {
-  return std::min({get_link_up_time(), bandwidth_check_at_, bandwidth_due_at_, replace_at_.topology,
-                   replace_at_.bandwidth});
+  return std::min({withdrawal_due_at_, get_link_up_time(), bandwidth_check_at_, bandwidth_due_at_,
+                   replace_at_.topology, replace_at_.bandwidth});
 }
 
 bool Originator::has_unadvertised_changes() const {
@@ -146,7 +149,7 @@ void Originator::check_bandwidth() {
 }
 
 void Originator::update_topology() {
-  link_up_due_at_ = loading_ends_at_ = penalty_ends_at_ = kNever;
+  withdrawal_due_at_ = link_up_due_at_ = loading_ends_at_ = penalty_ends_at_ = kNever;
   for (AdvertisedLink& link : topology_.links) {
     const LinkId id = make_link_id(link.settings.name);
     link.settings.reservable_mbps = source_(id).reservable_mbps;

@@ -24,6 +24,8 @@ class Originator {
   void set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links,
                        const std::vector<DrainId>& saved_drains);
   void set_replica_set_notice(std::string notice);
+  // The record of a lost link waits this long.
+  void set_withdrawal_delay(Duration delay) { withdrawal_delay_ = delay; }
   void handle_adjacency_change(AdjacencyChange change);
   void handle_bandwidth_changed() { has_unchecked_bandwidth_ = true; }
   // The network holds `version` of an own record, which is newer than the database's.
@@ -66,6 +68,8 @@ class Originator {
   std::uint64_t record_count_ = 0;
 
   TimePoint penalty_ends_at_ = kNever;  // The earliest among the links that are advertised as unstable.
+  Duration withdrawal_delay_{};
+  TimePoint withdrawal_due_at_ = kNever;
   TimePoint link_up_due_at_ = kNever;
   TimePoint loading_ends_at_ = kNever;  // The timeout, while a link-up waits for the database.
   TimePoint last_link_up_at_ = TimePoint::min();

@@ -48,9 +48,9 @@ struct AgeLimit {
     return {kTargetEvidenceAge - std::min(kPathAgeBudget, count * allowance + round_trip), allowance};
   }
 
-  // Returns the limit of the router that is one link upstream.
-  [[nodiscard]] constexpr AgeLimit extend(Duration link_round_trip) const {
-    return {std::min(age + hop_allowance + link_round_trip, kMaxEvidenceAge), hop_allowance};
+  // Returns the limit of the router that is `link_count` links upstream, which take `round_trip` together.
+  [[nodiscard]] constexpr AgeLimit extend(Duration round_trip, Duration::rep link_count = 1) const {
+    return {std::min(age + link_count * hop_allowance + round_trip, kMaxEvidenceAge), hop_allowance};
   }
 };
 

@@ -47,9 +47,10 @@ constexpr auto get_enum_names(FloodingPolicy /*tag*/) {
 // records alone, which is the conventional policy. See journal/restoration.md.
 struct RestorationPolicy {
   bool feedback = true;  // Replies carry exact free bandwidth, and a head-end retries at once.
-  bool detours = true;   // A transit router routes a blocked setup around its own link.
-  bool plans = true;     // One router per SRLG plans paths that fit together.
+  bool detours = true;  // A transit router routes a blocked setup around its own link, and searches bypasses.
+  bool plans = true;    // One router per SRLG plans paths that fit together.
 
+  [[nodiscard]] bool repairs_segments() const { return detours || plans; }
   bool operator==(const RestorationPolicy&) const = default;
 };
 

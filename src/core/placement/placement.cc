@@ -14,13 +14,48 @@ constexpr std::ptrdiff_t kShortagePercent = 2;
 // of a path. The distance bounds count only metrics, and are inflated by the same share.
 constexpr std::uint32_t kHopCostPercent = 50;
 
+// A short bypass is admitted by few routers, and its merge point is close to the failure. A tunnel gets one
+// that lengthens its path by the first share, or by any amount if its repair would be late otherwise. All
+// together lengthen the paths by the second share at most.
+constexpr double kFreeStretch = 0.04;
+constexpr double kStretchBudget = 0.05;
+constexpr std::array kNarrowWindows{BypassWindow{3, 3}, BypassWindow{kMaxHopCount, 1}};
+
+template <typename Field>
+std::uint64_t sum_edges(const Graph& graph, std::span<const EdgeIndex> edges, Field field) {
+  std::uint64_t sum = 0;
+  for (const EdgeIndex edge : edges) {
+    sum += graph.get_edge(edge).*field;
+  }
+  return sum;
+}
+
+// The delay of the Splice and of the RepairResv.
+Duration predict_repair_time(const Graph& graph, std::span<const EdgeIndex> path, LostRange lost,
+                             const Bypass& bypass) {
+  return Duration(sum_edges(graph, path.subspan(lost.end, bypass.merge_index - lost.end), &Edge::delay_us) +
+                  sum_edges(graph, bypass.edges, &Edge::delay_us) +
+                  sum_edges(graph, path.first(bypass.branch_index), &Edge::delay_us));
+}
+
+// No repair is faster than the delay from the failure to its head-end, so the 99th percentile of that.
+Duration compute_target_time(const BandwidthView& view, std::span<const PlannedTunnel> tunnels) {
+  std::vector<std::uint64_t> delays_us{0};
+  for (const PlannedTunnel& tunnel : tunnels) {
+    const auto prefix =
+        std::span(tunnel.current_edges).first(find_lost_range(view, {}, tunnel.current_edges).end);
+    delays_us.push_back(sum_edges(view.get_graph(), prefix, &Edge::delay_us));
+  }
+  const auto percentile = delays_us.begin() + std::ssize(delays_us) * 99 / 100;
+  std::ranges::nth_element(delays_us, percentile);
+  return Duration(*percentile);
+}
+
 std::uint32_t compute_hop_cost(const Graph& graph, std::span<const PlannedTunnel> tunnels) {
   std::uint64_t metric = 0;
   std::uint64_t hop_count = 0;
   for (const PlannedTunnel& tunnel : tunnels) {
-    for (const EdgeIndex edge : tunnel.current_edges) {
-      metric += graph.get_edge(edge).metric;
-    }
+    metric += sum_edges(graph, tunnel.current_edges, &Edge::metric);
     hop_count += tunnel.current_edges.size();
   }
   return hop_count == 0 ? 0 : static_cast<std::uint32_t>(metric * kHopCostPercent / 100 / hop_count);
@@ -34,7 +69,8 @@ Placement::Placement(const Graph& graph, PathFinder& finder, const FailureScenar
       finder_(finder),
       tunnels_(std::move(tunnels)),
       hop_cost_(compute_hop_cost(graph, tunnels_)),
-      bandwidth_(graph) {
+      initial_bandwidth_(graph),
+      final_bandwidth_(graph) {
   std::ranges::sort(tunnels_, {}, [](const PlannedTunnel& tunnel) {
     return std::tuple(tunnel.priority, -tunnel.bandwidth_mbps, tunnel.id);
   });
@@ -43,12 +79,14 @@ Placement::Placement(const Graph& graph, PathFinder& finder, const FailureScenar
   tunnels_.erase(duplicates.begin(), duplicates.end());
 
   for (const EdgeIndex edge : failure.edges) {
-    bandwidth_.set_avoided(edge, true);
+    initial_bandwidth_.set_avoided(edge, true);
+    final_bandwidth_.set_avoided(edge, true);
   }
+  target_time_ = compute_target_time(initial_bandwidth_, tunnels_);
   for (const PlannedTunnel& tunnel : tunnels_) {
-    add_reservation(tunnel.current_edges, -tunnel.bandwidth_mbps);
     for (const EdgeIndex edge : tunnel.current_edges) {
-      bandwidth_.add_preemptible(edge, -tunnel.bandwidth_mbps);
+      final_bandwidth_.add_pending(edge, -tunnel.bandwidth_mbps);
+      final_bandwidth_.add_preemptible(edge, -tunnel.bandwidth_mbps);
       releases_[tunnel.priority].push_back({edge, tunnel.bandwidth_mbps});
     }
   }
@@ -83,7 +121,8 @@ std::vector<EdgeAssumption> Placement::list_assumptions() const {
   std::vector<EdgeAssumption> assumptions;
   const auto edges = graph_.get_edges();
   for (EdgeIndex edge = 0; edge < edges.size(); ++edge) {
-    if (const Mbps added_mbps = edges[edge].free_mbps - bandwidth_.get_free_mbps(edge); added_mbps > 0) {
+    if (const Mbps added_mbps = edges[edge].free_mbps - initial_bandwidth_.get_free_mbps(edge);
+        added_mbps > 0) {
       assumptions.push_back(
           {edge, edges[edge].free_mbps, static_cast<std::int32_t>(added_mbps), margins_mbps_[edge]});
     }
@@ -93,7 +132,9 @@ std::vector<EdgeAssumption> Placement::list_assumptions() const {
 
 void Placement::restart_smallest_first() {
   for (PlannedTunnel& tunnel : priority_tunnels_) {
-    add_reservation(std::exchange(tunnel.planned_edges, {}), -tunnel.bandwidth_mbps);
+    add_reservation(tunnel, -1);
+    tunnel.planned_edges.clear();
+    tunnel.bypass.reset();
   }
   has_shortage_ = true;
   start_pass(Pass::kSmallestFirst);
@@ -102,7 +143,9 @@ void Placement::restart_smallest_first() {
 bool Placement::start_next_pass() {
   if (pass_ < Pass::kFillMargins) {
     start_pass(Pass::kFillMargins);
-  } else if (pass_ == Pass::kFillMargins && priority_tunnels_.front().priority < kLowestPriority) {
+  } else if (pass_ == Pass::kFillMargins) {
+    start_pass(Pass::kNewPath);
+  } else if (pass_ == Pass::kNewPath && priority_tunnels_.front().priority < kLowestPriority) {
     start_pass(Pass::kPreempt);
   } else {
     const std::span remaining(std::to_address(priority_tunnels_.end()), std::to_address(tunnels_.end()));
@@ -119,7 +162,7 @@ void Placement::start_priority(std::span<PlannedTunnel> tunnels) {
   // The graph counts only lower priorities as preemptible, so the other releases need no correction.
   for (std::vector<Credit>& releases : std::span(releases_).first(tunnels.front().priority + 1)) {
     for (const Credit& release : std::exchange(releases, {})) {
-      bandwidth_.add_preemptible(release.edge, release.bandwidth_mbps);
+      final_bandwidth_.add_preemptible(release.edge, release.bandwidth_mbps);
     }
   }
   priority_tunnels_ = tunnels;
@@ -136,7 +179,7 @@ void Placement::start_pass(Pass pass) {
       pass_tunnels_.push_back(&tunnel);
     }
   }
-  if (pass == Pass::kLargestFirst || pass == Pass::kPreempt) {
+  if (pass == Pass::kLargestFirst || pass >= Pass::kNewPath) {
     std::ranges::reverse(pass_tunnels_);
   }
 }
@@ -148,36 +191,82 @@ bool Placement::lacks_capacity() const {
 void Placement::set_margins(bool has_margins) {
   if (std::exchange(has_margins_, has_margins) != has_margins) {
     for (EdgeIndex edge = 0; edge < margins_mbps_.size(); ++edge) {
-      bandwidth_.add_pending(edge, has_margins ? margins_mbps_[edge] : -margins_mbps_[edge]);
+      initial_bandwidth_.add_pending(edge, has_margins ? margins_mbps_[edge] : -margins_mbps_[edge]);
     }
   }
 }
 
 void Placement::place_tunnel(PlannedTunnel& tunnel) {
-  std::optional<Path> path = finder_.find_path(
-      bandwidth_,
-      {.source = graph_.get_edge(tunnel.current_edges.front()).from,
-       .destination = graph_.get_edge(tunnel.current_edges.back()).to,
-       .bandwidth_mbps = tunnel.bandwidth_mbps,
-       .priority = tunnel.priority,
-       .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly,
-       .constraints = tunnel.constraints.get(),
-       .hop_cost = hop_cost_,
-       .bound_weight_percent = 100 + kHopCostPercent,
-       .honors_avoided = true,
-       .allows_drained = true});
-  if (path) {
+  const PathQuery query{
+      .source = graph_.get_edge(tunnel.current_edges.front()).from,
+      .destination = graph_.get_edge(tunnel.current_edges.back()).to,
+      .bandwidth_mbps = tunnel.bandwidth_mbps,
+      .priority = tunnel.priority,
+      .level = pass_ == Pass::kPreempt ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly,
+      .constraints = tunnel.constraints.get(),
+      .hop_cost = hop_cost_,
+      .bound_weight_percent = 100 + kHopCostPercent,
+      .honors_avoided = true,
+      .allows_drained = true};
+  if (pass_ < Pass::kNewPath) {
+    tunnel.bypass = choose_bypass(tunnel, query);
+    tunnel.planned_edges = tunnel.bypass ? tunnel.bypass->apply(tunnel.current_edges) : EdgeList();
+  } else if (std::optional<Path> path = finder_.find_path(final_bandwidth_, query)) {
     tunnel.planned_edges = std::move(path->edges);
     tunnel.needs_preemption = path->needs_preemption;
-    add_reservation(tunnel.planned_edges, tunnel.bandwidth_mbps);
-  } else {
-    ++pass_failure_count_;
   }
+  add_reservation(tunnel, 1);
+  pass_failure_count_ += tunnel.planned_edges.empty() ? 1 : 0;
 }
 
-void Placement::add_reservation(std::span<const EdgeIndex> edges, Mbps delta_mbps) {
-  for (const EdgeIndex edge : edges) {
-    bandwidth_.add_pending(edge, delta_mbps);
+std::optional<Bypass> Placement::choose_bypass(const PlannedTunnel& tunnel, const PathQuery& query) {
+  const std::span<const EdgeIndex> path = tunnel.current_edges;
+  const LostRange lost = find_lost_range(initial_bandwidth_, {}, path);
+  std::optional<Bypass> chosen =
+      lost.end > 0 ? find_bypass(finder_, initial_bandwidth_, query, path, lost, {}) : std::nullopt;
+  if (!chosen) {
+    return std::nullopt;
+  }
+  const auto weigh_metric = [&](const Bypass& bypass) {
+    return static_cast<double>(sum_edges(graph_, bypass.apply(path), &Edge::metric)) *
+           static_cast<double>(tunnel.bandwidth_mbps);
+  };
+  const double best_metric = weigh_metric(*chosen);
+  best_metric_sum_ += best_metric;
+  for (const BypassWindow window : kNarrowWindows) {
+    const Duration time = predict_repair_time(graph_, path, lost, *chosen);
+    const bool is_late = time > target_time_;
+    const bool is_within = chosen->branch_index + window.upstream_edge_count >= lost.begin &&
+                           chosen->merge_index <= lost.end + window.downstream_edge_count;
+    if (is_within || (!is_late && window.upstream_edge_count == kMaxHopCount)) {
+      continue;
+    }
+    std::optional<Bypass> narrow = find_bypass(finder_, initial_bandwidth_, query, path, lost, window);
+    const double added_metric = narrow ? weigh_metric(*narrow) - best_metric : 0;
+    if (narrow && added_metric_sum_ + added_metric <= kStretchBudget * best_metric_sum_ &&
+        (is_late ? predict_repair_time(graph_, path, lost, *narrow) < time
+                 : added_metric <= kFreeStretch * best_metric)) {
+      chosen = std::move(narrow);
+    }
+  }
+  // A tunnel of a higher priority may count on the release of what this one would keep.
+  const auto has_capacity = [&](EdgeIndex edge) {
+    return final_bandwidth_.get_free_mbps(edge) >= tunnel.bandwidth_mbps;
+  };
+  if (!std::ranges::all_of(path.first(chosen->branch_index), has_capacity) ||
+      !std::ranges::all_of(path.subspan(chosen->merge_index), has_capacity)) {
+    return std::nullopt;
+  }
+  added_metric_sum_ += weigh_metric(*chosen) - best_metric;
+  return chosen;
+}
+
+void Placement::add_reservation(const PlannedTunnel& tunnel, Mbps factor) {
+  for (const EdgeIndex edge : tunnel.planned_edges) {
+    final_bandwidth_.add_pending(edge, factor * tunnel.bandwidth_mbps);
+    if (std::ranges::count(tunnel.current_edges, edge) == 0) {
+      initial_bandwidth_.add_pending(edge, factor * tunnel.bandwidth_mbps);
+    }
   }
 }
 

@@ -2,12 +2,15 @@
 // graph, the tunnels and the failure, so the routers' plans and `pomona plan` agree. It runs in steps, so
 // that a router stays responsive.
 //
-// Tunnels are placed by priority. Within one, the largest go first, which packs best. If many are left over,
-// the priority is placed again with the smallest first: the same bandwidth then restores the most tunnels,
-// and the few that remain are too large to race for every fragment. See journal/restoration.md.
+// Tunnels are placed by priority. Each gets a bypass if one fits before anything is released, because all
+// repairs start at once. The others get a new path, which their head-ends signal after the releases.
+//
+// Within a priority, the largest go first, which packs best. If many are left over, the priority is placed
+// again with the smallest first: the same bandwidth then restores the most tunnels, and the few that remain
+// are too large to race for every fragment.
 #pragma once
 
-#include "core/paths/path_finder.h"
+#include "core/placement/bypass.h"
 
 namespace pomona {
 
@@ -19,7 +22,8 @@ struct PlannedTunnel {
   bool is_head_end_routed = false;
   std::shared_ptr<const ResolvedConstraints> constraints;
   EdgeList current_edges;
-  EdgeList planned_edges;  // Empty if there is no room.
+  EdgeList planned_edges;        // Empty if there is no room.
+  std::optional<Bypass> bypass;  // What makes `planned_edges` of `current_edges`, unless it is a new path.
   bool needs_preemption = false;
 
   [[nodiscard]] bool is_unplaced() const { return planned_edges.empty() && !is_head_end_routed; }
@@ -61,6 +65,7 @@ class Placement {
     kLargestFirst,   // Leaves a margin on every link.
     kSmallestFirst,  // The same, after undoing kLargestFirst.
     kFillMargins,
+    kNewPath,  // This pass and the next place no bypass.
     kPreempt,
   };
 
@@ -72,7 +77,9 @@ class Placement {
   [[nodiscard]] bool lacks_capacity() const;
   void set_margins(bool has_margins);
   void place_tunnel(PlannedTunnel& tunnel);
-  void add_reservation(std::span<const EdgeIndex> edges, Mbps delta_mbps);
+  [[nodiscard]] std::optional<Bypass> choose_bypass(const PlannedTunnel& tunnel, const PathQuery& query);
+  // Counts the planned path of `tunnel` once more, or with -1 once less.
+  void add_reservation(const PlannedTunnel& tunnel, Mbps factor);
 
   const Graph& graph_;
   PathFinder& finder_;
@@ -80,7 +87,12 @@ class Placement {
   // By priority, the bandwidth that the failure releases and that the graph still shows as preemptible.
   std::array<std::vector<Credit>, kPriorityCount> releases_;
   std::uint32_t hop_cost_;
-  BandwidthView bandwidth_;
+  BandwidthView initial_bandwidth_;  // With what the plan adds, before anything is released.
+  BandwidthView final_bandwidth_;
+  // Weighted by bandwidth: the metrics of the best bypasses so far, and what the chosen ones add to that.
+  double best_metric_sum_ = 0;
+  double added_metric_sum_ = 0;
+  Duration target_time_;                    // Within which a repair should reach its head-end.
   std::vector<std::int32_t> margins_mbps_;  // By edge.
   bool has_margins_ = false;
   bool has_shortage_ = false;

@@ -1,1 +1,1 @@
-pomona_add_module(restoration DEPENDS model wire paths lsp_placement signaling feedback tunnels)
+pomona_add_module(restoration DEPENDS model wire paths lsp_placement signaling feedback)

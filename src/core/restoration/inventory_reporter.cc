@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "core/restoration/compact_route.h"
+#include "core/restoration/plan_table.h"
 #include "core/restoration/planner_election.h"
 #include "core/signaling/message_codec.h"
 
@@ -64,7 +65,7 @@ void InventoryReporter::run_due_work() {
   std::map<LinkId, std::vector<const PathMessage*>> paths_by_link;
   for (const Hop& hop : hops_.get_slots()) {
     if (hop.phase == HopPhase::kEstablished) {
-      paths_by_link[hop.out_link].push_back(&hop.path);
+      paths_by_link[hop.in_link].push_back(&hop.path);
     }
   }
   const Graph& graph = network_.get_graph();
@@ -82,7 +83,7 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   std::vector<ReportedLsp> lsps;
   lsps.reserve(paths.size());
   for (const PathMessage* path : paths) {
-    lsps.push_back({path->lsp.lsp_id, path->bandwidth_mbps});
+    lsps.push_back({path->lsp.lsp_id ^ compute_route_hash(path->explicit_route), path->bandwidth_mbps});
   }
   std::ranges::sort(lsps);
   std::vector<ReportedLsp> changes;

@@ -1,5 +1,5 @@
-// Tells the planner of each SRLG which tunnels cross this router's links in it. A link is reported again only
-// when a noticeable share of its tunnels has changed, so churn costs little and idleness nothing.
+// Tells the planner of each SRLG which LSPs arrive on this router's links in it. A link is reported again
+// only when a noticeable share of its tunnels has changed, so churn costs little and idleness nothing.
 #pragma once
 
 #include "core/restoration/plan_forwarder.h"
@@ -11,14 +11,14 @@ class InventoryReporter {
  public:
   InventoryReporter(Context& context, TeDatabase& network, const HopTable& hops, PlanForwarder& forwarder);
 
-  // Reservations changed, or planners may have.
+  // Hops changed, or planners may have.
   void schedule_check();
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
   struct ReportedLsp {
-    std::uint64_t lsp_id;
+    std::uint64_t identity;  // Changes with its ID and with its route.
     Mbps bandwidth_mbps;
 
     auto operator<=>(const ReportedLsp&) const = default;

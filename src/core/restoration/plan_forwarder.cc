@@ -16,11 +16,13 @@ bool PlanForwarder::send_payload(RouterId destination, const wire::PlanPayload& 
   wire::PlanMessage message;
   const NodeIndex node = network_.get_graph().find_node(destination);
   if (node != network_.get_own_node()) {
-    const std::optional<Path> path =
-        network_.get_finder().find_path(network_.get_bandwidth(), {.source = network_.get_own_node(),
-                                                                   .destination = node,
-                                                                   .level = AdmissionLevel::kIgnoreBandwidth,
-                                                                   .allows_drained = true});
+    const std::optional<Path> path = network_.get_finder().find_path(
+        network_.get_bandwidth(), {.source = network_.get_own_node(),
+                                   .destination = node,
+                                   .level = AdmissionLevel::kIgnoreBandwidth,
+                                   .excluded_edges = network_.get_failed_edges(),
+                                   .honors_avoided = payload.has_abandoned(),
+                                   .allows_drained = true});
     if (!path) {
       return false;
     }
@@ -28,6 +30,7 @@ bool PlanForwarder::send_payload(RouterId destination, const wire::PlanPayload& 
     std::for_each(route.rbegin(), route.rend(),
                   [&](LinkId link) { message.add_remaining_route(to_integer(link)); });
   }
+  message.set_is_urgent(payload.has_abandoned());
   message.set_payload(payload.SerializeAsString());
   forward_message(std::move(message));
   return true;
@@ -47,7 +50,9 @@ void PlanForwarder::forward_message(wire::PlanMessage message) {
   }
   if (Outbox& outbox = outboxes_[link]; outbox.byte_count < kMaxBacklogBytes) {
     outbox.byte_count += byte_count;
-    outbox.messages.push_back(std::move(message));
+    outbox.is_urgent |= message.is_urgent();
+    const auto position = message.is_urgent() ? outbox.messages.begin() : outbox.messages.end();
+    outbox.messages.insert(position, std::move(message));
   }
 }
 
@@ -57,7 +62,11 @@ void PlanForwarder::handle_adjacency_down(LinkId link) {
 }
 
 TimePoint PlanForwarder::get_send_time(LinkId link) const {
-  return outboxes_.contains(link) ? next_send_times_.at(link) : kNever;
+  const auto outbox = outboxes_.find(link);
+  if (outbox == outboxes_.end()) {
+    return kNever;
+  }
+  return outbox->second.is_urgent ? context_.now.monotonic : next_send_times_.at(link);
 }
 
 void PlanForwarder::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {

@@ -37,6 +37,7 @@ class PlanForwarder {
   struct Outbox {
     std::vector<wire::PlanMessage> messages;
     std::size_t byte_count = 0;
+    bool is_urgent = false;
   };
 
   Context& context_;

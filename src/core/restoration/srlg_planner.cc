@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/restoration/compact_route.h"
+#include "core/restoration/plan_table.h"
 #include "core/restoration/planner_election.h"
 #include "core/signaling/message_codec.h"
 
@@ -21,7 +22,7 @@ constexpr std::int64_t kExpansionBurstCount = 3'200'000;
 constexpr Duration kExpansionRefillInterval = std::chrono::microseconds(3);
 // A computation that paused for tokens would be out of date when it ended, so none starts with fewer.
 constexpr std::int64_t kMinStartExpansionCount = kExpansionBurstCount / 2;
-// Searches and hint traffic both grow with the length of the paths. Beyond this many hops in all, a plan
+// Searches and plan traffic both grow with the length of the paths. Beyond this many hops in all, a plan
 // costs more than it gains: see the ring in journal/restoration.md.
 constexpr std::size_t kMaxPlanHopCount = 350'000;
 constexpr Mbps kDriftTolerancePercent = 2;
@@ -38,6 +39,24 @@ FailureScenario describe_cut(TeDatabase& network, GroupId srlg) {
     }
   }
   return failure;
+}
+
+void encode_entry(const TeDatabase& network, const PlannedTunnel& tunnel, wire::LinkPlan::Entry& entry) {
+  const Graph& graph = network.get_graph();
+  const EdgeList& edges = tunnel.bypass ? tunnel.bypass->edges : tunnel.planned_edges;
+  entry.set_tunnel(to_integer(tunnel.id));
+  entry.set_route_hash(compute_route_hash(network.make_route(tunnel.current_edges)));
+  encode_compact_route(graph, edges, *entry.mutable_route());
+  if (!edges.empty()) {
+    entry.set_first_router(to_integer(graph.get_node(graph.get_edge(edges.front()).from).id));
+  }
+  if (tunnel.bypass) {
+    const RepairDelays delays = measure_repair(network, tunnel.current_edges, *tunnel.bypass);
+    entry.set_branch_index(tunnel.bypass->branch_index);
+    entry.set_merge_index(tunnel.bypass->merge_index);
+    entry.set_delay_us(static_cast<std::uint32_t>(delays.total.count()));
+    entry.set_suffix_delay_us(static_cast<std::uint32_t>(delays.suffix.count()));
+  }
 }
 
 }  // namespace
@@ -175,7 +194,7 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
   for (const auto& [key, inventory] : plan.inventories) {
     hop_count += inventory.hop_count;
   }
-  std::vector<PlannedTunnel> tunnels;  // An empty plan withdraws the old hints.
+  std::vector<PlannedTunnel> tunnels;  // An empty plan withdraws the old one.
   if (hop_count <= kMaxPlanHopCount) {
     for (const auto& [key, inventory] : plan.inventories) {
       append_tunnels(inventory.payload, tunnels);
@@ -221,49 +240,43 @@ void SrlgPlanner::finish_computation(Plan& plan) {
     largest_mbps = std::max(largest_mbps, tunnel.bandwidth_mbps);
   }
   Mbps least_residual_mbps = total_mbps + largest_mbps;
-  bool fills_link = false;
   for (const EdgeAssumption& assumption : plan.assumptions) {
     const Mbps residual_mbps = assumption.free_mbps - assumption.added_mbps;
     least_residual_mbps = std::min(least_residual_mbps, residual_mbps);
-    fills_link |= residual_mbps < assumption.margin_mbps + 2 * largest_mbps;
   }
   plan.drift_tolerance_mbps =
       std::max({total_mbps * kDriftTolerancePercent / 100, largest_mbps, least_residual_mbps});
-  // If no link fills up, each head-end's own search succeeds at once, and hints would gain nothing.
-  send_hints(plan, fills_link);
+  send_link_plans(plan);
 }
 
-void SrlgPlanner::send_hints(Plan& plan, bool is_contended) {
-  struct HeadEndHints {
-    wire::PlanPayload payload;
-    std::size_t byte_count = 0;
-  };
-  std::map<RouterId, HeadEndHints> lists;
-  for (const auto& [head_end, hash] : plan.sent_hint_hashes) {
-    lists.try_emplace(head_end);  // An empty list withdraws the old one.
+void SrlgPlanner::send_link_plans(const Plan& plan) {
+  const Graph& graph = network_.get_graph();
+  wire::PlanPayload common;
+  common.set_srlg(to_integer(computation_srlg_));
+  for (const EdgeAssumption& assumption : plan.assumptions) {
+    if (2 * Mbps{assumption.added_mbps} > assumption.free_mbps) {
+      wire::LinkPlan::Residual& residual = *common.mutable_plan()->add_residuals();
+      residual.set_owner(to_integer(graph.get_node(graph.get_edge(assumption.edge).from).id));
+      residual.set_link(to_integer(graph.get_details(assumption.edge).link));
+      residual.set_free_mbps(std::max(0, assumption.free_mbps - assumption.added_mbps));
+    }
+  }
+  std::map<EdgeIndex, wire::PlanPayload> payloads;  // By the direction on which the LSPs arrive.
+  for (const auto& [key, inventory] : plan.inventories) {
+    const EdgeIndex edge = graph.find_edge(graph.find_node(key.first), key.second);
+    if (edge != kNoEdge && graph.get_edge(edge).reverse != kNoEdge) {
+      (payloads[graph.get_edge(edge).reverse] = common).mutable_plan()->set_link(to_integer(key.second));
+    }
   }
   for (const PlannedTunnel& tunnel : computation_->get_tunnels()) {
-    if (is_contended && !tunnel.is_head_end_routed &&
-        lists[tunnel.head_end].byte_count < kMaxPlanPayloadBytes) {
-      HeadEndHints& list = lists[tunnel.head_end];
-      wire::HintList::Hint& hint = *list.payload.mutable_hints()->add_hints();
-      hint.set_tunnel(to_integer(tunnel.id));
-      encode_compact_route(network_.get_graph(), tunnel.planned_edges, *hint.mutable_route());
-      hint.set_needs_preemption(tunnel.needs_preemption);
-      list.payload.mutable_hints()->set_has_shortage(computation_->has_shortage());
-      list.byte_count += hint.ByteSizeLong();
+    for (const EdgeIndex edge : tunnel.current_edges) {
+      if (const auto payload = payloads.find(edge); payload != payloads.end() && !tunnel.is_head_end_routed) {
+        encode_entry(network_, tunnel, *payload->second.mutable_plan()->add_entries());
+      }
     }
   }
-  const std::map<RouterId, std::size_t> old_hashes = std::exchange(plan.sent_hint_hashes, {});
-  for (auto& [head_end, list] : lists) {
-    list.payload.set_srlg(to_integer(computation_srlg_));
-    const std::size_t hash = std::hash<std::string>{}(list.payload.mutable_hints()->SerializeAsString());
-    const auto old_hash = old_hashes.find(head_end);
-    const bool is_current = (old_hash != old_hashes.end() && old_hash->second == hash) ||
-                            forwarder_.send_payload(head_end, list.payload);
-    if (is_current && list.byte_count > 0) {
-      plan.sent_hint_hashes[head_end] = hash;
-    }
+  for (const auto& [edge, payload] : payloads) {
+    forwarder_.send_payload(graph.get_node(graph.get_edge(edge).to).id, payload);
   }
 }
 

@@ -1,5 +1,5 @@
-// Keeps a plan for each SRLG that this router is elected for, and sends each head-end its hints. A plan is
-// computed again when its tunnels, or the free bandwidth that it counts on, have drifted.
+// Keeps a plan for each SRLG that this router is elected for, and sends the ends of its links their parts. A
+// plan is computed again when its tunnels, or the free bandwidth that it counts on, have drifted.
 #pragma once
 
 #include "core/feedback/te_database.h"
@@ -42,7 +42,6 @@ class SrlgPlanner {
     Mbps drift_tolerance_mbps = 0;
     bool has_unplaced_tunnels = false;
     std::vector<EdgeAssumption> assumptions;
-    std::map<RouterId, std::size_t> sent_hint_hashes;
   };
 
   void continue_computation();
@@ -54,7 +53,7 @@ class SrlgPlanner {
   void start_computation(GroupId srlg, Plan& plan);
   void append_tunnels(const std::string& payload, std::vector<PlannedTunnel>& tunnels) const;
   void finish_computation(Plan& plan);
-  void send_hints(Plan& plan, bool is_contended);
+  void send_link_plans(const Plan& plan);
 
   Context& context_;
   TeDatabase& network_;

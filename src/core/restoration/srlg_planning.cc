@@ -1,27 +1,10 @@
 #include "core/restoration/srlg_planning.h"
 
-#include "core/restoration/compact_route.h"
-
 namespace pomona {
 namespace {
 
 // Planning leaves the CPU to restoration for this long after a link failure.
 constexpr Duration kFailurePause = std::chrono::seconds(1);
-
-std::vector<PlanHint> decode_hints(const TeDatabase& network, const wire::HintList& list) {
-  std::vector<PlanHint> hints;
-  hints.reserve(static_cast<std::size_t>(list.hints_size()));
-  for (const wire::HintList::Hint& hint : list.hints()) {
-    EdgeList edges = decode_compact_route(network.get_graph(), network.get_own_node(), hint.route());
-    if (std::ssize(edges) == hint.route_size()) {
-      hints.push_back({.tunnel = TunnelId{hint.tunnel()},
-                       .edges = std::move(edges),
-                       .needs_preemption = hint.needs_preemption(),
-                       .has_shortage = list.has_shortage()});
-    }
-  }
-  return hints;
-}
 
 }  // namespace
 
@@ -32,7 +15,8 @@ SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, TeD
       network_(network),
       forwarder_(context, network, std::bind_front(&SrlgPlanning::handle_payload, this)),
       reporter_(context, network, hops, forwarder_),
-      planner_(context, network, forwarder_) {}
+      planner_(context, network, forwarder_),
+      plans_(network) {}
 
 void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change) {
@@ -66,8 +50,10 @@ void SrlgPlanning::handle_payload(std::string bytes) {
   const GroupId srlg{payload.srlg()};
   if (payload.has_inventory()) {
     planner_.handle_inventory(srlg, payload.inventory(), std::move(bytes));
-  } else {
-    hints_.replace(srlg, decode_hints(network_, payload.hints()));
+  } else if (payload.has_plan()) {
+    plans_.replace_plan(srlg, payload.plan());
+  } else if (payload.has_abandoned()) {
+    abandoned_lsps_.push_back(std::move(*payload.mutable_abandoned()));
   }
 }
 

@@ -1,10 +1,10 @@
-// Per-SRLG plans against herding: link owners report their tunnels, one router for each SRLG plans paths that
-// fit together, and head-ends keep those as hints. See docs/protocol/restoration.md.
+// Plans against herding: the ends of each link report its LSPs, one router for each SRLG plans bypasses that
+// fit together, and the ends keep those. See docs/protocol/restoration.md.
 #pragma once
 
 #include "core/restoration/inventory_reporter.h"
+#include "core/restoration/plan_table.h"
 #include "core/restoration/srlg_planner.h"
-#include "core/tunnels/plan_hints.h"
 
 namespace pomona {
 
@@ -14,10 +14,15 @@ class SrlgPlanning {
 
   [[nodiscard]] PlanForwarder& get_forwarder() { return forwarder_; }
   [[nodiscard]] const PlanForwarder& get_forwarder() const { return forwarder_; }
-  [[nodiscard]] const PlanHints& get_hints() const { return hints_; }
+  [[nodiscard]] const PlanTable& get_plans() const { return plans_; }
+  [[nodiscard]] bool has_abandoned_lsps() const { return !abandoned_lsps_.empty(); }
+  // Returns what other routers have sent to this one since the last call.
+  [[nodiscard]] std::vector<wire::AbandonedLsps> take_abandoned_lsps() {
+    return std::exchange(abandoned_lsps_, {});
+  }
 
   void handle_message(wire::PlanMessage message) { forwarder_.forward_message(std::move(message)); }
-  void handle_reservations_changed() { reporter_.schedule_check(); }
+  void handle_hops_changed() { reporter_.schedule_check(); }
   void handle_graph_changes(const GraphChanges& changes);
 
   void run_due_work();
@@ -34,7 +39,8 @@ class SrlgPlanning {
   PlanForwarder forwarder_;
   InventoryReporter reporter_;
   SrlgPlanner planner_;
-  PlanHints hints_;
+  PlanTable plans_;
+  std::vector<wire::AbandonedLsps> abandoned_lsps_;
 };
 
 }  // namespace pomona

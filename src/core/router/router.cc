@@ -160,6 +160,7 @@ StatusView Router::get_status() {
   modules_->signaling.fill_status(status);
   modules_->log.fill_status(status);
   modules_->planning.fill_status(status);
+  modules_->restoration.fill_status(status);
   modules_->head_end.fill_status(status);
   modules_->congestion.fill_status(status);
   status.counters["path_searches"] = modules_->network.get_finder().get_search_count();

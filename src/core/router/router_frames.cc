@@ -34,8 +34,8 @@ class ScratchFrame {
 
 bool is_keepalive(const wire::Frame& frame) {
   const wire::FloodingBatch& flooding = frame.flooding();
-  return !frame.has_signaling() && frame.plan_messages().empty() && !frame.has_scarcity_reports() &&
-         !flooding.has_topology() && !flooding.has_bandwidth() &&
+  return !frame.has_signaling() && frame.failures().empty() && frame.plan_messages().empty() &&
+         !frame.has_scarcity_reports() && !flooding.has_topology() && !flooding.has_bandwidth() &&
          frame.fragment_case() == wire::Frame::FRAGMENT_NOT_SET;
 }
 
@@ -79,10 +79,16 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
   } else if (link_state.handle_frame(link, *frame, arrival_time)) {
     propagate_changes();  // A detour must know the failures that this frame reports.
     signaling.get_evidence().set_timing(link, link_state.get_timing(link));
+    for (const wire::FailureNotification& notification : frame->failures()) {
+      restoration.get_notifier().handle_notification(notification, link);
+    }
     if (frame->has_scarcity_reports() && reports.handle_reports(frame->scarcity_reports())) {
       head_end.handle_bandwidth_improved();
     }
-    signaling.handle_batch(link, frame->signaling());
+    if (frame->has_signaling()) {
+      signaling.handle_batch(link, frame->signaling());
+      planning.handle_hops_changed();
+    }
     receive_ages(link, *frame);
     for (wire::PlanMessage& message : *frame->mutable_plan_messages()) {
       planning.handle_message(std::move(message));
@@ -107,9 +113,10 @@ void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max
       evidence.list_ages(link, max_bytes / sizeof(std::uint32_t), context.now.monotonic);
   frame.mutable_lsp_ages()->Add(ages.begin(), ages.end());
   if (evidence.take_overdue_list(link, context.now.monotonic)) {
-    context.raise_alarm("link_too_slow", fmt::format("link {} cannot carry the evidence for its tunnels in "
-                                                     "time; their head-ends may report them unconfirmed",
-                                                     ledger.get_link(link).get_view().name));
+    context.raise_alarm("link_too_slow",
+                        fmt::format("the evidence for the tunnels on link {} fills it; further ones are set "
+                                    "up slowly, and head-ends may report them unconfirmed",
+                                    ledger.get_link(link).get_view().name));
   }
 }
 
@@ -125,7 +132,9 @@ void Router::Modules::send_frames() {
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
     const bool has_payload = get_payload_time(link) <= context.now.monotonic;
-    if (!has_payload && !link_state.needs_frame(link)) {
+    const bool has_notifications =
+        restoration.get_notifier().has_notifications_for(link) && link_state.is_adjacency_up(link);
+    if (!has_payload && !has_notifications && !link_state.needs_frame(link)) {
       continue;
     }
     const bool has_signaling = has_payload && signaling.has_messages_for(link);
@@ -134,7 +143,11 @@ void Router::Modules::send_frames() {
     if (link_state.is_keepalive_due(link)) {
       fill_ages(link, *frame, budgets.age_bytes);
     }
-    const bool is_lease_only = link_state.fill_frame(link, *frame, has_payload) && !has_payload;
+    const bool is_lease_only =
+        link_state.fill_frame(link, *frame, has_payload) && !has_payload && !has_notifications;
+    if (has_notifications) {
+      restoration.get_notifier().fill_frame(link, *frame);
+    }
     if (has_signaling) {
       if (reports.has_reports_for(link)) {
         reports.fill_reports(link, *frame->mutable_scarcity_reports(), budgets.signaling_bytes / 4);

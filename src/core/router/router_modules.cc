@@ -36,7 +36,8 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       log(context, settings, stored_state),
       drains(context, settings, log),
       planning(context, settings, network, signaling.get_hops()),
-      head_end(context, settings, network, signaling, log, planning.get_hints(), boot_id),
+      restoration(context, settings, network, signaling, planning),
+      head_end(context, settings, network, signaling, log, boot_id),
       congestion(context, ledger),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
   propagate_log_changes();
@@ -68,12 +69,13 @@ void Router::Modules::propagate_changes() {
 }
 
 void Router::Modules::propagate_adjacency_changes() {
-  for (const auto [link, is_up] : link_state.take_adjacency_changes()) {
+  for (const auto [link, is_up, is_silent] : link_state.take_adjacency_changes()) {
     if (is_up) {
       signaling.handle_adjacency_up(link);
       planning.get_forwarder().handle_adjacency_up(link);
     } else {
       signaling.handle_adjacency_down(link);
+      restoration.handle_adjacency_down(link, is_silent);
       planning.get_forwarder().handle_adjacency_down(link);
     }
   }
@@ -94,7 +96,6 @@ void Router::Modules::propagate_ledger_changes() {
   if (!changed_links.empty()) {
     link_state.handle_bandwidth_changed();
     head_end.handle_bandwidth_improved();
-    planning.handle_reservations_changed();
   }
 }
 
@@ -170,6 +171,7 @@ void Router::Modules::report_evidence() {
 
 void Router::Modules::run_timers() {
   report_evidence();
+  restoration.run_due_work();
   propagate_log_changes();
   link_state.run_timers();
   propagate_changes();
@@ -188,12 +190,14 @@ void Router::Modules::run_timers() {
 }
 
 void Router::Modules::update_deadline() {
+  link_state.set_withdrawal_delay(restoration.get_withdrawal_delay());
   const EvidenceTable& evidence = signaling.get_evidence();
   link_state.schedule_keepalives(evidence.get_tick_time());
   read_deadline = std::min(link_state.get_liveness_deadline(), evidence.get_change_time());
-  next_deadline = std::min({read_deadline, link_state.get_next_deadline(), log.get_next_deadline(),
-                            drains.get_next_deadline(), disk_fallback_time, network.get_next_deadline(),
-                            head_end.get_next_deadline(), congestion.get_next_deadline()});
+  next_deadline =
+      std::min({read_deadline, restoration.get_next_deadline(), link_state.get_next_deadline(),
+                log.get_next_deadline(), drains.get_next_deadline(), disk_fallback_time,
+                network.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
   if (!link_state.is_running_late()) {
     next_deadline = std::min(next_deadline, planning.get_next_deadline());
   }

@@ -6,7 +6,7 @@
 #include "core/feedback/low_bandwidth_reports.h"
 #include "core/link_state/link_state.h"
 #include "core/restoration/crankback.h"
-#include "core/restoration/srlg_planning.h"
+#include "core/restoration/restoration.h"
 #include "core/router/router.h"
 #include "core/tunnels/head_end.h"
 
@@ -60,6 +60,7 @@ struct Router::Modules {
   RequestLog log;
   DrainTable drains;
   SrlgPlanning planning;
+  Restoration restoration;
   HeadEnd head_end;
   CongestionControl congestion;
 

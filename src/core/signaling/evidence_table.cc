@@ -16,6 +16,9 @@ constexpr milliseconds kAgeMargin{1};
 // While evidence is overdue, a router looks for newer evidence at least this often.
 constexpr milliseconds kMaxRetryInterval{20};
 
+// A list that takes several keepalives is complete within half of the time that the path has.
+constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
+
 TimePoint compute_confirmation_time(const LinkTiming& timing, std::uint32_t age_ms) {
   return age_ms < kUnconfirmedAgeMs ? timing.echoed_at - milliseconds(age_ms) : TimePoint::min();
 }
@@ -28,34 +31,46 @@ void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
 
 void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
                                 const AgeLimit& downstream_limit) {
-  LinkEntries& link = links_.at(out_link);
-  link.labels_by_out_label[out_label] = label;
+  links_.at(out_link).labels_by_out_label[out_label] = label;
+  renew_hop(label, out_link, age_ms, downstream_limit);
+}
+
+void EvidenceTable::renew_hop(Label label, LinkId out_link, std::uint32_t age_ms,
+                              const AgeLimit& downstream_limit) {
+  const LinkEntries& link = links_.at(out_link);
   set_entry(label, compute_confirmation_time(link.timing, age_ms),
             downstream_limit.extend(link.timing.round_trip));
+}
+
+void EvidenceTable::set_limit(Label label, const AgeLimit& limit) {
+  entries_[label].age_limit_ms =
+      static_cast<std::uint16_t>(std::clamp(limit.age, Duration{}, kMaxEvidenceAge) / milliseconds(1));
+  entries_[label].hop_allowance_ms = static_cast<std::uint8_t>(limit.hop_allowance / milliseconds(1));
 }
 
 void EvidenceTable::unbind_label(LinkId out_link, Label out_label) {
   links_.at(out_link).labels_by_out_label.erase(out_label);
 }
 
-void EvidenceTable::remove_hop(Label label, LinkId in_link, LinkId out_link, Label out_label) {
-  if (label >= entries_.size()) {
-    return;
-  }
+void EvidenceTable::unbind_hop(Label label, LinkId out_link, Label out_label) {
   if (const auto link = links_.find(out_link); link != links_.end()) {
     auto& labels = link->second.labels_by_out_label;
     if (const auto match = labels.find(out_label); match != labels.end() && match->second == label) {
       labels.erase(match);
     }
   }
-  const std::uint32_t index = entries_[label].list_index;
+}
+
+void EvidenceTable::stop_listing(Label label, LinkId in_link) {
+  const std::uint32_t index = label < entries_.size() ? entries_[label].list_index : kNotListed;
   if (index != kNotListed) {
     std::vector<Label>& labels = in_link == kNoLink ? watched_labels_ : links_.at(in_link).labels;
     entries_[labels.back()].list_index = index;
     labels[index] = labels.back();
     labels.pop_back();
+    --listed_count_;
+    entries_[label].list_index = kNotListed;
   }
-  entries_[label] = {};
 }
 
 std::uint32_t EvidenceTable::start_listing(Label label, LinkId in_link, TimePoint now) {
@@ -95,13 +110,17 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
     const Label label = link.labels[link.next_list_index];
     age = label << kAgeBitCount | take_age_ms(entries_[label], link, now);
   }
+  if (ages.size() < link.labels.size()) {
+    const Duration interval = kMaxListingTime * std::ssize(ages) / std::ssize(link.labels);
+    link.tick_time = now + std::max<Duration>(interval, kMaxRetryInterval);
+  }
   return ages;
 }
 
 bool EvidenceTable::take_overdue_list(LinkId in_link, TimePoint now) {
   const auto match = links_.find(in_link);
   if (match == links_.end() || match->second.unlisted_count == 0 ||
-      now < match->second.pass_start + kPathAgeBudget) {
+      now < match->second.pass_start + kMaxListingTime + kMaxWakeupDelay) {
     return false;
   }
   ++overdue_list_count_;
@@ -155,14 +174,16 @@ void EvidenceTable::set_entry(Label label, TimePoint confirmed_at, const AgeLimi
   if (label >= entries_.size()) {
     entries_.resize(label + 1);
   }
-  entries_[label] = {.confirmed_at = confirmed_at,
-                     .age_limit_ms = static_cast<std::uint16_t>(limit.age / milliseconds(1)),
-                     .hop_allowance_ms = static_cast<std::uint8_t>(limit.hop_allowance / milliseconds(1))};
+  entries_[label] = {.confirmed_at = confirmed_at};
+  set_limit(label, limit);
 }
 
 void EvidenceTable::add_to_list(std::vector<Label>& labels, Label label) {
-  entries_[label].list_index = static_cast<std::uint32_t>(labels.size());
-  labels.push_back(label);
+  if (entries_[label].list_index == kNotListed) {
+    entries_[label].list_index = static_cast<std::uint32_t>(labels.size());
+    labels.push_back(label);
+    ++listed_count_;
+  }
 }
 
 // The age counts back from the arrival of the frame that the outgoing one echoes. The neighbor subtracts it

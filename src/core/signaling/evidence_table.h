@@ -29,14 +29,22 @@ class EvidenceTable {
   // A Resv with `out_label` and `age_ms` has arrived on `out_link`. `downstream_limit` is that of its sender.
   void confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
                    const AgeLimit& downstream_limit);
+  // The route downstream has changed, so the evidence is that of a RepairResv. Requires stop_listing.
+  void renew_hop(Label label, LinkId out_link, std::uint32_t age_ms, const AgeLimit& downstream_limit);
+  void set_limit(Label label, const AgeLimit& limit);
   // The neighbor on `out_link` has given `out_label` to another LSP.
   void unbind_label(LinkId out_link, Label out_label);
-  void remove_hop(Label label, LinkId in_link, LinkId out_link, Label out_label);
+  // The hop no longer leaves by `out_link`.
+  void unbind_hop(Label label, LinkId out_link, Label out_label);
+  // Ends start_listing or start_watching, if the hop has had either.
+  void stop_listing(Label label, LinkId in_link);
 
   // The hop's Resv leaves on `in_link`, whose keepalives list it from now on. Returns the Resv's age_ms.
   std::uint32_t start_listing(Label label, LinkId in_link, TimePoint now);
   // This router is the head-end of the hop, and reports it. Returns whether it is confirmed at `now`.
   bool start_watching(Label label, TimePoint now);
+  // Whether any established hop is listed or watched.
+  [[nodiscard]] bool has_entries() const { return listed_count_ > 0; }
   [[nodiscard]] AgeLimit get_limit(Label label) const;
 
   // Returns up to `max_count` ages for a keepalive on `in_link`. The next call continues after them.
@@ -88,6 +96,7 @@ class EvidenceTable {
   std::vector<Entry> entries_;  // By label.
   absl::flat_hash_map<LinkId, LinkEntries> links_;
   std::vector<Label> watched_labels_;
+  std::size_t listed_count_ = 0;
   TimePoint change_time_ = kNever;
   std::uint64_t overdue_list_count_ = 0;
 };

@@ -10,6 +10,9 @@
 
 namespace pomona {
 
+// In place of the link of an established hop, from the end of its adjacency until the LSP is repaired.
+inline constexpr LinkId kLostLink{1};
+
 enum class HopPhase : std::uint8_t {
   kUnused,
   kPathWaiting,  // Holds nothing on its out_link, and waits for other setups there to end.
@@ -19,17 +22,34 @@ enum class HopPhase : std::uint8_t {
   kEstablished,
 };
 
-// An LSP visits a router at most once, because a route is simple and a detour avoids the routers passed.
+// What a merge point keeps until its repair is over, in order to try another bypass.
+struct MergeState {
+  Route old_route;
+  std::uint32_t old_hop_index = 0;
+  std::uint32_t lost_index = 0;  // In `old_route`, of the link that has failed.
+  std::uint32_t attempt_count = 0;
+};
+
+// An LSP visits a router at most once, because a route is simple and a crankback or a bypass avoids its
+// routers.
 struct Hop {
   HopPhase phase = HopPhase::kUnused;
   bool has_claim = false;
   std::uint16_t upstream_victim_count = 0;  // The rest of path.victims are this hop's own.
+  // Of the RepairResv that this hop sends.
+  bool has_queued_repair = false;
+  std::uint8_t branch_index = 0;
+  bool is_planned = false;
   std::uint32_t in_label = 0;
   std::uint32_t out_label = 0;
   LinkId in_link = kNoLink;   // kNoLink at the head-end.
   LinkId out_link = kNoLink;  // kNoLink at the tail-end.
   PathMessage path;
   std::unique_ptr<ResvMessage> held_resv;
+  std::unique_ptr<MergeState> merge;
+
+  // Whether it sends on a link, which has an adjacency.
+  [[nodiscard]] bool has_next_hop() const { return out_link != kNoLink && out_link != kLostLink; }
 };
 
 class HopTable {

@@ -43,32 +43,67 @@ std::size_t encode_and_measure(const Message& message, Encoded* encoded) {
   return encoded->ByteSizeLong();
 }
 
+void encode_repair_resv(const Hop& hop, wire::RepairResv& encoded) {
+  encode_lsp(hop.path.lsp, encoded);
+  encoded.set_label(hop.in_label);
+  encoded.set_is_planned(hop.is_planned);
+  if (hop.path.hop_index > hop.branch_index) {
+    encode_message(hop.path, *encoded.mutable_path());
+    encoded.mutable_path()->set_hop_index(hop.path.hop_index - 1);
+    encoded.set_branch_index(hop.branch_index);
+  } else {
+    encode_ids(std::span(hop.path.explicit_route).subspan(hop.path.hop_index),
+               *encoded.mutable_downstream_route());
+  }
+}
+
 }  // namespace
 
 bool LinkOutbox::empty() const {
-  return path_tears_.empty() && path_errors_.empty() && resvs_.empty() && paths_.empty() &&
+  return path_tears_.empty() && splices_.empty() && repair_errors_.empty() && repair_resvs_.empty() &&
+         route_updates_.empty() && path_errors_.empty() && resvs_.empty() && paths_.empty() &&
          notices_.empty() && probes_.empty();
 }
 
 std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, TimePoint now,
                                    wire::SignalingBatch& batch, std::size_t max_bytes) {
   BatchFiller filler(max_bytes);
-  filler.drain(path_tears_, [&](LspId lsp) {
-    batch.add_path_tears(to_integer(lsp.tunnel));
-    batch.add_path_tears(lsp.lsp_id);
-    return sizeof(lsp);
+  filler.drain(path_tears_, [&](const PathTearMessage& tear) {
+    batch.add_path_tears(to_integer(tear.lsp.tunnel));
+    batch.add_path_tears(tear.lsp.lsp_id);
+    batch.add_path_tears(tear.label);
+    return 3 * sizeof(std::uint64_t);
+  });
+  filler.drain(splices_,
+               [&](const SpliceMessage& splice) { return encode_and_measure(splice, batch.add_splices()); });
+  filler.drain(repair_errors_, [&](const RepairErrMessage& error) {
+    return encode_and_measure(error, batch.add_repair_errors());
   });
   filler.drain(path_errors_, [&](const PathErrMessage& error) {
     return encode_and_measure(error, batch.add_path_errors());
   });
   filler.drain(resvs_, [&](ResvMessage& resv) -> std::size_t {
     const Hop* hop = hops.find(resv.lsp);
-    if (hop == nullptr || hop->in_label != resv.label) {
+    if (hop == nullptr || hop->in_label != resv.label || hop->in_link != link_) {
       return 0;
     }
     resv.age_ms = evidence.start_listing(hop->in_label, hop->in_link, now);
     resv.age_limit = evidence.get_limit(hop->in_label);
     return encode_and_measure(resv, batch.add_resvs());
+  });
+  filler.drain(repair_resvs_, [&](Label label) -> std::size_t {
+    Hop* hop = hops.find_by_label(label);
+    if (hop == nullptr || hop->in_link != link_ || !std::exchange(hop->has_queued_repair, false)) {
+      return 0;
+    }
+    wire::RepairResv& encoded = *batch.add_repair_resvs();
+    encode_repair_resv(*hop, encoded);
+    encoded.set_age_ms(evidence.start_listing(label, link_, now));
+    encode_age_limit(evidence.get_limit(label), encoded);
+    return encoded.ByteSizeLong();
+  });
+  filler.drain(route_updates_, [&](const RouteUpdateMessage& update) {
+    return encode_and_measure(update, batch.add_route_updates());
   });
   filler.drain(paths_, [&](LspId lsp) -> std::size_t {
     Hop* hop = hops.find(lsp);

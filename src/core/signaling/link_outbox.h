@@ -1,7 +1,8 @@
 // The signaling that waits for one adjacency. It ends with the adjacency.
 //
-// A Path is encoded from its hop when it leaves, and a Resv leaves only if its hop still exists. So a setup
-// that ends while it waits sends nothing, and a slow link holds pending states, not a history of messages.
+// A Path or a RepairResv is encoded from its hop when it leaves, and a Resv leaves only if its hop still
+// exists. So a setup that ends while it waits sends nothing, and a slow link holds pending states, not a
+// history of messages.
 #pragma once
 
 #include <vector>
@@ -14,8 +15,14 @@ namespace pomona {
 
 class LinkOutbox {
  public:
+  explicit LinkOutbox(LinkId link) : link_(link) {}
+
   void add_path(LspId lsp) { paths_.push_back(lsp); }
-  void add_path_tear(LspId lsp) { path_tears_.push_back(lsp); }
+  void add_repair_resv(const Hop& hop) { repair_resvs_.push_back(hop.in_label); }
+  void add(PathTearMessage message) { path_tears_.push_back(message); }
+  void add(SpliceMessage message) { splices_.push_back(std::move(message)); }
+  void add(RepairErrMessage message) { repair_errors_.push_back(message); }
+  void add(RouteUpdateMessage message) { route_updates_.push_back(std::move(message)); }
   void add(ResvMessage message) { resvs_.push_back(std::move(message)); }
   void add(PathErrMessage message) { path_errors_.push_back(std::move(message)); }
   void add(NoticeMessage message) { notices_.push_back(std::move(message)); }
@@ -28,9 +35,14 @@ class LinkOutbox {
                          std::size_t max_bytes);
 
  private:
-  std::vector<LspId> path_tears_;
+  LinkId link_;
+  std::vector<PathTearMessage> path_tears_;
+  std::vector<SpliceMessage> splices_;
+  std::vector<RepairErrMessage> repair_errors_;
   std::vector<PathErrMessage> path_errors_;
   std::vector<ResvMessage> resvs_;
+  std::vector<Label> repair_resvs_;
+  std::vector<RouteUpdateMessage> route_updates_;
   std::vector<LspId> paths_;
   std::vector<NoticeMessage> notices_;
   std::vector<ProbeMessage> probes_;

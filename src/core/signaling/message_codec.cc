@@ -7,20 +7,26 @@
 namespace pomona {
 namespace {
 
-using std::chrono::milliseconds;
-
 constexpr int kMaxRouteSize = kMaxHopCount;
 constexpr std::uint32_t kMaxCrankbackCount = 16;
 
-template <typename Encoded>
-void encode_lsp(LspId lsp, Encoded& encoded) {
-  encoded.set_tunnel(to_integer(lsp.tunnel));
-  encoded.set_lsp_id(lsp.lsp_id);
+// These enumerations have the same values on the wire.
+static_assert(static_cast<int>(ReserveMode::kPreempt) == wire::ADMISSION_PREEMPT &&
+              static_cast<int>(ReserveMode::kUnreservedOnly) == wire::ADMISSION_UNRESERVED_ONLY);
+static_assert(static_cast<int>(NoticeKind::kLoadNoiseMove) == wire::NOTICE_KIND_LOAD_NOISE_MOVE &&
+              static_cast<int>(NoticeKind::kMoveDeclined) == wire::NOTICE_KIND_MOVE_DECLINED);
+
+// By wire::Refusal.
+constexpr std::array kRefusals{ReasonCode::kUnreachable, ReasonCode::kInsufficientBandwidth,
+                               ReasonCode::kCongested, ReasonCode::kLinkDown};
+
+wire::Refusal encode_refusal(ReasonCode reason) {
+  const auto index = std::ranges::find(kRefusals, reason) - kRefusals.begin();
+  return index < std::ssize(kRefusals) ? static_cast<wire::Refusal>(index) : wire::REFUSAL_UNREACHABLE;
 }
 
-template <typename Encoded>
-LspId decode_lsp(const Encoded& encoded) {
-  return {TunnelId{encoded.tunnel()}, encoded.lsp_id()};
+ReasonCode decode_refusal(wire::Refusal refusal) {
+  return wire::Refusal_IsValid(refusal) ? kRefusals[refusal] : ReasonCode::kUnreachable;
 }
 
 void encode_name(const TunnelName& name, wire::TunnelName& encoded) {
@@ -42,7 +48,7 @@ bool has_bounded_lists(const wire::PathConstraints& constraints) {
 bool is_valid_path(const wire::Path& path, LinkId link) {
   return is_valid_name(path.head_end()) && is_valid_name(path.tunnel_name()) && path.bandwidth_mbps() > 0 &&
          path.bandwidth_mbps() <= kMaxMbps && path.priority() <= kLowestPriority &&
-         path.admission() <= static_cast<std::uint32_t>(ReserveMode::kPreempt) &&
+
          path.explicit_route_size() <= kMaxRouteSize &&
          std::cmp_less(path.hop_index(), path.explicit_route_size()) &&
          LinkId{path.explicit_route(static_cast<int>(path.hop_index()))} == link &&
@@ -62,12 +68,26 @@ bool is_valid_resv(const wire::Resv& resv) {
 }
 
 bool is_valid_path_error(const wire::PathErr& error) {
-  return has_valid_feedback(error) && error.reason() < get_enum_names(ReasonCode{}).size();
+  return has_valid_feedback(error);
+}
+
+bool is_valid_splice(const wire::Splice& splice) {
+  return splice.route_size() <= kMaxRouteSize && splice.branch_index() < splice.merge_index() &&
+         std::cmp_less_equal(splice.merge_index(), splice.route_size());
+}
+
+bool is_valid_repair_resv(const wire::RepairResv& resv, LinkId link) {
+  return resv.has_path() ? is_valid_path(resv.path(), link) && resv.branch_index() <= resv.path().hop_index()
+                         : resv.downstream_route_size() <= kMaxRouteSize;
+}
+
+bool is_valid_route_update(const wire::RouteUpdate& update, LinkId link) {
+  return !update.upstream_route().empty() && update.upstream_route_size() <= kMaxRouteSize &&
+         LinkId{*update.upstream_route().rbegin()} == link;
 }
 
 bool is_valid_notice(const wire::Notice& notice) {
-  return notice.kind() <= static_cast<std::uint32_t>(NoticeKind::kLoadNoiseMove) &&
-         (!notice.has_preemptor() || is_valid_tunnel_name(notice.preemptor()));
+  return !notice.has_preemptor() || is_valid_tunnel_name(notice.preemptor());
 }
 
 bool is_valid_probe(const wire::Probe& probe) {
@@ -80,10 +100,19 @@ bool is_valid_probe(const wire::Probe& probe) {
 std::optional<std::string> find_batch_error(const wire::SignalingBatch& batch, LinkId link) {
   const auto is_valid_on_link = [link](const wire::Path& path) { return is_valid_path(path, link); };
   for (const auto& [message_type, is_valid] : {
-           std::pair{"PathTear", batch.path_tears_size() % 2 == 0},
+           std::pair{"PathTear", batch.path_tears_size() % 3 == 0},
            std::pair{"PathErr", std::ranges::all_of(batch.path_errors(), is_valid_path_error)},
            std::pair{"Resv", std::ranges::all_of(batch.resvs(), is_valid_resv)},
            std::pair{"Path", std::ranges::all_of(batch.paths(), is_valid_on_link)},
+           std::pair{"Splice", std::ranges::all_of(batch.splices(), is_valid_splice)},
+           std::pair{"RepairResv", std::ranges::all_of(batch.repair_resvs(),
+                                                       [link](const auto& resv) {
+                                                         return is_valid_repair_resv(resv, link);
+                                                       })},
+           std::pair{"RouteUpdate", std::ranges::all_of(batch.route_updates(),
+                                                        [link](const auto& update) {
+                                                          return is_valid_route_update(update, link);
+                                                        })},
            std::pair{"Notice", std::ranges::all_of(batch.notices(), is_valid_notice)},
            std::pair{"Probe", std::ranges::all_of(batch.probes(), is_valid_probe)},
        }) {
@@ -128,7 +157,7 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
   encoded.set_tail_end(to_integer(message.tail_end));
   encoded.set_bandwidth_mbps(static_cast<std::uint32_t>(message.bandwidth_mbps));
   encoded.set_priority(message.priority);
-  encoded.set_admission(static_cast<std::uint32_t>(message.admission));
+  encoded.set_admission(static_cast<wire::Admission>(message.admission));
   encode_ids(message.explicit_route, *encoded.mutable_explicit_route());
   encoded.set_hop_index(message.hop_index);
   encoded.set_crankback_budget(message.crankback_budget);
@@ -167,8 +196,7 @@ void encode_message(const ResvMessage& message, wire::Resv& encoded) {
   encode_lsp(message.lsp, encoded);
   encoded.set_label(message.label);
   encoded.set_age_ms(message.age_ms);
-  encoded.set_age_limit_ms(static_cast<std::uint32_t>(message.age_limit.age / milliseconds(1)));
-  encoded.set_hop_allowance_ms(static_cast<std::uint32_t>(message.age_limit.hop_allowance / milliseconds(1)));
+  encode_age_limit(message.age_limit, encoded);
   encoded.set_crankback_count(message.crankback_count);
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
   encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
@@ -184,9 +212,7 @@ ResvMessage decode_message(const wire::Resv& encoded) {
                       .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
                       .recorded_route = decode_ids<Route>(encoded.recorded_route()),
                       .age_ms = encoded.age_ms(),
-                      .age_limit = {milliseconds(encoded.age_limit_ms()),
-                                    std::clamp<Duration>(milliseconds(encoded.hop_allowance_ms()),
-                                                         kMinHopAllowance, kMaxHopAllowance)}};
+                      .age_limit = decode_age_limit(encoded)};
   for (const wire::TunnelName& victim : encoded.victims()) {
     message.victims.push_back({victim.head_end(), victim.name()});
   }
@@ -195,23 +221,79 @@ ResvMessage decode_message(const wire::Resv& encoded) {
 
 void encode_message(const PathErrMessage& message, wire::PathErr& encoded) {
   encode_lsp(message.lsp, encoded);
-  encoded.set_reason(static_cast<std::uint32_t>(message.reason));
+  encoded.set_reason(encode_refusal(message.reason));
   encoded.set_hop_index(message.hop_index);
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
   encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
+  encode_planned_route(message.planned_route, encoded);
 }
 
 PathErrMessage decode_message(const wire::PathErr& encoded) {
   return {.lsp = decode_lsp(encoded),
-          .reason = static_cast<ReasonCode>(encoded.reason()),
+          .reason = decode_refusal(encoded.reason()),
           .hop_index = encoded.hop_index(),
           .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
-          .recorded_route = decode_ids<Route>(encoded.recorded_route())};
+          .recorded_route = decode_ids<Route>(encoded.recorded_route()),
+          .planned_route = decode_planned_route(encoded)};
+}
+
+void encode_message(const SpliceMessage& message, wire::Splice& encoded) {
+  encode_lsp(message.lsp, encoded);
+  encoded.set_label(message.label);
+  encode_ids(message.route, *encoded.mutable_route());
+  encoded.set_branch_index(message.branch_index);
+  encoded.set_merge_index(message.merge_index);
+  encode_age_limit(message.age_limit, encoded);
+  encoded.set_is_planned(message.is_planned);
+  encoded.set_lost_index(message.lost_index);
+}
+
+SpliceMessage decode_message(const wire::Splice& encoded) {
+  return {.lsp = decode_lsp(encoded),
+          .label = encoded.label(),
+          .route = decode_ids<Route>(encoded.route()),
+          .branch_index = encoded.branch_index(),
+          .merge_index = encoded.merge_index(),
+          .age_limit = decode_age_limit(encoded),
+          .is_planned = encoded.is_planned(),
+          .lost_index = encoded.lost_index()};
+}
+
+void encode_message(const RepairErrMessage& message, wire::RepairErr& encoded) {
+  encode_lsp(message.lsp, encoded);
+  encoded.set_label(message.label);
+  encoded.set_reason(encode_refusal(message.reason));
+  encoded.set_router(to_integer(message.router));
+  encoded.set_link(to_integer(message.link));
+  encoded.set_free_mbps(static_cast<std::uint32_t>(message.free_mbps));
+}
+
+RepairErrMessage decode_message(const wire::RepairErr& encoded) {
+  return {.lsp = decode_lsp(encoded),
+          .label = encoded.label(),
+          .reason = decode_refusal(encoded.reason()),
+          .router = RouterId{encoded.router()},
+          .link = LinkId{encoded.link()},
+          .free_mbps = encoded.free_mbps()};
+}
+
+void encode_message(const RouteUpdateMessage& message, wire::RouteUpdate& encoded) {
+  encode_lsp(message.lsp, encoded);
+  encoded.set_label(message.label);
+  encode_ids(message.upstream_route, *encoded.mutable_upstream_route());
+  encode_age_limit(message.age_limit, encoded);
+}
+
+RouteUpdateMessage decode_message(const wire::RouteUpdate& encoded) {
+  return {.lsp = decode_lsp(encoded),
+          .label = encoded.label(),
+          .upstream_route = decode_ids<Route>(encoded.upstream_route()),
+          .age_limit = decode_age_limit(encoded)};
 }
 
 void encode_message(const NoticeMessage& message, wire::Notice& encoded) {
   encode_lsp(message.lsp, encoded);
-  encoded.set_kind(static_cast<std::uint32_t>(message.kind));
+  encoded.set_kind(static_cast<wire::NoticeKind>(message.kind));
   encoded.set_link(to_integer(message.link));
   if (!message.preemptor.name.empty()) {
     encode_name(message.preemptor, *encoded.mutable_preemptor());

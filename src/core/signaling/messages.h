@@ -17,6 +17,9 @@ namespace pomona {
 // The links of a path, from the head-end to the tail-end.
 using Route = std::vector<LinkId>;
 
+// What the plan of a failure has for a tunnel that gets no bypass. An empty route means no capacity.
+using PlannedRoute = std::optional<Route>;
+
 // The free bandwidth of consecutive links of a route, in upstream order.
 using BandwidthSamples = absl::InlinedVector<std::uint32_t, 16>;
 
@@ -58,6 +61,39 @@ struct PathErrMessage {
   std::uint32_t hop_index = 0;
   BandwidthSamples samples;
   Route recorded_route;
+  PlannedRoute planned_route;
+};
+
+struct PathTearMessage {
+  LspId lsp;
+  std::uint32_t label = 0;
+};
+
+struct SpliceMessage {
+  LspId lsp;
+  std::uint32_t label = 0;
+  Route route;
+  std::uint32_t branch_index = 0;
+  std::uint32_t merge_index = 0;
+  AgeLimit age_limit;
+  bool is_planned = false;
+  std::uint32_t lost_index = 0;
+};
+
+struct RepairErrMessage {
+  LspId lsp;
+  std::uint32_t label = 0;
+  ReasonCode reason = ReasonCode::kUnreachable;
+  RouterId router{};
+  LinkId link{};
+  Mbps free_mbps = 0;
+};
+
+struct RouteUpdateMessage {
+  LspId lsp;
+  std::uint32_t label = 0;
+  Route upstream_route;
+  AgeLimit age_limit;
 };
 
 enum class NoticeKind : std::uint8_t {
@@ -102,8 +138,15 @@ struct EvidenceMessage {
   bool is_confirmed = false;
 };
 
+// For the own head-end only: every hop of `route` has admitted the LSP, after a repair.
+struct RepairedMessage {
+  LspId lsp;
+  Route route;
+  bool is_planned = false;
+};
+
 // A message that travels upstream, and ends at the head-end.
 using UpstreamMessage =
-    std::variant<ResvMessage, PathErrMessage, NoticeMessage, ProbeMessage, EvidenceMessage>;
+    std::variant<ResvMessage, PathErrMessage, NoticeMessage, ProbeMessage, EvidenceMessage, RepairedMessage>;
 
 }  // namespace pomona

@@ -1,4 +1,5 @@
-// Setup, teardown and failure of hops. Notices and probes are in signaling_notices.cc.
+// Setup, teardown and failure of hops. Repairs are in signaling_repair.cc, and notices and probes in
+// signaling_notices.cc.
 #include "core/signaling/signaling.h"
 
 #include <algorithm>
@@ -15,16 +16,6 @@ constexpr std::size_t kMaxListedVictims = 2048;
 
 Route get_recorded_route(const PathMessage& path) {
   return path.crankback_count > 0 ? path.explicit_route : Route{};
-}
-
-ReserveRequest make_reserve_request(const PathMessage& path, std::size_t upstream_victim_count) {
-  return {.lsp = path.lsp,
-          .head_end = path.name.head_end,
-          .name = path.name.name,
-          .bandwidth_mbps = path.bandwidth_mbps,
-          .priority = path.priority,
-          .mode = path.admission,
-          .upstream_victims = std::span(path.victims).first(upstream_victim_count)};
 }
 
 }  // namespace
@@ -54,7 +45,7 @@ std::vector<UpstreamMessage> Signaling::take_head_end_messages() {
 
 void Signaling::handle_adjacency_up(LinkId link) {
   evidence_.set_timing(link, {});
-  outboxes_.try_emplace(link);
+  outboxes_.try_emplace(link, link);
 }
 
 void Signaling::handle_adjacency_down(LinkId link) {
@@ -63,9 +54,9 @@ void Signaling::handle_adjacency_down(LinkId link) {
   }
   for (Hop& hop : hops_.get_slots()) {
     if (hop.out_link == link) {
-      fail_hop(hop);
+      is_repairable(hop) ? break_hop(hop) : fail_hop(hop);
     } else if (hop.in_link == link) {
-      tear_down_hop(hop);
+      is_repairable(hop) ? detach_hop(hop, {.lost_link = link}) : tear_down_hop(hop);
     }
   }
   outboxes_.erase(link);
@@ -79,20 +70,34 @@ void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
       handle_message(decode_message(message), link);
     }
   };
-  for (int index = 0; index < batch.path_tears_size(); index += 2) {
+  for (int index = 0; index < batch.path_tears_size(); index += 3) {
     const LspId lsp{TunnelId{batch.path_tears(index)}, batch.path_tears(index + 1)};
-    if (Hop* hop = find_hop_by_in_link(lsp, link)) {
+    if (Hop* hop = find_hop_by_in_link(lsp, link, static_cast<Label>(batch.path_tears(index + 2)))) {
       tear_down_hop(*hop);
     }
   }
+  handle_each(batch.splices());
+  handle_each(batch.repair_errors());
   handle_each(batch.path_errors());
   resume_waiting_hops();
   handle_each(batch.resvs());
+  for (const wire::RepairResv& resv : batch.repair_resvs()) {
+    handle_repair_resv(resv, link);
+  }
+  handle_each(batch.route_updates());
   resume_waiting_hops();
   for (const wire::Path& path : batch.paths()) {
-    handle_path(decode_message(path), link);
+    if (wire::Admission_IsValid(path.admission())) {
+      handle_path(decode_message(path), link);
+    } else {
+      refuse_path(decode_message(path), link, ReasonCode::kUnreachable);
+    }
   }
-  handle_each(batch.notices());
+  for (const wire::Notice& notice : batch.notices()) {
+    if (wire::NoticeKind_IsValid(notice.kind())) {
+      handle_message(decode_message(notice), link);
+    }
+  }
   handle_each(batch.probes());
 }
 
@@ -116,6 +121,7 @@ void Signaling::fill_status(StatusView& status) const {
   status.counters["signaling_messages_sent"] = sent_message_count_;
   status.counters["paths_refused"] = refused_path_count_;
   status.counters["overdue_age_lists"] = evidence_.get_overdue_list_count();
+  status.counters["repairs_refused"] = refused_repair_count_;
   status.counters["detours"] = crankback_count_;
 }
 
@@ -158,6 +164,16 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
   if (*admission == Admission::kClaimed) {
     record_claim(hop);
   }
+}
+
+ReserveRequest Signaling::make_reserve_request(const PathMessage& path, std::size_t upstream_victim_count) {
+  return {.lsp = path.lsp,
+          .head_end = path.name.head_end,
+          .name = path.name.name,
+          .bandwidth_mbps = path.bandwidth_mbps,
+          .priority = path.priority,
+          .mode = path.admission,
+          .upstream_victims = std::span(path.victims).first(upstream_victim_count)};
 }
 
 bool Signaling::must_wait(const PathMessage& path) const {
@@ -333,29 +349,35 @@ void Signaling::handle_message(PathErrMessage error, LinkId link) {
   send_upstream(in_link, std::move(error));
 }
 
-void Signaling::fail_hop(Hop& hop) {
-  // The Resv of an established hop may still wait in an outbox, so the head-end may not know a detour yet.
+void Signaling::fail_hop(Hop& hop, PlannedRoute planned_route) {
+  // After a crankback or a repair, the head-end's route may differ from this hop's.
   send_upstream(hop.in_link, PathErrMessage{.lsp = hop.path.lsp,
                                             .reason = ReasonCode::kLinkDown,
                                             .hop_index = hop.path.hop_index,
-                                            .recorded_route = get_recorded_route(hop.path)});
+                                            .recorded_route = hop.path.explicit_route,
+                                            .planned_route = std::move(planned_route)});
   release_hop(hop);
 }
 
 void Signaling::tear_down_hop(Hop& hop) {
-  if (hop.out_link != kNoLink && hop.phase >= HopPhase::kPathSent) {
-    outboxes_.at(hop.out_link).add_path_tear(hop.path.lsp);
+  if (hop.has_next_hop() && hop.phase >= HopPhase::kPathSent) {
+    outboxes_.at(hop.out_link).add(PathTearMessage{hop.path.lsp, hop.out_label});
   }
   release_hop(hop);
 }
 
 void Signaling::release_hop(Hop& hop) {
-  if (hop.out_link != kNoLink) {
+  release_out_link(hop);
+  evidence_.stop_listing(hop.in_label, hop.in_link);
+  hops_.erase(hop);
+}
+
+void Signaling::release_out_link(Hop& hop) {
+  if (hop.has_next_hop()) {
     ledger_.release(hop.out_link, hop.path.lsp);
     contention_.remove(hop.out_link, hop.path);
+    evidence_.unbind_hop(hop.in_label, hop.out_link, hop.out_label);
   }
-  evidence_.remove_hop(hop.in_label, hop.in_link, hop.out_link, hop.out_label);
-  hops_.erase(hop);
 }
 
 Hop* Signaling::find_hop_by_out_link(LspId lsp, LinkId link) {
@@ -363,9 +385,9 @@ Hop* Signaling::find_hop_by_out_link(LspId lsp, LinkId link) {
   return hop != nullptr && hop->out_link == link ? hop : nullptr;
 }
 
-Hop* Signaling::find_hop_by_in_link(LspId lsp, LinkId link) {
+Hop* Signaling::find_hop_by_in_link(LspId lsp, LinkId link, Label label) {
   Hop* hop = hops_.find(lsp);
-  return hop != nullptr && hop->in_link == link ? hop : nullptr;
+  return hop != nullptr && hop->in_link == link && (label == 0 || label == hop->in_label) ? hop : nullptr;
 }
 
 void Signaling::append_sample(BandwidthSamples& samples, LinkId link) const {

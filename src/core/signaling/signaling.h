@@ -25,6 +25,21 @@ class CrankbackRouter {
   virtual bool replace_route(PathMessage& path) = 0;
 };
 
+// An established hop whose LSP has lost its way from the head-end, so that it needs a bypass.
+struct DetachedHop {
+  Label label = 0;
+  LspId lsp;
+  LinkId lost_link = kNoLink;               // Its own incoming link, if that has failed.
+  std::optional<RepairErrMessage> refusal;  // Otherwise: why the last bypass failed.
+};
+
+// The hops that wait for a repair, or have started one.
+struct RepairChanges {
+  std::vector<DetachedHop> detached_hops;
+  std::vector<LspId> broken_lsps;  // Their outgoing link has failed.
+  std::vector<LspId> merged_lsps;  // This router is their merge point.
+};
+
 class Signaling {
  public:
   Signaling(const Context& context, const RouterSettings& settings, Ledger& ledger,
@@ -50,6 +65,22 @@ class Signaling {
   // Returns the own links that had no room for a Path since the last call.
   [[nodiscard]] std::vector<LinkId> take_refusing_links() { return std::exchange(refusing_links_, {}); }
 
+  // Segment repair (RFC 4873), in signaling_repair.cc. The caller ends each wait that it is told of.
+  [[nodiscard]] bool has_repair_changes() const {
+    return !repairs_.detached_hops.empty() || !repairs_.broken_lsps.empty() || !repairs_.merged_lsps.empty();
+  }
+  [[nodiscard]] RepairChanges take_repair_changes() { return std::exchange(repairs_, {}); }
+  // Returns nullptr unless the hop still needs a bypass.
+  [[nodiscard]] Hop* find_detached_hop(const DetachedHop& detached);
+  // Continues a detached hop's LSP along splice.route. The merge point is this router or lies downstream.
+  void splice_hop(Hop& hop, SpliceMessage splice);
+  void abandon_hop(Hop& hop);
+  // Returns nullptr unless the hop of `lsp` still waits for a RepairResv.
+  [[nodiscard]] Hop* find_broken_hop(LspId lsp);
+  void fail_broken_hop(Hop& hop, PlannedRoute planned_route = {});
+  // At the merge point: tells the hops downstream their new route.
+  void finish_merge(LspId lsp);
+
   void handle_adjacency_up(LinkId link);
   void handle_adjacency_down(LinkId link);
   // Requires an adjacency on `link`, and a batch that find_batch_error accepted.
@@ -72,9 +103,27 @@ class Signaling {
   void handle_message(NoticeMessage notice, LinkId link);
   void handle_message(ProbeMessage probe, LinkId link);
 
+  void handle_message(SpliceMessage splice, LinkId link);
+  void handle_message(const RepairErrMessage& error, LinkId link);
+  void handle_message(RouteUpdateMessage update, LinkId link);
+  void handle_repair_resv(const wire::RepairResv& resv, LinkId link);
+  void extend_bypass(const wire::RepairResv& resv, LinkId link);
+  void join_bypass(const wire::RepairResv& resv, LinkId link);
+  [[nodiscard]] bool admit_repair(const PathMessage& path, const wire::RepairResv& resv, LinkId link);
+  void refuse_repair(const wire::RepairResv& resv, LinkId link, ReasonCode reason,
+                     LinkId refusing_link = kNoLink);
+  void send_repair_resv(Hop& hop);
+  void send_route_update(const Hop& hop);
+  [[nodiscard]] bool is_repairable(const Hop& hop) const;
+  void detach_hop(Hop& hop, DetachedHop detached);
+  void break_hop(Hop& hop);
+  void release_out_link(Hop& hop);
+
   void terminate_path(PathMessage path, LinkId in_link);
   void refuse_path(const PathMessage& path, LinkId in_link, ReasonCode reason);
   [[nodiscard]] tl::expected<Admission, ReasonCode> reserve_next_link(const PathMessage& path);
+  [[nodiscard]] static ReserveRequest make_reserve_request(const PathMessage& path,
+                                                           std::size_t upstream_victim_count);
   [[nodiscard]] bool must_wait(const PathMessage& path) const;
   void record_claim(Hop& hop);
   void preempt_victims(Hop& hop, ResvMessage resv);
@@ -83,14 +132,15 @@ class Signaling {
   void confirm_hop(Hop& hop, ResvMessage resv);
   // Passes released bandwidth on to the claims and the Paths that wait for it.
   void resume_waiting_hops();
-  void fail_hop(Hop& hop);
+  void fail_hop(Hop& hop, PlannedRoute planned_route = {});
   void tear_down_hop(Hop& hop);
   void release_hop(Hop& hop);
   void forward_decline(const Hop& hop, NoticeMessage notice);
   void forward_probe(const Hop& hop, ProbeMessage probe);
 
   [[nodiscard]] Hop* find_hop_by_out_link(LspId lsp, LinkId link);
-  [[nodiscard]] Hop* find_hop_by_in_link(LspId lsp, LinkId link);
+  // An LSP keeps its ID through a repair, so a `label` other than 0 must match too.
+  [[nodiscard]] Hop* find_hop_by_in_link(LspId lsp, LinkId link, Label label = 0);
   void append_sample(BandwidthSamples& samples, LinkId link) const;
 
   // Sends `message` on `in_link`, or to the local head-end if that is kNoLink.
@@ -98,7 +148,7 @@ class Signaling {
   void send_upstream(LinkId in_link, Message message) {
     if (in_link == kNoLink) {
       head_end_messages_.emplace_back(std::move(message));
-    } else {
+    } else if (in_link != kLostLink) {
       outboxes_.at(in_link).add(std::move(message));
     }
   }
@@ -114,12 +164,14 @@ class Signaling {
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
   std::deque<std::pair<LspId, std::size_t>> unnotified_victims_;  // A claimant, and the next victim's index.
+  RepairChanges repairs_;
   std::vector<MoveDecline> move_declines_;
   std::vector<LinkId> refusing_links_;
 
   std::uint64_t sent_message_count_ = 0;
   std::uint64_t refused_path_count_ = 0;
   std::uint64_t crankback_count_ = 0;
+  std::uint64_t refused_repair_count_ = 0;
 };
 
 }  // namespace pomona

@@ -49,7 +49,7 @@ void Signaling::handle_message(NoticeMessage notice, LinkId link) {
 }
 
 void Signaling::forward_decline(const Hop& hop, NoticeMessage notice) {
-  if (hop.out_link == kNoLink) {
+  if (!hop.has_next_hop()) {
     return;
   }
   if (hop.out_link == notice.link) {
@@ -85,9 +85,9 @@ void Signaling::handle_message(ProbeMessage probe, LinkId link) {
 
 void Signaling::forward_probe(const Hop& hop, ProbeMessage probe) {
   probe.hops.push_back({settings_.name, probe.label, hop.out_link, hop.out_label});
-  if (hop.out_link == kNoLink) {
+  if (!hop.has_next_hop()) {
     probe.is_returning = true;
-    probe.is_complete = true;
+    probe.is_complete = hop.out_link == kNoLink;
     send_upstream(hop.in_link, std::move(probe));
   } else {
     probe.label = hop.out_label;

@@ -7,13 +7,14 @@
 namespace pomona {
 
 HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-                 RequestLog& log, const PlanHints& hints, std::uint64_t boot_id)
+                 RequestLog& log, std::uint64_t boot_id)
     : context_(context),
+      settings_(settings),
       network_(network),
       signaling_(signaling),
       table_(context, settings, network),
       groups_(context, settings, network),
-      selector_(context, settings, network, table_, hints),
+      selector_(context, settings, network, table_),
       engine_(context, settings, network, signaling, table_, selector_, boot_id),
       path_hints_(context, log, table_),
       lifecycle_(context, settings, network, signaling, table_, engine_, path_hints_),
@@ -42,6 +43,11 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty()) {
     handle_lost_edges(changes.lost_edges);
   }
+  // The index of an edge that has left the graph may be reused.
+  if (const std::uint64_t version = network_.get_graph().get_structure_version();
+      std::exchange(structure_version_, version) != version) {
+    expire_repairs(kNever);
+  }
   if (!changes.gained_edges.empty() || changes.has_cleared_drain || changes.has_attribute_change) {
     engine_.handle_topology_changed();
   } else if (changes.has_bandwidth_increase) {
@@ -62,6 +68,7 @@ void HeadEnd::handle_messages() {
 
 void HeadEnd::run_due_work() {
   tracer_.expire_probes();
+  expire_repairs(context_.now.monotonic);
   loader_.run_due_steps();
   if (!loader_.has_due_step() && network_.get_loading_end_time() <= context_.now.monotonic) {
     moves_.run_due_work();
@@ -83,6 +90,7 @@ TimePoint HeadEnd::get_next_deadline() const {
                                     ? context_.now.monotonic
                                     : std::min(engine_.get_next_deadline(), moves_.get_next_deadline());
   return std::min({std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline(),
+                   repair_deadlines_.empty() ? kNever : repair_deadlines_.begin()->first,
                    requests_.get_next_deadline(), path_hints_.get_next_deadline()});
 }
 
@@ -135,7 +143,8 @@ void HeadEnd::handle_message(const PathErrMessage& error) {
   if (is_attempt(role)) {
     engine_.handle_path_error(*tunnel, role, error);
   } else {
-    handle_link_failure(*tunnel, role, network_.record_path_error(tunnel->find_lsp(role)->edges, error));
+    handle_link_failure(*tunnel, role, network_.record_path_error(tunnel->find_lsp(role)->edges, error),
+                        error.planned_route);
   }
 }
 
@@ -176,8 +185,26 @@ void HeadEnd::handle_message(const EvidenceMessage& evidence) {
   }
 }
 
-// The flooded record of a failure may overtake its PathErr, and is all that arrives if the PathErr is lost
-// too.
+void HeadEnd::handle_message(RepairedMessage repaired) {
+  const auto [tunnel, role] = find_owner(repaired.lsp);
+  if (tunnel == nullptr) {
+    return;
+  }
+  Lsp lsp{repaired.lsp, tunnel->find_lsp(role)->demand,
+          network_.resolve_route(table_.get_own_id(), repaired.route)};
+  // The bypass is from another router's TED, and the tunnel may have gained a diverse partner since its
+  // setup.
+  if (role == LspRole::kActive && lsp.edges.size() == repaired.route.size() &&
+      selector_.is_permitted(*tunnel, lsp)) {
+    lifecycle_.finish_repair(*tunnel, std::move(lsp.edges), std::move(repaired.route), repaired.is_planned);
+  } else {
+    handle_lsp_lost(*tunnel, role, ChangeCause::kLinkFailure,
+                    {ReasonCode::kLinkDown, "a link failed, and the repaired path cannot be used"});
+  }
+}
+
+// A record must not overtake the repair of an active LSP. The router before the failure sends a PathErr if no
+// repair comes, so the deadline here matters only if that is lost too.
 void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
   std::ranges::sort(lost_edges);
   const auto is_lost = [&](EdgeIndex edge) { return std::ranges::binary_search(lost_edges, edge); };
@@ -185,15 +212,31 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
     Tunnel& tunnel = entry.second;
     tunnel.for_each_lsp([&](const Lsp& lsp, LspRole role) {
       if (const auto edge = std::ranges::find_if(lsp.edges, is_lost); edge != lsp.edges.end()) {
-        handle_link_failure(tunnel, role, *edge);
+        if (role != LspRole::kActive || !lsp.is_repairable || !settings_.restoration.repairs_segments()) {
+          handle_link_failure(tunnel, role, *edge);
+        } else if (std::exchange(tunnel.active->lost_edge, *edge) == kNoEdge) {
+          repair_deadlines_.emplace(context_.now.monotonic + settings_.timers.keepalive_interval +
+                                        kMaxWakeupDelay + 2 * network_.measure_path(lsp.edges).delay,
+                                    tunnel.id);
+        }
       }
     });
   }
 }
 
-void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason) {
+void HeadEnd::expire_repairs(TimePoint time) {
+  while (!repair_deadlines_.empty() && repair_deadlines_.begin()->first <= time) {
+    Tunnel* tunnel = table_.find(repair_deadlines_.extract(repair_deadlines_.begin()).mapped());
+    if (tunnel != nullptr && tunnel->active && tunnel->active->lost_edge != kNoEdge) {
+      handle_link_failure(*tunnel, LspRole::kActive, tunnel->active->lost_edge);
+    }
+  }
+}
+
+void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason,
+                              PlannedRoute planned_route) {
   if (role == LspRole::kActive) {
-    lifecycle_.take_down(tunnel, cause, std::move(reason));
+    lifecycle_.take_down(tunnel, cause, std::move(reason), std::move(planned_route));
   } else if (role == LspRole::kUncommitted) {
     lifecycle_.release_change(tunnel);
   } else {
@@ -201,9 +244,10 @@ void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, R
   }
 }
 
-void HeadEnd::handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge) {
+void HeadEnd::handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge, PlannedRoute planned_route) {
   handle_lsp_lost(tunnel, role, ChangeCause::kLinkFailure,
-                  {ReasonCode::kLinkDown, network_.describe_link(edge) + " failed"});
+                  {ReasonCode::kLinkDown, network_.describe_link(edge) + " failed"},
+                  std::move(planned_route));
 }
 
 }  // namespace pomona

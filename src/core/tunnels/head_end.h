@@ -12,7 +12,7 @@ namespace pomona {
 class HeadEnd {
  public:
   HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-          RequestLog& log, const PlanHints& hints, std::uint64_t boot_id);
+          RequestLog& log, std::uint64_t boot_id);
 
   // Takes on the tunnels of the request log, and drops all others. Called with the own disk's entries if
   // catch-up is slow, and again when it has finished.
@@ -60,12 +60,17 @@ class HeadEnd {
   void handle_message(const PathErrMessage& error);
   void handle_message(const NoticeMessage& notice);
   void handle_message(const EvidenceMessage& evidence);
+  void handle_message(RepairedMessage repaired);
   void handle_message(const ProbeMessage& probe) { tracer_.handle_probe(probe); }
   void handle_lost_edges(std::vector<EdgeIndex> lost_edges);
-  void handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason);
-  void handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge);
+  void handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason,
+                       PlannedRoute planned_route = {});
+  void handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge, PlannedRoute planned_route = {});
+  // Takes down the tunnels that have awaited a repair up to `time`.
+  void expire_repairs(TimePoint time);
 
   Context& context_;
+  const RouterSettings& settings_;
   TeDatabase& network_;
   Signaling& signaling_;
   TunnelTable table_;
@@ -79,6 +84,8 @@ class HeadEnd {
   RequestHandler requests_;
   TunnelPreviewer previewer_;
   TunnelTracer tracer_;
+  std::multimap<TimePoint, TunnelId> repair_deadlines_;
+  std::uint64_t structure_version_ = 0;
 };
 
 }  // namespace pomona

@@ -11,30 +11,12 @@
 namespace pomona {
 namespace {
 
-using std::chrono::milliseconds;
-
 constexpr std::uint32_t kCrankbackBudget = 3;
 constexpr std::uint32_t kMaxPartnerMoves = 2;
 // An optional move must shorten the path by more than this, so equal paths never trade tunnels.
 constexpr std::uint64_t kHysteresisPercent = 1;
 // This long after a link went down or came up, others may still be coming up: link-up is damped by up to 3 s.
 constexpr Duration kTopologySettlingTime = std::chrono::seconds(4);
-// A tunnel that the plan has no room for lets the planned ones reserve first. Under shortage it also waits
-// for the next bandwidth records, because it would otherwise try every link that has just filled.
-constexpr Duration kUnplannedWait = milliseconds(60);
-constexpr Duration kShortageSearchWait = milliseconds(300);
-// For the failure notices and teardowns of a cut to pass.
-constexpr Duration kReleaseWait = milliseconds(30);
-// If a plan under shortage is out of date, the tunnels that come last are refused.
-constexpr Duration kWaitPerPriority = milliseconds(3);
-
-// A plan under shortage has no spare room, so a Path that overtook a teardown would be refused, and its
-// detour would displace other tunnels. A preemption also lets those pass that the plan gave the free
-// bandwidth.
-Duration compute_plan_wait(const PlanHint& hint, Priority priority) {
-  return (hint.has_shortage ? kReleaseWait + priority * kWaitPerPriority : Duration{}) +
-         (hint.needs_preemption ? kReleaseWait : Duration{});
-}
 
 bool is_optional(const Setup& setup) {
   return setup.cause == ChangeCause::kCongestion || setup.cause == ChangeCause::kReoptimization;
@@ -43,8 +25,8 @@ bool is_optional(const Setup& setup) {
 }  // namespace
 
 PathSelector::PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network,
-                           TunnelTable& table, const PlanHints& hints)
-    : context_(context), settings_(settings), network_(network), table_(table), hints_(hints) {}
+                           TunnelTable& table)
+    : context_(context), settings_(settings), network_(network), table_(table) {}
 
 Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) const {
   const SearchStage stage = setup.cursor.stage;
@@ -84,9 +66,6 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
       is_optional(setup) ? ReserveMode::kUncongestedOnly : ReserveMode::kUnreservedOnly;
   if (setup.cause == ChangeCause::kDiversity) {
     return NoPath{};  // Only the suggested route leaves the partner a diverse path.
-  }
-  if (std::optional<Selection> selection = consult_plan(tunnel, setup, query)) {
-    return std::move(*selection);
   }
   if (std::optional<Path> path = search_path(setup, query)) {
     if (setup.cause == ChangeCause::kDrain &&
@@ -204,39 +183,6 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
   }
 }
 
-std::optional<Selection> PathSelector::consult_plan(const Tunnel& tunnel, const Setup& setup,
-                                                    PathQuery query) const {
-  if (!settings_.restoration.plans || !setup.follows_link_failure || setup.plan_use != PlanUse::kUnread) {
-    return std::nullopt;
-  }
-  const FailureDiagnosis& diagnosis = network_.get_diagnosis();
-  const PlanHint* hint = hints_.find(diagnosis.suspects, tunnel.id);
-  const PlanHint* likely_hint = hint != nullptr ? hint : hints_.find(diagnosis.unconfirmed_srlgs, tunnel.id);
-  if (likely_hint == nullptr) {
-    return std::nullopt;
-  }
-  if (const TimePoint due_time = setup.started + compute_plan_wait(*likely_hint, setup.demand->spec.priority);
-      context_.now.monotonic < due_time) {
-    return Postponement{due_time};
-  }
-  if (hint == nullptr) {
-    return std::nullopt;
-  }
-  if (hint->edges.empty()) {
-    return Postponement{setup.started + (hint->has_shortage ? kShortageSearchWait : kUnplannedWait), true};
-  }
-  // The plan counts on what the cut releases, which the database does not show, so bandwidth is not checked.
-  query.honors_avoided = true;
-  if (!is_permitted(query, hint->edges)) {
-    return std::nullopt;
-  }
-  SelectedPath path = make_selected(
-      tunnel, setup, hint->edges,
-      hint->needs_preemption && may_preempt(setup) ? ReserveMode::kPreempt : ReserveMode::kUnreservedOnly);
-  path.is_planned = true;
-  return path;
-}
-
 std::optional<Path> PathSelector::search_path(const Setup& setup, PathQuery query) const {
   const auto find_path = [&] { return network_.get_finder().find_path(network_.get_bandwidth(), query); };
   if (network_.has_avoided_edges()) {
@@ -307,7 +253,7 @@ SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setu
                                   !table_.find_partners(tunnel.id, setup.demand->diverse_from).empty();
   const bool allows_crankback = settings_.restoration.detours && setup.purpose == SetupPurpose::kRestore &&
                                 admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&
-                                setup.plan_use != PlanUse::kHasNoCapacity;
+                                setup.search_from == TimePoint::min();
   return {std::move(edges), admission, is_head_end_routed, allows_crankback ? kCrankbackBudget : 0};
 }
 

@@ -1,12 +1,11 @@
 // The head-end's routing policy: which path a setup tries next. It changes no tunnel and no setup.
 //
-// In order: a path suggested with the setup, the hint of an SRLG plan, a search that avoids the suspected
+// In order: a path suggested with the setup, a search that avoids the suspected
 // conduit, a search that does not, moving a diverse partner out of the way, and preemption.
 #pragma once
 
 #include <variant>
 
-#include "core/tunnels/plan_hints.h"
 #include "core/tunnels/tunnel_query.h"
 
 namespace pomona {
@@ -16,24 +15,17 @@ struct SelectedPath {
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
   std::uint32_t crankback_budget = 0;
-  bool is_planned = false;
   std::optional<PartnerMove> partner_move;
-};
-
-struct Postponement {
-  TimePoint until;
-  bool has_no_planned_capacity = false;
 };
 
 struct NoPath {};
 
 // A SearchCursor is the step to continue with. A Reason ends the stage kExplanation, which the caller enters.
-using Selection = std::variant<SelectedPath, Postponement, NoPath, SearchCursor, Reason>;
+using Selection = std::variant<SelectedPath, NoPath, SearchCursor, Reason>;
 
 class PathSelector {
  public:
-  PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network, TunnelTable& table,
-               const PlanHints& hints);
+  PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network, TunnelTable& table);
 
   // Runs the step at setup.cursor.
   [[nodiscard]] Selection select_path(const Tunnel& tunnel, const Setup& setup) const;
@@ -55,8 +47,6 @@ class PathSelector {
   void apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] Selection select_unreserved_path(const Tunnel& tunnel, const Setup& setup,
                                                  const PathQuery& query) const;
-  [[nodiscard]] std::optional<Selection> consult_plan(const Tunnel& tunnel, const Setup& setup,
-                                                      PathQuery query) const;
   [[nodiscard]] Selection select_partner_move(const Tunnel& tunnel, const Setup& setup,
                                               const TunnelQuery& query) const;
   [[nodiscard]] Selection explain_failure(const Tunnel& tunnel, const Setup& setup) const;
@@ -72,7 +62,6 @@ class PathSelector {
   const RouterSettings& settings_;
   TeDatabase& network_;
   TunnelTable& table_;
-  const PlanHints& hints_;
 };
 
 }  // namespace pomona

@@ -62,6 +62,9 @@ void SetupEngine::start_setup(Tunnel& tunnel, SetupGoal goal) {
   slot->started = context_.now.monotonic;
   slot->cursor = make_first_cursor(*slot);
   queue_.insert(make_key(tunnel, *slot));
+  if (slot->search_from > context_.now.monotonic) {
+    set_phase(tunnel, *slot, SetupPhase::kBackingOff, slot->search_from);
+  }
 }
 
 void SetupEngine::cancel_setup(Tunnel& tunnel, SetupPurpose purpose) {
@@ -268,8 +271,6 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     queue_.erase(make_key(tunnel, setup));
     setup.cursor = *cursor;
     queue_.insert(make_key(tunnel, setup));
-  } else if (const auto* postponement = std::get_if<Postponement>(&selection)) {
-    postpone_setup(tunnel, setup, *postponement);
   } else if (auto* reason = std::get_if<Reason>(&selection)) {
     if (purpose != SetupPurpose::kRestore) {
       SetupResult result = finish_setup(tunnel, purpose);
@@ -297,10 +298,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   setup.admission = path.admission;
   setup.partner_move = std::move(path.partner_move);
   setup.partner_move_count += setup.partner_move ? 1 : 0;
-  if (path.is_planned) {
-    setup.plan_use = PlanUse::kRead;
-    setup.trace.used_plan = true;
-  }
+  setup.trace.used_plan = setup.is_planned && network_.make_route(path.edges) == setup.suggested_route;
 
   // The own link needs no estimate, and a link shared with another own LSP takes little or nothing more.
   setup.pending_edges.assign(path.edges.begin() + 1, path.edges.end());
@@ -312,7 +310,11 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   network_.add_pending(setup.pending_edges, demand.spec.bandwidth_mbps);
 
   const Duration round_trip = 2 * network_.measure_path(path.edges).delay;
-  setup.lsp = {{tunnel.id, ++last_lsp_id_}, setup.demand, path.edges, network_.make_route(path.edges)};
+  setup.lsp = {{tunnel.id, ++last_lsp_id_},
+               setup.demand,
+               path.edges,
+               network_.make_route(path.edges),
+               !path.is_head_end_routed};
   const Duration timeout = path.admission == ReserveMode::kPreempt ? kClaimTimeout : kSetupTimeout;
   set_phase(tunnel, setup, SetupPhase::kSignaling, now + round_trip + timeout);
   // Waiting at a full link costs up to a round trip, which a restoration spends only when it has no
@@ -331,14 +333,6 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                           .crankback_budget = path.crankback_budget,
                           .explicit_route = setup.lsp->route,
                           .constraints = demand.constraints});
-}
-
-void SetupEngine::postpone_setup(Tunnel& tunnel, Setup& setup, Postponement postponement) {
-  if (postponement.has_no_planned_capacity) {
-    setup.plan_use = PlanUse::kHasNoCapacity;
-    tunnel.released.clear();  // The planned tunnels will have taken it.
-  }
-  set_phase(tunnel, setup, SetupPhase::kBackingOff, postponement.until);
 }
 
 bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {

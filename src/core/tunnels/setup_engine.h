@@ -90,7 +90,6 @@ class SetupEngine {
 
   [[nodiscard]] std::optional<SetupResult> run_search_step(Tunnel& tunnel, SetupPurpose purpose);
   void send_path(Tunnel& tunnel, Setup& setup, SelectedPath path);
-  void postpone_setup(Tunnel& tunnel, Setup& setup, Postponement postponement);
   void block_setup(Tunnel& tunnel, Setup& setup);
   void retry_setup(Tunnel& tunnel, Setup& setup);
   void handle_timer(Tunnel& tunnel, Setup& setup);

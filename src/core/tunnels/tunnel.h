@@ -24,12 +24,14 @@ struct Demand {
 
 std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec);
 
-// A path that has been signaled. Its edges are usable: an LSP ends when one of them leaves the database.
+// A path that has been signaled. Its edges are usable, unless it awaits a repair.
 struct Lsp {
   LspId id;
   std::shared_ptr<const Demand> demand;
   EdgeList edges;
   Route route;
+  bool is_repairable = false;
+  EdgeIndex lost_edge = kNoEdge;  // Set while it awaits a repair.
 };
 
 // In the order of service.
@@ -46,10 +48,12 @@ struct SetupGoal {
   std::shared_ptr<const Demand> demand;
   TimePoint preempt_from = kNever;  // Before this time a search may not preempt.
   TimePoint deadline = kNever;
-  std::vector<LinkId> links_to_leave;  // For a move that link owners asked for.
-  Route suggested_route;               // Tried once, as soon as it is up and meets the constraints.
-  bool allows_drained = false;         // As a last resort.
-  bool follows_link_failure = false;   // So the plan of the failed SRLG may have a hint.
+  std::vector<LinkId> links_to_leave;        // For a move that link owners asked for.
+  Route suggested_route;                     // Tried once, as soon as it is up and meets the constraints.
+  bool allows_drained = false;               // As a last resort.
+  bool follows_link_failure = false;         // So `suggested_route` is the route that has failed.
+  TimePoint search_from = TimePoint::min();  // The setup waits until then.
+  bool is_planned = false;                   // `suggested_route` is from the plan of the failure.
 };
 
 enum class SetupPhase : std::uint8_t {
@@ -75,8 +79,6 @@ struct SearchCursor {
   std::size_t index = 0;  // Of the partner, or of the step of the explanation.
 };
 
-enum class PlanUse : std::uint8_t { kUnread, kRead, kHasNoCapacity };
-
 // A diverse path exists once `partner` has moved to `route`.
 struct PartnerMove {
   TunnelId partner{};
@@ -94,7 +96,6 @@ struct Setup : SetupGoal {
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
   bool was_blocked = false;
   bool has_tried_suggestion = false;
-  PlanUse plan_use = PlanUse::kUnread;
   TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.
 
   // The current attempt.
@@ -190,7 +191,9 @@ struct Tunnel {
 
   [[nodiscard]] bool is_up() const { return active && unconfirmed_since == kNever; }
   // Whether it has an active LSP, and no other LSP is on its way.
-  [[nodiscard]] bool is_idle() const { return active && !uncommitted && !reroute && !change; }
+  [[nodiscard]] bool is_idle() const {
+    return active && active->lost_edge == kNoEdge && !uncommitted && !reroute && !change;
+  }
   // Returns nullptr if no LSP has `role`.
   [[nodiscard]] const Lsp* find_lsp(LspRole role) const;
   [[nodiscard]] std::optional<LspRole> find_role(LspId lsp) const;

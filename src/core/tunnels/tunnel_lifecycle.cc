@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "core/model/link_state_timing.h"
+
 namespace pomona {
 
 TunnelLifecycle::TunnelLifecycle(Context& context, const RouterSettings& settings, TeDatabase& network,
@@ -91,7 +93,8 @@ void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed) {
                        is_confirmed ? "the path is confirmed again" : tunnel.reason->message);
 }
 
-void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason) {
+void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason,
+                                PlannedRoute planned_route) {
   const bool is_start = cause == ChangeCause::kStart;
   // After a restart, the TED shows this head-end's old reservations until the link owners advertise again.
   SetupGoal goal{
@@ -108,8 +111,20 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
   if (is_start || cause == ChangeCause::kLinkFailure) {
     goal.suggested_route = tunnel.last_route;
   }
+  const bool has_no_capacity = planned_route && planned_route->empty();
+  if (has_no_capacity) {
+    // Until the next bandwidth records, it would try every link that the planned tunnels have just filled.
+    goal.search_from = context_.now.monotonic + get_restoration_time(settings_.timers);
+  } else if (planned_route) {
+    goal.suggested_route = std::move(*planned_route);
+    goal.follows_link_failure = false;
+    goal.is_planned = true;
+  }
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel, cause);
+  if (has_no_capacity) {
+    tunnel.released.clear();
+  }
   tunnel.move_requests.clear();
   tunnel.path_changed = context_.now.wall;
   tunnel.reason = std::move(reason);
@@ -132,6 +147,21 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel, cause);
   tunnel.active = std::move(lsp);
+  record_activation(tunnel, cause, trace);
+}
+
+// The tunnel has not been reported down, so only its history records the outage.
+void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, Route route, bool is_planned) {
+  table_.add_history_entry(tunnel, false, ChangeCause::kLinkFailure, "a link failed");
+  tunnel.active->edges = std::move(edges);
+  tunnel.active->route = std::move(route);
+  tunnel.active->lost_edge = kNoEdge;
+  tunnel.unconfirmed_since = kNever;
+  tunnel.path_changed = context_.now.wall;
+  record_activation(tunnel, ChangeCause::kRestoration, {.used_plan = is_planned});
+}
+
+void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace) {
   path_hints_.schedule_save(tunnel.id, cause == ChangeCause::kRestoration);
   tunnel.last_route = {};
   tunnel.reason.reset();

@@ -29,12 +29,14 @@ class TunnelLifecycle {
   // Reports the tunnel up on `lsp`, which every hop has admitted for tunnel.saved. It replaces the active
   // LSP, and ends a restoration or a move that is still running.
   void activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
+  // The active LSP has been repaired, and now takes `edges`.
+  void finish_repair(Tunnel& tunnel, EdgeList edges, Route route, bool is_planned);
   void cancel_move(Tunnel& tunnel);
 
   // The evidence for the active LSP has expired or returned. The reservation stays in both cases.
   void set_confirmed(Tunnel& tunnel, bool is_confirmed);
   // Reports the tunnel down, releases its path and starts its restoration.
-  void take_down(Tunnel& tunnel, ChangeCause cause, Reason reason);
+  void take_down(Tunnel& tunnel, ChangeCause cause, Reason reason, PlannedRoute planned_route = {});
 
   void mark_settled(TunnelId id) { settled_tunnels_.push_back(id); }
   // Returns the tunnels whose setups have ended since the last call, which may now need a move.
@@ -42,6 +44,7 @@ class TunnelLifecycle {
   [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }
 
  private:
+  void record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace);
   void release_active(Tunnel& tunnel, ChangeCause cause);
 
   Context& context_;

@@ -112,11 +112,16 @@ std::vector<Tunnel*> TunnelTable::find_partners(TunnelId tunnel, std::optional<T
 
 void TunnelTable::record_change(Tunnel& tunnel, ChangeCause cause, std::string message,
                                 const SetupTrace& trace) {
+  add_history_entry(tunnel, tunnel.is_up(), cause, std::move(message));
+  publish_event(tunnel, get_state(tunnel), cause, trace);
+}
+
+void TunnelTable::add_history_entry(Tunnel& tunnel, bool is_up, ChangeCause cause,
+                                    std::string message) const {
   if (tunnel.history.size() == kMaxHistorySize) {
     tunnel.history.erase(tunnel.history.begin());
   }
-  tunnel.history.push_back({context_.now.wall, tunnel.is_up(), cause, std::move(message)});
-  publish_event(tunnel, get_state(tunnel), cause, trace);
+  tunnel.history.push_back({context_.now.wall, is_up, cause, std::move(message)});
 }
 
 void TunnelTable::record_deletion(const Tunnel& tunnel) {

@@ -35,6 +35,8 @@ class TunnelTable {
 
   // Records the tunnel's present state in its history, and as an event.
   void record_change(Tunnel& tunnel, ChangeCause cause, std::string message, const SetupTrace& trace = {});
+  // Publishes no event.
+  void add_history_entry(Tunnel& tunnel, bool is_up, ChangeCause cause, std::string message) const;
   void record_deletion(const Tunnel& tunnel);
 
   // Events start when the request log has caught up: before that, a tunnel may never have been committed.

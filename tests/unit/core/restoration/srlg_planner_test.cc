@@ -10,6 +10,9 @@ namespace pomona {
 namespace {
 
 // A ring whose link from r0 to r1 is a conduit, so each search visits all routers.
+// For the route of the plan to the router that has reported the link.
+constexpr std::uint64_t kReplySearchCount = 1;
+
 class SrlgPlannerTest : public testing::Test {
  protected:
   static constexpr int kRouterCount = 200;
@@ -82,14 +85,14 @@ TEST_F(SrlgPlannerTest, SmallPlanRunsWithoutAPause) {
   report_tunnels(1000, 1);
 
   EXPECT_EQ(complete_plan(), Duration{});
-  EXPECT_EQ(network.get_finder().get_search_count(), 1000);
+  EXPECT_EQ(network.get_finder().get_search_count(), 1000 + kReplySearchCount);
 }
 
 TEST_F(SrlgPlannerTest, SearchesBeyondTheBurstArePaced) {
   report_tunnels(20'000, 1);
 
   EXPECT_GT(complete_plan(), std::chrono::seconds(1));
-  EXPECT_EQ(network.get_finder().get_search_count(), 20'000);
+  EXPECT_EQ(network.get_finder().get_search_count(), 20'000 + kReplySearchCount);
 }
 
 TEST_F(SrlgPlannerTest, PlanWaitsForTokensBeforeItStartsAndThenRunsWithoutAPause) {
@@ -107,7 +110,7 @@ TEST_F(SrlgPlannerTest, SrlgWithTooManyHopsIsNotSearched) {
   report_tunnels(4000, 100);
 
   complete_plan();
-  EXPECT_EQ(network.get_finder().get_search_count(), 0);
+  EXPECT_EQ(network.get_finder().get_search_count(), kReplySearchCount);
 }
 
 }  // namespace

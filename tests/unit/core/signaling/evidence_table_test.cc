@@ -63,7 +63,8 @@ TEST_F(EvidenceTableTest, AgeOfAReusedLabelConfirmsNothing) {
 TEST_F(EvidenceTableTest, RemovingAHopKeepsTheNewOwnerOfItsOutgoingLabel) {
   table.confirm_hop(kLabel + 1, kOutLink, kOutLabel, 100, kDownstreamLimit);
   ASSERT_TRUE(table.start_watching(kLabel + 1, kStart));
-  table.remove_hop(kLabel, kInLink, kOutLink, kOutLabel);
+  table.unbind_hop(kLabel, kOutLink, kOutLabel);
+  table.stop_listing(kLabel, kInLink);
   receive_age(kStart + 1s, 1);
   EXPECT_THAT(table.take_changes(kStart + 2s), IsEmpty());
 }
@@ -75,7 +76,8 @@ TEST_F(EvidenceTableTest, HopIsListedFromItsResvUntilItsRemoval) {
   EXPECT_THAT(table.list_ages(kInLink, 10, kStart + 350ms), ElementsAre(encode_age(kLabel, 301)));
   table.set_timing(kInLink, {.received_at = kStart + 1h});
   EXPECT_THAT(table.list_ages(kInLink, 10, kStart + 1h), ElementsAre(encode_age(kLabel, 4095)));
-  table.remove_hop(kLabel, kInLink, kOutLink, kOutLabel);
+  table.unbind_hop(kLabel, kOutLink, kOutLabel);
+  table.stop_listing(kLabel, kInLink);
   EXPECT_THAT(table.list_ages(kInLink, 10, kStart + 1h), IsEmpty());
 }
 

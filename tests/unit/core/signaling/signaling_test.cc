@@ -104,7 +104,8 @@ TEST_F(SignalingTest, SetupThatEndsBeforeItsPathLeavesSendsNothing) {
   EXPECT_EQ(batch.ByteSizeLong(), 0);
 }
 
-TEST_F(SignalingTest, LostAdjacencyReleasesBothSides) {
+TEST_F(SignalingTest, LostAdjacencyReleasesBothSidesWhereNothingIsRepaired) {
+  b.settings.restoration = c.settings.restoration = {.detours = false, .plans = false};
   start_setup("t", 100);
   deliver_all();
   b.signaling->handle_adjacency_down(link_bc);

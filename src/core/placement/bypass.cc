@@ -1,0 +1,100 @@
+#include "core/placement/bypass.h"
+
+#include <algorithm>
+
+#include "core/paths/path_check.h"
+
+namespace pomona {
+namespace {
+
+using NodeList = absl::InlinedVector<NodeIndex, 24>;
+
+NodeList list_nodes(const Graph& graph, std::span<const EdgeIndex> path) {
+  NodeList nodes{graph.get_edge(path.front()).from};
+  for (const EdgeIndex edge : path) {
+    nodes.push_back(graph.get_edge(edge).to);
+  }
+  return nodes;
+}
+
+// Cuts `found` from its last router on the prefix to its first one on the suffix.
+Bypass trim_to_bypass(const Graph& graph, const NodeList& nodes, LostRange lost,
+                      std::span<const EdgeIndex> found) {
+  const auto find_index = [&](NodeIndex node) {
+    return static_cast<std::uint32_t>(std::ranges::find(nodes, node) - nodes.begin());
+  };
+  Bypass bypass{.branch_index = find_index(graph.get_edge(found.front()).from)};
+  for (const EdgeIndex edge : found) {
+    bypass.edges.push_back(edge);
+    const std::uint32_t index = find_index(graph.get_edge(edge).to);
+    if (index <= lost.begin) {
+      bypass = {.branch_index = index};
+    } else if (index < nodes.size()) {
+      bypass.merge_index = index;
+      break;
+    }
+  }
+  return bypass;
+}
+
+}  // namespace
+
+EdgeList Bypass::apply(std::span<const EdgeIndex> path) const {
+  EdgeList result(path.begin(), path.begin() + branch_index);
+  result.insert(result.end(), edges.begin(), edges.end());
+  result.insert(result.end(), path.begin() + merge_index, path.end());
+  return result;
+}
+
+LostRange find_lost_range(const BandwidthView& view, std::span<const EdgeIndex> excluded_edges,
+                          std::span<const EdgeIndex> path) {
+  LostRange lost;
+  for (std::uint32_t index = 0; index < path.size(); ++index) {
+    const Edge& edge = view.get_graph().get_edge(path[index]);
+    if (!edge.is_usable || view.is_avoided(path[index]) || view.is_avoided(edge.reverse) ||
+        std::ranges::count(excluded_edges, path[index]) > 0) {
+      lost = {lost.end == 0 ? index : lost.begin, index + 1};
+    }
+  }
+  return lost;
+}
+
+std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view, PathQuery query,
+                                  std::span<const EdgeIndex> path, LostRange lost, BypassWindow window) {
+  const Graph& graph = view.get_graph();
+  const NodeList nodes = list_nodes(graph, path);
+  const std::size_t source_index = lost.begin - std::min(lost.begin, window.upstream_edge_count);
+  const std::size_t destination_index =
+      std::min<std::size_t>(lost.end + window.downstream_edge_count, path.size());
+  absl::InlinedVector<Credit, 24> credits;
+  for (const EdgeIndex edge : path.subspan(source_index, destination_index - source_index)) {
+    credits.push_back({edge, query.bandwidth_mbps});
+  }
+  // A lost edge is no bypass, even where only its neighbors show that it is lost.
+  absl::InlinedVector<EdgeIndex, 48> excluded_edges(query.excluded_edges.begin(), query.excluded_edges.end());
+  excluded_edges.insert(excluded_edges.end(), path.begin() + lost.begin, path.begin() + lost.end);
+  query.source = nodes[source_index];
+  query.destination = nodes[destination_index];
+  query.credits = credits;
+  query.excluded_edges = excluded_edges;
+  query.excluded_nodes = std::span(nodes).subspan(lost.begin + 1, lost.end - lost.begin - 1);
+  query.honors_avoided = true;
+  // A wider window may avoid the drain.
+  query.allows_drained = source_index == 0 && destination_index == path.size();
+  const std::optional<Path> found = finder.find_path(view, query);
+  if (!found || found->edges.empty()) {
+    return std::nullopt;
+  }
+  Bypass bypass = trim_to_bypass(graph, nodes, lost, found->edges);
+  const PathQuery whole{.source = nodes.front(),
+                        .destination = nodes.back(),
+                        .level = AdmissionLevel::kIgnoreBandwidth,
+                        .constraints = query.constraints,
+                        .allows_drained = true};
+  if (check_path(view, whole, bypass.apply(path))) {
+    return std::nullopt;
+  }
+  return bypass;
+}
+
+}  // namespace pomona

@@ -1,0 +1,38 @@
+// A bypass replaces the part of a path around a failure, and keeps the prefix and the suffix. Its inner
+// routers are not on the path, so the LSP keeps its ID, and only the bypass needs admission.
+#pragma once
+
+#include "core/paths/path_finder.h"
+
+namespace pomona {
+
+// Replaces the edges from `branch_index` up to, but without, `merge_index`.
+struct Bypass {
+  std::uint32_t branch_index = 0;
+  std::uint32_t merge_index = 0;
+  EdgeList edges;
+
+  [[nodiscard]] EdgeList apply(std::span<const EdgeIndex> path) const;
+};
+
+// The edges of a path from the first lost one up to the last.
+struct LostRange {
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+};
+
+// An edge is lost if it is down, excluded, or avoided in either direction. The range is empty if none is.
+LostRange find_lost_range(const BandwidthView& view, std::span<const EdgeIndex> excluded_edges,
+                          std::span<const EdgeIndex> path);
+
+// How many edges before and after the lost range a search may replace.
+struct BypassWindow {
+  std::uint32_t upstream_edge_count = kMaxHopCount;
+  std::uint32_t downstream_edge_count = kMaxHopCount;
+};
+
+// `query` gives the bandwidth, the constraints of the whole path and the exclusions. `lost` is not empty.
+std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view, PathQuery query,
+                                  std::span<const EdgeIndex> path, LostRange lost, BypassWindow window);
+
+}  // namespace pomona

@@ -1,0 +1,64 @@
+#include "core/restoration/failure_notifier.h"
+
+#include <algorithm>
+
+namespace pomona {
+
+void FailureNotifier::handle_adjacency_down(LinkId link) {
+  pending_.erase(link);
+  const EdgeIndex edge = network_.get_graph().find_edge(network_.get_own_node(), link);
+  if (edge != kNoEdge && network_.get_graph().get_edge(edge).is_usable && network_.record_failure(edge)) {
+    forward_failure(edge, link);
+  }
+}
+
+void FailureNotifier::handle_notification(const wire::FailureNotification& notification,
+                                          LinkId arrival_link) {
+  const Graph& graph = network_.get_graph();
+  const EdgeIndex edge =
+      graph.find_edge(graph.find_node(RouterId{notification.router()}), LinkId{notification.link()});
+  // Another adjacency ID means that a record has superseded the notification.
+  if (edge != kNoEdge && graph.get_edge(edge).is_usable &&
+      graph.get_details(edge).adjacency_id == notification.adjacency_id() && network_.record_failure(edge)) {
+    forward_failure(edge, arrival_link);
+  }
+}
+
+void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame) {
+  auto entry = pending_.extract(link);
+  for (wire::FailureNotification& notification : entry.mapped()) {
+    *frame.add_failures() = std::move(notification);
+  }
+}
+
+// It reaches the sites at the ends of the link's SRLGs. A link without one more likely fails with the router
+// at its far end, so then it reaches the sites of that router's neighbors.
+void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
+  const Graph& graph = network_.get_graph();
+  SrlgIndex& index = network_.get_srlg_index();
+  absl::InlinedVector<NodeIndex, 64> ends;
+  for (const GroupId srlg : graph.get_srlgs(edge)) {
+    for (const EdgeIndex member : graph.find_srlg_edges(srlg)) {
+      ends.push_back(graph.get_edge(member).from);
+    }
+  }
+  if (ends.empty()) {
+    for (const EdgeIndex sibling : graph.get_node(graph.get_edge(edge).to).out_edges) {
+      ends.push_back(graph.get_edge(sibling).to);
+    }
+  }
+  wire::FailureNotification notification;
+  notification.set_router(to_integer(graph.get_node(graph.get_edge(edge).from).id));
+  notification.set_link(to_integer(graph.get_details(edge).link));
+  notification.set_adjacency_id(graph.get_details(edge).adjacency_id);
+  for (const EdgeIndex own_edge : graph.get_node(network_.get_own_node()).out_edges) {
+    const LinkId link = graph.get_details(own_edge).link;
+    const NodeIndex neighbor = graph.get_edge(own_edge).to;
+    if (link != arrival_link && graph.get_edge(own_edge).is_usable && !network_.has_failed(own_edge) &&
+        std::ranges::any_of(ends, [&](NodeIndex end) { return index.share_site(end, neighbor); })) {
+      pending_[link].push_back(notification);
+    }
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,30 @@
+// Tells the routers that may have lost a link to the same failure that an adjacency has ended. No router sees
+// all links of a conduit, and each must name the failed SRLG to choose its plan. Nobody else is woken: the
+// other routers learn of the failure from the repairs, and from the topology records that follow.
+#pragma once
+
+#include "core/feedback/te_database.h"
+#include "core/wire/frame.pb.h"
+
+namespace pomona {
+
+class FailureNotifier {
+ public:
+  explicit FailureNotifier(TeDatabase& network) : network_(network) {}
+
+  void handle_adjacency_down(LinkId link);
+  void handle_notification(const wire::FailureNotification& notification, LinkId arrival_link);
+
+  [[nodiscard]] bool has_notifications_for(LinkId link) const {
+    return !pending_.empty() && pending_.contains(link);
+  }
+  void fill_frame(LinkId link, wire::Frame& frame);
+
+ private:
+  void forward_failure(EdgeIndex edge, LinkId arrival_link);
+
+  TeDatabase& network_;
+  absl::flat_hash_map<LinkId, std::vector<wire::FailureNotification>> pending_;
+};
+
+}  // namespace pomona

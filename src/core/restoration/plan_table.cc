@@ -1,0 +1,61 @@
+#include "core/restoration/plan_table.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "core/restoration/compact_route.h"
+
+namespace pomona {
+
+// Link IDs are hashes already.
+std::uint32_t compute_route_hash(std::span<const LinkId> route) {
+  std::uint32_t hash = 0;
+  for (const LinkId link : route) {
+    hash = std::rotl(hash, 1) ^ static_cast<std::uint32_t>(to_integer(link));
+  }
+  return hash;
+}
+
+RepairDelays measure_repair(const TeDatabase& network, std::span<const EdgeIndex> path,
+                            const Bypass& bypass) {
+  return {network.measure_path(bypass.apply(path)).delay,
+          network.measure_path(path.subspan(bypass.merge_index)).delay};
+}
+
+void PlanTable::replace_plan(GroupId srlg, const wire::LinkPlan& plan) {
+  const Graph& graph = network_.get_graph();
+  std::erase_if(plans_, [&](const auto& entry) {
+    return entry.second.structure_version != graph.get_structure_version();
+  });
+  const EdgeIndex edge = graph.find_edge(network_.get_own_node(), LinkId{plan.link()});
+  if (edge == kNoEdge || std::ranges::count(network_.get_srlg_index().list_srlgs(edge), srlg) == 0) {
+    return;
+  }
+  LinkPlan& stored =
+      plans_[{LinkId{plan.link()}, srlg}] = {.structure_version = graph.get_structure_version()};
+  stored.entries.reserve(static_cast<std::size_t>(plan.entries_size()));
+  for (const wire::LinkPlan::Entry& entry : plan.entries()) {
+    EdgeList edges =
+        decode_compact_route(graph, graph.find_node(RouterId{entry.first_router()}), entry.route());
+    const bool is_valid_bypass = !edges.empty() && entry.branch_index() < entry.merge_index();
+    if (std::ssize(edges) == entry.route_size() && (entry.merge_index() == 0 || is_valid_bypass)) {
+      stored.entries[TunnelId{entry.tunnel()}] = {
+          entry.route_hash(),
+          {entry.branch_index(), entry.merge_index(), std::move(edges)},
+          {Duration(entry.delay_us()), Duration(entry.suffix_delay_us())}};
+    }
+  }
+  for (const wire::LinkPlan::Residual& residual : plan.residuals()) {
+    stored.residuals.push_back({RouterId{residual.owner()}, LinkId{residual.link()}, residual.free_mbps()});
+  }
+}
+
+const LinkPlan* PlanTable::find_plan(LinkId link, GroupId srlg) const {
+  const auto plan = plans_.find({link, srlg});
+  return plan != plans_.end() &&
+                 plan->second.structure_version == network_.get_graph().get_structure_version()
+             ? &plan->second
+             : nullptr;
+}
+
+}  // namespace pomona

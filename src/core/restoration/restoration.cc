@@ -1,0 +1,312 @@
+#include "core/restoration/restoration.h"
+
+#include <algorithm>
+
+#include "core/signaling/message_codec.h"
+
+namespace pomona {
+namespace {
+
+// What a repair may take beyond the delay of its links.
+constexpr Duration kRepairQueueingTime = kMaxWakeupDelay / 2;
+constexpr std::uint32_t kMaxRepairAttemptCount = 4;
+// A search looks near the failure first, which is faster and keeps more of the path.
+constexpr std::array kSearchWindows{BypassWindow{3, 3}, BypassWindow{}};
+constexpr WorkUnits kPlannedRepairUnits = 2;
+
+}  // namespace
+
+Restoration::Restoration(Context& context, const RouterSettings& settings, TeDatabase& network,
+                         Signaling& signaling, SrlgPlanning& planning)
+    : context_(context),
+      settings_(settings),
+      network_(network),
+      signaling_(signaling),
+      planning_(planning),
+      notifier_(network) {}
+
+void Restoration::handle_adjacency_down(LinkId link, bool is_silent) {
+  if (is_silent) {
+    silence_ends_at_ = context_.now.monotonic + settings_.timers.keepalive_interval;
+  }
+  if (settings_.restoration.repairs_segments()) {
+    notifier_.handle_adjacency_down(link);
+  }
+}
+
+Duration Restoration::get_withdrawal_delay() const {
+  return settings_.restoration.repairs_segments() && signaling_.get_evidence().has_entries()
+             ? kRepairQueueingTime / 4
+             : Duration{};
+}
+
+void Restoration::run_due_work() {
+  take_changes();
+  for (const wire::AbandonedLsps& list : planning_.take_abandoned_lsps()) {
+    for (const wire::AbandonedLsps::Lsp& lsp : list.lsps()) {
+      if (Hop* hop = signaling_.find_broken_hop(decode_lsp(lsp))) {
+        signaling_.fail_broken_hop(*hop, decode_planned_route(lsp));
+      }
+    }
+  }
+  if (!detached_hops_.empty() || !unplanned_hops_.empty()) {
+    repair_detached_hops();
+    take_changes();
+  }
+  expire_broken_hops();
+  while (!merged_lsps_.empty() && merged_lsps_.begin()->first <= context_.now.monotonic) {
+    const auto due = merged_lsps_.extract(merged_lsps_.begin());
+    std::ranges::for_each(due.mapped(), [this](LspId lsp) { signaling_.finish_merge(lsp); });
+  }
+}
+
+TimePoint Restoration::get_next_deadline() const {
+  if (signaling_.has_repair_changes() || planning_.has_abandoned_lsps() || !unplanned_hops_.empty()) {
+    return context_.now.monotonic;
+  }
+  return std::min({detached_hops_.empty()
+                       ? kNever
+                       : std::min(diagnosis_deadline_, network_.get_diagnosis().evidence_deadline),
+                   broken_lsps_.empty() ? kNever : broken_lsps_.begin()->first,
+                   merged_lsps_.empty() ? kNever : merged_lsps_.begin()->first});
+}
+
+void Restoration::fill_status(StatusView& status) const {
+  status.has_pending_work |= get_next_deadline() != kNever;
+  status.counters["repairs_planned"] = planned_repair_count_;
+  status.counters["repairs_searched"] = searched_repair_count_;
+  status.counters["repairs_abandoned"] = abandoned_count_;
+  status.counters["repair_timeouts"] = timeout_count_;
+}
+
+void Restoration::take_changes() {
+  if (!signaling_.has_repair_changes()) {
+    return;
+  }
+  const TimePoint now = context_.now.monotonic;
+  RepairChanges changes = signaling_.take_repair_changes();
+  const bool was_waiting = !detached_hops_.empty();
+  for (const DetachedHop& detached : changes.detached_hops) {
+    if (detached.refusal) {
+      learn_from_refusal(*detached.refusal);
+    }
+    (detached.refusal ? unplanned_hops_ : detached_hops_).push_back(detached);
+  }
+  if (!was_waiting && !detached_hops_.empty()) {
+    diagnosis_deadline_ = network_.get_diagnosis().evidence_deadline;
+  }
+  if (!changes.broken_lsps.empty()) {
+    // The lease at the other end of the link may expire up to a keepalive interval later.
+    const TimePoint start = std::max(now, silence_ends_at_);
+    broken_lsps_.emplace(start + kRepairQueueingTime / 2, Wait{start, std::move(changes.broken_lsps)});
+  }
+  if (!changes.merged_lsps.empty()) {
+    merged_lsps_.emplace(now + 2 * kRepairQueueingTime, std::move(changes.merged_lsps));
+  }
+}
+
+// Planned repairs go first, since their plan has counted their bandwidth.
+void Restoration::repair_detached_hops() {
+  const bool is_diagnosed =
+      std::min(diagnosis_deadline_, network_.get_diagnosis().evidence_deadline) <= context_.now.monotonic;
+  if (!is_diagnosed && unplanned_hops_.empty()) {
+    return;
+  }
+  excluded_edges_ = list_excluded_edges();
+  for (WorkShare share(context_.budget, kPlannedRepairUnits);
+       is_diagnosed && !detached_hops_.empty() && share.take_step(); detached_hops_.pop_front()) {
+    const DetachedHop& detached = detached_hops_.front();
+    if (Hop* hop = signaling_.find_detached_hop(detached);
+        hop != nullptr && !follow_plan(*hop, detached.lost_link)) {
+      unplanned_hops_.push_back(detached);
+    }
+  }
+  for (const LinkPlan* plan : std::exchange(used_plans_, {})) {
+    for (const LinkPlan::Residual& residual :
+         unplanned_hops_.empty() ? std::span<const LinkPlan::Residual>() : plan->residuals) {
+      network_.record_report(residual.owner, residual.link, residual.free_mbps);
+    }
+  }
+  // The planned repairs leave before the first search.
+  const bool has_sent_repairs = context_.budget.get_spent_units() > 0;
+  for (WorkShare share(context_.budget); !has_sent_repairs && !unplanned_hops_.empty() && share.take_step();
+       unplanned_hops_.pop_front()) {
+    if (Hop* hop = signaling_.find_detached_hop(unplanned_hops_.front())) {
+      search_bypass(*hop, unplanned_hops_.front());
+    }
+  }
+  for (const auto& [router, payload] : std::exchange(abandoned_lsps_, {})) {
+    planning_.get_forwarder().send_payload(router, payload);
+  }
+}
+
+// A link of a conduit that has failed silently may be down although its lease has not expired yet.
+std::vector<EdgeIndex> Restoration::list_excluded_edges() {
+  const auto failed_edges = network_.get_failed_edges();
+  std::vector<EdgeIndex> edges(failed_edges.begin(), failed_edges.end());
+  if (context_.now.monotonic < silence_ends_at_) {
+    for (const GroupId srlg : network_.get_diagnosis().unconfirmed_srlgs) {
+      std::ranges::copy(network_.get_srlg_index().find_edges(srlg), std::back_inserter(edges));
+    }
+  }
+  std::ranges::sort(edges);
+  return edges;
+}
+
+bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
+  const FailureDiagnosis& diagnosis = network_.get_diagnosis();
+  const bool is_guess = diagnosis.suspects.empty() && context_.now.monotonic < silence_ends_at_;
+  const Route& route = hop.path.explicit_route;
+  for (const GroupId srlg : is_guess ? diagnosis.unconfirmed_srlgs : diagnosis.suspects) {
+    const LinkPlan* plan =
+        settings_.restoration.plans ? planning_.get_plans().find_plan(lost_link, srlg) : nullptr;
+    if (plan == nullptr) {
+      continue;
+    }
+    if (std::ranges::count(used_plans_, plan) == 0) {
+      used_plans_.push_back(plan);
+    }
+    const auto match = plan->entries.find(hop.path.lsp.tunnel);
+    if (match == plan->entries.end() || match->second.route_hash != compute_route_hash(route)) {
+      continue;
+    }
+    const Bypass& bypass = match->second.bypass;
+    if (std::ranges::any_of(bypass.edges, [this](EdgeIndex edge) {
+          return network_.is_suspect(edge) || std::ranges::binary_search(excluded_edges_, edge);
+        })) {
+      continue;
+    }
+    if (bypass.merge_index == 0) {
+      abandon_lsp(hop, network_.make_route(bypass.edges));
+      return true;
+    }
+    if (bypass.merge_index >= hop.path.hop_index && bypass.merge_index <= route.size()) {
+      start_repair(hop, bypass, match->second.delays, true);
+      return true;
+    }
+  }
+  return false;
+}
+
+void Restoration::search_bypass(Hop& hop, const DetachedHop& detached) {
+  const PathMessage& path = hop.path;
+  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
+  const bool is_hopeless = (detached.refusal && detached.refusal->reason == ReasonCode::kUnreachable) ||
+                           (hop.merge && hop.merge->attempt_count >= kMaxRepairAttemptCount);
+  if (!settings_.restoration.detours || edges.size() != path.explicit_route.size() || is_hopeless) {
+    abandon_lsp(hop, std::nullopt);
+    return;
+  }
+  const auto suffix = std::span(edges).subspan(path.hop_index);
+  if (std::ranges::any_of(suffix, [this](EdgeIndex edge) { return network_.has_failed(edge); })) {
+    signaling_.abandon_hop(hop);  // The router beyond that failure repairs the LSP.
+    return;
+  }
+  const BandwidthView& bandwidth = network_.get_bandwidth();
+  LostRange lost = find_lost_range(bandwidth, excluded_edges_, edges);
+  // A merge point that no notification has reached knows only that the hops before it are gone.
+  const std::uint32_t lost_index = detached.refusal && hop.merge ? hop.merge->lost_index : path.hop_index - 1;
+  lost = {lost.end > 0 ? std::min(lost.begin, lost_index) : lost_index, std::max(lost.end, path.hop_index)};
+  const PathQuery query{.bandwidth_mbps = path.bandwidth_mbps,
+                        .priority = path.priority,
+                        .constraints = path.constraints.get(),
+                        .excluded_edges = excluded_edges_};
+  for (const BypassWindow window : kSearchWindows) {
+    if (const std::optional<Bypass> bypass =
+            find_bypass(network_.get_finder(), bandwidth, query, edges, lost, window)) {
+      network_.assume_reserved(bypass->edges, path.bandwidth_mbps);
+      start_repair(hop, *bypass, measure_repair(network_, edges, *bypass), false);
+      return;
+    }
+  }
+  abandon_lsp(hop, std::nullopt);
+}
+
+void Restoration::learn_from_refusal(const RepairErrMessage& refusal) {
+  const Graph& graph = network_.get_graph();
+  if (refusal.reason == ReasonCode::kInsufficientBandwidth) {
+    network_.record_report(refusal.router, refusal.link, refusal.free_mbps);
+  } else if (const EdgeIndex edge = graph.find_edge(graph.find_node(refusal.router), refusal.link);
+             edge != kNoEdge) {
+    network_.record_failure(edge);
+  }
+}
+
+void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays delays, bool is_planned) {
+  const Route& old_route = hop.path.explicit_route;
+  const auto suffix_size = static_cast<std::ptrdiff_t>(old_route.size() - bypass.merge_index);
+  SpliceMessage splice{.lsp = hop.path.lsp,
+                       .branch_index = bypass.branch_index,
+                       .merge_index = static_cast<std::uint32_t>(bypass.branch_index + bypass.edges.size()),
+                       .is_planned = is_planned};
+  if (splice.merge_index + suffix_size > kMaxHopCount) {
+    abandon_lsp(hop, std::nullopt);
+    return;
+  }
+  splice.route.reserve(splice.merge_index + suffix_size);
+  splice.route.assign(old_route.begin(), old_route.begin() + bypass.branch_index);
+  for (const EdgeIndex edge : bypass.edges) {
+    splice.route.push_back(network_.get_graph().get_details(edge).link);
+  }
+  splice.route.insert(splice.route.end(), old_route.end() - suffix_size, old_route.end());
+  splice.age_limit = AgeLimit::compute_for_tail_end(splice.route.size(), 2 * delays.total)
+                         .extend(2 * delays.suffix, suffix_size);
+  splice.lost_index = hop.merge ? hop.merge->lost_index : hop.path.hop_index - 1;
+  ++(is_planned ? planned_repair_count_ : searched_repair_count_);
+  signaling_.splice_hop(hop, std::move(splice));
+}
+
+void Restoration::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
+  ++abandoned_count_;
+  const PathMessage& path = hop.path;
+  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
+  const LostRange lost = find_lost_range(network_.get_bandwidth(), excluded_edges_, edges);
+  const std::size_t index = std::min<std::size_t>(lost.end > 0 ? lost.begin : SIZE_MAX,
+                                                  hop.merge ? hop.merge->lost_index : path.hop_index - 1);
+  if (index < edges.size()) {
+    const Graph& graph = network_.get_graph();
+    wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[graph.get_node(graph.get_edge(edges[index]).from).id]
+                                           .mutable_abandoned()
+                                           ->add_lsps();
+    encode_lsp(path.lsp, entry);
+    encode_planned_route(planned_route, entry);
+  }
+  signaling_.abandon_hop(hop);
+}
+
+// Most repairs are over at the first check, so only the others pay for measuring their routes.
+void Restoration::expire_broken_hops() {
+  const TimePoint now = context_.now.monotonic;
+  while (!broken_lsps_.empty() && broken_lsps_.begin()->first <= now) {
+    Wait wait = std::move(broken_lsps_.extract(broken_lsps_.begin()).mapped());
+    // While repairs keep arriving, the others are more likely queued than lost.
+    if (std::erase_if(wait.lsps, [this](LspId lsp) { return signaling_.find_broken_hop(lsp) == nullptr; }) >
+            0 &&
+        wait.has_been_checked) {
+      wait.start = std::max(wait.start, now - kRepairQueueingTime / 2);
+    }
+    wait.has_been_checked = true;
+    TimePoint next_check = kNever;
+    std::erase_if(wait.lsps, [&](LspId lsp) {
+      Hop* hop = signaling_.find_broken_hop(lsp);
+      const TimePoint deadline = hop != nullptr ? wait.start + get_repair_timeout(*hop) : now;
+      if (deadline > now) {
+        next_check = std::min(next_check, deadline);
+      } else if (hop != nullptr) {
+        ++timeout_count_;
+        signaling_.fail_broken_hop(*hop);
+      }
+      return deadline <= now;
+    });
+    if (!wait.lsps.empty()) {
+      broken_lsps_.emplace(std::max(next_check, now + kRepairQueueingTime / 4), std::move(wait));
+    }
+  }
+}
+
+Duration Restoration::get_repair_timeout(const Hop& hop) const {
+  return kRepairQueueingTime +
+         2 * network_.measure_path(network_.resolve_route(hop.path.head_end, hop.path.explicit_route)).delay;
+}
+
+}  // namespace pomona

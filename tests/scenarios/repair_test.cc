@@ -1,0 +1,181 @@
+// Segment repair, and the races that fast reroute is known for. The fixture also checks that nothing leaks.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+
+// The line a-b-c-d-e-f. Link cd has the bypasses c-x-e and, at a higher metric, b-y-e.
+class Repair : public Scenario {
+ protected:
+  void start_line(std::vector<ScenarioLink> more_links = {}) {
+    more_links.insert(more_links.end(), {{"ab"},
+                                         {"bc"},
+                                         {"cd"},
+                                         {"de"},
+                                         {"ef"},
+                                         {.name = "cx", .metric = 11},
+                                         {.name = "xe", .metric = 11},
+                                         {.name = "by", .metric = 50},
+                                         {.name = "ye", .metric = 50}});
+    start_network(more_links);
+    add_tunnel("a/t", {.tail_end = "f", .bandwidth_mbps = 600});
+    wait_for_convergence();
+    ASSERT_EQ(get_path("a/t"), line);
+  }
+
+  std::uint64_t get_counter(const std::string& router, const std::string& name) {
+    return get_status(router).counters.at(name);
+  }
+
+  const Path line{"ab", "bc", "cd", "de", "ef"};
+  const Path over_x{"ab", "bc", "cx", "xe", "ef"};
+  const Path over_y{"ab", "by", "ye", "ef"};
+};
+
+TEST_F(Repair, KeepsPrefixAndSuffixInOneTraversal) {
+  start_line();
+  cut_link("cd");
+  run_for(9ms);  // 2.5 ms for other failures, and five links.
+
+  EXPECT_EQ(get_path("a/t"), over_x);
+  EXPECT_EQ(get_counter("a", "setup_attempts"), 1);
+  EXPECT_EQ(get_link("de").reserved_mbps, 0);
+  EXPECT_EQ(get_link("ef").reserved_mbps, 600);
+  const std::vector<HistoryEntry> history = get_tunnel("a/t").history;
+  EXPECT_FALSE(history.at(history.size() - 2).is_up);
+  const auto trace = run_command("a", TraceTunnel{"t"});
+  EXPECT_EQ(get_outcome(trace), "ok");
+}
+
+TEST_F(Repair, IsNotReportedBeforeTheBypassHasAdmittedIt) {
+  start_line();
+  apply_action(PauseRouterAction{"x"});
+  cut_link("cd");
+  run_for(30ms);
+  EXPECT_EQ(get_events("a/t").size(), 1);
+
+  apply_action(ResumeRouterAction{"x"});
+  run_for(5ms);
+  EXPECT_EQ(get_path("a/t"), over_x);
+}
+
+TEST_F(Repair, TriesAnotherBypassAfterARefusal) {
+  start_line();
+  add_tunnel("c/late", {.tail_end = "x", .bandwidth_mbps = 600});  // No record shows it yet.
+  cut_link("cd");
+  run_for(15ms);
+
+  EXPECT_EQ(get_path("a/t"), over_y);
+  EXPECT_EQ(get_counter("c", "repairs_refused"), 1);
+  EXPECT_EQ(get_link("xe").reserved_mbps, 0);
+  EXPECT_EQ(get_counter("a", "setup_attempts"), 1);
+}
+
+TEST_F(Repair, SurvivesABypassThatFailsFirst) {
+  start_line();
+  cut_link("cx");
+  cut_link("cd");
+  run_for(15ms);
+  EXPECT_EQ(get_path("a/t"), over_y);
+}
+
+TEST_F(Repair, RepairsABypassThatFailsLater) {
+  for (const Duration gap : {3ms, 4ms, 5ms, 6ms, 20ms, 200ms}) {
+    start_line();
+    cut_link("cd");
+    run_for(gap);
+    cut_link("xe");
+    run_for(150ms);
+    EXPECT_EQ(get_path("a/t"), over_y) << gap.count();
+    TearDown();
+  }
+}
+
+TEST_F(Repair, JoinsTwoRepairsOfOneLsp) {
+  for (const Duration gap : {0ms, 1ms, 3ms, 5ms, 50ms, 150ms}) {
+    for (const auto& [first, second] : {std::pair("ab", "ef"), std::pair("ef", "ab")}) {
+      start_line({{.name = "ab2", .metric = 20}, {.name = "ef2", .metric = 20}});
+      cut_link(first);
+      run_for(gap);
+      cut_link(second);
+      run_for(150ms);
+      EXPECT_THAT(get_path("a/t"), ElementsAre("ab2", "bc", "cd", "de", "ef2")) << gap.count() << first;
+      TearDown();
+    }
+  }
+}
+
+TEST_F(Repair, LeaksNothingWhenTheTunnelIsDeletedMeanwhile) {
+  for (const Duration gap : {0ms, 2ms, 4ms, 6ms}) {
+    start_line();
+    cut_link("cd");
+    run_for(gap);
+    ASSERT_EQ(get_outcome(delete_tunnel("a/t")), "ok");
+    run_for(100ms);
+    for (const std::string link : {"ab", "bc", "cx", "xe", "de", "ef"}) {
+      EXPECT_EQ(get_link(link).reserved_mbps, 0) << link << gap.count();
+    }
+    TearDown();
+  }
+}
+
+// The head-end's own LSP is up by the time that the old one's RepairResv arrives.
+TEST_F(Repair, LateRepairDoesNotTouchTheNewerLsp) {
+  start_line({{.name = "af", .metric = 60}});
+  apply_action(PauseRouterAction{"d"});
+  cut_link("cd");
+  run_for(150ms);
+  const Path path = get_path("a/t");
+  const std::size_t event_count = get_events("a/t").size();
+  EXPECT_EQ(get_counter("c", "repair_timeouts"), 1);
+
+  apply_action(ResumeRouterAction{"d"});
+  run_for(100ms);
+  EXPECT_EQ(get_path("a/t"), path);
+  EXPECT_EQ(get_events("a/t").size(), event_count);
+}
+
+TEST_F(Repair, FallsBackToTheHeadEndWhenTheMergePointDies) {
+  start_line({{.name = "af", .metric = 500}});
+  cut_link("cd");
+  run_for(3ms);
+  apply_action(KillRouterAction{"e"});
+  run_for(150ms);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("af"));
+  apply_action(StartRouterAction{"e"});
+}
+
+TEST_F(Repair, GivesOneOfTwoRepairsTheLastBandwidth) {
+  start_network({{.name = "ab", .capacity_mbps = 2000},
+                 {.name = "bc", .capacity_mbps = 2000},
+                 {.name = "bx", .metric = 20},
+                 {.name = "xc", .metric = 20}});
+  add_tunnel("a/first", {.tail_end = "c", .bandwidth_mbps = 700});
+  add_tunnel("a/second", {.tail_end = "c", .bandwidth_mbps = 600});
+  cut_link("bc");
+  run_for(20ms);
+  EXPECT_NE(get_tunnel("a/first").is_up, get_tunnel("a/second").is_up);
+  EXPECT_EQ(get_link("ab").reserved_mbps, get_link("xc").reserved_mbps);
+}
+
+TEST_F(Repair, KeepsTheTunnelsConstraints) {
+  start_network({{"ab"},
+                 {"bc"},
+                 {.name = "bx", .admin_groups = {"red"}},
+                 {"xc"},
+                 {.name = "by", .delay = 20ms},
+                 {"yc"},
+                 {.name = "bc2", .metric = 90}});
+  add_tunnel("a/t", {.tail_end = "c",
+                     .bandwidth_mbps = 1,
+                     .constraints = {.max_delay = 10ms, .exclude_admin_groups = {"red"}}});
+  cut_link("bc");
+  run_for(20ms);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bc2"));
+  EXPECT_EQ(get_counter("a", "setup_attempts"), 1);
+}
+
+}  // namespace
+}  // namespace pomona
