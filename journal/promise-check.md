@@ -2,7 +2,7 @@
 
 The product's checkers and the routers could share a misreading of a promise. So a second client, `tests/lab/promise_client.py`, was
 written from the documents and the API alone. [docs/guarantees.md](../docs/guarantees.md) lists the promises.
-[The third check](#the-third-check) has the results for the current code.
+[The third check](#the-third-check) has the latest results for all promises, and [the last section](#acknowledged-writes-in-stored-format-2) those for stored format 2.
 
 ## Method
 
@@ -320,3 +320,41 @@ unanswered. With the logged time, 58 ms later, the same record has no violation.
 It counts a host that it cannot reach as killed, and afterwards ignores the events of processes that have not restarted. So it reports the tunnels that
 return there as unreserved. A later power loss of that host hides this, as it did in every run of the whole sequence, and presumably in the second check. What is known about a healed
 partition of machines therefore comes from the separate client and the external audit.
+
+## Acknowledged writes in stored format 2
+
+An independent check, by a model that did not write the format. The documents promise that:
+
+- an acknowledged add, change, deletion or drain survives any two lost disks of its four, a lost site, and a restart of all routers;
+- a damaged or foreign copy overwrites no intact one, and no revision is reused;
+- replacing a replica, regenerating, reusing a name and upgrading lose nothing without `--accept-data-loss`.
+
+`tests/lab/test_acknowledged_writes.py` runs the generated files of 8 routers in 4 sites. A client at each router lists its tunnels and drains before every
+write, and compares each with the last acknowledged value and the later writes of unknown outcome. A lost disk is empty, rolled back, truncated, without its
+write-ahead log, another router's, or has a stale page. Mostly one replica first misses writes, so that one intact copy is left.
+
+| Run | Acknowledged writes | Result |
+| --- | --- | --- |
+| Two lost disks; a replaced replica; a lost site; a reused name. 4 rounds of each, before the fix below | 7,572 | No violation |
+| The same, 8 rounds, at a load average of 1,500 | 16,056 in three tests | No violation. The fourth failed a gate's 30 s, while the routers logged stalled disks |
+| The same, 8 rounds, on `db7b9aa` | 25,828 | No violation |
+| Upgrade from 0.1.0 with one or two lost disks, rollouts, then two disks of format 1 again. 20 runs of a script outside the repository | 27,963 | No violation in 19. One timed out before the upgrade, under that load |
+
+Not tried: power loss, and a network whose hosts differ in their clocks.
+
+### 16. `config generate` trusted that its last files were rolled out (fixed)
+
+**This lost a write.** Leave a router out of the topology by mistake, generate, and put it back while it is stopped. It got a new generation, its start erased
+its tunnels, and `check --redundant` passed. Repeated runs also gave up three copies one at a time, or a second replica, which no reload accepts. The command now
+asks the routers what they run. A record of rollouts in `plan.json` would need another step from the operator, and could be wrong.
+
+### 17. Exploration lost a third disk (check fixed)
+
+In seed 8002203 a stale page had erased all headers of a directory, and another router was then offered it as a foreign one, outside the loss budget. The routers
+refused to become ready, which is right. The mutations of the digest, the identity, the removed replica and the unread replica fail at seeds 52, 6, 22 and 33.
+
+### 18. A replica uses twice the CPU time of 0.1.0 (open)
+
+For 5,000 new tunnels it took 78 to 105 ms, against 38 to 51 ms (five runs each on a busy machine, `-O1` against the release build). Each tunnel now has a second
+entry, its path hint, and they arrive in about 125 batches instead of 60. The digest's hashing is 1% of the profile. One map lookup for each entry instead of two
+gained nothing measurable, and was dropped. A real gain needs fewer entries: the hint inside its tunnel's entry, or hints that are not replicated.

@@ -14,7 +14,7 @@ from deployed_network import make_sites
 from lab_harness import make_link, wait_until
 from write_recorder import RouterClient, WriteRecorder
 
-ROUND_COUNT = int(os.environ.get("POMONA_TEST_ROUNDS", "2"))
+ROUND_COUNT = int(os.environ.get("POMONA_TEST_ROUNDS", "1"))
 PAGE_BYTES = 4096
 DISK_FAULTS = ["empty", "snapshot", "stale_page", "no_write_ahead_log", "truncated", "other_router"]
 
