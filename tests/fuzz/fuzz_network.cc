@@ -9,6 +9,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// With a second link between a and b, a bypass can merge before the tail-end. Only small tunnels fit on it.
+Topology make_fuzz_topology() {
+  Topology topology = make_diamond_topology();
+  topology.links.push_back({.name = "ab2",
+                            .a = "a",
+                            .b = "b",
+                            .capacity_mbps = 10,
+                            .reservable_mbps = 10,
+                            .metric = 9,
+                            .delay = 1ms});
+  return topology;
+}
+
 void read_views(Router& router) {
   std::ignore = router.get_tunnels();
   std::ignore = router.get_database();
@@ -23,8 +36,7 @@ void read_views(Router& router) {
 }  // namespace
 
 FuzzNetwork::FuzzNetwork(SimulatorObserver observer)
-    : simulator_(make_diamond_topology(),
-                 make_router_settings(make_diamond_topology(), {.network_id = "fuzz"})) {
+    : simulator_(make_fuzz_topology(), make_router_settings(make_fuzz_topology(), {.network_id = "fuzz"})) {
   simulator_.set_observer(std::move(observer));
   run_for(500ms);
   submit_command("a", PutTunnel{"large", {.tail_end = "d", .bandwidth_mbps = 600}});

@@ -1,5 +1,5 @@
-// The real routers behind the frame and API fuzzers: the diamond topology in the simulator, with a fixed
-// seed.
+// The real routers behind the frame and API fuzzers: the diamond topology and a small parallel link in the
+// simulator, with a fixed seed.
 #pragma once
 
 #include "testbed/sim/simulator.h"

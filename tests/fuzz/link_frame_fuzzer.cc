@@ -16,14 +16,25 @@ void run_script(FuzzNetwork& network) {
       "d", PutTunnel{"reverse",
                      {.tail_end = "a", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"south"}}}});
   network.submit_command("a", TraceTunnel{"large"});
-  network.run_for(1500ms);  // The planners send their hints.
+  network.run_for(20ms);
+  network.submit_command("a", PutTunnel{"merging", {.tail_end = "d", .bandwidth_mbps = 1}});
+  network.submit_command("a", PutTunnel{"spliced", {.tail_end = "d", .bandwidth_mbps = 4}});
+  network.run_for(1500ms);  // The planners send their plans.
 
-  network.apply_action(CutAction{{CutTargetKind::kLink, "bd"}});
+  // Both bypass ab2 over ab, where no record shows `late` yet. So `spliced` is refused, and merges at d.
+  network.submit_command("a", PutTunnel{"late", {.tail_end = "b", .bandwidth_mbps = 28}});
+  network.apply_action(CutAction{{CutTargetKind::kLink, "ab2"}});
+  network.run_for(120ms);
+  network.apply_action(RepairAction{{CutTargetKind::kLink, "ab2"}});
+  network.run_for(1500ms);
+
+  // The plan has no capacity for `reverse`.
+  network.apply_action(CutAction{{CutTargetKind::kSrlg, "north"}});
   network.run_for(100ms);
   network.submit_command("c",
                          PutTunnel{"preemptor", {.tail_end = "d", .bandwidth_mbps = 700, .priority = 0}});
   network.run_for(1600ms);  // A request preempts after 1.5 pacing intervals.
-  network.apply_action(RepairAction{{CutTargetKind::kLink, "bd"}});
+  network.apply_action(RepairAction{{CutTargetKind::kSrlg, "north"}});
   network.submit_command("c", SetLoads{{{"cd", 500}}});
   network.run_for(900ms);
 
@@ -31,7 +42,9 @@ void run_script(FuzzNetwork& network) {
   network.submit_command("a", DeleteTunnel{"large"});
   network.apply_action(KillRouterAction{"b"});
   // A topology record that exceeds the send window of a slow link travels in fragments.
-  network.get_simulator().set_link_conditions("ab", {.rate_kbps = 64});
+  for (const char* link : {"ab", "ab2", "bd"}) {
+    network.get_simulator().set_link_conditions(link, {.rate_kbps = 64});
+  }
   RouterSettings settings = network.get_simulator().get_settings("b");
   for (LinkSettings& link : settings.links) {
     for (char letter = 'a'; letter <= 'z'; ++letter) {
