@@ -1,6 +1,7 @@
 #include "core/restoration/failure_notifier.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pomona {
 
@@ -35,6 +36,10 @@ void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame) {
 // at its far end, so then it reaches the sites of that router's neighbors.
 void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
   const Graph& graph = network_.get_graph();
+  const std::uint64_t adjacency_id = graph.get_details(edge).adjacency_id;
+  if (std::exchange(forwarded_adjacency_ids_[edge], adjacency_id) == adjacency_id) {
+    return;
+  }
   SrlgIndex& index = network_.get_srlg_index();
   absl::InlinedVector<NodeIndex, 64> ends;
   for (const GroupId srlg : graph.get_srlgs(edge)) {
@@ -50,7 +55,7 @@ void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
   wire::FailureNotification notification;
   notification.set_router(to_integer(graph.get_node(graph.get_edge(edge).from).id));
   notification.set_link(to_integer(graph.get_details(edge).link));
-  notification.set_adjacency_id(graph.get_details(edge).adjacency_id);
+  notification.set_adjacency_id(adjacency_id);
   for (const EdgeIndex own_edge : graph.get_node(network_.get_own_node()).out_edges) {
     const LinkId link = graph.get_details(own_edge).link;
     const NodeIndex neighbor = graph.get_edge(own_edge).to;

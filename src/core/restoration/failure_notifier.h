@@ -25,6 +25,8 @@ class FailureNotifier {
 
   TeDatabase& network_;
   absl::flat_hash_map<LinkId, std::vector<wire::FailureNotification>> pending_;
+  // The TED keeps only its latest failures, so it cannot stop a notification from circling.
+  absl::flat_hash_map<EdgeIndex, std::uint64_t> forwarded_adjacency_ids_;
 };
 
 }  // namespace pomona
