@@ -99,7 +99,9 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
   LinkEntries& link = match->second;
   std::vector<std::uint32_t> ages(std::min(max_count, link.labels.size()));
   link.tick_time = kNever;
-  if (link.unlisted_count == 0) {
+  // A working router never pauses this long within a pass, so the link is not the cause.
+  if (const TimePoint previous = std::exchange(link.listed_at, now);
+      link.unlisted_count == 0 || now > previous + kMaxListingTime) {
     link.unlisted_count = link.labels.size();
     link.pass_start = now;
   }

@@ -91,19 +91,30 @@ TEST_F(EvidenceTableTest, TickIsDueAtTheAgeLimitAndRepeatsUntilTheEvidenceHasExp
 }
 
 TEST_F(EvidenceTableTest, PartialListsTakeTurnsAndASlowPassIsReportedOnce) {
-  for (const Label label : {20, 21, 22}) {
+  for (const Label label : {20, 21, 22, 23}) {
     table.confirm_tail_end(label, kDownstreamLimit);
     table.start_listing(label, kInLink, kStart);
   }
   std::vector<std::uint32_t> ages;
   std::vector<bool> reports;
-  for (const Duration elapsed : {0ms, 1500ms, 3000ms, 3100ms, 4600ms}) {
+  for (const Duration elapsed : {0ms, 750ms, 1500ms, 2250ms, 3000ms, 3750ms, 4500ms}) {
     ages.push_back(table.list_ages(kInLink, 1, kStart + elapsed).at(0) >> 12U);
     reports.push_back(table.take_overdue_list(kInLink, kStart + elapsed));
   }
-  EXPECT_THAT(ages, ElementsAre(21, 22, 20, 21, 22));
-  EXPECT_THAT(reports, ElementsAre(false, true, false, false, false));
+  EXPECT_THAT(ages, ElementsAre(21, 22, 23, 20, 21, 22, 23));
+  EXPECT_THAT(reports, ElementsAre(false, false, true, false, false, false, false));
   EXPECT_EQ(table.get_overdue_list_count(), 2);
+}
+
+TEST_F(EvidenceTableTest, StallOfTheRouterIsNotASlowPass) {
+  for (const Label label : {20, 21, 22}) {
+    table.confirm_tail_end(label, kDownstreamLimit);
+    table.start_listing(label, kInLink, kStart);
+  }
+  for (const Duration elapsed : {0ms, 5000ms}) {
+    EXPECT_EQ(table.list_ages(kInLink, 1, kStart + elapsed).size(), 1);
+    EXPECT_FALSE(table.take_overdue_list(kInLink, kStart + elapsed));
+  }
 }
 
 }  // namespace
