@@ -77,6 +77,21 @@ TEST_F(Plans, AreNotUsedForASingleLinkOfTheConduit) {
   EXPECT_FALSE(get_events("a/t0").back().setup.used_plan);
 }
 
+TEST_F(Plans, AreNotNeededWhenTheConduitsLinksFailOneByOne) {
+  add_tunnels(1, 400);
+  wait_for_convergence();
+  const std::string first_link = get_path("a/t0").back();
+
+  cut_link(first_link);
+  run_for(4ms);  // The tail-end has stopped waiting for evidence, and has repaired over the other link.
+  cut_link(first_link == "bc1" ? "bc2" : "bc1");
+  run_for(20ms);
+
+  EXPECT_TRUE(get_tunnel("a/t0").is_up);
+  EXPECT_THAT(get_path("a/t0").back(), testing::AnyOf("bc3", "bc4"));
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 1);
+}
+
 TEST_F(Plans, ReturnAfterARestartOfEitherEnd) {
   add_tunnels(4, 400);
   for (const std::string router : {"b", "c"}) {
@@ -136,6 +151,7 @@ TEST_F(Plans, PreemptWhereFreeBandwidthDoesNotSuffice) {
   EXPECT_THAT(get_path("a/first"), ElementsAre("ab", "bc4"));
   EXPECT_THAT(get_path("a/second"), ElementsAre("ab", "bc3"));
   expect_planned_restoration("a/first");
+  EXPECT_TRUE(get_events("a/second").back().setup.used_plan);
   EXPECT_EQ(get_tunnel("b/victim").reason.value_or(Reason{}).code, ReasonCode::kPreempted);
 }
 

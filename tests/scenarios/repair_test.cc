@@ -1,4 +1,6 @@
 // Segment repair, and the races that fast reroute is known for. The fixture also checks that nothing leaks.
+#include <fmt/core.h>
+
 #include "scenario.h"
 
 namespace pomona {
@@ -137,6 +139,18 @@ TEST_F(Repair, LateRepairDoesNotTouchTheNewerLsp) {
   EXPECT_EQ(get_events("a/t").size(), event_count);
 }
 
+// The bypass of ab is slow, and leads to bc, which has failed by the time that its RepairResv arrives.
+TEST_F(Repair, LateRepairDoesNotReplaceANewerOne) {
+  start_line({{.name = "ab2", .metric = 11, .delay = 20ms}, {.name = "ac", .metric = 30}});
+  cut_link("ab");
+  run_for(4ms);
+  cut_link("bc");
+  run_for(150ms);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd", "de", "ef"));
+  EXPECT_EQ(get_events("a/t").size(), 2);
+  EXPECT_EQ(get_counter("a", "repairs_refused"), 1);
+}
+
 TEST_F(Repair, FallsBackToTheHeadEndWhenTheMergePointDies) {
   start_line({{.name = "af", .metric = 500}});
   cut_link("cd");
@@ -145,6 +159,30 @@ TEST_F(Repair, FallsBackToTheHeadEndWhenTheMergePointDies) {
   run_for(150ms);
   EXPECT_THAT(get_path("a/t"), ElementsAre("af"));
   apply_action(StartRouterAction{"e"});
+}
+
+// The notice to the victim is lost on link cd, at the detached hop, or behind the Splice.
+TEST_F(Repair, DeliversAPreemptionNoticeThatTheFailureHasLost) {
+  for (const Duration gap : {0ms, 1ms, 2ms, 3ms, 4ms}) {
+    start_line();
+    const PendingReply reply =
+        submit_put("e/preemptor", {.tail_end = "f", .bandwidth_mbps = 600, .priority = 0});
+    run_for(Timers{}.bandwidth_pacing_interval * 3 / 2 + gap);  // Only then does a request preempt.
+    cut_link("cd");
+    run_for(50ms);
+    EXPECT_TRUE(reply->has_value()) << gap.count();
+    EXPECT_FALSE(get_tunnel("a/t").is_up) << gap.count();
+    TearDown();
+  }
+}
+
+TEST_F(Repair, DeliversAMoveRequestThatTheFailureHasLost) {
+  start_line({{.name = "ef2", .metric = 20}});
+  cut_link("cd", CutMode::kSilent);
+  run_for(Timers{}.hold_time / 2);
+  set_load("ef", 500);
+  run_for(Timers{}.hold_time);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bc", "cx", "xe", "ef2"));
 }
 
 TEST_F(Repair, GivesOneOfTwoRepairsTheLastBandwidth) {
@@ -158,6 +196,20 @@ TEST_F(Repair, GivesOneOfTwoRepairsTheLastBandwidth) {
   run_for(20ms);
   EXPECT_NE(get_tunnel("a/first").is_up, get_tunnel("a/second").is_up);
   EXPECT_EQ(get_link("ab").reserved_mbps, get_link("xc").reserved_mbps);
+}
+
+// More links fail than the TED remembers, and the others form cycles.
+TEST_F(Repair, ForwardsEachFailureNotificationOnce) {
+  std::vector<ScenarioLink> links{{"ab"}, {"ab2"}, {"ab3"}, {"ab4"}};
+  for (int index = 0; index < 150; ++index) {
+    links.push_back({.name = fmt::format("ab_{}", index), .metric = 1, .srlgs = {"conduit"}});
+  }
+  start_network(links);
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 600});
+  wait_for_convergence();
+  apply_action(CutAction{{CutTargetKind::kSrlg, "conduit"}});
+  run_for(300ms);
+  EXPECT_THAT(get_path("a/t"), ElementsAre(testing::AnyOf("ab", "ab2", "ab3", "ab4")));
 }
 
 TEST_F(Repair, KeepsTheTunnelsConstraints) {

@@ -36,17 +36,20 @@ struct Hop {
   HopPhase phase = HopPhase::kUnused;
   bool has_claim = false;
   std::uint16_t upstream_victim_count = 0;  // The rest of path.victims are this hop's own.
+  bool is_repaired = false;                 // A RepairResv has replaced its route downstream.
   // Of the RepairResv that this hop sends.
   bool has_queued_repair = false;
   std::uint8_t branch_index = 0;
   bool is_planned = false;
   std::uint32_t in_label = 0;
   std::uint32_t out_label = 0;
-  LinkId in_link = kNoLink;   // kNoLink at the head-end.
-  LinkId out_link = kNoLink;  // kNoLink at the tail-end.
+  LinkId in_link = kNoLink;    // kNoLink at the head-end.
+  LinkId out_link = kNoLink;   // kNoLink at the tail-end.
+  LinkId lost_link = kNoLink;  // The failure that its latest repair answers.
   PathMessage path;
   std::unique_ptr<ResvMessage> held_resv;
   std::unique_ptr<MergeState> merge;
+  std::unique_ptr<NoticeMessage> open_notice;  // Sent upstream, and not answered yet.
 
   // Whether it sends on a link, which has an adjacency.
   [[nodiscard]] bool has_next_hop() const { return out_link != kNoLink && out_link != kLostLink; }

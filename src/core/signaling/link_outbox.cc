@@ -49,8 +49,10 @@ void encode_repair_resv(const Hop& hop, wire::RepairResv& encoded) {
   encoded.set_is_planned(hop.is_planned);
   if (hop.path.hop_index > hop.branch_index) {
     encode_message(hop.path, *encoded.mutable_path());
+    encoded.mutable_path()->clear_lsp_id();
     encoded.mutable_path()->set_hop_index(hop.path.hop_index - 1);
     encoded.set_branch_index(hop.branch_index);
+    encoded.set_lost_link(to_integer(hop.lost_link));
   } else {
     encode_ids(std::span(hop.path.explicit_route).subspan(hop.path.hop_index),
                *encoded.mutable_downstream_route());

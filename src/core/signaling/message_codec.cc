@@ -246,6 +246,7 @@ void encode_message(const SpliceMessage& message, wire::Splice& encoded) {
   encode_age_limit(message.age_limit, encoded);
   encoded.set_is_planned(message.is_planned);
   encoded.set_lost_index(message.lost_index);
+  encoded.set_lost_link(to_integer(message.lost_link));
 }
 
 SpliceMessage decode_message(const wire::Splice& encoded) {
@@ -256,7 +257,8 @@ SpliceMessage decode_message(const wire::Splice& encoded) {
           .merge_index = encoded.merge_index(),
           .age_limit = decode_age_limit(encoded),
           .is_planned = encoded.is_planned(),
-          .lost_index = encoded.lost_index()};
+          .lost_index = encoded.lost_index(),
+          .lost_link = LinkId{encoded.lost_link()}};
 }
 
 void encode_message(const RepairErrMessage& message, wire::RepairErr& encoded) {

@@ -78,6 +78,7 @@ struct SpliceMessage {
   AgeLimit age_limit;
   bool is_planned = false;
   std::uint32_t lost_index = 0;
+  LinkId lost_link{};
 };
 
 struct RepairErrMessage {

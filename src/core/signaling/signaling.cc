@@ -275,8 +275,7 @@ std::vector<Victim> Signaling::notify_victims(const Hop& hop, std::size_t first_
   std::vector<Victim> victims = link.get_victims(hop.path.lsp, first_index, kMaxListedVictims);
   for (const Victim& victim : victims) {
     for (const LspId lsp : victim.lsps) {
-      send_upstream(hops_.find(lsp)->in_link,
-                    NoticeMessage{lsp, NoticeKind::kPreempted, hop.out_link, hop.path.name});
+      send_notice(*hops_.find(lsp), {lsp, NoticeKind::kPreempted, hop.out_link, hop.path.name});
     }
   }
   if (first_index + kMaxListedVictims < link.count_victims(hop.path.lsp)) {

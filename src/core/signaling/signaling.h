@@ -135,7 +135,9 @@ class Signaling {
   void fail_hop(Hop& hop, PlannedRoute planned_route = {});
   void tear_down_hop(Hop& hop);
   void release_hop(Hop& hop);
-  void forward_decline(const Hop& hop, NoticeMessage notice);
+  void send_notice(Hop& hop, NoticeMessage notice);
+  void resend_notice(const Hop& hop);
+  void forward_decline(Hop& hop, NoticeMessage notice);
   void forward_probe(const Hop& hop, ProbeMessage probe);
 
   [[nodiscard]] Hop* find_hop_by_out_link(LspId lsp, LinkId link);

@@ -1,4 +1,6 @@
 // Notices and probes: the messages that follow an LSP without changing its state.
+#include <algorithm>
+
 #include "core/signaling/signaling.h"
 
 namespace pomona {
@@ -6,7 +8,7 @@ namespace pomona {
 void Signaling::request_move(LinkId link, TunnelId tunnel, MoveCause cause) {
   const NoticeKind kind = kMoveNoticeKinds.at(static_cast<std::size_t>(cause));
   for (const LspId lsp : ledger_.get_link(link).get_lsps(tunnel)) {
-    send_upstream(hops_.find(lsp)->in_link, NoticeMessage{lsp, kind, link, {}});
+    send_notice(*hops_.find(lsp), {lsp, kind, link, {}});
   }
 }
 
@@ -29,7 +31,7 @@ void Signaling::request_incoming_moves(LinkId link) {
 }
 
 void Signaling::decline_move(LspId lsp, LinkId link) {
-  if (const Hop* hop = find_hop_by_in_link(lsp, kNoLink)) {
+  if (Hop* hop = find_hop_by_in_link(lsp, kNoLink)) {
     forward_decline(*hop, {lsp, NoticeKind::kMoveDeclined, link, {}});
   }
 }
@@ -40,15 +42,34 @@ std::vector<MoveDecline> Signaling::take_move_declines() {
 
 void Signaling::handle_message(NoticeMessage notice, LinkId link) {
   if (notice.kind != NoticeKind::kMoveDeclined) {
-    if (const Hop* hop = find_hop_by_out_link(notice.lsp, link)) {
-      send_upstream(hop->in_link, std::move(notice));
+    if (Hop* hop = find_hop_by_out_link(notice.lsp, link)) {
+      send_notice(*hop, std::move(notice));
     }
-  } else if (const Hop* hop = find_hop_by_in_link(notice.lsp, link)) {
+  } else if (Hop* hop = find_hop_by_in_link(notice.lsp, link)) {
     forward_decline(*hop, std::move(notice));
   }
 }
 
-void Signaling::forward_decline(const Hop& hop, NoticeMessage notice) {
+// A failure upstream may lose the notice while the LSP survives, so each hop keeps it for resend_notice.
+void Signaling::send_notice(Hop& hop, NoticeMessage notice) {
+  if (!hop.open_notice || hop.open_notice->kind != NoticeKind::kPreempted) {
+    hop.open_notice = std::make_unique<NoticeMessage>(notice);
+  }
+  send_upstream(hop.in_link, std::move(notice));
+}
+
+void Signaling::resend_notice(const Hop& hop) {
+  const auto downstream_route = std::span(hop.path.explicit_route).subspan(hop.path.hop_index);
+  if (hop.open_notice && std::ranges::count(downstream_route, hop.open_notice->link) > 0) {
+    send_upstream(hop.in_link, *hop.open_notice);
+  }
+}
+
+void Signaling::forward_decline(Hop& hop, NoticeMessage notice) {
+  if (hop.open_notice && hop.open_notice->kind != NoticeKind::kPreempted &&
+      hop.open_notice->link == notice.link) {
+    hop.open_notice.reset();
+  }
   if (!hop.has_next_hop()) {
     return;
   }

@@ -22,6 +22,13 @@ std::span<const LinkId> get_downstream_route(const PathMessage& path) {
   return std::span(path.explicit_route).subspan(path.hop_index);
 }
 
+// Another repair has arrived first, and avoids the failure too. It may also have bypassed this one's merge
+// point.
+bool is_superseded(const Hop& branch_hop, const wire::RepairResv& resv) {
+  return branch_hop.is_repaired && branch_hop.out_link != kLostLink &&
+         std::ranges::count(get_downstream_route(branch_hop.path), LinkId{resv.lost_link()}) == 0;
+}
+
 }  // namespace
 
 bool Signaling::is_repairable(const Hop& hop) const {
@@ -39,6 +46,9 @@ void Signaling::detach_hop(Hop& hop, DetachedHop detached) {
   evidence_.stop_listing(hop.in_label, hop.in_link);
   hop.in_link = kLostLink;
   hop.has_queued_repair = false;
+  if (!detached.refusal) {
+    hop.lost_link = detached.lost_link;
+  }
   detached.label = hop.in_label;
   detached.lsp = hop.path.lsp;
   repairs_.detached_hops.push_back(detached);
@@ -69,6 +79,9 @@ void Signaling::handle_message(SpliceMessage splice, LinkId link) {
 }
 
 void Signaling::splice_hop(Hop& hop, SpliceMessage splice) {
+  if (hop.in_link == kLostLink) {
+    splice.lost_link = hop.lost_link;
+  }
   const auto kept_route = std::span(splice.route).subspan(splice.merge_index);
   const auto own_route = get_downstream_route(hop.path);
   if (hop.phase != HopPhase::kEstablished || hop.out_link == kLostLink) {
@@ -95,9 +108,11 @@ void Signaling::splice_hop(Hop& hop, SpliceMessage splice) {
     hop.path.hop_index = splice.merge_index;
     hop.branch_index = static_cast<std::uint8_t>(splice.branch_index);
     hop.is_planned = splice.is_planned;
+    hop.lost_link = splice.lost_link;
     hop.has_queued_repair = false;
     if (outboxes_.contains(hop.in_link)) {
       send_repair_resv(hop);
+      resend_notice(hop);
     } else {
       handle_message(
           RepairErrMessage{hop.path.lsp, hop.in_label, ReasonCode::kLinkDown, own_id_, hop.in_link},
@@ -136,6 +151,7 @@ void Signaling::handle_repair_resv(const wire::RepairResv& resv, LinkId link) {
     fail_hop(*hop);
     return;
   }
+  hop->is_repaired = true;
   route.resize(hop->path.hop_index + 1);
   for (const std::uint64_t id : resv.downstream_route()) {
     route.push_back(LinkId{id});
@@ -152,6 +168,7 @@ void Signaling::handle_repair_resv(const wire::RepairResv& resv, LinkId link) {
 
 void Signaling::extend_bypass(const wire::RepairResv& resv, LinkId link) {
   PathMessage path = decode_message(resv.path());
+  path.lsp.lsp_id = resv.lsp_id();
   --path.hop_index;
   const LinkId in_link = path.explicit_route[path.hop_index - 1];
   if (path.lsp != decode_lsp(resv) || hops_.find(path.lsp) != nullptr ||
@@ -165,6 +182,8 @@ void Signaling::extend_bypass(const wire::RepairResv& resv, LinkId link) {
     hop.out_label = resv.label();
     hop.branch_index = static_cast<std::uint8_t>(resv.branch_index());
     hop.is_planned = resv.is_planned();
+    hop.lost_link = LinkId{resv.lost_link()};
+    hop.is_repaired = true;
     evidence_.confirm_hop(hop.in_label, link, resv.label(), resv.age_ms(), decode_age_limit(resv));
     send_repair_resv(hop);
   }
@@ -175,7 +194,7 @@ void Signaling::join_bypass(const wire::RepairResv& resv, LinkId link) {
   Hop* hop = hops_.find(decode_lsp(resv));
   Route route = decode_ids<Route>(resv.path().explicit_route());
   if (hop == nullptr || hop->phase != HopPhase::kEstablished || hop->out_link == kNoLink ||
-      hop->out_link == link ||
+      hop->out_link == link || is_superseded(*hop, resv) ||
       !std::ranges::equal(get_upstream_route(hop->path), std::span(route).first(resv.branch_index()))) {
     refuse_repair(resv, link, ReasonCode::kUnreachable);
     return;
@@ -187,6 +206,7 @@ void Signaling::join_bypass(const wire::RepairResv& resv, LinkId link) {
     outboxes_.at(hop->out_link).add(PathTearMessage{hop->path.lsp, hop->out_label});
   }
   release_out_link(*hop);
+  hop->is_repaired = true;
   hop->out_link = link;
   hop->out_label = resv.label();
   hop->path.explicit_route = std::move(route);

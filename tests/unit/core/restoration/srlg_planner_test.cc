@@ -9,10 +9,10 @@
 namespace pomona {
 namespace {
 
-// A ring whose link from r0 to r1 is a conduit, so each search visits all routers.
 // For the route of the plan to the router that has reported the link.
 constexpr std::uint64_t kReplySearchCount = 1;
 
+// A ring whose link from r0 to r1 is a conduit, so each search visits all routers.
 class SrlgPlannerTest : public testing::Test {
  protected:
   static constexpr int kRouterCount = 200;
