@@ -92,6 +92,10 @@ network whose links differ from the topology, since they are restored before it 
   entry cannot be withdrawn, so the audit leaves out the tunnel list of a head-end in that state.
 - A reconfiguration sent to a paused router took effect after its call had timed out and after the links had
   been restored.
+- A router was offered another's data directory whose headers a stale page had erased. Nothing names the holder of such a
+  directory, so it replaced the disk, and a third copy was lost outside the loss budget.
+- A request was refused for a drain that nobody had set: a transit router without any copy of its log counts as drained.
+- 59 routers on one slow core woke too late for the evidence of 50 hops. A core now runs at most 30.
 
 ## Can it fail?
 

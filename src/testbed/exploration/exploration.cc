@@ -56,6 +56,8 @@ class Exploration {
     const std::vector<std::function<void()>> candidates{
         [this] { faults_.cut_link(); },
         [this] { faults_.cut_srlg(); },
+        [this] { faults_.cut_site(); },
+        [this] { faults_.race_repair(); },
         [this] { faults_.flap_link(); },
         [this] { faults_.partition_links(); },
         [this] { faults_.cascade_silent_failures(); },
@@ -130,7 +132,7 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
   const Topology topology = generate_topology(random, large_dimension);
   RouterSettings defaults = generate_router_defaults(random);
   defaults.network_id = "explored";
-  const SimulatorOptions options = generate_simulator_options(random);
+  const SimulatorOptions options = generate_simulator_options(random, topology.routers.size());
   CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
   Exploration(network, random, large_dimension).run_rounds();
   return network.get_violations();

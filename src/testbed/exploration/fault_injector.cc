@@ -1,6 +1,7 @@
 #include "testbed/exploration/fault_injector.h"
 
 #include <ranges>
+#include <utility>
 
 #include "testbed/exploration/disk_faults.h"
 #include "testbed/exploration/random_network.h"
@@ -24,6 +25,45 @@ void FaultInjector::cut_srlg() {
   }
 }
 
+void FaultInjector::cut_site() {
+  const std::vector<TopologyLink>& links = network_.get_topology().links;
+  std::set<std::string> site{draw_router()};
+  for (std::size_t previous_size = 0; std::exchange(previous_size, site.size()) < site.size();) {
+    for (const TopologyLink& link : links) {
+      if (link.delay <= kRandomSiteDelay && (site.contains(link.a) || site.contains(link.b))) {
+        site.insert({link.a, link.b});
+      }
+    }
+  }
+  cut_around(site);
+}
+
+void FaultInjector::race_repair() {
+  const verify::NetworkGraph& graph = network_.get_mirror().get_graph();
+  const verify::Path path = draw_tunnel_path();
+  if (path.empty()) {
+    return;
+  }
+  const TopologyLink first_link = graph.get_link(random_.draw_element(path));
+  const bool cuts_srlg = !first_link.srlgs.empty() && random_.draw_chance(0.5);
+  const CutTarget target = cuts_srlg ? CutTarget{CutTargetKind::kSrlg, random_.draw_element(first_link.srlgs)}
+                                     : CutTarget{CutTargetKind::kLink, first_link.name};
+  begin_cut(target, CutMode::kSignal, draw_fault_duration());
+  for (int count = random_.draw_integer(1, 3); count > 0; --count) {
+    // The path has the branch and merge points. Any other link may be on the bypass, or lead to the planner.
+    const TopologyLink link = random_.draw_chance(0.5) ? graph.get_link(random_.draw_element(path))
+                                                       : random_.draw_element(network_.get_topology().links);
+    const std::string router = random_.draw_chance(0.5) ? link.a : link.b;
+    const Duration duration = random_.draw_log_duration(1ms, 2s);
+    const std::array<std::function<void()>, 4> faults{
+        [=, this] { begin_cut({CutTargetKind::kLink, link.name}, CutMode::kSignal, duration); },
+        [=, this] { begin_cut({CutTargetKind::kLink, link.name}, draw_cut_mode(), duration); },
+        [=, this] { begin_pause(router, duration); }, [=, this] { begin_outage(router); }};
+    const Duration delay = random_.draw_log_duration(200us, 150ms);
+    schedule_end(delay, {.end = random_.draw_element(faults)});
+  }
+}
+
 void FaultInjector::flap_link() {
   const CutTarget target{CutTargetKind::kLink, random_.draw_element(network_.get_topology().links).name};
   const Duration period = random_.draw_log_duration(2ms, 700ms);
@@ -34,14 +74,7 @@ void FaultInjector::flap_link() {
 }
 
 void FaultInjector::partition_links() {
-  const std::set<std::string> side = draw_side();
-  const CutMode mode = draw_cut_mode();
-  const Duration duration = draw_fault_duration();
-  for (const TopologyLink& link : network_.get_topology().links) {
-    if (side.contains(link.a) != side.contains(link.b)) {
-      begin_cut({CutTargetKind::kLink, link.name}, mode, duration);
-    }
-  }
+  cut_around(draw_side());
 }
 
 void FaultInjector::cascade_silent_failures() {
@@ -203,6 +236,16 @@ verify::Path FaultInjector::draw_tunnel_path() {
   }
   std::ranges::sort(paths);  // The mirror's order is not seeded.
   return random_.draw_element(paths);
+}
+
+void FaultInjector::cut_around(const std::set<std::string>& side) {
+  const CutMode mode = draw_cut_mode();
+  const Duration duration = draw_fault_duration();
+  for (const TopologyLink& link : network_.get_topology().links) {
+    if (side.contains(link.a) != side.contains(link.b)) {
+      begin_cut({CutTargetKind::kLink, link.name}, mode, duration);
+    }
+  }
 }
 
 void FaultInjector::begin_impairment(const std::string& link, LinkConditions conditions, Duration duration) {

@@ -17,6 +17,11 @@ class FaultInjector {
 
   void cut_link();
   void cut_srlg();
+  // Cuts the links that leave a router and its neighbors within a site's delay.
+  void cut_site();
+  // Cuts a link of a tunnel, and disturbs the repair: other links and routers fail or stall within its first
+  // round trips.
+  void race_repair();
   void flap_link();
   void partition_links();
   // Silent failures that follow each other toward a head-end, so that each may hide the previous one's
@@ -54,6 +59,7 @@ class FaultInjector {
   // Returns the path of an up tunnel, more often a long one, or an empty path.
   [[nodiscard]] verify::Path draw_tunnel_path();
 
+  void cut_around(const std::set<std::string>& side);
   void begin_impairment(const std::string& link, LinkConditions conditions, Duration duration);
   void begin_pause(const std::string& router, Duration duration);
   void begin_cut(const CutTarget& target, CutMode mode, Duration duration);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace pomona {
 namespace {
 
@@ -13,6 +15,7 @@ struct LinkProfile {
   std::uint32_t max_metric;  // A small value yields many equal-cost paths.
   Mbps min_capacity_mbps;
   double srlg_probability;
+  double site_link_probability;
 };
 
 void add_link(Topology& topology, std::size_t a, std::size_t b, const LinkProfile& profile, Random& random) {
@@ -23,19 +26,25 @@ void add_link(Topology& topology, std::size_t a, std::size_t b, const LinkProfil
                        kCapacityStepMbps * kCapacityStepMbps;
   link.reservable_mbps = link.capacity_mbps * random.draw_element(std::array{80, 90, 100}) / 100;
   link.metric = random.draw_integer(1U, profile.max_metric);
-  link.delay = random.draw_duration(0us, profile.max_delay);
+  link.delay = random.draw_duration(
+      0us, random.draw_chance(profile.site_link_probability) ? kRandomSiteDelay : profile.max_delay);
   link.srlgs = draw_subset(random, kRandomSrlgs, profile.srlg_probability);
   link.admin_groups = draw_subset(random, kRandomAdminGroups, 0.4);
   topology.links.push_back(std::move(link));
 }
 
-// Machines are up to three times slower than the calibrated one.
-std::optional<CpuModel> draw_cpu_model(Random& random) {
+// Machines are up to three times slower than the calibrated one. With more than kMaxRoutersPerCore, their
+// late wake-ups along a long path exceed what P3's evidence allows for, and a working tunnel reads
+// `unconfirmed`.
+std::optional<CpuModel> draw_cpu_model(Random& random, std::size_t router_count) {
+  constexpr std::size_t kMaxRoutersPerCore = 30;
   if (random.draw_chance(0.4)) {
     return std::nullopt;
   }
   CpuModel model{.machine_count = random.draw_integer<std::size_t>(1, 3),
                  .core_count = random.draw_integer<std::size_t>(1, 4)};
+  model.core_count =
+      std::max(model.core_count, 1 + router_count / (model.machine_count * kMaxRoutersPerCore));
   for (CpuModel::Cost* cost :
        {&model.wakeup_cost, &model.frame_cost, &model.byte_cost, &model.work_unit_cost}) {
     *cost *= random.draw_integer(1, 3);
@@ -55,7 +64,8 @@ Topology generate_topology(Random& random, LargeDimension large_dimension) {
   LinkProfile profile{.max_delay = random.draw_element(std::array<Duration, 4>{0us, 500us, 5ms, 20ms}),
                       .max_metric = random.draw_element(std::array{1U, 3U, 100U}),
                       .min_capacity_mbps = random.draw_element(std::array<Mbps, 3>{1000, 4000, 10'000}),
-                      .srlg_probability = random.draw_element(std::array{0.05, 0.15, 0.3})};
+                      .srlg_probability = random.draw_element(std::array{0.05, 0.15, 0.3}),
+                      .site_link_probability = random.draw_element(std::array{0.0, 0.0, 0.3})};
   auto router_count = random.draw_integer<std::size_t>(
       2, random.draw_element(std::array<std::size_t, 8>{4, 6, 6, 8, 8, 8, 12, 20}));
   bool is_ring = random.draw_chance(0.6);
@@ -111,11 +121,11 @@ RouterSettings generate_router_defaults(Random& random) {
   return defaults;
 }
 
-SimulatorOptions generate_simulator_options(Random& random) {
+SimulatorOptions generate_simulator_options(Random& random, std::size_t router_count) {
   return {.seed = random.draw_bits(),
           .wakeup_latency = random.draw_log_duration(10us, 3ms),
           .slice_time = random.draw_log_duration(5us, 1ms),
-          .cpu_model = draw_cpu_model(random),
+          .cpu_model = draw_cpu_model(random, router_count),
           .sync_latency = random.draw_log_duration(100us, 50ms),
           .management_delay = random.draw_log_duration(20us, 20ms),
           .max_wall_clock_offset = random.draw_element(std::array<Duration, 3>{0s, 1s, 24h}),

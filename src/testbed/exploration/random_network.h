@@ -12,6 +12,8 @@ inline constexpr auto kRandomSrlgs = std::to_array<std::string_view>({"s0", "s1"
 inline constexpr auto kRandomAdminGroups = std::to_array<std::string_view>({"red", "green", "blue"});
 
 inline constexpr Mbps kMaxRandomCapacityMbps = 10'000;
+// Routers take the links of at most this delay for those of one site.
+inline constexpr Duration kRandomSiteDelay = std::chrono::microseconds(25);
 
 // A few seeds make one dimension large, to reach the bounds of slices, frames and windows.
 enum class LargeDimension : std::uint8_t { kNone, kRouters, kPathLength, kLinks, kTunnels };
@@ -24,7 +26,7 @@ Topology generate_topology(Random& random, LargeDimension large_dimension);
 // Returns the timers and policies that all routers of the network share.
 RouterSettings generate_router_defaults(Random& random);
 
-SimulatorOptions generate_simulator_options(Random& random);
+SimulatorOptions generate_simulator_options(Random& random, std::size_t router_count);
 
 // Returns each of `names` with the given probability.
 template <typename Names>
