@@ -14,12 +14,12 @@ struct InvalidFrame {
   std::string expected_message;
 };
 
-const std::string kInvalidValue = "invalid";
+const std::string invalid_value = "invalid";
 
 void set_append(wire::OwnerFrame& frame, const std::string& key, std::uint64_t previous_index,
                 std::uint64_t index) {
   frame.mutable_append()->set_previous_index(previous_index);
-  add_update(*frame.mutable_append()->mutable_updates(), key, &kInvalidValue, index);
+  add_update(*frame.mutable_append()->mutable_updates(), key, &invalid_value, index);
 }
 
 class FrameValidationTest : public testing::Test, public LogCluster {
@@ -69,7 +69,7 @@ TEST_F(FrameValidationTest, ReplicaRefusesInvalidRequests) {
       {[&](auto& frame) { set_state(frame, {9, {9, 1}, {"b", "a"}}); }, "not a sorted list"},
       {[&](auto& frame) {
          set_state(frame, {9, {9, 1}});
-         add_update(*frame.mutable_state()->mutable_updates(), "t2", &kInvalidValue, 2);
+         add_update(*frame.mutable_state()->mutable_updates(), "t2", &invalid_value, 2);
        },
        "holds an entry of index 2"},
   };
