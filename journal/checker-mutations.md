@@ -38,8 +38,20 @@ say nothing about the checker.
 The two subtle durability mutations need over a thousand seeds, so the 200 of `make test` do not replace a long run
 after a change to the request log.
 
+Segment repair added five patches. At dce48e5 exploration detects them at these seeds:
+
+| Patch | First seed | Finding |
+| --- | --- | --- |
+| `repair_skips_admission` | 3 | P3: a tunnel is up without a reservation on its bypass |
+| `repair_is_reported_before_admission` | 7 | The same, at the branch point |
+| `splice_keeps_bypassed_hops` | 10 | A leak |
+| `abandoned_repair_keeps_its_suffix` | 40 | A link reserves more for a tunnel than it is up with |
+| `superseded_repair_is_joined` | 426 | A tunnel loses a working path |
+
 ## What this does not show
 
+- A hop that waits forever for its repair breaks no promise, because the head-end's own deadline and the evidence end
+  the LSP too. So exploration does not detect that mutation. Three scenarios do, such as `Repair.LateRepairDoesNotTouchTheNewerLsp`.
 - One mutation was not detected in 4,000 seeds: letting a frame renew the lease from its arrival and not from its
   echoed timestamp. It adds at most one short pause to a detection, so it breaks P3's 2 s only in a chain of a silent
   cut, a pause and a second silent failure, each at its worst moment. The scenario
