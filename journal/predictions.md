@@ -6,7 +6,7 @@
 23 others stayed down. Now it runs the routers' `Placement`, applies the result to exact ledgers with the routers' choice of victims, and lets each
 head-end search for what is left. Running the simulator instead was not tried: loading `pomona-600` there takes over a minute.
 
-`prediction_error workloads/pomona-600 cut SRLG...` compares it with the simulator. Four conduits leave tunnels down (one run, seed 1):
+`prediction_error workloads/pomona-600 cut SRLG...` compares it with the simulator. Four conduits left tunnels down (one run, seed 1, recorded at `bfbb54e`):
 
 | Cut | Predicted | Down | In both |
 | --- | --- | --- | --- |
@@ -15,12 +15,15 @@ head-end search for what is left. Running the simulator instead was not tried: l
 | `conduit-123` | 2 | 2 | 2 |
 | `conduit-6` | 3 | 3 | 3 |
 
-An earlier run, before competing setups were ordered, had 39 predicted, 39 down and 37 in both. `plan` prints these figures, so measure again when
-restoration changes.
+An earlier run, before competing setups were ordered, had 39 predicted, 39 down and 37 in both. `plan` prints the table's totals.
+
+These runs predate segment repair (`8165b90`), and have not been repeated. The prediction still shares `Placement` with the routers' plans, so it chooses the same
+bypasses from the same state. But that commit changed both the placement and the routers' timing. The prediction releases every affected tunnel first, and applies the entries that
+preempt last; the routers no longer wait to enforce that order. It also assumes a current plan, where routers without one search each bypass by itself.
 
 ## Drains
 
-Drains have no plan, so under shortage the order of arrival decides within a priority. The same program with `drain` (tunnels and Gbit/s that stay):
+Drains have no plan, so under shortage the order of arrival decides within a priority. The same program with `drain`, recorded at `5981d22` (tunnels and Gbit/s that stay):
 
 | Order in the prediction | Drain | Predicted | Stayed | In both |
 | --- | --- | --- | --- | --- |

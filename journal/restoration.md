@@ -6,6 +6,29 @@
 processes. There are two separate limits: the protocol (refusals and retries), which the simulator shows without CPU
 cost, and the CPU, which only real processes show. `docs/performance.md` has the current figures.
 
+## Segment repair
+
+A head-end's restoration is three traversals in sequence: the notice, the Path and the Resv. With plan hints it was at 1.1x the floor in the
+simulator, so no tuning could gain much, and on real processes its wake-ups [saturated the machine](#what-limits-real-processes).
+
+Since `8165b90`, an LSP keeps its ID, its prefix and its suffix. The router downstream of the failure holds the plan of each SRLG of its link. It sends a Splice
+to the merge point, and a RepairResv reserves the bypass on its way upstream to the head-end. The head-end's own setup remains as the fallback.
+`docs/protocol/restoration.md` is the specification.
+
+The first design flooded one notification of the failure. This one departs from it because a flood wakes all 600 routers, and then still needs the round trip of a Path and a Resv.
+Notifications now stay near the failure, and the topology record waits for the repairs.
+
+| Simulator, `pomona-600` | Plan hints (`6cdbaa5`) | Segment repair (`8165b90`) |
+| --- | --- | --- |
+| p99 of the two cuts, ms | About 27 | 10.6 and 9.8 |
+| p99 of the silent cut, ms | | 788 |
+| Metric ratio of the two cuts | | 1.09 and 1.08 |
+
+That run restored all of the planner's bandwidth, with no violation. The price is longer paths, because a bypass must return to the old one.
+
+The sections below record the earlier design, in which the planner sent each head-end a **hint** with a whole path, and head-ends waited before they signaled it
+under shortage. The last commit with hints and those waits is `db7b9aa`. Feedback, detours, the diagnosis and the planner's budgets remain in use.
+
 ## Each measure by itself, in the simulator
 
 The first cut of each workload, one run each (`pomona sim run`, seed 1, events up to 5.2 s). To save time, these runs used
@@ -53,8 +76,8 @@ deterministic, so it was not kept. Its figures are single runs, and vary by 30%.
 
 ## Diagnosis
 
-A hint belongs to one conduit, and a failed link may lie in three. Taking the SRLG that explains the most failures, after
-a wait of up to 5 ms for a second one, picks the right plan for 97 to 100% of tunnels. After a router kill it picked a
+A plan belongs to one conduit, and a failed link may lie in three. Taking the SRLG that explains the most failures, after
+a wait of up to 5 ms for a second one, picked the right plan for 97 to 100% of tunnels. After a router kill it picked a
 conduit, and 30% of the tunnels followed hints through the dead router. Suspecting the router took that case on
 `pomona-60` from 2.5x to 1.8x the floor, and its metric ratio from 1.09 to 1.02.
 
@@ -71,10 +94,10 @@ others, three runs each. The first run without plans met a busy host, and is the
 | CPU of the `pomona-600` run, s | 265 to 280 | 204 and 211, and 368 in the first run |
 | PSS for each router, MB | 4.7 | 4.4 |
 
-With CPU cost, plans win everywhere, also on `-overloaded`, where the simulator prefers to do without: they save 2,500 to
+With CPU cost, plans won everywhere, also on `-overloaded`, where the simulator preferred to do without: they saved 2,500 to
 8,000 detours and their messages. An idle network plans nothing. Planning at first took 63% of a simulated overloaded run,
 and 8 cores at ten times the usual churn. It now waits for changes to settle, tolerates drift up to the plan's spare
-room, sends no hints for a conduit whose tunnels contend for nothing, and has a budget.
+room, and has a budget.
 
 A margin of 1% left one cut's weighted p99 at 58 ms after churn; with 3% and the settling rule it was 29.5 ms. On a
 160-router overloaded network, one run each, margins of 1%, 2% and 3% restored between 95% and 100% of the planner's
@@ -82,8 +105,8 @@ bandwidth with no clear order. The default is 2%.
 
 ## What limits real processes
 
-The protocol is at 1.1x the floor. Real processes are not, because all 32 cores are busy from the cut until the last Resv.
-The slowest 1% spend about 25 ms on the notice, nothing in queues or retries, and 60 ms on one successful Path and Resv.
+With hints, the protocol was at 1.1x the floor. Real processes were not, because all 32 cores were busy from the cut until the last Resv.
+The slowest 1% spent about 25 ms on the notice, nothing in queues or retries, and 60 ms on one successful Path and Resv.
 
 **Roofline.** A tunnel needs about 25 hops in sequence: notice, Path and Resv. The cut makes about 22,000 wake-ups and
 20,000 writes, at 110 to 150 µs of CPU for each wake-up on these virtual machines (`event-loop.md`): 2.5 s, or 78 ms
@@ -141,7 +164,7 @@ refused, because head-ends then have the next bandwidth records. It does delay a
 
 On real processes, about 250 planned Paths overtook the teardowns that they counted on, and their detours displaced
 others. About 70 tunnels started before the second failure was known, and ignored the plan. One wait before the first Path
-cut the refusals of the first 100 ms from about 440 to 20. It delays even the highest priority by 30 ms, but on saturated
+cut the refusals of the first 100 ms from about 440 to 20. It delayed even the highest priority by 30 ms, but on saturated
 CPUs the median did not rise (123 ms before all these changes, 108 ms after).
 
 What remains is a threshold effect. About 20 tunnels may be late without counting in the p99, and 15 to 70 find room on the victims'
@@ -168,7 +191,7 @@ Site plans add about 60% to the searches of planning, and 0.4 MB to each router.
 
 Kdl had no hints at all, for two reasons. A plan counted as uncontended if each link kept twice its largest tunnel free, which the
 2% margin always does when tunnels are small. And with 8 bytes for each hop, half of the tunnels did not fit the inventory.
-With the test corrected and about one byte for each hop, every tunnel follows the plan and the attempts fall from 10,700 to 5,400. The
+With the test corrected and about one byte for each hop, every tunnel followed the plan and the attempts fell from 10,700 to 5,400. The
 p99 fell only from 379 to 300 ms: 55,000 wake-ups along paths of over 100 sequential hops saturate the CPUs.
 
 On the ring of 600, each conduit carries 10,000 tunnels of about 50 hops. Complete plans gave 952 ms in place of 1,212, but
@@ -231,7 +254,7 @@ the tunnels of its start with the bandwidth of its end.
 | `-tight`, first cut: p99, ms | 164, 140, 118, 145; 241 and 239 with a slow trace | 132, 133 |
 | Expansions of all plans in a run, millions: `-tight`; `-overloaded` | 290; 693 | 272; 462 |
 
-The runs did not alternate, and the total CPU time of a run did not measurably change. The slowest 1% of `-tight` now follow the plan, and spend
+The runs did not alternate, and the total CPU time of a run did not measurably change. The slowest 1% of `-tight` then followed the plan, and spent
 80 to 135 ms on one Path and Resv of about 20 hops: the [CPU limit](#what-limits-real-processes) of `pomona-600` with longer paths. Two cuts of
 `pomona-600` on a noisy host took 93 and 164 ms after the changes, and 273 and 162 ms before. Their metric ratio rose from 1.01 to 1.02. In the
 simulator, two fresh workloads on that topology (`--seed 51 --fill 70`, `--seed 52 --fill 85`) stayed at 1.2x the floor with all bandwidth restored, and their
