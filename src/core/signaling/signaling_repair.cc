@@ -84,15 +84,16 @@ void Signaling::splice_hop(Hop& hop, SpliceMessage splice) {
   }
   const auto kept_route = std::span(splice.route).subspan(splice.merge_index);
   const auto own_route = get_downstream_route(hop.path);
-  if (hop.phase != HopPhase::kEstablished || hop.out_link == kLostLink) {
+  const bool is_before_merge = own_route.size() > kept_route.size();
+  // Another repair may have changed the route.
+  if (hop.phase != HopPhase::kEstablished || hop.out_link == kLostLink ||
+      (!is_before_merge && !std::ranges::equal(own_route, kept_route))) {
     abandon_hop(hop);
-  } else if (own_route.size() > kept_route.size()) {
+  } else if (is_before_merge) {
     splice.label = hop.out_label;
     outboxes_.at(hop.out_link).add(std::move(splice));
     release_hop(hop);
     resume_waiting_hops();
-  } else if (!std::ranges::equal(own_route, kept_route)) {
-    abandon_hop(hop);  // Another repair has changed the route.
   } else {
     if (!hop.merge) {
       hop.merge =
