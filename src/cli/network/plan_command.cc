@@ -13,10 +13,8 @@ namespace pomona {
 namespace {
 
 constexpr std::size_t kMaxPrintedTunnelCount = 20;
-// From benchmarks/prediction: see journal/predictions.md.
 constexpr std::string_view kCutRaceNote =
-    "setups will race for the remaining bandwidth. In measured cuts with a race, 40 of 41 listed tunnels "
-    "stayed down, and no others.";
+    "repairs will race for the remaining bandwidth, so other tunnels than the listed ones may stay down.";
 
 struct WhatIfOptions {
   std::vector<std::string> targets;

@@ -36,7 +36,7 @@ void Restoration::handle_adjacency_down(LinkId link, bool is_silent) {
 
 Duration Restoration::get_withdrawal_delay() const {
   return settings_.restoration.repairs_segments() && signaling_.get_evidence().has_entries()
-             ? kRepairQueueingTime / 4
+             ? kRepairQueueingTime * 3 / 4
              : Duration{};
 }
 
@@ -113,6 +113,7 @@ void Restoration::repair_detached_hops() {
     return;
   }
   excluded_edges_ = list_excluded_edges();
+  const std::uint64_t earlier_repair_count = planned_repair_count_;
   for (WorkShare share(context_.budget, kPlannedRepairUnits);
        is_diagnosed && !detached_hops_.empty() && share.take_step(); detached_hops_.pop_front()) {
     const DetachedHop& detached = detached_hops_.front();
@@ -128,7 +129,7 @@ void Restoration::repair_detached_hops() {
     }
   }
   // The planned repairs leave before the first search.
-  const bool has_sent_repairs = context_.budget.get_spent_units() > 0;
+  const bool has_sent_repairs = planned_repair_count_ > earlier_repair_count;
   for (WorkShare share(context_.budget); !has_sent_repairs && !unplanned_hops_.empty() && share.take_step();
        unplanned_hops_.pop_front()) {
     if (Hop* hop = signaling_.find_detached_hop(unplanned_hops_.front())) {

@@ -215,9 +215,9 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
         if (role != LspRole::kActive || !lsp.is_repairable || !settings_.restoration.repairs_segments()) {
           handle_link_failure(tunnel, role, *edge);
         } else if (std::exchange(tunnel.active->lost_edge, *edge) == kNoEdge) {
-          repair_deadlines_.emplace(context_.now.monotonic + settings_.timers.keepalive_interval +
-                                        kMaxWakeupDelay + 2 * network_.measure_path(lsp.edges).delay,
-                                    tunnel.id);
+          tunnel.active->repair_deadline = context_.now.monotonic + settings_.timers.keepalive_interval +
+                                           kMaxWakeupDelay + 2 * network_.measure_path(lsp.edges).delay;
+          repair_deadlines_.emplace(tunnel.active->repair_deadline, tunnel.id);
         }
       }
     });
@@ -227,7 +227,8 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
 void HeadEnd::expire_repairs(TimePoint time) {
   while (!repair_deadlines_.empty() && repair_deadlines_.begin()->first <= time) {
     Tunnel* tunnel = table_.find(repair_deadlines_.extract(repair_deadlines_.begin()).mapped());
-    if (tunnel != nullptr && tunnel->active && tunnel->active->lost_edge != kNoEdge) {
+    if (tunnel != nullptr && tunnel->active && tunnel->active->lost_edge != kNoEdge &&
+        tunnel->active->repair_deadline <= time) {
       handle_link_failure(*tunnel, LspRole::kActive, tunnel->active->lost_edge);
     }
   }

@@ -32,6 +32,7 @@ struct Lsp {
   Route route;
   bool is_repairable = false;
   EdgeIndex lost_edge = kNoEdge;  // Set while it awaits a repair.
+  TimePoint repair_deadline = kNever;
 };
 
 // In the order of service.

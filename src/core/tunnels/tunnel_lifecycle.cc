@@ -152,7 +152,9 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
 
 // The tunnel has not been reported down, so only its history records the outage.
 void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, Route route, bool is_planned) {
-  table_.add_history_entry(tunnel, false, ChangeCause::kLinkFailure, "a link failed");
+  table_.add_history_entry(
+      tunnel, false, ChangeCause::kLinkFailure,
+      "a link failed; its repair was the first notice, so this time is the end of the outage");
   tunnel.active->edges = std::move(edges);
   tunnel.active->route = std::move(route);
   tunnel.active->lost_edge = kNoEdge;

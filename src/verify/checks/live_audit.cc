@@ -26,6 +26,7 @@ class LiveAuditor {
 
   LiveAudit run_audits() {
     const UnixTime start = access_.get_time();
+    std::optional<UnixTime> timed_out_at;
     for (;; run_for(access_, kPollInterval)) {
       const Duration elapsed = access_.get_time() - start;
       const bool is_last = elapsed >= options_.wait_timeout.value_or(kConfirmationTime);
@@ -44,7 +45,15 @@ class LiveAuditor {
       const std::size_t final_count =
           !waits_ || elapsed >= kConvergenceDeadline ? audit.unanswered_routers.size() : 0;
       // A first audit that was slow leaves no time for a second, which alone can tell churn from a fault.
-      const bool is_confirmed = audit_count_ > 1 || options_.wait_timeout == Duration::zero();
+      // Likewise, a tunnel that was just written looks like one that keeps moving until P3's deadline.
+      if (is_last && !timed_out_at) {
+        timed_out_at = access_.get_time();
+      }
+      const bool awaits_moves =
+          timed_out_at && !recent_moves_.empty() &&
+          access_.get_time() < std::min(*timed_out_at, suspects_since_) + kRerouteDeadline;
+      const bool is_confirmed =
+          (audit_count_ > 1 && !awaits_moves) || options_.wait_timeout == Duration::zero();
       if ((is_last && is_confirmed) || audit.violations.size() == final_count) {
         return audit;
       }
@@ -129,6 +138,9 @@ class LiveAuditor {
         messages.insert(finding.message);
         violations.push_back(std::move(finding));
       }
+    }
+    if (!suspects_) {
+      suspects_since_ = access_.get_time();
     }
     suspects_ = std::move(messages);
   }
@@ -227,6 +239,7 @@ class LiveAuditor {
   std::vector<std::uint64_t> topology_digests_;
   std::set<std::string> moving_routers_;                      // Each has had pending moves in every status.
   std::optional<absl::flat_hash_set<std::string>> suspects_;  // The findings of every audit so far.
+  UnixTime suspects_since_;
   absl::flat_hash_map<TunnelId, TunnelState> recent_moves_;
   std::set<std::string> matched_routers_;
   std::map<std::string, std::size_t> mismatch_counts_;

@@ -163,6 +163,16 @@ TEST_F(LiveAuditTest, AcceptsMovesThatEnd) {
   EXPECT_THAT(run_check({}), IsEmpty());
 }
 
+TEST_F(LiveAuditTest, AcceptsATunnelThatWasWrittenJustBeforeTheTimeout) {
+  const UnixTime write_time = simulator.get_time();
+  access.set_edit<std::vector<TunnelView>>([&](const std::string& /*router*/, auto& tunnels) {
+    for (TunnelView& tunnel : tunnels) {
+      tunnel.path_changed = write_time;
+    }
+  });
+  EXPECT_THAT(run_check({.wait_timeout = 100ms}), IsEmpty());
+}
+
 TEST_F(LiveAuditTest, DoesNotPassWhileARouterStillMovesTunnels) {
   access.set_edit<StatusView>(
       [](const std::string& router, StatusView& status) { status.has_pending_moves = router == "r3"; });
