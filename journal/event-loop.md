@@ -1,5 +1,7 @@
 # The daemon's event loop and link emulation
 
+[wakeups.md](wakeups.md) has later replaced the nested epoll set and the timer, and adopted `SCHED_BATCH` and link-time optimization.
+
 ## The problem
 
 600 processes share 32 cores, and a cut of 3,000 tunnels should be repaired within 24 ms of added latency: 0.8 s of CPU.

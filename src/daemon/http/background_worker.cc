@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 
 namespace pomona {
@@ -18,7 +19,11 @@ void BackgroundWorker::submit_job(BackgroundJob job) {
   if (!thread_) {
     thread_ = std::make_unique<asio::thread_pool>(1);
   }
-  asio::post(*thread_, [&io = io_, job = std::move(job)] { asio::post(io, job()); });
+  asio::post(*thread_, [&io = io_, job = std::move(job)] {
+    // An expired timer makes Asio's epoll descriptor ready, which a posted handler does not. See EventLoop.
+    const auto timer = std::make_shared<asio::steady_timer>(io, std::chrono::steady_clock::now());
+    timer->async_wait([timer, finish_job = job()](const auto& /*error*/) { finish_job(); });
+  });
 }
 
 }  // namespace pomona

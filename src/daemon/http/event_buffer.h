@@ -25,6 +25,7 @@ class EventBuffer {
 
   // Calls `waiter` once, after the next append, unless it has expired by then.
   void add_waiter(std::weak_ptr<std::function<void()>> waiter);
+  [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
 
   [[nodiscard]] std::uint64_t get_boot_id() const { return boot_id_; }
   [[nodiscard]] std::uint64_t get_dropped_count() const { return dropped_count_; }

@@ -98,8 +98,11 @@ tl::expected<void, std::string> HttpServer::apply_settings(const HttpSettings& s
       });
 }
 
-void HttpServer::publish_events(const std::vector<Event>& events, UnixTime time) {
-  service_->get_events().append_events(events, time);
+bool HttpServer::publish_events(const std::vector<Event>& events, UnixTime time) {
+  EventBuffer& buffer = service_->get_events();
+  const bool has_waiters = buffer.has_waiters();
+  buffer.append_events(events, time);
+  return has_waiters;
 }
 
 void HttpServer::set_load_shedding(bool is_enabled) {

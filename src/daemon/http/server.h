@@ -38,7 +38,8 @@ class HttpServer {
   tl::expected<void, std::string> apply_settings(const HttpSettings& settings);
 
   // Numbers the events of one slice and appends them to the event buffer.
-  void publish_events(const std::vector<Event>& events, UnixTime time);
+  // Returns whether a follower was waiting, for which a handler is now queued.
+  bool publish_events(const std::vector<Event>& events, UnixTime time);
 
   // While it is enabled, tunnel writes, path searches and large lists get 503 with Retry-After. The calls
   // with which an operator observes or relieves the router are still served.

@@ -1,5 +1,6 @@
 pomona_add_module(daemon DEPENDS config http router storage transport spdlog::spdlog
-                  PRIVATE_DEPENDS files request_log Boost::headers)
+                  PRIVATE_DEPENDS files request_log Boost::headers
+                  TEST_DEPENDS Boost::headers)
 
 add_executable(pomonad main.cc)
 target_link_libraries(pomonad PRIVATE daemon CLI11::CLI11)

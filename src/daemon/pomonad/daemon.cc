@@ -73,6 +73,7 @@ void Daemon::serve_until_stopped() {
       fmt::format("router {}, version {}, links on {}, API on {}", config_.settings.name, POMONA_VERSION,
                   format_endpoint(config_.listen), format_endpoint(config_.api.listen)));
   notify_service_manager("READY=1");
+  configure_event_loop_thread();
   while (!is_stopping_) {
     host_.run_ready_work();
     http_->set_load_shedding(loop_.get_lag() > kMaxWakeupDelay);
@@ -93,7 +94,9 @@ void Daemon::handle_signal(ReceivedSignal signal) {
 }
 
 void Daemon::publish_events(const std::vector<Event>& events, UnixTime time) {
-  http_->publish_events(events, time);
+  if (http_->publish_events(events, time)) {
+    loop_.schedule_api_handlers();
+  }
   for (const Event& event : events) {
     log_.write_event(event);
   }
@@ -156,6 +159,7 @@ void Daemon::record_certificate(const Configuration& configuration) {
 }
 
 void Daemon::finish_reload(const Reply& reply) {
+  loop_.schedule_api_handlers();
   configuration_error_ = reply ? "" : reply.error().message;
   if (reply) {
     log_.write_entry(LogLevel::kInfo, "reloaded", config_file_.string());

@@ -7,7 +7,10 @@
 namespace pomona {
 
 void Daemon::submit_command(Command command, ReplyHandler handle_reply) {
-  host_.submit_command(std::move(command), std::move(handle_reply));
+  host_.submit_command(std::move(command), [this, handle_reply = std::move(handle_reply)](Reply reply) {
+    handle_reply(std::move(reply));
+    loop_.schedule_api_handlers();
+  });
 }
 
 void Daemon::log_warning(std::string_view event, std::string_view message) {
@@ -28,6 +31,7 @@ Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes) {
     transport_.set_emulation_state(make_link_id(change.link), change.state);
   }
   // The router reacts to a loss of signal before the response is written.
+  loop_.get_poller().run_ready_handlers();
   host_.run_ready_work();
   return Done{};
 }

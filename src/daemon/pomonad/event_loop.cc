@@ -5,48 +5,58 @@
 #include <utility>  // Asio 1.74 needs it first.
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>  // Includes the reactor, whose own header is not self-contained.
 
 #include "daemon/transport/clock.h"
 
 namespace pomona {
 namespace {
 
+using AsioReactor = boost::asio::detail::epoll_reactor;
+
 constexpr Duration kApiBudget = std::chrono::microseconds(250);
+// Keeps the conversion of kNever to a timeout from overflowing.
+constexpr Duration kMaxWaitTime = std::chrono::hours(1);
+
+// Asio has no accessor for its epoll descriptor. An explicit instantiation may name a private member
+// ([temp.spec.general]), so a version of Asio without this member fails to compile.
+int get_epoll_descriptor(const AsioReactor& reactor);
+
+template <int AsioReactor::* kMember>
+struct EpollDescriptorAccessor {
+  friend int get_epoll_descriptor(const AsioReactor& reactor) { return reactor.*kMember; }
+};
+
+template struct EpollDescriptorAccessor<&AsioReactor::epoll_fd_>;
 
 }  // namespace
 
-struct EventLoop::Reactor {
-  explicit Reactor(int poller_descriptor) : poller(io, dup(poller_descriptor)) {}
-
-  boost::asio::io_context io{1};
-  boost::asio::posix::stream_descriptor poller;
-};
-
-EventLoop::EventLoop() : reactor_(std::make_unique<Reactor>(poller_.get_descriptor())) {}
+EventLoop::EventLoop()
+    : io_(std::make_unique<boost::asio::io_context>(1)),
+      api_watch_(poller_, get_epoll_descriptor(boost::asio::use_service<AsioReactor>(*io_)),
+                 [this](std::uint32_t /*events*/) { schedule_api_handlers(); }) {
+  boost::asio::use_service<AsioReactor>(*io_).init_task();
+  io_->get_executor().on_work_started();  // An io_context without work would stop.
+  api_watch_.set_events(EPOLLIN);
+}
 
 EventLoop::~EventLoop() = default;
 
 void EventLoop::wait_until(TimePoint deadline) {
-  boost::asio::io_context& io = reactor_->io;
-  if (!std::exchange(is_poller_awaited_, true)) {
-    reactor_->poller.async_wait(
-        boost::asio::posix::descriptor_base::wait_read,
-        [this](const boost::system::error_code& /*error*/) { is_poller_awaited_ = false; });
-  }
-  if (const TimePoint now = read_monotonic_clock(); has_remaining_handlers_ || deadline <= now) {
+  const TimePoint now = read_monotonic_clock();
+  if (has_exhausted_api_budget_ || deadline <= now) {
     sched_yield();
     record_lag(now);
-  } else {
-    poller_.set_wakeup_time(deadline);
-    io.run_one();
+  } else if (!may_have_api_handlers_) {
+    poller_.wait_and_run_handlers(std::min(deadline - now, kMaxWaitTime));
     ++wakeup_count_;
     record_lag(deadline);
-    if (!is_poller_awaited_) {
-      return;  // Handlers run in order of readiness, so the API is served by the next call at the latest.
-    }
+    return;
   }
-  run_handlers();
+  if (std::exchange(may_have_api_handlers_, false) || has_exhausted_api_budget_) {
+    has_exhausted_api_budget_ = run_api_handlers();
+  }
+  poller_.run_ready_handlers();
 }
 
 void EventLoop::record_lag(TimePoint due_time) {
@@ -55,15 +65,14 @@ void EventLoop::record_lag(TimePoint due_time) {
   }
 }
 
-void EventLoop::run_handlers() {
+bool EventLoop::run_api_handlers() {
   const TimePoint budget_end = read_monotonic_clock() + kApiBudget;
-  do {
-    has_remaining_handlers_ = reactor_->io.poll_one() > 0;
-  } while (has_remaining_handlers_ && read_monotonic_clock() < budget_end);
-}
-
-boost::asio::io_context& EventLoop::get_io_context() {
-  return reactor_->io;
+  while (io_->poll_one() > 0) {
+    if (read_monotonic_clock() >= budget_end) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace pomona

@@ -1,6 +1,7 @@
 #include "daemon/pomonad/process.h"
 
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -50,6 +51,14 @@ void request_short_time_slice() {
       (attributes.policy == SCHED_OTHER || attributes.policy == SCHED_BATCH)) {
     attributes.runtime_ns = 250'000;
     syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
+}
+
+void configure_event_loop_thread() {
+  prctl(PR_SET_TIMERSLACK, 1UL);  // In ns. The default of 50 µs would add to the delay of every link.
+  if (sched_getscheduler(0) == SCHED_OTHER) {
+    const sched_param parameters{};
+    sched_setscheduler(0, SCHED_BATCH, &parameters);
   }
 }
 

@@ -39,15 +39,11 @@ void RouterHost::submit_command(Command command, ReplyHandler handle_reply) {
   reply_handlers_[request] = std::move(handle_reply);
 }
 
-void RouterHost::read_links() {
-  poller_.run_ready_handlers();
-  transport_.run_timers(read_monotonic_clock());
-}
-
 void RouterHost::run_ready_work() {
-  read_links();
-  transport_.run_dialers(read_monotonic_clock());
-  if (has_inputs() || read_monotonic_clock() >= next_deadline_) {
+  const TimePoint now = read_monotonic_clock();
+  transport_.run_timers(now);
+  transport_.run_dialers(now);
+  if (has_inputs() || now >= next_deadline_) {
     begin_slice();
     finish_slice();
   }

@@ -10,6 +10,7 @@
 
 #include "core/router/router.h"
 #include "daemon/storage/storage_thread.h"
+#include "daemon/transport/clock.h"
 #include "daemon/transport/mailbox.h"
 #include "daemon/transport/transport.h"
 
@@ -26,13 +27,14 @@ class RouterHost {
   // The next slice takes the command. `handle_reply` may submit commands, and must not run a slice.
   void submit_command(Command command, ReplyHandler handle_reply);
 
-  // Reads the links, and runs a slice if the router has an input or a due timer.
+  // Runs a slice if the router has an input or a due timer. The poller's handlers must have run just before.
   void run_ready_work();
 
   // Returns the result of `query(router)`, from a slice of its own.
   template <typename Query>
   auto run_query(const Query& query) {
-    read_links();
+    poller_.run_ready_handlers();
+    transport_.run_timers(read_monotonic_clock());
     begin_slice();
     auto result = query(router_);
     finish_slice();
@@ -52,7 +54,6 @@ class RouterHost {
 
   [[nodiscard]] bool has_inputs() const;
   StorageCallbacks make_storage_callbacks();
-  void read_links();
   void begin_slice();
   void deliver_link_event(LinkId link, const StreamEvent& event);
   void deliver_session_event(const SessionId& session, const StreamEvent& event);

@@ -1,6 +1,6 @@
 #include "daemon/transport/poller.h"
 
-#include <sys/timerfd.h>
+#include <poll.h>
 
 #include <span>
 
@@ -30,18 +30,17 @@ void Poller::Watch::set_events(std::uint32_t events) {
   events_ = events;
 }
 
-Poller::Poller()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      timer_(timerfd_create(kMonotonicClock, TFD_CLOEXEC | TFD_NONBLOCK)),
-      // The expiry is never read, because setting the next wake-up time clears it.
-      timer_watch_(*this, timer_.get(), [](std::uint32_t /*events*/) {}) {
-  POMONA_CHECK(epoll_.is_open() && timer_.is_open(), "{}", format_system_error());
-  timer_watch_.set_events(EPOLLIN);
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  POMONA_CHECK(epoll_.is_open(), "epoll_create1: {}", format_system_error());
 }
 
-void Poller::run_ready_handlers() {
-  ready_events_.resize(watch_count_);
-  const int ready_count = epoll_wait(epoll_.get(), ready_events_.data(), static_cast<int>(watch_count_), 0);
+void Poller::wait_and_run_handlers(Duration timeout) {
+  ready_events_.resize(std::max<std::size_t>(watch_count_, 1));
+  int ready_count = wait_for_events(timeout);
+  if (ready_count < 0) {
+    // A stop has interrupted the wait. The caller relies on the input that has arrived during that stop.
+    ready_count = wait_for_events(Duration::zero());
+  }
   for (const epoll_event& event : std::span(ready_events_).first(std::max(ready_count, 0))) {
     const Watch& watch = *static_cast<Watch*>(event.data.ptr);
     if (watch.events_ != 0) {
@@ -50,18 +49,20 @@ void Poller::run_ready_handlers() {
   }
 }
 
-void Poller::set_wakeup_time(TimePoint time) {
-  if (time == wakeup_time_) {
-    return;
+int Poller::wait_for_events(Duration timeout) {
+  const int max_count = static_cast<int>(ready_events_.size());
+  if (timeout > Duration::zero()) {
+    const timespec time = convert_to_timespec(timeout);
+    if (has_epoll_pwait2_) {
+      const int ready_count = epoll_pwait2(epoll_.get(), ready_events_.data(), max_count, &time, nullptr);
+      // Linux lacks the call before 5.11, and the seccomp filters of old container runtimes refuse it.
+      has_epoll_pwait2_ = ready_count >= 0 || errno == EINTR;
+      return ready_count;
+    }
+    pollfd descriptor{.fd = epoll_.get(), .events = POLLIN};
+    ppoll(&descriptor, 1, &time, nullptr);
   }
-  wakeup_time_ = time;
-  itimerspec setting{};
-  if (time != kNever) {
-    // A value of zero would disable the timer.
-    setting.it_value = convert_to_timespec(std::max(time.time_since_epoch(), Duration(1)));
-  }
-  POMONA_CHECK(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0, "{}",
-               format_system_error());
+  return epoll_wait(epoll_.get(), ready_events_.data(), max_count, 0);
 }
 
 }  // namespace pomona

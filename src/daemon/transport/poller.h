@@ -1,12 +1,10 @@
-// A level-triggered epoll set with one precise timer.
-//
-// Links have their own set, apart from the API's sockets, so that the event loop can read them at any moment
-// instead of waiting for their turn behind API clients. See journal/event-loop.md.
+// A level-triggered epoll set. A wait for its descriptors and for a deadline is one system call.
 #pragma once
 
 #include <sys/epoll.h>
 
 #include <functional>
+#include <vector>
 
 #include "core/model/units.h"
 #include "formats/files/file_descriptor.h"
@@ -40,19 +38,18 @@ class Poller {
   Poller();
 
   // Runs the handler of each ready descriptor once, and never blocks.
-  void run_ready_handlers();
+  void run_ready_handlers() { wait_and_run_handlers(Duration::zero()); }
 
-  // Replaces the time at which get_descriptor() becomes readable by itself. kNever disables the timer.
-  void set_wakeup_time(TimePoint time);
-
-  // Readable while a watched descriptor is ready, or once the wake-up time has passed.
-  [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
+  // The same, but first blocks until a descriptor is ready, `timeout` has passed, or the process is resumed
+  // after a stop or a suspension. The kernel may extend `timeout` by 0.1%, or by the thread's timer slack.
+  void wait_and_run_handlers(Duration timeout);
 
  private:
+  // Returns the number of entries that it has filled in `ready_events_`, or -1.
+  int wait_for_events(Duration timeout);
+
   FileDescriptor epoll_;
-  FileDescriptor timer_;
-  Watch timer_watch_;
-  TimePoint wakeup_time_ = kNever;
+  bool has_epoll_pwait2_ = true;
   std::size_t watch_count_ = 0;
   std::vector<epoll_event> ready_events_;
 };
