@@ -358,3 +358,59 @@ refused to become ready, which is right. The mutations of the digest, the identi
 For 5,000 new tunnels it took 78 to 105 ms, against 38 to 51 ms (five runs each on a busy machine, `-O1` against the release build). Each tunnel now has a second
 entry, its path hint, and they arrive in about 125 batches instead of 60. The digest's hashing is 1% of the profile. One map lookup for each entry instead of two
 gained nothing measurable, and was dropped. A real gain needs fewer entries: the hint inside its tunnel's entry, or hints that are not replicated.
+
+## The fourth check
+
+A model that had not written the code checked segment repair, evidence, the send window and stored format 2. It wrote a new client, which is not kept, and
+ran `pomona-60` on five virtual machines of 2 vCPUs. The client had 32 writers and bursts of 540 requests, with priorities and constraints. It followed every
+router's events, and listed each head-end's tunnels about twice a second. The external audit and `pomona check` followed each phase, with its last cuts in force.
+
+| Promise | Rule |
+| --- | --- |
+| P1 | After each ledger event, the client's own sum equals the reported total and is within the topology's limit |
+| P2 | Each read shows the last acknowledged write, or a later one of unknown outcome. A running head-end answers in time, and gives reasons |
+| P3 | No event or list shows a tunnel up 2 s after a fault on its path. Each path is simple, meets its constraints and is reserved. No unused reservation lasts 6 s |
+| P4 | Each partition has one topology digest 10 s after the last fault, and one database digest 10 s after the last write |
+
+| Build | Faults | Result |
+| --- | --- | --- |
+| The first with segment repair | An upgrade from 0.1.0 | All 5,554 tunnels returned unchanged |
+| The same | 26 rounds of cuts in the three modes: in bursts, two or three within 5 to 50 ms, flaps, and silent cascades 0.5 s apart. Cascades of five pauses | No broken promise. Longest time up on a failed link: 1.64 s. Finding 16 |
+| The same | Three partitions 0.5 s apart, a one-way partition, pauses of two machines, a power loss of one and of all five, and a replacement by an empty one | No broken promise. Slowest answer: 5.0 s |
+| `1fa5553` | Cuts, with up to 80 ms of added delay, 2% loss, a slow disk, and one machine limited to 20 or 5 Mbit/s | P1, durability and P3's deadline held. Answers took up to 19 s, and P4 failed: finding 17 |
+
+The first three rows had over 80,000 acknowledged writes. The client's own errors were traced and discarded: calls on connections from before a power loss,
+an audit that expected repaired links to be down, and tunnels up on a link just before its repair, by up to 60 ms of clock skew.
+
+### 16. A late repair replaced a working one (addressed by `a414ae2`)
+
+After two silent cuts, a second bypass reached a head-end 30 ms after the first had restored its tunnel. The head-end gave up the working path, and the tunnel was down for 170 ms.
+Nine tunnels lost a working path in that round. The check did not repeat it after the fix.
+
+### 17. Links that share a bottleneck keep failing (open at `1fa5553`)
+
+One machine's 45 outside links shared its limit. All lost adjacencies that were attributed to machines were on those links.
+
+| Limit | Other traffic | Result |
+| --- | --- | --- |
+| 20 Mbit/s | None | Five double cuts lost no other adjacency |
+| 20 Mbit/s | The client's lists and event streams | 1,297 losses in 100 s, which went on after the last write |
+| 5 Mbit/s | None | Two double cuts lost 242 adjacency ends in place of 58. Losses went on for over a minute, until the limit was lifted |
+
+Meanwhile the network sent 85,000 keepalives a second, against 2,600 at rest, because late evidence on one link makes a router tick on all of them.
+A prototype with early keepalives for each link sent 2,600, but still lost 18 adjacency ends a second. The remaining cause was not isolated. Each link
+measures its window alone, and each new connection sends padded probes into the same queue.
+
+### 18. 600 routers collapse on 4 quiet cores (open at `1fa5553`)
+
+`taskset -c 0-3 pomona lab run workloads/pomona-600` ran on otherwise idle machines of 8 vCPUs. The three new runs were stopped 1.5 to 3.5 minutes after their last
+event, since none was converging, so they have no report. Their down tunnels are estimated from 30 routers.
+
+| Build | Start, s | Violations until the burst | Logged adjacency ends; the cuts explain 57 | Tunnels down at the end |
+| --- | --- | --- | --- | --- |
+| 0.1.0, one run | 14 | 0 | 57 | 0 |
+| `1fa5553`, three runs | 33; 18; 39 | Over 230,000 in each | 546; 4,351; 1,505 | 7,000; 31,000; 22,000 |
+
+A preloaded library then varied the scheduling, with one run of each variant and two labs on a machine. None was free of violations. The best slept 80 ms before each wait while it ran
+late, ran 1.5 ms between pauses of 40 ms, and changed no nice value: it ended with every tunnel up, after 12 unexpected losses and 24,821 violations. The two runs with the storage thread at its
+lower priority logged unresponsive replicas, and the eight without it none. With the routers' group at nice -15 the start took 73 and 85 s, against 24 and 34 s at nice 0.
