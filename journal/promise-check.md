@@ -412,5 +412,5 @@ event, since none was converging, so they have no report. Their down tunnels are
 | `1fa5553`, three runs | 33; 18; 39 | Over 230,000 in each | 546; 4,351; 1,505 | 7,000; 31,000; 22,000 |
 
 A preloaded library then varied the scheduling, with one run of each variant and two labs on a machine. None was free of violations. The best slept 80 ms before each wait while it ran
-late, ran 1.5 ms between pauses of 40 ms, and changed no nice value: it ended with every tunnel up, after 12 unexpected losses and 24,821 violations. The two runs with the storage thread at its
-lower priority logged unresponsive replicas, and the eight without it none. With the routers' group at nice -15 the start took 73 and 85 s, against 24 and 34 s at nice 0.
+late, ran 1.5 ms between pauses of 40 ms, and changed no nice value: it ended with every tunnel up, after 12 unexpected losses and 24,821 violations. In their first 90 s, the two runs with the storage thread at its
+lower priority logged unresponsive replicas, and eight others none. With the routers' group at nice -15 the start took 73 and 85 s, against 24 and 34 s at nice 0.
