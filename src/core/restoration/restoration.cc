@@ -9,6 +9,8 @@ namespace {
 
 // What a repair may take beyond the delay of its links.
 constexpr Duration kRepairQueueingTime = kMaxWakeupDelay / 2;
+// After this, a message of a repair counts as lost. It may pass two routers that wake up late.
+constexpr Duration kRepairTimeout = 2 * kMaxWakeupDelay;
 constexpr std::uint32_t kMaxRepairAttemptCount = 4;
 // A search looks near the failure first, which is faster and keeps more of the path.
 constexpr std::array kSearchWindows{BypassWindow{3, 3}, BypassWindow{}};
@@ -101,7 +103,7 @@ void Restoration::take_changes() {
     broken_lsps_.emplace(start + kRepairQueueingTime / 2, Wait{start, std::move(changes.broken_lsps)});
   }
   if (!changes.merged_lsps.empty()) {
-    merged_lsps_.emplace(now + 2 * kRepairQueueingTime, std::move(changes.merged_lsps));
+    merged_lsps_.emplace(now + kRepairTimeout, std::move(changes.merged_lsps));
   }
 }
 
@@ -306,7 +308,7 @@ void Restoration::expire_broken_hops() {
 }
 
 Duration Restoration::get_repair_timeout(const Hop& hop) const {
-  return kRepairQueueingTime +
+  return kRepairTimeout +
          2 * network_.measure_path(network_.resolve_route(hop.path.head_end, hop.path.explicit_route)).delay;
 }
 
