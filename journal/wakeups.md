@@ -68,3 +68,5 @@ The first 25 ms after four cuts, 16,800 samples of `pomonad`, on a loaded machin
 
 Not built: removing the second wake-up of a held frame, since a cut had only 15% more wake-ups than slices. The event buffer and the clock
 reads each had under 1% of the samples. Not tried: a smaller padding, a faster delivery of the cut, and io_uring.
+
+`SCHED_BATCH` was removed again, since it showed no gain here and may delay a router beside other programs. `e35b15e` still has it.

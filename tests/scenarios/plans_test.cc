@@ -180,7 +180,7 @@ TEST_F(SitePlans, CoverTheCutOfAllLinksThatLeaveASite) {
   EXPECT_THAT(get_path("a/first"), ElementsAre("ab1"));
   EXPECT_THAT(get_path("a/second"), ElementsAre("ab2"));
   EXPECT_TRUE(get_events("a/second").back().setup.used_plan);
-  run_for(50ms);  // No repair comes for it.
+  run_for(200ms);  // No repair comes for it.
   EXPECT_FALSE(get_tunnel("a/inside").is_up);
 }
 

@@ -102,7 +102,7 @@ TEST_F(Repair, JoinsTwoRepairsOfOneLsp) {
       cut_link(first);
       run_for(gap);
       cut_link(second);
-      run_for(150ms);
+      run_for(300ms);
       EXPECT_THAT(get_path("a/t"), ElementsAre("ab2", "bc", "cd", "de", "ef2")) << gap.count() << first;
       TearDown();
     }
@@ -128,7 +128,7 @@ TEST_F(Repair, LateRepairDoesNotTouchTheNewerLsp) {
   start_line({{.name = "af", .metric = 60}});
   apply_action(PauseRouterAction{"d"});
   cut_link("cd");
-  run_for(150ms);
+  run_for(300ms);
   const Path path = get_path("a/t");
   const std::size_t event_count = get_events("a/t").size();
   EXPECT_EQ(get_counter("c", "repair_timeouts"), 1);

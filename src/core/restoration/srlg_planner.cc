@@ -17,8 +17,8 @@ constexpr Duration kGatherTime = milliseconds(600);
 constexpr Duration kGatherJitter = milliseconds(200);
 constexpr Duration kDriftCheckInterval = milliseconds(500);
 constexpr int kMaxPostponementCount = 8;
-// An expansion takes about 0.25 us, so beyond a burst of 1.6 s, planning takes a quarter of a core.
-constexpr std::int64_t kExpansionBurstCount = 6'400'000;
+// An expansion takes about 0.25 us, so beyond a burst of 0.8 s, planning takes a quarter of a core.
+constexpr std::int64_t kExpansionBurstCount = 3'200'000;
 constexpr Duration kExpansionRefillInterval = std::chrono::microseconds(1);
 // A computation that paused for tokens would be out of date when it ended, so none starts with fewer.
 constexpr std::int64_t kMinStartExpansionCount = kExpansionBurstCount / 2;

@@ -73,7 +73,7 @@ void Daemon::serve_until_stopped() {
       fmt::format("router {}, version {}, links on {}, API on {}", config_.settings.name, POMONA_VERSION,
                   format_endpoint(config_.listen), format_endpoint(config_.api.listen)));
   notify_service_manager("READY=1");
-  configure_event_loop_thread();
+  request_precise_timeouts();
   while (!is_stopping_) {
     host_.run_ready_work();
     http_->set_load_shedding(loop_.get_lag() > kMaxWakeupDelay);

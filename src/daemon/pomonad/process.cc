@@ -54,12 +54,8 @@ void request_short_time_slice() {
   }
 }
 
-void configure_event_loop_thread() {
+void request_precise_timeouts() {
   prctl(PR_SET_TIMERSLACK, 1UL);  // In ns. The default of 50 µs would add to the delay of every link.
-  if (sched_getscheduler(0) == SCHED_OTHER) {
-    const sched_param parameters{};
-    sched_setscheduler(0, SCHED_BATCH, &parameters);
-  }
 }
 
 void notify_service_manager(std::string_view state) {

@@ -33,10 +33,8 @@ class SignalReceiver {
 // starts.
 void request_short_time_slice();
 
-// Gives the calling thread precise timeouts, and the policy SCHED_BATCH unless the operator has chosen
-// another than the default. A woken router then does not preempt the one that is still writing the rest of
-// its frames.
-void configure_event_loop_thread();
+// Removes the timer slack of the calling thread.
+void request_precise_timeouts();
 
 // Sends a state such as "READY=1" as in sd_notify(3), if systemd started this process.
 void notify_service_manager(std::string_view state);

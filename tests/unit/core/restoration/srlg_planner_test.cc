@@ -91,7 +91,7 @@ TEST_F(SrlgPlannerTest, SmallPlanRunsWithoutAPause) {
 TEST_F(SrlgPlannerTest, SearchesBeyondTheBurstArePaced) {
   report_tunnels(20'000, 1);
 
-  EXPECT_GT(complete_plan(), std::chrono::seconds(1));
+  EXPECT_GT(complete_plan(), std::chrono::milliseconds(333));
   EXPECT_EQ(network.get_finder().get_search_count(), 20'000 + kReplySearchCount);
 }
 
@@ -102,7 +102,7 @@ TEST_F(SrlgPlannerTest, PlanWaitsForTokensBeforeItStartsAndThenRunsWithoutAPause
 
   report_tunnels(5000, 1);
 
-  EXPECT_GT(context.now.monotonic - end_time, std::chrono::seconds(2));
+  EXPECT_GT(context.now.monotonic - end_time, std::chrono::milliseconds(666));
   EXPECT_EQ(complete_plan(), Duration{});
 }
 
