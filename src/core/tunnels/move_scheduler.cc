@@ -198,7 +198,9 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     return;
   }
   std::erase_if(tunnel.move_requests, [&](const MoveRequest& request) {
-    return std::ranges::count(tunnel.active->edges, request.edge) == 0;
+    // The index of a removed edge may be another link's by now, which no move would leave.
+    return std::ranges::count(tunnel.active->edges, request.edge) == 0 ||
+           std::ranges::count(tunnel.active->route, request.link) == 0;
   });
   const bool needs_replacement = get_replacement_time(tunnel) <= context_.now.monotonic;
   if (needs_replacement && are_replacements_suspended_) {
