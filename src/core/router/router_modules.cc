@@ -191,7 +191,15 @@ void Router::Modules::run_timers() {
 
 void Router::Modules::update_deadline() {
   link_state.set_withdrawal_delay(restoration.get_withdrawal_delay());
-  const EvidenceTable& evidence = signaling.get_evidence();
+  EvidenceTable& evidence = signaling.get_evidence();
+  // A keepalive that is still due waits for its send window, so its tick must not stay in the past.
+  if (evidence.get_tick_time() <= context.now.monotonic) {
+    for (const LinkLedger& link : ledger.get_links()) {
+      if (link_state.is_keepalive_due(link.get_id())) {
+        evidence.postpone_tick(link.get_id(), context.now.monotonic);
+      }
+    }
+  }
   link_state.schedule_keepalives(evidence.get_tick_time());
   read_deadline = std::min(link_state.get_liveness_deadline(), evidence.get_change_time());
   next_deadline =

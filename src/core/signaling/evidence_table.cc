@@ -153,6 +153,12 @@ TimePoint EvidenceTable::get_tick_time() const {
   return time;
 }
 
+void EvidenceTable::postpone_tick(LinkId in_link, TimePoint now) {
+  if (const auto link = links_.find(in_link); link != links_.end() && link->second.tick_time <= now) {
+    link->second.tick_time = now + kMinHopAllowance;
+  }
+}
+
 std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
   std::vector<Change> changes;
   if (now < change_time_) {

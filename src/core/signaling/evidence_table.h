@@ -56,6 +56,8 @@ class EvidenceTable {
   void handle_ages(LinkId out_link, std::span<const std::uint32_t> ages);
   // When a keepalive must leave so that no listed age passes its limit.
   [[nodiscard]] TimePoint get_tick_time() const;
+  // For a keepalive that could not leave on `in_link`: moves a tick that has passed to a retry after `now`.
+  void postpone_tick(LinkId in_link, TimePoint now);
 
   struct Change {
     Label label = 0;

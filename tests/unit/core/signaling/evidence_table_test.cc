@@ -106,6 +106,16 @@ TEST_F(EvidenceTableTest, PartialListsTakeTurnsAndASlowPassIsReportedOnce) {
   EXPECT_EQ(table.get_overdue_list_count(), 2);
 }
 
+TEST_F(EvidenceTableTest, PostponedTickLiesInTheFuture) {
+  table.confirm_hop(kLabel, kOutLink, kOutLabel, 0, kDownstreamLimit);
+  table.start_listing(kLabel, kInLink, kStart);
+  const TimePoint tick_time = table.get_tick_time();
+  table.postpone_tick(kInLink, kStart);
+  EXPECT_EQ(table.get_tick_time(), tick_time);
+  table.postpone_tick(kInLink, tick_time);
+  EXPECT_EQ(table.get_tick_time(), tick_time + kMinHopAllowance);
+}
+
 TEST_F(EvidenceTableTest, StallOfTheRouterIsNotASlowPass) {
   for (const Label label : {20, 21, 22}) {
     table.confirm_tail_end(label, kDownstreamLimit);
