@@ -25,9 +25,14 @@ void FailureNotifier::handle_notification(const wire::FailureNotification& notif
   }
 }
 
-void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame) {
+void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   auto entry = pending_.extract(link);
+  std::size_t byte_count = 0;
   for (wire::FailureNotification& notification : entry.mapped()) {
+    if (byte_count >= max_bytes) {
+      break;
+    }
+    byte_count += notification.ByteSizeLong();
     *frame.add_failures() = std::move(notification);
   }
 }

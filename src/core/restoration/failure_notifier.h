@@ -18,7 +18,8 @@ class FailureNotifier {
   [[nodiscard]] bool has_notifications_for(LinkId link) const {
     return !pending_.empty() && pending_.contains(link);
   }
-  void fill_frame(LinkId link, wire::Frame& frame);
+  // Drops the notifications beyond `max_bytes`, since the topology records follow anyway.
+  void fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes);
 
  private:
   void forward_failure(EdgeIndex edge, LinkId arrival_link);

@@ -132,8 +132,8 @@ void Router::Modules::send_frames() {
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
     const bool has_payload = get_payload_time(link) <= context.now.monotonic;
-    const bool has_notifications =
-        restoration.get_notifier().has_notifications_for(link) && link_state.is_adjacency_up(link);
+    const bool has_notifications = restoration.get_notifier().has_notifications_for(link) &&
+                                   link_state.get_send_budgets(link).signaling_bytes > 0;
     if (!has_payload && !has_notifications && !link_state.needs_frame(link)) {
       continue;
     }
@@ -146,7 +146,7 @@ void Router::Modules::send_frames() {
     const bool is_lease_only =
         link_state.fill_frame(link, *frame, has_payload) && !has_payload && !has_notifications;
     if (has_notifications) {
-      restoration.get_notifier().fill_frame(link, *frame);
+      restoration.get_notifier().fill_frame(link, *frame, budgets.signaling_bytes);
     }
     if (has_signaling) {
       if (reports.has_reports_for(link)) {
