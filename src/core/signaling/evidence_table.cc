@@ -121,8 +121,14 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
 
 bool EvidenceTable::take_overdue_list(LinkId in_link, TimePoint now) {
   const auto match = links_.find(in_link);
-  if (match == links_.end() || match->second.unlisted_count == 0 ||
-      now < match->second.pass_start + kMaxListingTime + kMaxWakeupDelay) {
+  if (match == links_.end() || match->second.unlisted_count == 0) {
+    return false;
+  }
+  // Setups get only what the ages leave of the window, so a saturated link may still end each pass in time.
+  const LinkEntries& link = match->second;
+  const bool is_saturated = now <= link.postponed_at + kMaxListingTime &&
+                            link.postponed_at >= link.saturated_since + kFailureReportDeadline;
+  if (!is_saturated && now < link.pass_start + kMaxListingTime + kMaxWakeupDelay) {
     return false;
   }
   ++overdue_list_count_;
@@ -155,7 +161,10 @@ TimePoint EvidenceTable::get_tick_time() const {
 
 void EvidenceTable::postpone_tick(LinkId in_link, TimePoint now) {
   if (const auto link = links_.find(in_link); link != links_.end() && link->second.tick_time <= now) {
-    link->second.tick_time = now + kMinHopAllowance;
+    link->second.tick_time = now + milliseconds(1);
+    if (now > std::exchange(link->second.postponed_at, now) + kMaxListingTime) {
+      link->second.saturated_since = now;
+    }
   }
 }
 

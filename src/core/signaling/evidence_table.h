@@ -86,7 +86,9 @@ class EvidenceTable {
     std::size_t unlisted_count = 0;  // Of the pass over `labels` that began at `pass_start`.
     TimePoint pass_start;
     TimePoint listed_at;
-    TimePoint quiet_until;  // No overdue list is reported before this time.
+    TimePoint postponed_at;
+    TimePoint saturated_since;  // Since then, keepalives have had to wait for the window again and again.
+    TimePoint quiet_until;      // No overdue list is reported before this time.
     TimePoint tick_time = kNever;
     absl::flat_hash_map<Label, Label> labels_by_out_label;  // The hops that leave by this link.
   };

@@ -113,7 +113,7 @@ TEST_F(EvidenceTableTest, PostponedTickLiesInTheFuture) {
   table.postpone_tick(kInLink, kStart);
   EXPECT_EQ(table.get_tick_time(), tick_time);
   table.postpone_tick(kInLink, tick_time);
-  EXPECT_EQ(table.get_tick_time(), tick_time + kMinHopAllowance);
+  EXPECT_EQ(table.get_tick_time(), tick_time + 1ms);
 }
 
 TEST_F(EvidenceTableTest, StallOfTheRouterIsNotASlowPass) {
