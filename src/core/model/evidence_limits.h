@@ -49,8 +49,9 @@ struct AgeLimit {
   }
 
   // Returns the limit of the router that is `link_count` links upstream, which take `round_trip` together.
+  // It stays within the target, because a round trip that a queue has inflated is never measured again.
   [[nodiscard]] constexpr AgeLimit extend(Duration round_trip, Duration::rep link_count = 1) const {
-    return {std::min(age + link_count * hop_allowance + round_trip, kMaxEvidenceAge), hop_allowance};
+    return {std::min(age + link_count * hop_allowance + round_trip, kTargetEvidenceAge), hop_allowance};
   }
 };
 
