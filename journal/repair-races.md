@@ -18,3 +18,15 @@ cuts further links and stops routers within 150 ms of a cut, found three faults.
 - The refusal also hits a valid repair of a bypass whose first RepairResv never arrived. That costs a setup by the head-end,
   so it applies only to a hop that has been repaired before.
 - Releasing a notified victim instead of repairing it would report the cause as a link failure, and would not cover move requests.
+
+## Other faults of the same run
+
+Seeds 200001 to 300000 at e37649e had seven failures.
+
+| Seeds | Fault | Fix |
+| --- | --- | --- |
+| 3 | A router spun while a keepalive waited for its send window, because the evidence's tick stayed in the past | It retries after 1 ms. Only that spin had made a saturated link's passes late, so repeated waits now raise `link_too_slow` |
+| 1 | A move request named a removed edge whose index another link had taken, so the tunnel moved forever | The request's link must be on the path too |
+| 1 | Failure notifications ignored the send window, and a 64 kbit/s link lost its lease | They fit the window, and the rest are dropped |
+| 1 | An LSP that was set up over queued links kept age limits of 1.9 s, and read `unconfirmed` for milliseconds | A limit is at most the target age |
+| 1 | Many leases expired together among four routers with 200 links | Not diagnosed. The seed passes once the spin is gone |
