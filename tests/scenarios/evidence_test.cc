@@ -135,7 +135,7 @@ TEST_F(EvidenceTest, HeadEndReplacesNoLspWhileItRunsLate) {
   }
   EXPECT_FALSE(get_tunnel("a/t").is_up);
   EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 1);
-  run_for(3s);
+  run_for(8s);
   EXPECT_GT(get_status("a").counters.at("setup_attempts"), 1);
   drop_ages_of("");
 }

@@ -1,4 +1,6 @@
 // Routers that are short of CPU time, and so run late.
+#include <fmt/core.h>
+
 #include "scenario.h"
 
 namespace pomona {
@@ -47,6 +49,54 @@ TEST_F(OverloadTest, RouterThatRunsLateExtendsItsLeasesUntilItRunsOnTime) {
   run_for(810ms);
   EXPECT_EQ(count_adjacency_losses("a"), 2);
   repair_link("ab");
+}
+
+// The keepalives of 26 routers take over a third of one slow core, and a burst on long paths saturates it.
+TEST_F(OverloadTest, BurstOnASaturatedCoreDefersRecordsAndLosesNothing) {
+  constexpr int kRouterCount = 26;
+  const auto get_name = [](int index) {
+    return std::string(1, static_cast<char>('a' + index % kRouterCount));
+  };
+  std::vector<ScenarioLink> links;
+  for (int index = 0; index < kRouterCount; ++index) {
+    for (const char* suffix : {"1", "2", "3", "4"}) {
+      links.push_back({.name = get_name(index) + get_name(index + 1) + suffix});
+    }
+  }
+  start_network(
+      links, {},
+      {.cpu_model = CpuModel{.wakeup_cost = CpuModel::Cost(300), .frame_cost = CpuModel::Cost(150)}});
+  std::map<std::string, PendingReply> replies;
+  for (int index = 0; index < 10 * kRouterCount; ++index) {
+    const std::string tunnel = fmt::format("{}/t{}", get_name(index), index);
+    replies[tunnel] =
+        submit_put(tunnel, {.tail_end = get_name(index + 10 - (index / kRouterCount)), .bandwidth_mbps = 50});
+    run_for(10ms);
+  }
+  run_for(20s);
+  for (const auto& [tunnel, reply] : replies) {
+    ASSERT_EQ(get_outcome(reply->value()), "ok") << tunnel;
+    ASSERT_EQ(get_down_count(tunnel), 0) << tunnel;
+  }
+  std::uint64_t record_count = 0;
+  for (int index = 0; index < kRouterCount; ++index) {
+    EXPECT_EQ(count_adjacency_losses(get_name(index)), 0);
+    record_count += get_status(get_name(index)).counters.at("records_originated");
+  }
+  // Without the deferral, each router originates over 10.
+  EXPECT_LT(record_count, 9 * kRouterCount);
+}
+
+TEST_F(OverloadTest, OverdueEvidenceAddsNoKeepalivesUntilThereIsNewerEvidence) {
+  start_network({{"ab"}, {"bc"}, {"cd"}, {"be"}, {"bf"}}, {.timers = {.hold_time = 3s}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1});
+  run_for(5s);
+  const std::uint64_t initial_count = get_status("b").counters.at("keepalives_sent");
+  apply_action(PauseRouterAction{"d"});
+  run_for(2s);
+  // The router has 4 links, and 10 or 11 ticks in that time.
+  EXPECT_LE(get_status("b").counters.at("keepalives_sent") - initial_count, 44);
+  apply_action(ResumeRouterAction{"d"});
 }
 
 TEST_F(OverloadTest, RequestTimesOutWhileTheNextHopDoesNotRun) {

@@ -106,6 +106,10 @@ void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
 
 void Adjacency::handle_keepalive_tick(Duration lease_grace) {
   lease_grace_ = lease_grace;
+  request_keepalive();
+}
+
+void Adjacency::request_keepalive() {
   if (connection_) {
     connection_->is_keepalive_due = true;
   }

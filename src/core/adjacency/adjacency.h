@@ -37,6 +37,7 @@ class Adjacency {
   void extend_lease(const wire::Lease& message, TimePoint now);
   // Until the next tick, a lease lasts `lease_grace` longer.
   void handle_keepalive_tick(Duration lease_grace = {});
+  void request_keepalive();
   void set_writable(bool is_writable);
 
   [[nodiscard]] bool needs_frame(TimePoint now) const;

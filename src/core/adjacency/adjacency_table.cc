@@ -34,7 +34,7 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
   keepalive_interval_ = settings.timers.keepalive_interval;
   hold_time_ = settings.timers.hold_time;
   // A random phase keeps the routers of one machine from ticking together.
-  schedule_tick(context_.now.monotonic + context_.draw_jitter(keepalive_interval_));
+  next_tick_ = std::min(next_tick_, context_.now.monotonic + context_.draw_jitter(keepalive_interval_));
 }
 
 void AdjacencyTable::handle_connected(LinkId link) {
@@ -115,7 +115,7 @@ Duration AdjacencyTable::update_lease_grace() {
   if (std::exchange(was_tick_late_, excess_lag > Duration{})) {
     tick_lag_ = std::max(tick_lag_, std::min(excess_lag, 2 * hold_time_ / kGracePerLag));
   }
-  return std::min(hold_time_, kGracePerLag * tick_lag_);
+  return std::min(hold_time_, std::max(kGracePerLag * tick_lag_, context_.lag.get_timeout_grace()));
 }
 
 TimePoint AdjacencyTable::get_next_deadline() const {

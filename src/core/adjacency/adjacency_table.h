@@ -23,8 +23,6 @@ class AdjacencyTable {
   bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time);
 
   void expire_leases();
-  // The next keepalive tick is at `time` at the latest.
-  void schedule_tick(TimePoint time) { next_tick_ = std::min(next_tick_, time); }
   // Returns whether a keepalive tick has passed.
   bool run_timers();
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -35,8 +33,6 @@ class AdjacencyTable {
   [[nodiscard]] const Adjacency* find_adjacency(LinkId link) const;
   // Returns 0 unless the adjacency is up.
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
-  // Whether the ticks of the last seconds have waited long for a core.
-  [[nodiscard]] bool is_running_late() const { return tick_lag_ > std::chrono::milliseconds(20); }
   [[nodiscard]] std::size_t get_link_count() const { return adjacencies_.size(); }
   [[nodiscard]] std::size_t get_up_link_count() const;
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }

@@ -232,17 +232,13 @@ LinkTiming LinkState::get_timing(LinkId link) const {
   return modules_->adjacencies.find_adjacency(link)->get_timing();
 }
 
-void LinkState::schedule_keepalives(TimePoint time) {
-  modules_->adjacencies.schedule_tick(time);
+void LinkState::request_keepalive(LinkId link) {
+  modules_->adjacencies.find_adjacency(link)->request_keepalive();
 }
 
 bool LinkState::is_keepalive_due(LinkId link) const {
   const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
   return adjacency != nullptr && adjacency->is_keepalive_due();
-}
-
-bool LinkState::is_running_late() const {
-  return modules_->adjacencies.is_running_late();
 }
 
 TimePoint LinkState::get_liveness_deadline() const {

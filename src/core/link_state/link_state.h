@@ -76,11 +76,9 @@ class LinkState {
   // All are 0 unless the adjacency is up and the link is writable. They grow only in handle_frame and
   // set_writable.
   [[nodiscard]] SendBudgets get_send_budgets(LinkId link) const;
-  // The next keepalives leave at `time` at the latest.
-  void schedule_keepalives(TimePoint time);
+  // A keepalive leaves on `link`, which must be configured, without waiting for the next tick.
+  void request_keepalive(LinkId link);
   [[nodiscard]] bool is_keepalive_due(LinkId link) const;
-  // Only a keepalive tick changes the result.
-  [[nodiscard]] bool is_running_late() const;
   // The next keepalive tick, or the earliest end of a lease.
   [[nodiscard]] TimePoint get_liveness_deadline() const;
   [[nodiscard]] bool needs_frame(LinkId link) const;

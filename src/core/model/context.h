@@ -7,6 +7,7 @@
 
 #include "core/model/commands.h"
 #include "core/model/events.h"
+#include "core/model/lag_estimator.h"
 #include "core/model/storage.h"
 #include "core/model/work_budget.h"
 
@@ -52,12 +53,16 @@ struct Output {
   // A keepalive needs no slice of its own, but every slice from this time on must receive those that have
   // arrived. It is never before `next_deadline`.
   TimePoint read_deadline = kNever;
+  // The host lets inputs wait until this time, so that they share a slice. It is never after `next_deadline`.
+  TimePoint batching_end = TimePoint::min();
+  Duration timeout_grace{};  // The host adds it to the timeout of a new handshake.
   WorkUnits work_units = 0;  // What the slice has spent. The simulator's CPU model reads it.
 };
 
 struct Context {
   Instant now;
   WorkBudget budget;
+  LagEstimator lag;
   std::mt19937_64 random;
   Output output;
   std::uint64_t last_storage_sequence = 0;

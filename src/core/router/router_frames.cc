@@ -109,6 +109,9 @@ void Router::Modules::receive_ages(LinkId link, const wire::Frame& frame) {
 
 void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   EvidenceTable& evidence = signaling.get_evidence();
+  if (evidence.is_pacing_list(link, context.now.monotonic)) {
+    return;
+  }
   const std::vector<std::uint32_t> ages =
       evidence.list_ages(link, max_bytes / sizeof(std::uint32_t), context.now.monotonic);
   frame.mutable_lsp_ages()->Add(ages.begin(), ages.end());
@@ -129,6 +132,12 @@ TimePoint Router::Modules::get_payload_time(LinkId link) const {
 }
 
 void Router::Modules::send_frames() {
+  // The next slice follows at once, and may add to the same frames.
+  const bool holds_payload = context.budget.is_exhausted() &&
+                             context.now.monotonic < last_flush_time + context.lag.get_batching_delay();
+  if (!holds_payload) {
+    last_flush_time = context.now.monotonic;
+  }
   for (const LinkLedger& link_ledger : ledger.get_links()) {
     const LinkId link = link_ledger.get_id();
     const bool has_payload = get_payload_time(link) <= context.now.monotonic;
@@ -137,10 +146,14 @@ void Router::Modules::send_frames() {
     if (!has_payload && !has_notifications && !link_state.needs_frame(link)) {
       continue;
     }
+    if (holds_payload && !has_notifications && !link_state.is_keepalive_due(link)) {
+      continue;
+    }
     const bool has_signaling = has_payload && signaling.has_messages_for(link);
     ScratchFrame frame;
     const SendBudgets budgets = link_state.get_send_budgets(link);
-    if (link_state.is_keepalive_due(link)) {
+    // Ages in every frame cost far less than the early keepalives that they save.
+    if (link_state.is_keepalive_due(link) || !context.lag.is_running_on_time()) {
       fill_ages(link, *frame, budgets.age_bytes);
     }
     const bool is_lease_only =

@@ -151,12 +151,12 @@ void Router::Modules::run_congestion_control() {
 
 void Router::Modules::run_deferrable_work() {
   signaling.notify_further_victims(context.budget);
-  head_end.suspend_replacements(link_state.is_running_late());
+  head_end.suspend_replacements(context.lag.is_running_late());
   head_end.run_due_work();
   head_end.handle_messages();
   run_congestion_control();
-  // Plans would take most of a saturated machine, and be stale before they are complete.
-  if (!link_state.is_running_late()) {
+  // Some steps of a plan take over 10 ms, for which a router on a saturated machine would lose its leases.
+  if (context.lag.is_running_on_time()) {
     planning.run_due_work();
   }
 }
@@ -187,26 +187,27 @@ void Router::Modules::run_timers() {
     log.handle_replica_set_notice(owner, notice);
   }
   log.flush();
+  signaling.get_evidence().set_lag(context.lag.get_lag());
+  for (const LinkId link : signaling.get_evidence().take_due_links(context.now.monotonic)) {
+    link_state.request_keepalive(link);
+  }
 }
 
 void Router::Modules::update_deadline() {
   link_state.set_withdrawal_delay(restoration.get_withdrawal_delay());
   EvidenceTable& evidence = signaling.get_evidence();
-  // A keepalive that is still due waits for its send window, so its tick must not stay in the past.
-  if (evidence.get_tick_time() <= context.now.monotonic) {
-    for (const LinkLedger& link : ledger.get_links()) {
-      if (link_state.is_keepalive_due(link.get_id())) {
-        evidence.postpone_tick(link.get_id(), context.now.monotonic);
-      }
+  for (const LinkLedger& link : ledger.get_links()) {
+    if (link_state.is_keepalive_due(link.get_id())) {
+      evidence.record_postponement(link.get_id(), context.now.monotonic);
     }
   }
-  link_state.schedule_keepalives(evidence.get_tick_time());
-  read_deadline = std::min(link_state.get_liveness_deadline(), evidence.get_change_time());
+  read_deadline =
+      std::min({link_state.get_liveness_deadline(), evidence.get_tick_time(), evidence.get_change_time()});
   next_deadline =
       std::min({read_deadline, restoration.get_next_deadline(), link_state.get_next_deadline(),
                 log.get_next_deadline(), drains.get_next_deadline(), disk_fallback_time,
                 network.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
-  if (!link_state.is_running_late()) {
+  if (context.lag.is_running_on_time()) {
     next_deadline = std::min(next_deadline, planning.get_next_deadline());
   }
   if (signaling.has_unnotified_victims()) {
@@ -215,6 +216,10 @@ void Router::Modules::update_deadline() {
   for (const LinkLedger& link : ledger.get_links()) {
     next_deadline = std::min(next_deadline, get_payload_time(link.get_id()));
   }
+  // Work that remains goes on at once. Every other timer joins the inputs, unless liveness depends on it.
+  const TimePoint now = context.now.monotonic;
+  batching_end = next_deadline <= now ? now : std::min(now + context.lag.get_batching_delay(), read_deadline);
+  next_deadline = std::max(next_deadline, batching_end);
 }
 
 }  // namespace pomona

@@ -68,8 +68,10 @@ struct Router::Modules {
   std::optional<std::pair<RequestId, RouterSettings>> pending_reconfiguration;
   // Most slices of an idle router only receive keepalives. They touch no other module, whose memory is cold.
   bool has_work = false;
-  TimePoint next_deadline = TimePoint::min();
+  TimePoint next_deadline = context.now.monotonic;
   TimePoint read_deadline = TimePoint::min();
+  TimePoint batching_end = TimePoint::min();
+  TimePoint last_flush_time;  // When every link last sent its payload.
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the best known tunnels, if catch-up has not finished.
   // Of the states that catch-up has passed to `head_end` and to `drains`.

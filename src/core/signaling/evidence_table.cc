@@ -16,6 +16,11 @@ constexpr milliseconds kAgeMargin{1};
 // While evidence is overdue, a router looks for newer evidence at least this often.
 constexpr milliseconds kMaxRetryInterval{20};
 
+// The longest waits of the routers on a path are about this many times the average one.
+constexpr int kLimitReductionPerLag = 100;
+// A larger one causes so many early keepalives that they add to the lag.
+constexpr Duration kMaxLimitReduction = milliseconds(100);
+
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
 
@@ -24,6 +29,10 @@ TimePoint compute_confirmation_time(const LinkTiming& timing, std::uint32_t age_
 }
 
 }  // namespace
+
+void EvidenceTable::set_lag(Duration lag) {
+  limit_reduction_ = std::min(kLimitReductionPerLag * lag, kMaxLimitReduction);
+}
 
 void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
   set_entry(label, kNever, limit);
@@ -91,6 +100,12 @@ AgeLimit EvidenceTable::get_limit(Label label) const {
   return {milliseconds(entries_[label].age_limit_ms), milliseconds(entries_[label].hop_allowance_ms)};
 }
 
+bool EvidenceTable::is_pacing_list(LinkId in_link, TimePoint now) const {
+  const auto match = links_.find(in_link);
+  return match != links_.end() && match->second.is_list_partial && match->second.tick_time != kNever &&
+         now < match->second.tick_time;
+}
+
 std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t max_count, TimePoint now) {
   const auto match = links_.find(in_link);
   if (match == links_.end()) {
@@ -112,7 +127,8 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
     const Label label = link.labels[link.next_list_index];
     age = label << kAgeBitCount | take_age_ms(entries_[label], link, now);
   }
-  if (ages.size() < link.labels.size()) {
+  link.is_list_partial = ages.size() < link.labels.size();
+  if (link.is_list_partial) {
     const Duration interval = kMaxListingTime * std::ssize(ages) / std::ssize(link.labels);
     link.tick_time = now + std::max<Duration>(interval, kMaxRetryInterval);
   }
@@ -151,6 +167,27 @@ void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> 
   }
 }
 
+std::vector<LinkId> EvidenceTable::take_due_links(TimePoint now) {
+  std::vector<LinkId> due_links;
+  for (auto& [id, link] : links_) {
+    if (link.tick_time <= now && check_keepalive_due(link, now)) {
+      link.tick_time = kNever;
+      due_links.push_back(id);
+    }
+  }
+  return due_links;
+}
+
+bool EvidenceTable::check_keepalive_due(LinkEntries& link, TimePoint now) {
+  link.tick_time = kNever;
+  return link.is_list_partial || std::ranges::any_of(link.labels, [&](Label label) {
+           const Entry& entry = entries_[label];
+           schedule_tick(entry, link, now);
+           return get_due_time(entry) <= now &&
+                  std::min(entry.confirmed_at, link.timing.received_at) > entry.listed_evidence;
+         });
+}
+
 TimePoint EvidenceTable::get_tick_time() const {
   TimePoint time = kNever;
   for (const auto& [id, link] : links_) {
@@ -159,12 +196,10 @@ TimePoint EvidenceTable::get_tick_time() const {
   return time;
 }
 
-void EvidenceTable::postpone_tick(LinkId in_link, TimePoint now) {
-  if (const auto link = links_.find(in_link); link != links_.end() && link->second.tick_time <= now) {
-    link->second.tick_time = now + milliseconds(1);
-    if (now > std::exchange(link->second.postponed_at, now) + kMaxListingTime) {
-      link->second.saturated_since = now;
-    }
+void EvidenceTable::record_postponement(LinkId in_link, TimePoint now) {
+  if (const auto link = links_.find(in_link);
+      link != links_.end() && now > std::exchange(link->second.postponed_at, now) + kMaxListingTime) {
+    link->second.saturated_since = now;
   }
 }
 
@@ -203,21 +238,32 @@ void EvidenceTable::add_to_list(std::vector<Label>& labels, Label label) {
   }
 }
 
+TimePoint EvidenceTable::get_due_time(const Entry& entry) const {
+  const Duration limit = milliseconds(entry.age_limit_ms);
+  return entry.listed_evidence + limit - std::min(limit_reduction_, limit / 3);
+}
+
+void EvidenceTable::schedule_tick(const Entry& entry, LinkEntries& link, TimePoint now) const {
+  // Evidence that has already expired at the head-end is not worth an early keepalive.
+  if (now >= entry.listed_evidence + kMaxEvidenceAge) {
+    return;
+  }
+  const TimePoint due_time = get_due_time(entry);
+  const Duration retry_interval =
+      std::min(kMaxRetryInterval, milliseconds(entry.hop_allowance_ms) - 2 * kAgeMargin);
+  link.tick_time = std::min(link.tick_time, std::max(due_time, now + retry_interval));
+}
+
 // The age counts back from the arrival of the frame that the outgoing one echoes. The neighbor subtracts it
 // from the time at which it sent that frame, so the clocks of the two routers need not agree.
-std::uint32_t EvidenceTable::take_age_ms(const Entry& entry, LinkEntries& link, TimePoint now) {
+std::uint32_t EvidenceTable::take_age_ms(Entry& entry, LinkEntries& link, TimePoint now) const {
   const TimePoint received_at = link.timing.received_at;
   const TimePoint evidence_time = std::min(entry.confirmed_at, received_at);
+  entry.listed_evidence = evidence_time;
   if (evidence_time < received_at - milliseconds(kUnconfirmedAgeMs) + 2 * kAgeMargin) {
     return kUnconfirmedAgeMs;
   }
-  // Evidence that has already expired at the head-end is not worth an early keepalive.
-  if (now < evidence_time + kMaxEvidenceAge) {
-    const Duration retry_interval =
-        std::min(kMaxRetryInterval, milliseconds(entry.hop_allowance_ms) - 2 * kAgeMargin);
-    link.tick_time = std::min(
-        link.tick_time, std::max(evidence_time + milliseconds(entry.age_limit_ms), now + retry_interval));
-  }
+  schedule_tick(entry, link, now);
   return static_cast<std::uint32_t>(
       (std::chrono::ceil<milliseconds>(received_at - evidence_time) + kAgeMargin).count());
 }

@@ -23,6 +23,8 @@ class EvidenceTable {
   void set_timing(LinkId link, const LinkTiming& timing) { links_[link].timing = timing; }
   // These require a set_timing for `link`.
   [[nodiscard]] Duration get_round_trip(LinkId link) const { return links_.at(link).timing.round_trip; }
+  // A router that waits `lag` for a core lowers its age limits, since its keepalives leave late.
+  void set_lag(Duration lag);
   void remove_link(LinkId link) { links_.erase(link); }
 
   void confirm_tail_end(Label label, const AgeLimit& limit);
@@ -47,6 +49,8 @@ class EvidenceTable {
   [[nodiscard]] bool has_entries() const { return listed_count_ > 0; }
   [[nodiscard]] AgeLimit get_limit(Label label) const;
 
+  // Whether `in_link` is too slow for a whole list, and its next part is not due yet.
+  [[nodiscard]] bool is_pacing_list(LinkId in_link, TimePoint now) const;
   // Returns up to `max_count` ages for a keepalive on `in_link`. The next call continues after them.
   [[nodiscard]] std::vector<std::uint32_t> list_ages(LinkId in_link, std::size_t max_count, TimePoint now);
   // Returns true once each time that `in_link` becomes too slow to list every age before it expires.
@@ -54,10 +58,13 @@ class EvidenceTable {
   // The keepalives that left while their link was too slow.
   [[nodiscard]] std::uint64_t get_overdue_list_count() const { return overdue_list_count_; }
   void handle_ages(LinkId out_link, std::span<const std::uint32_t> ages);
-  // When a keepalive must leave so that no listed age passes its limit.
+  // Returns the links that need a keepalive before their next tick: an age that they have listed has reached
+  // its limit, and there is newer evidence.
+  [[nodiscard]] std::vector<LinkId> take_due_links(TimePoint now);
+  // When take_due_links next has a result, at the earliest.
   [[nodiscard]] TimePoint get_tick_time() const;
-  // For a keepalive that could not leave on `in_link`: moves a tick that has passed to a retry after `now`.
-  void postpone_tick(LinkId in_link, TimePoint now);
+  // A keepalive that is due on `in_link` waits for its send window.
+  void record_postponement(LinkId in_link, TimePoint now);
 
   struct Change {
     Label label = 0;
@@ -72,8 +79,9 @@ class EvidenceTable {
   static constexpr std::uint32_t kNotListed = UINT32_MAX;
 
   struct Entry {
-    TimePoint confirmed_at = TimePoint::min();  // Every link downstream has worked at or after this time.
-    std::uint32_t list_index = kNotListed;      // In LinkEntries::labels, or in watched_labels_.
+    TimePoint confirmed_at = TimePoint::min();     // Every link downstream has worked at or after this time.
+    TimePoint listed_evidence = TimePoint::min();  // The time that the upstream neighbor was last given.
+    std::uint32_t list_index = kNotListed;         // In LinkEntries::labels, or in watched_labels_.
     std::uint16_t age_limit_ms = 0;
     std::uint8_t hop_allowance_ms = 0;
     bool is_expired = false;  // For a watched hop, as last reported.
@@ -84,6 +92,7 @@ class EvidenceTable {
     std::vector<Label> labels;  // The listed hops that enter by this link.
     std::size_t next_list_index = 0;
     std::size_t unlisted_count = 0;  // Of the pass over `labels` that began at `pass_start`.
+    bool is_list_partial = false;    // The last keepalive had no room for every age.
     TimePoint pass_start;
     TimePoint listed_at;
     TimePoint postponed_at;
@@ -96,12 +105,18 @@ class EvidenceTable {
   void set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit);
   void add_to_list(std::vector<Label>& labels, Label label);
   // Returns the age of `entry` for a frame that leaves on `link` at `now`, and schedules its next one.
-  static std::uint32_t take_age_ms(const Entry& entry, LinkEntries& link, TimePoint now);
+  std::uint32_t take_age_ms(Entry& entry, LinkEntries& link, TimePoint now) const;
+  void schedule_tick(const Entry& entry, LinkEntries& link, TimePoint now) const;
+  // When the age that was last listed for `entry` reaches its limit.
+  [[nodiscard]] TimePoint get_due_time(const Entry& entry) const;
+  // Schedules the next check if it returns false.
+  bool check_keepalive_due(LinkEntries& link, TimePoint now);
 
   std::vector<Entry> entries_;  // By label.
   absl::flat_hash_map<LinkId, LinkEntries> links_;
   std::vector<Label> watched_labels_;
   std::size_t listed_count_ = 0;
+  Duration limit_reduction_{};
   TimePoint change_time_ = kNever;
   std::uint64_t overdue_list_count_ = 0;
 };

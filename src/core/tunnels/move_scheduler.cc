@@ -52,7 +52,8 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
       due_reviews_.insert(due_reviews_.end(), id);
     }
   }
-  if (changes.has_set_drain) {
+  // In a cold start every router is drained for a moment, and each of those records would scan the graph.
+  if (changes.has_set_drain && !table_.get_all().empty()) {
     schedule_drain_moves();
   }
   const bool is_trigger = changes.has_external_trigger();
@@ -256,6 +257,10 @@ void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<Li
 }
 
 void MoveScheduler::continue_reoptimization() {
+  if (context_.lag.is_running_late()) {
+    next_pass_step_ = context_.now.monotonic + kPassDelay;
+    return;
+  }
   std::map<TunnelId, Tunnel>& tunnels = table_.get_all();
   unvisited_count_ = std::min(unvisited_count_, tunnels.size());
   const std::size_t step_size =

@@ -77,7 +77,7 @@ void Daemon::serve_until_stopped() {
   while (!is_stopping_) {
     host_.run_ready_work();
     http_->set_load_shedding(loop_.get_lag() > kMaxWakeupDelay);
-    loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline());
+    loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline(), host_.get_batching_end());
   }
   notify_service_manager("STOPPING=1");
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <thread>
 #include <utility>  // Asio 1.74 needs it first.
 
 #include <boost/asio/io_context.hpp>
@@ -42,11 +43,15 @@ EventLoop::EventLoop()
 
 EventLoop::~EventLoop() = default;
 
-void EventLoop::wait_until(TimePoint deadline) {
+void EventLoop::wait_until(TimePoint deadline, TimePoint batching_end) {
   const TimePoint now = read_monotonic_clock();
   if (has_exhausted_api_budget_ || deadline <= now) {
     sched_yield();
     record_lag(now);
+  } else if (!may_have_api_handlers_ && now < batching_end) {
+    std::this_thread::sleep_for(batching_end - now);
+    ++wakeup_count_;
+    record_lag(batching_end);
   } else if (!may_have_api_handlers_) {
     poller_.wait_and_run_handlers(std::min(deadline - now, kMaxWaitTime));
     ++wakeup_count_;

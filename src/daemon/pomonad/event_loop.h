@@ -25,8 +25,8 @@ class EventLoop {
 
   // Runs the API handlers that are ready, and then the poller's. Without API handlers, it waits for the
   // poller or for `deadline`. If work remains, it yields the core instead, so that the routers of a saturated
-  // machine take short turns.
-  void wait_until(TimePoint deadline);
+  // machine take short turns. No descriptor ends a wait before `batching_end`.
+  void wait_until(TimePoint deadline, TimePoint batching_end = {});
 
   // Must follow anything but an API handler that may have queued one, since that makes no descriptor ready.
   void schedule_api_handlers() { may_have_api_handlers_ = true; }

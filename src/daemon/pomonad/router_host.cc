@@ -131,6 +131,8 @@ void RouterHost::finish_slice() {
   Output output = router_.finish_slice();
   next_deadline_ = output.next_deadline;
   read_deadline_ = output.read_deadline;
+  batching_end_ = output.batching_end;
+  transport_.set_handshake_grace(output.timeout_grace);
   // Read before any frame leaves, so that no event of a neighbor precedes the event that caused it.
   const UnixTime end_time = read_wall_clock();
   // Frames go first: everything below then runs during their propagation delay.

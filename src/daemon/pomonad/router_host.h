@@ -44,6 +44,8 @@ class RouterHost {
   // When run_ready_work is due, unless a link becomes ready earlier. It is in the past if work
   // remains.
   [[nodiscard]] TimePoint get_next_deadline() const;
+  // Until this time, inputs wait for each other.
+  [[nodiscard]] TimePoint get_batching_end() const { return has_inputs() ? TimePoint() : batching_end_; }
 
   [[nodiscard]] std::uint64_t get_boot_id() const { return router_.get_boot_id(); }
   [[nodiscard]] std::uint64_t get_slice_count() const { return slice_count_; }
@@ -66,6 +68,7 @@ class RouterHost {
   Router router_;
   TimePoint next_deadline_{};
   TimePoint read_deadline_{};
+  TimePoint batching_end_;
   std::uint64_t slice_count_ = 0;
   std::uint64_t last_request_number_ = 0;
   std::deque<std::pair<RequestId, Command>> commands_;

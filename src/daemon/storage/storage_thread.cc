@@ -9,9 +9,6 @@
 namespace pomona {
 namespace {
 
-// Where the threads of a process share one scheduler weight, a long commit would otherwise take most of it
-// from the event loop, whose leases could then expire on a saturated machine. See journal/overload.md.
-constexpr int kNiceIncrement = 10;
 constexpr std::chrono::milliseconds kInitialRetryDelay{50};
 constexpr std::chrono::milliseconds kMaxRetryDelay{1000};
 constexpr std::chrono::seconds kIdleFileCheckInterval{5};
@@ -35,8 +32,6 @@ void StorageThread::submit_writes(std::vector<StorageWrite> writes) {
 }
 
 void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
-  // Linux applies this to the calling thread alone.
-  std::ignore = nice(kNiceIncrement);
   std::vector<StorageWrite> batch;  // After a failure it keeps its writes, so that none is skipped.
   auto retry_delay = kInitialRetryDelay;
   for (bool is_last_attempt = false; !is_last_attempt;) {

@@ -58,6 +58,8 @@ class Transport : private Connection::Listener {
   // Hands the queued frames to their links. The emulated delay counts from this call.
   void flush_frames();
 
+  // Extends the timeout of each later handshake.
+  void set_handshake_grace(Duration grace) { handshake_grace_ = grace; }
   // Dials one connection at most, if that is due.
   void run_dialers(TimePoint now);
   [[nodiscard]] TimePoint get_dial_deadline() const { return next_dial_time_; }
@@ -112,6 +114,7 @@ class Transport : private Connection::Listener {
   FailureHandler report_failure_;
   FileDescriptor listener_;
   Poller::Watch listener_watch_;
+  Duration handshake_grace_{};
   TimePoint accept_resume_time_ = kNever;
   TimePoint next_dial_time_{};  // At most the next attempt time of every dialer that has no connection.
   std::map<StreamId, Stream> streams_;

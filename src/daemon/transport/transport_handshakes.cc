@@ -8,8 +8,9 @@ namespace pomona {
 
 Connection& Transport::add_connection(FileDescriptor socket, Connection::Peer peer) {
   const Connection::Environment environment{.poller = poller_, .listener = *this, .counters = counters_};
-  Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(
-      environment, std::move(socket), std::move(peer), read_monotonic_clock() + settings_.hold_time));
+  Connection& connection = *connections_.emplace_back(
+      std::make_unique<Connection>(environment, std::move(socket), std::move(peer),
+                                   read_monotonic_clock() + settings_.hold_time + handshake_grace_));
   schedule_connection(connection);
   return connection;
 }

@@ -74,8 +74,9 @@ void SimulatedHost::post_input(std::uint64_t source, Input input, Preview previe
   }
   inputs_.push_back({source, std::move(input), std::move(preview)});
   if (inputs_.size() == 1) {
-    schedule_slice(environment_.scheduler.get_time() +
-                   environment_.draw_latency(environment_.options.wakeup_latency));
+    schedule_slice(std::max(
+        batching_end_,
+        environment_.scheduler.get_time() + environment_.draw_latency(environment_.options.wakeup_latency)));
   }
 }
 
@@ -185,6 +186,7 @@ Duration SimulatedHost::run_slice() {
   }
   Output output = router_->finish_slice();
 
+  batching_end_ = std::max(output.batching_end, now.monotonic) - monotonic_clock_offset_;
   const TimePoint deadline = output.next_deadline;
   idle_slice_count_ = inputs.empty() && deadline <= now.monotonic ? idle_slice_count_ + 1 : 0;
   POMONA_CHECK(idle_slice_count_ < kMaxIdleSliceCount,

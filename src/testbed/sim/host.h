@@ -105,6 +105,7 @@ class SimulatedHost {
   std::vector<PostedInput> inputs_;
   TimePoint next_slice_time_ = kNever;
   TimePoint busy_until_{};
+  TimePoint batching_end_;
   bool is_waiting_for_core_ = false;
   CpuModel::Cost slice_cost_{};  // So far, of the running slice.
   Duration cpu_time_{};

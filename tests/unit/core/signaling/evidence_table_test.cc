@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+
 namespace pomona {
 namespace {
 
@@ -90,6 +92,22 @@ TEST_F(EvidenceTableTest, TickIsDueAtTheAgeLimitAndRepeatsUntilTheEvidenceHasExp
   EXPECT_EQ(table.get_tick_time(), kNever);
 }
 
+TEST_F(EvidenceTableTest, OverdueAgeNeedsAKeepaliveOnlyOnceThereIsNewerEvidence) {
+  table.start_listing(kLabel, kInLink, kStart);
+  table.set_timing(kInLink, {.received_at = kStart + 1s});
+  EXPECT_THAT(table.take_due_links(kStart + 1s), IsEmpty());
+  EXPECT_EQ(table.get_tick_time(), kStart + 1020ms);
+  table.set_timing(kOutLink, {.received_at = kStart + 1s, .echoed_at = kStart + 900ms});
+  table.handle_ages(kOutLink, std::array{encode_age(kOutLabel, 100)});
+  EXPECT_THAT(table.take_due_links(kStart + 1020ms), ElementsAre(kInLink));
+}
+
+TEST_F(EvidenceTableTest, LagLowersTheAgeLimit) {
+  table.set_lag(500us);
+  table.start_listing(kLabel, kInLink, kStart);
+  EXPECT_EQ(table.get_tick_time(), kStart - 100ms + 1020ms);
+}
+
 TEST_F(EvidenceTableTest, PartialListsTakeTurnsAndASlowPassIsReportedOnce) {
   for (const Label label : {20, 21, 22, 23}) {
     table.confirm_tail_end(label, kDownstreamLimit);
@@ -106,14 +124,11 @@ TEST_F(EvidenceTableTest, PartialListsTakeTurnsAndASlowPassIsReportedOnce) {
   EXPECT_EQ(table.get_overdue_list_count(), 2);
 }
 
-TEST_F(EvidenceTableTest, PostponedTickLiesInTheFuture) {
-  table.confirm_hop(kLabel, kOutLink, kOutLabel, 0, kDownstreamLimit);
+TEST_F(EvidenceTableTest, KeepaliveThatCannotLeaveSchedulesNoFurtherTick) {
   table.start_listing(kLabel, kInLink, kStart);
-  const TimePoint tick_time = table.get_tick_time();
-  table.postpone_tick(kInLink, kStart);
-  EXPECT_EQ(table.get_tick_time(), tick_time);
-  table.postpone_tick(kInLink, tick_time);
-  EXPECT_EQ(table.get_tick_time(), tick_time + 1ms);
+  std::ignore = table.list_ages(kInLink, 0, kStart);
+  EXPECT_THAT(table.take_due_links(table.get_tick_time()), ElementsAre(kInLink));
+  EXPECT_EQ(table.get_tick_time(), kNever);
 }
 
 TEST_F(EvidenceTableTest, StallOfTheRouterIsNotASlowPass) {

@@ -1,0 +1,56 @@
+// How long a router waits for a core, and the batching that follows from it. See journal/overload.md.
+//
+// A wake-up or a frame costs far more CPU time than a message in it. So a router that runs late runs less
+// often, and handles more in each run, like a network interface with adaptive interrupt moderation.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "core/model/evidence_limits.h"
+
+namespace pomona {
+
+class LagEstimator {
+ public:
+  // A slice that was due at `due_time` begins at `now`.
+  void record_slice(TimePoint due_time, TimePoint now) {
+    // One stall does not count.
+    const Duration lag = std::min(now - due_time, 2 * kMaxWakeupDelay);
+    const Duration sample = std::min(lag, std::exchange(last_lag_, lag));
+    const Duration weight = std::min(now - std::exchange(last_sample_time_, now), kAveragingTime / 4);
+    average_lag_ += (sample - average_lag_) * weight.count() / kAveragingTime.count();
+  }
+
+  [[nodiscard]] Duration get_lag() const { return average_lag_; }
+  // How long inputs and payload may wait for others. It rises steeply, since a short wait adds a wake-up.
+  [[nodiscard]] Duration get_batching_delay() const {
+    return std::min(kBatchingDelayPerLag * get_excess_lag(), kMaxBatchingDelay);
+  }
+  // What a timeout adds, since the peer probably shares the machine and a repetition would add to the load.
+  // Records that every router must apply wait as long.
+  [[nodiscard]] Duration get_timeout_grace() const {
+    return std::min(kGracePerLag * get_excess_lag(), kMaxGrace);
+  }
+  // Whether the machine has cores to spare.
+  [[nodiscard]] bool is_running_on_time() const { return average_lag_ <= kToleratedLag; }
+  // Whether the machine is saturated.
+  [[nodiscard]] bool is_running_late() const { return average_lag_ > 3 * kToleratedLag; }
+
+ private:
+  static constexpr Duration kToleratedLag = std::chrono::milliseconds(2);
+  // Far longer than a restoration on a machine with cores to spare, so that none starts the batching.
+  static constexpr Duration kAveragingTime = std::chrono::seconds(2);
+  static constexpr int kBatchingDelayPerLag = 32;
+  static constexpr Duration kMaxBatchingDelay = std::chrono::milliseconds(100);
+  static constexpr int kGracePerLag = 1000;
+  static constexpr Duration kMaxGrace = std::chrono::seconds(3);
+
+  [[nodiscard]] Duration get_excess_lag() const { return std::max(average_lag_ - kToleratedLag, Duration{}); }
+
+  Duration average_lag_{};
+  Duration last_lag_{};
+  TimePoint last_sample_time_;
+};
+
+}  // namespace pomona
