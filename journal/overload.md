@@ -182,5 +182,38 @@ What failed:
 - **A group with the default weight.** Compilers in other sessions took 40% of the 4 cores, and the cold start had over 3,000 losses.
 - **Starting the routers one at a time** lost nothing, but took 100 s.
 
-So this density is not yet safe, as it was under the overload control on a quiet host. Most losses are all the links of one router, which stalled for over 1.5 s.
-Received signaling and the frames of a slice are not yet charged to the budget.
+So the budget alone did not make this density safe, as it was under the overload control on a quiet host. Most losses are all the links of one router, which stalled for over 1.5 s.
+
+## Batching by the router's own lag
+
+On 4 cores, the idle keepalives of `pomona-600` take 1.9 cores. Under load the routers made about 12,000 wake-ups and 35,000 frames a second, and no function took
+over 4% of the profile. Four things added to the load that caused them:
+
+| Cause | Change |
+| --- | --- |
+| Overdue evidence caused a tick on all links every 20 ms | An early keepalive leaves on one link, and only with newer evidence |
+| Handshakes and replica sessions timed out and were repeated. The storage thread, at nice 10, completed no write for 5 s | Their timeouts grow with the lag, and the thread has the normal priority |
+| Each lost adjacency made every head-end reoptimize every tunnel | Reoptimization waits |
+| Single slices took 8 to 18 ms of CPU time, and so up to 1.4 s. They appeared while routers planned | Planning runs only below a lag of 2 ms |
+
+The lag is the lateness of slices, averaged over 2 s. Each row is one run of `pomona-600` and its driver on 4 cores, with the lab in `/dev/shm` from the second row on. Another lab and
+builds ran on other cores, and runs of one build differed widely. Rows add up, unless they say otherwise.
+
+| Change | Result |
+| --- | --- |
+| Early keepalives by link; inputs and frames wait for 8 or 16 times the lag over 10 or 5 ms | The cold start had not converged after 100 s, against 40 s before: handshakes timed out |
+| Longer timeouts, the storage thread's priority, later link-up records, and no scan for drains without tunnels | Cold start 14 s. All tunnels came up, but single routers kept losing all their links, and the network did not settle in 140 s |
+| 32 times the lag over 2 ms, which also suspends planning; reoptimization waits | It settles 50 s after the first request. 1,512 violations after three cuts, the listed one `unconfirmed` |
+| Instead, a wait that grows with the square of the lag | Short waits add wake-ups: 20,000 to 28,000 a second, and the last convergence took up to 50 s. Dropped |
+| With that wait: ages in every frame, and age limits lower by up to a third | 24 violations after three cuts, against 1,105 with unchanged limits, but 126 ends of adjacencies went down, against 52. The reduction is now at most 100 ms |
+| **All of these, with the linear wait of at most 100 ms** | Cold start 16 s, initial load about 32 s. It recovers, and ends with 44,375 tunnels up and none down. 15 unexpected losses and 16,006 violations, 561 of them before the burst |
+| Instead, reoptimization goes on | 256 expired leases, against 36 with the silent cut's. All tunnels were up again after 40 s |
+| Instead, the routers' group at nice -5, leases extended by two hold times, and the lab on disk | 34,948 violations by the burst. Dropped |
+
+`pomona-60` on 3 cores kept a lag under 1 ms, so none of this starts there.
+
+### What remains
+
+- `SrlgPlanner` decodes its inventories and encodes its plans in single steps, which probably are the long slices. One that meets the start of a cut can stall its router beyond its leases.
+- At nice -15 the routers starve a driver on the same cores: it was up to 28 s late, so its check of deadlines says little there.
+- Received signaling and frames are not charged to the budget.

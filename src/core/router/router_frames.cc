@@ -149,31 +149,35 @@ void Router::Modules::send_frames() {
     if (holds_payload && !has_notifications && !link_state.is_keepalive_due(link)) {
       continue;
     }
-    const bool has_signaling = has_payload && signaling.has_messages_for(link);
-    ScratchFrame frame;
-    const SendBudgets budgets = link_state.get_send_budgets(link);
-    // Ages in every frame cost far less than the early keepalives that they save.
-    if (link_state.is_keepalive_due(link) || !context.lag.is_running_on_time()) {
-      fill_ages(link, *frame, budgets.age_bytes);
-    }
-    const bool is_lease_only =
-        link_state.fill_frame(link, *frame, has_payload) && !has_payload && !has_notifications;
-    if (has_notifications) {
-      restoration.get_notifier().fill_frame(link, *frame, budgets.signaling_bytes);
-    }
-    if (has_signaling) {
-      if (reports.has_reports_for(link)) {
-        reports.fill_reports(link, *frame->mutable_scarcity_reports(), budgets.signaling_bytes / 4);
-      }
-      const std::size_t max_bytes = get_remaining_bytes(budgets.signaling_bytes, *frame);
-      signaling.fill_batch(link, *frame->mutable_signaling(), max_bytes);
-    } else if (has_payload) {
-      planning.get_forwarder().fill_frame(link, *frame, get_remaining_bytes(budgets.plan_bytes, *frame));
-    }
-    const bool may_wait = !link_state.finish_frame(link, *frame) && is_lease_only;
-    context.output.link_frames.push_back(
-        {link, frame->SerializeAsString(), may_wait ? FramePriority::kKeepalive : FramePriority::kNormal});
+    send_frame(link, has_payload, has_notifications);
   }
+}
+
+void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notifications) {
+  const bool has_signaling = has_payload && signaling.has_messages_for(link);
+  ScratchFrame frame;
+  const SendBudgets budgets = link_state.get_send_budgets(link);
+  // Ages in every frame cost far less than the early keepalives that they save.
+  if (link_state.is_keepalive_due(link) || !context.lag.is_running_on_time()) {
+    fill_ages(link, *frame, budgets.age_bytes);
+  }
+  const bool is_lease_only =
+      link_state.fill_frame(link, *frame, has_payload) && !has_payload && !has_notifications;
+  if (has_notifications) {
+    restoration.get_notifier().fill_frame(link, *frame, budgets.signaling_bytes);
+  }
+  if (has_signaling) {
+    if (reports.has_reports_for(link)) {
+      reports.fill_reports(link, *frame->mutable_scarcity_reports(), budgets.signaling_bytes / 4);
+    }
+    const std::size_t max_bytes = get_remaining_bytes(budgets.signaling_bytes, *frame);
+    signaling.fill_batch(link, *frame->mutable_signaling(), max_bytes);
+  } else if (has_payload) {
+    planning.get_forwarder().fill_frame(link, *frame, get_remaining_bytes(budgets.plan_bytes, *frame));
+  }
+  const bool may_wait = !link_state.finish_frame(link, *frame) && is_lease_only;
+  context.output.link_frames.push_back(
+      {link, frame->SerializeAsString(), may_wait ? FramePriority::kKeepalive : FramePriority::kNormal});
 }
 
 }  // namespace pomona

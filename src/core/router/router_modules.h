@@ -39,6 +39,7 @@ struct Router::Modules {
   void receive_ages(LinkId link, const wire::Frame& frame);
   void fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   void send_frames();
+  void send_frame(LinkId link, bool has_payload, bool has_notifications);
   // When `link` next has signaling or plan messages to send.
   [[nodiscard]] TimePoint get_payload_time(LinkId link) const;
 
