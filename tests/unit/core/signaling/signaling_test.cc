@@ -122,6 +122,7 @@ TEST_F(SignalingTest, MessageOnAnotherAdjacencyChangesNothing) {
   wire::SignalingBatch tear;
   tear.add_path_tears(to_integer(lsp.tunnel));
   tear.add_path_tears(lsp.lsp_id);
+  tear.add_path_tears(0);  // Any label.
   b.signaling->handle_batch(link_bc, tear);
   wire::SignalingBatch error;
   encode_message(PathErrMessage{.lsp = lsp}, *error.add_path_errors());
