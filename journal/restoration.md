@@ -29,6 +29,13 @@ That run restored all of the planner's bandwidth, with no violation. The price i
 The sections below record the earlier design, in which the planner sent each head-end a **hint** with a whole path, and head-ends waited before they signaled it
 under shortage. The last commit with hints and those waits is `db7b9aa`. Feedback, detours, the diagnosis and the planner's budgets remain in use.
 
+On real processes ([figures](../docs/performance.md#restoration)), a cut is bound by CPU time, with a flat profile: about 38% in `pomonad`, 27% in the kernel, and 14% each in libc and OpenSSL.
+
+- With the record of the lost link flooded after 12.5 ms, p99 was 52 to 55 ms on a loaded host, and after 45 ms it was 36 to 39 ms. The delay is now 37.5 ms.
+- A repair timeout of 50 ms gave up 2,508 queued repairs in a cut during the burst. With 200 ms it gave up none, at about the same p99.
+- Planners got three times the search time, after a cut of `-tight` found no plan and took 558 ms. Plans are still outdated in some cuts.
+- At the loss of a site, about 7,700 repairs are refused, probably because each neighbor sees only its own conduit fail. Flooding after 5 ms did not help.
+
 ## Each measure by itself, in the simulator
 
 The first cut of each workload, one run each (`pomona sim run`, seed 1, events up to 5.2 s). To save time, these runs used
