@@ -26,7 +26,6 @@ add_link_options(-Wl,--gc-sections -Wl,--as-needed)
 
 include(cmake/dependencies.cmake)
 include(cmake/static_libraries.cmake)
-include(cmake/link_time_optimization.cmake)
 include(cmake/modules.cmake)
 
 if(POMONA_TESTS)

@@ -1,6 +1,6 @@
 # The daemon's event loop and link emulation
 
-[wakeups.md](wakeups.md) has later replaced the nested epoll set and the timer, and adopted link-time optimization.
+[wakeups.md](wakeups.md) has later replaced the nested epoll set and the timer.
 
 ## The problem
 

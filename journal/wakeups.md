@@ -70,3 +70,5 @@ Not built: removing the second wake-up of a held frame, since a cut had only 15%
 reads each had under 1% of the samples. Not tried: a smaller padding, a faster delivery of the cut, and io_uring.
 
 `SCHED_BATCH` was removed again, since it showed no gain here and may delay a router beside other programs. `e35b15e` still has it.
+
+Link-time optimization was removed too: two test programs did not link against its fat objects (multiple definitions). `7178426` still has it.
