@@ -12,6 +12,7 @@ class Network(Lab):
         super().__init__(directory / "network", base_port)
         self.root = directory
         self.processes = {}
+        self.is_checking = False
 
     def run(self, *arguments, **options):
         return run_pomona("--inventory", self.directory / "inventory.json", *arguments, **options)
@@ -65,7 +66,11 @@ class Network(Lab):
         self.wait_for_redundancy()
 
     def wait_for_redundancy(self):
-        return self.run("check", "--wait", "--redundant")
+        self.is_checking = True
+        try:
+            return self.run("check", "--wait", "--redundant")
+        finally:
+            self.is_checking = False
 
     def fetch_replicas(self, router):
         return {replica["name"] for replica in self.fetch(router, "status")["replicas"]}

@@ -48,7 +48,9 @@ class RouterClient:
         return status == 200
 
     def write_random_key(self):
-        key = random.choice([DRAIN, *(f"t{index}" for index in range(TUNNEL_COUNT))])
+        # A drain changes the topology and moves tunnels, and `check --wait` needs both to be at rest.
+        drain_keys = [] if self.network.is_checking else [DRAIN]
+        key = random.choice([*drain_keys, *(f"t{index}" for index in range(TUNNEL_COUNT))])
         resource = f"drains/router/{self.router}" if key == DRAIN else f"tunnels/{key}"
         if self.candidates[key][-1] is not None and random.random() < 0.5:
             value = None
