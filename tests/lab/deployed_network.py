@@ -12,7 +12,6 @@ class Network(Lab):
         super().__init__(directory / "network", base_port)
         self.root = directory
         self.processes = {}
-        self.is_checking = False
 
     def run(self, *arguments, **options):
         return run_pomona("--inventory", self.directory / "inventory.json", *arguments, **options)
@@ -66,11 +65,7 @@ class Network(Lab):
         self.wait_for_redundancy()
 
     def wait_for_redundancy(self):
-        self.is_checking = True
-        try:
-            return self.run("check", "--wait", "--redundant")
-        finally:
-            self.is_checking = False
+        return self.run("check", "--wait", "--redundant")
 
     def fetch_replicas(self, router):
         return {replica["name"] for replica in self.fetch(router, "status")["replicas"]}

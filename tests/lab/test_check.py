@@ -1,30 +1,6 @@
 """`pomona check` on real processes."""
-import contextlib
-import itertools
-import threading
-
 from lab_harness import run_pomona
-
-
-@contextlib.contextmanager
-def write_continuously(lab):
-    """Resize tunnels of every router, without a pause, until the block ends."""
-    is_done = threading.Event()
-
-    def write_tunnels(index):
-        for count in itertools.takewhile(lambda _: not is_done.is_set(), itertools.count()):
-            lab.call_api(f"r{index}", "PUT", f"/v1/tunnels/hot{count % 3}",
-                         {"tail_end": f"r{(index + 2) % 4}", "bandwidth_mbps": 1 + count % 97})
-
-    writers = [threading.Thread(target=write_tunnels, args=[index]) for index in range(4)]
-    for writer in writers:
-        writer.start()
-    try:
-        yield
-    finally:
-        is_done.set()
-        for writer in writers:
-            writer.join()
+from write_recorder import write_continuously
 
 
 def test_gates_work_under_continuous_writes(ring):

@@ -195,6 +195,41 @@ def test_a_refused_reload_is_reported_and_changes_only_the_secrets(pair, old_tex
     assert_undisturbed(*pair)
 
 
+def crash_and_restart(router):
+    router.process.kill()
+    router.process.wait()
+    router.start()
+
+
+@pytest.mark.parametrize("refused_value", ["100", "= 100"])
+def test_a_restart_does_not_apply_a_refused_file(pair, refused_value):
+    b = pair[0]
+    wait_until(lambda: b.call("PUT", "/v1/tunnels/t", {"tail_end": "c", "bandwidth_mbps": 500})[0] == 201)
+    b.edit_config("capacity_mbps = 1000", f"capacity_mbps = {refused_value}")
+    assert b.run_reload_command().returncode == 1
+    cause = b.call("GET", "/v1/status")[1]["configuration_error"]
+
+    for _ in range(2):
+        crash_and_restart(b)
+        assert b.call("GET", "/v1/status")[1]["configuration_error"] == cause
+        wait_until(lambda: b.call("GET", "/v1/tunnels/t")[1].get("state") == "up")
+
+    b.edit_config(f"capacity_mbps = {refused_value}", "capacity_mbps = 600")
+    crash_and_restart(b)
+    assert b.call("GET", "/v1/status")[1]["configuration_error"] == ""
+    assert b.get_links()["b-c"]["capacity_mbps"] == 600
+    assert not (b.directory / "data" / "refused-reload.toml").exists()
+
+
+def test_a_restart_applies_a_change_that_needs_one(pair):
+    b = pair[0]
+    b.edit_config(f":{b.api_address[1]}", f":{b.base_port + 10}")
+    assert "needs a restart" in b.run_reload_command().stderr
+    crash_and_restart(b)
+    b.api_address = (b.api_address[0], b.base_port + 10)
+    assert b.call("GET", "/v1/status")[1]["configuration_error"] == ""
+
+
 def test_a_reload_applies_the_declared_load_and_cut(pair):
     b = pair[0]
     b.edit_config("capacity_mbps = 1000", "capacity_mbps = 1000\nload_mbps = 70\nemulated_state = 'signal'")

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from lab_harness import POMONA, POMONAD, Lab, make_ring, run_pomona, wait_until, write_workload
+from write_recorder import write_continuously
 
 HOSTS = ["h0", "h1", "h2", "h3"]
 TOPOLOGY = make_ring(8)
@@ -68,10 +69,22 @@ def test_run_expects_the_loss_and_the_replacement_of_a_host(shares, tmp_path):
         assert any("issuing" in line for line in process.stderr)
         shares["h2"].run("lab", "down")
         wait_until(lambda: shares["h0"].fetch("r1", "tunnels/t1")["state"] == "down")
-        start_share(shares["h2"], "h2", "--fresh", "--timeout", 0)
+        start_share(shares["h2"], "h2", "--fresh")
         output, progress = process.communicate(timeout=180)
     assert (process.returncode, json.loads(output)["violations"]) == (0, []), progress
     assert shares["h0"].fetch("r4", "tunnels/t4")["state"] == "up"
+
+
+@pytest.mark.parametrize("cut_links", [[], ["r3_r4"]])
+def test_replaced_host_starts_under_continuous_writes(shares, cut_links):
+    shares["h0"].add_tunnel("r4", "t", "r7", 100)
+    for link in cut_links:
+        shares["h0"].run("lab", "cut", link)
+    shares["h2"].run("lab", "down")
+    with write_continuously(shares["h0"]):
+        start_share(shares["h2"], "h2", "--fresh", "--timeout", 30)
+        assert shares["h0"].fetch("r4", "status")["up_link_count"] == 2 - len(cut_links)
+        assert shares["h0"].fetch("r4", "tunnels/t")["tail_end"] == "r7"
 
 
 def test_run_checks_a_host_again_that_returns_without_a_restart(shares, tmp_path):

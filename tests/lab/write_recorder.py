@@ -1,5 +1,6 @@
 """Clients that write at every router, and compare each read with the writes that were acknowledged."""
 import collections
+import contextlib
 import http.client
 import itertools
 import random
@@ -7,6 +8,28 @@ import threading
 
 TUNNEL_COUNT = 40
 DRAIN = "drain"
+
+
+@contextlib.contextmanager
+def write_continuously(lab):
+    """Resize tunnels of r0 to r3 in a ring, without a pause, until the block ends."""
+    router_count = len(lab.read_inventory()["routers"])
+    is_done = threading.Event()
+
+    def write_tunnels(index):
+        for count in itertools.takewhile(lambda _: not is_done.is_set(), itertools.count()):
+            lab.call_api(f"r{index}", "PUT", f"/v1/tunnels/hot{count % 3}",
+                         {"tail_end": f"r{(index + 2) % router_count}", "bandwidth_mbps": 1 + count % 97})
+
+    writers = [threading.Thread(target=write_tunnels, args=[index]) for index in range(4)]
+    for writer in writers:
+        writer.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        for writer in writers:
+            writer.join()
 
 
 class RouterClient:
@@ -48,9 +71,7 @@ class RouterClient:
         return status == 200
 
     def write_random_key(self):
-        # A drain changes the topology and moves tunnels, and `check --wait` needs both to be at rest.
-        drain_keys = [] if self.network.is_checking else [DRAIN]
-        key = random.choice([*drain_keys, *(f"t{index}" for index in range(TUNNEL_COUNT))])
+        key = random.choice([DRAIN, *(f"t{index}" for index in range(TUNNEL_COUNT))])
         resource = f"drains/router/{self.router}" if key == DRAIN else f"tunnels/{key}"
         if self.candidates[key][-1] is not None and random.random() < 0.5:
             value = None

@@ -1,5 +1,5 @@
-// A thread for parsing large bodies, which takes too long for the event loop, and cannot be sliced. It
-// starts with the first of them, so most routers never have it.
+// A thread for work that takes too long for the event loop and cannot be sliced, such as parsing a large
+// body. It starts with the first job, so most routers never have it.
 #pragma once
 
 #include "daemon/http/endpoints.h"

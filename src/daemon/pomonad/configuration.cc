@@ -92,6 +92,19 @@ tl::expected<Configuration, std::string> load_configuration(const std::filesyste
       [&](RouterConfig config) { return complete_configuration(std::move(config), file); });
 }
 
+tl::expected<Configuration, std::string> load_start_configuration(const std::filesystem::path& file) {
+  auto configuration = load_configuration(file);
+  std::optional<RefusedReload> record = find_refused_reload(file);
+  if (!record ||
+      (configuration && (!record->refused || record->refused->settings != configuration->router.settings))) {
+    return configuration;
+  }
+  return reload_secrets(std::move(record->accepted), file).map([&](Configuration accepted) {
+    accepted.file_error = configuration ? record->cause : configuration.error();
+    return accepted;
+  });
+}
+
 tl::expected<Configuration, std::string> reload_secrets(RouterConfig current,
                                                         const std::filesystem::path& file) {
   if (const auto next = read_router_config(file)) {
@@ -118,6 +131,7 @@ std::optional<std::string> find_certificate_error(const Configuration& configura
 std::optional<std::string> find_restart_only_change(const RouterConfig& current, const RouterConfig& next) {
   for (const auto& [key, is_changed] :
        {std::pair("name", current.settings.name != next.settings.name),
+        std::pair("generation", current.settings.generation != next.settings.generation),
         std::pair("data_directory", current.data_directory != next.data_directory),
         std::pair("listen", current.listen != next.listen),
         std::pair("api.listen", current.api.listen != next.api.listen)}) {

@@ -5,7 +5,7 @@
 #include "daemon/http/server.h"
 #include "daemon/transport/transport.h"
 #include "formats/config/certificate_validity.h"
-#include "formats/config/router_config.h"
+#include "formats/config/refused_reload.h"
 
 namespace pomona {
 
@@ -14,9 +14,14 @@ struct Configuration {
   TransportSettings transport;
   HttpSettings http;
   std::optional<CertificateValidity> certificate;  // Of the API.
+  std::string file_error;                          // Why this is not the content of the file. Empty if it is.
 };
 
 tl::expected<Configuration, std::string> load_configuration(const std::filesystem::path& file);
+
+// Like load_configuration. But after a refused reload, it returns the configuration that the router kept,
+// while `file` is invalid or still has the refused settings.
+tl::expected<Configuration, std::string> load_start_configuration(const std::filesystem::path& file);
 
 // Returns `current` with the keys and tokens that `file` names, or else those of `current`, read anew. A
 // revoked secret must not stay valid because the rest of the file is refused.

@@ -18,6 +18,9 @@ tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_
   if (!resources) {
     return tl::unexpected(resources.error());
   }
+  if (configuration.file_error.empty()) {
+    std::ignore = store_refused_reload(configuration.router.data_directory, std::nullopt);
+  }
   Daemon daemon(config_file, configuration, std::move(*resources), signals, log);
   auto http = HttpServer::listen(daemon.loop_.get_io_context(), configuration.http, daemon,
                                  daemon.host_.get_boot_id());
@@ -60,8 +63,12 @@ Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, 
                    log.write_entry(LogLevel::kWarning, code, message);
                  }),
       host_(loop_.get_poller(), transport_, config_.settings, std::move(resources.store),
-            resources.stored_state, std::bind_front(&Daemon::publish_events, this)) {
+            resources.stored_state, std::bind_front(&Daemon::publish_events, this)),
+      configuration_error_(configuration.file_error) {
   log_.set_level(config_.log_level);
+  if (!configuration_error_.empty()) {
+    log_.write_entry(LogLevel::kError, "file_not_applied", configuration_error_);
+  }
   signal_watch_.set_events(EPOLLIN);
   record_certificate(configuration);
   submit_configured_loads();
@@ -131,7 +138,7 @@ void Daemon::start_waiting_reload() {
     // The router may refuse, and then the host's part stays as it is too.
     Reconfigure command{next->router.settings};
     host_.submit_command(std::move(command), [this, configuration = std::move(*next)](const Reply& reply) {
-      finish_reload(reply ? apply_host_configuration(configuration) : reply);
+      finish_reload(reply ? apply_host_configuration(configuration) : reply, configuration.router);
     });
   }
 }
@@ -158,8 +165,8 @@ void Daemon::record_certificate(const Configuration& configuration) {
   }
 }
 
-void Daemon::finish_reload(const Reply& reply) {
-  loop_.schedule_api_handlers();
+void Daemon::finish_reload(const Reply& reply, std::optional<RouterConfig> refused) {
+  std::optional<RefusedReload> record;
   configuration_error_ = reply ? "" : reply.error().message;
   if (reply) {
     log_.write_entry(LogLevel::kInfo, "reloaded", config_file_.string());
@@ -168,7 +175,21 @@ void Daemon::finish_reload(const Reply& reply) {
     if (auto secrets = reload_secrets(config_, config_file_)) {
       std::ignore = apply_host_configuration(std::move(*secrets));
     }
+    record = {configuration_error_, config_, std::move(refused)};
   }
+  // A sync could stall the event loop.
+  reload_recorder_.submit_job([this, reply, record = std::move(record), directory = config_.data_directory] {
+    return [this, reply, stored = store_refused_reload(directory, record)] {
+      if (!stored) {
+        log_.write_entry(LogLevel::kError, "reload_not_recorded", stored.error());
+      }
+      answer_reload(reply);
+    };
+  });
+  loop_.schedule_api_handlers();
+}
+
+void Daemon::answer_reload(const Reply& reply) {
   for (const ReplyHandler& handle_reply : std::exchange(running_reload_handlers_, {})) {
     handle_reply(reply);
   }

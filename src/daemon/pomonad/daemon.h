@@ -1,6 +1,7 @@
 // The pomonad process: it connects the router to its links, its storage, its API and its configuration file.
 #pragma once
 
+#include "daemon/http/background_worker.h"
 #include "daemon/pomonad/configuration.h"
 #include "daemon/pomonad/event_loop.h"
 #include "daemon/pomonad/log.h"
@@ -36,7 +37,9 @@ class Daemon : private ApiBackend {
   void start_waiting_reload();
   Reply apply_host_configuration(Configuration configuration);
   void record_certificate(const Configuration& configuration);
-  void finish_reload(const Reply& reply);
+  // `refused` is the content of a valid file that the router has refused.
+  void finish_reload(const Reply& reply, std::optional<RouterConfig> refused = {});
+  void answer_reload(const Reply& reply);
 
   // ApiBackend.
   void submit_command(Command command, ReplyHandler handle_reply) override;
@@ -66,6 +69,7 @@ class Daemon : private ApiBackend {
   // One reload runs at a time. Requests that arrive meanwhile share the next one, which reads the file again.
   std::vector<ReplyHandler> running_reload_handlers_;
   std::vector<ReplyHandler> waiting_reload_handlers_;
+  BackgroundWorker reload_recorder_{loop_.get_io_context()};
 };
 
 }  // namespace pomona

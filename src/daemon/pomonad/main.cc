@@ -54,7 +54,10 @@ int run_reload(pid_t process) {
 
 int run_daemon(const Options& options) {
   const SignalReceiver signals;
-  auto configuration = load_configuration(options.config_file);
+  // The record of a refused reload stores paths, and the next start may have another working directory.
+  const std::filesystem::path file = absolute(options.config_file);
+  auto configuration =
+      options.is_check_only ? load_configuration(options.config_file) : load_start_configuration(file);
   if (!configuration) {
     fmt::print(stderr, "pomonad: {}\n", configuration.error());
     return kExitInvalidInput;
@@ -70,7 +73,7 @@ int run_daemon(const Options& options) {
   raise_descriptor_limit();
   request_short_time_slice();
   Log log;
-  const auto result = Daemon::run(options.config_file, std::move(*configuration), signals, log);
+  const auto result = Daemon::run(file, std::move(*configuration), signals, log);
   if (!result) {
     log.write_entry(LogLevel::kError, "start_failed", result.error());
   }

@@ -61,7 +61,6 @@ Lab make_transition_lab(Lab current, const Lab& next) {
   return current;
 }
 
-// A router applies any valid file at its start.
 Refusals reload_or_restart(const Lab& lab, const RouterConfigs& configs, bool is_forced) {
   Refusals refusals = reload_routers(lab, configs);
   if (is_forced) {

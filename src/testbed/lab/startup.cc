@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "formats/config/refused_reload.h"
 #include "formats/deployment/secrets_directory.h"
 #include "testbed/lab/lab_error.h"
 #include "testbed/lab/router_process.h"
@@ -119,6 +120,7 @@ void start_routers(const LabDirectory& directory, const RouterConfigs& configs) 
   run_in_parallel(configs, [&](const RouterConfig& config) {
     const RouterFiles files = directory.get_router_files(config.settings.name);
     create_directories(files.data);
+    remove(files.data / kRefusedReloadFileName);
     write_lab_config(config, files.config);
   });
   std::vector<RouterFiles> routers;

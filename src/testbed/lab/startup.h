@@ -15,10 +15,13 @@ Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOpti
 // deletes those directories first.
 void start_lab(Lab& lab, bool clears_data);
 
-// Checks that the ports of `configs` are free, writes the files, and starts the processes.
+// Checks that the ports of `configs` are free, writes the files, and starts the processes. They apply
+// the files even if a reload has refused them.
 void start_routers(const LabDirectory& directory, const RouterConfigs& configs);
 
 // Waits until the local routers are ready, their links are up, and their databases are complete and equal.
+// A network that clients already write to has no equal bandwidth records, and may have faults. There it
+// compares only the topology, and after 10 s requires only that the routers are ready.
 // Throws, with the cause, after `timeout`, on an interrupt, and if a router exits.
 void wait_for_convergence(const Lab& lab, Duration timeout);
 

@@ -1,6 +1,5 @@
 #include "verify/checks/live_audit.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include "verify/access/fan_out.h"
@@ -25,36 +24,29 @@ class LiveAuditor {
       : access_(access), routers_(routers), options_(options), waits_(options.wait_timeout.has_value()) {}
 
   LiveAudit run_audits() {
-    const UnixTime start = access_.get_time();
-    std::optional<UnixTime> timed_out_at;
     for (;; run_for(access_, kPollInterval)) {
-      const Duration elapsed = access_.get_time() - start;
-      const bool is_last = elapsed >= options_.wait_timeout.value_or(kConfirmationTime);
+      now_ = access_.get_time();
+      const Duration elapsed = now_ - start_;
       const Statuses statuses = query_routers<StatusView>(access_, &RouterAccess::fetch_status, routers_);
       record_statuses(statuses);
+      has_timed_out_ = elapsed >= options_.wait_timeout.value_or(kConfirmationTime);
       const bool awaits_links =
           elapsed < kMaxLinkUpDelay &&
           std::ranges::any_of(
               statuses,
               [](const auto& status) { return status && status->up_link_count < status->link_count; });
-      if (waits_ && !is_last && (awaits_links || !moving_routers_.empty())) {
+      if (waits_ && !has_timed_out_ && (awaits_links || !moving_routers_.empty())) {
         continue;
       }
       LiveAudit audit = run_audit(statuses);
       // A router that has been silent since P4's deadline is not merely starting.
       const std::size_t final_count =
           !waits_ || elapsed >= kConvergenceDeadline ? audit.unanswered_routers.size() : 0;
-      // A first audit that was slow leaves no time for a second, which alone can tell churn from a fault.
-      // Likewise, a tunnel that was just written looks like one that keeps moving until P3's deadline.
-      if (is_last && !timed_out_at) {
-        timed_out_at = access_.get_time();
+      if (has_timed_out_) {
+        add_confirmed_findings(audit.violations);
       }
-      const bool awaits_moves =
-          timed_out_at && !recent_moves_.empty() &&
-          access_.get_time() < std::min(*timed_out_at, suspects_since_) + kRerouteDeadline;
-      const bool is_confirmed =
-          (audit_count_ > 1 && !awaits_moves) || options_.wait_timeout == Duration::zero();
-      if ((is_last && is_confirmed) || audit.violations.size() == final_count) {
+      if ((has_timed_out_ && audit.violations.size() > final_count) ||
+          (suspects_.empty() && audit.violations.size() == final_count)) {
         return audit;
       }
     }
@@ -66,16 +58,25 @@ class LiveAuditor {
     UnixTime seen_since;  // On the auditor's clock.
   };
 
-  // A change of the topology starts new moves, and makes earlier audits obsolete.
+  // A finding that has been in every audit since `seen_since`.
+  struct Suspect {
+    Violation finding;
+    UnixTime seen_since;
+  };
+
+  // A change of the topology starts new moves, so until its timeout a wait starts again.
   void record_statuses(const Statuses& statuses) {
     std::vector<std::uint64_t> digests;
     for (const auto& status : statuses) {
       digests.push_back(status ? status->topology_digest : 0);
     }
-    if (waits_ && std::exchange(topology_digests_, digests) != digests) {
-      moving_routers_ = {routers_.begin(), routers_.end()};
-      suspects_.reset();
-      matched_routers_.clear();
+    if (std::exchange(topology_digests_, digests) != digests) {
+      topology_changed_ = now_;
+      if (waits_ && !has_timed_out_) {
+        moving_routers_ = {routers_.begin(), routers_.end()};
+        admits_suspects_ = true;
+        matched_routers_.clear();
+      }
     }
     for (std::size_t index = 0; index < statuses.size(); ++index) {
       if (!statuses[index] || !statuses[index]->has_pending_moves) {
@@ -86,10 +87,10 @@ class LiveAuditor {
 
   // A router without a status is not asked again, since each query would time out.
   LiveAudit run_audit(const Statuses& statuses) {
-    ++audit_count_;
     LiveAudit audit{.router_count = routers_.size()};
     ViolationLog certain(std::numeric_limits<std::size_t>::max());
     ViolationLog suspected(std::numeric_limits<std::size_t>::max());
+    ViolationLog unsettled(std::numeric_limits<std::size_t>::max());
     std::vector<std::string> answering;
     for (std::size_t index = 0; index < routers_.size(); ++index) {
       (statuses[index] ? answering : audit.unanswered_routers).push_back(routers_[index]);
@@ -111,38 +112,65 @@ class LiveAuditor {
         collect_snapshot(access_, graph, options.is_router_expected, sampled_routers_);
     audit_routers(graph, snapshot, options, certain);
     // Requests do not change the topology, but faults do, and only a wait outlasts those.
-    audit_topology(graph, snapshot, options, waits_ ? certain : suspected);
+    audit_topology(graph, snapshot, options, waits_ ? unsettled : suspected);
     audit_tunnels(graph, snapshot, suspected);
     audit_moves(graph, snapshot, suspected);
     audit.down_link_count = audit_coverage(graph, snapshot, certain);
     if (waits_) {
       audit_bandwidth_records(graph, snapshot, suspected);
-      audit_digests(graph, snapshot, certain);
+      audit_digests(graph, snapshot, unsettled);
+    }
+    for (const std::string& router : moving_routers_) {
+      unsettled.add_violation(kLiveness, router + " is still moving tunnels");
     }
     audit.violations = certain.get_violations();
-    // A wait that ends during moves fails anyway, and has had no earlier audit to confirm a finding.
-    if (moving_routers_.empty()) {
-      confirm_findings(suspected.get_violations(), audit.violations);
-    }
-    if (waits_) {
-      sample_mismatched_databases();
-    }
+    update_suspects(unsettled, suspected, audit.violations);
+    sample_mismatched_databases();
     return audit;
   }
 
-  void confirm_findings(std::vector<Violation> findings, std::vector<Violation>& violations) {
-    absl::flat_hash_set<std::string> messages;
-    for (Violation& finding : findings) {
-      // The totals in a P1 message change under load, but one answer is consistent in itself.
-      if (finding.promise == kNoOverbooking || !suspects_ || suspects_->contains(finding.message)) {
-        messages.insert(finding.message);
-        violations.push_back(std::move(finding));
+  // Each finding of `unsettled` becomes a suspect. Writes keep causing those of `suspected`, so they do only
+  // in the first audit of a wait.
+  void update_suspects(const ViolationLog& unsettled, const ViolationLog& suspected,
+                       std::vector<Violation>& violations) {
+    absl::flat_hash_map<std::string, UnixTime> start_times;
+    for (Suspect& suspect : std::exchange(suspects_, {})) {
+      start_times.emplace(std::move(suspect.finding.message), suspect.seen_since);
+    }
+    const bool should_have_settled = has_timed_out_ && now_ - topology_changed_ >= kConfirmationTime;
+    for (const ViolationLog* log : {&unsettled, &suspected}) {
+      for (const Violation& finding : log->get_violations()) {
+        // The totals in a P1 message change under load, but one answer is consistent in itself.
+        if (finding.promise == kNoOverbooking || (log == &unsettled && should_have_settled)) {
+          violations.push_back(finding);
+        } else if (const auto known = start_times.find(finding.message); known != start_times.end()) {
+          suspects_.push_back({finding, known->second});
+        } else if (admits_suspects_ || (log == &unsettled && !is_past_confirmation())) {
+          suspects_.push_back({finding, now_});
+        }
       }
     }
-    if (!suspects_) {
-      suspects_since_ = access_.get_time();
+    admits_suspects_ = false;
+  }
+
+  [[nodiscard]] bool is_past_confirmation() const {
+    return now_ - start_ >= options_.wait_timeout.value_or(Duration()) + kConfirmationTime;
+  }
+
+  // A suspect is confirmed once it has lasted for kConfirmationTime since the last change of the topology.
+  void add_confirmed_findings(std::vector<Violation>& violations) const {
+    const Duration duration =
+        options_.wait_timeout == Duration::zero() ? Duration::zero() : kConfirmationTime;
+    for (const auto& [finding, seen_since] : suspects_) {
+      if (now_ - std::max(seen_since, topology_changed_) >= duration) {
+        violations.push_back(finding);
+      } else if (is_past_confirmation() && now_ - seen_since >= 2 * duration) {
+        violations.push_back(
+            {std::string(kLiveness),
+             "the topology keeps changing, so this finding is unconfirmed: " + finding.message});
+        return;
+      }
     }
-    suspects_ = std::move(messages);
   }
 
   // A tunnel is at rest once it has kept its path for P3's deadline, or a client has written it.
@@ -176,8 +204,6 @@ class LiveAuditor {
       if (!listed_routers.contains(name) && !options_.absent_routers.contains(name)) {
         log.add_violation(kLiveness,
                           name + " is in the network but not in the inventory, so it is not checked");
-      } else if (moving_routers_.contains(name)) {
-        log.add_violation(kLiveness, name + " is still moving tunnels");
       }
       for (const TunnelView& view : snapshot[router].get_tunnels()) {
         if (options_.requires_all_up && !view.is_up) {
@@ -226,7 +252,7 @@ class LiveAuditor {
   void sample_mismatched_databases() {
     for (const auto& [router, count] : mismatch_counts_) {
       if (count >= kMaxDigestMismatchCount && sampled_routers_.insert(router).second) {
-        suspects_.reset();
+        admits_suspects_ = true;
       }
     }
   }
@@ -235,11 +261,14 @@ class LiveAuditor {
   std::span<const std::string> routers_;
   LiveAuditOptions options_;
   bool waits_;
-  std::size_t audit_count_ = 0;
+  UnixTime start_ = access_.get_time();
+  UnixTime now_;  // The start of the current round of queries.
+  bool has_timed_out_ = false;
   std::vector<std::uint64_t> topology_digests_;
-  std::set<std::string> moving_routers_;                      // Each has had pending moves in every status.
-  std::optional<absl::flat_hash_set<std::string>> suspects_;  // The findings of every audit so far.
-  UnixTime suspects_since_;
+  UnixTime topology_changed_;
+  std::set<std::string> moving_routers_;  // Each has had pending moves in every status.
+  std::vector<Suspect> suspects_;
+  bool admits_suspects_ = true;
   absl::flat_hash_map<TunnelId, TunnelState> recent_moves_;
   std::set<std::string> matched_routers_;
   std::map<std::string, std::size_t> mismatch_counts_;

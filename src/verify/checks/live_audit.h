@@ -2,7 +2,8 @@
 // continue.
 //
 // The queries of one audit are not simultaneous, so a change between two of them looks like a violation. Such
-// a finding names the state that it is about, and counts only if every later audit finds it again.
+// a finding names the state that it is about, and counts only if every audit finds it again for longer
+// than a request can take, with no change of the topology meanwhile.
 #pragma once
 
 #include "verify/checks/audit.h"

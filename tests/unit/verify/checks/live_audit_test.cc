@@ -103,6 +103,20 @@ class LiveAuditTest : public testing::Test {
                              [=, this](const Reply&) { write_continuously(router, count + 1); });
   }
 
+  // Drains and undrains a router that carries no tunnel, until `end`.
+  void change_topology_until(UnixTime end, bool is_drained = true) {
+    simulator.submit_command("r20", SetDrain{{DrainKind::kRouter, "r20"}, is_drained}, [](const Reply&) {});
+    if (simulator.get_time() < end) {
+      simulator.schedule_handler(700ms, [=, this] { change_topology_until(end, !is_drained); });
+    }
+  }
+
+  void hide_still_tunnel() {
+    access.set_edit<std::vector<TunnelView>>([](const std::string& /*router*/, auto& tunnels) {
+      std::erase_if(tunnels, [](const TunnelView& tunnel) { return tunnel.name == "still"; });
+    });
+  }
+
   std::vector<Violation> run_check(const LiveAuditOptions& options = {.wait_timeout = 15s}) {
     return audit_live_network(access, routers, options).violations;
   }
@@ -120,10 +134,22 @@ TEST_F(LiveAuditTest, PassesLongBeforeItsTimeout) {
   EXPECT_LT(simulator.get_time() - start, 10s);
 }
 
+TEST_F(LiveAuditTest, BlamesNoWriteWhileTheTopologyKeepsChanging) {
+  change_topology_until(kEndOfTime);
+  for (const Duration timeout : {100ms, 300ms, 500ms, 700ms, 900ms, 1100ms, 15000ms}) {
+    EXPECT_THAT(run_check({.wait_timeout = timeout}), IsEmpty()) << timeout.count();
+  }
+}
+
+TEST_F(LiveAuditTest, DoesNotPassALeakWhileTheTopologyKeepsChanging) {
+  hide_still_tunnel();
+  change_topology_until(simulator.get_time() + 30s);
+  EXPECT_THAT(run_check(), ElementsAre(is_violation("liveness", "the topology keeps changing")));
+  EXPECT_THAT(run_check(), ElementsAre(is_violation("leak", "r0/still"), is_violation("leak", "r0/still")));
+}
+
 TEST_F(LiveAuditTest, FindsALeak) {
-  access.set_edit<std::vector<TunnelView>>([](const std::string& /*router*/, auto& tunnels) {
-    std::erase_if(tunnels, [](const TunnelView& tunnel) { return tunnel.name == "still"; });
-  });
+  hide_still_tunnel();
   EXPECT_THAT(run_check(), ElementsAre(is_violation("leak", "r0/still"), is_violation("leak", "r0/still")));
 }
 
