@@ -328,6 +328,64 @@ TEST_F(TightPacking, SurvivesARestartOfTheHeadEndOnAnEmptyDisk) {
   EXPECT_EQ(get_status("a").up_tunnel_count, tunnel_count);
 }
 
+class GroupCommit : public Scenario {
+ protected:
+  void SetUp() override { start_network({{.name = "ab"}, {.name = "bc", .delay = 20ms}, {.name = "ad"}}); }
+
+  std::uint64_t count_commits() { return get_status("a").counters.at("log_append_batches"); }
+
+  // Returns the replies for one tunnel to "b" and one of `far_mbps` to "c", which start in the same slice.
+  std::pair<PendingReply, PendingReply> submit_batch(Mbps far_mbps) {
+    return {submit_put("a/near", {.tail_end = "b", .bandwidth_mbps = 1}),
+            submit_put("a/far", {.tail_end = "c", .bandwidth_mbps = far_mbps})};
+  }
+};
+
+TEST_F(GroupCommit, RequestsOfOneSliceShareOneCommit) {
+  const auto [near, far] = submit_batch(1);
+  run_for(60ms);
+
+  EXPECT_TRUE(near->has_value() && far->has_value());
+  run_for(3s);
+  EXPECT_EQ(count_commits(), 1);
+}
+
+TEST_F(GroupCommit, RequestOfALaterSliceDoesNotWait) {
+  const PendingReply far = submit_put("a/far", {.tail_end = "c", .bandwidth_mbps = 1});
+  run_for(2ms);
+  add_tunnel("a/near", {.tail_end = "b", .bandwidth_mbps = 1});
+
+  EXPECT_FALSE(far->has_value());
+}
+
+TEST_F(GroupCommit, RequestWithoutAPathDelaysNoOther) {
+  add_tunnel("b/full", {.tail_end = "c", .bandwidth_mbps = 1000});
+  run_for(2s);
+  const auto [near, far] = submit_batch(500);
+  run_for(20ms);
+
+  EXPECT_TRUE(near->has_value());
+  EXPECT_EQ(get_outcome(wait_for_reply(far)), "refused: insufficient_bandwidth");
+}
+
+TEST_F(GroupCommit, WaitForAStalledSetupIsBounded) {
+  apply_action(PauseRouterAction{"c"});
+  const auto [near, far] = submit_batch(1);
+  run_for(270ms);
+
+  EXPECT_TRUE(near->has_value());
+  EXPECT_FALSE(far->has_value());
+  apply_action(ResumeRouterAction{"c"});
+}
+
+TEST_F(GroupCommit, DeletionAndItsPathHintShareOneCommit) {
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 1});
+  ASSERT_EQ(get_outcome(delete_tunnel("a/t")), "ok");
+  run_for(3s);
+
+  EXPECT_EQ(count_commits(), 2);
+}
+
 using PathHints = Scenario;
 
 TEST_F(PathHints, AreSavedWithTheirRequest) {

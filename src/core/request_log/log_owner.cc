@@ -20,7 +20,8 @@ LogOwner::LogOwner(Context& context, const RouterSettings& settings, const Store
   }
 }
 
-std::uint64_t LogOwner::append_entry(std::string key, std::optional<std::string> value) {
+std::uint64_t LogOwner::append_entry(std::string key, std::optional<std::string> value,
+                                     Duration max_write_delay) {
   const std::size_t value_bytes = value ? value->size() : 0;
   POMONA_CHECK(catch_up_.is_ready(), "append of key {} before catch-up", key);
   POMONA_CHECK(is_valid_entry_size(key.size(), value_bytes), "key of {} bytes, value of {} bytes", key.size(),
@@ -32,6 +33,7 @@ std::uint64_t LogOwner::append_entry(std::string key, std::optional<std::string>
     last_append_index_ = std::max(own_copy_.get_header().position.index, static_cast<std::uint64_t>(wall_us));
   }
   unwritten_updates_.push_back({std::move(key), std::move(value), ++last_append_index_});
+  write_deadline_ = std::min(write_deadline_, context_.now.monotonic + max_write_delay);
   ++append_count_;
   return last_append_index_;
 }
@@ -165,14 +167,21 @@ void LogOwner::advance_commit_index() {
   own_copy_.commit_updates(commit_index);
 }
 
-void LogOwner::flush_appends() {
+void LogOwner::run_timers() {
   for (ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
     std::ranges::for_each(*sessions, &ReplicaSession::run_timers);
   }
   catch_up_.advance_rounds();
+  if (write_deadline_ <= context_.now.monotonic) {
+    write_appends();
+  }
+}
+
+void LogOwner::write_appends() {
   if (unwritten_updates_.empty() || !catch_up_.is_established()) {
     return;
   }
+  write_deadline_ = kNever;
   // Shipping overlaps the local sync. Every copy of an epoch is a prefix of this process's appends, so it
   // does not matter which disk is ahead at a crash.
   const auto frames = encode_appends(own_copy_.get_header().position.index, unwritten_updates_);
@@ -184,7 +193,7 @@ void LogOwner::flush_appends() {
 }
 
 TimePoint LogOwner::get_next_deadline() const {
-  TimePoint deadline = kNever;
+  TimePoint deadline = catch_up_.is_established() ? write_deadline_ : kNever;
   for (const ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
     for (const ReplicaSession& session : *sessions) {
       deadline = std::min(deadline, session.get_next_deadline());

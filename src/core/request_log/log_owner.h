@@ -19,7 +19,8 @@ class LogOwner {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] const CatchUp& get_catch_up() const { return catch_up_; }
   [[nodiscard]] const OwnCopy& get_copy() const { return own_copy_; }
-  std::uint64_t append_entry(std::string key, std::optional<std::string> value);
+  std::uint64_t append_entry(std::string key, std::optional<std::string> value,
+                             Duration max_write_delay = {});
   // These two do not know the state of the own disk.
   [[nodiscard]] std::optional<CommandError> find_read_error() const;
   [[nodiscard]] std::optional<CommandError> find_write_error() const;
@@ -30,7 +31,9 @@ class LogOwner {
   Decoded<void> handle_frame(const std::string& replica, std::string_view bytes);
   void handle_storage_synced(std::uint64_t sequence);
 
-  void flush_appends();
+  // Includes write_appends() if an append is due.
+  void run_timers();
+  void write_appends();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
 
@@ -63,7 +66,8 @@ class LogOwner {
   std::optional<std::string> superseded_cause_;
   std::uint64_t last_append_index_ = 0;  // 0 until this process has appended.
   std::vector<LogUpdate> unwritten_updates_;
-  Counters counters_;  // Of the sessions that were removed.
+  TimePoint write_deadline_ = kNever;  // The earliest of `unwritten_updates_`.
+  Counters counters_;                  // Of the sessions that were removed.
   std::uint64_t append_count_ = 0;
   std::uint64_t batch_count_ = 0;
 };

@@ -42,9 +42,10 @@ bool RequestLog::is_fetching() const {
   return owner_->get_catch_up().is_fetching();
 }
 
-std::uint64_t RequestLog::append(std::string key, std::optional<std::string> value) {
+std::uint64_t RequestLog::append(std::string key, std::optional<std::string> value,
+                                 Duration max_write_delay) {
   hints_.erase(key);
-  return owner_->append_entry(std::move(key), std::move(value));
+  return owner_->append_entry(std::move(key), std::move(value), max_write_delay);
 }
 
 void RequestLog::save_hint(std::string key, std::optional<std::string> value) {
@@ -60,8 +61,8 @@ void RequestLog::append_due_hints() {
     hint_deadline_ = context_.now.monotonic + kHintDelay;
     return;
   }
-  // The comparison below needs the appends of this slice.
-  owner_->flush_appends();
+  // The comparison below needs all earlier appends.
+  owner_->write_appends();
   for (WorkShare share(context_.budget); !hints_.empty() && share.take_step();) {
     auto hint = hints_.extract(hints_.begin());
     const LogEntry* entry = owner_->get_copy().get_written_entries().find_entry(hint.key());
@@ -162,7 +163,7 @@ void RequestLog::handle_replica_set_notice(const std::string& owner, std::string
 
 void RequestLog::flush() {
   append_due_hints();
-  owner_->flush_appends();
+  owner_->run_timers();
   storage_monitor_.run_timer(stall_timeout_);
 }
 

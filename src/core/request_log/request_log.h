@@ -40,7 +40,8 @@ class RequestLog {
   // Sets `key`, or removes it if `value` is nullopt. Requires is_ready(). Returns the entry's index, which
   // exceeds that of every entry committed before, in any boot. An entry is never withdrawn: while this
   // process runs it waits for its quorum, and entries commit in the order of their indexes.
-  std::uint64_t append(std::string key, std::optional<std::string> value);
+  // Its write waits up to `max_write_delay` for that of a later entry (group commit).
+  std::uint64_t append(std::string key, std::optional<std::string> value, Duration max_write_delay = {});
 
   // Like append(), for a value that nobody waits for and whose loss is harmless. It is appended within
   // kHintDelay once the log is writable, unless it is then unchanged or a later call has set `key`. So many
@@ -71,7 +72,7 @@ class RequestLog {
   void handle_replica_set_notice(const std::string& owner, std::string_view notice);
 
   // Call once at the end of each slice, after the last append. It handles expired timers, and turns the
-  // slice's appends into one storage write and one frame per replica. It never advances is_ready() or
+  // due appends into one storage write and one frame per replica. It never advances is_ready() or
   // get_commit_index(): only the handle_* inputs do.
   void flush();
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -45,9 +45,10 @@ void PathHintStore::remove_hint(const std::string& name) {
   log_.save_hint(make_path_key(name), std::nullopt);
 }
 
-void PathHintStore::append_hint(const std::string& name, const Route& route) {
+void PathHintStore::append_hint(const std::string& name, const Route& route, Duration max_write_delay) {
   if (load_hint(name) != route) {
-    log_.append(make_path_key(name), encode_path_hint(route));
+    log_.append(make_path_key(name), route.empty() ? std::nullopt : std::optional(encode_path_hint(route)),
+                max_write_delay);
   }
 }
 

@@ -19,8 +19,9 @@ class PathHintStore {
   // Removes the log's entry `key` if it is a hint that has outlived its tunnel.
   void remove_if_orphan(const std::string& key);
   void remove_hint(const std::string& name);
-  // Call it just before appending the request for `name`, whose disk write and commit it then shares.
-  void append_hint(const std::string& name, const Route& route);
+  // Call it just before appending the request for `name`, whose disk write and commit it then shares. An
+  // empty `route` removes the hint.
+  void append_hint(const std::string& name, const Route& route, Duration max_write_delay);
 
   // The path of `tunnel` has changed. After an outage, all hints wait until the restoration has passed.
   void schedule_save(TunnelId tunnel, bool follows_outage);

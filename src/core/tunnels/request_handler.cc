@@ -12,6 +12,12 @@ namespace {
 // The cost of applying a committed write, and of its event and reply.
 constexpr WorkUnits kFinishUnits = 24;
 
+// How long the write of a request waits for the other setups of its slice, since each commit costs four disk
+// syncs and six frames. See journal/replication.md.
+Duration get_max_group_commit_delay(const Timers& timers) {
+  return timers.request_timeout / 20;
+}
+
 const std::string& get_name(const TunnelWrite& write) {
   return std::visit([](const auto& command) -> const std::string& { return command.name; }, write);
 }
@@ -192,7 +198,8 @@ void RequestHandler::finish_setup(SetupResult result) {
   } else if (auto error = log_.find_write_error()) {
     abandon_change(id, tl::unexpected(std::move(*error)));
   } else {
-    save_request(operation, tunnel);
+    save_request(operation, tunnel,
+                 result.has_pending_siblings ? get_max_group_commit_delay(settings_.timers) : Duration{});
   }
 }
 
@@ -224,10 +231,12 @@ void RequestHandler::fail_committed_change(TunnelId id, Reason reason) {
   }
 }
 
-void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
+void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel, Duration max_write_delay) {
   operation.phase = Phase::kSaving;
-  if (tunnel.uncommitted) {
-    path_hints_.append_hint(tunnel.name, tunnel.uncommitted->route);
+  if (!operation.demand) {
+    path_hints_.append_hint(tunnel.name, {}, max_write_delay);
+  } else if (tunnel.uncommitted) {
+    path_hints_.append_hint(tunnel.name, tunnel.uncommitted->route, max_write_delay);
   }
   std::optional<std::string> value;
   if (operation.demand) {
@@ -235,7 +244,8 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel) {
     value = encode_saved_tunnel(operation.demand->spec,
                                 previous == log_.get_entries().end() ? "" : previous->second.value);
   }
-  commits_.push_back({log_.append(make_tunnel_key(tunnel.name), value), tunnel.id});
+  commits_.push_back(
+      {log_.append(make_tunnel_key(tunnel.name), std::move(value), max_write_delay), tunnel.id});
 }
 
 void RequestHandler::finish_commit(const PendingCommit& commit) {

@@ -68,7 +68,7 @@ class RequestHandler {
                                                                  bool is_restore) const;
   void start_timeout(Operation& operation, TunnelId id);
   void start_setup(Operation& operation, Tunnel& tunnel);
-  void save_request(Operation& operation, const Tunnel& tunnel);
+  void save_request(Operation& operation, const Tunnel& tunnel, Duration max_write_delay = {});
   [[nodiscard]] bool has_finished_commit() const;
   void finish_commit(const PendingCommit& commit);
   void apply_change(TunnelId id);

@@ -62,6 +62,9 @@ void SetupEngine::start_setup(Tunnel& tunnel, SetupGoal goal) {
   slot->started = context_.now.monotonic;
   slot->cursor = make_first_cursor(*slot);
   queue_.insert(make_key(tunnel, *slot));
+  if (slot->purpose == SetupPurpose::kRequest) {
+    unblocked_requests_.insert(slot->started);
+  }
   if (slot->search_from > context_.now.monotonic) {
     set_phase(tunnel, *slot, SetupPhase::kBackingOff, slot->search_from);
   }
@@ -80,11 +83,21 @@ SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
   if (setup->cause == ChangeCause::kDiversity) {
     wake_partners(tunnel);
   }
+  const bool has_pending_siblings = remove_unblocked_request(*setup);
   return {.tunnel = tunnel.id,
           .goal = std::move(static_cast<SetupGoal&>(*setup)),
           .lsp = std::move(setup->lsp),
           .trace = setup->trace,
-          .victims = std::move(setup->victims)};
+          .victims = std::move(setup->victims),
+          .has_pending_siblings = has_pending_siblings};
+}
+
+bool SetupEngine::remove_unblocked_request(const Setup& setup) {
+  if (setup.purpose != SetupPurpose::kRequest || setup.was_blocked) {
+    return false;
+  }
+  unblocked_requests_.erase(unblocked_requests_.find(setup.started));
+  return unblocked_requests_.contains(setup.started);
 }
 
 std::optional<SetupResult> SetupEngine::handle_resv(Tunnel& tunnel, LspRole role, ResvMessage resv) {
@@ -356,6 +369,7 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
 
 void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
   const TimePoint now = context_.now.monotonic;
+  remove_unblocked_request(setup);
   setup.was_blocked = true;
   if (!setup.refusing_edges.empty()) {
     // No advertisement need follow such a refusal, so only time lifts it.

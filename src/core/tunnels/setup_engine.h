@@ -19,6 +19,8 @@ struct SetupResult {
   SetupTrace trace;
   std::vector<TunnelName> victims;
   std::optional<Reason> reason;  // Why a request, or a tunnel that breaks a constraint, has no path.
+  // Whether a request that started in the same slice is about to end too.
+  bool has_pending_siblings = false;
 };
 
 // The owner of every Setup. It calls no other part of the head-end back: a setup that ends is returned.
@@ -95,6 +97,8 @@ class SetupEngine {
   void handle_timer(Tunnel& tunnel, Setup& setup);
   void release_lsp(Tunnel& tunnel, Setup& setup);
   void clear_pending(Setup& setup);
+  // Removes `setup` from `unblocked_requests_`. Returns whether it was there with others of its slice.
+  bool remove_unblocked_request(const Setup& setup);
   void wake_blocked_setups();
   [[nodiscard]] bool is_reachable(NodeIndex node);
   [[nodiscard]] TimePoint get_timer_time() const { return timers_.empty() ? kNever : timers_.begin()->first; }
@@ -112,6 +116,7 @@ class SetupEngine {
   absl::btree_set<SetupKey> queue_;    // In phase kQueued.
   absl::btree_set<SetupKey> blocked_;  // In phase kBlocked.
   absl::btree_set<std::pair<TimePoint, SetupKey>> timers_;
+  absl::btree_multiset<TimePoint> unblocked_requests_;  // The start times of those that were never blocked.
   bool is_bandwidth_improved_ = false;
   bool is_topology_changed_ = false;
   std::uint64_t improvement_count_ = 0;
