@@ -123,6 +123,27 @@ TEST_F(EvidenceTest, TunnelThatStaysUnconfirmedGetsANewLsp) {
   drop_ages_of("");
 }
 
+// The Path of the replacement is on the link that fails.
+TEST_F(EvidenceTest, RepairEndsTheReplacementOfAnUnconfirmedLsp) {
+  start_network({{"ab"}, {.name = "bc", .delay = 50ms}, {"bd"}, {"dc"}});
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 100});
+  drop_ages_of("c");
+  for (int step = 0; step < 500 && get_status("a").counters.at("setup_attempts") == 1; ++step) {
+    run_for(10ms);
+  }
+  ASSERT_FALSE(get_tunnel("a/t").is_up);
+  drop_ages_of("");
+  // The head-end gets the PathErr of the replacement and the repair in one slice.
+  apply_action(PauseRouterAction{"a"});
+  cut_link("bc");
+  run_for(30ms);
+  apply_action(ResumeRouterAction{"a"});
+  run_for(300ms);
+
+  EXPECT_EQ(get_events("a/t").back().cause, ChangeCause::kRestoration);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), 2);
+}
+
 TEST_F(EvidenceTest, HeadEndReplacesNoLspWhileItRunsLate) {
   start_network(make_chain(3, 1ms));
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});

@@ -76,15 +76,19 @@ void TunnelLifecycle::cancel_move(Tunnel& tunnel) {
   }
 }
 
+void TunnelLifecycle::cancel_replacement(Tunnel& tunnel) {
+  if (tunnel.reroute && tunnel.reroute->cause == ChangeCause::kUnconfirmed) {
+    cancel_move(tunnel);
+  }
+}
+
 void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed) {
   tunnel.unconfirmed_since = is_confirmed ? kNever : context_.now.monotonic;
   tunnel.last_route = is_confirmed ? Route() : tunnel.active->route;
   tunnel.path_changed = context_.now.wall;
   if (is_confirmed) {
     tunnel.reason.reset();
-    if (tunnel.reroute && tunnel.reroute->cause == ChangeCause::kUnconfirmed) {
-      cancel_move(tunnel);
-    }
+    cancel_replacement(tunnel);
   } else {
     tunnel.reason = {ReasonCode::kUnconfirmed, fmt::format("the path has not been confirmed for {} ms",
                                                            kMaxEvidenceAge / std::chrono::milliseconds(1))};
@@ -159,6 +163,7 @@ void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, Route route,
   tunnel.active->route = std::move(route);
   tunnel.active->lost_edge = kNoEdge;
   tunnel.unconfirmed_since = kNever;
+  cancel_replacement(tunnel);
   tunnel.path_changed = context_.now.wall;
   record_activation(tunnel, ChangeCause::kRestoration, {.used_plan = is_planned});
 }

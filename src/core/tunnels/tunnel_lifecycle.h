@@ -44,6 +44,8 @@ class TunnelLifecycle {
   [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }
 
  private:
+  // Ends the move, if any, that would replace an unconfirmed LSP.
+  void cancel_replacement(Tunnel& tunnel);
   void record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace);
   void release_active(Tunnel& tunnel, ChangeCause cause);
 
