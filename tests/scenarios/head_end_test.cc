@@ -328,6 +328,20 @@ TEST_F(TightPacking, SurvivesARestartOfTheHeadEndOnAnEmptyDisk) {
   EXPECT_EQ(get_status("a").up_tunnel_count, tunnel_count);
 }
 
+using LargeBursts = Scenario;
+
+// In one slice these calls would take 2 s.
+TEST_F(LargeBursts, CostNoAdjacency) {
+  start_network({{"ab"}}, {}, {.cpu_model = CpuModel{.core_count = 2, .frame_cost = CpuModel::Cost(100)}});
+  PendingReply last_reply;
+  for (int count = 0; count < 20'000; ++count) {
+    last_reply = submit_command("a", DeleteTunnel{"t" + std::to_string(count)});
+  }
+
+  EXPECT_EQ(get_outcome(wait_for_reply(last_reply)), "not_found");
+  EXPECT_EQ(get_status("b").counters.at("adjacency_losses"), 0);
+}
+
 class GroupCommit : public Scenario {
  protected:
   void SetUp() override { start_network({{.name = "ab"}, {.name = "bc", .delay = 20ms}, {.name = "ad"}}); }

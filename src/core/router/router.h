@@ -14,6 +14,9 @@
 
 namespace pomona {
 
+// A host submits no more in one slice, so that links are read and written during a burst.
+inline constexpr std::size_t kMaxCommandsPerSlice = 256;
+
 class Router {
  public:
   // find_directory_conflict(settings, stored_state) must be nullopt.

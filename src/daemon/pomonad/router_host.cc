@@ -8,9 +8,6 @@
 namespace pomona {
 namespace {
 
-// Bounds the length of a slice during a burst, so that links are read and written in between.
-constexpr std::size_t kMaxCommandsPerSlice = 256;
-
 std::uint64_t draw_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);

@@ -151,8 +151,7 @@ void SimulatedHost::request_core() {
     machine_->submit_job([this, has_slept = now > busy_until_] {
       is_waiting_for_core_ = false;
       const CpuModel& model = *environment_.options.cpu_model;
-      slice_cost_ = model.slice_cost + (has_slept ? model.wakeup_cost : CpuModel::Cost()) +
-                    (model.frame_cost * inputs_.size());
+      slice_cost_ = model.slice_cost + (has_slept ? model.wakeup_cost : CpuModel::Cost());
       const Duration cost = run_slice();
       busy_until_ = environment_.scheduler.get_time() + cost;
       cpu_time_ += cost;
@@ -163,14 +162,26 @@ void SimulatedHost::request_core() {
   }
 }
 
+std::vector<SimulatedHost::PostedInput> SimulatedHost::take_inputs() {
+  std::vector<PostedInput> inputs;
+  std::size_t call_count = 0;
+  for (PostedInput& posted : std::exchange(inputs_, {})) {
+    const bool must_wait = posted.source == kApiSource && ++call_count > kMaxCommandsPerSlice;
+    (must_wait ? inputs_ : inputs).push_back(std::move(posted));
+  }
+  return inputs;
+}
+
 Duration SimulatedHost::run_slice() {
   if (state_ != ProcessState::kRunning) {
     return {};
   }
   const Instant now = read_clocks();
-  const std::vector<PostedInput> inputs = std::exchange(inputs_, {});
+  const std::vector<PostedInput> inputs = take_inputs();
   const SimulatorOptions& options = environment_.options;
-  if (!options.cpu_model) {
+  if (options.cpu_model) {
+    slice_cost_ += options.cpu_model->frame_cost * inputs.size();
+  } else {
     busy_until_ = environment_.scheduler.get_time() + options.slice_time +
                   options.input_time * static_cast<Duration::rep>(inputs.size());
   }
@@ -187,7 +198,7 @@ Duration SimulatedHost::run_slice() {
   Output output = router_->finish_slice();
 
   batching_end_ = std::max(output.batching_end, now.monotonic) - monotonic_clock_offset_;
-  const TimePoint deadline = output.next_deadline;
+  const TimePoint deadline = inputs_.empty() ? output.next_deadline : now.monotonic;
   idle_slice_count_ = inputs.empty() && deadline <= now.monotonic ? idle_slice_count_ + 1 : 0;
   POMONA_CHECK(idle_slice_count_ < kMaxIdleSliceCount,
                "router {} returned a past deadline in {} slices in a row", settings_.name, idle_slice_count_);

@@ -82,6 +82,8 @@ class SimulatedHost {
   [[nodiscard]] Instant read_clocks() const;
   void schedule_slice(TimePoint time);
   void request_core();
+  // Leaves the calls beyond kMaxCommandsPerSlice for the next slice.
+  std::vector<PostedInput> take_inputs();
   // Returns the CPU time of the slice in the CPU model.
   Duration run_slice();
   void perform_output(Output& output);
