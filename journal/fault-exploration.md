@@ -107,6 +107,15 @@ Yes: see [checker-mutations.md](checker-mutations.md).
 no promise. Seeds 2025311 and 2087530 showed the reroute after a clock was set back, described above. After that
 exemption, both pass, as do 15,000 fresh seeds at baff192.
 
+Seeds 430001 to 530000 at 56851e5 ran at 25 seeds for each second of CPU time. Two failed:
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 466068 | The simulator gave a router all waiting calls of a burst of 31,000 in one slice, which took 600 ms and ended its leases. The daemon takes 256 | Both hosts share that limit |
+| 516049 | An `unconfirmed` tunnel was repaired while its replacement was backing off. The replacement then failed, and took the working tunnel down with an empty reason | A repair ends the replacement |
+
+Seed 260317 failed once at an earlier commit. It passes at 56851e5, and its cause is unknown.
+
 ## Coverage
 
 2,500 seeds under ASan, UBSan and `_GLIBCXX_ASSERTIONS` found nothing, and ran 95% of the lines of `src/core`

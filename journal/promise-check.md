@@ -358,6 +358,7 @@ refused to become ready, which is right. The mutations of the digest, the identi
 For 5,000 new tunnels it took 78 to 105 ms, against 38 to 51 ms (five runs each on a busy machine, `-O1` against the release build). Each tunnel now has a second
 entry, its path hint, and they arrive in about 125 batches instead of 60. The digest's hashing is 1% of the profile. One map lookup for each entry instead of two
 gained nothing measurable, and was dropped. A real gain needs fewer entries: the hint inside its tunnel's entry, or hints that are not replicated.
+[A later profile](replication.md#group-commit-at-the-head-end) found that the number of commits matters, and not the hints.
 
 ## The fourth check
 

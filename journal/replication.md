@@ -79,3 +79,24 @@ write-ahead log started over meanwhile. That also works on a paused router, whic
 
 After a failed `fsync`, Linux may mark the unwritten pages clean, so repeating only the `fsync` would acknowledge lost
 data. The store repeats the whole transaction. `sync_failure_test.cc` discards the unsynced bytes to check that.
+
+## Group commit at the head-end
+
+The burst of `pomona-600` was slower than in 0.1.0, and path hints were blamed. That was wrong: in a profile of the burst, SQLite took 369 ms of CPU with them
+and 374 ms in 0.1.0. The burst is bound by CPU time: 12.7 s, against 10.6 s. The difference was spread over the core, with no function above 2%. What both
+releases shared was the number of commits. The setups of a batch end at different times, so 5,000 requests made 3,700, each with four syncs and six frames.
+
+One run each on 24 shared cores, with `perf record -a`. CPU time is that of all routers while the burst's writes last.
+
+| Longest wait for the batch's other setups | Commits | `duration_ms` | CPU, s | CPU of the initial load, s |
+| --- | --- | --- | --- | --- |
+| None | 3,651 | 476 | 12.0 | 173 |
+| 50 ms | 1,607 | 462 | 11.7 | 172 |
+| 200 ms | 703 | 266 | 8.5 | 128 |
+| 200 ms, with `SCHED_BATCH` and a time slice of 3 ms | 844 | 353 | 8.2 | 123 |
+| 200 ms, and hints written 1 s later | 1,417 | 376 | | 184 |
+
+The wait is now a twentieth of the request timeout, 250 ms. Hints stay in their request's write, and a deletion now removes its hint in the same write.
+
+Before the change, the core took 4.4 s, socket calls and waiting 2.5 s, the storage thread 2.0 s, libc 1.7 s and TLS 1.5 s. Path search was under 0.3 s.
+Sending the burst takes about 100 ms, so a `duration_ms` of 100 on 32 cores allows 6.4 s in all. What remains is the cost of signaling and flooding frames.

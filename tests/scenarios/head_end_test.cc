@@ -392,6 +392,21 @@ TEST_F(GroupCommit, WaitForAStalledSetupIsBounded) {
   apply_action(ResumeRouterAction{"c"});
 }
 
+TEST_F(GroupCommit, FullGroupDoesNotWait) {
+  apply_action(PauseRouterAction{"c"});
+  std::vector<PendingReply> replies;
+  replies.reserve(600);
+  for (int index = 0; index < 600; ++index) {
+    replies.push_back(submit_put("a/t" + std::to_string(index),
+                                 {.tail_end = index % 2 == 0 ? "b" : "c", .bandwidth_mbps = 1}));
+  }
+  run_for(100ms);
+
+  EXPECT_GE(std::ranges::count_if(replies, [](const PendingReply& reply) { return reply->has_value(); }),
+            256);
+  apply_action(ResumeRouterAction{"c"});
+}
+
 TEST_F(GroupCommit, DeletionAndItsPathHintShareOneCommit) {
   add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 1});
   ASSERT_EQ(get_outcome(delete_tunnel("a/t")), "ok");

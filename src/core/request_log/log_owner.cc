@@ -33,6 +33,11 @@ std::uint64_t LogOwner::append_entry(std::string key, std::optional<std::string>
     last_append_index_ = std::max(own_copy_.get_header().position.index, static_cast<std::uint64_t>(wall_us));
   }
   unwritten_updates_.push_back({std::move(key), std::move(value), ++last_append_index_});
+  // A larger group gains nothing, and its write is one step.
+  constexpr std::size_t kMaxGroupEntryCount = 512;
+  if (unwritten_updates_.size() >= kMaxGroupEntryCount) {
+    max_write_delay = {};
+  }
   write_deadline_ = std::min(write_deadline_, context_.now.monotonic + max_write_delay);
   ++append_count_;
   return last_append_index_;
