@@ -26,7 +26,8 @@ def test_seed_determines_the_report(tmp_path):
     assert reports[0] != reports[2]
     (cut,) = reports[0]["cuts"]
     assert cut["restored_tunnels"] == cut["affected_tunnels"] > 0
-    assert 1 <= cut["restore_ms"]["max"] < cut["floor_ms"]["max"]  # A repair needs no round trip.
+    # The repair of t1 crosses the three other links, but needs no round trip.
+    assert 3 <= cut["restore_ms"]["max"] < cut["floor_ms"]["max"]
 
 
 def test_cpu_model_is_deterministic_and_fewer_cores_are_slower(tmp_path):
