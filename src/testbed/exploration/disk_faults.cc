@@ -39,12 +39,17 @@ void restore_stale_page(Simulator& simulator, const std::string& router, Random&
   disk.replace_content(std::move(state));
 }
 
-void offer_foreign_directory(Simulator& simulator, const std::string& router, Random& random) {
+void offer_foreign_directory(Simulator& simulator, LossBudget& loss_budget, const std::string& router,
+                             Random& random) {
   const RouterSettings& settings = simulator.get_settings(router);
   const std::string& other = random.draw_element(simulator.get_topology().routers).name;
   StoredState directory = simulator.get_disk(other).get_durable_state();
-  // Without any header a directory has no identity. It would be a lost disk that the budget does not count.
-  if (other == router || directory["log_state"].empty() || random.draw_chance(0.5)) {
+  if (random.draw_chance(0.2)) {
+    directory.erase("log_state");
+  }
+  // Without any header a directory has no identity, so the router accepts it, and has lost its disk.
+  if (other == router || random.draw_chance(0.5) ||
+      (directory["log_state"].empty() && !loss_budget.try_lose_disk(router))) {
     directory = make_staging_directory(simulator.get_disk(router).get_durable_state(), settings);
   }
   if (!find_directory_conflict(settings, directory)) {

@@ -1,7 +1,7 @@
 // Changes to the data directory of a router that is not running.
 #pragma once
 
-#include "testbed/sim/simulator.h"
+#include "testbed/exploration/loss_budget.h"
 
 namespace pomona {
 
@@ -10,6 +10,7 @@ void restore_stale_page(Simulator& simulator, const std::string& router, Random&
 
 // Gives `router` the directory of another router, or of its namesake in another network. As in the daemon, a
 // directory that the router refuses is never used: the operator then puts the right one back.
-void offer_foreign_directory(Simulator& simulator, const std::string& router, Random& random);
+void offer_foreign_directory(Simulator& simulator, LossBudget& loss_budget, const std::string& router,
+                             Random& random);
 
 }  // namespace pomona

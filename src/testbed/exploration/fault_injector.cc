@@ -289,7 +289,7 @@ void FaultInjector::start_router(const std::string& router, double disk_loss_pro
       disk = DiskChoice::kEmpty;
     }
   } else if (random_.draw_chance(0.2)) {
-    offer_foreign_directory(simulator, router, random_);
+    offer_foreign_directory(simulator, loss_budget_, router, random_);
   }
   network_.apply_action(StartRouterAction{router, disk});
 }
