@@ -76,6 +76,12 @@ CPU time of client and server together, from `http_benchmark` built with Clang a
 A PUT also gained a `poll` for a closed connection and two header fields. The last two rows include a change that copies strings without escapes
 directly; it was not measured alone.
 
+## Fewer layers
+
+A call was an exchange, a connection and an observer between them, and the server had a table of connections behind an interface with one implementation.
+Merging those took `src/http` and the client's HTTP from 2,021 to 1,712 lines, with the same tests. Old and new took turns, 15 short runs each, on a busy machine.
+The least CPU time was 23.8 and 23.4 µs for a PUT, 19.7 and 20.6 µs for an emulation call, 11.8 µs in both for a streamed event, and 15.1 and 15.5 ms for a batch of 5,000.
+
 ## Two JSON libraries
 
 Parsing a page of 2,000 events, 419 kB, took 4.7 to 4.9 ms with nlohmann and 0.18 to 0.19 ms with simdjson (g++ 12, `-O2`, three runs). The whole

@@ -1,6 +1,6 @@
 #include "client/api_client.h"
 
-#include "client/connection_pool.h"
+#include "client/http_client.h"
 #include "core/model/invariant.h"
 
 namespace pomona {
@@ -15,14 +15,14 @@ CommandError get_stream_error(const ApiResult<ApiResponse>& response) {
 }
 
 // `tunnels` starts at `first_index` of the caller's batch.
-void send_batch(ConnectionPool& pool, std::string_view router, std::span<const PutTunnel> tunnels,
+void send_batch(HttpClient& http, std::string_view router, std::span<const PutTunnel> tunnels,
                 std::size_t first_index, const std::shared_ptr<ApiClient::BatchHandler>& handle_reply) {
   const bool is_too_long = tunnels.size() > kMaxTunnelsPerRequest;
   ApiRequest request = is_too_long ? ApiRequest{} : make_batch_request(tunnels);
   if (is_too_long || (request.body.size() > kMaxBatchRequestBytes && tunnels.size() > 1)) {
     const std::size_t half = tunnels.size() / 2;
-    send_batch(pool, router, tunnels.first(half), first_index, handle_reply);
-    send_batch(pool, router, tunnels.subspan(half), first_index + half, handle_reply);
+    send_batch(http, router, tunnels.first(half), first_index, handle_reply);
+    send_batch(http, router, tunnels.subspan(half), first_index + half, handle_reply);
     return;
   }
   auto is_answered = std::make_shared<std::vector<bool>>(tunnels.size());
@@ -44,29 +44,19 @@ void send_batch(ConnectionPool& pool, std::string_view router, std::span<const P
       answer_once(index, tl::unexpected(error));
     }
   };
-  pool.send_request(router, {std::move(request), handle_line, handle_end});
+  http.start_call(router, {std::move(request), handle_line, handle_end});
 }
 
 }  // namespace
 
-struct ApiClient::State {
-  std::unique_ptr<boost::asio::io_context> own_io;
-  boost::asio::io_context& io;
-  std::shared_ptr<ConnectionPool> pool;
-  std::vector<std::string> router_names;
-  std::size_t fan_out = 0;
-};
-
 tl::expected<std::unique_ptr<ApiClient>, std::string> ApiClient::create(boost::asio::io_context& io,
                                                                         const Inventory& inventory,
                                                                         const ClientOptions& options) {
-  return ConnectionPool::create(io, inventory, options).map([&](std::shared_ptr<ConnectionPool> pool) {
-    auto state =
-        std::make_unique<State>(State{.io = io, .pool = std::move(pool), .fan_out = options.fan_out});
-    for (const InventoryRouter& router : inventory.routers) {
-      state->router_names.push_back(router.name);
-    }
-    return std::unique_ptr<ApiClient>(new ApiClient(std::move(state)));
+  return HttpClient::create(io, inventory, options).map([&](std::shared_ptr<HttpClient> http) {
+    std::unique_ptr<ApiClient> client(new ApiClient(io, std::move(http), options.fan_out));
+    std::ranges::transform(inventory.routers, std::back_inserter(client->router_names_),
+                           &InventoryRouter::name);
+    return client;
   });
 }
 
@@ -75,31 +65,25 @@ tl::expected<std::unique_ptr<ApiClient>, std::string> ApiClient::create(const In
   auto io = std::make_unique<boost::asio::io_context>(/*concurrency_hint=*/1);
   auto client = create(*io, inventory, options);
   if (client) {
-    (*client)->state_->own_io = std::move(io);
+    (*client)->own_io_ = std::move(io);
   }
   return client;
 }
 
-ApiClient::ApiClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
+ApiClient::ApiClient(boost::asio::io_context& io, std::shared_ptr<HttpClient> http, std::size_t fan_out)
+    : io_(io), http_(std::move(http)), fan_out_(fan_out) {}
 
-ApiClient::~ApiClient() {
-  state_->pool->close();
-}
-
-const std::vector<std::string>& ApiClient::get_router_names() const {
-  return state_->router_names;
-}
+ApiClient::~ApiClient() = default;
 
 void ApiClient::send_request(std::string_view router, ApiRequest request,
                              Handler<ApiResponse> handle_response) {
-  state_->pool->send_request(router,
-                             {.request = std::move(request), .handle_response = std::move(handle_response)});
+  http_->start_call(router, {.request = std::move(request), .handle_response = std::move(handle_response)});
 }
 
 void ApiClient::submit_batch(std::string_view router, const std::vector<PutTunnel>& tunnels,
                              BatchHandler handle_reply) {
   if (!tunnels.empty()) {
-    send_batch(*state_->pool, router, tunnels, 0, std::make_shared<BatchHandler>(std::move(handle_reply)));
+    send_batch(*http_, router, tunnels, 0, std::make_shared<BatchHandler>(std::move(handle_reply)));
   }
 }
 
@@ -115,7 +99,7 @@ void ApiClient::follow_events(std::string_view router, const EventQuery& query,
       std::exchange(*handler, nullptr)(std::move(page));
     }
   };
-  state_->pool->send_request(
+  http_->start_call(
       router,
       {.request = make_follow_request(query, batching_interval),
        .handle_line = [deliver_page](std::string_view line) { deliver_page(parse_follow_line(line)); },
@@ -126,7 +110,7 @@ void ApiClient::follow_events(std::string_view router, const EventQuery& query,
 }
 
 Duration ApiClient::get_client_delay() const {
-  return state_->pool->get_client_delay();
+  return http_->get_client_delay();
 }
 
 // A router closes a connection that shows no token, so a request follows the handshake.
@@ -139,12 +123,12 @@ void ApiClient::open_connection(std::string_view router, Handler<Done> handle_re
 void ApiClient::run_until(const std::function<bool()>& is_done) {
   // An io_context stops whenever it runs out of work, and then needs a restart.
   while (!is_done()) {
-    state_->io.restart();
-    const std::size_t handler_count = state_->io.run_one();
+    io_.restart();
+    const std::size_t handler_count = io_.run_one();
     POMONA_CHECK(handler_count > 0 || is_done(),
                  "run_until waits for a condition that no pending call can meet");
   }
-  state_->io.restart();
+  io_.restart();
 }
 
 void ApiClient::request_from_routers(
@@ -153,7 +137,7 @@ void ApiClient::request_from_routers(
   std::size_t sent_count = 0;
   std::size_t finished_count = 0;
   run_until([&] {
-    for (; sent_count < std::min(routers.size(), finished_count + state_->fan_out); ++sent_count) {
+    for (; sent_count < std::min(routers.size(), finished_count + fan_out_); ++sent_count) {
       send_request(routers[sent_count], request, [&, index = sent_count](ApiResult<ApiResponse> response) {
         ++finished_count;
         handle_response(index, std::move(response));

@@ -30,6 +30,8 @@ struct ClientOptions {
   bool repeats_postponed_writes = true;
 };
 
+class HttpClient;
+
 class ApiClient {
  public:
   template <typename Value>
@@ -49,7 +51,7 @@ class ApiClient {
   ApiClient& operator=(const ApiClient&) = delete;
 
   // In the inventory's order.
-  [[nodiscard]] const std::vector<std::string>& get_router_names() const;
+  [[nodiscard]] const std::vector<std::string>& get_router_names() const { return router_names_; }
 
   // If a connection to `router` is idle, the request is written before this returns.
   void send_request(std::string_view router, ApiRequest request, Handler<ApiResponse> handle_response);
@@ -112,10 +114,13 @@ class ApiClient {
                             const std::function<void(std::size_t, ApiResult<ApiResponse>)>& handle_response);
 
  private:
-  struct State;
-  explicit ApiClient(std::unique_ptr<State> state);
+  ApiClient(boost::asio::io_context& io, std::shared_ptr<HttpClient> http, std::size_t fan_out);
 
-  std::unique_ptr<State> state_;
+  std::unique_ptr<boost::asio::io_context> own_io_;
+  boost::asio::io_context& io_;
+  std::shared_ptr<HttpClient> http_;
+  std::vector<std::string> router_names_;
+  std::size_t fan_out_;
 };
 
 }  // namespace pomona

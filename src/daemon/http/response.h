@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/model/commands.h"
-#include "http/server/messages.h"
+#include "http/server/service.h"
 
 namespace pomona {
 

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <malloc.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/post.hpp>
@@ -11,8 +12,6 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
 
-#include "http/stream/buffered_input.h"
-
 namespace pomona {
 namespace {
 
@@ -20,7 +19,6 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using boost::beast::iequals;
 using boost::system::error_code;
-using Activity = ConnectionTable::Activity;
 using Progress = BodySource::Progress;
 using RequestHeader = http::request_header<>;
 
@@ -29,6 +27,8 @@ constexpr std::size_t kMaxHeaderBytes = 8192;
 // Closing a socket with unread input resets the connection, and the client may then lose the response (RFC
 // 9112, section 9.6). So the last response is followed by this much time in which input is discarded.
 constexpr Duration kLingerTime = std::chrono::seconds(2);
+// For each kind of access: the bytes of large bodies and snapshots at which further ones are refused.
+constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20U;
 // After a request or a response of this size, freed memory is returned to the system.
 constexpr std::size_t kLargeTransferBytes = std::size_t{256} << 10U;
 
@@ -42,6 +42,18 @@ bool is_parse_error(error_code error) {
   return error == asio::error::message_size ||
          (error.category() == make_error_code(http::error::bad_target).category() &&
           error != http::error::end_of_stream && error != http::error::partial_message);
+}
+
+// Connections with a token and those without one each have this limit. Together they take at most half of the
+// descriptors, so the rest of the process can always open its own.
+std::size_t get_connection_limit(const ListenerSettings& settings) {
+  rlimit descriptors{RLIM_INFINITY, RLIM_INFINITY};
+  ::getrlimit(RLIMIT_NOFILE, &descriptors);
+  return std::max<std::size_t>(std::min<rlim_t>(settings.max_connections, descriptors.rlim_cur / 4), 1);
+}
+
+std::string describe_connection_limit(const ListenerSettings& settings) {
+  return fmt::format("the server has reached its limit of {} connections", get_connection_limit(settings));
 }
 
 Credentials read_credentials(const RequestHeader& header) {
@@ -102,36 +114,73 @@ HttpConnection::HttpConnection(SocketStream::Socket socket, std::shared_ptr<Serv
       timeout_timer_(stream_.get_executor(), [this] { handle_timeout(); }),
       wakeup_timer_(stream_.get_executor()) {}
 
-void HttpConnection::start(asio::ssl::context* tls_context) {
-  const std::size_t limit = ConnectionTable::get_connection_limit(server_->settings);
-  if (server_->connections.evict_connections(Access::kNone, limit) > 0U) {
-    report_problem(ClientProblem::kConnectionLimit,
-                   fmt::format("closed the oldest of {} connections without a token", limit));
-  }
-  server_->connections.add_entry(*this);
+void HttpConnection::start() {
+  admit_connection(Access::kNone);
+  server_->connections.push_back(this);
   timeout_timer_.set_timeout(server_->settings.transfer_timeout);
-  if (tls_context == nullptr) {
+  if (!server_->tls_context) {
     spawn_task(serve_requests());
     return;
   }
-  stream_.accept_tls(*tls_context, [self = shared_from_this()](error_code error) {
+  stream_.accept_tls(*server_->tls_context, [self = shared_from_this()](error_code error) {
     error ? self->close() : self->spawn_task(self->serve_requests());
   });
 }
 
 void HttpConnection::recheck_credentials() {
-  if (activity == Activity::kStreaming && !server_->service->authorize(credentials_)) {
+  if (activity_ == Activity::kStreaming && !server_->service->authorize(credentials_)) {
     close();
   }
 }
 
 void HttpConnection::close() {
   if (!std::exchange(is_closed_, true)) {
-    server_->connections.remove_entry(*this);
+    std::erase(server_->connections, this);
     stream_.close();
     timeout_timer_.set_timeout(std::nullopt);
     wakeup_timer_.cancel();
   }
+}
+
+HttpConnection::EvictionRank HttpConnection::get_eviction_rank() const {
+  if (access_ == Access::kNone || activity_ == Activity::kIdle) {
+    return EvictionRank::kIdleOrAnonymous;
+  }
+  if (access_ == Access::kReadOnly) {
+    return EvictionRank::kReadOnly;
+  }
+  return activity_ == Activity::kStreaming ? EvictionRank::kAdminStream : EvictionRank::kAdminRequest;
+}
+
+// Closes connections until one more with `access` is within the limit, or returns false. Clients without a
+// token cannot displace those with one, and no read-only client can keep an admin out.
+bool HttpConnection::admit_connection(Access access) {
+  std::vector<HttpConnection*> competitors = server_->connections;
+  std::erase_if(competitors, [&](const HttpConnection* other) {
+    return (other->access_ == Access::kNone) != (access == Access::kNone);
+  });
+  while (competitors.size() >= get_connection_limit(server_->settings)) {
+    const std::string cause = describe_connection_limit(server_->settings);
+    const auto victim = std::ranges::min_element(competitors, {}, &HttpConnection::get_eviction_rank);
+    if (access == Access::kReadOnly || (*victim)->get_eviction_rank() == EvictionRank::kAdminRequest) {
+      report_problem(ClientProblem::kConnectionLimit, cause + "; refused a request");
+      return false;
+    }
+    report_problem(ClientProblem::kConnectionLimit,
+                   cause + (access == Access::kNone ? " without a token; closed the oldest"
+                                                    : "; closed one for an admin"));
+    (*victim)->close();
+    competitors.erase(victim);
+  }
+  return true;
+}
+
+bool HttpConnection::is_memory_exhausted() const {
+  std::size_t held_bytes = 0;
+  for (const HttpConnection* other : server_->connections) {
+    held_bytes += other != this && other->access_ == access_ ? other->held_bytes_ : 0;
+  }
+  return held_bytes >= kMaxHeldBytes;
 }
 
 // The connection ends with the first of its tasks.
@@ -149,12 +198,12 @@ HttpConnection::Task<> HttpConnection::serve_requests() {
   for (bool keeps_alive = true; keeps_alive;) {
     keeps_alive = co_await serve_request();
     release_request_memory();
-    activity = Activity::kIdle;
+    activity_ = Activity::kIdle;
     timeout_timer_.set_timeout(server_->settings.idle_timeout);
   }
   // It no longer counts among the connections with a token.
-  access = Access::kNone;
-  activity = Activity::kBusy;
+  access_ = Access::kNone;
+  activity_ = Activity::kBusy;
   timeout_timer_.set_timeout(kLingerTime);
   stream_.shut_down_sending([self = shared_from_this()](error_code /*error*/) {});
   co_await discard_input();
@@ -173,7 +222,7 @@ HttpConnection::Task<bool> HttpConnection::serve_request() {
   if (is_closed_ || (error && !is_parse_error(error))) {
     co_return false;
   }
-  activity = Activity::kBusy;
+  activity_ = Activity::kBusy;
   timeout_timer_.set_timeout(server_->settings.transfer_timeout);
 
   Framing framing;
@@ -219,19 +268,10 @@ HttpConnection::Refusal HttpConnection::admit_request(const RequestParser& parse
     report_problem(ClientProblem::kAccessDenied, "refused a request without valid credentials");
     return std::move(granted.error());
   }
-  if (access == Access::kNone && *granted != Access::kNone) {
-    const std::size_t limit = ConnectionTable::get_connection_limit(server_->settings);
-    const std::optional<std::size_t> evicted_count = server_->connections.evict_connections(*granted, limit);
-    if (evicted_count != 0U) {
-      const std::string cause = fmt::format("the server has reached its limit of {} connections", limit);
-      report_problem(ClientProblem::kConnectionLimit,
-                     cause + (evicted_count ? "; closed one for an admin" : "; refused a request"));
-      if (!evicted_count) {
-        return make_retry_response("too_many_connections", cause);
-      }
-    }
+  if (access_ == Access::kNone && *granted != Access::kNone && !admit_connection(*granted)) {
+    return make_retry_response("too_many_connections", describe_connection_limit(server_->settings));
   }
-  access = *granted == Access::kNone ? access : *granted;
+  access_ = *granted == Access::kNone ? access_ : *granted;
   return std::nullopt;
 }
 
@@ -248,18 +288,18 @@ HttpConnection::Task<HttpConnection::Refusal> HttpConnection::read_body(RequestP
     if (body_bytes > kSmallInputBytes) {
       input_.reserve(kLargeInputBytes);
     }
-    if (held_bytes < body_bytes && body_bytes > kLargeInputBytes) {
-      if (server_->connections.is_memory_exhausted(*this)) {
+    if (held_bytes_ < body_bytes && body_bytes > kLargeInputBytes) {
+      if (is_memory_exhausted()) {
         co_return make_retry_response("overloaded", "the server holds too many large requests and responses");
       }
-      held_bytes = body_bytes;
+      held_bytes_ = body_bytes;
     }
     error = parse_buffered_input(parser, input_);
     if (!error && !parser.is_done()) {
       co_await http::async_read_some(stream_, input_, parser, store_error(error));
     }
   }
-  handled_bytes_ = held_bytes;
+  handled_bytes_ = held_bytes_;
   if (is_parse_error(error)) {
     co_return describe_parse_error(error);
   }
@@ -285,7 +325,7 @@ HttpResponse HttpConnection::describe_parse_error(error_code error) const {
 void HttpConnection::dispatch_request(HttpRequest request) {
   // The token may have been revoked while the body arrived.
   request.access = server_->service->authorize(credentials_).value_or(Access::kNone);
-  request.is_memory_exhausted = server_->connections.is_memory_exhausted(*this);
+  request.is_memory_exhausted = is_memory_exhausted();
   request.is_abandoned = [connection = weak_from_this()] {
     const auto self = connection.lock();
     return !self || self->stream_.has_peer_closed();
@@ -296,7 +336,7 @@ void HttpConnection::dispatch_request(HttpRequest request) {
   server_->service->handle_request(*shared_request,
                                    [connection = weak_from_this(), shared_request](HttpResponse response) {
                                      if (const auto self = connection.lock()) {
-                                       self->held_bytes += response.snapshot_bytes;
+                                       self->held_bytes_ += response.snapshot_bytes;
                                        self->response_ = std::move(response);
                                        self->schedule_wakeup({});
                                      }
@@ -317,7 +357,7 @@ HttpConnection::Task<> HttpConnection::send_response(Framing framing) {
     progress = source->produce_slice(slice);
   }
   if (source != nullptr && source->is_endless() && !framing.omits_body) {
-    activity = Activity::kStreaming;
+    activity_ = Activity::kStreaming;
     spawn_task(discard_input());
     // A heartbeat fits the socket's buffer, so only the missing acknowledgment shows a dead client.
     const int timeout_ms =
@@ -415,7 +455,7 @@ void HttpConnection::report_problem(ClientProblem problem, std::string_view caus
 
 // An idle connection ends in order, with TLS's close_notify.
 void HttpConnection::handle_timeout() {
-  if (std::exchange(activity, Activity::kBusy) == Activity::kIdle) {
+  if (std::exchange(activity_, Activity::kBusy) == Activity::kIdle) {
     timeout_timer_.set_timeout(kLingerTime);
     error_code ignored;
     std::ignore = stream_.get_socket().cancel(ignored);
@@ -429,7 +469,7 @@ void HttpConnection::handle_timeout() {
 void HttpConnection::release_request_memory() {
   response_.reset();
   wakeup_time_ = Clock::time_point::max();
-  held_bytes = 0;
+  held_bytes_ = 0;
   if (input_.capacity() > kSmallInputBytes) {
     input_.shrink_to_fit();
   }

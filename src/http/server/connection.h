@@ -10,27 +10,33 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 
-#include "http/server/connection_table.h"
+#include "http/server/listener.h"
 #include "http/stream/deadline_timer.h"
 
 namespace pomona {
+
+class HttpConnection;
 
 // What the connections of one server share.
 struct ServerState {
   ListenerSettings settings;
   std::shared_ptr<HttpService> service;
-  ConnectionTable connections;
+  boost::asio::basic_socket_acceptor<boost::asio::ip::tcp, SocketStream::executor_type> acceptor;
+  boost::asio::steady_timer accept_retry_timer;
+  // Null without TLS. OpenSSL counts references, so connections outlive a replaced context.
+  std::shared_ptr<boost::asio::ssl::context> tls_context;
+  std::vector<HttpConnection*> connections;  // Oldest first.
 };
 
-class HttpConnection final : public ConnectionTable::Entry,
-                             public std::enable_shared_from_this<HttpConnection> {
+class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
   HttpConnection(SocketStream::Socket socket, std::shared_ptr<ServerState> server);
 
-  // Joins the server's connections. `tls_context` is null without TLS.
-  void start(boost::asio::ssl::context* tls_context);
-  void recheck_credentials() override;
-  void close() override;
+  // These add it to the server's connections, and remove it.
+  void start();
+  void close();
+  // Ends an endless response whose credentials the service no longer accepts.
+  void recheck_credentials();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -40,12 +46,20 @@ class HttpConnection final : public ConnectionTable::Entry,
   template <typename Result = void>
   using Task = boost::asio::awaitable<Result, SocketStream::executor_type>;
 
+  enum class Activity : std::uint8_t { kIdle, kBusy, kStreaming };
+  // The connection with the lowest rank is closed first. An admin's request in progress ends by itself.
+  enum class EvictionRank : std::uint8_t { kIdleOrAnonymous, kReadOnly, kAdminStream, kAdminRequest };
+
   // What the request allows its response.
   struct Framing {
     bool allows_chunks = false;  // Otherwise a body of unknown size ends with the connection.
     bool keeps_alive = false;
     bool omits_body = false;
   };
+
+  [[nodiscard]] EvictionRank get_eviction_rank() const;
+  bool admit_connection(Access access);
+  [[nodiscard]] bool is_memory_exhausted() const;
 
   void spawn_task(Task<> task);
   Task<> serve_requests();
@@ -75,10 +89,13 @@ class HttpConnection final : public ConnectionTable::Entry,
   boost::asio::steady_timer wakeup_timer_;
   Clock::time_point wakeup_time_ = Clock::time_point::max();
   bool is_closed_ = false;
+  Access access_ = Access::kNone;  // Of the last request that had a token.
+  Activity activity_ = Activity::kBusy;
 
   // Of the current request.
   Credentials credentials_;
   std::optional<HttpResponse> response_;
+  std::size_t held_bytes_ = 0;
   std::size_t handled_bytes_ = 0;
 };
 

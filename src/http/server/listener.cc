@@ -59,79 +59,22 @@ tl::expected<TlsContext, std::string> check_settings(const ListenerSettings& set
   return nullptr;
 }
 
-}  // namespace
-
-class HttpListener::Acceptor : public std::enable_shared_from_this<Acceptor> {
- public:
-  Acceptor(asio::io_context& io, std::shared_ptr<ServerState> state)
-      : state_(std::move(state)), acceptor_(io), retry_timer_(io) {}
-
-  tl::expected<void, std::string> start() {
-    const ListenerSettings& settings = state_->settings;
-    if (auto applied = apply_settings(settings); !applied) {
-      return applied;
-    }
-    const tcp::endpoint endpoint(asio::ip::make_address(settings.address), settings.port);
-    error_code error;
-    if (acceptor_.open(endpoint.protocol(), error) ||
-        acceptor_.set_option(tcp::acceptor::reuse_address(true), error) || acceptor_.bind(endpoint, error) ||
-        acceptor_.listen(SOMAXCONN, error)) {
-      return tl::unexpected(
-          fmt::format("cannot listen on {} port {}: {}", settings.address, settings.port, error.message()));
-    }
-    accept_connection();
-    return {};
-  }
-
-  void stop() {
-    error_code ignored;
-    std::ignore = acceptor_.close(ignored);
-    retry_timer_.cancel();
-    for (ConnectionTable::Entry* connection : state_->connections.copy_entries()) {
-      connection->close();
-    }
-  }
-
-  tl::expected<void, std::string> apply_settings(ListenerSettings settings) {
-    settings.address = state_->settings.address;
-    return check_settings(settings).map([&](TlsContext context) {
-      tls_context_ = std::move(context);
-      state_->settings = std::move(settings);
-    });
-  }
-
-  void recheck_credentials() {
-    for (ConnectionTable::Entry* connection : state_->connections.copy_entries()) {
-      connection->recheck_credentials();
-    }
-  }
-
-  [[nodiscard]] std::uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
-
- private:
-  void accept_connection() {
-    if (!acceptor_.is_open()) {
+void accept_connection(const std::shared_ptr<ServerState>& server) {
+  server->acceptor.async_accept([server](error_code error, SocketStream::Socket socket) {
+    if (!server->acceptor.is_open()) {
       return;
     }
-    acceptor_.async_accept([self = shared_from_this()](error_code error, SocketStream::Socket socket) {
-      if (!self->acceptor_.is_open()) {
-        return;
-      }
-      if (error) {
-        self->retry_timer_.expires_after(kAcceptRetryInterval);
-        self->retry_timer_.async_wait([self](error_code /*error*/) { self->accept_connection(); });
-        return;
-      }
-      std::make_shared<HttpConnection>(std::move(socket), self->state_)->start(self->tls_context_.get());
-      self->accept_connection();
-    });
-  }
+    if (error) {
+      server->accept_retry_timer.expires_after(kAcceptRetryInterval);
+      server->accept_retry_timer.async_wait([server](error_code /*error*/) { accept_connection(server); });
+      return;
+    }
+    std::make_shared<HttpConnection>(std::move(socket), server)->start();
+    accept_connection(server);
+  });
+}
 
-  std::shared_ptr<ServerState> state_;
-  asio::basic_socket_acceptor<tcp, SocketStream::executor_type> acceptor_;
-  asio::steady_timer retry_timer_;
-  TlsContext tls_context_;  // OpenSSL counts references, so connections outlive a replaced context.
-};
+}  // namespace
 
 std::optional<std::string> find_listener_settings_error(const ListenerSettings& settings) {
   const auto checked = check_settings(settings);
@@ -140,28 +83,47 @@ std::optional<std::string> find_listener_settings_error(const ListenerSettings& 
 
 tl::expected<std::unique_ptr<HttpListener>, std::string> HttpListener::listen(
     asio::io_context& io, const ListenerSettings& settings, std::shared_ptr<HttpService> service) {
-  auto acceptor = std::make_shared<Acceptor>(
-      io, std::make_shared<ServerState>(ServerState{settings, std::move(service)}));
-  return acceptor->start().map([&] { return std::unique_ptr<HttpListener>(new HttpListener(acceptor)); });
+  auto tls_context = check_settings(settings);
+  if (!tls_context) {
+    return tl::unexpected(tls_context.error());
+  }
+  auto server = std::make_shared<ServerState>(ServerState{settings, std::move(service),
+                                                          decltype(ServerState::acceptor)(io),
+                                                          asio::steady_timer(io), std::move(*tls_context)});
+  const tcp::endpoint endpoint(asio::ip::make_address(settings.address), settings.port);
+  auto& acceptor = server->acceptor;
+  if (error_code error; acceptor.open(endpoint.protocol(), error) ||
+                        acceptor.set_option(tcp::acceptor::reuse_address(true), error) ||
+                        acceptor.bind(endpoint, error) || acceptor.listen(SOMAXCONN, error)) {
+    return tl::unexpected(
+        fmt::format("cannot listen on {} port {}: {}", settings.address, settings.port, error.message()));
+  }
+  accept_connection(server);
+  return std::unique_ptr<HttpListener>(new HttpListener(std::move(server)));
 }
-
-HttpListener::HttpListener(std::shared_ptr<Acceptor> acceptor) : acceptor_(std::move(acceptor)) {}
 
 // NOLINTNEXTLINE(bugprone-exception-escape): cancelling a timer fails only if the io_context is broken.
 HttpListener::~HttpListener() {
-  acceptor_->stop();
+  error_code ignored;
+  std::ignore = server_->acceptor.close(ignored);
+  server_->accept_retry_timer.cancel();
+  std::ranges::for_each(std::vector(server_->connections), &HttpConnection::close);
 }
 
-tl::expected<void, std::string> HttpListener::apply_settings(const ListenerSettings& settings) {
-  return acceptor_->apply_settings(settings);
+tl::expected<void, std::string> HttpListener::apply_settings(ListenerSettings settings) {
+  settings.address = server_->settings.address;
+  return check_settings(settings).map([&](TlsContext context) {
+    server_->tls_context = std::move(context);
+    server_->settings = std::move(settings);
+  });
 }
 
 void HttpListener::recheck_credentials() {
-  acceptor_->recheck_credentials();
+  std::ranges::for_each(std::vector(server_->connections), &HttpConnection::recheck_credentials);
 }
 
 std::uint16_t HttpListener::get_port() const {
-  return acceptor_->get_port();
+  return server_->acceptor.local_endpoint().port();
 }
 
 }  // namespace pomona

@@ -26,6 +26,8 @@ struct ListenerSettings {
 // Returns why a listener would refuse `settings`, or nullopt. It reads the TLS files and opens no socket.
 std::optional<std::string> find_listener_settings_error(const ListenerSettings& settings);
 
+struct ServerState;
+
 class HttpListener {
  public:
   static tl::expected<std::unique_ptr<HttpListener>, std::string> listen(
@@ -37,17 +39,16 @@ class HttpListener {
 
   // Replaces the certificate and the limits, or changes nothing and returns the error. The address and the
   // port stay as they are.
-  tl::expected<void, std::string> apply_settings(const ListenerSettings& settings);
+  tl::expected<void, std::string> apply_settings(ListenerSettings settings);
   // Ends the endless responses whose credentials the service no longer accepts.
   void recheck_credentials();
 
   [[nodiscard]] std::uint16_t get_port() const;
 
  private:
-  class Acceptor;
-  explicit HttpListener(std::shared_ptr<Acceptor> acceptor);
+  explicit HttpListener(std::shared_ptr<ServerState> server) : server_(std::move(server)) {}
 
-  std::shared_ptr<Acceptor> acceptor_;
+  std::shared_ptr<ServerState> server_;
 };
 
 }  // namespace pomona

@@ -30,6 +30,12 @@ struct SocketStream::TlsLayer : asio::ssl::stream<Socket&> {
 };
 
 SocketStream::SocketStream(Socket socket) : socket_(std::move(socket)) {
+  if (socket_.is_open()) {
+    set_socket_options();
+  }
+}
+
+void SocketStream::set_socket_options() {
   error_code ignored;
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
   std::ignore = socket_.non_blocking(true, ignored);
@@ -53,9 +59,15 @@ void SocketStream::connect_tls(asio::ssl::context& context, const std::string& h
   tls_->async_handshake(TlsLayer::client, std::move(handler));
 }
 
-std::string SocketStream::get_certificate_error() const {
-  const long result = tls_ ? SSL_get_verify_result(tls_->native_handle()) : X509_V_OK;
-  return result == X509_V_OK ? "" : X509_verify_cert_error_string(result);
+std::string SocketStream::describe_error(error_code error) const {
+  using HttpError = boost::beast::http::error;
+  if (const long result = tls_ ? SSL_get_verify_result(tls_->native_handle()) : X509_V_OK;
+      result != X509_V_OK) {
+    return std::string("certificate verify failed: ") + X509_verify_cert_error_string(result);
+  }
+  const bool has_closed =
+      error == asio::error::eof || error == HttpError::end_of_stream || error == HttpError::partial_message;
+  return has_closed ? "the connection closed" : error.message();
 }
 
 void SocketStream::read_bytes(asio::mutable_buffer space, TransferHandler handler) {

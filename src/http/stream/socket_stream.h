@@ -10,6 +10,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/buffer_traits.hpp>
 #include <boost/beast/core/buffers_prefix.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/basic_parser.hpp>
 #include <chrono>
 #include <memory>
 
@@ -24,6 +26,18 @@ namespace pomona {
 inline constexpr std::size_t kSmallInputBytes = 2048;
 inline constexpr std::size_t kLargeInputBytes = 16384;
 
+// http::async_read_some parses one part of a message, such as its header or a chunk, in each turn of the
+// event loop. This parses the further parts that have already arrived.
+template <bool IsRequest>
+boost::system::error_code parse_buffered_input(boost::beast::http::basic_parser<IsRequest>& parser,
+                                               boost::beast::flat_buffer& input) {
+  boost::system::error_code error;
+  while (!error && input.size() > 0 && !parser.is_done()) {
+    input.consume(parser.put(input.cdata(), error));
+  }
+  return error == boost::beast::http::error::need_more ? boost::system::error_code() : error;
+}
+
 // One read and one write may be pending at a time. A handler must keep the stream alive until it is called.
 class SocketStream {
  public:
@@ -32,17 +46,18 @@ class SocketStream {
   using Handler = absl::AnyInvocable<void(boost::system::error_code)>;
   using TransferHandler = absl::AnyInvocable<void(boost::system::error_code, std::size_t)>;
 
-  // `socket` is connected.
   explicit SocketStream(Socket socket);
   ~SocketStream();
   SocketStream(const SocketStream&) = delete;
   SocketStream& operator=(const SocketStream&) = delete;
 
+  // Call it after a connect. The constructor does for a socket that is already connected.
+  void set_socket_options();
   void accept_tls(boost::asio::ssl::context& context, Handler handler);
   // Fails unless the server's certificate is trusted and valid for `host`, a name or an IP address.
   void connect_tls(boost::asio::ssl::context& context, const std::string& host, Handler handler);
-  // Why connect_tls rejected the certificate, or empty.
-  [[nodiscard]] std::string get_certificate_error() const;
+  // After a failed connect_tls, it names the defect of the certificate.
+  [[nodiscard]] std::string describe_error(boost::system::error_code error) const;
 
   executor_type get_executor() { return socket_.get_executor(); }
   Socket& get_socket() { return socket_; }
