@@ -15,11 +15,23 @@ head-end search for what is left. Running the simulator instead was not tried: l
 | `conduit-123` | 2 | 2 | 2 |
 | `conduit-6` | 3 | 3 | 3 |
 
-An earlier run, before competing setups were ordered, had 39 predicted, 39 down and 37 in both. `plan` prints the table's totals.
+An earlier run, before competing setups were ordered, had 39 predicted, 39 down and 37 in both.
 
-These runs predate segment repair (`8165b90`), and have not been repeated. The prediction still shares `Placement` with the routers' plans, so it chooses the same
-bypasses from the same state. But that commit changed both the placement and the routers' timing. The prediction releases every affected tunnel first, and applies the entries that
-preempt last; the routers no longer wait to enforce that order. It also assumes a current plan, where routers without one search each bypass by itself.
+## After segment repair
+
+The prediction released every affected tunnel first, and applied the entries that preempt last. Now it follows the routers: bypasses before any release, then
+the planned routes by priority, and last the tunnels for which the plan has no capacity. The third option searches each bypass by itself, as routers without
+a plan do (`experiments/prediction-by-search.patch`). All ran against the routers of `843d003`. The cells are predicted / down / in both, or wrong networks:
+
+| Input | Old order | Routers' order | Searches |
+| --- | --- | --- | --- |
+| `pomona-600`, four conduits | 47 / 44 / 44 | 47 / 44 / 44 | 331 / 44 / 5 |
+| The same, three links of `conduit-225` | 27 / 26 / 26 | 27 / 26 / 26 | 190 / 26 / 3 |
+| `pomona-600-overloaded`, four conduits | 715 / 586 / 528 | 703 / 586 / 533 | 758 / 586 / 266 |
+| 500 random networks with plans: exact; race | 1 of 103; 64 of 397 | 0 of 102; 59 of 398 | 0 of 102; 65 of 398 |
+| 500 without plans | 7 of 118; 80 of 382 | 6 of 117; 82 of 383 | 6 of 117; 78 of 383 |
+
+The order gains little. The searches gain nothing even without plans, so they were dropped. The cause of the six wrong exact predictions is not known.
 
 ## Drains
 

@@ -2,10 +2,12 @@
 // and compares.
 //
 // Usage: prediction_error WORKLOAD cut|drain [SRLG...]
+// A cut may also name links, and several names that are separated by commas fail together.
 // Without an SRLG it lists those for which the prediction names a tunnel or a race.
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "formats/placement/router_settings.h"
 #include "prediction/cut_prediction.h"
@@ -25,6 +27,7 @@ using TunnelMap = std::map<TunnelName, Mbps>;
 struct Expectation {
   TunnelMap tunnels;
   bool has_race = false;
+  std::map<TunnelName, std::vector<std::string>> paths;  // Of the tunnels on a cut.
 };
 
 ReportedNetwork read_state(Simulator& simulator) {
@@ -79,13 +82,17 @@ class Experiment {
     const TunnelMap down_before =
         select_tunnels(before, [](const TunnelName&, const TunnelView& tunnel) { return !tunnel.is_up; });
     set_fault(srlg, true);
-    const TunnelMap actual =
-        select_tunnels(read_state(simulator_), [&](const TunnelName& name, const TunnelView& tunnel) {
-          return is_cut_ ? !tunnel.is_up && !down_before.contains(name)
-                         : std::ranges::find_first_of(tunnel.path, srlg_links_.at(srlg)) != tunnel.path.end();
-        });
+    const ReportedNetwork after = read_state(simulator_);
+    const TunnelMap actual = select_tunnels(after, [&](const TunnelName& name, const TunnelView& tunnel) {
+      return is_cut_ ? !tunnel.is_up && !down_before.contains(name)
+                     : std::ranges::find_first_of(tunnel.path, srlg_links_.at(srlg)) != tunnel.path.end();
+    });
     set_fault(srlg, false);
 
+    const auto equal_path_count = std::ranges::count_if(after.tunnels, [&](const TunnelView& tunnel) {
+      const auto path = expected.paths.find({tunnel.head_end, tunnel.name});
+      return path != expected.paths.end() && path->second == tunnel.path;
+    });
     TunnelMap common;
     std::ranges::set_intersection(expected.tunnels, actual, std::inserter(common, common.end()));
     const auto describe_tunnels = [](const TunnelMap& tunnels) {
@@ -95,12 +102,22 @@ class Experiment {
       }
       return fmt::format("{} ({} Mbit/s)", tunnels.size(), total_mbps);
     };
-    fmt::print("{} {}: predicted {}, actual {}, both {}\n", srlg, expected.has_race ? "race" : "exact",
-               describe_tunnels(expected.tunnels), describe_tunnels(actual), describe_tunnels(common));
+    fmt::print("{} {}: predicted {}, actual {}, both {}; {} of {} paths\n", srlg,
+               expected.has_race ? "race" : "exact", describe_tunnels(expected.tunnels),
+               describe_tunnels(actual), describe_tunnels(common), equal_path_count, expected.paths.size());
     std::fflush(stdout);
   }
 
  private:
+  [[nodiscard]] std::vector<CutTarget> parse_cut(const std::string& names) const {
+    std::vector<CutTarget> targets;
+    std::istringstream stream(names);
+    for (std::string name; std::getline(stream, name, ',');) {
+      targets.push_back({srlg_links_.contains(name) ? CutTargetKind::kSrlg : CutTargetKind::kLink, name});
+    }
+    return targets;
+  }
+
   Expectation predict_outcome(ReportedNetwork& state, const std::string& srlg) const {
     if (!is_cut_) {
       state.drains = {{DrainKind::kSrlg, srlg}};
@@ -110,20 +127,33 @@ class Experiment {
                                     const TunnelView&) { return prediction.staying_tunnels.contains(name); }),
           prediction.has_race};
     }
-    const CutPrediction prediction = predict_cut(NetworkModel(state), srlg_links_.at(srlg));
+    std::set<std::string> links;
+    for (const CutTarget& target : parse_cut(srlg)) {
+      links.merge(target.kind == CutTargetKind::kSrlg ? std::set(srlg_links_.at(target.name))
+                                                      : std::set{target.name});
+    }
+    const CutPrediction prediction = predict_cut(NetworkModel(state), links);
     Expectation expected{.has_race = prediction.has_race};
     for (const TunnelIndex index : prediction.down) {
       const ModelTunnel& tunnel = prediction.outcome.get_tunnels()[index];
       expected.tunnels.emplace(tunnel.get_name(), tunnel.view->spec.bandwidth_mbps);
+    }
+    for (const TunnelIndex index : prediction.affected) {
+      const ModelTunnel& tunnel = prediction.outcome.get_tunnels()[index];
+      std::vector<std::string>& path = expected.paths[tunnel.get_name()];
+      for (const EdgeIndex edge : tunnel.edges) {
+        path.emplace_back(prediction.outcome.get_graph().get_link_name(edge));
+      }
     }
     return expected;
   }
 
   void set_fault(const std::string& srlg, bool is_active) {
     if (is_cut_) {
-      const CutTarget target{CutTargetKind::kSrlg, srlg};
-      simulator_.apply_action(is_active ? WorkloadAction(CutAction{target}) : RepairAction{target},
-                              [](const auto&) {});
+      for (const CutTarget& target : parse_cut(srlg)) {
+        simulator_.apply_action(is_active ? WorkloadAction(CutAction{target}) : RepairAction{target},
+                                [](const auto&) {});
+      }
     } else {
       const Drain drain{DrainKind::kSrlg, srlg};
       for (const std::string& router :

@@ -19,6 +19,10 @@ FailureScenario resolve_failure(const Graph& graph, const std::set<std::string>&
   return failure;
 }
 
+bool is_head_end_routed(const ModelTunnel& tunnel) {
+  return !tunnel.partners.empty() || !tunnel.view->spec.constraints.explicit_hops.empty();
+}
+
 class CutPredictor {
  public:
   CutPredictor(const NetworkModel& model, const std::set<std::string>& links)
@@ -33,7 +37,7 @@ class CutPredictor {
 
   CutPrediction run_prediction() && {
     apply_plan(compute_plan());
-    while (restore_down_tunnels()) {
+    while (restore_down_tunnels() || !std::exchange(postponed_, {}).empty()) {
     }
     std::ranges::copy_if(list_down_tunnels(), std::back_inserter(result_.down),
                          [this](TunnelIndex index) { return !initial_.get_tunnels()[index].edges.empty(); });
@@ -47,13 +51,12 @@ class CutPredictor {
     for (const TunnelIndex index : result_.affected) {
       const ModelTunnel& tunnel = model_.get_tunnels()[index];
       const TunnelSpec& spec = tunnel.view->spec;
-      tunnels.push_back(
-          {.id = tunnel.id,
-           .bandwidth_mbps = spec.bandwidth_mbps,
-           .priority = spec.priority,
-           .is_head_end_routed = !tunnel.partners.empty() || !spec.constraints.explicit_hops.empty(),
-           .constraints = tunnel.constraints,
-           .current_edges = {tunnel.edges.begin(), tunnel.edges.end()}});
+      tunnels.push_back({.id = tunnel.id,
+                         .bandwidth_mbps = spec.bandwidth_mbps,
+                         .priority = spec.priority,
+                         .is_head_end_routed = is_head_end_routed(tunnel),
+                         .constraints = tunnel.constraints,
+                         .current_edges = {tunnel.edges.begin(), tunnel.edges.end()}});
     }
     Placement placement(model_.get_graph(), finder_, failure_, std::move(tunnels));
     for (WorkBudget budget; !placement.run_step(budget); budget.begin_slice()) {
@@ -61,17 +64,32 @@ class CutPredictor {
     return placement.get_tunnels();
   }
 
-  // The entries that preempt are signaled after the others.
-  void apply_plan(std::vector<PlannedTunnel> plan) {
+  // The repairs come before any release. Each other tunnel then tries its planned route without preemption.
+  void apply_plan(const std::vector<PlannedTunnel>& plan) {
     std::map<TunnelId, TunnelIndex> indexes;
     for (const TunnelIndex index : result_.affected) {
       indexes.emplace(model_.get_tunnels()[index].id, index);
-      model_.set_path(index, {});
     }
-    std::ranges::stable_sort(plan, {}, &PlannedTunnel::needs_preemption);
     for (const PlannedTunnel& entry : plan) {
-      signal_path(indexes.at(entry.id), entry.planned_edges, entry.needs_preemption);
+      const TunnelIndex index = indexes.at(entry.id);
+      if (entry.bypass) {
+        signal_path(index, entry.planned_edges, /*may_preempt=*/false);
+      } else if (entry.is_unplaced()) {
+        postponed_.insert(index);
+      } else if (!entry.is_head_end_routed) {
+        planned_routes_[index] = entry.planned_edges;
+      }
     }
+    for (const TunnelIndex index : result_.affected) {
+      if (find_lost_range(view_, {}, model_.get_tunnels()[index].edges).end > 0) {
+        model_.set_path(index, {});
+      }
+    }
+  }
+
+  bool signal_planned_route(TunnelIndex index) {
+    const auto route = planned_routes_.extract(index);
+    return route && signal_path(index, route.mapped(), /*may_preempt=*/false);
   }
 
   // Returns whether the ledgers admit it.
@@ -103,7 +121,11 @@ class CutPredictor {
   bool restore_down_tunnels() {
     bool has_progress = false;
     for (const TunnelIndex index : list_down_tunnels()) {
-      has_progress |= search_path(index, AdmissionLevel::kUnreservedOnly) || move_partner(index) ||
+      if (postponed_.contains(index)) {
+        continue;
+      }
+      has_progress |= signal_planned_route(index) || search_path(index, AdmissionLevel::kUnreservedOnly) ||
+                      move_partner(index) ||
                       (model_.get_tunnels()[index].view->spec.priority < kLowestPriority &&
                        search_path(index, AdmissionLevel::kPreempt));
     }
@@ -154,6 +176,8 @@ class CutPredictor {
   CutPrediction result_;
   NetworkModel& model_ = result_.outcome;
   FailureScenario failure_;
+  std::map<TunnelIndex, EdgeList> planned_routes_;
+  std::set<TunnelIndex> postponed_;  // The plan has no capacity for them, so they search after all others.
   BandwidthView view_{model_.get_graph()};
   PathFinder finder_{model_.get_graph(), RouterId{}};
 };

@@ -1,5 +1,5 @@
-// Predicts the outcome of a cut: the routers' plan first, then each head-end's own search for the tunnels
-// that the plan leaves out and for the victims of preemptions.
+// Predicts the outcome of a cut: first the bypasses of the routers' plan, then each head-end's setups for the
+// other tunnels and for the victims of preemptions.
 #pragma once
 
 #include "prediction/network_model.h"

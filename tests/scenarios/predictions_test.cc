@@ -1,4 +1,6 @@
 // Each prediction is compared with what the routers then do.
+#include <random>
+
 #include "prediction/cut_prediction.h"
 #include "prediction/drain_prediction.h"
 #include "scenario.h"
@@ -121,6 +123,40 @@ TEST_F(Predictions, CutUnderShortageIsMarkedAsARace) {
   EXPECT_EQ(prediction.down.size(), 1);
   EXPECT_TRUE(prediction.has_race);
 }
+
+// The parameter is the seed of a full network with four priorities, in which each link has a plan.
+class RandomCutPredictions : public Predictions, public testing::WithParamInterface<unsigned> {};
+
+TEST_P(RandomCutPredictions, NameTheTunnelsThatStayDownUnlessTheyRace) {
+  std::mt19937 random(GetParam());
+  std::vector<ScenarioLink> links;
+  for (const std::string name : {"ab", "bc", "cd", "de", "ef", "af", "ad", "be", "cf"}) {
+    links.push_back({.name = name, .metric = static_cast<std::uint32_t>(10 + (random() % 90))});
+    links.back().srlgs = {"duct-" + name};
+  }
+  start_network(links);
+  for (unsigned index = 0; index < 8 + (GetParam() % 25); ++index) {
+    const std::string routers = "abcdefabcde";
+    const std::size_t head_end = random() % 6;
+    std::ignore = put_tunnel(routers.substr(head_end, 1) + "/t" + std::to_string(index),
+                             {.tail_end = routers.substr(head_end + 1 + (random() % 5), 1),
+                              .bandwidth_mbps = static_cast<Mbps>(200 + (random() % 600)),
+                              .priority = static_cast<Priority>(4 + (random() % 4))});
+  }
+  wait_for_convergence();
+  run_for(20s);
+  const ReportedNetwork before = read_state();
+  const CutPrediction prediction = predict_cut(NetworkModel(before), {"ab"});
+  cut_link("ab");
+  wait_for_convergence();
+
+  for (const ModelTunnel& tunnel : prediction.outcome.get_tunnels()) {
+    const bool is_up = get_tunnel(tunnel.view->head_end + "/" + tunnel.view->name).is_up;
+    EXPECT_TRUE(prediction.has_race || is_up != tunnel.edges.empty()) << tunnel.view->name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomCutPredictions, testing::Range(300U, 400U, 2));
 
 TEST_F(Predictions, DrainNamesTheLowerPriorityThatBlocks) {
   start_network(make_diamond());
