@@ -18,6 +18,7 @@ int main(int argument_count, char** arguments) {
   pomona::add_events_command(application);
   pomona::add_drain_commands(application);
   pomona::add_lab_commands(application);
+  pomona::add_config_command(application);
   pomona::add_replica_commands(application);
   pomona::add_sim_commands(application);
   pomona::add_check_command(application);

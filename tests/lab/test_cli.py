@@ -245,3 +245,10 @@ def test_wrong_usage_has_status_2_and_names_the_cause(lab):
             (["drain", "link", "missing"], "missing"), (["drain", "router", ""], "match"),
             (["link", "missing"], "missing"), (["status", "--api", "http://127.0.0.1:1"], "--api")):
         assert cause in lab.run(*arguments, expected_status=2).stderr
+
+
+def test_unknown_tail_end_and_invalid_inventory_name_are_usage_errors(ring, tmp_path):
+    assert 'no router "r9"' in ring.run("tunnel", "list", "--to", "r9", expected_status=2).stderr
+    inventory = tmp_path / "inventory.json"
+    inventory.write_text((ring.directory / "inventory.json").read_text().replace('"r0"', '"r0 "'))
+    assert '"r0 " does not match' in run_pomona("--inventory", inventory, "status", expected_status=2).stderr

@@ -146,3 +146,22 @@ def test_undrain_waits_only_for_its_own_moves_under_continuous_writes(create_lab
             is_finished.set()
     for writer in writers:
         writer.result()
+
+
+def test_srlg_that_only_one_end_lists_is_drained_completely(ring):
+    config = ring.get_config_path("r1")
+    config.write_text(config.read_text().replace('name = "r0_r1"', 'name = "r0_r1"\nsrlgs = ["duct"]'))
+    assert ring.call_api("r1", "POST", "/v1/reload")[0] == 204
+    ring.add_tunnel("r0", "t", "r1", 100)
+    ring.run("drain", "srlg", "duct", "--wait")
+    assert len(ring.fetch("r0", "tunnels/t")["path"]) == 3
+    assert ring.run_json("drain", "list")["drains"] == [{"kind": "srlg", "name": "duct", "routers": ["r1"]}]
+    ring.run("undrain", "srlg", "duct", "--wait")
+    assert ring.fetch("r0", "tunnels/t")["path"] == ["r0_r1"]
+
+
+def test_undrain_and_status_show_the_drains_that_remain(ring):
+    for element in [("link", "r0_r1"), ("router", "r1"), ("link", "r2_r3")]:
+        ring.run("drain", *element)
+    assert ring.run_json("undrain", "link", "r0_r1")["other_drains"] == [{"kind": "router", "name": "r1"}]
+    assert ring.run_json("status")["totals"]["drain_count"] == 2

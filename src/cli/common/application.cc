@@ -120,7 +120,11 @@ ExitStatus Application::run_selected_command() {
     std::cerr << root_.help();
     throw CliError(ExitStatus::kUsage, "a subcommand is required");
   }
-  return handler->second();
+  try {
+    return handler->second();
+  } catch (const std::system_error& error) {
+    throw CliError(ExitStatus::kFailed, error.what());
+  }
 }
 
 std::filesystem::path Application::get_lab_directory() const {

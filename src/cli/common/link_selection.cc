@@ -25,7 +25,12 @@ LinkSelection select_links(const LinksByRouter& links, const Drain& element) {
     for (const LinkView& link : own_links) {
       if (is_part_of(router, link, element)) {
         selection.links.insert(link.name);
-        selection.routers.insert({router, link.neighbor});
+        selection.routers.insert(router);
+        // An SRLG may be configured at one end only. A neighbor that has answered is selected by its own
+        // links.
+        if (!links.contains(link.neighbor)) {
+          selection.routers.insert(link.neighbor);
+        }
       }
     }
   }

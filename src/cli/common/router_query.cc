@@ -1,6 +1,6 @@
 #include "cli/common/router_query.h"
 
-#include <fmt/core.h>
+#include <fmt/args.h>
 
 namespace pomona {
 namespace {
@@ -48,6 +48,17 @@ ExitStatus print_answers(const Application& application, Json document, const Ro
     print_unanswered_routers(unanswered);
   });
   return unanswered.empty() ? ExitStatus::kDone : ExitStatus::kFailed;
+}
+
+ExitStatus print_result(const Application& application, const Json& result, std::string_view sentence) {
+  print_document(application.get_options().is_json, result, [&](const Json& /*document*/) {
+    fmt::dynamic_format_arg_store<fmt::format_context> fields;
+    for (const auto& [key, value] : result.items()) {
+      fields.push_back(fmt::arg(key.c_str(), format_field(key, value)));
+    }
+    print_line(fmt::vformat(sentence, fields));
+  });
+  return ExitStatus::kDone;
 }
 
 }  // namespace pomona

@@ -53,4 +53,7 @@ Reply submit_command(Application& application, const std::string& router, const 
 ExitStatus print_answers(const Application& application, Json document, const RouterErrors& unanswered,
                          const std::function<void(const Json&)>& print_text);
 
+// Prints the object `result` as JSON, or `sentence` with each {key} replaced by that field. Returns kDone.
+ExitStatus print_result(const Application& application, const Json& result, std::string_view sentence);
+
 }  // namespace pomona

@@ -1,1 +1,3 @@
-pomona_add_module(cli_deployment DEPENDS cli_common PRIVATE_DEPENDS config deployment files lab topology_import units)
+pomona_add_module(cli_deployment
+  DEPENDS cli_common deployment
+  PRIVATE_DEPENDS cli_network config files topology_import units)

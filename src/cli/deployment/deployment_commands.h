@@ -5,6 +5,7 @@
 
 namespace pomona {
 
+void add_config_command(Application& application);
 void add_import_command(Application& application);
 void add_replica_commands(Application& application);
 

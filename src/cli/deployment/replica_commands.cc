@@ -7,8 +7,8 @@
 
 #include "cli/common/router_query.h"
 #include "formats/deployment/host_directories.h"
+#include "formats/deployment/lab_directory.h"
 #include "formats/files/files.h"
-#include "testbed/lab/lab_directory.h"
 
 namespace pomona {
 namespace {

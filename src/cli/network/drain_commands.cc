@@ -168,7 +168,8 @@ ExitStatus undrain_element(Application& application, const DrainOptions& options
   const Drain& drain = options.command.drain;
   RouterErrors ignored;  // A router outside the scope that does not answer moves no tunnel.
   const auto statuses = query_routers(application, select_routers(application), make_status_call(), ignored);
-  const std::set<std::string> saved_at = group_saved_drains(statuses)[drain];
+  RoutersByDrain saved_drains = group_saved_drains(statuses);
+  const std::set<std::string>& saved_at = saved_drains[drain];
   RouterErrors unanswered;
   const DrainScope scope = find_undrain_scope(application, drain, saved_at, unanswered);
   const bool is_cleared =
@@ -180,12 +181,19 @@ ExitStatus undrain_element(Application& application, const DrainOptions& options
   }
   Json document = describe_scope(options, scope);
   document["was_drained"] = !saved_at.empty();
+  Json& other_drains = document["other_drains"] = Json::array();
+  for (const auto& [other, routers] : saved_drains) {
+    if (other != drain && std::ranges::find_first_of(routers, scope.routers) != routers.end()) {
+      other_drains.push_back(encode_json(other));
+    }
+  }
   return print_answers(application, document, unanswered, [&](const Json& /*document*/) {
     if (saved_at.empty() && unanswered.empty()) {
       print_scope(document, "No drain is saved for");
     } else {
       print_scope(document, is_cleared && unanswered.empty() ? "Undrained" : "Did not undrain");
     }
+    print_table_unless_empty(other_drains, {{"STILL DRAINED AT THESE ROUTERS", "/kind"}, {"NAME", "/name"}});
   });
 }
 

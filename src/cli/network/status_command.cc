@@ -53,6 +53,7 @@ void print_network_status(const Json& document) {
                                     {"Link directions down", "/down_link_count"},
                                     {"Tunnels up", "/up_tunnel_count"},
                                     {"Tunnels down", "/down_tunnel_count"},
+                                    {"Drains", "/drain_count"},
                                     {"Distinct databases", "/database_count"}});
 }
 
@@ -66,6 +67,7 @@ ExitStatus show_status(Application& application, const std::string& router) {
   Json routers = Json::array();
   std::map<std::string, std::size_t> totals;
   std::set<std::uint64_t> digests;
+  std::set<Drain> drains;
   for (const auto& [name, status] :
        query_routers(application, select_routers(application), make_status_call(), unanswered)) {
     routers.push_back(encode_json(status));
@@ -73,8 +75,10 @@ ExitStatus show_status(Application& application, const std::string& router) {
     totals["down_link_count"] += status.link_count - status.up_link_count;
     totals["up_tunnel_count"] += status.up_tunnel_count;
     totals["down_tunnel_count"] += status.down_tunnel_count;
+    drains.insert(status.drains.begin(), status.drains.end());
     digests.insert(status.database_digest);
   }
+  totals["drain_count"] = drains.size();
   totals["database_count"] = digests.size();
   return print_answers(application, {{"routers", std::move(routers)}, {"totals", totals}}, unanswered,
                        print_network_status);

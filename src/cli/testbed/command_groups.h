@@ -1,7 +1,7 @@
 // What the files of this module share.
 #pragma once
 
-#include "cli/common/application.h"
+#include "cli/common/router_query.h"
 #include "testbed/lab/startup.h"
 
 namespace pomona {
@@ -11,7 +11,6 @@ void add_run_command(Application& application, CLI::App& group);
 void add_event_commands(Application& application, CLI::App& group);
 void add_feed_command(Application& application, CLI::App& group);
 void add_lab_status_command(Application& application, CLI::App& group);
-void add_config_command(Application& application);
 void add_demo_command(Application& application);
 
 // Like Application::add_command, and turns the exceptions of the lab into exit statuses.
@@ -21,9 +20,6 @@ CLI::App& add_lab_command(Application& application, CLI::App& group, const std::
 Lab load_lab(const Application& application);
 // Returns LabDirectory::lock_commands of a lab that must exist.
 FileDescriptor lock_existing_lab(const Application& application);
-
-// Prints the object `result` as JSON, or `sentence` with each {key} replaced by that field. Returns kDone.
-ExitStatus print_result(const Application& application, const Json& result, std::string_view sentence);
 
 // Adds an option that takes a name of `Enum`.
 template <typename Enum>

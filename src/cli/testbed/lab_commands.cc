@@ -1,10 +1,5 @@
 #include "cli/testbed/testbed_commands.h"
 
-#include <fmt/args.h>
-
-#include <nlohmann/json.hpp>
-
-#include "cli/common/output.h"
 #include "cli/testbed/command_groups.h"
 #include "testbed/lab/lab_error.h"
 
@@ -17,7 +12,6 @@ void add_lab_commands(Application& application) {
   add_event_commands(application, group);
   add_feed_command(application, group);
   add_lab_status_command(application, group);
-  add_config_command(application);
   add_demo_command(application);
 }
 
@@ -29,8 +23,6 @@ CLI::App& add_lab_command(Application& application, CLI::App& group, const std::
     } catch (const LabInputError& error) {
       throw CliError(ExitStatus::kUsage, error.what());
     } catch (const LabError& error) {
-      throw CliError(ExitStatus::kFailed, error.what());
-    } catch (const std::system_error& error) {
       throw CliError(ExitStatus::kFailed, error.what());
     }
   });
@@ -44,17 +36,6 @@ FileDescriptor lock_existing_lab(const Application& application) {
   const LabDirectory directory(application.get_lab_directory());
   require_lab(directory);
   return directory.lock_commands();
-}
-
-ExitStatus print_result(const Application& application, const Json& result, std::string_view sentence) {
-  print_document(application.get_options().is_json, result, [&](const Json& /*document*/) {
-    fmt::dynamic_format_arg_store<fmt::format_context> fields;
-    for (const auto& [key, value] : result.items()) {
-      fields.push_back(fmt::arg(key.c_str(), format_field(key, value)));
-    }
-    print_line(fmt::vformat(sentence, fields));
-  });
-  return ExitStatus::kDone;
 }
 
 }  // namespace pomona

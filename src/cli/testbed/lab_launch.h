@@ -1,7 +1,7 @@
-// The options and the steps that `lab prepare`, `lab up`, `lab run` and `config generate` share.
+// The options and the steps that `lab prepare`, `lab up` and `lab run` share.
 #pragma once
 
-#include "cli/common/application.h"
+#include "cli/deployment/plan_options.h"
 #include "testbed/lab/shutdown.h"
 #include "testbed/lab/startup.h"
 
@@ -15,8 +15,6 @@ struct LaunchOptions {
 };
 
 // `options` must outlive `command`.
-void add_base_port_option(CLI::App& command, PlanOptions& options);
-void add_plan_options(CLI::App& command, PlanOptions& options);
 void add_launch_options(CLI::App& command, LaunchOptions& options);
 
 // `lab run` without a report file: starts the lab, runs the workload, prints the result, and stops the lab.

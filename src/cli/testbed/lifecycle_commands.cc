@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/common/output.h"
+#include "cli/deployment/topology_impact.h"
 #include "cli/testbed/command_groups.h"
 #include "cli/testbed/lab_launch.h"
-#include "cli/testbed/topology_impact.h"
 #include "testbed/lab/reconfiguration.h"
 
 namespace pomona {

@@ -70,6 +70,10 @@ ExitStatus list_tunnels(Application& application, const TunnelFilter& filter) {
       }
     }
   }
+  // With --api the other routers are unknown.
+  if (document["tunnels"].empty() && application.get_options().api_url.empty()) {
+    select_routers(application, filter.tail_end);
+  }
   return print_answers(application, std::move(document), unanswered, [](const Json& listing) {
     print_table(listing["tunnels"], {{"HEAD-END", "/head_end"},
                                      {"NAME", "/name"},

@@ -29,6 +29,10 @@ namespace {
 Decoded<Inventory> check_router_names(Inventory inventory) {
   std::set<std::string_view> names;
   for (const InventoryRouter& router : inventory.routers) {
+    if (!is_valid_name(router.name)) {
+      return tl::unexpected(
+          fmt::format("the router name \"{:.80}\" does not match {}", router.name, kNamePattern));
+    }
     if (!names.insert(router.name).second) {
       return tl::unexpected(fmt::format("the router \"{:.80}\" appears twice", router.name));
     }

@@ -192,4 +192,8 @@ void write_cuts(const LabDirectory& directory, const std::vector<WorkloadAction>
   get_or_throw(write_file(directory.get_cuts_file(), lines));
 }
 
+void write_lab_config(const RouterConfig& config, const std::filesystem::path& file) {
+  get_or_throw(write_file(file, format_router_config(config), FileAccess::kShared, FileDurability::kCached));
+}
+
 }  // namespace pomona

@@ -3,7 +3,7 @@
 
 #include "client/api_client.h"
 #include "formats/deployment/deployment_plan.h"
-#include "testbed/lab/lab_directory.h"
+#include "formats/deployment/lab_directory.h"
 #include "verify/access/fault_state.h"
 
 namespace pomona {
@@ -69,5 +69,8 @@ std::vector<std::string> find_unexpected_exits(const LabDirectory& directory, co
 // The saved cuts are those whose target is in `topology`.
 std::vector<CutAction> read_cuts(const LabDirectory& directory, const Topology& topology);
 void write_cuts(const LabDirectory& directory, const std::vector<WorkloadAction>& actions);
+
+// Does not sync `file`: `lab up` writes it anew, and neither a start nor a cut should wait for the disk.
+void write_lab_config(const RouterConfig& config, const std::filesystem::path& file);
 
 }  // namespace pomona

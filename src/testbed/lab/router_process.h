@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "core/model/units.h"
-#include "testbed/lab/lab_directory.h"
+#include "formats/deployment/lab_directory.h"
 
 namespace pomona {
 

@@ -1,7 +1,7 @@
 // Stopping a lab, also when the command that started it is interrupted.
 #pragma once
 
-#include "testbed/lab/lab_directory.h"
+#include "formats/deployment/lab_directory.h"
 
 namespace pomona {
 

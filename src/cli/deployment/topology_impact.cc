@@ -1,4 +1,4 @@
-#include "cli/testbed/topology_impact.h"
+#include "cli/deployment/topology_impact.h"
 
 #include <fmt/core.h>
 

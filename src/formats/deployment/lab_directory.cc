@@ -1,12 +1,9 @@
-#include "testbed/lab/lab_directory.h"
+#include "formats/deployment/lab_directory.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
 
 #include <system_error>
-
-#include "formats/files/files.h"
-#include "testbed/lab/lab_error.h"
 
 namespace pomona {
 namespace {
@@ -20,10 +17,6 @@ FileDescriptor lock_file(const std::filesystem::path& path) {
 }
 
 }  // namespace
-
-void write_lab_config(const RouterConfig& config, const std::filesystem::path& file) {
-  get_or_throw(write_file(file, format_router_config(config), FileAccess::kShared, FileDurability::kCached));
-}
 
 LabDirectory::LabDirectory(const std::filesystem::path& root) : root_(weakly_canonical(absolute(root))) {}
 

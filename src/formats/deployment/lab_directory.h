@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "formats/config/router_config.h"
 #include "formats/files/file_descriptor.h"
 
 namespace pomona {
@@ -18,9 +17,6 @@ struct RouterFiles {
   std::filesystem::path data = directory / "data";
   std::filesystem::path snapshot = directory / "snapshot";
 };
-
-// Does not sync `file`: `lab up` writes it anew, and neither a start nor a cut should wait for the disk.
-void write_lab_config(const RouterConfig& config, const std::filesystem::path& file);
 
 class LabDirectory {
  public:

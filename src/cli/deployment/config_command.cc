@@ -4,11 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/common/output.h"
-#include "cli/testbed/command_groups.h"
-#include "cli/testbed/lab_launch.h"
-#include "cli/testbed/topology_impact.h"
+#include "cli/common/router_query.h"
+#include "cli/deployment/deployment_commands.h"
+#include "cli/deployment/plan_options.h"
+#include "cli/deployment/topology_impact.h"
 #include "formats/deployment/host_directories.h"
+#include "formats/deployment/lab_directory.h"
 #include "formats/deployment/secrets_directory.h"
 #include "formats/files/files.h"
 
@@ -217,8 +218,8 @@ void add_config_command(Application& application) {
   const auto options = std::make_shared<ConfigOptions>();
   CLI::App& group = application.add_group("config", "Configure a real network");
   CLI::App& command =
-      add_lab_command(application, group, "generate", "Write each router's configuration file and secrets",
-                      [&application, options] { return generate_configs(application, *options); });
+      application.add_command(group, "generate", "Write each router's configuration file and secrets",
+                              [&application, options] { return generate_configs(application, *options); });
   command.add_option("TOPOLOGY", options->topology_path, "A topology file")->required();
   command
       .add_option("--output", options->output_directory,
@@ -236,9 +237,9 @@ void add_config_command(Application& application) {
   command.add_flag("--prune-certificates", options->prunes_certificates,
                    "Stop trusting the generated certificates that were replaced");
 
-  add_lab_command(application, group, "check",
-                  "Name the tunnels that a new topology would take down or delete",
-                  [&application, options] { return check_topology(application, *options); })
+  application
+      .add_command(group, "check", "Name the tunnels that a new topology would take down or delete",
+                   [&application, options] { return check_topology(application, *options); })
       .add_option("TOPOLOGY", options->topology_path, "A topology file")
       ->required();
 }
