@@ -217,3 +217,30 @@ builds ran on other cores, and runs of one build differed widely. Rows add up, u
 - `SrlgPlanner` decodes its inventories and encodes its plans in single steps, which probably are the long slices. One that meets the start of a cut can stall its router beyond its leases.
 - At nice -15 the routers starve a driver on the same cores: it was up to 28 s late, so its check of deadlines says little there.
 - Received signaling and frames are not charged to the budget.
+
+## Waits in the run queue
+
+`perf record -e sched:sched_switch -e sched:sched_wakeup` for 3 s of the initial load, with `56851e5` and its driver on 4 cores, gave 52,511 waits:
+
+| | p50 | p90 | p99 | p99.9 | Maximum |
+| --- | --- | --- | --- | --- | --- |
+| Time on a core, ms | 0.07 | 0.37 | 0.63 | 1.2 | 3.7 |
+| Wait for a core, ms | 1.2 | 38 | 83 | 124 | 1,656 |
+
+Of the 25 longest waits, 23 followed a run of 0.7 to 1.1 ms, and were 140 to 230 times as long. The run before the longest one precedes the trace.
+The age limits leave 300 ms, so by that ratio one slice of 2 ms can make a router's tunnels `unconfirmed`.
+
+In the profile of that load, the routers' kernel time is 37%, `pomonad` 26%, libc 14%, OpenSSL 11% and SQLite 5%. The driver has 3%.
+A whole run made 2,400,000 path searches and 1,735 plans, against 300,000 and 145 in 0.1.0: planning resumes whenever the lag is under 2 ms.
+It made 10.6 million reads against 4.9, for the same 5 million frames. No request was shed, since that takes two waits of over 100 ms in a row.
+
+Each figure is one run, beside builds on other cores. The two runs of `56851e5` had 21 and 1,556 expired leases, so only large differences count.
+
+| Variant | Cold start, s | Initial load until the network is at rest, s | Violations before the burst |
+| --- | --- | --- | --- |
+| `56851e5` | 16; 19 | 52; 40 | 6,070; 2,534 |
+| `60a4b9d`, the base of the rows below | 18 | 73 | 34,376 |
+| [The routers' group at nice -6](../experiments/session-weight.patch), to give the driver more time | 20; 161 | About 60; not recorded | 33,445; not recorded |
+| [A late router sleeps although work remains](../experiments/sleep-with-work.patch), to shorten the run queue | 21 | 97 | 36,798 |
+
+Neither was adopted. At nice -6 the driver was still up to 1.1 s late, and the run that finished had 338 unexpected adjacency losses.

@@ -17,9 +17,7 @@ void Router::begin_slice(Instant now) {
   modules_->context.now = now;
   modules_->context.budget.begin_slice();
   if (now.monotonic >= modules_->next_deadline) {
-    {
-      modules_->context.lag.record_slice(modules_->next_deadline, now.monotonic);
-    }
+    modules_->context.lag.record_slice(modules_->next_deadline, now.monotonic);
     modules_->begin_input();
   }
 }

@@ -48,7 +48,7 @@ void request_short_time_slice() {
     std::uint64_t period_ns;
   } attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
-      (attributes.policy == SCHED_OTHER || attributes.policy == SCHED_BATCH)) {
+      attributes.policy == SCHED_OTHER) {
     attributes.runtime_ns = 250'000;
     syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
