@@ -244,3 +244,8 @@ Each figure is one run, beside builds on other cores. The two runs of `56851e5` 
 | [A late router sleeps although work remains](../experiments/sleep-with-work.patch), to shorten the run queue | 21 | 97 | 36,798 |
 
 Neither was adopted. At nice -6 the driver was still up to 1.1 s late, and the run that finished had 338 unexpected adjacency losses.
+
+Two runs of `60a4b9d` with `--no-plans` finished after 120 and 149 s with every tunnel up, while the run with plans had not after 260 s. They had 0 and 36
+unexpected adjacency losses, and 4,619 and 44,120 violations. So planning probably prevents the recovery, but is not the only cause of the violations.
+
+On 8 cores, one run of `60a4b9d` lost no adjacency and had 9 violations, all `unconfirmed`. Afterwards 1.99, 1.62 and 1.60 cores were busy in three samples of 5 s, with 45,000 idle tunnels.
