@@ -170,3 +170,16 @@ def test_settings_of_lab_up_are_kept(create_lab):
         config = tomllib.loads(lab.get_config_path("r4").read_text())
         assert (config["log_level"], config["timers"]["keepalive_interval_ms"]) == ("debug", 100)
         assert (config["network_id"] == network_id) == is_same_network
+
+
+def test_backup_that_excludes_a_retired_srlg_is_a_workload(create_lab, tmp_path):
+    topology = make_ring()
+    topology["links"][0]["srlgs"] = ["duct"]
+    lab = create_lab(topology)
+    lab.add_tunnel("r0", "t", "r1", 100, exclude_srlgs=["duct"])
+    lab.run("lab", "apply", lab.write_topology(make_ring()))
+    backup = tmp_path / "backup"
+    lab.run("export", backup)
+    assert 'ignored the retired SRLG "duct"' in lab.run("sim", "run", backup).stderr
+    (backup / "drains.csv").unlink()
+    assert 'no SRLG "duct"' in lab.run("sim", "run", backup, expected_status=2).stderr

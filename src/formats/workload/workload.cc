@@ -81,7 +81,8 @@ class ReferenceChecker {
 // Adds the tunnels and the events to a workload that has its topology.
 class WorkloadBuilder {
  public:
-  explicit WorkloadBuilder(Workload& workload) : workload_(&workload), index_(workload.topology) {}
+  WorkloadBuilder(Workload& workload, bool is_backup)
+      : workload_(&workload), index_(workload.topology), is_backup_(is_backup) {}
 
   Status add_tunnels(std::string_view text) {
     auto table = parse_tunnel_table(text);
@@ -94,6 +95,15 @@ class WorkloadBuilder {
     }
     workload_->tunnels.reserve(table->rows.size());
     for (TunnelRow& row : table->rows) {
+      // A saved tunnel may exclude an SRLG that has been retired since.
+      std::erase_if(row.request.spec.constraints.exclude_srlgs, [&](const std::string& srlg) {
+        const bool is_retired = is_backup_ && index_.get_srlg_links(srlg).empty();
+        if (is_retired) {
+          workload_->warnings.push_back(fmt::format("{}: row {}: ignored the retired SRLG \"{}\"",
+                                                    kTunnelsFileName, row.row_number, srlg));
+        }
+        return is_retired;
+      });
       if (const ErrorMessage error = ReferenceChecker(workload_->topology, index_)(row.request)) {
         return tl::unexpected(fmt::format("row {}: {}", row.row_number, *error));
       }
@@ -136,6 +146,7 @@ class WorkloadBuilder {
 
   Workload* workload_;
   TopologyIndex index_;
+  bool is_backup_;
   std::set<std::string> routers_with_snapshot_;
 };
 
@@ -157,7 +168,7 @@ tl::expected<Workload, std::string> read_workload(const std::filesystem::path& d
     return tl::unexpected(topology.error());
   }
   Workload workload{.topology = std::move(*topology)};
-  WorkloadBuilder builder(workload);
+  WorkloadBuilder builder(workload, /*is_backup=*/exists(directory / "drains.csv"));
   return parse_workload_file(kTunnelsFileName, std::bind_front(&WorkloadBuilder::add_tunnels, &builder))
       .and_then([&] {
         return parse_workload_file(kEventsFileName, std::bind_front(&WorkloadBuilder::add_events, &builder));
@@ -166,7 +177,7 @@ tl::expected<Workload, std::string> read_workload(const std::filesystem::path& d
 }
 
 tl::expected<void, std::string> add_workload_tunnels(Workload& workload, const std::filesystem::path& path) {
-  WorkloadBuilder builder(workload);
+  WorkloadBuilder builder(workload, /*is_backup=*/false);
   return parse_file(path, std::bind_front(&WorkloadBuilder::add_tunnels, &builder));
 }
 
