@@ -114,6 +114,9 @@ Seeds 430001 to 530000 at 56851e5 ran at 25 seeds for each second of CPU time. T
 | 466068 | The simulator gave a router all waiting calls of a burst of 31,000 in one slice, which took 600 ms and ended its leases. The daemon takes 256 | Both hosts share that limit |
 | 516049 | An `unconfirmed` tunnel was repaired while its replacement was backing off. The replacement then failed, and took the working tunnel down with an empty reason | A repair ends the replacement |
 
+Of the next 100,000 seeds, at 60a4b9d, only 584628 failed, through the checker. A transit router without a copy of its log counted as drained until its replicas
+returned, 42 ms before a refusal. The checker looked at its quorum only at the refusal, and now looks at the request's whole wait.
+
 Seed 260317 failed once at an earlier commit. It passes at 56851e5, and its cause is unknown.
 
 ## Coverage

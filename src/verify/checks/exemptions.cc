@@ -177,10 +177,12 @@ bool Exemptions::may_be_hidden(const std::string& router) const {
 
 // A ready owner needs a majority of its replicas. One that has restarted needs a majority that has caught up,
 // or else all of them.
-bool Exemptions::may_lack_quorum(const std::string& owner) const {
+bool Exemptions::may_lack_quorum(const std::string& owner, UnixTime since) const {
   const std::vector<std::string>& replicas = options_.get_settings(owner).replicas;
-  const auto running_count = static_cast<std::size_t>(
-      std::ranges::count_if(replicas, [&](const std::string& name) { return mirror_.is_running(name); }));
+  const auto running_count =
+      static_cast<std::size_t>(std::ranges::count_if(replicas, [&](const std::string& name) {
+        return mirror_.is_running(name) && !has_time_since(process_start_times_, name, since);
+      }));
   std::size_t usable_count = 0;
   if (const auto known = replication_.find(owner); known != replication_.end()) {
     usable_count = known->second.is_ready ? running_count : known->second.caught_up_replicas.size();

@@ -58,7 +58,8 @@ class Exemptions {
   // Whether a record of an earlier boot may hide the router's links, until it has jumped past that version.
   [[nodiscard]] bool may_be_hidden(const std::string& router) const;
   // Whether `owner` may lack its read or write quorum in a quiet network.
-  [[nodiscard]] bool may_lack_quorum(const std::string& owner) const;
+  // A replica that was started or resumed after `since` counts as absent.
+  [[nodiscard]] bool may_lack_quorum(const std::string& owner, UnixTime since = UnixTime::max()) const;
   // Whether `owner` may still wait for a member of its new replica set.
   [[nodiscard]] bool may_use_old_replicas(const std::string& owner) const;
 

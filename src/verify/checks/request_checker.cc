@@ -330,7 +330,8 @@ bool RequestChecker::has_fit_throughout(const PendingCall& pending) const {
            // A router that has found no copy of its request log counts as drained.
            const RouterIndex router = graph.get_direction(direction).from;
            return mirror_.has_had_capacity(direction, pending.sent, spec.bandwidth_mbps) &&
-                  (router == call.head_end || !exemptions_.may_lack_quorum(graph.get_router_name(router)));
+                  (router == call.head_end ||
+                   !exemptions_.may_lack_quorum(graph.get_router_name(router), pending.sent));
          });
 }
 
