@@ -36,6 +36,27 @@ On real processes ([figures](../docs/performance.md#restoration)), a cut is boun
 - Planners got three times the search time, after a cut of `-tight` found no plan and took 558 ms. Plans are still outdated in some cuts.
 - At the loss of a site, about 7,700 repairs are refused, probably because each neighbor sees only its own conduit fail. Flooding after 5 ms did not help.
 
+## Plans that stay current
+
+Eight cuts of `pomona-600`, 5 s apart and each repaired after 2 s, showed the bad cuts: after a repair, thousands of tunnels return to their paths, every plan
+is computed again from nothing, and the next cut comes first. All figures are single runs on real processes and 32 cores, unless they name the simulator.
+
+| Change | Before | After |
+| --- | --- | --- |
+| **A tunnel keeps its bypass while it fits.** That affords a wait of 200 ms in place of 600, and a plan every 2 s in place of 15 | p99 of 29 to 107 ms; up to 986 searched repairs in a cut | 24 to 40 ms; up to 8. Twice as many plans, for 3% more searches |
+| **Splices and RepairErrs carry the known failures**, and a refused repair issues a scarcity report. A merge point had sent its list of abandoned LSPs over the failed link | A cut in the burst, simulator: 364 ms | 64 ms |
+| **Failed searches record their full cut** | `-overloaded`: 7.4 million searches, 990 s of CPU | 5.1 million, 745 s |
+| **A hop costs 25% of a link in place of 50%, and short bypasses may add 2% in place of 5%** | `-tight`: metric ratio 1.16 and 1.21 | 1.10 and 1.15. `pomona-600` sends 1% more messages |
+
+| Not adopted | Result |
+| --- | --- |
+| No budget for short bypasses | `-tight`: 1.08 and 1.13. Not run on `pomona-600` |
+| No hop cost | `-tight`: 1.16 and 1.17 |
+| New LSPs wait for 30 or 80 ms after a repair has passed the head-end ([patch](../experiments/requests-wait-for-repairs.patch)) | A cut in the burst: 288 and 227 ms, against 244 without. The burst is in flight before any head-end knows of the cut |
+| A planned route may preempt at its first attempt | `-overloaded`: `bandwidth_restored_ms` 389 and 288, against 420 and 569, and 342 and 390. Within the noise, and a stale plan would preempt needlessly |
+| The repair timeout does not grow while repairs keep arriving | A site: 1,185 timeouts in place of 48. `-tight` in the burst: 1,921 in place of 0 |
+| The record of a lost link waits 25 ms | Routes converge in 55 to 63 ms in place of 70 to 75, and the p99 is 1 to 3 ms longer |
+
 ## Each measure by itself, in the simulator
 
 The first cut of each workload, one run each (`pomona sim run`, seed 1, events up to 5.2 s). To save time, these runs used

@@ -65,6 +65,36 @@ TEST_F(Plans, CoverManyTunnelsThatAddLittleBandwidth) {
   }
 }
 
+TEST_F(Plans, ReplaceABypassThatHasLostItsRoom) {
+  add_tunnels(1, 400);
+  wait_for_convergence();
+  add_tunnel("b/other",
+             {.tail_end = "c", .bandwidth_mbps = 900, .constraints = {.exclude_srlgs = {"conduit"}}});
+  wait_for_convergence();
+
+  cut_conduit();
+  run_for(20ms);
+
+  expect_planned_restoration("a/t0");
+  EXPECT_THAT(get_path("a/t0"), ElementsAre("ab", "bc4"));
+}
+
+TEST_F(Plans, ReplaceABypassThatWasChosenWhileAShorterOneWasDown) {
+  cut_link("bc3");
+  add_tunnels(1, 100);
+  wait_for_convergence();
+  repair_link("bc3");
+  wait_for_convergence();
+  add_tunnel("a/later", {.tail_end = "c", .bandwidth_mbps = 400});
+  wait_for_convergence();
+
+  cut_conduit();
+  run_for(20ms);
+
+  expect_planned_restoration("a/t0");
+  EXPECT_THAT(get_path("a/t0"), ElementsAre("ab", "bc3"));
+}
+
 TEST_F(Plans, AreNotUsedForASingleLinkOfTheConduit) {
   add_tunnels(1, 400);
   wait_for_convergence();

@@ -75,6 +75,19 @@ TEST_F(Repair, TriesAnotherBypassAfterARefusal) {
   EXPECT_EQ(get_counter("a", "setup_attempts"), 1);
 }
 
+// Only the Splice tells the merge point e of the failure, and its shortest path to c crosses that link.
+TEST_F(Repair, MergePointWithoutABypassTellsTheUpstreamRouterAtOnce) {
+  start_line();
+  add_tunnel("c/late", {.tail_end = "x", .bandwidth_mbps = 600});
+  const PendingReply reply = submit_put("b/late", {.tail_end = "y", .bandwidth_mbps = 600});
+  cut_link("cd");
+  run_for(25ms);
+
+  EXPECT_EQ(get_counter("e", "repairs_abandoned"), 1);
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+}
+
 TEST_F(Repair, SurvivesABypassThatFailsFirst) {
   start_line();
   cut_link("cx");

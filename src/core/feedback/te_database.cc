@@ -242,6 +242,7 @@ bool TeDatabase::record_failure(EdgeIndex edge) {
     failures_.erase(failures_.begin());
   }
   failures_.push_back({edge, now});
+  ++failure_count_;
   is_diagnosis_current_ = false;
   next_expiry_ = std::min(next_expiry_, now + kFeedbackLifetime);
   return true;

@@ -52,6 +52,9 @@ class TeDatabase {
   // The link of `edge` has failed, whatever the database says. Returns whether that is news.
   bool record_failure(EdgeIndex edge);
   [[nodiscard]] bool has_failed(EdgeIndex edge) const;
+  // The recent failures, and the number of all since the start.
+  [[nodiscard]] std::span<const LinkFailure> get_failures() const { return failures_; }
+  [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
   void handle_graph_changes(const GraphChanges& changes);
 
   // Edges that have failed although the database still shows them as usable.
@@ -63,6 +66,8 @@ class TeDatabase {
   }
   // Whether PathQuery::honors_avoided prunes any usable edge.
   [[nodiscard]] bool has_avoided_edges();
+  // A repair has passed this router, which may not know of its failure yet.
+  void record_repair() { last_failure_time_ = context_.now.monotonic; }
   [[nodiscard]] TimePoint get_last_failure_time() const { return last_failure_time_; }
   // When an edge last became or stopped being usable, or else when the router started.
   [[nodiscard]] TimePoint get_last_link_change_time() const { return last_link_change_time_; }
@@ -96,6 +101,7 @@ class TeDatabase {
 
   absl::flat_hash_map<EdgeIndex, TimePoint> observation_expiries_;
   std::vector<LinkFailure> failures_;
+  std::uint64_t failure_count_ = 0;
   TimePoint last_failure_time_ = TimePoint::min();
   TimePoint last_link_change_time_ = context_.now.monotonic;
   TimePoint next_expiry_ = kNever;

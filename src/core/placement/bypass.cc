@@ -59,6 +59,17 @@ LostRange find_lost_range(const BandwidthView& view, std::span<const EdgeIndex> 
   return lost;
 }
 
+bool meets_constraints(const BandwidthView& view, const ResolvedConstraints* constraints,
+                       std::span<const EdgeIndex> path) {
+  return !check_path(view,
+                     {.source = view.get_graph().get_edge(path.front()).from,
+                      .destination = view.get_graph().get_edge(path.back()).to,
+                      .level = AdmissionLevel::kIgnoreBandwidth,
+                      .constraints = constraints,
+                      .allows_drained = true},
+                     path);
+}
+
 std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view, PathQuery query,
                                   std::span<const EdgeIndex> path, LostRange lost, BypassWindow window) {
   const Graph& graph = view.get_graph();
@@ -86,15 +97,8 @@ std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view,
     return std::nullopt;
   }
   Bypass bypass = trim_to_bypass(graph, nodes, lost, found->edges);
-  const PathQuery whole{.source = nodes.front(),
-                        .destination = nodes.back(),
-                        .level = AdmissionLevel::kIgnoreBandwidth,
-                        .constraints = query.constraints,
-                        .allows_drained = true};
-  if (check_path(view, whole, bypass.apply(path))) {
-    return std::nullopt;
-  }
-  return bypass;
+  return meets_constraints(view, query.constraints, bypass.apply(path)) ? std::optional(std::move(bypass))
+                                                                        : std::nullopt;
 }
 
 }  // namespace pomona

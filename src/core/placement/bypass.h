@@ -25,6 +25,10 @@ struct LostRange {
 LostRange find_lost_range(const BandwidthView& view, std::span<const EdgeIndex> excluded_edges,
                           std::span<const EdgeIndex> path);
 
+// Whether `path`, which is not empty, is usable and meets `constraints`, whatever its bandwidth.
+bool meets_constraints(const BandwidthView& view, const ResolvedConstraints* constraints,
+                       std::span<const EdgeIndex> path);
+
 // How many edges before and after the lost range a search may replace.
 struct BypassWindow {
   std::uint32_t upstream_edge_count = kMaxHopCount;

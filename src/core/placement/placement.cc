@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/paths/edge_filter.h"
+
 namespace pomona {
 namespace {
 
@@ -12,13 +14,13 @@ constexpr Mbps kMarginPercent = 2;
 constexpr std::ptrdiff_t kShortagePercent = 2;
 // Each hop of a restoration costs two messages, so a hop adds this share of the mean link metric to the cost
 // of a path. The distance bounds count only metrics, and are inflated by the same share.
-constexpr std::uint32_t kHopCostPercent = 50;
+constexpr std::uint32_t kHopCostPercent = 25;
 
 // A short bypass is admitted by few routers, and its merge point is close to the failure. A tunnel gets one
 // that lengthens its path by the first share, or by any amount if its repair would be late otherwise. All
 // together lengthen the paths by the second share at most.
 constexpr double kFreeStretch = 0.04;
-constexpr double kStretchBudget = 0.05;
+constexpr double kStretchBudget = 0.02;
 constexpr std::array kNarrowWindows{BypassWindow{3, 3}, BypassWindow{kMaxHopCount, 1}};
 
 template <typename Field>
@@ -28,6 +30,10 @@ std::uint64_t sum_edges(const Graph& graph, std::span<const EdgeIndex> edges, Fi
     sum += graph.get_edge(edge).*field;
   }
   return sum;
+}
+
+double weigh_metric(const PlannedTunnel& tunnel, std::uint64_t metric) {
+  return static_cast<double>(metric) * static_cast<double>(tunnel.bandwidth_mbps);
 }
 
 // The delay of the Splice and of the RepairResv.
@@ -173,6 +179,7 @@ void Placement::start_pass(Pass pass) {
   pass_ = pass;
   pass_failure_count_ = 0;
   pass_tunnels_.clear();
+  pass_cuts_.clear();
   set_margins(pass < Pass::kFillMargins);
   for (PlannedTunnel& tunnel : priority_tunnels_) {
     if (tunnel.is_unplaced()) {
@@ -208,18 +215,61 @@ void Placement::place_tunnel(PlannedTunnel& tunnel) {
       .bound_weight_percent = 100 + kHopCostPercent,
       .honors_avoided = true,
       .allows_drained = true};
-  if (pass_ < Pass::kNewPath) {
-    tunnel.bypass = choose_bypass(tunnel, query);
-    tunnel.planned_edges = tunnel.bypass ? tunnel.bypass->apply(tunnel.current_edges) : EdgeList();
+  const bool keeps_path = pass_ < Pass::kNewPath;
+  const BandwidthView& view = keeps_path ? initial_bandwidth_ : final_bandwidth_;
+  if (pass_cuts_.is_blocked(view, tunnel.current_edges, tunnel.bandwidth_mbps, keeps_path)) {
+    ++pass_failure_count_;
+    return;
+  }
+  if (keeps_path) {
+    place_bypass(tunnel, query);
   } else if (std::optional<Path> path = finder_.find_path(final_bandwidth_, query)) {
     tunnel.planned_edges = std::move(path->edges);
     tunnel.needs_preemption = path->needs_preemption;
   }
   add_reservation(tunnel, 1);
-  pass_failure_count_ += tunnel.planned_edges.empty() ? 1 : 0;
+  if (tunnel.planned_edges.empty() && pass_ != Pass::kPreempt) {
+    ++pass_failure_count_;
+    pass_cuts_.record_failure(view, tunnel.current_edges, tunnel.bandwidth_mbps, keeps_path);
+  }
 }
 
-std::optional<Bypass> Placement::choose_bypass(const PlannedTunnel& tunnel, const PathQuery& query) {
+void Placement::place_bypass(PlannedTunnel& tunnel, const PathQuery& query) {
+  std::optional<BypassChoice> choice =
+      can_keep_bypass(tunnel, query) ? *tunnel.previous_choice : choose_bypass(tunnel, query);
+  // A tunnel of a higher priority may count on the release of what this one would keep.
+  const auto has_capacity = [&](EdgeIndex edge) {
+    return final_bandwidth_.get_free_mbps(edge) >= tunnel.bandwidth_mbps;
+  };
+  const std::span<const EdgeIndex> path = tunnel.current_edges;
+  if (!choice || !std::ranges::all_of(path.first(choice->bypass.branch_index), has_capacity) ||
+      !std::ranges::all_of(path.subspan(choice->bypass.merge_index), has_capacity)) {
+    return;
+  }
+  tunnel.planned_edges = choice->bypass.apply(path);
+  tunnel.bypass = std::move(choice->bypass);
+  tunnel.best_metric = choice->best_metric;
+  const double best_metric = weigh_metric(tunnel, tunnel.best_metric);
+  best_metric_sum_ += best_metric;
+  added_metric_sum_ +=
+      weigh_metric(tunnel, sum_edges(graph_, tunnel.planned_edges, &Edge::metric)) - best_metric;
+}
+
+bool Placement::can_keep_bypass(const PlannedTunnel& tunnel, const PathQuery& query) const {
+  if (tunnel.previous_choice == nullptr) {
+    return false;
+  }
+  const Bypass& bypass = tunnel.previous_choice->bypass;
+  const EdgeFilter filter(initial_bandwidth_, query);
+  return std::ranges::none_of(bypass.edges,
+                              [&](EdgeIndex edge) {
+                                const EdgeVerdict verdict = filter.assess_edge(edge);
+                                return verdict.rejection || verdict.is_drained;
+                              }) &&
+         meets_constraints(initial_bandwidth_, query.constraints, bypass.apply(tunnel.current_edges));
+}
+
+std::optional<BypassChoice> Placement::choose_bypass(const PlannedTunnel& tunnel, const PathQuery& query) {
   const std::span<const EdgeIndex> path = tunnel.current_edges;
   const LostRange lost = find_lost_range(initial_bandwidth_, {}, path);
   std::optional<Bypass> chosen =
@@ -227,12 +277,11 @@ std::optional<Bypass> Placement::choose_bypass(const PlannedTunnel& tunnel, cons
   if (!chosen) {
     return std::nullopt;
   }
-  const auto weigh_metric = [&](const Bypass& bypass) {
-    return static_cast<double>(sum_edges(graph_, bypass.apply(path), &Edge::metric)) *
-           static_cast<double>(tunnel.bandwidth_mbps);
+  const auto measure_metric = [&](const Bypass& bypass) {
+    return sum_edges(graph_, bypass.apply(path), &Edge::metric);
   };
-  const double best_metric = weigh_metric(*chosen);
-  best_metric_sum_ += best_metric;
+  const std::uint64_t unweighted_best_metric = measure_metric(*chosen);
+  const double best_metric = weigh_metric(tunnel, unweighted_best_metric);
   for (const BypassWindow window : kNarrowWindows) {
     const Duration time = predict_repair_time(graph_, path, lost, *chosen);
     const bool is_late = time > target_time_;
@@ -242,23 +291,14 @@ std::optional<Bypass> Placement::choose_bypass(const PlannedTunnel& tunnel, cons
       continue;
     }
     std::optional<Bypass> narrow = find_bypass(finder_, initial_bandwidth_, query, path, lost, window);
-    const double added_metric = narrow ? weigh_metric(*narrow) - best_metric : 0;
-    if (narrow && added_metric_sum_ + added_metric <= kStretchBudget * best_metric_sum_ &&
+    const double added_metric = narrow ? weigh_metric(tunnel, measure_metric(*narrow)) - best_metric : 0;
+    if (narrow && added_metric_sum_ + added_metric <= kStretchBudget * (best_metric_sum_ + best_metric) &&
         (is_late ? predict_repair_time(graph_, path, lost, *narrow) < time
                  : added_metric <= kFreeStretch * best_metric)) {
       chosen = std::move(narrow);
     }
   }
-  // A tunnel of a higher priority may count on the release of what this one would keep.
-  const auto has_capacity = [&](EdgeIndex edge) {
-    return final_bandwidth_.get_free_mbps(edge) >= tunnel.bandwidth_mbps;
-  };
-  if (!std::ranges::all_of(path.first(chosen->branch_index), has_capacity) ||
-      !std::ranges::all_of(path.subspan(chosen->merge_index), has_capacity)) {
-    return std::nullopt;
-  }
-  added_metric_sum_ += weigh_metric(*chosen) - best_metric;
-  return chosen;
+  return BypassChoice{std::move(*chosen), unweighted_best_metric};
 }
 
 void Placement::add_reservation(const PlannedTunnel& tunnel, Mbps factor) {

@@ -11,8 +11,14 @@
 #pragma once
 
 #include "core/placement/bypass.h"
+#include "core/placement/full_cuts.h"
 
 namespace pomona {
+
+struct BypassChoice {
+  Bypass bypass;
+  std::uint64_t best_metric = 0;  // Of the path with the shortest bypass that had room.
+};
 
 struct PlannedTunnel {
   TunnelId id{};
@@ -22,8 +28,10 @@ struct PlannedTunnel {
   bool is_head_end_routed = false;
   std::shared_ptr<const ResolvedConstraints> constraints;
   EdgeList current_edges;
-  EdgeList planned_edges;        // Empty if there is no room.
-  std::optional<Bypass> bypass;  // What makes `planned_edges` of `current_edges`, unless it is a new path.
+  const BypassChoice* previous_choice = nullptr;  // For the same failure and path. It is kept if it fits.
+  EdgeList planned_edges;                         // Empty if there is no room.
+  std::optional<Bypass> bypass;   // What makes `planned_edges` of `current_edges`, unless it is a new path.
+  std::uint64_t best_metric = 0;  // See BypassChoice.
   bool needs_preemption = false;
 
   [[nodiscard]] bool is_unplaced() const { return planned_edges.empty() && !is_head_end_routed; }
@@ -77,7 +85,10 @@ class Placement {
   [[nodiscard]] bool lacks_capacity() const;
   void set_margins(bool has_margins);
   void place_tunnel(PlannedTunnel& tunnel);
-  [[nodiscard]] std::optional<Bypass> choose_bypass(const PlannedTunnel& tunnel, const PathQuery& query);
+  void place_bypass(PlannedTunnel& tunnel, const PathQuery& query);
+  [[nodiscard]] bool can_keep_bypass(const PlannedTunnel& tunnel, const PathQuery& query) const;
+  [[nodiscard]] std::optional<BypassChoice> choose_bypass(const PlannedTunnel& tunnel,
+                                                          const PathQuery& query);
   // Counts the planned path of `tunnel` once more, or with -1 once less.
   void add_reservation(const PlannedTunnel& tunnel, Mbps factor);
 
@@ -101,6 +112,7 @@ class Placement {
   Pass pass_ = Pass::kPreempt;
   std::vector<PlannedTunnel*> pass_tunnels_;  // What the current pass has yet to place, the next one last.
   std::ptrdiff_t pass_failure_count_ = 0;
+  FullCuts pass_cuts_;
 };
 
 }  // namespace pomona

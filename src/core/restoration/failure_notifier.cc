@@ -8,21 +8,55 @@ namespace pomona {
 void FailureNotifier::handle_adjacency_down(LinkId link) {
   pending_.erase(link);
   const EdgeIndex edge = network_.get_graph().find_edge(network_.get_own_node(), link);
-  if (edge != kNoEdge && network_.get_graph().get_edge(edge).is_usable && network_.record_failure(edge)) {
+  if (edge != kNoEdge && network_.get_graph().get_edge(edge).is_usable) {
+    network_.record_failure(edge);
     forward_failure(edge, link);
   }
 }
 
-void FailureNotifier::handle_notification(const wire::FailureNotification& notification,
-                                          LinkId arrival_link) {
+void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link) {
+  for (const wire::FailureNotification& notification : frame.failures()) {
+    if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
+      network_.record_failure(edge);
+      forward_failure(edge, arrival_link);
+    }
+  }
+  for (const wire::FailureNotification& notification : frame.known_failures()) {
+    if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
+      network_.record_failure(edge);
+    }
+  }
+}
+
+void FailureNotifier::add_known_failures(LinkId link, wire::Frame& frame) {
+  if (std::exchange(sent_failure_counts_[link], network_.get_failure_count()) ==
+      network_.get_failure_count()) {
+    return;
+  }
+  for (const LinkFailure& failure : network_.get_failures()) {
+    if (network_.get_graph().get_edge(failure.edge).is_usable) {
+      *frame.add_known_failures() = make_notification(failure.edge);
+    }
+  }
+}
+
+EdgeIndex FailureNotifier::find_failed_edge(const wire::FailureNotification& notification) const {
   const Graph& graph = network_.get_graph();
   const EdgeIndex edge =
       graph.find_edge(graph.find_node(RouterId{notification.router()}), LinkId{notification.link()});
-  // Another adjacency ID means that a record has superseded the notification.
-  if (edge != kNoEdge && graph.get_edge(edge).is_usable &&
-      graph.get_details(edge).adjacency_id == notification.adjacency_id() && network_.record_failure(edge)) {
-    forward_failure(edge, arrival_link);
-  }
+  return edge != kNoEdge && graph.get_edge(edge).is_usable &&
+                 graph.get_details(edge).adjacency_id == notification.adjacency_id()
+             ? edge
+             : kNoEdge;
+}
+
+wire::FailureNotification FailureNotifier::make_notification(EdgeIndex edge) const {
+  const Graph& graph = network_.get_graph();
+  wire::FailureNotification result;
+  result.set_router(to_integer(graph.get_node(graph.get_edge(edge).from).id));
+  result.set_link(to_integer(graph.get_details(edge).link));
+  result.set_adjacency_id(graph.get_details(edge).adjacency_id);
+  return result;
 }
 
 void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
@@ -57,10 +91,7 @@ void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
       ends.push_back(graph.get_edge(sibling).to);
     }
   }
-  wire::FailureNotification notification;
-  notification.set_router(to_integer(graph.get_node(graph.get_edge(edge).from).id));
-  notification.set_link(to_integer(graph.get_details(edge).link));
-  notification.set_adjacency_id(adjacency_id);
+  const wire::FailureNotification notification = make_notification(edge);
   for (const EdgeIndex own_edge : graph.get_node(network_.get_own_node()).out_edges) {
     const LinkId link = graph.get_details(own_edge).link;
     const NodeIndex neighbor = graph.get_edge(own_edge).to;

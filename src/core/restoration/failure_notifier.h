@@ -13,21 +13,27 @@ class FailureNotifier {
   explicit FailureNotifier(TeDatabase& network) : network_(network) {}
 
   void handle_adjacency_down(LinkId link);
-  void handle_notification(const wire::FailureNotification& notification, LinkId arrival_link);
+  void handle_frame(const wire::Frame& frame, LinkId arrival_link);
 
   [[nodiscard]] bool has_notifications_for(LinkId link) const {
     return !pending_.empty() && pending_.contains(link);
   }
   // Drops the notifications beyond `max_bytes`, since the topology records follow anyway.
   void fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes);
+  // Adds the failures that the database does not show yet, unless `link` has carried them already.
+  void add_known_failures(LinkId link, wire::Frame& frame);
 
  private:
+  // Returns kNoEdge if a record has superseded `notification`.
+  [[nodiscard]] EdgeIndex find_failed_edge(const wire::FailureNotification& notification) const;
+  [[nodiscard]] wire::FailureNotification make_notification(EdgeIndex edge) const;
   void forward_failure(EdgeIndex edge, LinkId arrival_link);
 
   TeDatabase& network_;
   absl::flat_hash_map<LinkId, std::vector<wire::FailureNotification>> pending_;
   // The TED keeps only its latest failures, so it cannot stop a notification from circling.
   absl::flat_hash_map<EdgeIndex, std::uint64_t> forwarded_adjacency_ids_;
+  absl::flat_hash_map<LinkId, std::uint64_t> sent_failure_counts_;
 };
 
 }  // namespace pomona

@@ -12,7 +12,7 @@ namespace pomona {
 namespace {
 
 // A report waits for the end of a burst of changes, but not for the end of steady churn.
-constexpr Duration kQuietTime = std::chrono::milliseconds(400);
+constexpr Duration kQuietTime = std::chrono::milliseconds(250);
 constexpr Duration kMaxReportDelay = std::chrono::milliseconds(1500);
 constexpr Mbps kReportThresholdPercent = 1;
 

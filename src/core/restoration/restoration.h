@@ -5,8 +5,7 @@
 // 3. The downstream router takes the LSP's bypass from the plan of that SRLG, or searches one, and starts a
 //    repair (core/signaling/signaling_repair.cc). A refusal returns to the merge point, which searches again.
 // 4. Without a bypass it releases the suffix, and tells the upstream router. That router then sends a
-// PathErr, as it
-//    does after its timeout, and the head-end signals a new LSP (core/tunnels/setup_engine.h).
+//    PathErr, as it does after its timeout, and the head-end signals a new LSP (core/tunnels/setup_engine.h).
 #pragma once
 
 #include <deque>

@@ -2,10 +2,7 @@
 
 #include <algorithm>
 
-#include "core/restoration/compact_route.h"
-#include "core/restoration/plan_table.h"
 #include "core/restoration/planner_election.h"
-#include "core/signaling/message_codec.h"
 
 namespace pomona {
 namespace {
@@ -13,50 +10,22 @@ namespace {
 using std::chrono::milliseconds;
 
 // Lets the other inventories and the bandwidth records of the same changes arrive.
-constexpr Duration kGatherTime = milliseconds(600);
-constexpr Duration kGatherJitter = milliseconds(200);
+constexpr Duration kGatherTime = milliseconds(200);
+constexpr Duration kGatherJitter = milliseconds(100);
 constexpr Duration kDriftCheckInterval = milliseconds(500);
-constexpr int kMaxPostponementCount = 8;
+constexpr int kMaxPostponementCount = 20;
 // An expansion takes about 0.25 us, so beyond a burst of 0.8 s, planning takes a quarter of a core.
 constexpr std::int64_t kExpansionBurstCount = 3'200'000;
 constexpr Duration kExpansionRefillInterval = std::chrono::microseconds(1);
 // A computation that paused for tokens would be out of date when it ended, so none starts with fewer.
 constexpr std::int64_t kMinStartExpansionCount = kExpansionBurstCount / 2;
-// Searches and plan traffic both grow with the length of the paths. Beyond this many hops in all, a plan
-// costs more than it gains: see the ring in journal/restoration.md.
-constexpr std::size_t kMaxPlanHopCount = 350'000;
 constexpr Mbps kDriftTolerancePercent = 2;
 // A link that can no longer hold its share makes planned setups fail, which is worse than an unplanned
 // tunnel.
 constexpr Mbps kShortfallWeight = 4;
 
-FailureScenario describe_cut(TeDatabase& network, GroupId srlg) {
-  const std::span<const EdgeIndex> edges = network.get_srlg_index().find_edges(srlg);
-  FailureScenario failure{.edges = {edges.begin(), edges.end()}};
-  for (NodeIndex node = 0; node < network.get_graph().get_nodes().size(); ++node) {
-    if (network.get_srlg_index().encloses(srlg, node)) {
-      failure.enclosed_nodes.push_back(node);
-    }
-  }
-  return failure;
-}
-
-void encode_entry(const TeDatabase& network, const PlannedTunnel& tunnel, wire::LinkPlan::Entry& entry) {
-  const Graph& graph = network.get_graph();
-  const EdgeList& edges = tunnel.bypass ? tunnel.bypass->edges : tunnel.planned_edges;
-  entry.set_tunnel(to_integer(tunnel.id));
-  entry.set_route_hash(compute_route_hash(network.make_route(tunnel.current_edges)));
-  encode_compact_route(graph, edges, *entry.mutable_route());
-  if (!edges.empty()) {
-    entry.set_first_router(to_integer(graph.get_node(graph.get_edge(edges.front()).from).id));
-  }
-  if (tunnel.bypass) {
-    const RepairDelays delays = measure_repair(network, tunnel.current_edges, *tunnel.bypass);
-    entry.set_branch_index(tunnel.bypass->branch_index);
-    entry.set_merge_index(tunnel.bypass->merge_index);
-    entry.set_delay_us(static_cast<std::uint32_t>(delays.total.count()));
-    entry.set_suffix_delay_us(static_cast<std::uint32_t>(delays.suffix.count()));
-  }
+Mbps get_drift_tolerance(const PlanResult& result) {
+  return std::max(result.total_mbps * kDriftTolerancePercent / 100, result.largest_mbps);
 }
 
 }  // namespace
@@ -78,9 +47,10 @@ void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inve
   for (const wire::LinkInventory::Tunnel& tunnel : inventory.tunnels()) {
     hop_count += static_cast<std::size_t>(tunnel.route_size());
   }
-  if (plan.inventories.insert_or_assign(key, Inventory{std::move(payload), hop_count}).second) {
-    plan.structure_version.reset();
-  }
+  plan.has_new_link |=
+      plan.inventories
+          .insert_or_assign(key, Inventory{std::make_shared<std::string>(std::move(payload)), hop_count})
+          .second;
   plan.changed_mbps += static_cast<Mbps>(std::min<std::uint64_t>(inventory.changed_mbps(), kMaxMbps));
   schedule_if_drifted(plan);
 }
@@ -103,7 +73,7 @@ void SrlgPlanner::run_due_work() {
 }
 
 void SrlgPlanner::continue_computation() {
-  Plan& plan = plans_.at(computation_srlg_);
+  Plan& plan = plans_.at(computation_->get_srlg());
   if (plan.structure_version != network_.get_graph().get_structure_version()) {
     computation_.reset();  // The next drift check starts it again.
     return;
@@ -113,7 +83,8 @@ void SrlgPlanner::continue_computation() {
   const std::uint64_t expansion_count = network_.get_finder().get_expansion_count() - first_expansion;
   expansion_budget_.take_tokens(context_.now.monotonic, static_cast<std::int64_t>(expansion_count));
   if (is_complete) {
-    finish_computation(plan);
+    ++plan_count_;
+    plan.result = computation_->take_result();
     computation_.reset();
   }
 }
@@ -142,7 +113,7 @@ void SrlgPlanner::schedule_if_drifted(Plan& plan) {
     return;
   }
   const Mbps drift_mbps = measure_drift(plan);
-  if (drift_mbps > plan.drift_tolerance_mbps ||
+  if (drift_mbps > get_drift_tolerance(plan.result) || plan.has_new_link ||
       plan.structure_version != network_.get_graph().get_structure_version()) {
     plan.postponement_count = 0;
     schedule_computation(plan, drift_mbps);
@@ -159,13 +130,17 @@ void SrlgPlanner::schedule_computation(Plan& plan, Mbps drift_mbps) {
 Mbps SrlgPlanner::measure_drift(const Plan& plan) const {
   const Graph& graph = network_.get_graph();
   Mbps drift_mbps = plan.changed_mbps;
-  for (const EdgeAssumption& assumption : plan.assumptions) {
+  if (plan.structure_version != graph.get_structure_version()) {
+    return drift_mbps;
+  }
+  for (const EdgeAssumption& assumption : plan.result.assumptions) {
     const Edge& edge = graph.get_edge(assumption.edge);
     const Mbps free_mbps = edge.is_usable ? edge.free_mbps : 0;
     const Mbps expected_mbps = std::min(assumption.added_mbps, assumption.free_mbps);
     drift_mbps += kShortfallWeight * std::max<Mbps>(0, expected_mbps - free_mbps);
     // New room matters only where the plan left tunnels out, on a link that it filled.
-    if (plan.has_unplaced_tunnels && Mbps{assumption.added_mbps} * 10 > Mbps{assumption.free_mbps} * 9) {
+    if (plan.result.has_unplaced_tunnels &&
+        Mbps{assumption.added_mbps} * 10 > Mbps{assumption.free_mbps} * 9) {
       drift_mbps += std::max<Mbps>(0, free_mbps - assumption.free_mbps);
     }
   }
@@ -176,7 +151,7 @@ Mbps SrlgPlanner::measure_drift(const Plan& plan) const {
 void SrlgPlanner::handle_due_plan(GroupId srlg, Plan& plan) {
   const Mbps drift_mbps = measure_drift(plan);
   const Mbps recent_drift_mbps = std::abs(drift_mbps - plan.scheduled_drift_mbps);
-  if (recent_drift_mbps > std::max(plan.drift_tolerance_mbps, drift_mbps / 10) &&
+  if (recent_drift_mbps > std::max(get_drift_tolerance(plan.result), drift_mbps / 10) &&
       ++plan.postponement_count <= kMaxPostponementCount) {
     schedule_computation(plan, drift_mbps);
   } else {
@@ -190,94 +165,14 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
     const EdgeList edges = network_.resolve_route(entry.first.first, {entry.first.second});
     return edges.empty() || !graph.get_edge(edges.front()).is_usable;
   });
-  std::size_t hop_count = 0;
-  for (const auto& [key, inventory] : plan.inventories) {
-    hop_count += inventory.hop_count;
-  }
-  std::vector<PlannedTunnel> tunnels;  // An empty plan withdraws the old one.
-  if (hop_count <= kMaxPlanHopCount) {
-    for (const auto& [key, inventory] : plan.inventories) {
-      append_tunnels(inventory.payload, tunnels);
-    }
-  }
   plan.due_time = kNever;
   plan.computation_budget.take_tokens(context_.now.monotonic, 1);
-  plan.structure_version = graph.get_structure_version();
+  if (std::exchange(plan.structure_version, graph.get_structure_version()) != graph.get_structure_version()) {
+    plan.result = {};
+  }
   plan.changed_mbps = 0;
-  plan.assumptions.clear();
-  computation_srlg_ = srlg;
-  computation_.emplace(graph, network_.get_finder(), describe_cut(network_, srlg), std::move(tunnels));
-}
-
-void SrlgPlanner::append_tunnels(const std::string& payload, std::vector<PlannedTunnel>& tunnels) const {
-  const Graph& graph = network_.get_graph();
-  wire::PlanPayload decoded;
-  decoded.ParseFromString(payload);
-  for (const wire::LinkInventory::Tunnel& tunnel : decoded.inventory().tunnels()) {
-    const RouterId head_end{tunnel.head_end()};
-    EdgeList edges = decode_compact_route(graph, graph.find_node(head_end), tunnel.route());
-    if (!edges.empty() && tunnel.bandwidth_mbps() <= kMaxMbps && tunnel.priority() <= kLowestPriority) {
-      tunnels.push_back(
-          {.id = TunnelId{tunnel.tunnel()},
-           .head_end = head_end,
-           .bandwidth_mbps = tunnel.bandwidth_mbps(),
-           .priority = tunnel.priority(),
-           .is_head_end_routed = tunnel.is_head_end_routed(),
-           .constraints = tunnel.has_constraints() ? decode_constraints(tunnel.constraints()) : nullptr,
-           .current_edges = std::move(edges)});
-    }
-  }
-}
-
-void SrlgPlanner::finish_computation(Plan& plan) {
-  ++plan_count_;
-  plan.assumptions = computation_->list_assumptions();
-  plan.has_unplaced_tunnels = std::ranges::any_of(computation_->get_tunnels(), &PlannedTunnel::is_unplaced);
-  Mbps total_mbps = 0;
-  Mbps largest_mbps = 0;
-  for (const PlannedTunnel& tunnel : computation_->get_tunnels()) {
-    total_mbps += tunnel.bandwidth_mbps;
-    largest_mbps = std::max(largest_mbps, tunnel.bandwidth_mbps);
-  }
-  Mbps least_residual_mbps = total_mbps + largest_mbps;
-  for (const EdgeAssumption& assumption : plan.assumptions) {
-    const Mbps residual_mbps = assumption.free_mbps - assumption.added_mbps;
-    least_residual_mbps = std::min(least_residual_mbps, residual_mbps);
-  }
-  plan.drift_tolerance_mbps =
-      std::max({total_mbps * kDriftTolerancePercent / 100, largest_mbps, least_residual_mbps});
-  send_link_plans(plan);
-}
-
-void SrlgPlanner::send_link_plans(const Plan& plan) {
-  const Graph& graph = network_.get_graph();
-  wire::PlanPayload common;
-  common.set_srlg(to_integer(computation_srlg_));
-  for (const EdgeAssumption& assumption : plan.assumptions) {
-    if (2 * Mbps{assumption.added_mbps} > assumption.free_mbps) {
-      wire::LinkPlan::Residual& residual = *common.mutable_plan()->add_residuals();
-      residual.set_owner(to_integer(graph.get_node(graph.get_edge(assumption.edge).from).id));
-      residual.set_link(to_integer(graph.get_details(assumption.edge).link));
-      residual.set_free_mbps(std::max(0, assumption.free_mbps - assumption.added_mbps));
-    }
-  }
-  std::map<EdgeIndex, wire::PlanPayload> payloads;  // By the direction on which the LSPs arrive.
-  for (const auto& [key, inventory] : plan.inventories) {
-    const EdgeIndex edge = graph.find_edge(graph.find_node(key.first), key.second);
-    if (edge != kNoEdge && graph.get_edge(edge).reverse != kNoEdge) {
-      (payloads[graph.get_edge(edge).reverse] = common).mutable_plan()->set_link(to_integer(key.second));
-    }
-  }
-  for (const PlannedTunnel& tunnel : computation_->get_tunnels()) {
-    for (const EdgeIndex edge : tunnel.current_edges) {
-      if (const auto payload = payloads.find(edge); payload != payloads.end() && !tunnel.is_head_end_routed) {
-        encode_entry(network_, tunnel, *payload->second.mutable_plan()->add_entries());
-      }
-    }
-  }
-  for (const auto& [edge, payload] : payloads) {
-    forwarder_.send_payload(graph.get_node(graph.get_edge(edge).to).id, payload);
-  }
+  plan.has_new_link = false;
+  computation_.emplace(network_, forwarder_, srlg, plan.inventories, std::exchange(plan.result, {}));
 }
 
 }  // namespace pomona

@@ -2,9 +2,7 @@
 // plan is computed again when its tunnels, or the free bandwidth that it counts on, have drifted.
 #pragma once
 
-#include "core/feedback/te_database.h"
-#include "core/placement/placement.h"
-#include "core/restoration/plan_forwarder.h"
+#include "core/restoration/plan_computation.h"
 #include "core/restoration/token_bucket.h"
 
 namespace pomona {
@@ -21,13 +19,8 @@ class SrlgPlanner {
   [[nodiscard]] std::uint64_t get_plan_count() const { return plan_count_; }
 
  private:
-  struct Inventory {
-    std::string payload;        // Kept encoded, which takes a third of the memory.
-    std::size_t hop_count = 0;  // Of all its tunnels.
-  };
-
   struct Plan {
-    std::map<std::pair<RouterId, LinkId>, Inventory> inventories;
+    Inventories inventories;
     Mbps changed_mbps = 0;  // Of the tunnels that came or went since the last computation.
 
     // When to compute, unless the drift has kept growing since `scheduled_drift_mbps`.
@@ -35,13 +28,11 @@ class SrlgPlanner {
     Mbps scheduled_drift_mbps = 0;
     int postponement_count = 0;
     // A cut and its repair are followed closely, and heavy churn costs a bounded share of the CPU.
-    TokenBucket computation_budget{5, std::chrono::seconds(15)};
+    TokenBucket computation_budget{5, std::chrono::seconds(2)};
 
-    // The results of the last computation.
-    std::optional<std::uint64_t> structure_version;
-    Mbps drift_tolerance_mbps = 0;
-    bool has_unplaced_tunnels = false;
-    std::vector<EdgeAssumption> assumptions;
+    std::optional<std::uint64_t> structure_version;  // Of the graph to which `result` refers.
+    bool has_new_link = false;
+    PlanResult result;
   };
 
   void continue_computation();
@@ -51,16 +42,12 @@ class SrlgPlanner {
   [[nodiscard]] Mbps measure_drift(const Plan& plan) const;
   void handle_due_plan(GroupId srlg, Plan& plan);
   void start_computation(GroupId srlg, Plan& plan);
-  void append_tunnels(const std::string& payload, std::vector<PlannedTunnel>& tunnels) const;
-  void finish_computation(Plan& plan);
-  void send_link_plans(const Plan& plan);
 
   Context& context_;
   TeDatabase& network_;
   PlanForwarder& forwarder_;
   std::map<GroupId, Plan> plans_;
-  std::optional<Placement> computation_;
-  GroupId computation_srlg_{};
+  std::optional<PlanComputation> computation_;
   TokenBucket expansion_budget_;  // For the searches of all plans.
   TimePoint next_drift_check_;
   std::uint64_t plan_count_ = 0;

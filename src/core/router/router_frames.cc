@@ -79,15 +79,16 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
   } else if (link_state.handle_frame(link, *frame, arrival_time)) {
     propagate_changes();  // A detour must know the failures that this frame reports.
     signaling.get_evidence().set_timing(link, link_state.get_timing(link));
-    for (const wire::FailureNotification& notification : frame->failures()) {
-      restoration.get_notifier().handle_notification(notification, link);
-    }
+    restoration.get_notifier().handle_frame(*frame, link);
     if (frame->has_scarcity_reports() && reports.handle_reports(frame->scarcity_reports())) {
       head_end.handle_bandwidth_improved();
     }
     if (frame->has_signaling()) {
       signaling.handle_batch(link, frame->signaling());
       planning.handle_hops_changed();
+      if (!frame->signaling().repair_resvs().empty()) {
+        network.record_repair();
+      }
     }
     receive_ages(link, *frame);
     for (wire::PlanMessage& message : *frame->mutable_plan_messages()) {
@@ -172,6 +173,9 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
     }
     const std::size_t max_bytes = get_remaining_bytes(budgets.signaling_bytes, *frame);
     signaling.fill_batch(link, *frame->mutable_signaling(), max_bytes);
+    if (!frame->signaling().splices().empty() || !frame->signaling().repair_errors().empty()) {
+      restoration.get_notifier().add_known_failures(link, *frame);
+    }
   } else if (has_payload) {
     planning.get_forwarder().fill_frame(link, *frame, get_remaining_bytes(budgets.plan_bytes, *frame));
   }

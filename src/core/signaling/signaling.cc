@@ -229,10 +229,16 @@ tl::expected<Admission, ReasonCode> Signaling::reserve_next_link(const PathMessa
     return tl::unexpected(ReasonCode::kLinkDown);
   }
   auto admission = ledger_.reserve(link, make_reserve_request(path, path.victims.size()));
-  if (!admission && std::ranges::count(refusing_links_, link) == 0) {
-    refusing_links_.push_back(link);
+  if (!admission) {
+    record_refusal(link);
   }
   return admission;
+}
+
+void Signaling::record_refusal(LinkId link) {
+  if (std::ranges::count(refusing_links_, link) == 0) {
+    refusing_links_.push_back(link);
+  }
 }
 
 void Signaling::handle_message(ResvMessage resv, LinkId link) {

@@ -124,6 +124,7 @@ class Signaling {
   [[nodiscard]] tl::expected<Admission, ReasonCode> reserve_next_link(const PathMessage& path);
   [[nodiscard]] static ReserveRequest make_reserve_request(const PathMessage& path,
                                                            std::size_t upstream_victim_count);
+  void record_refusal(LinkId link);
   [[nodiscard]] bool must_wait(const PathMessage& path) const;
   void record_claim(Hop& hop);
   void preempt_victims(Hop& hop, ResvMessage resv);

@@ -226,6 +226,7 @@ bool Signaling::admit_repair(const PathMessage& path, const wire::RepairResv& re
   request.mode = ReserveMode::kUnreservedOnly;
   const bool is_admitted = ledger_.reserve(link, request).has_value();
   if (!is_admitted) {
+    record_refusal(link);
     refuse_repair(resv, link, ReasonCode::kInsufficientBandwidth, link);
   }
   return is_admitted;

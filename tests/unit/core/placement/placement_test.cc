@@ -67,6 +67,17 @@ TEST_F(PlacementTest, PlanServesHigherPrioritiesFirstAndFillsTheMargin) {
               ElementsAre(Pair(600, "far"), Pair(900, "none"), Pair(1000, "near")));
 }
 
+TEST_F(PlacementTest, TunnelsBehindAFullCutNeedNoSearch) {
+  std::map<Mbps, Priority> priorities_by_bandwidth;
+  for (Mbps bandwidth_mbps = 600; bandwidth_mbps < 700; ++bandwidth_mbps) {
+    priorities_by_bandwidth[bandwidth_mbps] = kLowestPriority;
+  }
+
+  EXPECT_THAT(compute_plan(priorities_by_bandwidth),
+              testing::IsSupersetOf({Pair(600, "near"), Pair(601, "far"), Pair(602, "none")}));
+  EXPECT_LT(finder.get_search_count(), 10);
+}
+
 TEST_F(PlacementTest, PlanUnderShortageRestoresTheMostTunnels) {
   EXPECT_THAT(compute_plan({{950, 7}, {940, 7}, {310, 7}, {300, 7}, {290, 7}}),
               ElementsAre(Pair(290, "near"), Pair(300, "near"), Pair(310, "near"), Pair(940, "far"),

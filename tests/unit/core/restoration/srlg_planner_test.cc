@@ -37,7 +37,7 @@ class SrlgPlannerTest : public testing::Test {
   void SetUp() override { ASSERT_EQ(elect_planner(network, srlg), make_router_id(settings.name)); }
 
   // Reports `tunnel_count` tunnels from r0 that cross `hop_count` links, and lets the plan become due.
-  void report_tunnels(std::uint64_t tunnel_count, int hop_count) {
+  void report_tunnels(std::uint64_t tunnel_count, int hop_count, std::string_view reporter = "r0") {
     Route route;
     for (int index = 0; index < hop_count; ++index) {
       route.push_back(make_link_id(fmt::format("link{}", index)));
@@ -49,7 +49,7 @@ class SrlgPlannerTest : public testing::Test {
 
     wire::PlanPayload payload;
     wire::LinkInventory& inventory = *payload.mutable_inventory();
-    inventory.set_owner(tunnel.head_end());
+    inventory.set_owner(to_integer(make_router_id(reporter)));
     inventory.set_link(to_integer(route.front()));
     inventory.set_changed_mbps(kMaxMbps);
     for (std::uint64_t id = 0; id < tunnel_count; ++id) {
@@ -86,6 +86,16 @@ TEST_F(SrlgPlannerTest, SmallPlanRunsWithoutAPause) {
 
   EXPECT_EQ(complete_plan(), Duration{});
   EXPECT_EQ(network.get_finder().get_search_count(), 1000 + kReplySearchCount);
+}
+
+TEST_F(SrlgPlannerTest, NextPlanSearchesOnlyForTheNewTunnels) {
+  report_tunnels(1000, 1, "r1");
+  complete_plan();
+
+  report_tunnels(1050, 1, "r1");
+  complete_plan();
+
+  EXPECT_EQ(network.get_finder().get_search_count(), 1050);
 }
 
 TEST_F(SrlgPlannerTest, SearchesBeyondTheBurstArePaced) {
