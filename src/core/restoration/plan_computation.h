@@ -10,13 +10,13 @@
 
 namespace pomona {
 
-struct Inventory {
+struct EncodedInventory {
   std::shared_ptr<const std::string> payload;  // A PlanPayload. Encoded, it takes a third of the memory.
   std::size_t hop_count = 0;                   // Of all its tunnels.
 };
 
 // By the router that receives on the link.
-using Inventories = std::map<std::pair<RouterId, LinkId>, Inventory>;
+using Inventories = std::map<std::pair<RouterId, LinkId>, EncodedInventory>;
 
 // What a computation leaves for the next one. It is valid while the graph's structure stays the same.
 struct PlanResult {

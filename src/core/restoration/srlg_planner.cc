@@ -49,7 +49,8 @@ void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inve
   }
   plan.has_new_link |=
       plan.inventories
-          .insert_or_assign(key, Inventory{std::make_shared<std::string>(std::move(payload)), hop_count})
+          .insert_or_assign(key,
+                            EncodedInventory{std::make_shared<std::string>(std::move(payload)), hop_count})
           .second;
   plan.changed_mbps += static_cast<Mbps>(std::min<std::uint64_t>(inventory.changed_mbps(), kMaxMbps));
   schedule_if_drifted(plan);
