@@ -141,8 +141,8 @@ bool Database::has_own_adjacency() const {
 
 bool Database::is_drain_advertised(DrainId drain) {
   return std::ranges::any_of(advertised_drains_, [&](const auto& entry) {
-    return std::ranges::count(entry.second, drain) > 0 && graph_.get_node(entry.first).id != own_router_ &&
-           is_reachable(entry.first);
+    return std::ranges::binary_search(entry.second, drain) &&
+           graph_.get_node(entry.first).id != own_router_ && is_reachable(entry.first);
   });
 }
 
@@ -153,7 +153,7 @@ bool Database::take_drain_change() {
 
 void Database::set_advertised_drains(NodeIndex node, const std::vector<DrainId>& drains) {
   if (!drains.empty()) {
-    advertised_drains_[node] = drains;
+    std::ranges::sort(advertised_drains_[node] = drains);
   } else if (advertised_drains_.erase(node) == 0) {
     return;
   }

@@ -103,7 +103,7 @@ class Database {
   std::vector<Origin> origins_;
   std::vector<OriginIndex> free_origins_;
   absl::flat_hash_map<RouterId, OriginIndex> origin_indexes_;
-  absl::flat_hash_map<NodeIndex, std::vector<DrainId>> advertised_drains_;  // No list is empty.
+  absl::flat_hash_map<NodeIndex, std::vector<DrainId>> advertised_drains_;  // Sorted, and not empty.
   std::optional<std::uint64_t> drains_routing_version_;  // nullopt after a record with drains has changed.
   UnixTime changed_at_;
   UnixTime routing_changed_at_;

@@ -107,6 +107,22 @@ std::uint64_t compute_layout_hash(const Graph& graph, NodeIndex node) {
   return hash;
 }
 
+std::size_t compute_max_drain_count(const RouterSettings& settings) {
+  // The notice's network ID, generation and epoch, and the tags and lengths of the notice and the drains.
+  constexpr std::size_t kFixedBytes = 96;
+  constexpr std::size_t kBytesPerReplica = 2;
+  TopologyContent largest{.router = settings.name, .is_drained = true};
+  for (const LinkSettings& link : settings.links) {
+    largest.links.push_back({.settings = link, .adjacency_id = 1, .is_drained = true, .is_unstable = true});
+    largest.links.back().settings.reservable_mbps = kMaxMbps;
+  }
+  std::size_t byte_count = encode_topology(largest).size() + kFixedBytes;
+  for (const std::string& replica : settings.replicas) {
+    byte_count += kBytesPerReplica + replica.size();
+  }
+  return (kMaxTopologyRecordBytes - std::min(byte_count, kMaxTopologyRecordBytes)) / sizeof(DrainId);
+}
+
 std::string encode_topology(const TopologyContent& content) {
   wire::TopologyRecord message;
   message.set_router(content.router);

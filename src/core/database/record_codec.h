@@ -38,6 +38,9 @@ std::uint64_t compute_content_hash(std::string_view body);
 // Identifies the links of `node` and their order.
 std::uint64_t compute_layout_hash(const Graph& graph, NodeIndex node);
 
+// The number of drains that fit in the topology record of `settings`, whatever the state of its links.
+std::size_t compute_max_drain_count(const RouterSettings& settings);
+
 std::string encode_topology(const TopologyContent& content);
 std::string encode_bandwidth(const BandwidthContent& content);
 

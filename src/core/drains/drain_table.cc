@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "core/database/record_codec.h"
+
 namespace pomona {
 namespace {
 
@@ -42,7 +44,8 @@ DrainTable::DrainTable(Context& context, const RouterSettings& settings, Request
   load_drains();
 }
 
-void DrainTable::submit_command(RequestId request, const SetDrain& command) {
+void DrainTable::submit_command(RequestId request, const SetDrain& command,
+                                const RouterSettings& next_settings) {
   const Drain& drain = command.drain;
   // A saved drain can be cleared even after its link has left the configuration.
   if (!concerns_router(drain, settings_) && !drains_.contains(drain)) {
@@ -51,11 +54,57 @@ void DrainTable::submit_command(RequestId request, const SetDrain& command) {
                                                               get_enum_name(drain.kind), drain.name)));
   } else if (auto error = log_.find_write_error()) {
     context_.send_reply(request, tl::unexpected(std::move(*error)));
+  } else if (auto limit_error = find_limit_error(command, next_settings)) {
+    context_.send_reply(request, tl::unexpected(std::move(*limit_error)));
   } else {
     const auto value = command.is_drained ? std::optional(make_value(drain)) : std::nullopt;
     pending_commands_.push_back({log_.append(make_key(drain), value), request,
-                                 context_.now.monotonic + settings_.timers.request_timeout});
+                                 context_.now.monotonic + settings_.timers.request_timeout, command});
   }
+}
+
+std::optional<CommandError> DrainTable::find_limit_error(const SetDrain& command,
+                                                         const RouterSettings& next_settings) const {
+  if (!command.is_drained || !needs_advertising(command.drain) || drains_.contains(command.drain)) {
+    return std::nullopt;
+  }
+  const std::size_t max_count =
+      std::min(compute_max_drain_count(settings_), compute_max_drain_count(next_settings));
+  if (count_advertised_drains({command.drain}) <= max_count) {
+    return std::nullopt;
+  }
+  return CommandError{
+      ErrorCode::kLimitExceeded,
+      fmt::format("beside its links and groups, the topology record of {} holds only {} drains of "
+                  "SRLGs and neighbors; clear one, or drain the links by name",
+                  settings_.name, max_count)};
+}
+
+std::optional<CommandError> DrainTable::find_reconfigure_error(const RouterSettings& new_settings) const {
+  const std::size_t drain_count = count_advertised_drains();
+  const std::size_t max_count = compute_max_drain_count(new_settings);
+  if (max_count >= std::min(drain_count, compute_max_drain_count(settings_))) {
+    return std::nullopt;
+  }
+  return CommandError{
+      ErrorCode::kLimitExceeded,
+      fmt::format("beside these links and groups, the topology record of {} holds only {} of its "
+                  "{} drains of SRLGs and neighbors; clear drains, or shorten the names",
+                  settings_.name, max_count, drain_count)};
+}
+
+bool DrainTable::needs_advertising(const Drain& drain) const {
+  return drain.kind == DrainKind::kSrlg || (drain.kind == DrainKind::kRouter && drain.name != settings_.name);
+}
+
+std::size_t DrainTable::count_advertised_drains(std::set<Drain> added_drains) const {
+  for (const PendingCommand& pending : pending_commands_) {
+    if (pending.command.is_drained) {
+      added_drains.insert(pending.command.drain);
+    }
+  }
+  added_drains.insert(drains_.begin(), drains_.end());
+  return std::ranges::count_if(added_drains, [this](const Drain& drain) { return needs_advertising(drain); });
 }
 
 void DrainTable::load_drains() {
@@ -118,8 +167,7 @@ void DrainTable::adopt_drains(const std::function<bool(DrainId)>& is_advertised)
 std::vector<DrainId> DrainTable::list_advertised_drains() const {
   std::vector<DrainId> ids;
   for (const Drain& drain : drains_) {
-    if (drain.kind == DrainKind::kSrlg ||
-        (drain.kind == DrainKind::kRouter && drain.name != settings_.name)) {
+    if (needs_advertising(drain)) {
       ids.push_back(make_drain_id(drain));
     }
   }

@@ -18,8 +18,11 @@ class DrainTable {
  public:
   DrainTable(Context& context, const RouterSettings& settings, RequestLog& log);
 
-  // Requires that the request log is ready.
-  void submit_command(RequestId request, const SetDrain& command);
+  // Requires that the request log is ready. `next_settings` are those of a running reload, or the present
+  // ones.
+  void submit_command(RequestId request, const SetDrain& command, const RouterSettings& next_settings);
+  // Returns an error if `new_settings` would take the space of a drain in the topology record.
+  [[nodiscard]] std::optional<CommandError> find_reconfigure_error(const RouterSettings& new_settings) const;
   // Reads the drains from the request log.
   void load_drains();
   // Answers the commands that were committed or timed out. Returns whether one was committed.
@@ -40,8 +43,15 @@ class DrainTable {
     std::uint64_t index;
     RequestId request;
     TimePoint deadline;  // kNever once the client has its reply.
+    SetDrain command;
   };
 
+  // Whether the topology record lists `drain` once it is saved.
+  [[nodiscard]] bool needs_advertising(const Drain& drain) const;
+  // Counts those that are saved or wait for their commit, and `added_drains`.
+  [[nodiscard]] std::size_t count_advertised_drains(std::set<Drain> added_drains = {}) const;
+  [[nodiscard]] std::optional<CommandError> find_limit_error(const SetDrain& command,
+                                                             const RouterSettings& next_settings) const;
   [[nodiscard]] bool is_in_force(const Drain& drain) const;
   [[nodiscard]] bool is_renamed_drain(const LinkSettings& link) const;
   [[nodiscard]] std::string make_value(const Drain& drain) const;

@@ -1,5 +1,7 @@
 #include "core/link_state/originator.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -28,6 +30,7 @@ Originator::Originator(Context& context, const StoredState& stored_state, LocalL
 void Originator::reconfigure(const RouterSettings& settings) {
   timers_ = settings.timers;
   topology_.router = settings.name;
+  max_drain_count_ = compute_max_drain_count(settings);
   topology_.links.clear();
   for (const LinkSettings& link : settings.links) {
     topology_.links.push_back({.settings = link});
@@ -39,9 +42,9 @@ void Originator::reconfigure(const RouterSettings& settings) {
 void Originator::set_drain_state(bool is_router_drained, const std::set<LinkId>& drained_links,
                                  const std::vector<DrainId>& saved_drains) {
   if (is_router_drained != topology_.is_drained || drained_links != drained_links_ ||
-      saved_drains != topology_.drains) {
+      saved_drains != saved_drains_) {
     topology_.is_drained = is_router_drained;
-    topology_.drains = saved_drains;
+    saved_drains_ = saved_drains;
     drained_links_ = drained_links;
     update_topology();
   }
@@ -161,10 +164,34 @@ void Originator::update_topology() {
     link.is_unstable = context_.now.monotonic < stable_time;
     penalty_ends_at_ = std::min(penalty_ends_at_, link.is_unstable ? stable_time : kNever);
   }
-  const std::string body = encode_topology(topology_);
+  const std::string body = make_topology_body();
   if (body != get_own_record(RecordKind::kTopology).body || is_replacement_due(RecordKind::kTopology)) {
     originate_record(RecordKind::kTopology, body);
   }
+}
+
+// No drain or reload may overflow the record, but a start with a changed file cannot be refused.
+std::string Originator::make_topology_body() {
+  topology_.drains = saved_drains_;
+  topology_.drains.resize(std::min(saved_drains_.size(), max_drain_count_));
+  std::string body = encode_topology(topology_);
+  const bool omits_notice = body.size() > kMaxTopologyRecordBytes;
+  if (omits_notice) {
+    TopologyContent content = topology_;
+    content.replica_set_notice.clear();
+    body = encode_topology(content);
+  }
+  const std::size_t omitted_count = saved_drains_.size() - topology_.drains.size();
+  const bool is_truncated = omits_notice || omitted_count > 0;
+  if (!std::exchange(is_topology_truncated_, is_truncated) && is_truncated) {
+    context_.raise_alarm(
+        "record_truncated",
+        fmt::format(
+            "the topology record exceeds {} bytes, so other routers are not told of {} saved drains{}; "
+            "shorten the names of links and groups, or clear drains",
+            kMaxTopologyRecordBytes, omitted_count, omits_notice ? " or of the replica set" : ""));
+  }
+  return body;
 }
 
 void Originator::update_bandwidth() {

@@ -48,6 +48,8 @@ class Originator {
   // These originate a record only if its content changed, or if it must replace a conflicting one.
   void update_topology();
   void update_bandwidth();
+  // Omits the drains and the notice that exceed kMaxTopologyRecordBytes.
+  [[nodiscard]] std::string make_topology_body();
   [[nodiscard]] BandwidthContent make_bandwidth_content() const;
   [[nodiscard]] bool is_advertised(const BandwidthContent& content) const;
   void originate_record(RecordKind kind, const std::string& body);
@@ -64,6 +66,9 @@ class Originator {
   Timers timers_;
   TopologyContent topology_;
   std::set<LinkId> drained_links_;
+  std::vector<DrainId> saved_drains_;
+  std::size_t max_drain_count_ = 0;
+  bool is_topology_truncated_ = false;
   PerKind<TimePoint> replace_at_{kNever, kNever};
   std::uint64_t record_count_ = 0;
 

@@ -81,9 +81,13 @@ void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
   }
   SrlgIndex& index = network_.get_srlg_index();
   absl::InlinedVector<NodeIndex, 64> ends;
+  std::vector<bool> is_end(graph.get_nodes().size());
   for (const GroupId srlg : graph.get_srlgs(edge)) {
     for (const EdgeIndex member : graph.find_srlg_edges(srlg)) {
-      ends.push_back(graph.get_edge(member).from);
+      if (const NodeIndex end = graph.get_edge(member).from; !is_end[end]) {
+        is_end[end] = true;
+        ends.push_back(end);
+      }
     }
   }
   if (ends.empty()) {

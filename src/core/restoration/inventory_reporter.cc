@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kQuietTime = std::chrono::milliseconds(250);
 constexpr Duration kMaxReportDelay = std::chrono::milliseconds(1500);
 constexpr Mbps kReportThresholdPercent = 1;
+constexpr std::size_t kEdgesPerWorkUnit = 32;
 
 void encode_tunnels(const TeDatabase& network, std::vector<const PathMessage*> paths,
                     wire::LinkInventory& inventory) {
@@ -53,28 +54,77 @@ void InventoryReporter::schedule_check() {
 }
 
 TimePoint InventoryReporter::get_next_deadline() const {
+  if (is_checking()) {
+    return context_.now.monotonic;
+  }
   return first_change_ == kNever ? kNever
                                  : std::min(last_change_ + kQuietTime, first_change_ + kMaxReportDelay);
 }
 
 void InventoryReporter::run_due_work() {
-  if (get_next_deadline() > context_.now.monotonic) {
+  if (!is_checking() && get_next_deadline() <= context_.now.monotonic) {
+    start_check();
+  }
+  for (WorkShare share(context_.budget); is_checking() && share.take_step();) {
+    if (unsent_srlgs_.empty()) {
+      check_next_link();
+    } else {
+      send_next_inventory();
+    }
+  }
+}
+
+bool InventoryReporter::is_reported(EdgeIndex edge) const {
+  return edge != kNoEdge && network_.get_graph().get_edge(edge).is_usable &&
+         !network_.get_srlg_index().list_srlgs(edge).empty();
+}
+
+void InventoryReporter::start_check() {
+  first_change_ = kNever;
+  const Graph& graph = network_.get_graph();
+  for (const EdgeIndex edge : graph.get_node(network_.get_own_node()).out_edges) {
+    if (is_reported(edge)) {
+      unchecked_links_.try_emplace(graph.get_details(edge).link);
+    }
+  }
+  std::erase_if(reports_, [this](const auto& entry) { return !unchecked_links_.contains(entry.first); });
+  for (std::size_t slot = 0; const Hop& hop : hops_.get_slots()) {
+    if (const auto link = unchecked_links_.find(hop.in_link); link != unchecked_links_.end()) {
+      link->second.push_back(slot);
+    }
+    ++slot;
+  }
+}
+
+// Whatever has changed since start_check has scheduled another check.
+void InventoryReporter::check_next_link() {
+  const auto entry = unchecked_links_.extract(unchecked_links_.begin());
+  const LinkId link = entry.key();
+  const EdgeIndex edge = network_.get_graph().find_edge(network_.get_own_node(), link);
+  if (!is_reported(edge)) {
+    reports_.erase(link);
     return;
   }
-  first_change_ = kNever;
-  std::map<LinkId, std::vector<const PathMessage*>> paths_by_link;
-  for (const Hop& hop : hops_.get_slots()) {
-    if (hop.phase == HopPhase::kEstablished) {
-      paths_by_link[hop.in_link].push_back(&hop.path);
+  std::vector<const PathMessage*> paths;
+  for (const std::size_t slot : entry.mapped()) {
+    if (const Hop& hop = hops_.get_slots()[slot];
+        hop.phase == HopPhase::kEstablished && hop.in_link == link) {
+      paths.push_back(&hop.path);
     }
   }
-  const Graph& graph = network_.get_graph();
-  std::map<LinkId, LinkReport> old_reports = std::exchange(reports_, {});
-  for (const EdgeIndex edge : graph.get_node(network_.get_own_node()).out_edges) {
-    if (graph.get_edge(edge).is_usable && !network_.get_srlg_index().list_srlgs(edge).empty()) {
-      const LinkId link = graph.get_details(edge).link;
-      check_link(edge, std::move(paths_by_link[link]), reports_[link] = std::move(old_reports[link]));
-    }
+  check_link(edge, std::move(paths), reports_[link]);
+}
+
+void InventoryReporter::send_next_inventory() {
+  const GroupId srlg = unsent_srlgs_.back();
+  unsent_srlgs_.pop_back();
+  if (const std::optional<RouterId> planner = elect_planner(network_, srlg)) {
+    unsent_payload_.set_srlg(to_integer(srlg));
+    forwarder_.send_payload(*planner, unsent_payload_);
+    context_.budget.charge(unsent_payload_.inventory().tunnels_size());
+  }
+  if (unsent_srlgs_.empty()) {
+    unsent_payload_.clear_inventory();
   }
 }
 
@@ -102,6 +152,7 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   std::map<GroupId, std::uint64_t> planner_identities;
   for (const GroupId srlg : srlgs) {
     planner_identities[srlg] = get_identity(*elect_planner(network_, srlg), srlg);
+    context_.budget.charge(network_.get_srlg_index().find_edges(srlg).size() / kEdgesPerWorkUnit);
   }
   if (changed_mbps * 100 <= total_mbps * kReportThresholdPercent &&
       (lsps.empty() || planner_identities == report.planner_identities)) {
@@ -109,24 +160,20 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   }
   report = {std::move(lsps), std::move(planner_identities)};
 
-  wire::PlanPayload payload;
-  wire::LinkInventory& inventory = *payload.mutable_inventory();
+  wire::LinkInventory& inventory = *unsent_payload_.mutable_inventory();
   inventory.set_owner(to_integer(graph.get_node(network_.get_own_node()).id));
   inventory.set_link(to_integer(graph.get_details(edge).link));
   inventory.set_changed_mbps(static_cast<std::uint64_t>(changed_mbps));
   encode_tunnels(network_, std::move(paths), inventory);
-  for (const GroupId srlg : srlgs) {
-    payload.set_srlg(to_integer(srlg));
-    forwarder_.send_payload(*elect_planner(network_, srlg), payload);
-  }
+  unsent_srlgs_ = srlgs;
 }
 
 // A restart renews a planner's adjacencies, so their IDs tell when it has lost the inventories.
 std::uint64_t InventoryReporter::get_identity(RouterId planner, GroupId srlg) const {
   const Graph& graph = network_.get_graph();
   std::uint64_t identity = to_integer(planner);
-  for (const EdgeIndex edge : graph.get_node(graph.find_node(planner)).out_edges) {
-    if (std::ranges::count(network_.get_srlg_index().list_srlgs(edge), srlg) > 0) {
+  for (const EdgeIndex edge : network_.get_srlg_index().find_edges(srlg)) {
+    if (graph.get_node(graph.get_edge(edge).from).id == planner) {
       identity += graph.get_details(edge).adjacency_id;
     }
   }

@@ -29,7 +29,13 @@ class InventoryReporter {
     std::map<GroupId, std::uint64_t> planner_identities;
   };
 
+  void start_check();
+  void check_next_link();
+  void send_next_inventory();
+  // Leaves the link's inventory in `unsent_payload_` if it must be reported.
   void check_link(EdgeIndex edge, std::vector<const PathMessage*> paths, LinkReport& report);
+  [[nodiscard]] bool is_reported(EdgeIndex edge) const;
+  [[nodiscard]] bool is_checking() const { return !unchecked_links_.empty() || !unsent_srlgs_.empty(); }
   [[nodiscard]] std::uint64_t get_identity(RouterId planner, GroupId srlg) const;
 
   Context& context_;
@@ -37,6 +43,10 @@ class InventoryReporter {
   const HopTable& hops_;
   PlanForwarder& forwarder_;
   std::map<LinkId, LinkReport> reports_;
+  // A check takes several slices. These are its remaining links, each with the slots of its hops.
+  std::map<LinkId, std::vector<std::size_t>> unchecked_links_;
+  wire::PlanPayload unsent_payload_;
+  SrlgList unsent_srlgs_;  // Those whose planners still lack `unsent_payload_`.
   TimePoint first_change_ = kNever;
   TimePoint last_change_;
 };

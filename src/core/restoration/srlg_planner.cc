@@ -14,6 +14,7 @@ constexpr Duration kGatherTime = milliseconds(200);
 constexpr Duration kGatherJitter = milliseconds(100);
 constexpr Duration kDriftCheckInterval = milliseconds(500);
 constexpr int kMaxPostponementCount = 20;
+constexpr std::size_t kPlansPerWorkUnit = 16;
 // An expansion takes about 0.25 us, so beyond a burst of 0.8 s, planning takes a quarter of a core.
 constexpr std::int64_t kExpansionBurstCount = 3'200'000;
 constexpr Duration kExpansionRefillInterval = std::chrono::microseconds(1);
@@ -63,7 +64,9 @@ void SrlgPlanner::run_due_work() {
     next_drift_check_ = now + kDriftCheckInterval;
     check_plans();
   }
-  while (!computation_ && get_next_deadline() <= now) {
+  // Finding the next due plan reads all plans.
+  for (WorkShare share(context_.budget, plans_.size() / kPlansPerWorkUnit);
+       !computation_ && get_next_deadline() <= now && share.take_step();) {
     auto& [srlg, plan] =
         *std::ranges::min_element(plans_, {}, [](const auto& entry) { return entry.second.due_time; });
     handle_due_plan(srlg, plan);

@@ -34,7 +34,10 @@ void Router::Modules::execute_command(RequestId request, Command command) {
                    context.send_reply(request, Done{});
                  },
                  [&](SetLoads& loads) { context.send_reply(request, congestion.set_loads(loads)); },
-                 [&](SetDrain& drain) { drains.submit_command(request, drain); },
+                 [&](SetDrain& drain) {
+                   drains.submit_command(
+                       request, drain, pending_reconfiguration ? pending_reconfiguration->second : settings);
+                 },
                  [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
                  [&](RecoverRequestLog&) {
                    log.recover_accepting_data_loss();
@@ -52,6 +55,10 @@ void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings ne
     return;
   }
   if (auto error = log.find_reconfigure_error(new_settings)) {
+    context.send_reply(request, tl::unexpected(std::move(*error)));
+    return;
+  }
+  if (auto error = drains.find_reconfigure_error(new_settings)) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }

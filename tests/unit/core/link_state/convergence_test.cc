@@ -395,5 +395,15 @@ INSTANTIATE_TEST_SUITE_P(Policies, RandomFaultTest,
                                          FloodingPolicy::kAllLinks),
                          [](const auto& parameter) { return std::string(get_enum_name(parameter.param)); });
 
+TEST(RecordSizeTest, NoticeThatOverflowsTheRecordIsOmittedWithAnAlarm) {
+  TestNetwork network(TestTopology::make_line(2));
+  network.run_for(1s);
+  network.call_router(0, [](LinkState& link_state) {
+    link_state.set_replica_set_notice(std::string(kMaxTopologyRecordBytes, 'x'));
+  });
+  EXPECT_TRUE(network.run_until_converged(2s));
+  EXPECT_THAT(network.get_router(0).alarms, Contains(Field(&AlarmEvent::code, "record_truncated")));
+}
+
 }  // namespace
 }  // namespace pomona
