@@ -75,15 +75,17 @@ class FrameWalker {
 
   std::string walk_bytes(const Descriptor* type, const std::string& bytes) {
     const std::unique_ptr<Message> message = schema_.create_message(type);
-    if (!message->ParseFromString(bytes)) {
+    // An edit neither causes nor hides a wrong size, for which the simulator blames the sending router.
+    if (!is_valid_frame_size(bytes.size()) || !message->ParseFromString(bytes)) {
       return bytes;
     }
     walk_message(nullptr, *message);
-    // The transport carries no empty frame.
-    return message->ByteSizeLong() > 0 ? message->SerializeAsString() : bytes;
+    return is_valid_frame_size(message->ByteSizeLong()) ? message->SerializeAsString() : bytes;
   }
 
  private:
+  static bool is_valid_frame_size(std::size_t size) { return size > 0 && size <= kMaxFrameBytes; }
+
   void walk_message(const FieldDescriptor* parent, Message& message) {
     std::vector<const FieldDescriptor*> fields;
     message.GetReflection()->ListFields(message, &fields);
