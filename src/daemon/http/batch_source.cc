@@ -24,8 +24,13 @@ struct BatchEntry {
 
 BatchEntry decode_entry(const Json& entry) {
   const bool has_name = entry.contains("name") && entry["name"].is_string();
+  Decoded<PutTunnel> command = decode_json<PutTunnel>(entry);
+  // This value would match every revision.
+  if (command && command->expected_revision == kAnyRevision) {
+    command = tl::unexpected(fmt::format("expected_revision: no tunnel has revision {}", kAnyRevision));
+  }
   return {has_name ? fmt::format("{:.80}", entry["name"].get_ref<const std::string&>()) : "",
-          decode_json<PutTunnel>(entry)};
+          std::move(command)};
 }
 
 class BatchSource final : public BodySource, public std::enable_shared_from_this<BatchSource> {

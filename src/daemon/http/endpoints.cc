@@ -1,5 +1,6 @@
 #include "daemon/http/endpoints.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include "daemon/http/batch_source.h"
@@ -306,6 +307,18 @@ void check_options(const Endpoint& endpoint, const Call& call) {
   }
 }
 
+// Like check_options, for the body. An empty object has no field to ignore.
+void check_unread_body(const Endpoint& endpoint, const Call& call) {
+  static constexpr std::array kBodyReaders{put_tunnel,    patch_tunnel,   preview_tunnel,
+                                           submit_batch,  set_load,       set_loads,
+                                           set_emulation, set_emulations, recover_request_log};
+  if (std::ranges::count(kBodyReaders, endpoint.handle_call) == 0 &&
+      !absl::StripAsciiWhitespace(call.request.body).empty() && !(call.document && call.document->empty())) {
+    throw InvalidRequest(fmt::format("this call takes no body, so its fields would be ignored{}",
+                                     endpoint.checks_revision ? "; send a revision as If-Match" : ""));
+  }
+}
+
 void respond_to_exceptions(const ResponseHandler& respond, const auto& step) {
   try {
     step();
@@ -320,6 +333,7 @@ void start_call(const Endpoint& endpoint, const Call& call) {
     if (endpoint.method != "GET" && call.request.is_abandoned()) {
       throw InvalidRequest(std::string(kAbandonedMessage));
     }
+    check_unread_body(endpoint, call);
     endpoint.handle_call(call);
   });
 }

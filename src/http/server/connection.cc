@@ -232,6 +232,9 @@ HttpConnection::Task<bool> HttpConnection::serve_request() {
   if (!response_ && !parser.is_done()) {
     response_ = co_await read_body(parser);
   }
+  if (!response_ && access_ == Access::kReadOnly) {
+    co_await wait_for_turn();
+  }
   // After a refusal the rest of the request is unread, so the connection cannot carry another.
   if (!response_ && !is_closed_) {
     framing.allows_chunks = parser.get().version() >= kHttp11;
@@ -253,6 +256,37 @@ HttpConnection::Task<> HttpConnection::discard_input() {
   for (error_code error; !error;) {
     co_await stream_.get_socket().async_read_some(asio::buffer(discarded), store_error(error));
   }
+}
+
+// Asio runs its handlers in order, so each step of an admin's request waits for one step of every other
+// connection. All read-only connections together therefore get one request or slice in each such round.
+HttpConnection::Task<> HttpConnection::wait_for_turn() {
+  auto& queue = server_->read_only_queue;
+  queue.push_back(weak_from_this());
+  if (queue.size() == 1) {
+    schedule_next_turn(server_);
+    co_return;
+  }
+  timeout_timer_.set_timeout(std::nullopt);
+  error_code ignored;
+  for (has_turn_ = false; !has_turn_ && !is_closed_;) {
+    wakeup_timer_.expires_at(Clock::time_point::max());
+    co_await wakeup_timer_.async_wait(store_error(ignored));
+  }
+}
+
+void HttpConnection::schedule_next_turn(const std::shared_ptr<ServerState>& server) {
+  asio::post(server->acceptor.get_executor(), [server] {
+    server->read_only_queue.pop_front();
+    if (server->read_only_queue.empty()) {
+      return;
+    }
+    if (const auto connection = server->read_only_queue.front().lock()) {
+      connection->has_turn_ = true;
+      connection->wakeup_timer_.cancel();
+    }
+    schedule_next_turn(server);
+  });
 }
 
 // Input
@@ -415,6 +449,9 @@ HttpConnection::Task<Progress> HttpConnection::produce_slice(Progress progress) 
       slice.shrink_to_fit();
       is_ready = co_await wait_for_wakeup(heartbeat_time);
     }
+    if (is_ready && access_ == Access::kReadOnly) {
+      co_await wait_for_turn();
+    }
     if (is_closed_) {
       co_return Progress::kFailed;
     }
@@ -455,7 +492,11 @@ void HttpConnection::report_problem(ClientProblem problem, std::string_view caus
 
 // An idle connection ends in order, with TLS's close_notify.
 void HttpConnection::handle_timeout() {
-  if (std::exchange(activity_, Activity::kBusy) == Activity::kIdle) {
+  // A full socket becomes writable only after a third of its buffer, over a megabyte, has been sent.
+  if (const Duration remaining_time = server_->settings.transfer_timeout - stream_.measure_output_age();
+      response_ && remaining_time > Duration::zero()) {
+    timeout_timer_.set_timeout(remaining_time);
+  } else if (std::exchange(activity_, Activity::kBusy) == Activity::kIdle) {
     timeout_timer_.set_timeout(kLingerTime);
     error_code ignored;
     std::ignore = stream_.get_socket().cancel(ignored);

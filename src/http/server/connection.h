@@ -9,6 +9,7 @@
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <deque>
 
 #include "http/server/listener.h"
 #include "http/stream/deadline_timer.h"
@@ -26,6 +27,8 @@ struct ServerState {
   // Null without TLS. OpenSSL counts references, so connections outlive a replaced context.
   std::shared_ptr<boost::asio::ssl::context> tls_context;
   std::vector<HttpConnection*> connections;  // Oldest first.
+  // The first has its turn, and the others wait for theirs. See HttpConnection::wait_for_turn.
+  std::deque<std::weak_ptr<HttpConnection>> read_only_queue;
 };
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
@@ -66,6 +69,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   // Returns whether the connection can carry another request.
   Task<bool> serve_request();
   Task<> discard_input();
+  Task<> wait_for_turn();
+  static void schedule_next_turn(const std::shared_ptr<ServerState>& server);
 
   Refusal admit_request(const RequestParser& parser);
   Task<Refusal> read_body(RequestParser& parser);
@@ -89,6 +94,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   boost::asio::steady_timer wakeup_timer_;
   Clock::time_point wakeup_time_ = Clock::time_point::max();
   bool is_closed_ = false;
+  bool has_turn_ = false;
   Access access_ = Access::kNone;  // Of the last request that had a token.
   Activity activity_ = Activity::kBusy;
 

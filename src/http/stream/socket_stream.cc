@@ -23,6 +23,14 @@ bool has_poll_event(int descriptor, short events) {
   return descriptor < 0 || ::poll(&request, 1, 0) > 0;
 }
 
+// A failure leaves every field 0.
+tcp_info read_tcp_info(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 struct SocketStream::TlsLayer : asio::ssl::stream<Socket&> {
@@ -142,10 +150,12 @@ bool SocketStream::has_peer_closed() {
 }
 
 std::chrono::milliseconds SocketStream::measure_input_age() {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);  // A failure leaves the age 0.
+  const tcp_info info = read_tcp_info(socket_.native_handle());
   return std::max(std::chrono::milliseconds(info.tcpi_last_data_recv), kMaxKernelTick) - kMaxKernelTick;
+}
+
+std::chrono::milliseconds SocketStream::measure_output_age() {
+  return std::chrono::milliseconds(read_tcp_info(socket_.native_handle()).tcpi_last_data_sent);
 }
 
 void SocketStream::shut_down_sending(Handler handler) {

@@ -88,6 +88,8 @@ class SocketStream {
   [[nodiscard]] bool has_peer_closed();
   // Returns a lower bound of the time since the kernel last received data, or established the connection.
   [[nodiscard]] std::chrono::milliseconds measure_input_age();
+  // Returns the time since the kernel last sent data.
+  [[nodiscard]] std::chrono::milliseconds measure_output_age();
 
   // Sends TLS's close_notify, and then the end of the TCP stream.
   void shut_down_sending(Handler handler);

@@ -94,6 +94,28 @@ TEST_F(Endpoints, AWriteThatIsAbandonedWhileItIsParsedDoesNotStart) {
   EXPECT_TRUE(backend.commands.empty());
 }
 
+TEST_F(Endpoints, ABodyThatTheCallWouldIgnoreIsRefused) {
+  for (const auto& [method, target] :
+       {std::pair("DELETE", "/v1/tunnels/t"), {"PUT", "/v1/drains/link/ab"}, {"POST", "/v1/reoptimize"}}) {
+    for (const char* body : {R"({"revision": 5})", R"({"dry_run": true})", R"({"revision": )", "5"}) {
+      EXPECT_EQ(send_request({method, target, {}, body}).status, 400) << target << body;
+    }
+  }
+  EXPECT_TRUE(backend.commands.empty());
+  for (const char* body : {"", "\n", "{}", "null"}) {
+    EXPECT_EQ(send_request({"DELETE", "/v1/tunnels/t", {}, body}).status, 204) << body;
+  }
+}
+
+TEST_F(Endpoints, NoExpectedRevisionOfABatchMatchesEveryRevision) {
+  send_request({"POST", "/v1/tunnel-batches", {}, R"({"tunnels": [{"name": "t", "tail_end": "b",
+      "bandwidth_mbps": 1, "expected_revision": 18446744073709551615}]})"});
+  std::string body;
+  read_slices(body);
+  EXPECT_THAT(body, HasSubstr("expected_revision"));
+  EXPECT_TRUE(backend.commands.empty());
+}
+
 TEST_F(Endpoints, LoadSheddingSparesObservationAndRemedies) {
   services.is_shedding_load = true;
   for (const auto& [method, target] : {std::pair("PUT", "/v1/tunnels/t"),

@@ -8,6 +8,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <list>
 
@@ -28,7 +29,9 @@ class SilentSource final : public BodySource {
   void append_heartbeat(std::string& slice) override { slice += "heartbeat"; }
 };
 
-// It echoes the body, except on the targets /stream and /hold.
+constexpr std::size_t kLargeBodyBytes = std::size_t{16} << 20U;
+
+// It echoes the body, except on the targets /stream, /large and /hold.
 struct EchoService : HttpService {
   [[nodiscard]] tl::expected<Access, HttpResponse> authorize(const Credentials& credentials) const override {
     if (credentials.token.empty()) {
@@ -41,6 +44,8 @@ struct EchoService : HttpService {
     requests.push_back(request);
     if (request.target == "/stream") {
       respond({.source = std::make_shared<SilentSource>()});
+    } else if (request.target == "/large") {
+      respond({.body = std::string(kLargeBodyBytes, 'x')});
     } else if (request.target != "/hold") {
       respond({.body = request.body});
     }
@@ -197,6 +202,48 @@ TEST_F(Listener, ASilentStreamHasHeartbeats) {
 TEST_F(Listener, ClosesAnIdleConnection) {
   settings.idle_timeout = std::chrono::milliseconds(1);
   EXPECT_THAT(receive_bytes(open_socket(make_header("GET /", "admin"))), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Listener, ReadOnlyClientsShareOneTurnAgainstAnAdmin) {
+  constexpr std::size_t kClientCount = 100;
+  std::string pipelined_requests;
+  for (int count = 0; count < 30; ++count) {
+    pipelined_requests += make_header("GET /", "reader");
+  }
+  for (std::size_t count = 0; count < kClientCount; ++count) {
+    receive_header(open_socket(make_header("GET /", "reader")));
+  }
+  for (tcp::socket& socket : sockets) {
+    asio::write(socket, asio::buffer(pipelined_requests));
+  }
+  service->requests.clear();
+  EXPECT_THAT(receive_header(open_socket(make_header("GET /", "admin"))), StartsWith("HTTP/1.1 200"));
+  EXPECT_LT(service->requests.size(), kClientCount / 2);
+  run_until([&] { return service->requests.size() == 30 * kClientCount + 1; });
+}
+
+// The client takes 3 s for the third of the send buffer after which the socket is writable.
+TEST_F(Listener, KeepsAClientThatReadsSteadilyAndClosesOneThatStalls) {
+  using namespace std::chrono_literals;
+  settings.transfer_timeout = 2s;
+  const std::string request = make_header("GET /large", "reader", "Connection: close\r\n");
+  tcp::socket& stalled_socket = open_socket(request);
+  tcp::socket& steady_socket = open_socket(request);
+  std::vector<char> space(40'000);
+  std::size_t byte_count = 0;
+  for (int step = 0; step < 45; ++step) {
+    io.run_for(100ms);
+    byte_count += steady_socket.read_some(asio::buffer(space, steady_socket.available()));
+  }
+  const auto count_remaining_bytes = [&](tcp::socket& socket) {
+    std::string rest;
+    bool is_done = false;
+    asio::async_read(socket, asio::dynamic_buffer(rest), [&](const auto&... /*results*/) { is_done = true; });
+    run_until([&] { return is_done; });
+    return rest.size();
+  };
+  EXPECT_GT(byte_count + count_remaining_bytes(steady_socket), kLargeBodyBytes);
+  EXPECT_LT(count_remaining_bytes(stalled_socket), kLargeBodyBytes);
 }
 
 TEST_F(Listener, BoundsTheLargeBodiesOfEachKindOfAccess) {
