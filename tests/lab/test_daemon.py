@@ -1,5 +1,6 @@
 """pomonad by itself: its command line, its link listener, signals and reloads."""
 
+import fcntl
 import hashlib
 import os
 import signal
@@ -8,10 +9,11 @@ import struct
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
-from lab_harness import wait_until
+from lab_harness import POMONAD, wait_until
 from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter
 
 pytestmark = pytest.mark.sanitized
@@ -77,6 +79,8 @@ def test_check_accepts_a_valid_file_and_creates_nothing(create_router):
     ("[api]", "tls_group = 'none'\n[api]", "tls_group: OpenSSL has no group"),
     ("[api]", "[timers]\nhold_time_ms = 5000\n[api]", "hold_time"),
     ('"network.key"', '"absent.key"', "absent.key: No such file"),
+    pytest.param("[api]", "a." * 200_000 + "a = 1\n[api]", "router.toml:6: a key", id="deep_key"),
+    pytest.param("[api]", "[" + '",#".' * 200_000 + "a]\n[api]", "router.toml:6: a key", id="deep_table"),
 ])
 def test_an_invalid_file_gives_status_2_and_names_the_cause(create_router, old_text, new_text, message):
     router = create_router("a", {"a-b": "b"})
@@ -219,6 +223,154 @@ def test_a_restart_does_not_apply_a_refused_file(pair, refused_value):
     assert b.call("GET", "/v1/status")[1]["configuration_error"] == ""
     assert b.get_links()["b-c"]["capacity_mbps"] == 600
     assert not (b.directory / "data" / "refused-reload.toml").exists()
+
+
+def get_configuration_error(router):
+    return router.call("GET", "/v1/status")[1]["configuration_error"]
+
+
+def restart_with_faults(router):
+    """Afterwards, a file in the router's directory starts the fault of that name in reload_faults.c."""
+    library = router.directory / "reload_faults.so"
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("reload_faults.c"), "-o", library],
+                   check=True)
+    router.stop()
+    router.start(os.environ | {"LD_PRELOAD": str(library), "FAULT_DIRECTORY": str(router.directory)})
+
+
+def lower_capacity_below_tunnel(router):
+    request = {"tail_end": "c", "bandwidth_mbps": 500}
+    wait_until(lambda: router.call("PUT", "/v1/tunnels/t", request)[0] in (200, 201))
+    router.edit_config("capacity_mbps = 1000", "capacity_mbps = 100")
+
+
+def assert_restart_keeps_capacity(router):
+    crash_and_restart(router)
+    assert get_configuration_error(router)
+    assert router.get_links()["b-c"]["capacity_mbps"] == 1000
+
+
+def test_a_restart_does_not_use_a_missing_secret_of_a_refused_file(pair):
+    b = pair[0]
+    b.edit_config("network.key", "absent.key")
+    assert "absent.key" in b.run_reload_command().stderr
+    crash_and_restart(b)
+    assert "absent.key" in get_configuration_error(b)
+
+
+def test_a_refusal_outlasts_a_later_failed_reload(pair):
+    b = pair[0]
+    lower_capacity_below_tunnel(b)
+    assert reload_router(b)[0] == 409
+    for _ in range(2):
+        (b.directory / "network.key").chmod(0o644)
+        assert reload_router(b)[0] == 400
+        (b.directory / "network.key").chmod(0o600)
+        assert_restart_keeps_capacity(b)
+
+
+@pytest.mark.parametrize("fault", ["full_disk", "stalled_disk"])
+def test_a_refusal_during_a_disk_fault_outlasts_a_crash(pair, fault):
+    b = pair[0]
+    restart_with_faults(b)
+    lower_capacity_below_tunnel(b)
+    (b.directory / fault).touch()
+    assert reload_router(b)[0] == 409
+    assert_restart_keeps_capacity(b)
+
+
+def test_a_refusal_is_recorded_with_its_cause_once_space_returns(pair):
+    b = pair[0]
+    restart_with_faults(b)
+    lower_capacity_below_tunnel(b)
+    (b.directory / "full_disk").touch()
+    cause = reload_router(b)[1]["error"]["message"]
+    (b.directory / "full_disk").unlink()
+    wait_until(lambda: cause in (b.directory / "data" / "refused-reload.toml").read_text())
+
+
+def test_a_crash_before_the_verdict_does_not_apply_the_file(pair):
+    b = pair[0]
+    lower_capacity_below_tunnel(b)
+    b.process.send_signal(signal.SIGHUP)
+    wait_until((b.directory / "data" / "refused-reload.toml").exists)
+    assert_restart_keeps_capacity(b)
+    assert "did not accept the last reload" in get_configuration_error(b)
+
+
+def test_a_stalled_disk_blocks_no_reload(pair):
+    b = pair[0]
+    restart_with_faults(b)
+    (b.directory / "stalled_disk").touch()
+    b.edit_config("emulation = true", "emulation = 1")
+    assert reload_router(b)[0] == 400
+    b.edit_config("emulation = 1", "emulation = true")
+    b.edit_config("capacity_mbps = 1000", "capacity_mbps = 2000")
+    b.write_secrets("admin.token", NEW_SECRET)
+    assert reload_router(b)[0] == 204
+    assert b.call("GET", "/v1/status")[0] == 401
+
+    b.write_secrets("admin.token", ADMIN_TOKEN)
+    crash_and_restart(b)
+    assert b.get_links()["b-c"]["capacity_mbps"] == 2000
+
+
+def test_an_unreadable_key_does_not_keep_a_revoked_token_valid(pair):
+    b = pair[0]
+    (b.directory / "network.key").chmod(0o644)
+    b.write_secrets("admin.token", NEW_SECRET)
+    assert reload_router(b)[0] == 400
+    assert b.call("GET", "/v1/status")[0] == 401
+    assert pair[1].is_link_up("b-c")
+
+
+def test_a_reload_resolves_no_host_name(pair):
+    b, c = pair
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=b.test",
+                    "-keyout", "api.key", "-out", "api.pem"], cwd=b.directory, check=True)
+    b.edit_config('[api]\nlisten = "127.0.0.1',
+                  '[api]\ncertificate_file = "api.pem"\nprivate_key_file = "api.key"\nlisten = "b.test')
+    restart_with_faults(b)
+    wait_until(lambda: c.is_link_up("b-c"))
+    (b.directory / "silent_dns").touch()
+    result = b.run_reload_command()
+    (b.directory / "silent_dns").unlink()
+    assert result.returncode == 0, result.stderr
+
+
+def test_reload_commands_whose_signals_merge_each_get_a_verdict(create_router):
+    router = create_router("a", {})
+    router.start()
+    router.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "(stopped)" in Path(f"/proc/{router.process.pid}/status").read_text())
+    commands = [subprocess.Popen([POMONAD, "--reload", str(router.process.pid)]) for _ in range(3)]
+    wait_until(lambda: all(f"@pomonad-reload-{command.pid}\n" in Path("/proc/net/unix").read_text("latin-1")
+                           for command in commands))
+    router.process.send_signal(signal.SIGCONT)
+    assert [command.wait(timeout=60) for command in commands] == [0, 0, 0]
+
+
+def test_a_reload_command_in_another_network_namespace_gets_the_verdict(create_router):
+    if subprocess.run(["unshare", "--net", "true"]).returncode != 0:
+        pytest.skip("creating a network namespace needs root")
+    router = create_router("a", {})
+    router.start()
+    command = ["unshare", "--net", POMONAD, "--reload", str(router.process.pid)]
+    assert subprocess.run(command, timeout=60).returncode == 0
+
+
+def test_sigterm_ends_a_router_whose_log_is_stalled(create_router):
+    router = create_router("a", {})
+    reader, writer = os.pipe()
+    with open(reader), open(writer, "wb", buffering=0) as log:
+        log.write(b"x" * fcntl.fcntl(log, fcntl.F_GETPIPE_SZ))
+        process = subprocess.Popen([POMONAD, "--config", router.config_file], stderr=log)
+        try:
+            wait_until((router.directory / "data").exists)
+            process.terminate()
+            assert process.wait(timeout=20) == 0
+        finally:
+            process.kill()
 
 
 def test_a_restart_applies_a_change_that_needs_one(pair):

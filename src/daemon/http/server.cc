@@ -90,12 +90,11 @@ HttpServer::HttpServer(std::unique_ptr<BackgroundWorker> worker, std::shared_ptr
 HttpServer::~HttpServer() = default;
 
 tl::expected<void, std::string> HttpServer::apply_settings(const HttpSettings& settings) {
-  return check_tokens(settings)
-      .and_then([&] { return listener_->apply_settings(settings.listener); })
-      .map([&] {
-        service_->apply_settings(settings);
-        listener_->recheck_credentials();
-      });
+  return check_tokens(settings).and_then([&] {
+    service_->apply_settings(settings);
+    listener_->recheck_credentials();
+    return listener_->apply_settings(settings.listener);
+  });
 }
 
 bool HttpServer::publish_events(const std::vector<Event>& events, UnixTime time) {

@@ -33,8 +33,8 @@ class HttpServer {
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;
 
-  // Replaces the tokens, the certificate and the limits, or changes nothing and returns the error. The
-  // address and the port stay as they are.
+  // Replaces the tokens, the certificate and the limits. A certificate that cannot be loaded is an error, and
+  // the tokens change all the same. The address and the port stay as they are.
   tl::expected<void, std::string> apply_settings(const HttpSettings& settings);
 
   // Numbers the events of one slice and appends them to the event buffer.

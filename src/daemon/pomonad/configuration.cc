@@ -53,81 +53,6 @@ HttpSettings make_http_settings(const RouterConfig& config, const std::string& a
           .max_event_bytes = config.limits.max_event_bytes};
 }
 
-// Reads the files that `config` names. `file` is its own.
-tl::expected<Configuration, std::string> complete_configuration(RouterConfig config,
-                                                                const std::filesystem::path& file) {
-  const auto secrets = read_secrets(config);
-  if (!secrets) {
-    return tl::unexpected(secrets.error());
-  }
-  auto tls = TlsContext::create(config.tls_group, secrets->network_keys);
-  if (!tls) {
-    return tl::unexpected(fmt::format("{}: {}", file.string(), tls.error()));
-  }
-  const auto api_address = resolve_listen_address(config.api.listen);
-  if (!api_address) {
-    return tl::unexpected(fmt::format("{}: api.listen: {}", file.string(), api_address.error()));
-  }
-  HttpSettings http = make_http_settings(config, *api_address, *secrets);
-  if (const auto error = find_http_settings_error(http)) {
-    return tl::unexpected(fmt::format("{}: api: {}", file.string(), *error));
-  }
-  TransportSettings transport = make_transport_settings(config, std::move(*tls));
-  Configuration configuration{std::move(config), std::move(transport), std::move(http)};
-  if (const std::filesystem::path& certificate_file = configuration.router.api.certificate_file;
-      !certificate_file.empty()) {
-    const auto validity = parse_file(certificate_file, parse_certificate_validity);
-    if (!validity) {
-      return tl::unexpected(validity.error());
-    }
-    configuration.certificate = *validity;
-  }
-  return configuration;
-}
-
-}  // namespace
-
-tl::expected<Configuration, std::string> load_configuration(const std::filesystem::path& file) {
-  return read_router_config(file).and_then(
-      [&](RouterConfig config) { return complete_configuration(std::move(config), file); });
-}
-
-tl::expected<Configuration, std::string> load_start_configuration(const std::filesystem::path& file) {
-  auto configuration = load_configuration(file);
-  std::optional<RefusedReload> record = find_refused_reload(file);
-  if (!record ||
-      (configuration && (!record->refused || record->refused->settings != configuration->router.settings))) {
-    return configuration;
-  }
-  return reload_secrets(std::move(record->accepted), file).map([&](Configuration accepted) {
-    accepted.file_error = configuration ? record->cause : configuration.error();
-    return accepted;
-  });
-}
-
-tl::expected<Configuration, std::string> reload_secrets(RouterConfig current,
-                                                        const std::filesystem::path& file) {
-  if (const auto next = read_router_config(file)) {
-    current.network_key_file = next->network_key_file;
-    current.api.admin_token_file = next->api.admin_token_file;
-    current.api.read_only_token_file = next->api.read_only_token_file;
-  }
-  // What the API has set since stays in force.
-  for (auto& [name, link] : current.links) {
-    link.load_mbps.reset();
-    link.emulated_state.reset();
-  }
-  return complete_configuration(std::move(current), file);
-}
-
-std::optional<std::string> find_certificate_error(const Configuration& configuration) {
-  const auto error =
-      configuration.certificate ? find_validity_error(*configuration.certificate) : std::nullopt;
-  return error ? std::optional(
-                     fmt::format("{}: {}", configuration.router.api.certificate_file.string(), *error))
-               : std::nullopt;
-}
-
 std::optional<std::string> find_restart_only_change(const RouterConfig& current, const RouterConfig& next) {
   for (const auto& [key, is_changed] :
        {std::pair("name", current.settings.name != next.settings.name),
@@ -140,6 +65,129 @@ std::optional<std::string> find_restart_only_change(const RouterConfig& current,
     }
   }
   return std::nullopt;
+}
+
+// Builds the configuration without checking its certificate. `file` is that of `config`.
+tl::expected<Configuration, std::string> make_configuration(RouterConfig config, Secrets secrets,
+                                                            const std::string& api_address,
+                                                            const std::filesystem::path& file) {
+  auto tls = TlsContext::create(config.tls_group, secrets.network_keys);
+  if (!tls) {
+    return tl::unexpected(fmt::format("{}: {}", file.string(), tls.error()));
+  }
+  HttpSettings http = make_http_settings(config, api_address, secrets);
+  TransportSettings transport = make_transport_settings(config, std::move(*tls));
+  return Configuration{std::move(config), std::move(transport), std::move(http), std::move(secrets)};
+}
+
+// Reads the files that `config` names. `file` is its own. Without `api_address`, it resolves api.listen.
+tl::expected<Configuration, std::string> complete_configuration(
+    const RouterConfig& config, const std::filesystem::path& file,
+    const std::optional<std::string>& api_address = {}) {
+  const auto secrets = read_secrets(config);
+  if (!secrets) {
+    return tl::unexpected(secrets.error());
+  }
+  const auto address = api_address ? *api_address : resolve_listen_address(config.api.listen);
+  if (!address) {
+    return tl::unexpected(fmt::format("{}: api.listen: {}", file.string(), address.error()));
+  }
+  auto configuration = make_configuration(config, *secrets, *address, file);
+  if (!configuration) {
+    return configuration;
+  }
+  if (const auto error = find_http_settings_error(configuration->http)) {
+    return tl::unexpected(fmt::format("{}: api: {}", file.string(), *error));
+  }
+  if (!config.api.certificate_file.empty()) {
+    const auto validity = parse_file(config.api.certificate_file, parse_certificate_validity);
+    if (!validity) {
+      return tl::unexpected(validity.error());
+    }
+    configuration->certificate = *validity;
+  }
+  return configuration;
+}
+
+// Returns what a router runs after it has refused `file`: `current`, with those secrets of `file`, and its
+// certificate, that can be used.
+RouterConfig make_kept_config(RouterConfig current, const std::filesystem::path& file) {
+  if (const auto next = read_router_config(file)) {
+    for (const auto& [path, next_path] :
+         {std::pair(&current.network_key_file, next->network_key_file),
+          std::pair(&current.api.admin_token_file, next->api.admin_token_file),
+          std::pair(&current.api.read_only_token_file, next->api.read_only_token_file)}) {
+      if (next_path.empty() || read_secret_file(next_path)) {
+        *path = next_path;
+      }
+    }
+    if (!current.api.certificate_file.empty() && !next->api.certificate_file.empty() &&
+        !find_listener_settings_error({.certificate_file = next->api.certificate_file,
+                                       .private_key_file = next->api.private_key_file})) {
+      current.api.certificate_file = next->api.certificate_file;
+      current.api.private_key_file = next->api.private_key_file;
+    }
+  }
+  // What the API has set since stays in force.
+  for (auto& [name, link] : current.links) {
+    link.load_mbps.reset();
+    link.emulated_state.reset();
+  }
+  return current;
+}
+
+}  // namespace
+
+tl::expected<Configuration, std::string> load_configuration(const std::filesystem::path& file) {
+  return read_router_config(file).and_then(
+      [&](const RouterConfig& config) { return complete_configuration(config, file); });
+}
+
+tl::expected<Configuration, std::string> load_start_configuration(const std::filesystem::path& file) {
+  auto configuration = load_configuration(file);
+  const std::optional<RefusedReload> record = find_refused_reload(file);
+  if (!record || (configuration && !record->refuses_settings(configuration->router.settings))) {
+    return configuration;
+  }
+  return complete_configuration(make_kept_config(record->accepted, file), file)
+      .map([&](Configuration accepted) {
+        accepted.file_error = configuration ? record->refusal.cause : configuration.error();
+        accepted.refusal = record->refusal;
+        if (configuration) {
+          accepted.refusal->refused = configuration->router;
+        }
+        return accepted;
+      });
+}
+
+tl::expected<Configuration, std::string> load_next_configuration(const Configuration& current,
+                                                                 const std::filesystem::path& file) {
+  const auto next = read_router_config(file);
+  if (const auto error = next ? find_restart_only_change(current.router, *next) : next.error()) {
+    return tl::unexpected(*error);
+  }
+  return complete_configuration(*next, file, current.http.listener.address);
+}
+
+tl::expected<Configuration, std::string> reload_secrets(const Configuration& current,
+                                                        const std::filesystem::path& file) {
+  const RouterConfig config = make_kept_config(current.router, file);
+  auto next = read_secrets(config, current.secrets).and_then([&](const Secrets& secrets) {
+    return make_configuration(config, secrets, current.http.listener.address, file);
+  });
+  if (const auto validity = parse_file(config.api.certificate_file, parse_certificate_validity);
+      next && validity) {
+    next->certificate = *validity;
+  }
+  return next;
+}
+
+std::optional<std::string> find_certificate_error(const Configuration& configuration) {
+  const auto error =
+      configuration.certificate ? find_validity_error(*configuration.certificate) : std::nullopt;
+  return error ? std::optional(
+                     fmt::format("{}: {}", configuration.router.api.certificate_file.string(), *error))
+               : std::nullopt;
 }
 
 SetLoads make_load_command(const RouterConfig& config) {

@@ -6,6 +6,7 @@
 #include "daemon/transport/transport.h"
 #include "formats/config/certificate_validity.h"
 #include "formats/config/refused_reload.h"
+#include "formats/config/secrets.h"
 
 namespace pomona {
 
@@ -13,8 +14,10 @@ struct Configuration {
   RouterConfig router;
   TransportSettings transport;
   HttpSettings http;
+  Secrets secrets;
   std::optional<CertificateValidity> certificate;  // Of the API.
   std::string file_error;                          // Why this is not the content of the file. Empty if it is.
+  std::optional<FileRefusal> refusal;              // The stored one, if there is a file_error.
 };
 
 tl::expected<Configuration, std::string> load_configuration(const std::filesystem::path& file);
@@ -23,16 +26,18 @@ tl::expected<Configuration, std::string> load_configuration(const std::filesyste
 // while `file` is invalid or still has the refused settings.
 tl::expected<Configuration, std::string> load_start_configuration(const std::filesystem::path& file);
 
-// Returns `current` with the keys and tokens that `file` names, or else those of `current`, read anew. A
-// revoked secret must not stay valid because the rest of the file is refused.
-tl::expected<Configuration, std::string> reload_secrets(RouterConfig current,
+// Like load_configuration, for a reload of `current`. It resolves no host name, and refuses a change that
+// only a restart applies.
+tl::expected<Configuration, std::string> load_next_configuration(const Configuration& current,
+                                                                 const std::filesystem::path& file);
+
+// Returns `current` with the keys, tokens and certificate that `file` names, or else those of `current`, read
+// anew. A revoked secret must not stay valid because the rest of the file, or another secret, is refused.
+tl::expected<Configuration, std::string> reload_secrets(const Configuration& current,
                                                         const std::filesystem::path& file);
 
 // Returns a message if clients refuse the API's certificate now, or nullopt. The router runs nevertheless.
 std::optional<std::string> find_certificate_error(const Configuration& configuration);
-
-// Returns a message that names a key which differs and which only a restart applies, or nullopt.
-std::optional<std::string> find_restart_only_change(const RouterConfig& current, const RouterConfig& next);
 
 // The loads that the file declares.
 SetLoads make_load_command(const RouterConfig& config);

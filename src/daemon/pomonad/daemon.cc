@@ -12,15 +12,15 @@
 namespace pomona {
 
 tl::expected<void, std::string> Daemon::run(const std::filesystem::path& config_file,
-                                            Configuration configuration, const SignalReceiver& signals,
+                                            const Configuration& configuration, const SignalReceiver& signals,
                                             Log& log) {
   auto resources = open_resources(configuration.router);
   if (!resources) {
     return tl::unexpected(resources.error());
   }
-  if (configuration.file_error.empty()) {
-    std::ignore = store_refused_reload(configuration.router.data_directory, std::nullopt);
-  }
+  const RouterConfig& config = configuration.router;
+  std::ignore = configuration.refusal ? store_spare_record(config.data_directory, config)
+                                      : store_refused_reload(config.data_directory, config, std::nullopt);
   Daemon daemon(config_file, configuration, std::move(*resources), signals, log);
   auto http = HttpServer::listen(daemon.loop_.get_io_context(), configuration.http, daemon,
                                  daemon.host_.get_boot_id());
@@ -51,20 +51,21 @@ tl::expected<Daemon::Resources, std::string> Daemon::open_resources(const Router
   });
 }
 
-Daemon::Daemon(std::filesystem::path config_file, Configuration& configuration, Resources resources,
+Daemon::Daemon(std::filesystem::path config_file, const Configuration& configuration, Resources resources,
                const SignalReceiver& signals, Log& log)
     : config_file_(std::move(config_file)),
-      config_(configuration.router),
+      configuration_(configuration),
       log_(log),
       signal_watch_(loop_.get_poller(), signals.get_descriptor(),
                     [this, &signals](std::uint32_t /*events*/) { handle_signal(signals.take_signal()); }),
-      transport_(loop_.get_poller(), std::move(resources.listener), std::move(configuration.transport),
+      transport_(loop_.get_poller(), std::move(resources.listener), configuration.transport,
                  [&log](std::string_view code, std::string_view message) {
                    log.write_entry(LogLevel::kWarning, code, message);
                  }),
       host_(loop_.get_poller(), transport_, config_.settings, std::move(resources.store),
             resources.stored_state, std::bind_front(&Daemon::publish_events, this)),
-      configuration_error_(configuration.file_error) {
+      configuration_error_(configuration.file_error),
+      refusal_(configuration.refusal) {
   log_.set_level(config_.log_level);
   if (!configuration_error_.empty()) {
     log_.write_entry(LogLevel::kError, "file_not_applied", configuration_error_);
@@ -88,10 +89,12 @@ void Daemon::serve_until_stopped() {
   }
   notify_service_manager("STOPPING=1");
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");
+  limit_exit_time(EXIT_SUCCESS);
 }
 
 void Daemon::handle_signal(ReceivedSignal signal) {
   if (signal.number == SIGHUP) {
+    acknowledge_reload_request(signal.sender);
     reload_configuration([signal](const Reply& reply) {
       send_reload_verdict(signal.sender, reply ? ReloadVerdict() : tl::unexpected(reply.error().message));
     });
@@ -129,31 +132,41 @@ void Daemon::start_waiting_reload() {
     return;
   }
   running_reload_handlers_ = std::exchange(waiting_reload_handlers_, {});
-  auto next = load_configuration(config_file_);
-  if (const auto error = next ? find_restart_only_change(config_, next->router) : next.error()) {
-    finish_reload(make_error(ErrorCode::kInvalidRequest, *error));
-  } else if (next->router.settings == config_.settings) {
-    finish_reload(apply_host_configuration(std::move(*next)));
-  } else {
-    // The router may refuse, and then the host's part stays as it is too.
-    Reconfigure command{next->router.settings};
-    host_.submit_command(std::move(command), [this, configuration = std::move(*next)](const Reply& reply) {
-      finish_reload(reply ? apply_host_configuration(configuration) : reply, configuration.router);
-    });
-  }
+  file_reader_.submit_job([this, current = configuration_, file = config_file_] {
+    return [this, next = load_next_configuration(current, file)] {
+      next ? submit_configuration(*next) : refuse_reload({ErrorCode::kInvalidRequest, next.error()});
+    };
+  });
 }
 
-Reply Daemon::apply_host_configuration(Configuration configuration) {
-  record_certificate(configuration);
-  config_ = std::move(configuration.router);
+void Daemon::submit_configuration(const Configuration& next) {
+  const RouterSettings& settings = next.router.settings;
+  if (settings == config_.settings) {
+    accept_reload(next);
+    return;
+  }
+  // The verdict on changed links can take seconds. But a restart must not undo a change of replicas, which
+  // the request log may store before the verdict is recorded.
+  if (settings.links != config_.settings.links && settings.replicas == config_.settings.replicas) {
+    reload_recorder_.store_pending_reload();
+  }
+  // The router may refuse, and then the host's part stays as it is too.
+  host_.submit_command(Reconfigure{settings}, [this, next](const Reply& reply) {
+    reply ? accept_reload(next) : refuse_reload(reply.error(), next.router);
+  });
+}
+
+Reply Daemon::apply_host_configuration(const Configuration& configuration) {
+  configuration_ = configuration;
   log_.set_level(config_.log_level);
-  transport_.apply_settings(std::move(configuration.transport));
+  transport_.apply_settings(configuration.transport);
   submit_configured_loads();
-  // load_configuration has checked these settings, so this fails only if a TLS file has changed since.
+  // For an accepted file, this fails only if a TLS file has changed since it was checked.
   if (const auto result = http_->apply_settings(configuration.http); !result) {
     return make_error(ErrorCode::kInvalidRequest,
-                      "all but the API's settings were applied: " + result.error());
+                      "all but the API's certificate and limits were applied: " + result.error());
   }
+  record_certificate(configuration);
   return Done{};
 }
 
@@ -165,26 +178,38 @@ void Daemon::record_certificate(const Configuration& configuration) {
   }
 }
 
-void Daemon::finish_reload(const Reply& reply, std::optional<RouterConfig> refused) {
-  std::optional<RefusedReload> record;
+void Daemon::accept_reload(const Configuration& next) {
+  refusal_.reset();
+  finish_reload(apply_host_configuration(next));
+}
+
+void Daemon::refuse_reload(const CommandError& error, const std::optional<RouterConfig>& refused) {
+  // A failure before the router's verdict leaves its earlier refusal in force.
+  if (refused || !refusal_ || !refusal_->refused) {
+    refusal_ = {error.message, refused};
+  }
+  file_reader_.submit_job([this, error, current = configuration_, file = config_file_] {
+    return [this, error, secrets = reload_secrets(current, file)] {
+      if (secrets) {
+        std::ignore = apply_host_configuration(*secrets);
+      }
+      finish_reload(tl::unexpected(error));
+    };
+  });
+}
+
+void Daemon::finish_reload(const Reply& reply) {
   configuration_error_ = reply ? "" : reply.error().message;
   if (reply) {
     log_.write_entry(LogLevel::kInfo, "reloaded", config_file_.string());
   } else {
     log_.write_entry(LogLevel::kError, "reload_failed", reply.error().message);
-    if (auto secrets = reload_secrets(config_, config_file_)) {
-      std::ignore = apply_host_configuration(std::move(*secrets));
-    }
-    record = {configuration_error_, config_, std::move(refused)};
   }
-  // A sync could stall the event loop.
-  reload_recorder_.submit_job([this, reply, record = std::move(record), directory = config_.data_directory] {
-    return [this, reply, stored = store_refused_reload(directory, record)] {
-      if (!stored) {
-        log_.write_entry(LogLevel::kError, "reload_not_recorded", stored.error());
-      }
-      answer_reload(reply);
-    };
+  reload_recorder_.store_verdict(config_, refusal_, [this, reply](const ReloadRecorder::Result& stored) {
+    if (!stored) {
+      log_.write_entry(LogLevel::kError, "reload_not_recorded", stored.error());
+    }
+    answer_reload(reply);
   });
   loop_.schedule_api_handlers();
 }

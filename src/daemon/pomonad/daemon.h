@@ -6,6 +6,7 @@
 #include "daemon/pomonad/event_loop.h"
 #include "daemon/pomonad/log.h"
 #include "daemon/pomonad/process.h"
+#include "daemon/pomonad/reload_recorder.h"
 #include "daemon/pomonad/router_host.h"
 
 namespace pomona {
@@ -14,8 +15,8 @@ class Daemon : private ApiBackend {
  public:
   // Opens the data directory and the listeners, and serves until SIGTERM or SIGINT.
   static tl::expected<void, std::string> run(const std::filesystem::path& config_file,
-                                             Configuration configuration, const SignalReceiver& signals,
-                                             Log& log);
+                                             const Configuration& configuration,
+                                             const SignalReceiver& signals, Log& log);
 
  private:
   struct Resources {
@@ -26,7 +27,7 @@ class Daemon : private ApiBackend {
 
   static tl::expected<Resources, std::string> open_resources(const RouterConfig& config);
 
-  Daemon(std::filesystem::path config_file, Configuration& configuration, Resources resources,
+  Daemon(std::filesystem::path config_file, const Configuration& configuration, Resources resources,
          const SignalReceiver& signals, Log& log);
 
   void serve_until_stopped();
@@ -35,10 +36,13 @@ class Daemon : private ApiBackend {
   void submit_configured_loads();
 
   void start_waiting_reload();
-  Reply apply_host_configuration(Configuration configuration);
+  void submit_configuration(const Configuration& next);
+  Reply apply_host_configuration(const Configuration& configuration);
   void record_certificate(const Configuration& configuration);
+  void accept_reload(const Configuration& next);
   // `refused` is the content of a valid file that the router has refused.
-  void finish_reload(const Reply& reply, std::optional<RouterConfig> refused = {});
+  void refuse_reload(const CommandError& error, const std::optional<RouterConfig>& refused = {});
+  void finish_reload(const Reply& reply);
   void answer_reload(const Reply& reply);
 
   // ApiBackend.
@@ -56,7 +60,8 @@ class Daemon : private ApiBackend {
   void log_warning(std::string_view event, std::string_view message) override;
 
   std::filesystem::path config_file_;
-  RouterConfig config_;
+  Configuration configuration_;
+  const RouterConfig& config_ = configuration_.router;
   Log& log_;
   EventLoop loop_;
   Poller::Watch signal_watch_;
@@ -65,11 +70,13 @@ class Daemon : private ApiBackend {
   std::unique_ptr<HttpServer> http_;
   bool is_stopping_ = false;
   std::string configuration_error_;
+  std::optional<FileRefusal> refusal_;  // Since the last accepted file.
   std::optional<UnixTime> certificate_expiry_;
   // One reload runs at a time. Requests that arrive meanwhile share the next one, which reads the file again.
   std::vector<ReplyHandler> running_reload_handlers_;
   std::vector<ReplyHandler> waiting_reload_handlers_;
-  BackgroundWorker reload_recorder_{loop_.get_io_context()};
+  BackgroundWorker file_reader_{loop_.get_io_context()};  // A read could stall the event loop.
+  ReloadRecorder reload_recorder_{loop_.get_io_context(), config_.data_directory};
 };
 
 }  // namespace pomona

@@ -73,9 +73,10 @@ int run_daemon(const Options& options) {
   raise_descriptor_limit();
   request_short_time_slice();
   Log log;
-  const auto result = Daemon::run(file, std::move(*configuration), signals, log);
+  const auto result = Daemon::run(file, *configuration, signals, log);
   if (!result) {
     log.write_entry(LogLevel::kError, "start_failed", result.error());
+    limit_exit_time(kExitFailure);
   }
   return result ? 0 : kExitFailure;
 }

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "core/model/invariant.h"
 
@@ -56,6 +57,14 @@ void request_short_time_slice() {
 
 void request_precise_timeouts() {
   prctl(PR_SET_TIMERSLACK, 1UL);  // In ns. The default of 50 µs would add to the delay of every link.
+}
+
+void limit_exit_time(int exit_status) {
+  static constexpr std::chrono::seconds kExitTimeout{5};
+  std::thread([exit_status] {
+    std::this_thread::sleep_for(kExitTimeout);
+    std::_Exit(exit_status);
+  }).detach();
 }
 
 void notify_service_manager(std::string_view state) {

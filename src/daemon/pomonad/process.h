@@ -36,6 +36,10 @@ void request_short_time_slice();
 // Removes the timer slack of the calling thread.
 void request_precise_timeouts();
 
+// Ends the process with `exit_status` if it still runs after 5 s. Destructors join threads, which a stalled
+// log or disk blocks without limit. No acknowledged write depends on a destructor.
+void limit_exit_time(int exit_status);
+
 // Sends a state such as "READY=1" as in sd_notify(3), if systemd started this process.
 void notify_service_manager(std::string_view state);
 

@@ -1,21 +1,20 @@
 #include "formats/config/refused_reload.h"
 
-#include <toml++/toml.h>
-
 #include <sstream>
 
+#include "formats/config/toml_document.h"
 #include "formats/files/files.h"
 
 namespace pomona {
 namespace {
 
+constexpr std::string_view kSpareRecordFileName = "refused-reload.spare";
+constexpr std::string_view kAnyFile = "*";  // The value of `refused` in the spare record.
+
 // Returns an empty string if `text` is not TOML, or has no string named `key`.
 std::string read_string(std::string_view text, std::string_view key) {
-  try {
-    return toml::parse(text)[key].value_or("");
-  } catch (const toml::parse_error&) {
-    return "";
-  }
+  const auto table = parse_toml(text);
+  return table ? (*table)[key].value_or("") : "";
 }
 
 std::optional<std::filesystem::path> find_data_directory(const std::filesystem::path& config_file) {
@@ -28,24 +27,63 @@ std::optional<std::filesystem::path> find_data_directory(const std::filesystem::
   return std::nullopt;
 }
 
+tl::expected<void, std::string> convert_file_error(const std::filesystem::path& file, std::error_code error) {
+  if (error) {
+    return tl::unexpected(file.string() + ": " + error.message());
+  }
+  return {};
+}
+
+tl::expected<void, std::string> remove_record(const std::filesystem::path& file) {
+  std::error_code error;
+  remove(file, error);
+  return convert_file_error(file, error);
+}
+
+tl::expected<void, std::string> write_record(const std::filesystem::path& file, std::string_view cause,
+                                             const RouterConfig& accepted, std::string_view refused) {
+  std::ostringstream text;
+  text << toml::table{{"cause", cause}, {"accepted", format_router_config(accepted)}, {"refused", refused}}
+       << '\n';
+  return write_file(file, text.str(), FileAccess::kOwnerOnly, FileDurability::kCached);
+}
+
 }  // namespace
 
 tl::expected<void, std::string> store_refused_reload(const std::filesystem::path& data_directory,
-                                                     const std::optional<RefusedReload>& record) {
+                                                     const RouterConfig& accepted,
+                                                     const std::optional<FileRefusal>& refusal) {
   const std::filesystem::path file = data_directory / kRefusedReloadFileName;
-  if (!record) {
-    std::error_code error;
-    if (remove(file, error); error) {
-      return tl::unexpected(file.string() + ": " + error.message());
-    }
-    return {};
+  tl::expected<void, std::string> result;
+  if (refusal) {
+    std::ignore = activate_spare_record(data_directory);
+    result = write_record(file, refusal->cause, accepted,
+                          refusal->refused ? format_router_config(*refusal->refused) : "");
+  } else {
+    result =
+        remove_record(data_directory / kSpareRecordFileName).and_then([&] { return remove_record(file); });
   }
-  std::ostringstream text;
-  text << toml::table{{"cause", record->cause},
-                      {"accepted", format_router_config(record->accepted)},
-                      {"refused", record->refused ? format_router_config(*record->refused) : ""}}
-       << '\n';
-  return write_file(file, text.str(), FileAccess::kOwnerOnly);
+  return result.and_then([&] { return store_spare_record(data_directory, accepted); });
+}
+
+tl::expected<void, std::string> sync_refused_reload(const std::filesystem::path& data_directory) {
+  const std::filesystem::path file = data_directory / kRefusedReloadFileName;
+  std::error_code error;
+  const auto result = exists(file, error) ? sync_file(file) : convert_file_error(file, error);
+  return result.and_then([&] { return sync_file(data_directory); });
+}
+
+tl::expected<void, std::string> store_spare_record(const std::filesystem::path& data_directory,
+                                                   const RouterConfig& accepted) {
+  return write_record(data_directory / kSpareRecordFileName,
+                      "the router did not accept the last reload before it stopped; reload it again",
+                      accepted, kAnyFile);
+}
+
+tl::expected<void, std::string> activate_spare_record(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  rename(data_directory / kSpareRecordFileName, data_directory / kRefusedReloadFileName, error);
+  return convert_file_error(data_directory / kSpareRecordFileName, error);
 }
 
 std::optional<RefusedReload> find_refused_reload(const std::filesystem::path& config_file) {
@@ -59,7 +97,9 @@ std::optional<RefusedReload> find_refused_reload(const std::filesystem::path& co
   if (!accepted || accepted->data_directory != directory) {
     return std::nullopt;
   }
-  return RefusedReload{read_string(text, "cause"), std::move(*accepted), read_config("refused")};
+  return RefusedReload{.refusal = {read_string(text, "cause"), read_config("refused")},
+                       .accepted = std::move(*accepted),
+                       .is_spare = read_string(text, "refused") == kAnyFile};
 }
 
 }  // namespace pomona

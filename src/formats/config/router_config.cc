@@ -4,6 +4,7 @@
 
 #include "formats/config/file_schema.h"
 #include "formats/config/table_binders.h"
+#include "formats/config/toml_document.h"
 #include "formats/files/files.h"
 
 namespace pomona {
@@ -91,18 +92,17 @@ std::optional<std::string> find_host_error(const RouterConfig& config) {
 }
 
 tl::expected<RootTable, std::string> parse_tables(std::string_view text) {
-  try {
-    const toml::table table = toml::parse(text);
-    RootTable root;
-    TableReader reader(table, "");
-    bind_fields(reader, root);
-    if (auto error = reader.find_error()) {
-      return tl::unexpected(std::move(*error));
-    }
-    return root;
-  } catch (const toml::parse_error& error) {
-    return tl::unexpected(fmt::format("{}: {}", error.source().begin.line, error.description()));
+  const auto table = parse_toml(text);
+  if (!table) {
+    return tl::unexpected(table.error());
   }
+  RootTable root;
+  TableReader reader(*table, "");
+  bind_fields(reader, root);
+  if (auto error = reader.find_error()) {
+    return tl::unexpected(std::move(*error));
+  }
+  return root;
 }
 
 }  // namespace

@@ -57,17 +57,19 @@ tl::expected<Values, std::string> parse_secrets(const std::string& text, const s
 
 }  // namespace
 
-tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config) {
-  Secrets secrets;
+tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
+                                                const std::optional<Secrets>& previous) {
+  Secrets secrets = previous.value_or(Secrets());
   for (const auto& [file, values] :
        {std::pair(&config.network_key_file, &secrets.network_keys),
         std::pair(&config.api.admin_token_file, &secrets.admin_tokens),
         std::pair(&config.api.read_only_token_file, &secrets.read_only_tokens)}) {
     auto content = file->empty() ? Values() : read_secret_file(*file);
-    if (!content) {
+    if (content) {
+      *values = std::move(*content);
+    } else if (!previous) {
       return tl::unexpected(content.error());
     }
-    *values = std::move(*content);
   }
   const auto get_hash = [](const std::string& value) {
     return is_token_hash(value) ? value : hash_token(value);

@@ -19,8 +19,9 @@ struct Secrets {
   std::vector<std::string> read_only_tokens;
 };
 
-// Reads the secret files that `config` names.
-tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config);
+// Reads the secret files that `config` names. With `previous`, a file that cannot be read keeps its values.
+tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
+                                                const std::optional<Secrets>& previous = std::nullopt);
 
 // Returns at least one value. Skips empty lines and # comments, and refuses a mode wider than 0600.
 tl::expected<std::vector<std::string>, std::string> read_secret_file(const std::filesystem::path& file);

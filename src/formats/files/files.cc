@@ -111,6 +111,13 @@ tl::expected<void, std::string> write_file(const std::filesystem::path& path, st
   return {};
 }
 
+tl::expected<void, std::string> sync_file(const std::filesystem::path& path) {
+  if (!sync_path(path)) {
+    return make_file_error(path, describe_errno());
+  }
+  return {};
+}
+
 tl::expected<void, std::string> sync_directory(const std::filesystem::path& directory) {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {

@@ -42,6 +42,9 @@ tl::expected<void, std::string> write_file(const std::filesystem::path& path, st
                                            FileAccess access = FileAccess::kShared,
                                            FileDurability durability = FileDurability::kSynced);
 
+// Syncs one file, or the entries of one directory, to the disk.
+tl::expected<void, std::string> sync_file(const std::filesystem::path& path);
+
 // Syncs `directory` and the files directly in it to the disk.
 tl::expected<void, std::string> sync_directory(const std::filesystem::path& directory);
 

@@ -45,6 +45,14 @@ TEST(RouterConfig, ReadsAFileWithAByteOrderMarkAndCrlf) {
   EXPECT_EQ(parse_router_config(text, kFile).value(), parse_router_config(kMinimalText, kFile).value());
 }
 
+TEST(RouterConfig, DotsInStringsAndCommentsAreNoKeyParts) {
+  for (const char* value : {R"("a\".........b" # ".........)", R"('.........\')",
+                            R"(""".........".........""")", R"('''.........'''' # '.........)"}) {
+    EXPECT_EQ(get_error_after_edit("\"data\"", value), "no error") << value;
+  }
+  EXPECT_THAT(get_error_after_edit("[api]", "a.'.'.\",\".d.e.f.g.h.i = 1\n[api]"), HasSubstr(":5: a key"));
+}
+
 TEST(RouterConfig, ReadsBackEveryFieldThatItWrites) {
   RouterConfig config = parse_router_config(kMinimalText, kFile).value();
   config.data_directory = "/var/lib/a \"quoted\" name\\";

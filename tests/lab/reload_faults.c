@@ -1,0 +1,46 @@
+// An LD_PRELOAD library. Each fault lasts while the file of its name exists in FAULT_DIRECTORY.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <netdb.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int has_fault(const char* name) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s/%s", getenv("FAULT_DIRECTORY"), name);
+  return access(path, F_OK) == 0;
+}
+
+static void wait_for_recovery(const char* name) {
+  while (has_fault(name)) {
+    usleep(10000);
+  }
+}
+
+int fsync(int descriptor) {
+  wait_for_recovery("stalled_disk");
+  return (int)syscall(SYS_fsync, descriptor);
+}
+
+ssize_t write(int descriptor, const void* bytes, size_t size) {
+  char link[64], path[4096] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "refused-reload") && has_fault("full_disk")) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return syscall(SYS_write, descriptor, bytes, size);
+}
+
+// Every name resolves to the loopback address.
+int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints, struct addrinfo** result) {
+  if (strcmp(name, "127.0.0.1") != 0) {
+    wait_for_recovery("silent_dns");
+  }
+  __typeof__(getaddrinfo)* resolve_name = dlsym(RTLD_NEXT, "getaddrinfo");
+  return resolve_name("127.0.0.1", service, hints, result);
+}
