@@ -70,9 +70,8 @@ std::optional<Duration> read_retry_after(const http::response_header<>& header) 
 }  // namespace
 
 struct HttpClient::Connection {
-  explicit Connection(asio::io_context& io) : resolver(io), stream(SocketStream::Socket(io)) {}
+  explicit Connection(asio::io_context& io) : stream(SocketStream::Socket(io)) {}
 
-  tcp::resolver resolver;
   SocketStream stream;
   boost::beast::flat_buffer input{kLargeInputBytes};
   Clock::time_point idle_since;
@@ -117,7 +116,6 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     is_finished_ = true;
     timer_.set_timeout(std::nullopt);
     if (connection_) {
-      connection_->resolver.cancel();
       connection_->stream.close();
     }
   }
@@ -140,20 +138,17 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     return std::min<Duration>(connection_->stream.measure_input_age(), step_time);
   }
 
-  // An IP address bypasses the resolver, which would start a thread.
   void resolve_host() {
-    const ApiUrl& url = destination_.url;
-    const auto connect = [this, handler = continue_with(&Exchange::connect_socket)](
-                             error_code error, const tcp::resolver::results_type& results) {
-      endpoints_ = results;
-      handler(error);
-    };
-    error_code error;
-    if (const asio::ip::address address = asio::ip::make_address(url.host, error); error) {
-      connection_->resolver.async_resolve(url.host, std::to_string(url.port), connect);
-    } else {
-      connect({}, tcp::resolver::results_type::create(tcp::endpoint(address, url.port), "", ""));
-    }
+    client_.resolver_.resolve_host(
+        destination_.url.host,
+        [this, port = destination_.url.port, handler = continue_with(&Exchange::connect_socket)](
+            error_code error, const HostResolver::Addresses& addresses) {
+          endpoints_.clear();
+          for (const asio::ip::address& address : addresses) {
+            endpoints_.emplace_back(address, port);
+          }
+          handler(error);
+        });
   }
 
   void connect_socket() {
@@ -271,7 +266,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   bool is_postponed_ = false;
   bool is_finished_ = false;
   std::shared_ptr<Connection> connection_;
-  tcp::resolver::results_type endpoints_;
+  std::vector<tcp::endpoint> endpoints_;
   std::optional<http::response_parser<http::string_body>> parser_;
   Duration send_delay_{};              // For which a new connection was ready before the request was written.
   Clock::time_point step_start_time_;  // Of the connect, the handshake or the request.

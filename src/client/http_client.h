@@ -11,6 +11,7 @@
 
 #include "client/api_client.h"
 #include "client/api_url.h"
+#include "client/host_resolver.h"
 
 namespace pomona {
 
@@ -57,6 +58,7 @@ class HttpClient : public std::enable_shared_from_this<HttpClient> {
   void discard_idle_connections(Destination& destination, std::size_t count);
 
   boost::asio::io_context& io_;
+  HostResolver resolver_{io_};
   std::string token_;
   ClientOptions options_;
   std::shared_ptr<boost::asio::ssl::context> tls_context_;

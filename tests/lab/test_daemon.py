@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from host_faults import make_fault_environment
 from lab_harness import POMONAD, wait_until
 from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter
 
@@ -230,12 +231,8 @@ def get_configuration_error(router):
 
 
 def restart_with_faults(router):
-    """Afterwards, a file in the router's directory starts the fault of that name in reload_faults.c."""
-    library = router.directory / "reload_faults.so"
-    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("reload_faults.c"), "-o", library],
-                   check=True)
     router.stop()
-    router.start(os.environ | {"LD_PRELOAD": str(library), "FAULT_DIRECTORY": str(router.directory)})
+    router.start(make_fault_environment(router.directory))
 
 
 def lower_capacity_below_tunnel(router):

@@ -93,7 +93,8 @@ tl::expected<void, std::string> HttpServer::apply_settings(const HttpSettings& s
   return check_tokens(settings).and_then([&] {
     service_->apply_settings(settings);
     listener_->recheck_credentials();
-    return listener_->apply_settings(settings.listener);
+    return settings.keeps_certificate ? tl::expected<void, std::string>()
+                                      : listener_->apply_settings(settings.listener);
   });
 }
 

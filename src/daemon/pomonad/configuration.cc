@@ -109,6 +109,17 @@ tl::expected<Configuration, std::string> complete_configuration(
   return configuration;
 }
 
+// Returns nullopt unless the certificate matches its key, and is valid now.
+std::optional<CertificateValidity> find_usable_certificate(const ApiConfig& api) {
+  const auto validity = parse_file(api.certificate_file, parse_certificate_validity);
+  if (!validity || find_validity_error(*validity) ||
+      find_listener_settings_error(
+          {.certificate_file = api.certificate_file, .private_key_file = api.private_key_file})) {
+    return std::nullopt;
+  }
+  return *validity;
+}
+
 // Returns what a router runs after it has refused `file`: `current`, with those secrets of `file`, and its
 // certificate, that can be used.
 RouterConfig make_kept_config(RouterConfig current, const std::filesystem::path& file) {
@@ -121,9 +132,7 @@ RouterConfig make_kept_config(RouterConfig current, const std::filesystem::path&
         *path = next_path;
       }
     }
-    if (!current.api.certificate_file.empty() && !next->api.certificate_file.empty() &&
-        !find_listener_settings_error({.certificate_file = next->api.certificate_file,
-                                       .private_key_file = next->api.private_key_file})) {
+    if (!current.api.certificate_file.empty() && find_usable_certificate(next->api)) {
       current.api.certificate_file = next->api.certificate_file;
       current.api.private_key_file = next->api.private_key_file;
     }
@@ -166,7 +175,12 @@ tl::expected<Configuration, std::string> load_next_configuration(const Configura
   if (const auto error = next ? find_restart_only_change(current.router, *next) : next.error()) {
     return tl::unexpected(*error);
   }
-  return complete_configuration(*next, file, current.http.listener.address);
+  auto configuration = complete_configuration(*next, file, current.http.listener.address);
+  if (const auto error = configuration ? find_certificate_error(*configuration) : std::nullopt;
+      error && !find_certificate_error(current)) {
+    return tl::unexpected(*error);
+  }
+  return configuration;
 }
 
 tl::expected<Configuration, std::string> reload_secrets(const Configuration& current,
@@ -175,9 +189,10 @@ tl::expected<Configuration, std::string> reload_secrets(const Configuration& cur
   auto next = read_secrets(config, current.secrets).and_then([&](const Secrets& secrets) {
     return make_configuration(config, secrets, current.http.listener.address, file);
   });
-  if (const auto validity = parse_file(config.api.certificate_file, parse_certificate_validity);
-      next && validity) {
-    next->certificate = *validity;
+  if (next) {
+    const std::optional<CertificateValidity> validity = find_usable_certificate(config.api);
+    next->http.keeps_certificate = !validity;
+    next->certificate = validity ? validity : current.certificate;
   }
   return next;
 }

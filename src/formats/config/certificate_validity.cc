@@ -4,6 +4,7 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
+#include <algorithm>
 #include <memory>
 
 namespace pomona {
@@ -24,14 +25,18 @@ std::string format_certificate_time(UnixTime time) {
 
 tl::expected<CertificateValidity, std::string> parse_certificate_validity(const std::string& pem) {
   const std::unique_ptr<BIO, void (*)(BIO*)> text(BIO_new_mem_buf(pem.c_str(), -1), BIO_free_all);
-  const std::unique_ptr<X509, void (*)(X509*)> certificate(
-      PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
-  if (!certificate) {
-    ERR_clear_error();
+  std::optional<CertificateValidity> validity;
+  while (const std::unique_ptr<X509, void (*)(X509*)> certificate{
+      PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free}) {
+    const auto [start, end] = validity.value_or(CertificateValidity{UnixTime::min(), UnixTime::max()});
+    validity = {std::max(start, convert_certificate_time(X509_get0_notBefore(certificate.get()))),
+                std::min(end, convert_certificate_time(X509_get0_notAfter(certificate.get())))};
+  }
+  ERR_clear_error();
+  if (!validity) {
     return tl::unexpected<std::string>("the file holds no PEM certificate");
   }
-  return CertificateValidity{convert_certificate_time(X509_get0_notBefore(certificate.get())),
-                             convert_certificate_time(X509_get0_notAfter(certificate.get()))};
+  return *validity;
 }
 
 std::optional<std::string> find_validity_error(const CertificateValidity& validity) {

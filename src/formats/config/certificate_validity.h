@@ -14,7 +14,7 @@ struct CertificateValidity {
   UnixTime end;
 };
 
-// Reads the first certificate of `pem`.
+// Returns the period in which every certificate of the chain `pem` is valid.
 tl::expected<CertificateValidity, std::string> parse_certificate_validity(const std::string& pem);
 
 // Returns a message if the system's clock is outside `validity`, or nullopt.

@@ -64,6 +64,11 @@ void SocketStream::connect_tls(asio::ssl::context& context, const std::string& h
   if (SSL_set1_host(tls_->native_handle(), host.c_str()) != 1) {
     throw std::bad_alloc();
   }
+  // An IP address is not a server name (RFC 6066, section 3).
+  error_code parse_error;
+  if (asio::ip::make_address(host, parse_error); parse_error) {
+    SSL_set_tlsext_host_name(tls_->native_handle(), host.c_str());
+  }
   tls_->async_handshake(TlsLayer::client, std::move(handler));
 }
 

@@ -40,6 +40,7 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints, struct addrinfo** result) {
   if (strcmp(name, "127.0.0.1") != 0) {
     wait_for_recovery("silent_dns");
+    usleep(has_fault("slow_dns") ? 500000 : 0);
   }
   __typeof__(getaddrinfo)* resolve_name = dlsym(RTLD_NEXT, "getaddrinfo");
   return resolve_name("127.0.0.1", service, hints, result);

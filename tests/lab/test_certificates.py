@@ -1,0 +1,86 @@
+"""A router's API under a host name, with a certificate that the operator replaces."""
+import http.server
+import json
+import ssl
+import subprocess
+import threading
+
+import pytest
+
+from host_faults import make_fault_environment
+from lab_harness import run_pomona
+from standalone_router import ADMIN_TOKEN, StandaloneRouter
+
+
+def issue_certificate(directory, day_count):
+    """Return a self-signed certificate for api.key, and add it to trusted.pem."""
+    (directory / "extensions.cnf").write_text("subjectAltName=DNS:localhost,DNS:*.pomona.test")
+    command = ["openssl", "x509", "-new", "-key", "api.key", "-subj", f"/CN=days{day_count}", "-days",
+               str(day_count), "-extfile", "extensions.cnf"]
+    certificate = subprocess.check_output(command, cwd=directory, text=True)
+    with open(directory / "trusted.pem", "a") as trusted_file:
+        trusted_file.write(certificate)
+    return certificate
+
+
+@pytest.fixture
+def router(tmp_path, reserve_ports):
+    router = StandaloneRouter(tmp_path, reserve_ports(), "a", {})
+    subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", router.directory / "api.key"],
+                   check=True)
+    (router.directory / "api.pem").write_text(issue_certificate(router.directory, 365))
+    router.edit_config("[api]", '[api]\ncertificate_file = "api.pem"\nprivate_key_file = "api.key"')
+    router.start()
+    yield router
+    router.stop()
+
+
+def run_status(router, hosts=("localhost",), port=None, token=ADMIN_TOKEN, **options):
+    """Run `pomona status` with an inventory that has one entry for each of `hosts`."""
+    entries = [{"name": f"r{index}", "api": f"https://{host}:{port or router.api_address[1]}"}
+               for index, host in enumerate(hosts)]
+    inventory = {"token": token, "ca_file": "trusted.pem", "routers": entries}
+    router.write_secrets("inventory.json", json.dumps(inventory))
+    return run_pomona("--inventory", router.directory / "inventory.json", "status", **options)
+
+
+def test_a_reload_keeps_a_valid_certificate_against_an_expired_one(router):
+    (router.directory / "api.pem").write_text(issue_certificate(router.directory, -1))
+    router.write_secrets("admin.token", "new-token-0123456789")
+    result = router.run_reload_command()
+    assert (result.returncode, "api.pem: the certificate expired" in result.stderr) == (1, True)
+    run_status(router, token="new-token-0123456789")
+    assert "token" in run_status(router, expected_status=1).stderr
+
+    (router.directory / "api.pem").write_text(issue_certificate(router.directory, 30))
+    assert router.run_reload_command().returncode == 0
+    run_status(router, token="new-token-0123456789")
+
+
+def test_check_names_an_expired_certificate_later_in_the_chain(router):
+    with open(router.directory / "api.pem", "a") as chain_file:
+        chain_file.write(issue_certificate(router.directory, -1))
+    result = router.run_to_completion("--check")
+    assert (result.returncode, "api.pem: the certificate expired" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize("host_count", [1, 30])
+def test_slow_lookups_do_not_add_up_to_a_timeout(router, host_count):
+    (router.directory / "slow_dns").touch()
+    hosts = [f"h{index % host_count}.pomona.test" for index in range(30)]
+    result = run_status(router, hosts, env=make_fault_environment(router.directory))
+    assert "timeout" not in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("host, expected_name", [("localhost", "localhost"), ("127.0.0.1", None)])
+def test_the_client_sends_a_host_name_but_no_address_as_sni(router, host, expected_name):
+    names = []
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(router.directory / "api.pem", router.directory / "api.key")
+    context.sni_callback = lambda connection, name, context: names.append(name)
+    with http.server.HTTPServer(("127.0.0.1", 0), http.server.BaseHTTPRequestHandler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        run_status(router, [host], server.server_port, expected_status=1)
+        server.shutdown()
+    assert set(names) == {expected_name}
