@@ -13,7 +13,7 @@ The checksums alone cannot tell an old backup from a new one that has lost them,
 `export --replace` of 0.1.0 leaves a stale `SHA256SUMS` behind. So the mark of the format is in a file that both releases require and rewrite:
 `missing-routers.csv` has gained the column `error`.
 
-An old backup can only be checked for its final line feed. A cut between two rows stays undetectable, so `apply` warns, and `--prune` names each deletion first.
+An old backup can only be checked for its final line feed. A cut between two rows stays undetectable, so `apply` warns, and `--prune` deletes nothing by it.
 
 ## Paths
 

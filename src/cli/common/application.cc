@@ -1,7 +1,6 @@
 #include "cli/common/application.h"
 
-#include <span>
-
+#include "cli/common/argument_checks.h"
 #include "cli/common/output.h"
 #include "formats/config/secrets.h"
 
@@ -14,39 +13,6 @@ constexpr double kMaxTimeoutS = 86'400;
 std::string read_environment(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
-}
-
-// An empty value usually comes from an unset shell variable, and the parser would take it for an absent
-// option: `--if-revision ""` would make a write unconditional.
-void refuse_empty_values(const CLI::App& command) {
-  for (const CLI::Option* option : command.get_options()) {
-    const std::string name = option->get_name();
-    const bool allows_empty = name == "--description" || command.get_name() == "complete";
-    if (!allows_empty && std::ranges::count(option->results(), "") > 0) {
-      throw CLI::ValidationError(name, "the value is empty");
-    }
-  }
-  for (const CLI::App* subcommand : command.get_subcommands()) {
-    refuse_empty_values(*subcommand);
-  }
-}
-
-// Returns the arguments in reverse order, as the parser takes them. It would take the argument after
-// "--option=" for the value, so the empty value becomes an argument of its own.
-std::vector<std::string> prepare_arguments(std::span<const char* const> arguments) {
-  std::vector<std::string> prepared;
-  bool has_options = true;
-  for (const std::string_view argument : arguments.subspan(1)) {
-    has_options = has_options && argument != "--";
-    if (has_options && argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
-      prepared.emplace_back(argument.substr(0, argument.size() - 1));
-      prepared.emplace_back();
-    } else {
-      prepared.emplace_back(argument);
-    }
-  }
-  std::ranges::reverse(prepared);
-  return prepared;
 }
 
 }  // namespace
@@ -90,9 +56,17 @@ CLI::App& Application::add_command(CLI::App& parent, const std::string& name, co
 }
 
 int Application::run(int argument_count, const char* const* arguments) {
+  const int status = run_command_line({arguments, static_cast<std::size_t>(argument_count)});
+  if (std::cout.flush() && std::ferror(stdout) == 0) {
+    return status;
+  }
+  print_error_line("pomona: a write to standard output failed, so the output is incomplete");
+  return std::max(status, static_cast<int>(ExitStatus::kFailed));
+}
+
+int Application::run_command_line(std::span<const char* const> arguments) {
   try {
-    root_.parse(prepare_arguments({arguments, static_cast<std::size_t>(argument_count)}));
-    refuse_empty_values(root_);
+    parse_arguments(root_, arguments);
   } catch (const CLI::Success& request) {
     return root_.exit(request);  // --help or --version
   } catch (const CLI::ParseError& error) {

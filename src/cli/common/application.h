@@ -9,9 +9,11 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "cli/common/cli_error.h"
 #include "client/api_client.h"
@@ -20,7 +22,9 @@ namespace pomona {
 
 // For the options that take a number of seconds.
 inline Duration convert_seconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+  constexpr double kMaxSeconds = 1e9;  // A deadline in nanoseconds must not overflow.
+  return std::chrono::round<Duration>(
+      std::chrono::duration<double>(std::clamp(seconds, -kMaxSeconds, kMaxSeconds)));
 }
 
 // Accepted before or after the subcommand.
@@ -65,6 +69,7 @@ class Application {
 
  private:
   [[nodiscard]] std::unique_ptr<ApiClient> create_client(const Inventory& inventory) const;
+  int run_command_line(std::span<const char* const> arguments);
   ExitStatus run_selected_command();
 
   CLI::App root_;

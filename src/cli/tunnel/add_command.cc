@@ -80,55 +80,110 @@ Addition prepare_addition(Application& application, const AddOptions& options, T
   return {std::move(tunnel), std::move(spec), std::move(*previous)};
 }
 
-Reply submit_addition(Application& application, const Addition& addition, bool is_dry_run) {
-  const auto& [tunnel, spec, previous] = addition;
-  const std::uint64_t expected_revision = previous ? previous->revision : kNoRevision;
-  return submit_command(application, tunnel.head_end,
-                        is_dry_run ? Command(PreviewTunnel{tunnel.name, spec})
-                                   : PutTunnel{tunnel.name, spec, expected_revision});
+bool is_repeat(const Addition& addition) {
+  return addition.previous && addition.previous->spec == addition.spec;
 }
 
-// Undoes `forward` after the reverse direction failed with `error`, and returns what became of it.
-std::string roll_back_addition(Application& application, const Addition& forward, const TunnelView& added,
-                               const CommandError& error) {
-  if (is_outcome_unknown(error.code)) {
-    return "its outcome is unknown and the forward direction is saved, so repeat the command";
+// A concurrent run of the same command may have saved the tunnel, which makes `addition` a repeat. Returns
+// `failure` if it has not, and an error with an unknown outcome if the head-end does not tell.
+Reply adopt_concurrent_addition(Application& application, Addition& addition, const Reply& failure) {
+  ApiResult<TunnelView> saved =
+      application.get_client().call_router(addition.tunnel.head_end, make_tunnel_call(addition.tunnel.name));
+  if (!saved && is_outcome_unknown(saved.error().code)) {
+    return tl::unexpected(saved.error());
   }
-  const Command undo = forward.previous
-                           ? Command(PutTunnel{added.name, forward.previous->spec, added.revision})
-                           : DeleteTunnel{added.name, added.revision};
-  const Reply reply = submit_command(application, added.head_end, undo);
-  return reply ? "the forward direction was rolled back"
-               : fmt::format("rolling back {}/{} failed too: {}", added.head_end, added.name,
-                             reply.error().message);
+  if (!saved || saved->spec != addition.spec) {
+    return failure;
+  }
+  addition.previous = *saved;
+  return TunnelResult{.tunnel = std::move(*saved)};
+}
+
+Reply submit_addition(Application& application, Addition& addition) {
+  const auto& [tunnel, spec, previous] = addition;
+  const Reply reply =
+      submit_command(application, tunnel.head_end,
+                     PutTunnel{tunnel.name, spec, previous ? previous->revision : kNoRevision});
+  return reply || is_outcome_unknown(reply.error().code)
+             ? reply
+             : adopt_concurrent_addition(application, addition, reply);
+}
+
+// Undoes `forward`, which has `revision`, after `reverse` failed with `error`. Returns that error with what
+// became of `forward`, or the reverse direction if a concurrent run has saved it meanwhile.
+Reply roll_back_addition(Application& application, const Addition& forward, std::uint64_t revision,
+                         Addition& reverse, CommandError error) {
+  const auto& [head_end, name] = forward.tunnel;
+  error.message = "the reverse direction failed: " + error.message;
+  if (is_outcome_unknown(error.code)) {
+    error.message += "; its outcome is unknown and the forward direction is saved, so repeat the command";
+    return tl::unexpected(error);
+  }
+  if (is_repeat(forward)) {
+    error.message += fmt::format(
+        "; the forward direction was saved earlier and remains; to delete it, run `pomona tunnel delete "
+        "{}/{}`",
+        head_end, name);
+    return tl::unexpected(error);
+  }
+  const Reply reply =
+      submit_command(application, head_end,
+                     forward.previous ? Command(PutTunnel{name, forward.previous->spec, revision})
+                                      : DeleteTunnel{name, revision});
+  error.message +=
+      reply ? "; the forward direction was rolled back"
+            : fmt::format("; rolling back {}/{} failed too: {}", head_end, name, reply.error().message);
+  return adopt_concurrent_addition(application, reverse, tl::unexpected(error))
+      .map_error([&](const CommandError& /*read_error*/) { return error; });
+}
+
+// A repeat leaves the revision as it is, so no precondition keeps one run from rolling back a forward
+// direction on which another relies. Instead, each run reads the other's direction after its own last write,
+// so at least one of them notices, and adds the forward direction again.
+std::vector<Json> add_both_directions(Application& application, const AddOptions& options, Addition& forward,
+                                      Addition& reverse) {
+  CommandResult forward_result = require_value(submit_addition(application, forward));
+  Reply reverse_reply = submit_addition(application, reverse);
+  const bool may_be_rolled_back = !reverse_reply || is_repeat(forward);
+  if (!reverse_reply) {
+    const std::uint64_t revision = std::get<TunnelResult>(forward_result).tunnel.revision;
+    reverse_reply =
+        require_value(roll_back_addition(application, forward, revision, reverse, reverse_reply.error()));
+  }
+  if (may_be_rolled_back) {
+    try {
+      forward = prepare_addition(application, options, forward.tunnel, forward.spec);
+      forward_result = require_value(submit_addition(application, forward));
+    } catch (const CliError& failure) {
+      CommandError error = failure.get_error();
+      error.message =
+          "the reverse direction is saved, but confirming the forward direction failed: " + error.message;
+      throw CliError(error);
+    }
+  }
+  return {encode_reply(forward_result), encode_reply(reverse_reply)};
 }
 
 ExitStatus add_tunnel(Application& application, const AddOptions& options) {
   const TunnelName tunnel{find_head_end(application, options),
                           split_tunnel_reference(options.reference).name};
   const TunnelSpec spec = apply_patch({}, options.patch);
-  const Addition forward = prepare_addition(application, options, tunnel, spec);
+  std::vector additions{prepare_addition(application, options, tunnel, spec)};
   require_known_names(application, tunnel.head_end, spec.constraints);
-  std::optional<Addition> reverse;
   if (options.is_bidirectional) {
-    reverse = prepare_addition(application, options, {spec.tail_end, tunnel.name},
-                               reverse_tunnel_spec(tunnel.head_end, spec));
+    additions.push_back(prepare_addition(application, options, {spec.tail_end, tunnel.name},
+                                         reverse_tunnel_spec(tunnel.head_end, spec)));
   }
-  const CommandResult forward_result =
-      require_value(submit_addition(application, forward, options.is_dry_run));
   std::vector<Json> directions;
-  directions.push_back(encode_reply(forward_result));
-  if (reverse) {
-    Reply reply = submit_addition(application, *reverse, options.is_dry_run);
-    if (!reply) {
-      CommandError& error = reply.error();
-      error.message = "the reverse direction failed: " + error.message;
-      if (const auto* added = std::get_if<TunnelResult>(&forward_result)) {
-        error.message += "; " + roll_back_addition(application, forward, added->tunnel, error);
-      }
-      throw CliError(error);
+  if (options.is_dry_run) {
+    for (const Addition& addition : additions) {
+      directions.push_back(encode_reply(require_value(
+          submit_command(application, addition.tunnel.head_end, PreviewTunnel{tunnel.name, addition.spec}))));
     }
-    directions.push_back(encode_reply(reply));
+  } else if (options.is_bidirectional) {
+    directions = add_both_directions(application, options, additions.front(), additions.back());
+  } else {
+    directions.push_back(encode_reply(require_value(submit_addition(application, additions.front()))));
   }
   print_directions(application, directions, options.is_dry_run ? print_preview : print_tunnel);
   return ExitStatus::kDone;

@@ -61,9 +61,12 @@ BackupRequests read_input(const ApplyOptions& options) {
 
 NetworkState read_network_state(Application& application, const LinksByRouter& links,
                                 RouterErrors& unanswered) {
-  NetworkState network{.names = read_network_names(application, links)};
+  NetworkState network{.names = read_network_names(application, links),
+                       .has_unread_links = !unanswered.empty()};
+  network.unread_head_ends = network.names.routers;
   for (auto& [head_end, tunnels] :
        query_routers(application, select_routers(application), make_tunnels_call(), unanswered)) {
+    network.unread_head_ends.erase(head_end);
     for (TunnelView& tunnel : tunnels) {
       TunnelName name{head_end, tunnel.name};
       network.tunnels.emplace(std::move(name), std::move(tunnel));
@@ -77,6 +80,10 @@ std::vector<std::string> list_input_warnings(const ApplyOptions& options, const 
   if (options.changes.is_backup && !input.is_verified) {
     warnings.emplace_back(
         "the backup is from release 0.1.0 and has no checksums, so missing rows are not detected");
+  }
+  for (const SkippedTunnelRow& row : input.tunnels.skipped_rows) {
+    warnings.push_back(
+        fmt::format("row {} is above the header, and is ignored: {}", row.row_number, row.excerpt));
   }
   for (const std::string& column : input.tunnels.ignored_columns) {
     if (column != kRowColumn && column != kRefusalColumn) {
@@ -151,9 +158,19 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
     throw CliError(ExitStatus::kUsage, fmt::format("{} has no tunnels, so --prune would delete all {}",
                                                    options.path, plan.deletions.size()));
   }
-  const DrainPlan drains = options.changes.is_backup ? plan_drain_changes(application, input.drains, links,
+  const DrainPlan drains = options.changes.is_backup ? plan_drain_changes(application, input, links,
                                                                           options.changes.prunes, unanswered)
                                                      : DrainPlan();
+  if (options.changes.is_backup && !input.is_verified &&
+      (!plan.deletions.empty() || !drains.removals.empty())) {
+    throw CliError(
+        ExitStatus::kUsage,
+        fmt::format(
+            "--prune would delete {1} tunnels and clear {2} drains, but {0} is from release 0.1.0 and has no "
+            "checksums, so it may be truncated. Apply it without --prune. If it is complete, then "
+            "prune by its table: `pomona apply {0}/tunnels.csv --prune`",
+            options.path, plan.deletions.size(), drains.removals.size()));
+  }
   std::vector<std::string> warnings = list_input_warnings(options, input);
   warnings.insert(warnings.end(), plan.warnings.begin(), plan.warnings.end());
   warnings.insert(warnings.end(), drains.warnings.begin(), drains.warnings.end());
@@ -164,21 +181,24 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
                      {});  // Finds an unwritable path before anything changes.
 
   // Drains are saved last, since a tunnel that could not leave a drained link needs that link again.
+  std::size_t cleared_drain_count = drains.removals.size();
+  std::size_t saved_drain_count = drains.additions.size();
   if (!options.is_dry_run) {
     confirm_pruning(options, plan, drains);
-    submit_drain_changes(application, drains.removals, /*is_drained=*/false, unanswered);
+    cleared_drain_count =
+        submit_drain_changes(application, drains.removals, /*is_drained=*/false, unanswered);
   }
   const ChangeResults results = submit_changes(application.get_client(), plan, network, options.changes,
                                                options.is_dry_run, unanswered);
   if (!options.is_dry_run) {
-    submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
+    saved_drain_count = submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
   }
   write_refused_rows(options.refused_path, input.tunnels, results);
 
   Json document = describe_changes(network, plan, results);
   document.update({{"dry_run", options.is_dry_run}, {"warnings", warnings}});
   if (options.changes.is_backup) {
-    document.update({{"drains_saved", drains.additions.size()}, {"drains_cleared", drains.removals.size()}});
+    document.update({{"drains_saved", saved_drain_count}, {"drains_cleared", cleared_drain_count}});
   }
   const ExitStatus status = print_answers(application, std::move(document), unanswered, print_changes);
   return results.row_errors.empty() && results.deletion_errors.empty() ? status : ExitStatus::kFailed;

@@ -61,6 +61,7 @@ void add_revision_option(CLI::App& command, TunnelCommandOptions& options) {
   command
       .add_option("--if-revision", options.expected_revision,
                   "Change nothing unless the tunnel has this revision")
+      ->check(CLI::Range(kNoRevision + 1, kAnyRevision - 1).description(""))
       ->type_name("N");
 }
 

@@ -7,9 +7,12 @@
 namespace pomona {
 namespace {
 
+// In the order of submission. The first two release bandwidth that the others may need.
+enum class ChangeStage : std::uint8_t { kDecrease, kReturnToPath, kTakePath, kSearch };
+
 struct Change {
   Submission submission;
-  bool has_path = false;
+  ChangeStage stage = ChangeStage::kSearch;
   Priority priority = kLowestPriority;  // The highest of the tunnel and of all that wait for it.
   std::size_t depth = 0;                // The length of the chain of tunnels that it waits for.
   Mbps bandwidth_mbps = 0;
@@ -30,7 +33,6 @@ void resolve_prerequisites(std::vector<Change>& changes) {
       Change first_step = changes[*next];
       first_step.submission.omits_partner = true;
       first_step.prerequisite.reset();
-      changes[*next].submission.expected_revision.reset();  // It replaces the first step.
       changes[chain.back()].prerequisite = changes.size();
       changes.push_back(first_step);
     }
@@ -53,14 +55,13 @@ void inherit_priorities(std::vector<Change>& changes) {
 
 std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> changes) {
   std::ranges::stable_sort(changes, {}, [](const Change& change) {
-    return std::tuple(!change.has_path, change.priority, change.depth, -change.bandwidth_mbps);
+    return std::tuple(change.stage, change.priority, change.depth, -change.bandwidth_mbps);
   });
   std::vector<std::vector<Submission>> waves;
   const Change* previous = nullptr;
   for (const Change& change : changes) {
-    if (previous == nullptr || previous->has_path != change.has_path ||
-        previous->priority != change.priority || previous->depth != change.depth ||
-        waves.back().size() == kMaxWaveSize) {
+    if (previous == nullptr || previous->stage != change.stage || previous->priority != change.priority ||
+        previous->depth != change.depth || waves.back().size() == kMaxWaveSize) {
       waves.emplace_back();
     }
     waves.back().push_back(change.submission);
@@ -74,7 +75,7 @@ class ChangePlanner {
   ChangePlanner(const TunnelRequestTable& table, const NetworkState& network, const ChangeOptions& options)
       : rows_(table.rows),
         columns_(table.columns),
-        has_all_columns_(columns_ == list_all_tunnel_columns()),
+        skipped_rows_(table.skipped_rows),
         network_(network),
         options_(options) {}
 
@@ -84,8 +85,13 @@ class ChangePlanner {
     }
     for (Change& change : changes_) {
       check_names(rows_[change.submission.row_index]);
-      if (!change.has_path) {
+      if (change.stage == ChangeStage::kSearch) {
         link_partner(change);
+      }
+    }
+    for (const SkippedTunnelRow& row : skipped_rows_) {
+      if (network_.tunnels.contains(row.tunnel)) {
+        errors_.push_back(format_misplaced_row_error(row));
       }
     }
     if (!errors_.empty()) {
@@ -121,16 +127,28 @@ class ChangePlanner {
         add_problem(rows_[index], "with the saved values of the absent columns, " + *error);
       }
     }
-    Submission submission{.row_index = index};
-    if (saved == nullptr) {
-      submission.expected_revision = kNoRevision;
-    } else if (!has_all_columns_) {
-      submission.expected_revision = saved->revision;
-    }
-    changes_.push_back({.submission = submission,
-                        .has_path = options_.paths.contains(name),
+    changes_.push_back({.submission = {.row_index = index,
+                                       .expected_revision = saved != nullptr ? saved->revision : kNoRevision},
+                        .stage = choose_stage(request, saved),
                         .priority = request.spec.priority,
                         .bandwidth_mbps = request.spec.bandwidth_mbps});
+  }
+
+  [[nodiscard]] ChangeStage choose_stage(const TunnelRequest& request, const TunnelView* saved) const {
+    const auto path = options_.paths.find({request.head_end, request.name});
+    const bool has_path = path != options_.paths.end();
+    if (saved != nullptr && saved->is_up) {
+      const bool keeps_path = has_path ? path->second == saved->path
+                                       : request.spec.tail_end == saved->spec.tail_end &&
+                                             request.spec.constraints == saved->spec.constraints;
+      if (keeps_path && request.spec.bandwidth_mbps < saved->spec.bandwidth_mbps) {
+        return ChangeStage::kDecrease;
+      }
+      if (has_path && !keeps_path) {
+        return ChangeStage::kReturnToPath;
+      }
+    }
+    return has_path ? ChangeStage::kTakePath : ChangeStage::kSearch;
   }
 
   [[nodiscard]] const TunnelView* find_saved(const TunnelRequest& request) const {
@@ -154,7 +172,12 @@ class ChangePlanner {
     const std::vector<std::string> saved_messages =
         list_unknown_names(network_.names, saved != nullptr ? saved->spec.constraints : Constraints{});
     for (const std::string& message : list_unknown_names(network_.names, row.request.spec.constraints)) {
-      if (std::ranges::count(saved_messages, message) == 0) {
+      if (std::ranges::count(saved_messages, message) > 0) {
+        continue;
+      }
+      if (network_.has_unread_links || network_.unread_head_ends.contains(row.request.head_end)) {
+        plan_.warnings.push_back(fmt::format("row {}: {}{}", row.row_number, message, kUnreadNamesSuffix));
+      } else {
         add_problem(row, message);
       }
     }
@@ -186,7 +209,8 @@ class ChangePlanner {
       return;
     }
     const bool is_saved = saved != nullptr && saved->spec.constraints.diverse_from == partner.name;
-    if (!partner.name.empty() && !is_saved && !is_kept(partner)) {
+    if (!partner.name.empty() && !is_saved && !is_kept(partner) &&
+        !network_.unread_head_ends.contains(partner.head_end)) {
       add_problem(row, fmt::format("diverse_from names \"{}\", which is not a tunnel of {}", partner.name,
                                    partner.head_end));
     }
@@ -199,7 +223,7 @@ class ChangePlanner {
 
   std::vector<TunnelRow> rows_;
   const TunnelColumnSet& columns_;
-  bool has_all_columns_;
+  const std::vector<SkippedTunnelRow>& skipped_rows_;
   const NetworkState& network_;
   const ChangeOptions& options_;
   std::set<TunnelName> listed_names_;

@@ -13,6 +13,8 @@ namespace pomona {
 struct NetworkState {
   NetworkNames names;
   std::map<TunnelName, TunnelView> tunnels;
+  std::set<std::string> unread_head_ends;  // Their tunnels are unknown.
+  bool has_unread_links = false;           // So `names` may lack an SRLG or a group.
 };
 
 struct ChangeOptions {
@@ -27,8 +29,8 @@ struct Submission {
   std::size_t row_index = 0;
   // diverse_from must name an existing tunnel. So one tunnel of each cycle is first submitted without it.
   bool omits_partner = false;
-  // Set for a new tunnel, and if the table lacks columns, whose values a concurrent write may have changed.
-  std::optional<std::uint64_t> expected_revision;
+  // The revision that was read. The second write of a row expects the one that its first write returned.
+  std::uint64_t expected_revision = kNoRevision;
 
   bool operator==(const Submission&) const = default;
 };
@@ -46,7 +48,8 @@ inline constexpr std::size_t kMaxWaveSize = 2000;
 
 // Orders the rows that differ from `network`: by priority, then largest first. The target of a diverse_from
 // goes before the tunnel that names it, whatever its priority. Tunnels with a path go before all others:
-// their paths fit together, and a search could take the bandwidth of one. The error lists the invalid rows.
+// their paths fit together, and a search could take the bandwidth of one. Only the changes that release
+// bandwidth go earlier. The error lists the invalid rows.
 tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,
                                                    const NetworkState& network, const ChangeOptions& options);
 

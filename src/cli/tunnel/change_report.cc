@@ -46,14 +46,15 @@ std::string format_change_details(const Json& change) {
 }  // namespace
 
 Json describe_changes(const NetworkState& network, const ChangePlan& plan, const ChangeResults& results) {
-  std::map<std::string, std::size_t> counts{{"created", 0}, {"changed", 0}, {"deleted", 0}, {"refused", 0}};
+  std::map<std::string, std::size_t> counts{
+      {"created", 0}, {"changed", 0}, {"deleted", 0}, {"refused", 0}, {"unknown", 0}};
   Json changes = Json::array();
   const auto add_change = [&](const TunnelName& name, const char* outcome, const auto& errors,
                               const auto& key) -> Json& {
     Json& change = changes.emplace_back(encode_json(name));
     const auto error = errors.find(key);
     if (error != errors.end()) {
-      outcome = "refused";
+      outcome = error->second.may_have_effect ? "unknown" : "refused";
       change["error"] = encode_error(error->second);
     }
     change["outcome"] = outcome;
@@ -92,7 +93,7 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
 
 void print_changes(const Json& document) {
   const bool is_dry_run = document["dry_run"];
-  for (const std::string_view outcome : {"changed", "deleted", "refused"}) {
+  for (const std::string_view outcome : {"changed", "deleted", "refused", "unknown"}) {
     Json rows = Json::array();
     for (const Json& change : document["changes"]) {
       // A real run has listed its deletions before it began.
@@ -117,6 +118,7 @@ void print_changes(const Json& document) {
                           {"Unchanged", "/unchanged"},
                           {"Deleted", "/deleted"},
                           {"Refused", "/refused"},
+                          {"Outcome unknown", "/unknown"},
                           {"Saved but down", "/down"},
                           {"Drains saved", "/drains_saved"},
                           {"Drains cleared", "/drains_cleared"}});

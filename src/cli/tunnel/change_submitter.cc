@@ -19,7 +19,13 @@ struct Request {
   std::string head_end;
   Command command;
   Reply reply = make_error(ErrorCode::kUnavailable, "not sent");
+  bool has_unknown_attempt = false;
 };
+
+ChangeError make_change_error(const Request& request) {
+  const CommandError& error = request.reply.error();
+  return {error, request.has_unknown_attempt && is_outcome_unknown(error.code)};
+}
 
 class ChangeSubmitter {
  public:
@@ -27,6 +33,7 @@ class ChangeSubmitter {
                   const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered)
       : client_(client),
         plan_(plan),
+        network_(network),
         options_(options),
         previews_(plan, network),
         is_dry_run_(is_dry_run),
@@ -40,54 +47,101 @@ class ChangeSubmitter {
   void submit_deletions(std::span<const TunnelName> tunnels) {
     std::vector<Request> requests;
     for (const TunnelName& tunnel : tunnels) {
-      requests.push_back({tunnel.head_end, DeleteTunnel{.name = tunnel.name}});
+      requests.push_back({tunnel.head_end, DeleteTunnel{tunnel.name, network_.tunnels.at(tunnel).revision}});
     }
     complete_requests(requests);
     for (std::size_t index = 0; index < tunnels.size(); ++index) {
       if (const Reply& reply = requests[index].reply; !reply && reply.error().code != ErrorCode::kNotFound) {
-        results_.deletion_errors.emplace(tunnels[index], reply.error());
+        results_.deletion_errors.emplace(tunnels[index], make_change_error(requests[index]));
       }
     }
+    report_progress(tunnels.size());
   }
 
   void submit_wave(std::span<const Submission> wave) {
+    std::vector<Submission> submissions;
     std::vector<Request> requests;
-    for (const Submission& submission : wave) {
+    for (Submission submission : wave) {
+      if (results_.row_errors.contains(submission.row_index)) {
+        continue;  // The first write of this row has failed.
+      }
+      if (const auto revision = provisional_revisions_.find(submission.row_index);
+          revision != provisional_revisions_.end()) {
+        submission.expected_revision = revision->second;
+      }
+      submissions.push_back(submission);
       requests.push_back({plan_.rows[submission.row_index].request.head_end,
                           is_dry_run_ ? Command(previews_.make_request(submission))
                                       : make_write_request(plan_, submission, options_)});
     }
     complete_requests(requests);
-    for (std::size_t index = 0; index < wave.size(); ++index) {
-      if (is_saved_by_earlier_attempt(requests[index])) {
-        requests[index].reply = Done{};
-      }
-      record_reply(wave[index].row_index, requests[index].reply);
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      accept_saved_values(submissions[index], requests[index]);
+      record_reply(submissions[index], requests[index]);
     }
+    delete_provisional_tunnels();
+    report_progress(wave.size());
   }
 
   ChangeResults take_results() { return std::move(results_); }
 
  private:
-  // The repeat of a conditional write fails if the attempt whose outcome was unknown has changed the
-  // revision.
-  bool is_saved_by_earlier_attempt(const Request& request) {
-    if (request.reply || request.reply.error().code != ErrorCode::kRevisionMismatch) {
-      return false;
+  // A conditional write fails if an attempt whose outcome was unknown, or another client, has saved the same
+  // values. Another client's tunnel must not count as provisional, since it would be changed or deleted.
+  void accept_saved_values(const Submission& submission, Request& request) {
+    if (request.reply || request.reply.error().code != ErrorCode::kRevisionMismatch ||
+        (submission.omits_partner && !request.has_unknown_attempt)) {
+      return;
     }
     const auto& command = std::get<PutTunnel>(request.command);
-    const ApiResult<TunnelView> saved = client_.call_router(request.head_end, make_tunnel_call(command.name));
-    return saved && saved->spec == command.spec;
+    ApiResult<TunnelView> saved = client_.call_router(request.head_end, make_tunnel_call(command.name));
+    if (saved && saved->spec == command.spec) {
+      request.reply = TunnelResult{.tunnel = std::move(*saved)};
+    } else if (!saved && request.has_unknown_attempt && is_outcome_unknown(saved.error().code)) {
+      request.reply = tl::unexpected(saved.error());
+    }
   }
 
-  void record_reply(std::size_t row_index, const Reply& reply) {
-    results_.row_errors.erase(row_index);
+  // Undoes the first write of each row whose second write was refused.
+  void delete_provisional_tunnels() {
+    std::vector<Request> requests;
+    std::vector<ChangeError*> errors;
+    std::erase_if(provisional_revisions_, [&](const auto& entry) {
+      const auto error = results_.row_errors.find(entry.first);
+      if (error == results_.row_errors.end()) {
+        return false;
+      }
+      const TunnelRequest& tunnel = plan_.rows[entry.first].request;
+      requests.push_back({tunnel.head_end, DeleteTunnel{tunnel.name, entry.second}});
+      errors.push_back(&error->second);
+      return true;
+    });
+    complete_requests(requests);
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      const Reply& reply = requests[index].reply;
+      errors[index]->may_have_effect = !reply && reply.error().code != ErrorCode::kNotFound;
+      if (errors[index]->may_have_effect) {
+        errors[index]->message +=
+            "; the tunnel was first saved without diverse_from, and deleting it failed: " +
+            reply.error().message;
+      }
+    }
+  }
+
+  void record_reply(const Submission& submission, const Request& request) {
+    const std::size_t row_index = submission.row_index;
+    const Reply& reply = request.reply;
     results_.down_reasons.erase(row_index);
     if (!reply && is_dry_run_ && options_.is_backup && reply.error().code == ErrorCode::kRefused) {
       results_.down_reasons.emplace(row_index, reply.error().message);
     } else if (!reply) {
-      results_.row_errors.emplace(row_index, reply.error());
+      results_.row_errors.emplace(row_index, make_change_error(request));
     } else if (const auto* result = std::get_if<TunnelResult>(&*reply)) {
+      if (submission.omits_partner) {
+        provisional_revisions_.emplace(row_index, result->tunnel.revision);
+      } else {
+        provisional_revisions_.erase(row_index);
+      }
       results_.victims.insert(result->victims.begin(), result->victims.end());
       if (!result->tunnel.is_up) {
         results_.down_reasons.emplace(row_index, result->tunnel.reason.value_or(Reason{}).message);
@@ -110,13 +164,15 @@ class ChangeSubmitter {
       std::erase_if(pending, [](const Request* request) {
         return request->reply || !is_outcome_unknown(request->reply.error().code);
       });
+      for (Request* request : pending) {
+        request->has_unknown_attempt = !is_dry_run_;
+      }
     }
     for (const Request* request : pending) {
       if (request->reply.error().code != ErrorCode::kTimeout) {
         unanswered_.emplace(request->head_end, request->reply.error());
       }
     }
-    report_progress(requests.size());
   }
 
   // Returns once each request has its reply. The tunnels of a head-end share one batch.
@@ -154,6 +210,7 @@ class ChangeSubmitter {
 
   ApiClient& client_;
   const ChangePlan& plan_;
+  const NetworkState& network_;
   const ChangeOptions& options_;
   PreviewFactory previews_;
   bool is_dry_run_;
@@ -162,6 +219,8 @@ class ChangeSubmitter {
   std::size_t answered_count_ = 0;
   Clock::time_point last_report_ = Clock::now();
   ChangeResults results_;
+  // By row index, for the tunnels that are saved without their partner so far.
+  std::map<std::size_t, std::uint64_t> provisional_revisions_;
 };
 
 }  // namespace

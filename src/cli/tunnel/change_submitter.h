@@ -6,13 +6,18 @@
 
 namespace pomona {
 
+struct ChangeError : CommandError {
+  bool may_have_effect = false;  // A write was sent, and was neither refused nor undone.
+};
+
 struct ChangeResults {
-  std::map<std::size_t, CommandError> row_errors;  // By row index.
-  std::map<TunnelName, CommandError> deletion_errors;
+  std::map<std::size_t, ChangeError> row_errors;  // By row index.
+  std::map<TunnelName, ChangeError> deletion_errors;
   std::map<std::size_t, std::string> down_reasons;  // By row index, for tunnels that are saved but down.
   std::set<TunnelName> victims;                     // Preempted by the new tunnels.
 };
 
+// Every request is conditional on the revision in `network`.
 // Deletes first, so that the freed bandwidth is available. A request whose outcome is unknown is repeated. A
 // head-end that is in `unanswered`, or stops answering, gets no further requests. Progress goes to standard
 // error.

@@ -3,6 +3,7 @@
 
 #include "cli/common/link_selection.h"
 #include "cli/common/router_query.h"
+#include "formats/backup/backup.h"
 
 namespace pomona {
 
@@ -15,11 +16,12 @@ struct DrainPlan {
   std::vector<std::string> warnings;
 };
 
-// `links` has an entry for each router that answers. Only `prunes` clears drains that `drains` lacks.
-DrainPlan plan_drain_changes(Application& application, const std::set<Drain>& drains,
+// `links` has an entry for each router that answers. Only `prunes` clears drains that `backup` lacks.
+DrainPlan plan_drain_changes(Application& application, const BackupRequests& backup,
                              const LinksByRouter& links, bool prunes, RouterErrors& unanswered);
 
-void submit_drain_changes(Application& application, const DrainChanges& changes, bool is_drained,
-                          RouterErrors& unanswered);
+// Returns the number of changes that are in force: saved at any of their routers, or cleared at all.
+std::size_t submit_drain_changes(Application& application, const DrainChanges& changes, bool is_drained,
+                                 RouterErrors& unanswered);
 
 }  // namespace pomona

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/common/router_query.h"
+#include "cli/tunnel/saved_drains.h"
 #include "formats/backup/backup.h"
 
 namespace pomona {
@@ -38,12 +39,12 @@ void add_link_end(std::map<std::string, TopologyLink>& links, const std::string&
 }
 
 // The routers' own link lists include the links that are down, which a database lacks.
-Topology read_live_topology(Application& application, RouterErrors& unanswered) {
+Topology read_live_topology(Application& application, const LinksByRouter& router_links,
+                            RouterErrors& unanswered) {
   std::vector<std::string> routers = select_routers(application);
   std::set<std::string> known_routers(routers.begin(), routers.end());
   std::map<std::string, TopologyLink> links;
-  for (const auto& [router, views] :
-       query_routers(application, routers, make_links_call(false), unanswered)) {
+  for (const auto& [router, views] : router_links) {
     for (const LinkView& view : views) {
       add_link_end(links, router, view);
       if (known_routers.insert(view.neighbor).second) {
@@ -82,7 +83,8 @@ void add_annotations(Topology& topology, const Topology& lab_topology) {
 
 Backup read_live_backup(Application& application, RouterErrors& unanswered) {
   const std::vector<std::string> routers = select_routers(application);
-  Backup backup{.topology = read_live_topology(application, unanswered)};
+  const LinksByRouter links = query_routers(application, routers, make_links_call(false), unanswered);
+  Backup backup{.topology = read_live_topology(application, links, unanswered)};
   if (const GlobalOptions& global = application.get_options();
       global.inventory_file.empty() && global.api_url.empty()) {
     add_annotations(backup.topology,
@@ -98,8 +100,8 @@ Backup read_live_backup(Application& application, RouterErrors& unanswered) {
       backup.tunnels.push_back({std::move(tunnel.name), head_end, std::move(tunnel.spec)});
     }
   }
-  for (const auto& [router, drains] : query_routers(application, routers, make_drains_call(), unanswered)) {
-    backup.drains.insert(drains.begin(), drains.end());
+  for (RouterDrain& drain : read_router_drains(application, links, unanswered)) {
+    backup.drains.merge(drain.equivalents);
   }
   for (const auto& [router, error] : unanswered) {
     backup.missing_routers.emplace(router, error.message);
@@ -108,6 +110,7 @@ Backup read_live_backup(Application& application, RouterErrors& unanswered) {
 }
 
 ExitStatus run_export(Application& application, const ExportOptions& options) {
+  const std::string previous_version = read_backup_version(options.directory);
   std::error_code error;
   if (!options.replaces && !std::filesystem::is_empty(options.directory, error) && !error) {
     throw CliError(
@@ -118,7 +121,7 @@ ExitStatus run_export(Application& application, const ExportOptions& options) {
   const Backup backup = read_live_backup(application, unanswered);
   const bool is_written = unanswered.empty() || options.is_partial_accepted;
   if (is_written) {
-    require_value(write_backup(backup, options.directory), ExitStatus::kFailed);
+    require_value(write_backup(backup, options.directory, previous_version), ExitStatus::kFailed);
   }
   const Json summary{{"directory", options.directory},
                      {"written", is_written},

@@ -63,8 +63,7 @@ void require_known_names(Application& application, const std::string& head_end, 
     if (links.size() == names.routers.size()) {
       throw CliError(ExitStatus::kUsage, message);
     }
-    print_error_line(escape_for_terminal("pomona: warning: " + message +
-                                         " on a link that is up or whose router answered"));
+    print_error_line(escape_for_terminal(fmt::format("pomona: warning: {}{}", message, kUnreadNamesSuffix)));
   }
 }
 

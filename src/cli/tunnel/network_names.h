@@ -20,6 +20,8 @@ NetworkNames read_network_names(Application& application, const LinksByRouter& l
                                 const std::string& router = {});
 
 std::string format_unknown_name(std::string_view field, std::string_view name);
+// Follows that message if a router did not answer.
+inline constexpr std::string_view kUnreadNamesSuffix = " on a link that is up or whose router answered";
 
 // Returns one message for each name in `constraints` that the network lacks.
 std::vector<std::string> list_unknown_names(const NetworkNames& names, const Constraints& constraints);

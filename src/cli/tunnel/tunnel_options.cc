@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <boost/locale/encoding_utf.hpp>
+
 #include "formats/units/quantities.h"
 #include "formats/workload/tunnel_requests.h"
 
@@ -68,6 +70,14 @@ Decoded<std::string> parse_optional_name(const std::string& text) {
   return text == kNone ? "" : text;
 }
 
+// The conversion skips invalid bytes.
+Decoded<std::string> parse_description(const std::string& text) {
+  if (boost::locale::conv::utf_to_utf<char>(text) != text) {
+    return tl::make_unexpected("the text is not UTF-8");
+  }
+  return text;
+}
+
 }  // namespace
 
 CLI::Option* add_bandwidth_option(CLI::App& command, const std::string& name, TunnelPatch& patch) {
@@ -98,7 +108,7 @@ void add_tunnel_field_options(CLI::App& command, TunnelPatch& patch) {
   add_parsed_option(command, "--diverse-from", patch.diverse_from, parse_optional_name,
                     "Share no link and no SRLG with this tunnel of the same head-end")
       ->type_name("NAME");
-  add_parsed_option(command, "--description", patch.description, copy_text, "Free text");
+  add_parsed_option(command, "--description", patch.description, parse_description, "Free text");
 }
 
 // A hop's strictness describes the segment that ends at it, so it moves to the segment's other end.

@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include "core/model/field_checks.h"
-#include "formats/backup/checksums.h"
+#include "formats/backup/backup_directory.h"
+#include "formats/backup/replacement_check.h"
 #include "formats/csv/csv_table.h"
 #include "formats/workload/workload_files.h"
 
@@ -14,16 +15,11 @@ namespace fs = std::filesystem;
 
 using Status = tl::expected<void, std::string>;
 
-constexpr std::string_view kDrainsFileName = "drains.csv";
-constexpr std::string_view kMissingRoutersFileName = "missing-routers.csv";
-constexpr std::string_view kPathsFileName = "paths.csv";
-constexpr std::string_view kStagingDirectoryName = ".pomona-export";
 constexpr std::array kDrainColumns{CsvColumn{"kind", true}, CsvColumn{"name", true}};
 constexpr std::array kMissingRouterColumns{CsvColumn{"router", true}, CsvColumn{"error"}};
 constexpr std::array kPathColumns{CsvColumn{"head_end", true}, CsvColumn{"name", true},
                                   CsvColumn{"path", true}};
-// Release 0.1.0 wrote this file with the header "router". So the header shows that a backup must have
-// checksums, even if they are lost, and 0.1.0 still reads the file.
+// Release 0.1.0 wrote this file with the header "router", and still reads this one.
 constexpr std::string_view kMissingRoutersHeader = "router,error";
 
 std::string format_drains(const std::set<Drain>& drains) {
@@ -57,7 +53,6 @@ FileContents format_backup_files(const Backup& backup) {
                      {kDrainsFileName, format_drains(backup.drains)},
                      {kMissingRoutersFileName, format_missing_routers(backup.missing_routers)}};
   files.emplace(kChecksumsFileName, format_checksums(files));
-  files.emplace(kEventsFileName, "");  // It has no checksum, so that a user can add events.
   return files;
 }
 
@@ -75,72 +70,10 @@ Status add_drains(const CsvTable& table, std::set<Drain>& drains) {
   return {};
 }
 
-Status write_files(const FileContents& files, const fs::path& directory) {
-  Status status = create_directory_tree(directory);
-  for (const auto& file : files) {
-    status = status.and_then([&] { return write_file(directory / file.first, file.second); });
-  }
-  return status.and_then([&] { return sync_directory(directory); });
-}
-
-Status move_file(const fs::path& source_directory, const fs::path& directory, std::string_view name) {
-  std::error_code error;
-  // A reader refuses a directory that also has the compressed form.
-  remove(directory / fmt::format("{}.gz", name), error);
-  rename(source_directory / name, directory / name, error);
-  if (error) {
-    return tl::unexpected(fmt::format("{}: {}", (directory / name).string(), error.message()));
-  }
-  return {};
-}
-
-// A reader requires the drains. They go first and return last, so that it refuses a mix of two backups.
-Status move_files(const FileContents& files, const fs::path& source_directory, const fs::path& directory) {
-  std::error_code ignored;
-  remove(directory / kDrainsFileName, ignored);
-  Status status = sync_directory(directory);
-  for (const auto& file : files) {
-    if (file.first != kDrainsFileName) {
-      status = status.and_then([&] { return move_file(source_directory, directory, file.first); });
-    }
-  }
-  return status.and_then([&] { return sync_directory(directory); })
-      .and_then([&] { return move_file(source_directory, directory, kDrainsFileName); })
-      .and_then([&] { return sync_directory(directory); });
-}
-
-// An export from a network that has lost its tunnels must not destroy the backup that can restore them.
-Status check_replacement(const Backup& backup, const fs::path& directory) {
-  if (!backup.tunnels.empty() && backup.missing_routers.empty()) {
-    return {};
-  }
-  const auto path = find_workload_file(directory, kTunnelsFileName);
-  if (!path) {
-    return {};
-  }
-  return read_tunnel_table(*path)
-      .and_then([&](const TunnelRequestTable& previous) -> Status {
-        for (const TunnelRow& row : previous.rows) {
-          if (backup.missing_routers.contains(row.request.head_end)) {
-            return tl::unexpected(fmt::format("{} has tunnels of {}, which did not answer", path->string(),
-                                              row.request.head_end));
-          }
-          if (backup.tunnels.empty()) {
-            return tl::unexpected(fmt::format("{} has {} tunnels, and the network has none", path->string(),
-                                              previous.rows.size()));
-          }
-        }
-        return {};
-      })
-      .map_error([](const std::string& error) {
-        return error + "; the backup is kept, so export to another directory";
-      });
-}
-
-Status read_files(const fs::path& directory, std::initializer_list<std::string_view> names,
+Status read_files(const BackupDirectory& directory, std::initializer_list<std::string_view> names,
                   FileContents& files) {
   for (const std::string_view name : names) {
-    auto content = read_file(find_workload_file(directory, name).value_or(directory / name));
+    auto content = read_file(directory.locate_file(name));
     if (!content) {
       return tl::unexpected(content.error());
     }
@@ -159,28 +92,50 @@ Status check_last_rows(const FileContents& files) {
   return {};
 }
 
-tl::expected<FileContents, std::string> read_complete_files(const fs::path& directory) {
+// An export of 0.1.0 leaves the checksums and paths of a replaced backup behind, so its exact header outranks
+// them. With any other header, each trace of a later release requires the checksums.
+bool requires_checksums(const BackupDirectory& directory, std::string_view missing_routers) {
+  const std::string_view header = missing_routers.substr(0, missing_routers.find('\n'));
+  return header != "router" && (normalize_column_name(header) != "router" ||
+                                directory.has_file(kChecksumsFileName) || directory.has_file(kPathsFileName));
+}
+
+Status read_existing_files(const BackupDirectory& directory, std::initializer_list<std::string_view> names,
+                           FileContents& files) {
+  Status status;
+  for (const std::string_view name : names) {
+    if (status && directory.has_file(name)) {
+      status = read_files(directory, {name}, files);
+    }
+  }
+  return status;
+}
+
+tl::expected<FileContents, std::string> read_complete_files(const BackupDirectory& directory) {
   FileContents files;
   return read_files(directory, {kDrainsFileName, kMissingRoutersFileName, kTunnelsFileName}, files)
       .and_then([&] {
-        if (!files.at(kMissingRoutersFileName).starts_with(kMissingRoutersHeader)) {
-          return check_last_rows(files);
+        if (!requires_checksums(directory, files.at(kMissingRoutersFileName))) {
+          return check_last_rows(files).and_then(
+              [&] { return read_existing_files(directory, {kTopologyFileName}, files); });
         }
         return read_files(directory, {kTopologyFileName, kPathsFileName}, files)
-            .and_then([&] { return read_file(directory / kChecksumsFileName); })
+            .and_then([&] { return read_file(directory.locate_file(kChecksumsFileName)); })
             .and_then([&](const std::string& checksums) { return verify_checksums(checksums, files); });
       })
-      .map([&] { return std::move(files); })
-      .map_error([&](const std::string& error) {
-        return fmt::format("{} is not a complete backup: {}", directory.string(), error);
-      });
+      .map([&] { return std::move(files); });
 }
 
-tl::expected<BackupRequests, std::string> parse_backup_files(const FileContents& files) {
+// A file that `files` lacks counts as empty.
+tl::expected<BackupRequests, std::string> parse_backup_files(const FileContents& files,
+                                                             const fs::path& directory) {
   BackupRequests requests{.is_verified = files.contains(kPathsFileName)};
+  if (files.contains(kTopologyFileName)) {
+    requests.topology = parse_topology(files.at(kTopologyFileName)).value_or(Topology());
+  }
   const auto parse_named_file = [&](std::string_view name, const auto& parse) {
-    return parse(files.at(name)).map_error([&](const std::string& error) {
-      return fmt::format("{}: {}", name, error);
+    return (files.contains(name) ? parse(files.at(name)) : Status()).map_error([&](const std::string& error) {
+      return fmt::format("{}: {}", (directory / name).string(), error);
     });
   };
   const auto parse_drains = [&](std::string_view text) {
@@ -210,34 +165,62 @@ tl::expected<BackupRequests, std::string> parse_backup_files(const FileContents&
   };
   return parse_named_file(kDrainsFileName, parse_drains)
       .and_then([&] { return parse_named_file(kMissingRoutersFileName, parse_missing_routers); })
-      .and_then(
-          [&] { return requests.is_verified ? parse_named_file(kPathsFileName, parse_paths) : Status(); })
+      .and_then([&] { return parse_named_file(kPathsFileName, parse_paths); })
       .and_then([&] { return parse_named_file(kTunnelsFileName, parse_tunnels); })
       .map([&] { return std::move(requests); });
 }
 
+std::string read_version(const BackupDirectory& directory) {
+  return read_file(directory.locate_file(kChecksumsFileName)).value_or("");
+}
+
+// Also protects what is left of a damaged backup. Only a complete export with tunnels replaces an unreadable
+// one.
+Status check_replacement(const Backup& backup, const BackupDirectory& directory, const fs::path& path) {
+  FileContents files;
+  const auto previous =
+      read_existing_files(
+          directory, {kTopologyFileName, kTunnelsFileName, kDrainsFileName, kMissingRoutersFileName}, files)
+          .and_then([&] { return parse_backup_files(files, path); });
+  if (!previous) {
+    return !backup.tunnels.empty() && backup.missing_routers.empty() ? Status()
+                                                                     : tl::unexpected(previous.error());
+  }
+  const std::optional<std::string> loss = find_replacement_loss(*previous, backup);
+  return loss ? tl::unexpected(fmt::format("{} has {}", path.string(), *loss)) : Status();
+}
+
 }  // namespace
 
-// The new backup is complete on disk before it replaces anything, so a full disk leaves the old one intact.
-Status write_backup(const Backup& backup, const fs::path& directory) {
-  if (Status allowed = check_replacement(backup, directory); !allowed) {
-    return allowed;
-  }
-  const fs::path staging_directory = directory / kStagingDirectoryName;
+std::string read_backup_version(const fs::path& directory) {
+  return BackupDirectory::open_for_reading(directory).map(read_version).value_or("");
+}
+
+Status write_backup(const Backup& backup, const fs::path& directory,
+                    const std::optional<std::string>& expected_version) {
   const FileContents files = format_backup_files(backup);
-  std::error_code ignored;
-  if (Status written = write_files(files, staging_directory); !written) {
-    remove_all(staging_directory, ignored);
-    return written;
-  }
-  return move_files(files, staging_directory, directory).map([&] { remove_all(staging_directory, ignored); });
+  return BackupDirectory::open_for_writing(directory).and_then([&](const BackupDirectory& locked) -> Status {
+    if (const std::string version = read_version(locked);
+        version != expected_version.value_or(version) && version != files.at(kChecksumsFileName)) {
+      return tl::unexpected(
+          fmt::format("another export has written {} meanwhile; its backup may be newer, and is kept",
+                      directory.string()));
+    }
+    return check_replacement(backup, locked, directory)
+        .map_error([](const std::string& error) {
+          return error + "; the backup is kept, so export to another directory";
+        })
+        .and_then([&] { return locked.replace_files(files); });
+  });
 }
 
 tl::expected<BackupRequests, std::string> read_backup_requests(const fs::path& directory) {
-  return read_complete_files(directory).and_then([&](const FileContents& files) {
-    return parse_backup_files(files).map_error(
-        [&](const std::string& error) { return (directory / "").string() + error; });
-  });
+  return BackupDirectory::open_for_reading(directory)
+      .and_then(read_complete_files)
+      .map_error([&](const std::string& error) {
+        return fmt::format("{} is not a complete backup: {}", directory.string(), error);
+      })
+      .and_then([&](const FileContents& files) { return parse_backup_files(files, directory); });
 }
 
 }  // namespace pomona

@@ -25,6 +25,7 @@ struct Backup {
 
 // What `apply` restores from a backup. Routers take the topology from their configuration files.
 struct BackupRequests {
+  Topology topology;  // Tells which routers a link joined. Empty if topology.json is invalid.
   TunnelRequestTable tunnels;
   TunnelPaths paths;
   std::set<Drain> drains;
@@ -32,9 +33,14 @@ struct BackupRequests {
   bool is_verified = false;  // A backup of 0.1.0 has no checksums.
 };
 
+// Returns a value that changes with the content of the backup in `directory`, which need not exist.
+std::string read_backup_version(const std::filesystem::path& directory);
+
 // Creates `directory`, and returns once the files are synced to the disk. It refuses to replace tunnels with
-// no tunnels, or those of a router with the note that it did not answer.
-tl::expected<void, std::string> write_backup(const Backup& backup, const std::filesystem::path& directory);
+// no tunnels, the data of a router that was not read, and a backup that no longer has `expected_version`.
+tl::expected<void, std::string> write_backup(
+    const Backup& backup, const std::filesystem::path& directory,
+    const std::optional<std::string>& expected_version = std::nullopt);
 
 // Refuses a backup with a missing, truncated or changed file.
 tl::expected<BackupRequests, std::string> read_backup_requests(const std::filesystem::path& directory);

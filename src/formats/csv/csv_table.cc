@@ -74,6 +74,12 @@ void unescape_cell(std::string& cell) {
   }
 }
 
+// The conversion skips invalid bytes, also those of a character that the limit splits.
+std::string format_excerpt(const std::vector<std::string>& fields) {
+  return boost::locale::conv::utf_to_utf<char>(
+      fmt::format("\"{:.200}\"", fmt::to_string(fmt::join(fields, ", "))));
+}
+
 // Builds a table from the records that one delimiter yields.
 class TableBuilder {
  public:
@@ -136,6 +142,7 @@ class TableBuilder {
     if (fields.size() > widest_title_.cells.size()) {
       widest_title_ = {row_number, fields};
     }
+    table_.skipped_rows.push_back({{row_number, fields}, format_excerpt(fields)});
     return {};
   }
 
@@ -156,7 +163,20 @@ class TableBuilder {
       table_.header_names.push_back(field ? normalize_column_name(fields[*field]) : "");
       table_.header_titles.push_back(field ? fields[*field] : "");
     }
+    for (SkippedCsvRow& row : table_.skipped_rows) {
+      row.cells = select_cells(row.cells);
+    }
     return check_ignored_columns();
+  }
+
+  // Moves the requested columns out of `fields`.
+  std::vector<std::string> select_cells(std::vector<std::string>& fields) const {
+    std::vector<std::string> cells;
+    cells.reserve(columns_.size());
+    for (const std::optional<std::size_t>& field : field_indices_) {
+      cells.push_back(field && *field < fields.size() ? std::move(fields[*field]) : std::string());
+    }
+    return cells;
   }
 
   // Skipping a misspelled column would replace its values, such as a constraint, with the default.
@@ -179,12 +199,9 @@ class TableBuilder {
           fmt::format("the row has {} cells and the header {}; quote a cell that contains the separator",
                       fields.size(), header_.size()));
     }
-    fields.resize(header_.size());
-    CsvRow& row = table_.rows.emplace_back(CsvRow{.number = row_number});
-    row.cells.reserve(columns_.size());
+    CsvRow& row = table_.rows.emplace_back(CsvRow{row_number, select_cells(fields)});
     for (std::size_t column = 0; column < columns_.size(); ++column) {
-      const std::optional<std::size_t> field = field_indices_[column];
-      std::string& cell = row.cells.emplace_back(field ? std::move(fields[*field]) : std::string());
+      std::string& cell = row.cells[column];
       if (cell.empty() && columns_[column].is_required) {
         return tl::unexpected(fmt::format("{} is empty", table_.header_titles[column]));
       }
@@ -250,12 +267,12 @@ tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
       widest_title = builder.get_widest_title();
     }
   }
-  const std::string title =
-      boost::locale::conv::utf_to_utf<char>(fmt::to_string(fmt::join(widest_title.cells, ", ")));
-  return tl::unexpected(
-      fmt::format("{} with the column{} {} in the first {} rows of UTF-8 text{}", kNoHeaderError,
-                  missing_columns.size() == 1 ? "" : "s", fmt::join(missing_columns, ", "), kMaxTitleRows,
-                  title.empty() ? "" : fmt::format("; row {} is \"{:.200}\"", widest_title.number, title)));
+  return tl::unexpected(fmt::format(
+      "{} with the column{} {} in the first {} rows of UTF-8 text{}", kNoHeaderError,
+      missing_columns.size() == 1 ? "" : "s", fmt::join(missing_columns, ", "), kMaxTitleRows,
+      widest_title.cells.empty()
+          ? ""
+          : fmt::format("; row {} is {}", widest_title.number, format_excerpt(widest_title.cells))));
 }
 
 std::vector<std::string> split_csv_list(std::string_view cell) {

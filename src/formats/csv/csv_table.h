@@ -23,8 +23,15 @@ struct CsvRow {
   std::vector<std::string> cells;
 };
 
+// A row above the header. Its `cells` are those that it would have below the header.
+struct SkippedCsvRow : CsvRow {
+  std::string excerpt;  // The start of the whole row, in quotes.
+};
+
 struct CsvTable {
   std::vector<CsvRow> rows;
+  // Titles, or the data of a sheet that was sorted together with its header. Show or refuse them.
+  std::vector<SkippedCsvRow> skipped_rows;
   // For each requested column, the normalized name or alias that the header uses. Empty if it has none.
   std::vector<std::string> header_names;
   std::vector<std::string> header_titles;    // The same as the file spells them, for error messages.

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "core/model/field_checks.h"
-#include "core/model/identifiers.h"
 #include "formats/csv/csv_table.h"
 #include "formats/files/files.h"
 #include "formats/units/quantities.h"
@@ -129,6 +128,8 @@ constexpr std::array kTunnelColumns{
 };
 
 constexpr std::size_t kHeadEndColumnIndex = 1;
+constexpr std::size_t kBandwidthColumnIndex = 3;
+static_assert(kTunnelColumns[kBandwidthColumnIndex].column.name == "bandwidth_mbps");
 static_assert(kTunnelColumns[kHeadEndColumnIndex].column.name == "head_end" &&
               kTunnelColumns[kHeadEndColumnIndex + 1].column.name == "tail_end");
 
@@ -164,6 +165,16 @@ tl::expected<TunnelRequest, std::string> parse_tunnel_request(const std::vector<
   return request;
 }
 
+// A mistake in an optional cell must not turn a tunnel into a title, so only the required cells count.
+bool has_tunnel_cells(std::span<const std::string> cells, std::string_view bandwidth_unit) {
+  const auto has_bandwidth = [&](char decimal_mark) {
+    return parse_formatted_bandwidth(cells[kBandwidthColumnIndex], {decimal_mark, bandwidth_unit})
+        .has_value();
+  };
+  return is_valid_name(cells.front()) && std::ranges::count(cells.subspan(kHeadEndColumnIndex, 2), "") == 0 &&
+         (has_bandwidth('.') || has_bandwidth(','));
+}
+
 tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells, std::optional<char> decimal_mark,
                                                             RouterNamer make_router_name) {
   std::vector<NumberFormat> formats(cells.header_names.size());
@@ -179,6 +190,15 @@ tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells, std:
   table.rows.reserve(cells.rows.size());
   std::map<TunnelName, std::size_t> row_numbers;
   std::vector<std::string> errors;
+  for (const SkippedCsvRow& row : cells.skipped_rows) {
+    const std::string& label = row.cells[kHeadEndColumnIndex];
+    const bool is_name = make_router_name == nullptr || label.empty() || is_valid_name(label);
+    table.skipped_rows.push_back(
+        {row.number, row.excerpt, {is_name ? label : make_router_name(label), row.cells.front()}});
+    if (has_tunnel_cells(row.cells, formats[kBandwidthColumnIndex].default_unit)) {
+      errors.push_back(format_misplaced_row_error(table.skipped_rows.back()));
+    }
+  }
   for (CsvRow& row : cells.rows) {
     for (std::string& router : std::span(row.cells).subspan(kHeadEndColumnIndex, 2)) {
       if (make_router_name != nullptr && !is_valid_name(router)) {
@@ -283,6 +303,11 @@ std::string format_tunnel_columns(std::span<const TunnelRequest> requests,
     text += format_csv_row(cells);
   }
   return text;
+}
+
+std::string format_misplaced_row_error(const SkippedTunnelRow& row) {
+  return fmt::format("row {}: the tunnel {} is above the header; move the header to the top", row.row_number,
+                     row.excerpt);
 }
 
 std::string join_row_errors(std::span<const std::string> errors) {

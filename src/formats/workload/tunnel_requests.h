@@ -11,6 +11,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "core/model/identifiers.h"
 #include "core/model/requests.h"
 
 namespace pomona {
@@ -32,8 +33,16 @@ struct TunnelRow {
 // Column names as docs/workloads.md spells them first, such as "max_delay_us".
 using TunnelColumnSet = std::set<std::string_view>;
 
+// A row above the header that does not read as a tunnel.
+struct SkippedTunnelRow {
+  std::size_t row_number = 0;
+  std::string excerpt;
+  TunnelName tunnel;  // Its cells in the columns head_end and name.
+};
+
 struct TunnelRequestTable {
   std::vector<TunnelRow> rows;
+  std::vector<SkippedTunnelRow> skipped_rows;
   TunnelColumnSet columns;  // Those that the header has. The other fields of a row have their defaults.
   std::vector<std::string> ignored_columns;         // Show them to the user, since one may be a misspelling.
   std::map<std::string, std::string> router_names;  // By the labels in the table that are not valid names.
@@ -74,6 +83,9 @@ std::string format_tunnel_requests(std::span<const TunnelRequest> requests);
 std::string format_tunnel_columns(std::span<const TunnelRequest> requests,
                                   const TunnelColumnSet& column_names,
                                   std::span<const ExtraColumn> extra_columns = {});
+
+// Returns the error for a row above the header that is a tunnel.
+std::string format_misplaced_row_error(const SkippedTunnelRow& row);
 
 // Returns the first of `errors`, one a line, and the number of the others.
 std::string join_row_errors(std::span<const std::string> errors);

@@ -66,12 +66,24 @@ TEST(ChangePlan, KeepsTheSavedValueOfAnAbsentColumnAndClearsThatOfAnEmptyCell) {
   EXPECT_THAT(plan.waves, ElementsAre(ElementsAre(Submission{.expected_revision = 9})));
 }
 
-TEST(ChangePlan, CreatesATunnelOnlyIfItDoesNotExistAlsoFromATableWithAllColumns) {
+TEST(ChangePlan, ExpectsTheRevisionsThatItReadAlsoForATableWithAllColumns) {
   TunnelRequestTable table = parse_rows("new,a,b,2\nsaved,a,b,1\n");
   table.columns = list_all_tunnel_columns();
-  EXPECT_THAT(
-      plan_changes(table, make_network("saved,a,b,5\n"), {}).value().waves,
-      ElementsAre(ElementsAre(Submission{.expected_revision = kNoRevision}, Submission{.row_index = 1})));
+  NetworkState network = make_network("saved,a,b,5\n");
+  network.tunnels[{"a", "saved"}].revision = 9;
+  EXPECT_THAT(plan_changes(table, network, {}).value().waves,
+              ElementsAre(ElementsAre(Submission{.expected_revision = kNoRevision},
+                                      Submission{.row_index = 1, .expected_revision = 9})));
+}
+
+TEST(ChangePlan, RefusesATunnelAboveTheHeader) {
+  const std::string rows = "name,from,to,bandwidth,priority\nq,a,b,1\n";
+  EXPECT_THAT(parse_tunnel_table("p,a,b,1G,high\n" + rows).error(),
+              HasSubstr("row 1: the tunnel \"p, a, b, 1G, high\" is above"));
+  const TunnelRequestTable table = parse_tunnel_table("Orders,2027\np,a,b,TBD\n" + rows).value();
+  EXPECT_THAT(table.skipped_rows, SizeIs(2));
+  EXPECT_THAT(plan_changes(table, make_network("p,a,b,1\n"), {.prunes = true}).error(),
+              HasSubstr("row 2: the tunnel"));
 }
 
 TEST(ChangePlan, WarnsOfAPrunedPartnerOrReverseDirection) {

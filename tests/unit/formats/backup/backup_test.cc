@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <thread>
 
 #include "formats/files/files.h"
 #include "tests/support/diamond_topology.h"
@@ -38,19 +39,23 @@ TEST(Backup, RestoresEveryDescriptionExactly) {
   }
 }
 
-TEST(Backup, AFailedWriteKeepsThePreviousBackup) {
-  const TemporaryDirectory directory;
-  Backup backup{.topology = make_diamond_topology(), .drains = {{DrainKind::kSrlg, "north"}}};
-  ASSERT_TRUE(write_backup(backup, directory.get_path()));
-
+tl::expected<void, std::string> write_to_full_disk(const Backup& backup,
+                                                   const std::filesystem::path& directory) {
   rlimit original_limit{};
   ::getrlimit(RLIMIT_FSIZE, &original_limit);
   const rlimit low_limit{.rlim_cur = 16, .rlim_max = original_limit.rlim_max};
   std::signal(SIGXFSZ, SIG_IGN);
   ::setrlimit(RLIMIT_FSIZE, &low_limit);
-  const auto status = write_backup({.topology = backup.topology}, directory.get_path());
+  auto status = write_backup(backup, directory);
   ::setrlimit(RLIMIT_FSIZE, &original_limit);
+  return status;
+}
 
+TEST(Backup, AFailedWriteKeepsThePreviousBackup) {
+  const TemporaryDirectory directory;
+  const Backup backup{.topology = make_diamond_topology(), .drains = {{DrainKind::kSrlg, "north"}}};
+  ASSERT_TRUE(write_backup(backup, directory.get_path()));
+  const auto status = write_to_full_disk({.topology = backup.topology}, directory.get_path());
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error(), HasSubstr("File too large"));
   EXPECT_EQ(read_backup_requests(directory.get_path()).value().drains, backup.drains);
@@ -115,6 +120,95 @@ TEST(Backup, KeepsTunnelsThatTheNewBackupCouldNotRead) {
   EXPECT_THAT(write_backup({.topology = backup.topology}, directory.get_path()).error(),
               HasSubstr("the network has none"));
   EXPECT_EQ(read_backup_requests(directory.get_path()).value().tunnels.rows.size(), 2);
+}
+
+TEST(Backup, KeepsTheDataOfEveryRouterThatWasNotRead) {
+  const TemporaryDirectory directory;
+  Backup complete = make_backup_with_tunnels();
+  complete.drains.insert({DrainKind::kRouter, "c"});
+  ASSERT_TRUE(write_backup(complete, directory.get_path()));
+  const auto get_refusal = [&](const Backup& backup) {
+    const auto status = write_backup(backup, directory.get_path());
+    return status ? "" : status.error();
+  };
+  Backup backup{.topology = {.routers = {{"a"}, {"d"}}},
+                .tunnels = {complete.tunnels.front()},
+                .missing_routers = {{"d", "no answer"}}};
+  EXPECT_THAT(get_refusal(backup), HasSubstr("tunnels of b, which is not in the inventory"));
+  EXPECT_THAT(get_refusal({.topology = {.routers = {{"x"}, {"y"}}}, .tunnels = {{"other", "x", {"y", 1}}}}),
+              HasSubstr("tunnels of a"));
+
+  backup = complete;
+  backup.missing_routers = {{"c", "no answer"}, {"d", "no answer"}};
+  std::erase_if(backup.topology.links, [](const TopologyLink& link) { return link.name == "cd"; });
+  EXPECT_THAT(get_refusal(backup), HasSubstr("the link cd"));
+  backup.topology = complete.topology;
+  backup.drains.erase({DrainKind::kRouter, "c"});
+  EXPECT_THAT(get_refusal(backup), HasSubstr("the drain router/c"));
+  backup.drains = complete.drains;
+  EXPECT_EQ(get_refusal(backup), "");
+}
+
+TEST(Backup, ReadsAndKeepsAReplacementThatWasInterruptedAfterAnyFile) {
+  const std::array names{"topology.json",       "tunnels.csv", "paths.csv",
+                         "missing-routers.csv", "SHA256SUMS",  "drains.csv"};
+  for (std::size_t moved_count = 0; moved_count <= names.size(); ++moved_count) {
+    const TemporaryDirectory directory;
+    const std::filesystem::path& root = directory.get_path();
+    ASSERT_TRUE(write_backup({.topology = make_diamond_topology()}, root));
+    ASSERT_TRUE(write_backup(make_backup_with_tunnels(), root / ".pomona-export"));
+    remove(root / "drains.csv");
+    for (const char* name : std::span(names).first(moved_count)) {
+      rename(root / ".pomona-export" / name, root / name);
+    }
+    EXPECT_EQ(read_backup_requests(root).value().tunnels.rows.size(), 2);
+    EXPECT_FALSE(write_backup({.topology = make_diamond_topology()}, root));
+    EXPECT_FALSE(write_to_full_disk(make_backup_with_tunnels(), root));
+    EXPECT_EQ(read_backup_requests(root).value().tunnels.rows.size(), 2);
+  }
+}
+
+TEST(Backup, StaysCompleteUnderConcurrentWriters) {
+  const TemporaryDirectory directory;
+  const auto write_and_read = [&](Mbps bandwidth_mbps) {
+    Backup backup = make_backup_with_tunnels();
+    backup.tunnels.front().spec.bandwidth_mbps = bandwidth_mbps;
+    for (int round = 0; round < 10; ++round) {
+      EXPECT_TRUE(write_backup(backup, directory.get_path()));
+      EXPECT_TRUE(read_backup_requests(directory.get_path()));
+    }
+  };
+  const std::jthread other_writer(write_and_read, 1);
+  write_and_read(2);
+}
+
+TEST(Backup, KeepsABackupThatWasWrittenWhileTheNetworkWasRead) {
+  const TemporaryDirectory directory;
+  const std::string version = read_backup_version(directory.get_path());
+  Backup backup = make_backup_with_tunnels();
+  ASSERT_TRUE(write_backup(backup, directory.get_path(), version));
+  EXPECT_TRUE(write_backup(backup, directory.get_path(), version));
+  backup.tunnels.pop_back();
+  EXPECT_FALSE(write_backup(backup, directory.get_path(), version));
+}
+
+TEST(Backup, KeepsTheUsersEvents) {
+  for (const char* name : {"events.jsonl", "events.jsonl.gz"}) {
+    const TemporaryDirectory directory;
+    ASSERT_TRUE(write_file(directory.get_path() / name, "{}\n"));
+    ASSERT_TRUE(write_backup(make_backup_with_tunnels(), directory.get_path()));
+    EXPECT_EQ(read_file(directory.get_path() / name).value(), "{}\n");
+  }
+}
+
+TEST(Backup, VerifiesTheChecksumsAlsoIfTheHeaderOfMissingRoutersHasChanged) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_backup(make_backup_with_tunnels(), directory.get_path()));
+  for (const char* header :
+       {"\xEF\xBB\xBFrouter,error\n", "router;error\n", "error,router\n", "router\r\n"}) {
+    ASSERT_TRUE(write_file(directory.get_path() / "missing-routers.csv", header));
+    EXPECT_FALSE(read_backup_requests(directory.get_path())) << header;
+  }
 }
 
 }  // namespace

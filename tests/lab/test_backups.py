@@ -1,0 +1,67 @@
+"""`export --replace` keeps what it could not read, and `apply BACKUP` restores all that the backup has."""
+import pytest
+
+from lab_harness import make_link, make_ring, make_topology, wait_until
+from test_import_export import list_tunnels
+
+
+def make_parallel_ring(first_link_name):
+    topology = make_ring()
+    topology["links"][0].update(name=first_link_name, srlgs=["duct"])
+    topology["links"].append(make_link("r0", "r1", name="parallel"))
+    return topology
+
+
+def list_drained_links(lab):
+    return [link["name"] for link in lab.fetch("r0", "links")["links"] if link["drained"]]
+
+
+@pytest.mark.parametrize("is_srlg_drained", [False, True])
+def test_backup_has_the_drain_of_a_renamed_link(create_lab, tmp_path, is_srlg_drained):
+    lab = create_lab(make_parallel_ring("old"))
+    lab.run("drain", "link", "old")
+    if is_srlg_drained:
+        lab.run("drain", "srlg", "duct")
+    lab.run("export", tmp_path / "before")
+    lab.run("lab", "apply", lab.write_topology(make_parallel_ring("new")))
+    lab.run("export", tmp_path / "after")
+    restored = create_lab(make_parallel_ring("new"))
+    for backup in (tmp_path / "before", tmp_path / "after"):
+        result = lab.run_json("apply", backup, "--prune", "--yes")
+        assert (result["drains_saved"], result["drains_cleared"], result["warnings"]) == (0, 0, [])
+        restored.run("apply", backup)
+        if is_srlg_drained:
+            restored.run("undrain", "srlg", "duct")
+        assert restored.fetch("r0", "drains")["drains"] and list_drained_links(restored) == ["new"]
+        restored.run("undrain", "link", "new")
+
+
+def test_restore_releases_bandwidth_before_it_takes_any(create_lab, tmp_path):
+    lab = create_lab(make_topology([make_link("a", "b"), make_link("b", "d"), make_link("a", "c", metric=20),
+                                    make_link("c", "d", metric=20)]))
+    for name, bandwidth_mbps, priority in (("voice", 6000, 0), ("bulk", 3000, 7), ("video", 8000, 7)):
+        lab.add_tunnel("a", name, "d", bandwidth_mbps, priority=priority)
+
+    def list_paths():
+        return {name: tunnel["path"] for name, tunnel in list_tunnels(lab).items()}
+    expected_paths = list_paths()
+    lab.run("export", tmp_path / "backup")
+    for change in (("resize", "a/voice", "1G"), ("resize", "a/bulk", "8G"), ("delete", "a/video")):
+        lab.run("tunnel", *change)
+    assert lab.run_json("apply", tmp_path / "backup")["down"] == 0
+    wait_until(lambda: list_paths() == expected_paths)
+
+
+def test_prune_deletes_nothing_by_a_backup_without_checksums(ring, tmp_path):
+    for name in ("first", "second"):
+        ring.add_tunnel("r0", name, "r1", 100)
+    backup = tmp_path / "backup"
+    backup.mkdir()
+    (backup / "missing-routers.csv").write_text("router\n")
+    (backup / "drains.csv").write_text("kind,name\n")
+    (backup / "tunnels.csv").write_text("name,head_end,tail_end,bandwidth_mbps\nfirst,r0,r1,100\n")
+    assert "may be truncated" in ring.run("apply", backup, "--prune", "--yes", expected_status=2).stderr
+    assert len(list_tunnels(ring)) == 2
+    ring.run("apply", backup)
+    assert ring.run_json("apply", backup / "tunnels.csv", "--prune", "--yes")["deleted"] == 1
+    ring.run("apply", backup, "--prune")
