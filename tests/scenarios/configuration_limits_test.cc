@@ -86,6 +86,9 @@ TEST_F(RecordLimit, RouterStartsWithMoreDrainsThanItsRecordHolds) {
   allow_violations("record_truncated");
   const std::size_t drain_count = fill_record_with_drains();
   const RouterSettings settings = make_largest_settings();
+  for (std::size_t index = 0; index < drain_count; ++index) {
+    set_drain({DrainKind::kSrlg, make_srlg_name(index)}, true);  // At both ends, as `pomona drain` does.
+  }
 
   apply_action(KillRouterAction{"a"});
   get_simulator().edit_settings(settings);

@@ -20,16 +20,35 @@ tl::expected<void, std::string> FramePacer::handle_frame(wire::Frame& frame, Tim
       lease.received_frame_count(),
       Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())), now, timers);
   if (frame.has_flooding_fragment()) {
-    return flooding_stream_.handle_fragment(frame.flooding_fragment(), frame);
+    return flooding_stream_.fragments.handle_fragment(frame.flooding_fragment(), frame);
   }
   if (frame.has_plan_fragment()) {
-    return plan_stream_.handle_fragment(frame.plan_fragment(), frame);
+    return plan_stream_.fragments.handle_fragment(frame.plan_fragment(), frame);
   }
   return {};
 }
 
+SendBudgets FramePacer::get_budgets() const {
+  return {.signaling_bytes = get_budget(signaling_stream_),
+          .flooding_bytes = get_budget(flooding_stream_),
+          .plan_bytes = get_budget(plan_stream_),
+          .age_bytes = window_.get_free_age_bytes(),
+          .share_bytes = get_share_bytes()};
+}
+
+// Once the link has delivered a whole window of other payload, a kind gets its share even of a full window.
+std::ptrdiff_t FramePacer::get_free_bytes(const PayloadStream& stream) const {
+  const std::ptrdiff_t free_bytes =
+      &stream == &signaling_stream_ ? window_.get_free_bytes() : window_.get_free_bulk_bytes();
+  if (window_.get_acknowledged_bytes() < stream.end_offset + window_.get_size_bytes()) {
+    return free_bytes;
+  }
+  return std::max(free_bytes, (&stream == &flooding_stream_ ? 2 : 1) * get_share_bytes());
+}
+
 TimePoint FramePacer::get_send_time(bool may_add_payload) const {
-  if (is_ack_due_ || (may_add_payload && has_unsent_fragments() && window_.get_free_bulk_bytes() > 0)) {
+  if (is_ack_due_ ||
+      (may_add_payload && (can_send_fragment(flooding_stream_) || can_send_fragment(plan_stream_)))) {
     return TimePoint{};
   }
   return may_add_payload ? window_.get_probe_time() : kNever;
@@ -37,50 +56,70 @@ TimePoint FramePacer::get_send_time(bool may_add_payload) const {
 
 bool FramePacer::finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload) {
   frame.mutable_lease()->set_received_frame_count(received_frame_count_);
-  std::ptrdiff_t byte_count = measure_bytes(frame);
-  if (byte_count >
-      std::max(window_.get_free_bulk_bytes(), window_.get_free_bytes() / 2) + SendWindow::kMinBytes) {
-    remove_oversized_parts(frame);
-  }
-  const bool has_fragment = may_add_payload && has_unsent_fragments() && window_.get_free_bulk_bytes() > 0;
-  if (has_fragment) {
+  remove_oversized_parts(frame);
+  if (may_add_payload) {
     add_fragment(frame);
   }
-  if (has_fragment || has_unsent_fragments()) {
-    byte_count = measure_bytes(frame);
-  }
+  std::ptrdiff_t byte_count = measure_bytes(frame);
   const bool is_probe = may_add_payload && window_.get_probe_time() <= now;
   if (is_probe && byte_count < window_.get_probe_bytes()) {
     frame.mutable_probe_padding()->resize(window_.get_probe_bytes() - byte_count);
     byte_count = window_.get_probe_bytes();
   }
-  frame.mutable_lease()->set_requests_ack(window_.record_frame(byte_count, now, is_probe));
-  return std::exchange(is_ack_due_, false) || has_fragment || frame.lease().requests_ack();
+  frame.mutable_lease()->set_requests_ack(
+      window_.record_frame(byte_count, measure_age_bytes(frame), now, is_probe));
+  record_payload(frame);
+  return std::exchange(is_ack_due_, false) || frame.fragment_case() != wire::Frame::FRAGMENT_NOT_SET ||
+         frame.lease().requests_ack();
 }
 
 void FramePacer::remove_oversized_parts(wire::Frame& frame) {
-  if (!frame.plan_messages().empty()) {
-    wire::Frame part;
-    part.mutable_plan_messages()->Swap(frame.mutable_plan_messages());
-    plan_stream_.start_part(part);
-  }
-  if (measure_bytes(frame.flooding()) > window_.get_free_bulk_bytes() + SendWindow::kMinBytes) {
+  if (frame.has_flooding() &&
+      measure_bytes(frame.flooding()) > get_free_bytes(flooding_stream_) + SendWindow::kMinBytes) {
     wire::Frame part;
     part.mutable_flooding()->Swap(frame.mutable_flooding());
     frame.clear_flooding();
-    flooding_stream_.start_part(part);
+    flooding_stream_.fragments.start_part(part);
+  }
+  if (!frame.plan_messages().empty() &&
+      measure_bytes(frame) >
+          std::max(get_free_bytes(plan_stream_), window_.get_free_bytes() / 2) + SendWindow::kMinBytes) {
+    wire::Frame part;
+    part.mutable_plan_messages()->Swap(frame.mutable_plan_messages());
+    plan_stream_.fragments.start_part(part);
   }
 }
 
+// A frame has one fragment, of the kind that has waited longest.
 void FramePacer::add_fragment(wire::Frame& frame) {
-  // The floor keeps a stream moving beside signaling that fills every frame.
-  const std::ptrdiff_t free_bytes = window_.get_free_bulk_bytes();
-  const auto max_bytes =
-      static_cast<std::size_t>(std::max(free_bytes - measure_bytes(frame), free_bytes / 4));
-  if (flooding_stream_.has_unsent_bytes()) {
-    flooding_stream_.fill_fragment(*frame.mutable_flooding_fragment(), max_bytes);
-  } else {
-    plan_stream_.fill_fragment(*frame.mutable_plan_fragment(), max_bytes);
+  PayloadStream* next = nullptr;
+  for (PayloadStream* stream : {&flooding_stream_, &plan_stream_}) {
+    if (can_send_fragment(*stream) && (next == nullptr || stream->end_offset < next->end_offset)) {
+      next = stream;
+    }
+  }
+  if (next == nullptr) {
+    return;
+  }
+  // The floor keeps a stream moving beside other payload that fills every frame.
+  const std::ptrdiff_t free_bytes = get_free_bytes(*next);
+  const auto max_bytes = static_cast<std::size_t>(
+      std::max(free_bytes - measure_bytes(frame), std::min(free_bytes, get_share_bytes())));
+  next->fragments.fill_fragment(
+      next == &flooding_stream_ ? *frame.mutable_flooding_fragment() : *frame.mutable_plan_fragment(),
+      max_bytes);
+}
+
+void FramePacer::record_payload(const wire::Frame& frame) {
+  const std::int64_t end_offset = window_.get_sent_bytes();
+  if (frame.has_signaling() || !frame.failures().empty()) {
+    signaling_stream_.end_offset = end_offset;
+  }
+  if (frame.flooding().has_topology() || frame.flooding().has_bandwidth() || frame.has_flooding_fragment()) {
+    flooding_stream_.end_offset = end_offset;
+  }
+  if (!frame.plan_messages().empty() || frame.has_plan_fragment()) {
+    plan_stream_.end_offset = end_offset;
   }
 }
 

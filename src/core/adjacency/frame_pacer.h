@@ -8,17 +8,16 @@
 
 namespace pomona {
 
+inline std::ptrdiff_t measure_age_bytes(const wire::Frame& frame) {
+  return frame.lsp_ages_size() * std::ptrdiff_t{sizeof(std::uint32_t)};
+}
+
 class FramePacer {
  public:
   // Call it for every received frame. It adds the parts that the frame's fragments complete.
   tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now, const Timers& timers);
 
-  [[nodiscard]] SendBudgets get_budgets() const {
-    return {.signaling_bytes = window_.get_free_bytes(),
-            .flooding_bytes = get_bulk_budget(flooding_stream_),
-            .plan_bytes = get_bulk_budget(plan_stream_),
-            .age_bytes = window_.get_free_age_bytes()};
-  }
+  [[nodiscard]] SendBudgets get_budgets() const;
 
   // When an acknowledgment, a fragment or a probe needs a frame, or kNever.
   [[nodiscard]] TimePoint get_send_time(bool may_add_payload) const;
@@ -27,18 +26,29 @@ class FramePacer {
   bool finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload);
 
  private:
-  [[nodiscard]] std::ptrdiff_t get_bulk_budget(const FragmentStream& stream) const {
-    return stream.has_unsent_bytes() ? 0 : window_.get_free_bulk_bytes();
+  // One kind of payload.
+  struct PayloadStream {
+    FragmentStream fragments;
+    std::int64_t end_offset = 0;  // The bytes sent on the connection, up to the last frame that carried it.
+  };
+
+  [[nodiscard]] std::ptrdiff_t get_share_bytes() const { return window_.get_size_bytes() / 4; }
+  // What `stream` may send now, whole or in fragments.
+  [[nodiscard]] std::ptrdiff_t get_free_bytes(const PayloadStream& stream) const;
+  [[nodiscard]] std::ptrdiff_t get_budget(const PayloadStream& stream) const {
+    return stream.fragments.has_unsent_bytes() ? 0 : get_free_bytes(stream);
   }
-  [[nodiscard]] bool has_unsent_fragments() const {
-    return flooding_stream_.has_unsent_bytes() || plan_stream_.has_unsent_bytes();
+  [[nodiscard]] bool can_send_fragment(const PayloadStream& stream) const {
+    return stream.fragments.has_unsent_bytes() && get_free_bytes(stream) > 0;
   }
   void remove_oversized_parts(wire::Frame& frame);
   void add_fragment(wire::Frame& frame);
+  void record_payload(const wire::Frame& frame);
 
   SendWindow window_;
-  FragmentStream flooding_stream_;
-  FragmentStream plan_stream_;  // Apart, so that a large plan delays no record.
+  PayloadStream signaling_stream_;
+  PayloadStream flooding_stream_;
+  PayloadStream plan_stream_;  // Apart, so that a large plan delays no record.
   std::uint64_t received_frame_count_ = 0;
   bool is_ack_due_ = false;
 };

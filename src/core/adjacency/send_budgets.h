@@ -12,6 +12,8 @@ struct SendBudgets {
   std::ptrdiff_t flooding_bytes = 0;
   std::ptrdiff_t plan_bytes = 0;
   std::ptrdiff_t age_bytes = 0;  // For the evidence ages of a keepalive.
+  // A kind with a budget may add this much, whatever the frame already holds.
+  std::ptrdiff_t share_bytes = 0;
 
   [[nodiscard]] bool is_any_exhausted() const {
     return signaling_bytes == 0 || flooding_bytes == 0 || plan_bytes == 0;

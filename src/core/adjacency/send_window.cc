@@ -22,16 +22,18 @@ std::ptrdiff_t SendWindow::get_probe_bytes() const {
   return std::min(size_bytes_ - flight_bytes_, kBurstBytes / (kMaxGrowthFactor - 1));
 }
 
-bool SendWindow::record_frame(std::ptrdiff_t byte_count, TimePoint now, bool is_probe) {
+bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
+                              bool is_probe) {
   byte_count += kFrameOverheadBytes;
   flight_bytes_ += byte_count;
+  age_flight_bytes_ += age_bytes;
   unrequested_bytes_ += byte_count;
   const bool requests_ack = is_probe || 2 * unrequested_bytes_ > get_bulk_limit();
   if (requests_ack) {
     unrequested_bytes_ = 0;
     ++open_request_count_;
   }
-  frames_.push_back({now, byte_count, flight_bytes_, requests_ack});
+  frames_.push_back({now, byte_count, age_bytes, flight_bytes_, requests_ack});
   return requests_ack;
 }
 
@@ -52,6 +54,7 @@ void SendWindow::handle_acknowledgment(std::uint64_t frame_count, Duration ack_d
   std::size_t request_count = 0;
   for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
     delivered_bytes += frame->byte_count;
+    age_flight_bytes_ -= frame->age_bytes;
     request_count += frame->requests_ack ? 1 : 0;
     const Duration delivery_time = std::max(
         round_trip - base_round_trip_ + (frames.back().time - frame->time), target_delay / kMaxGrowthFactor);
@@ -65,6 +68,7 @@ void SendWindow::handle_acknowledgment(std::uint64_t frame_count, Duration ack_d
   }
   open_request_count_ -= request_count;
   flight_bytes_ -= delivered_bytes;
+  acknowledged_bytes_ += delivered_bytes;
   unrequested_bytes_ = std::min(unrequested_bytes_, flight_bytes_);
   acknowledged_frame_count_ = frame_count;
   frames_.erase(frames_.begin(), frames_.begin() + std::ssize(frames));

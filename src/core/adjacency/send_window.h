@@ -19,25 +19,29 @@ class SendWindow {
   static constexpr std::ptrdiff_t kInitialBytes = 1280;    // 160 ms at 64 kbit/s.
   static constexpr std::ptrdiff_t kBurstBytes = 72 << 10;  // Probes stop at this size.
   static constexpr std::ptrdiff_t kMaxBytes = 256 << 10;
-  // Records and plans stop at this many bytes in flight. That leaves room for signaling, and bounds the
-  // receiver's work ahead of the next lease.
+  // Records and plans stop at this many bytes in flight, not counting ages. That leaves room for signaling,
+  // and bounds the receiver's work ahead of the next lease.
   static constexpr std::ptrdiff_t kMaxBulkBytes = 64 << 10;
 
   // These return 0 instead of a remainder that is not worth a frame. An acknowledgment is then on its way.
   [[nodiscard]] std::ptrdiff_t get_free_bytes() const { return get_free_bytes(size_bytes_); }
-  [[nodiscard]] std::ptrdiff_t get_free_bulk_bytes() const { return get_free_bytes(get_bulk_limit()); }
+  [[nodiscard]] std::ptrdiff_t get_free_bulk_bytes() const {
+    return get_free_bytes(std::min(size_bytes_, kMaxBulkBytes + age_flight_bytes_));
+  }
   // The ages of a keepalive go before all other payload, since an LSP without them is signaled again.
   [[nodiscard]] std::ptrdiff_t get_free_age_bytes() const {
     return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - flight_bytes_, 0, size_bytes_);
   }
   [[nodiscard]] std::ptrdiff_t get_size_bytes() const { return size_bytes_; }
+  [[nodiscard]] std::int64_t get_sent_bytes() const { return acknowledged_bytes_ + flight_bytes_; }
+  [[nodiscard]] std::int64_t get_acknowledged_bytes() const { return acknowledged_bytes_; }
 
   // When a frame should be padded to get_probe_bytes, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const;
   [[nodiscard]] std::ptrdiff_t get_probe_bytes() const;
 
   // Call it for every frame. Returns whether the peer must acknowledge the frame at once.
-  bool record_frame(std::ptrdiff_t byte_count, TimePoint now, bool is_probe);
+  bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe);
   // The peer has received `frame_count` frames, the last one `ack_delay` before it sent this acknowledgment.
   void handle_acknowledgment(std::uint64_t frame_count, Duration ack_delay, TimePoint now,
                              const Timers& timers);
@@ -46,6 +50,7 @@ class SendWindow {
   struct SentFrame {
     TimePoint time;
     std::ptrdiff_t byte_count = 0;
+    std::ptrdiff_t age_bytes = 0;     // The part of `byte_count` that is evidence.
     std::ptrdiff_t flight_bytes = 0;  // In flight when it left, itself included.
     bool requests_ack = false;
   };
@@ -57,8 +62,10 @@ class SendWindow {
 
   std::vector<SentFrame> frames_;  // Not acknowledged yet, oldest first.
   std::uint64_t acknowledged_frame_count_ = 0;
+  std::int64_t acknowledged_bytes_ = 0;
   std::ptrdiff_t size_bytes_ = kInitialBytes;
   std::ptrdiff_t flight_bytes_ = 0;
+  std::ptrdiff_t age_flight_bytes_ = 0;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
   Duration base_round_trip_ = Duration::max();

@@ -104,6 +104,9 @@ struct GraphChanges {
   }
 };
 
+// The structure version and the routing version of a graph.
+using GraphVersions = std::pair<std::uint64_t, std::uint64_t>;
+
 class Graph {
  public:
   [[nodiscard]] std::span<const Node> get_nodes() const { return nodes_; }
@@ -132,6 +135,7 @@ class Graph {
 
   // Changes when an edge becomes or stops being usable, or the metric of a usable edge changes.
   [[nodiscard]] std::uint64_t get_routing_version() const { return routing_version_; }
+  [[nodiscard]] GraphVersions get_versions() const { return {structure_version_, routing_version_}; }
 
   // Starts loading the edges of `nodes` into the cache.
   void prefetch_edges(std::span<const NodeIndex> nodes) const;

@@ -12,6 +12,8 @@ namespace pomona {
 class DigestMonitor {
  public:
   void record_peer_digest(std::uint64_t digest) { peer_digest_ = digest; }
+  // The one that was received since the last comparison.
+  [[nodiscard]] std::optional<std::uint64_t> get_peer_digest() const { return peer_digest_; }
 
   // Returns whether to start a summary exchange, which is at most once in `persistence_time`.
   bool compare_digests(std::uint64_t own_digest, TimePoint now, Duration persistence_time) {

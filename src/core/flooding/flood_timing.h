@@ -7,6 +7,11 @@
 
 namespace pomona {
 
+// A record that has not arrived after this long is taken from another neighbor.
+constexpr Duration get_delivery_timeout(const Timers& timers) {
+  return 2 * get_digest_persistence_time(timers);
+}
+
 // Spaces the flushes of topology records. The gap grows under sustained flooding, such as a cold start.
 class TopologyThrottle {
  public:

@@ -50,13 +50,20 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
   }
   if (result && message.has_bandwidth()) {
     result = synchronizer_.handle_batch(neighbor, RecordKind::kBandwidth, message.bandwidth());
+    if (!message.bandwidth().requested_origins().empty()) {
+      neighbor.delivery_check.handle_request(context_.now.monotonic, timers_);
+    }
   }
   return result;
 }
 
 void Flooder::handle_keepalive_tick() {
   digests_ = database_.get_digests();
+  if (context_.lag.is_running_on_time()) {
+    synchronizer_.repeat_requests_before(context_.now.monotonic - get_delivery_timeout(timers_));
+  }
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
+    check_delivery(neighbor);
     neighbor.is_digest_due = has_exchanged_all_records(neighbor);
     if (!neighbor.is_digest_due) {
       continue;
@@ -68,6 +75,21 @@ void Flooder::handle_keepalive_tick() {
         ++counters_.summary_exchange_count;
       }
     }
+  }
+}
+
+// On a machine without a spare core, records are late for lack of CPU time, and more copies would add to
+// that.
+void Flooder::check_delivery(FloodingNeighbor& neighbor) {
+  update_role(neighbor);
+  if (neighbor.role != FloodingRole::kNone) {
+    return;
+  }
+  if (neighbor.digest_monitors.bandwidth.get_peer_digest() == digests_.bandwidth) {
+    neighbor.delivery_check.handle_equal_digests(database_, neighbor.queues.bandwidth);
+  } else if (context_.lag.is_running_on_time()) {
+    neighbor.delivery_check.handle_different_digests(database_, neighbor.queues.bandwidth,
+                                                     context_.now.monotonic, timers_);
   }
 }
 
@@ -109,7 +131,8 @@ bool Flooder::fill_frame(LinkId link, wire::Frame& frame, std::ptrdiff_t max_byt
     digests.set_topology(digests_.topology);
     digests.set_bandwidth(digests_.bandwidth);
   }
-  const bool has_records = fill_records(*neighbor, frame, std::min(max_bytes, kFrameBudgetBytes));
+  const bool has_records = fill_records(*neighbor, frame, std::min(max_bytes, kFrameBudgetBytes)) ||
+                           neighbor->delivery_check.fill_frame(frame, context_.now.monotonic, max_bytes);
   counters_.frame_count += has_records ? 1 : 0;
   return has_records;
 }
@@ -164,7 +187,7 @@ void Flooder::schedule_bandwidth(bool has_records_from_parent) {
 // not carry stays queued.
 void Flooder::update_flooding_topology() {
   const Graph& graph = database_.get_graph();
-  if (flooding_topology_version_ != graph.get_routing_version()) {
+  if (flooding_topology_version_ != graph.get_versions()) {
     search_schedule_.schedule_search(context_, timers_);
   }
   if (context_.now.monotonic < search_schedule_.get_start_time() || (!search_ && !has_pending_bandwidth())) {
@@ -172,7 +195,7 @@ void Flooder::update_flooding_topology() {
   }
   if (!search_) {
     search_.emplace(graph, graph.find_node(database_.get_own_router()), policy_);
-    flooding_topology_version_ = graph.get_routing_version();
+    flooding_topology_version_ = graph.get_versions();
   }
   auto topology =
       search_schedule_.run_search_step(context_, [this] { return search_->advance_search(context_.budget); });
@@ -182,16 +205,27 @@ void Flooder::update_flooding_topology() {
   flooding_topology_ = std::move(*topology);
   search_.reset();
   search_schedule_.finish_search(context_.now.monotonic);
-  if (flooding_topology_version_ != graph.get_routing_version()) {
+  if (flooding_topology_version_ != graph.get_versions()) {
     search_schedule_.schedule_search(context_, timers_);
   }
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
-    const FloodingRole old_role = std::exchange(neighbor.role, flooding_topology_.get_role(neighbor.link));
-    // The neighbor has received most of this link's backlog on other links.
-    if (old_role == FloodingRole::kNone && neighbor.role != FloodingRole::kNone &&
-        neighbor.queues.bandwidth.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
-      neighbor.queues.bandwidth.start_announcing();
-    }
+    neighbor.computed_role = flooding_topology_.get_role(neighbor.link);
+    update_role(neighbor);
+  }
+}
+
+void Flooder::update_role(FloodingNeighbor& neighbor) const {
+  const bool is_fallback = neighbor.computed_role == FloodingRole::kNone &&
+                           neighbor.delivery_check.is_fallback_active(context_.now.monotonic);
+  const FloodingRole old_role =
+      std::exchange(neighbor.role, is_fallback ? FloodingRole::kPeer : neighbor.computed_role);
+  if (old_role != FloodingRole::kNone || neighbor.role == FloodingRole::kNone) {
+    return;
+  }
+  neighbor.delivery_check.cancel_sample(neighbor.queues.bandwidth);
+  // The neighbor has received most of this link's backlog on other links.
+  if (neighbor.queues.bandwidth.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
+    neighbor.queues.bandwidth.start_announcing();
   }
 }
 
@@ -217,9 +251,12 @@ bool Flooder::has_pending_bandwidth() const {
 
 // Returns whether it added any.
 bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::ptrdiff_t remaining_bytes) {
+  // The kinds take turns on a link that topology records keep full.
+  const bool is_bandwidth_first =
+      neighbor.has_skipped_bandwidth && fill_bandwidth(neighbor, frame, remaining_bytes);
   // Topology records join any frame, whether or not they are due.
   SendQueue& topology_queue = neighbor.queues.topology;
-  const bool has_topology = topology_queue.has_work();
+  const bool has_topology = topology_queue.has_work() && remaining_bytes > 0;
   if (has_topology) {
     if (topology_queue.get_pending_count() > SendQueue::kMaxUnannouncedCount) {
       topology_queue.start_announcing();
@@ -227,6 +264,14 @@ bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::
     fill_batch(neighbor, RecordKind::kTopology, *frame.mutable_flooding()->mutable_topology(),
                remaining_bytes);
   }
+  neighbor.has_skipped_bandwidth =
+      !is_bandwidth_first && neighbor.is_flush_due.bandwidth && remaining_bytes <= 0;
+  return is_bandwidth_first || fill_bandwidth(neighbor, frame, remaining_bytes) || has_topology;
+}
+
+// Returns whether it added any.
+bool Flooder::fill_bandwidth(FloodingNeighbor& neighbor, wire::Frame& frame,
+                             std::ptrdiff_t& remaining_bytes) {
   const bool has_bandwidth = neighbor.is_flush_due.bandwidth && remaining_bytes > 0;
   if (has_bandwidth) {
     if (neighbor.role == FloodingRole::kNone) {
@@ -236,7 +281,7 @@ bool Flooder::fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::
                remaining_bytes);
     neighbor.bandwidth_flush_at = neighbor.is_flush_due.bandwidth ? context_.now.monotonic : kNever;
   }
-  return has_topology || has_bandwidth;
+  return has_bandwidth;
 }
 
 void Flooder::fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,

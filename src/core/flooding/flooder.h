@@ -39,13 +39,16 @@ class Flooder {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
+  void check_delivery(FloodingNeighbor& neighbor);
   void schedule_topology();
   void schedule_bandwidth(bool has_records_from_parent);
   void update_flooding_topology();
+  void update_role(FloodingNeighbor& neighbor) const;
   [[nodiscard]] TimePoint get_topology_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] TimePoint get_bandwidth_flush_time(const FloodingNeighbor& neighbor) const;
   [[nodiscard]] bool has_pending_bandwidth() const;
   bool fill_records(FloodingNeighbor& neighbor, wire::Frame& frame, std::ptrdiff_t remaining_bytes);
+  bool fill_bandwidth(FloodingNeighbor& neighbor, wire::Frame& frame, std::ptrdiff_t& remaining_bytes);
   void fill_batch(FloodingNeighbor& neighbor, RecordKind kind, wire::RecordBatch& batch,
                   std::ptrdiff_t& remaining_bytes);
 
@@ -59,7 +62,7 @@ class Flooder {
   TimePoint restoration_ends_at_ = TimePoint::min();
 
   FloodingTopology flooding_topology_;
-  std::optional<std::uint64_t> flooding_topology_version_;  // The graph's routing version at its search.
+  std::optional<GraphVersions> flooding_topology_version_;  // Of the graph, at its search.
   SearchSchedule search_schedule_;
   std::optional<FloodingTopologySearch> search_;
 

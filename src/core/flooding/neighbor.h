@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "core/flooding/delivery_check.h"
 #include "core/flooding/digest_monitor.h"
 #include "core/flooding/flooding_topology.h"
 #include "core/flooding/send_queue.h"
@@ -21,13 +22,16 @@ struct FloodingNeighbor {
   bool is_writable = true;
   bool is_digest_due = false;
   bool has_announced_topology = false;  // Its first summary has ended.
+  bool has_skipped_bandwidth = false;   // Topology records filled the last frame.
   PerKind<bool> is_flush_due;
-  FloodingRole role = FloodingRole::kNone;
+  FloodingRole computed_role = FloodingRole::kNone;
+  FloodingRole role = FloodingRole::kNone;  // The same, or kPeer after `delivery_check` has failed.
   TimePoint bandwidth_flush_at = kNever;
   // The bandwidth queue is kept for links outside the flooding topology too, so a link that joins it is
   // synchronized exactly.
   PerKind<SendQueue> queues;
   PerKind<DigestMonitor> digest_monitors;
+  DeliveryCheck delivery_check;
   std::list<UnfinishedBatch> backlog;  // Oldest first.
   std::size_t backlog_bytes = 0;
 };

@@ -22,13 +22,22 @@ class OriginSet {
     }
   }
 
-  // Removes origins in ascending order and passes each to `consume`, for as long as it returns true.
+  // Removes origins and passes each to `consume`, for as long as it returns true. The next call continues
+  // after the last one, so origins that keep returning starve no other.
   void drain(auto consume) {
-    bool has_capacity = true;
-    for (std::size_t origin = 0; has_capacity && size_ != 0;) {
-      origin = bits_.test(origin) ? origin : bits_.find_next(origin);
-      erase(static_cast<OriginIndex>(origin));
-      has_capacity = consume(static_cast<OriginIndex>(origin));
+    for (bool has_capacity = true; has_capacity && size_ != 0;) {
+      const std::size_t next = bits_.find_next(last_drained_);
+      last_drained_ = next == Bits::npos ? bits_.find_first() : next;
+      erase(static_cast<OriginIndex>(last_drained_));
+      has_capacity = consume(static_cast<OriginIndex>(last_drained_));
+    }
+  }
+
+  void erase_if(auto predicate) {
+    for (std::size_t origin = bits_.find_first(); origin != Bits::npos; origin = bits_.find_next(origin)) {
+      if (predicate(static_cast<OriginIndex>(origin))) {
+        erase(static_cast<OriginIndex>(origin));
+      }
     }
   }
 
@@ -36,7 +45,10 @@ class OriginSet {
   [[nodiscard]] bool empty() const { return size_ == 0; }
 
  private:
-  boost::dynamic_bitset<> bits_;
+  using Bits = boost::dynamic_bitset<>;
+
+  Bits bits_;
+  std::size_t last_drained_ = Bits::npos;
   std::size_t size_ = 0;
 };
 

@@ -5,8 +5,6 @@
 namespace pomona {
 namespace {
 
-constexpr std::ptrdiff_t kMaxHeaderBytes = 34;
-
 void add_header(wire::RecordHeaders& headers, RouterId router, const RecordVersion& version) {
   headers.add_origins(to_integer(router));
   headers.add_incarnations(version.incarnation);
@@ -14,6 +12,21 @@ void add_header(wire::RecordHeaders& headers, RouterId router, const RecordVersi
 }
 
 }  // namespace
+
+void add_announcement(wire::RecordBatch& batch, RouterId router, const RecordVersion& version) {
+  add_header(*batch.mutable_announcements(), router, version);
+  batch.add_content_hashes(version.content_hash);
+}
+
+std::vector<OriginIndex> SendQueue::take_pending(std::size_t max_count) {
+  std::vector<OriginIndex> origins;
+  pending_.drain([&](OriginIndex origin) {
+    origins.push_back(origin);
+    return origins.size() < max_count;
+  });
+  is_announcing_ &= !pending_.empty();
+  return origins;
+}
 
 void SendQueue::remove_record(OriginIndex origin) {
   pending_.erase(origin);
@@ -37,16 +50,22 @@ void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::Reco
     if (has_body) {
       add_header(*batch.mutable_records(), origin.router, record.version);
       batch.add_bodies(record.body);
+      required_.erase(index);
       remaining_bytes -= std::ssize(record.body);
     } else {
-      add_header(*batch.mutable_announcements(), origin.router, record.version);
-      batch.add_content_hashes(record.version.content_hash);
+      add_announcement(batch, origin.router, record.version);
     }
     remaining_bytes -= kMaxHeaderBytes;
     return remaining_bytes > 0;
   };
 
+  const auto add_pending_record = [&](OriginIndex index) { return add_record(index, !is_announcing_); };
+
   batch.set_requests_summary(std::exchange(requests_summary_, false));
+  const bool is_pending_first = has_skipped_pending_ && remaining_bytes > 0;
+  if (is_pending_first) {
+    pending_.drain(add_pending_record);
+  }
   for (; !requests_.empty() && remaining_bytes > 0; requests_.pop_back()) {
     batch.add_requested_origins(to_integer(requests_.back()));
     remaining_bytes -= sizeof(RouterId);
@@ -55,8 +74,9 @@ void SendQueue::fill_batch(const Database& database, RecordKind kind, wire::Reco
   if (remaining_bytes > 0) {
     required_.drain([&](OriginIndex index) { return add_record(index, true); });
   }
+  has_skipped_pending_ = !is_pending_first && remaining_bytes <= 0 && !pending_.empty();
   if (remaining_bytes > 0) {
-    pending_.drain([&](OriginIndex index) { return add_record(index, !is_announcing_); });
+    pending_.drain(add_pending_record);
   }
   is_announcing_ &= !pending_.empty();
   batch.set_ends_summary(pending_.empty() && std::exchange(is_summary_open_, false));

@@ -8,6 +8,11 @@
 
 namespace pomona {
 
+// An upper bound of what a record's header or its announcement adds to a batch.
+inline constexpr std::ptrdiff_t kMaxHeaderBytes = 34;
+
+void add_announcement(wire::RecordBatch& batch, RouterId router, const RecordVersion& version);
+
 class SendQueue {
  public:
   // With more pending records than this, announcing their versions first saves more than its round trip
@@ -20,6 +25,13 @@ class SendQueue {
   void add_required(OriginIndex origin) { required_.insert(origin); }
   // The neighbor has the current version.
   void remove_record(OriginIndex origin);
+  // Removes the pending records for which `predicate` holds.
+  void remove_pending_if(const auto& predicate) {
+    pending_.erase_if(predicate);
+    is_announcing_ &= !pending_.empty();
+  }
+  // Removes and returns up to `max_count` pending records, which is at least 1.
+  std::vector<OriginIndex> take_pending(std::size_t max_count);
   void add_request(RouterId router) { requests_.push_back(router); }
   void request_summary() { requests_summary_ = true; }
   // Announces the pending records instead of sending their bodies, until none is left.
@@ -43,6 +55,7 @@ class SendQueue {
   bool requests_summary_ = false;
   bool is_announcing_ = false;
   bool is_summary_open_ = false;
+  bool has_skipped_pending_ = false;  // The last batch had no space for them, so they go first in the next.
 };
 
 }  // namespace pomona

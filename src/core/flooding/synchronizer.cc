@@ -167,6 +167,25 @@ void Synchronizer::start_summary_exchange(FloodingNeighbor& neighbor, RecordKind
   neighbor.queues[kind].request_summary();
 }
 
+void Synchronizer::repeat_requests_before(TimePoint time) {
+  for (const RecordKind kind : kRecordKinds) {
+    std::vector<RouterId> routers;
+    for (const auto& [router, request] : requests_[kind]) {
+      if (request.time < time && request.other_link) {
+        routers.push_back(router);
+      }
+    }
+    std::ranges::sort(routers);  // The order of the table differs from run to run.
+    for (const RouterId router : routers) {
+      Request& request = requests_[kind].at(router);
+      if (FloodingNeighbor* neighbor = find_neighbor(*std::exchange(request.other_link, std::nullopt))) {
+        request.time = context_.now.monotonic;
+        neighbor->queues[kind].add_request(router);
+      }
+    }
+  }
+}
+
 bool Synchronizer::is_topology_loaded() const {
   return requests_.topology.empty() &&
          std::ranges::any_of(neighbors_, &FloodingNeighbor::has_announced_topology);
@@ -216,8 +235,10 @@ void Synchronizer::handle_announcement(FloodingNeighbor& neighbor, RecordKind ki
     return;
   }
   if (Request& request = requests_[kind][router]; request.version < version) {
-    request = {.version = version, .link = neighbor.link};
+    request = {.version = version, .link = neighbor.link, .time = context_.now.monotonic};
     neighbor.queues[kind].add_request(router);
+  } else if (request.version == version && request.link != neighbor.link) {
+    request.other_link = neighbor.link;
   }
 }
 

@@ -43,6 +43,8 @@ class Synchronizer {
   // The neighbors take turns. After an error the caller ends that adjacency.
   tl::expected<void, BacklogError> process_backlog();
   void start_summary_exchange(FloodingNeighbor& neighbor, RecordKind kind);
+  // Sends each unanswered request from before `time` to another neighbor that has announced the record.
+  void repeat_requests_before(TimePoint time);
 
   // Whether some neighbor has announced its whole topology, and every requested record of it has arrived.
   [[nodiscard]] bool is_topology_loaded() const;
@@ -56,6 +58,8 @@ class Synchronizer {
   struct Request {
     RecordVersion version;
     LinkId link{};
+    TimePoint time;
+    std::optional<LinkId> other_link;  // Of the last other neighbor that has announced `version`.
   };
 
   // Applies a few entries of `batch` from `next_index`, which it advances.

@@ -49,8 +49,7 @@ struct LinkState::Modules {
     if (!is_tick && !is_updating_reachability) {
       return false;
     }
-    const Graph& graph = database.get_graph();
-    const std::pair versions(graph.get_structure_version(), graph.get_routing_version());
+    const GraphVersions versions = database.get_graph().get_versions();
     if (versions != reachability_versions) {
       reachability_schedule.schedule_search(context, timers);
     }
@@ -88,7 +87,7 @@ struct LinkState::Modules {
   std::vector<AdjacencyChange> adjacency_changes;
   SearchSchedule reachability_schedule;
   bool is_updating_reachability = false;
-  std::pair<std::uint64_t, std::uint64_t> reachability_versions;  // Of the graph, as of the last update.
+  GraphVersions reachability_versions;  // Of the graph, as of the last update.
   std::uint64_t keepalive_count = 0;
 };
 
@@ -258,7 +257,10 @@ bool LinkState::fill_frame(LinkId link, wire::Frame& frame, bool is_shared) {
                to_integer(link));
   const bool is_due = adjacency->needs_frame(now);
   const bool is_lease_only = adjacency->fill_frame(frame, now);
-  const std::ptrdiff_t max_bytes = adjacency->get_send_budgets().flooding_bytes / (is_shared ? 2 : 1);
+  const SendBudgets budgets = adjacency->get_send_budgets();
+  const std::ptrdiff_t window_bytes =
+      std::max(budgets.signaling_bytes - measure_age_bytes(frame), 2 * budgets.share_bytes);
+  const std::ptrdiff_t max_bytes = std::min(budgets.flooding_bytes, window_bytes) / (is_shared ? 2 : 1);
   const bool is_keepalive = !modules_->flooder.fill_frame(link, frame, max_bytes) && is_lease_only;
   modules_->keepalive_count += is_keepalive && is_due ? 1 : 0;
   return is_keepalive;

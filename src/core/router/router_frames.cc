@@ -39,9 +39,11 @@ bool is_keepalive(const wire::Frame& frame) {
          frame.fragment_case() == wire::Frame::FRAGMENT_NOT_SET;
 }
 
-// Returns what `frame` leaves of a send budget, but enough for one message.
-std::size_t get_remaining_bytes(std::ptrdiff_t budget_bytes, const wire::Frame& frame) {
-  return std::max<std::ptrdiff_t>(1, budget_bytes - static_cast<std::ptrdiff_t>(frame.ByteSizeLong()));
+// Returns what `frame` leaves of a send budget, but at least the share of one kind of payload.
+std::size_t get_remaining_bytes(std::ptrdiff_t budget_bytes, std::ptrdiff_t share_bytes,
+                                const wire::Frame& frame) {
+  return std::max(std::min(budget_bytes, share_bytes),
+                  budget_bytes - static_cast<std::ptrdiff_t>(frame.ByteSizeLong()));
 }
 
 }  // namespace
@@ -125,8 +127,8 @@ void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max
 }
 
 TimePoint Router::Modules::get_payload_time(LinkId link) const {
-  if (signaling.has_messages_for(link)) {
-    return link_state.get_send_budgets(link).signaling_bytes > 0 ? context.now.monotonic : kNever;
+  if (signaling.has_messages_for(link) && link_state.get_send_budgets(link).signaling_bytes > 0) {
+    return context.now.monotonic;
   }
   const TimePoint time = planning.get_forwarder().get_send_time(link);
   return time != kNever && link_state.get_send_budgets(link).plan_bytes > 0 ? time : kNever;
@@ -155,9 +157,11 @@ void Router::Modules::send_frames() {
 }
 
 void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notifications) {
-  const bool has_signaling = has_payload && signaling.has_messages_for(link);
   ScratchFrame frame;
   const SendBudgets budgets = link_state.get_send_budgets(link);
+  const bool has_signaling = has_payload && budgets.signaling_bytes > 0 && signaling.has_messages_for(link);
+  const bool has_plans = has_payload && budgets.plan_bytes > 0 &&
+                         planning.get_forwarder().get_send_time(link) <= context.now.monotonic;
   // Ages in every frame cost far less than the early keepalives that they save.
   if (link_state.is_keepalive_due(link) || !context.lag.is_running_on_time()) {
     fill_ages(link, *frame, budgets.age_bytes);
@@ -171,13 +175,15 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
     if (reports.has_reports_for(link)) {
       reports.fill_reports(link, *frame->mutable_scarcity_reports(), budgets.signaling_bytes / 4);
     }
-    const std::size_t max_bytes = get_remaining_bytes(budgets.signaling_bytes, *frame);
+    const std::size_t max_bytes = get_remaining_bytes(budgets.signaling_bytes, budgets.share_bytes, *frame);
     signaling.fill_batch(link, *frame->mutable_signaling(), max_bytes);
     if (!frame->signaling().splices().empty() || !frame->signaling().repair_errors().empty()) {
       restoration.get_notifier().add_known_failures(link, *frame);
     }
-  } else if (has_payload) {
-    planning.get_forwarder().fill_frame(link, *frame, get_remaining_bytes(budgets.plan_bytes, *frame));
+  }
+  if (has_plans) {
+    planning.get_forwarder().fill_frame(link, *frame,
+                                        get_remaining_bytes(budgets.plan_bytes, budgets.share_bytes, *frame));
   }
   const bool may_wait = !link_state.finish_frame(link, *frame) && is_lease_only;
   context.output.link_frames.push_back(
