@@ -25,9 +25,10 @@ struct ClientOptions {
   std::size_t max_connections_per_router = 64;
   std::size_t max_connections = 16'384;  // At most 3/4 of the descriptor limit, which is raised.
   std::size_t fan_out = 64;              // The routers that call_routers asks at once.
-  // Retry-After is honored until `timeout` has passed since the start of a call. If this is false, it is
-  // honored only for GET.
+  // Retry-After is honored until `timeout` has passed since the start of a call. These turn that off, for
+  // the other methods and for GET.
   bool repeats_postponed_writes = true;
+  bool repeats_postponed_reads = true;
 };
 
 class HttpClient;

@@ -217,7 +217,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     client_.release_connection(destination_, parser_->keep_alive() ? std::move(connection) : nullptr);
     const std::optional<Duration> retry_after = read_retry_after(response);
     if (retry_after && Clock::now() + *retry_after < retry_deadline_ &&
-        (client_.options_.repeats_postponed_writes || message_.method() == http::verb::get)) {
+        (message_.method() == http::verb::get ? client_.options_.repeats_postponed_reads
+                                              : client_.options_.repeats_postponed_writes)) {
       // The jitter keeps the clients that a router has refused together from returning together.
       std::uniform_int_distribution<Duration::rep> jitter(0, retry_after->count() / 4);
       queue_request(*retry_after + Duration(jitter(client_.random_)));

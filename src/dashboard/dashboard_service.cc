@@ -56,6 +56,15 @@ std::optional<ApiRequest> find_router_request(const Path& resource) {
   return std::nullopt;
 }
 
+// The page takes 401 for a refusal of its own key.
+HttpResponse convert_router_response(ApiResult<ApiResponse> response) {
+  if (!response || response->status == 401 || response->status >= 500) {
+    return make_error_response(502, "unavailable",
+                               (response ? decode_stream_error(*response) : response.error()).message);
+  }
+  return {.status = response->status, .body = std::move(response->body)};
+}
+
 }  // namespace
 
 DashboardService::DashboardService(boost::asio::io_context& io, NetworkPoller::ClientLoader load_client,
@@ -111,10 +120,14 @@ void DashboardService::serve_view(const Path& path, const ResponseHandler& respo
     respond(make_not_found_response());
     return;
   }
-  poller_.get_client().send_request(path[1], *request, [respond](ApiResult<ApiResponse> response) {
-    respond(response ? HttpResponse{.status = response->status, .body = std::move(response->body)}
-                     : make_error_response(502, "unavailable", response.error().message));
-  });
+  // The deleter responds, so the browser also gets an answer if a change of the inventory drops the call.
+  const std::shared_ptr<HttpResponse> result(
+      new HttpResponse(make_error_response(502, "unavailable", "the inventory changed during the call")),
+      [respond](HttpResponse* response) { respond(std::move(*std::unique_ptr<HttpResponse>(response))); });
+  poller_.get_client().send_request(
+      path[1], *request, [pending = result](ApiResult<ApiResponse> response) mutable {
+        *std::exchange(pending, nullptr) = convert_router_response(std::move(response));
+      });
 }
 
 }  // namespace pomona

@@ -12,20 +12,19 @@ namespace {
 constexpr Duration kMinInterval = std::chrono::seconds(1);
 constexpr Duration kIntervalPerRouter = std::chrono::milliseconds(3);
 
-std::string format_error_field(const std::string& message) {
-  return "\"error\":" + format_json(message);
+std::string format_error_field(const std::string& message, bool is_refused = false) {
+  return fmt::format(R"("error":{},"refused":{})", format_json(message), is_refused);
 }
 
 // The body becomes a part of the document as it is, so it must be one JSON value.
-ApiResult<std::string> get_json_body(const ApiResponse& response) {
-  if (response.status != 200 || !Json::accept(response.body)) {
-    return tl::unexpected(decode_stream_error(response));
+std::optional<std::string> find_error_field(const ApiResult<ApiResponse>& response) {
+  if (!response) {
+    return format_error_field(response.error().message);
   }
-  return response.body;
-}
-
-ApiCall<std::string> make_undecoded_call(ApiRequest request) {
-  return {std::move(request), get_json_body};
+  if (response->status != 200 || !Json::accept(response->body)) {
+    return format_error_field(decode_stream_error(*response).message, /*is_refused=*/true);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -82,19 +81,20 @@ void NetworkPoller::start_round() {
 void NetworkPoller::poll_router(RouterState& router) {
   router.is_pending = true;
   ++pending_count_;
-  const auto request_links = [this, &router](const ApiResult<std::string>& status) {
-    if (!status) {
-      finish_router(router, format_error_field(status.error().message));
+  const auto request_links = [this, &router](const ApiResult<ApiResponse>& status) {
+    if (const auto error_field = find_error_field(status)) {
+      finish_router(router, *error_field);
       return;
     }
-    client_->send_call(router.name, make_undecoded_call(make_links_call(false).request),
-                       [this, &router, status](const ApiResult<std::string>& links) {
-                         finish_router(router, links
-                                                   ? fmt::format(R"("status":{},"links":{})", *status, *links)
-                                                   : format_error_field(links.error().message));
-                       });
+    client_->send_request(router.name, make_links_call(false).request,
+                          [this, &router, status](const ApiResult<ApiResponse>& links) {
+                            const auto error_field = find_error_field(links);
+                            finish_router(
+                                router, fmt::format(R"("status":{},{})", status->body,
+                                                    error_field ? *error_field : "\"links\":" + links->body));
+                          });
   };
-  client_->send_call(router.name, make_undecoded_call(make_status_call().request), request_links);
+  client_->send_request(router.name, make_status_call().request, request_links);
 }
 
 void NetworkPoller::finish_router(RouterState& router, std::string fields) {

@@ -12,8 +12,9 @@ namespace pomona {
 
 class NetworkPoller {
  public:
-  // Receives {"interval_ms", "routers": [{"name", "status", "links"} or {"name", "error"}]}. "status" and
-  // "links" are the router's own responses.
+  // Receives {"interval_ms", "routers": [{"name", "status", "links", "error", "refused"}]}. "status" and
+  // "links" are the router's own responses. If one is missing, "error" is the cause, and "refused" tells an
+  // error response from silence.
   using DocumentHandler = std::function<void(const std::string&)>;
 
   // Returns a client on the poller's io_context, or nullptr if the inventory has not changed since the last

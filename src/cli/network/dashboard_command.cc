@@ -55,7 +55,9 @@ class NetworkFiles {
     if (endpoints == endpoints_) {
       return nullptr;
     }
-    auto client = require_value(ApiClient::create(io_, inventory, application_.get_client_options()));
+    ClientOptions options = application_.get_client_options();
+    options.repeats_postponed_reads = false;  // The page shows the refusal, and polls again.
+    auto client = require_value(ApiClient::create(io_, inventory, options));
     endpoints_ = std::move(endpoints);
     return client;
   }

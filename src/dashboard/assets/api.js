@@ -15,7 +15,7 @@ export async function fetchView(signal, ...segments) {
   }
   const body = await response.json().catch(throwUnanswered);
   if (!response.ok) {
-    throw new Error(body.error.message);
+    throw Object.assign(new Error(body.error.message), { status: response.status });
   }
   return body;
 }

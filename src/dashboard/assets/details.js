@@ -6,7 +6,7 @@ import {
 } from "./elements.js";
 import { formatSelectionUrl } from "./location.js";
 import { MEASURES } from "./network.js";
-import { loadMatches } from "./search.js";
+import { fetchTunnels, loadMatches } from "./search.js";
 
 export const NO_HIGHLIGHT = { routers: [], links: [], isDashed: false };
 
@@ -17,11 +17,25 @@ function getEntry(entries, kind, name) {
   return entries.get(name);
 }
 
-function createLinkSection(title, names, network) {
+/** Maps each link of `path` to the router at which a tunnel from `headEnd` enters it. */
+function findEntryRouters(headEnd, path, network) {
+  const entryRouters = new Map();
+  let router = headEnd;
+  for (const name of path) {
+    const { a, b } = network.links.get(name) ?? {};
+    entryRouters.set(name, router);
+    router = router === a ? b : router === b ? a : null;
+  }
+  return entryRouters;
+}
+
+/** A link's meter shows its direction from `getOrigin(name)`, or without that function its fuller one. */
+function createLinkSection(title, names, network, getOrigin) {
   return createSection(title, names, (name) => {
     const { state = "unknown", directions = [] } = network.links.get(name) ?? {};
-    const ratio = Math.max(...directions.map(MEASURES.reserved));
-    return [createSelectionLink("link", name), state === "up" ? createMeter(ratio) : createStateText(state)];
+    const ratios = directions.filter(({ from }) => !getOrigin || from === getOrigin(name)).map(MEASURES.reserved);
+    const hasMeter = state === "up" && ratios.length > 0;
+    return [createSelectionLink("link", name), hasMeter ? createMeter(Math.max(...ratios)) : createStateText(state)];
   });
 }
 
@@ -46,14 +60,15 @@ function createHistory(history) {
 }
 
 async function loadTunnel(reference, { network }, signal) {
-  const [headEnd, name] = reference.split("/");
+  const [headEnd, name = ""] = reference.split(/\/(.*)/);
   const { status, error } = getEntry(network.routers, "router", headEnd);
   if (!status) {
-    throw new Error(`The state is unknown, because ${headEnd} does not answer: ${error}`);
+    throw new Error(`The state is unknown, because ${headEnd} gives no status: ${error}`);
   }
   const tunnel = await fetchView(signal, "routers", headEnd, "tunnels", name);
   const isUp = tunnel.state === "up";
   const path = isUp ? tunnel.path : tunnel.last_path;
+  const entryRouters = findEntryRouters(headEnd, path, network);
   const partner = tunnel.diverse_from && `${headEnd}/${tunnel.diverse_from}`;
   return {
     highlight: { routers: [headEnd, tunnel.tail_end], links: path, isDashed: !isUp },
@@ -67,7 +82,7 @@ async function loadTunnel(reference, { network }, signal) {
         ...(partner ? [["Diverse from", createSelectionLink("tunnel", partner)]] : []),
       ]),
       ...(tunnel.reason ? createReasonElements(tunnel.reason) : []),
-      ...createLinkSection(isUp ? "Path" : "Last path", path, network),
+      ...createLinkSection(isUp ? "Path" : "Last path", path, network, (link) => entryRouters.get(link)),
       createElement("h3", {}, "History"),
       createHistory(tunnel.history),
     ],
@@ -80,7 +95,7 @@ async function loadRouter(name, { network }, signal) {
   if (!status) {
     return { highlight, elements: [createElement("p", { className: "down" }, error)] };
   }
-  const { tunnels } = status.ready ? await fetchView(signal, "routers", name, "tunnels") : { tunnels: [] };
+  const { tunnels, errors } = await fetchTunnels([name], signal);
   tunnels.sort((first, second) => first.state.localeCompare(second.state) || first.name.localeCompare(second.name));
   return {
     highlight,
@@ -94,7 +109,8 @@ async function loadRouter(name, { network }, signal) {
         createSelectionLink("router", replica.name),
         replica.connected ? createStateText(replica.caught_up ? "up" : "catching up") : createStateText("down"),
       ]),
-      ...createLinkSection("Links", links.map((link) => link.name), network),
+      ...createLinkSection("Links", links.map((link) => link.name), network, () => name),
+      ...[error, ...errors.values()].filter(Boolean).map((text) => createElement("p", { className: "warning" }, text)),
       ...createSection("Tunnels", tunnels, (tunnel) => [
         createSelectionLink("tunnel", `${name}/${tunnel.name}`, tunnel.name),
         tunnel.tail_end,
@@ -145,7 +161,16 @@ async function loadSrlg(name, { network }) {
   return { highlight: { ...NO_HIGHLIGHT, links }, elements: createLinkSection("Links", links, network) };
 }
 
-const LOADERS = { tunnel: loadTunnel, router: loadRouter, link: loadLink, srlg: loadSrlg, search: loadMatches };
+/** A reference that names no tunnel may be a part of one. */
+function loadTunnelOrMatches(...parameters) {
+  return loadTunnel(...parameters).catch((error) =>
+    [400, 404].includes(error.status) ? loadMatches(...parameters) : Promise.reject(error),
+  );
+}
+
+const LOADERS = {
+  tunnel: loadTunnelOrMatches, router: loadRouter, link: loadLink, srlg: loadSrlg, search: loadMatches,
+};
 
 function createPanel(name, elements, highlight = NO_HIGHLIGHT) {
   const closeLink = createElement("a", { href: formatSelectionUrl(null), ariaLabel: "Close" }, "×");

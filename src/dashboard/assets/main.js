@@ -21,6 +21,7 @@ const panel = document.querySelector("aside");
 // The times are those at which the shown data was last known to be current.
 const polling = { intervalMs: 1000, networkTime: Date.now(), detailsTime: null, error: null };
 let detailsRequest = null; // The AbortController of the running load.
+let pointer = null; // Its position while it hovers over the map.
 
 // A round of the server starts within one interval of a request, and ends within another.
 const getMaxAnswerTimeMs = () => 2 * polling.intervalMs;
@@ -52,6 +53,7 @@ function showNetwork() {
     updateChildren(getElement("summary"), createSummary(scene.network));
     updatePanel("overview", createOverview(scene.network, scene.measure));
     map.showScene(scene);
+    requestAnimationFrame(showTooltip); // After the map has been drawn.
   }
 }
 
@@ -69,14 +71,14 @@ async function refreshDetails() {
   }
   const request = (detailsRequest = new AbortController());
   const startTime = Date.now();
-  const isSearch = selection.kind === "search";
+  const isSearch = selection.kind === "search"; // It has a timeout for each router.
   const signal = isSearch ? request.signal : AbortSignal.any([request.signal, createTimeout()]);
   const details = await loadDetails(selection, scene, signal);
   if (request.signal.aborted) {
     return false;
   }
   detailsRequest = null;
-  polling.detailsTime = isSearch ? null : startTime;
+  polling.detailsTime = startTime;
   showDetails(details);
   return true;
 }
@@ -109,8 +111,8 @@ async function refreshNetwork() {
   showNetwork();
   if (!previous) {
     showSelection();
-  } else if (getSelection()?.kind !== "search") {
-    refreshDetails(); // A search reads every tunnel, so it is not repeated.
+  } else {
+    refreshDetails();
   }
 }
 
@@ -131,17 +133,22 @@ function findElementAtPointer(event) {
   return map.findElement({ x: event.offsetX, y: event.offsetY });
 }
 
-function showTooltip(event) {
-  const element = event.buttons === 0 && event.type === "pointermove" ? findElementAtPointer(event) : null;
+function showTooltip() {
+  const element = pointer && map.findElement(pointer);
   const tooltip = Object.assign(getElement("tooltip"), { hidden: !element });
   if (element) {
-    const directions = element.kind === "link" ? scene.network.links.get(element.name).directions : [];
+    const { state = "up", directions = [] } = element.kind === "link" ? scene.network.links.get(element.name) : {};
     const lines = directions.map((direction) => `from ${direction.from}: ${formatPercent(scene.measure(direction))}`);
-    tooltip.textContent = [element.name, ...lines].join("\n");
-    const maxLeft = event.target.clientWidth - tooltip.offsetWidth;
-    tooltip.style.left = `${Math.min(event.offsetX + TOOLTIP_OFFSET_PX, maxLeft)}px`;
-    tooltip.style.top = `${event.offsetY + TOOLTIP_OFFSET_PX}px`;
+    tooltip.textContent = [state === "up" ? element.name : `${element.name}: ${state}`, ...lines].join("\n");
+    const maxLeft = getElement("map").clientWidth - tooltip.offsetWidth;
+    tooltip.style.left = `${Math.min(pointer.x + TOOLTIP_OFFSET_PX, maxLeft)}px`;
+    tooltip.style.top = `${pointer.y + TOOLTIP_OFFSET_PX}px`;
   }
+}
+
+function trackPointer(event) {
+  pointer = event.buttons === 0 && event.type === "pointermove" ? { x: event.offsetX, y: event.offsetY } : null;
+  showTooltip();
 }
 
 getElement("scale").style.background = `linear-gradient(to right, ${SCALE_COLORS.join(", ")})`;
@@ -168,8 +175,8 @@ panel.addEventListener("click", (event) => {
     refreshDetails();
   }
 });
-getElement("map").addEventListener("pointermove", showTooltip);
-getElement("map").addEventListener("pointerleave", showTooltip);
+getElement("map").addEventListener("pointermove", trackPointer);
+getElement("map").addEventListener("pointerleave", trackPointer);
 addEventListener("hashchange", showSelection);
 setInterval(showAge, AGE_UPDATE_INTERVAL_MS);
 pollNetwork();

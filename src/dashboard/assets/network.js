@@ -24,19 +24,21 @@ function getLinkState(directions) {
   return directions.some((direction) => direction.drained) ? "drained" : "up";
 }
 
-/** `knownLinks` supplies the links whose two routers do not answer. */
+/** `knownLinks` supplies the links whose two routers do not list theirs. */
 function mergeLinks(routers, knownLinks, drains) {
   const links = new Map();
   for (const router of routers.values()) {
     const isDrained = drains.some(({ kind, name }) => kind === "router" && name === router.name);
     for (const view of router.links) {
       if (!links.has(view.name)) {
-        links.set(view.name, { name: view.name, a: router.name, b: view.neighbor, srlgs: view.srlgs, directions: [] });
+        links.set(view.name, { name: view.name, a: router.name, b: view.neighbor, srlgs: [], directions: [] });
       }
-      links.get(view.name).directions.push({ ...view, from: router.name, drained: view.drained || isDrained });
+      const link = links.get(view.name);
+      link.srlgs = [...new Set([...link.srlgs, ...view.srlgs])];
+      link.directions.push({ ...view, from: router.name, drained: view.drained || isDrained });
     }
   }
-  const isUnanswered = (name) => routers.get(name)?.status === null;
+  const isUnanswered = (name) => routers.get(name)?.error !== undefined;
   for (const { name, a, b, srlgs } of knownLinks) {
     if (isUnanswered(a) && isUnanswered(b)) {
       links.set(name, { name, a, b, srlgs, directions: [] });
@@ -48,20 +50,33 @@ function mergeLinks(routers, knownLinks, drains) {
   return links;
 }
 
+/** Returns each drain once. It is stale only if no router reports it now. */
+function mergeDrains(drains) {
+  const ordered = [...drains.filter((drain) => drain.isStale), ...drains.filter((drain) => !drain.isStale)];
+  return [...new Map(ordered.map((drain) => [`${drain.kind}/${drain.name}`, drain])).values()];
+}
+
 /** Returns {routers, links, srlgs, drains}; the first three are maps by name. `snapshot` is /api/network. */
 export function buildNetwork(snapshot, topology, previous) {
   const routers = new Map();
-  const drainsByKey = new Map();
-  for (const { name, status = null, links, error } of snapshot.routers) {
-    // A router that is not ready may not know its tunnels, so the last count stays.
-    const tunnelCount = status?.ready
-      ? status.up_tunnel_count + status.down_tunnel_count
-      : previous?.routers.get(name)?.tunnelCount ?? 0;
-    routers.set(name, { name, status, error, tunnelCount, links: links?.links ?? [] });
-    status?.drains.forEach((drain) => drainsByKey.set(`${drain.kind}/${drain.name}`, drain));
+  for (const { name, status = null, links, error, refused: isRefused } of snapshot.routers) {
+    // A router that is not ready may not know its tunnels and drains, so the last known ones stay.
+    const last = previous?.routers.get(name);
+    const kept = status?.ready ? undefined : last;
+    const reportedCount = status ? status.up_tunnel_count + status.down_tunnel_count : 0;
+    routers.set(name, {
+      name, status, error, isRefused,
+      links: links?.links ?? [],
+      hasListedLinks: Boolean(links || last?.hasListedLinks),
+      tunnelCount: Math.max(reportedCount, kept?.tunnelCount ?? 0),
+      hasTunnelCount: Boolean(status?.ready || last?.hasTunnelCount),
+      drains: mergeDrains([...(kept?.drains ?? []).map((drain) => ({ ...drain, isStale: true })), ...(status?.drains ?? [])]),
+    });
   }
-  const drains = [...drainsByKey.values()];
-  const links = mergeLinks(routers, [...topology.links, ...(previous?.links.values() ?? [])], drains);
+  const drains = mergeDrains([...routers.values()].flatMap((router) => router.drains));
+  // The file may still have a link that its routers have removed.
+  const unlistedLinks = topology.links.filter(({ a, b }) => ![a, b].some((end) => routers.get(end)?.hasListedLinks));
+  const links = mergeLinks(routers, [...unlistedLinks, ...(previous?.links.values() ?? [])], drains);
   const srlgs = new Map();
   for (const link of links.values()) {
     link.srlgs.forEach((srlg) => addToGroup(srlgs, srlg, link));
@@ -86,7 +101,9 @@ export function findDeadRouters(network) {
   const listNeighbors = (state) =>
     new Set(directions.filter((view) => view.state === state).map((view) => view.neighbor));
   const [reached, lost] = [listNeighbors("up"), listNeighbors("down")];
-  return [...network.routers.values()].filter(({ name, status }) => !status && lost.has(name) && !reached.has(name));
+  return [...network.routers.values()].filter(
+    ({ name, status, isRefused }) => !status && !isRefused && lost.has(name) && !reached.has(name),
+  );
 }
 
 /** Explains the down links that no dead router explains: by SRLGs, largest first, and then singly. */
@@ -95,7 +112,8 @@ export function findCuts(network) {
   const unexplained = new Set(
     [...network.links.values()].filter(({ state, a, b }) => state === "down" && !deadNames.has(a) && !deadNames.has(b)),
   );
-  const candidates = [...network.srlgs].filter(([, links]) => links.every((link) => link.state === "down"));
+  const mayBeCut = (link) => ["down", "unknown"].includes(link.state);
+  const candidates = [...network.srlgs].filter(([, links]) => links.every(mayBeCut));
   const srlgs = [];
   for (const [name, links] of candidates.sort((first, second) => second[1].length - first[1].length)) {
     if (links.filter((link) => unexplained.delete(link)).length > 0) {

@@ -22,20 +22,26 @@ function createTotal(id, title, className, text, coverage = 1) {
   return createElement("div", {}, createElement("dt", {}, title), value);
 }
 
-function createRatioTotal(id, title, count, total, coverage) {
-  const text = `${formatCount(count)} / ${formatCount(total)}`;
+function createRatioTotal(id, title, count, total, coverage, isLowerBound = false) {
+  const text = `${formatCount(count)} / ${isLowerBound ? "at least " : ""}${formatCount(total)}`;
   return createTotal(id, title, count === total ? "up" : "down", text, coverage);
 }
 
 export function createSummary(network) {
   const statuses = listAnsweringRouters(network).map((router) => router.status);
   const readyStatuses = statuses.filter((status) => status.ready);
-  const [coverage, readyCoverage] = [statuses, readyStatuses].map((list) => list.length / (network.routers.size || 1));
+  const routers = [...network.routers.values()];
+  const getShare = (list) => list.length / (routers.length || 1);
+  const coverage = getShare(statuses);
+  const listCoverage = getShare(routers.filter((router) => !router.error));
+  // A router that is not ready may report only a part of its tunnels.
+  const tunnelCoverage = (coverage + getShare(readyStatuses)) / 2;
   const links = [...network.links.values()];
   const upLinkCount = links.filter((link) => ["up", "drained"].includes(link.state)).length;
-  const linkCoverage = coverage === 0 || links.some((link) => link.state === "unknown") ? coverage : 1;
-  const upTunnelCount = readyStatuses.reduce((sum, status) => sum + status.up_tunnel_count, 0);
-  const tunnelCount = [...network.routers.values()].reduce((sum, router) => sum + router.tunnelCount, 0);
+  const linkCoverage = listCoverage === 0 || links.some((link) => link.state === "unknown") ? listCoverage : 1;
+  const upTunnelCount = statuses.reduce((sum, status) => sum + status.up_tunnel_count, 0);
+  const tunnelCount = routers.reduce((sum, router) => sum + router.tunnelCount, 0);
+  const lacksTunnelCount = routers.some((router) => !router.hasTunnelCount);
   const congestedCount = listDirections(network).filter((direction) => direction.congested).length;
   const countAgreeing = (field) => groupByDigest(network, field)[0]?.length ?? 0;
   // Bandwidth records differ for as long as reservations keep changing, which is no fault.
@@ -44,8 +50,9 @@ export function createSummary(network) {
   return [
     createRatioTotal("routers", "Routers ready", readyStatuses.length, network.routers.size),
     createRatioTotal("links", "Links up", upLinkCount, links.length, linkCoverage),
-    createRatioTotal("tunnels", "Tunnels up", upTunnelCount, tunnelCount, readyCoverage),
-    createTotal("congested", "Congested", congestedCount > 0 ? "warning" : "up", formatCount(congestedCount), coverage),
+    createRatioTotal("tunnels", "Tunnels up", upTunnelCount, tunnelCount, tunnelCoverage, lacksTunnelCount),
+    createTotal("congested", "Congested", congestedCount > 0 ? "warning" : "up", formatCount(congestedCount),
+      listCoverage),
     createRatioTotal("agreement", "Same topology", countAgreeing("topology_digest"), statuses.length, coverage),
     createTotal("databases", "Databases", databaseClass, databaseText, coverage),
   ];
@@ -58,7 +65,14 @@ export function createOverview(network, measure) {
   const failingHeadEnds = routers.filter((router) => router.status?.down_tunnel_count > 0);
   const drainedLinks = [...network.links.values()].filter((link) => link.state === "drained");
   const deadRouters = findDeadRouters(network);
-  const unreadyRouters = routers.filter((router) => !router.status?.ready && !deadRouters.includes(router));
+  const unreadyRouters = routers.filter((router) =>
+    router.status ? !router.status.ready : !router.isRefused && !deadRouters.includes(router),
+  );
+  const refusingRouters = routers.filter((router) => router.isRefused || (router.status && router.error));
+  const describeCut = ({ links }) => {
+    const unknownCount = links.filter((link) => link.state === "unknown").length;
+    return createText("down", `${links.length - unknownCount} down${unknownCount ? `, ${unknownCount} unknown` : ""}`);
+  };
   const cuts = findCuts(network);
   const directions = listDirections(network).sort((first, second) => measure(second) - measure(first));
   return [
@@ -66,10 +80,11 @@ export function createOverview(network, measure) {
     ...createList("Routers not ready", "router", unreadyRouters, (router) =>
       router.status ? createText("warning", router.status.not_ready_reason) : createText("down", "no answer"),
     ),
-    ...createList("Cut SRLGs", "srlg", cuts.srlgs, (srlg) => createText("down", `${srlg.links.length} down`)),
+    ...createList("Routers with API errors", "router", refusingRouters, (router) => createText("warning", router.error)),
+    ...createList("Cut SRLGs", "srlg", cuts.srlgs, describeCut),
     ...createList("Down links", "link", cuts.links, () => createText("down", "down")),
     ...createList("Head-ends with down tunnels", "router", failingHeadEnds, (router) =>
-      createSelectionLink("search", DOWN_QUERY, `${formatCount(router.status.down_tunnel_count)} down`),
+      createSelectionLink("search", `${DOWN_QUERY} ${router.name}`, `${formatCount(router.status.down_tunnel_count)} down`),
     ),
     ...createList("Different topology", "router", groupByDigest(network, "topology_digest").slice(1).flat(), (router) =>
       createText("warning", `reaches ${formatCount(router.status.reachable_router_count)}`),
@@ -77,7 +92,10 @@ export function createOverview(network, measure) {
     ...createList("Congested directions", "link", directions.filter((direction) => direction.congested), (direction) =>
       createText("warning", `from ${direction.from}`),
     ),
-    ...createSection("Drains", network.drains, ({ kind, name }) => [createSelectionLink(kind, name), kind]),
+    ...createSection("Drains", network.drains, ({ kind, name, isStale }) => [
+      createSelectionLink(kind, name),
+      isStale ? createText("warning", `${kind}, last known`) : kind,
+    ]),
     ...createList("Drained links", "link", drainedLinks, () => ""),
     ...createList("Fullest directions", "link", directions.slice(0, FULLEST_DIRECTION_COUNT), (direction) =>
       createElement("span", {}, createMeter(measure(direction)), createText("muted", ` from ${direction.from}`)),

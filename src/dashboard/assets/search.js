@@ -2,33 +2,37 @@
 import { fetchView } from "./api.js";
 import { createElement, createSection, createSelectionLink, createStateText, formatBandwidth } from "./elements.js";
 
-/** Lists the tunnels that are down. No name contains a colon. */
+/** Lists the tunnels that are down, at one head-end if its name follows. No name contains a colon. */
 export const DOWN_QUERY = "state:down";
 
 const MAX_MATCH_COUNT = 50;
 const CONCURRENT_FETCH_COUNT = 3; // A browser has six connections, and the polling needs some.
+const FETCH_TIMEOUT_MS = 15_000;
 
-/** An exact name selects its element. */
+/** HEAD_END/NAME selects that tunnel. Any other name may be that of several elements. */
 export function resolveQuery(name, network) {
   const [headEnd, tunnel] = name.split("/");
-  if (tunnel && network?.routers.has(headEnd)) {
-    return { kind: "tunnel", name };
-  }
-  const kinds = { link: network?.links, srlg: network?.srlgs, router: network?.routers };
-  return { kind: Object.keys(kinds).find((kind) => kinds[kind]?.has(name)) ?? "search", name };
+  return { kind: tunnel && network?.routers.has(headEnd) ? "tunnel" : "search", name };
 }
 
-async function fetchTunnels(headEnds, signal) {
+/** Returns {tunnels, errors}. `errors` maps each of `headEnds` that could not be read to the cause. */
+export async function fetchTunnels(headEnds, signal) {
   const pending = [...headEnds];
-  const tunnels = [];
+  const lists = [];
+  const errors = new Map();
   const fetchPending = async () => {
     while (pending.length > 0) {
-      tunnels.push(...(await fetchView(signal, "routers", pending.pop().name, "tunnels")).tunnels);
+      const name = pending.pop();
+      const fetchSignal = AbortSignal.any([signal, AbortSignal.timeout(FETCH_TIMEOUT_MS)]);
+      await fetchView(fetchSignal, "routers", name, "tunnels").then(
+        ({ tunnels }) => lists.push(tunnels),
+        (error) => errors.set(name, error.message),
+      );
     }
   };
   await Promise.all(Array.from({ length: CONCURRENT_FETCH_COUNT }, fetchPending));
-  const references = tunnels.map((tunnel) => ({ ...tunnel, reference: `${tunnel.head_end}/${tunnel.name}` }));
-  return references.sort((first, second) => first.reference.localeCompare(second.reference));
+  const tunnels = lists.flat().map((tunnel) => ({ ...tunnel, reference: `${tunnel.head_end}/${tunnel.name}` }));
+  return { tunnels: tunnels.sort((first, second) => first.reference.localeCompare(second.reference)), errors };
 }
 
 export async function loadMatches(query, { network, topology }, signal) {
@@ -36,12 +40,14 @@ export async function loadMatches(query, { network, topology }, signal) {
   const sites = new Map(topology.routers.map(({ name, site }) => [name, site]));
   const routers = [...network.routers.keys()].filter((name) => isMatch(name) || isMatch(sites.get(name)));
   const links = [...network.links.keys()].filter(isMatch);
-  const readyRouters = [...network.routers.values()].filter((router) => router.status?.ready);
-  const countCandidates = (router) => (query === DOWN_QUERY ? router.status.down_tunnel_count : router.tunnelCount);
-  const headEnds = readyRouters.filter(countCandidates);
-  const tunnels = (await fetchTunnels(headEnds, signal)).filter((tunnel) =>
-    query === DOWN_QUERY ? tunnel.state === "down" : isMatch(tunnel.reference),
-  );
+  const [keyword, headEnd] = query.split(/\s+/);
+  const isDownQuery = keyword.toLowerCase() === DOWN_QUERY;
+  const headEnds = [...network.routers.values()].filter(({ name }) => !isDownQuery || !headEnd || name === headEnd);
+  const hasCandidates = ({ status, tunnelCount }) =>
+    status && (!status.ready || (isDownQuery ? status.down_tunnel_count : tunnelCount) > 0);
+  const result = await fetchTunnels(headEnds.filter(hasCandidates).map((router) => router.name), signal);
+  const tunnels = result.tunnels.filter((tunnel) => (isDownQuery ? tunnel.state === "down" : isMatch(tunnel.reference)));
+  const unreadNames = headEnds.filter(({ name, status }) => !status || result.errors.has(name)).map(({ name }) => name);
   const createList = (title, kind, names) =>
     createSection(title, names, (name) => [createSelectionLink(kind, name)], MAX_MATCH_COUNT);
   const createTunnelCells = ({ reference, bandwidth_mbps: mbps, state }) => [
@@ -57,8 +63,6 @@ export async function loadMatches(query, { network, topology }, signal) {
     elements.push(createElement("p", {}, "Nothing matches."));
   }
   elements.push(createElement("p", { className: "muted" }, `As of ${new Date().toLocaleTimeString()}`));
-  if (readyRouters.length < network.routers.size) {
-    elements.push(createElement("p", { className: "warning" }, "Without the tunnels of routers that are not ready."));
-  }
+  elements.push(...createList("Without the tunnels of these routers", "router", unreadNames));
   return { elements, highlight: { routers, links, isDashed: false } };
 }
