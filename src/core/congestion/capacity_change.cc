@@ -82,10 +82,14 @@ std::vector<TunnelName> CapacityChange::list_incoming_tunnels(const ShrinkingLin
 }
 
 void CapacityChange::request_incoming_moves() const {
+  std::vector<LinkId> removed_links;
   for (const ShrinkingLink& shrinking : links_) {
     if (shrinking.is_removed) {
-      incoming_.request_moves(shrinking.link);
+      removed_links.push_back(shrinking.link);
     }
+  }
+  if (!removed_links.empty()) {
+    incoming_.request_moves(removed_links);
   }
 }
 

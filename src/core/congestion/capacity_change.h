@@ -19,7 +19,7 @@ using CapacityChangeResult = tl::expected<void, CommandError>;
 // The tunnels that arrive on a link. The neighbor's ledger holds them, so only hop state shows them here.
 struct IncomingTunnels {
   std::function<std::vector<TunnelName>(LinkId)> list_names;
-  std::function<void(LinkId)> request_moves;
+  std::function<void(std::span<const LinkId>)> request_moves;  // Off all the links that are being removed.
 };
 
 class CapacityChange {

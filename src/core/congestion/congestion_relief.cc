@@ -9,6 +9,9 @@ namespace {
 
 // How often a noisy load asks the tunnels that have declined again.
 constexpr Duration kDeclineRetryInterval = std::chrono::seconds(30);
+// A tunnel may decline from a stale database. After this time, that shows what was released before the
+// trigger.
+constexpr Duration kRoundRepeatDelay = std::chrono::milliseconds(1500);
 
 bool is_held(const LinkLedger& link, TunnelId tunnel, TimePoint trigger_time) {
   const std::optional<MoveRecord> move = link.get_last_move(tunnel);
@@ -72,8 +75,7 @@ void CongestionRelief::handle_decline(LinkId link, TunnelId tunnel) {
 
 void CongestionRelief::run_timers(std::vector<LinkMoveRequest>& requests) {
   for (auto& [link, state] : links_) {
-    if (std::exchange(state.needs_update, false) ||
-        state.round.get_next_timeout() <= context_.now.monotonic) {
+    if (std::exchange(state.needs_update, false) || state.get_next_timer() <= context_.now.monotonic) {
       advance_round(ledger_.get_link(link), state, requests);
     }
   }
@@ -83,7 +85,7 @@ TimePoint CongestionRelief::get_next_deadline() const {
   TimePoint deadline = kNever;
   for (const auto& [link, state] : links_) {
     const bool has_work = state.needs_update && (state.is_active || state.round.has_open_requests());
-    deadline = std::min(deadline, has_work ? context_.now.monotonic : state.round.get_next_timeout());
+    deadline = std::min(deadline, has_work ? context_.now.monotonic : state.get_next_timer());
   }
   return deadline;
 }
@@ -111,6 +113,9 @@ void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
       trigger == Trigger::kNoise && (!state.is_active || state.cause == MoveCause::kLoadNoise);
   state.cause = is_noise ? MoveCause::kLoadNoise : MoveCause::kCongestion;
   state.round.restart(now, retries_declined);
+  if (is_new || trigger != Trigger::kNoise) {
+    state.repeat_time = now + kRoundRepeatDelay;
+  }
   state.is_active = true;
   state.needs_update = true;
 }
@@ -120,6 +125,11 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
   const TimePoint now = context_.now.monotonic;
   const TimePoint trigger_time = state.round.get_start_time();
   state.round.update_requests(link, now);
+  if (state.repeat_time <= now) {
+    state.repeat_time = kNever;
+    state.round.restart(trigger_time, /*retries_declined=*/true);
+    state.is_active = true;
+  }
   if (state.is_active && now < trigger_time + kMaxRoundDuration) {
     const auto is_eligible = [&](TunnelId tunnel) { return !is_held(link, tunnel, trigger_time); };
     for (const TunnelId tunnel :
@@ -128,6 +138,9 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
     }
   }
   state.is_active = state.is_active && state.round.has_open_requests();
+  if (link.get_excess_mbps() == 0 || (!state.is_active && !state.round.has_declined_tunnels())) {
+    state.repeat_time = kNever;
+  }
 }
 
 }  // namespace pomona

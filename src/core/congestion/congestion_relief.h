@@ -43,6 +43,9 @@ class CongestionRelief {
     TimePoint retry_time;
     Mbps retry_load_mbps = 0;
     MoveCause cause = MoveCause::kCongestion;  // Of the round's requests.
+    TimePoint repeat_time = kNever;  // When the round asks the tunnels that have declined once more.
+
+    [[nodiscard]] TimePoint get_next_timer() const { return std::min(round.get_next_timeout(), repeat_time); }
   };
 
   void start_round(const LinkLedger& link, Trigger trigger);

@@ -28,6 +28,7 @@ class MoveRound {
 
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] bool has_open_requests() const { return !open_requests_.empty(); }
+  [[nodiscard]] bool has_declined_tunnels() const { return !declined_tunnels_.empty(); }
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:

@@ -41,11 +41,6 @@ const BandwidthView& TeDatabase::get_bandwidth() {
   return bandwidth_;
 }
 
-bool TeDatabase::has_all_own_links() const {
-  return std::ranges::all_of(graph_.get_node(get_own_node()).out_edges,
-                             [this](EdgeIndex edge) { return graph_.get_edge(edge).is_usable; });
-}
-
 EdgeList TeDatabase::resolve_route(RouterId source, const Route& route) const {
   EdgeList edges;
   NodeIndex node = graph_.find_node(source);
@@ -71,6 +66,11 @@ std::vector<std::string> TeDatabase::get_link_names(std::span<const EdgeIndex> e
   std::vector<std::string> names(edges.size());
   std::ranges::transform(edges, names.begin(), [this](EdgeIndex edge) { return graph_.get_link_name(edge); });
   return names;
+}
+
+std::vector<std::string> TeDatabase::find_route_names(const Route& route) const {
+  const EdgeList edges = resolve_route(own_id_, route);
+  return edges.size() == route.size() ? get_link_names(edges) : std::vector<std::string>();
 }
 
 std::string TeDatabase::describe_link(EdgeIndex edge) const {

@@ -27,13 +27,13 @@ class TeDatabase {
   [[nodiscard]] SrlgIndex& get_srlg_index() { return srlg_index_; }
   // Brings the own links and the avoided marks up to date, so call it for each search.
   [[nodiscard]] const BandwidthView& get_bandwidth();
-  // Whether the database shows every own link as usable, and so holds what all neighbors know.
-  [[nodiscard]] bool has_all_own_links() const;
 
   // Returns the edges of the longest prefix of `route` that the database knows.
   [[nodiscard]] EdgeList resolve_route(RouterId source, const Route& route) const;
   [[nodiscard]] Route make_route(std::span<const EdgeIndex> edges) const;
   [[nodiscard]] std::vector<std::string> get_link_names(std::span<const EdgeIndex> edges) const;
+  // Returns the names of the links of an own `route`, or none unless the database knows them all.
+  [[nodiscard]] std::vector<std::string> find_route_names(const Route& route) const;
   [[nodiscard]] std::string describe_link(EdgeIndex edge) const;
   [[nodiscard]] PathCost measure_path(std::span<const EdgeIndex> edges) const;
   // Counts the drained links and transit routers of a path.

@@ -38,6 +38,7 @@ EdgeFilter::EdgeFilter(const BandwidthView& view, const PathQuery& query)
 }
 
 Mbps EdgeFilter::get_available_mbps(EdgeIndex index) const {
+  const Credit credit = merge_credits(index);
   Mbps residual_mbps = view_.get_free_mbps(index);
   switch (query_.level) {
     case AdmissionLevel::kUncongested:
@@ -46,14 +47,14 @@ Mbps EdgeFilter::get_available_mbps(EdgeIndex index) const {
     case AdmissionLevel::kUnreservedOnly:
       break;
     case AdmissionLevel::kPreempt:
-      residual_mbps = std::max(residual_mbps, view_.get_unreserved_mbps(index, query_.priority));
+      residual_mbps += get_preemptible_mbps(index, credit);
       break;
     case AdmissionLevel::kEmptyNetwork:
       return graph_.get_details(index).reservable_mbps;
     case AdmissionLevel::kIgnoreBandwidth:
       return std::numeric_limits<Mbps>::max();
   }
-  return std::max<Mbps>(residual_mbps, 0) + get_credit_mbps(index);
+  return std::max<Mbps>(residual_mbps, 0) + credit.bandwidth_mbps;
 }
 
 std::optional<ReasonCode> EdgeFilter::find_restriction(EdgeIndex index) const {

@@ -18,11 +18,16 @@ struct EdgeVerdict {
   bool needs_preemption = false;
   bool is_drained = false;
   bool is_congested = false;
+  bool has_two_drains = false;  // Both the link and the transit router that it enters are drained.
 };
+
+inline bool enters_drained_transit(const Graph& graph, const Edge& edge, NodeIndex destination) {
+  return edge.to != destination && graph.get_node(edge.to).is_drained;
+}
 
 // Returns whether the usable `edge` is drained, or enters a drained router other than `destination`.
 inline bool is_drained(const Graph& graph, const Edge& edge, NodeIndex destination) {
-  return edge.is_drained || (edge.to != destination && graph.get_node(edge.to).is_drained);
+  return edge.is_drained || enters_drained_transit(graph, edge, destination);
 }
 
 // Links and SRLGs. The partners of one tunnel may have thousands.
@@ -57,16 +62,20 @@ class EdgeFilter {
         return {rejection};
       }
     }
-    const Mbps credit_mbps = get_credit_mbps(index);
+    const Credit credit = merge_credits(index);
     // An optional move puts no tunnel on a link that keeps failing.
-    if (edge.is_unstable && query_.level == AdmissionLevel::kUncongested && credit_mbps == 0) {
+    if (edge.is_unstable && query_.level == AdmissionLevel::kUncongested && credit.bandwidth_mbps == 0) {
       return {ReasonCode::kLinkDown};
     }
-    EdgeVerdict verdict = assess_bandwidth(index, query_.bandwidth_mbps - credit_mbps);
+    EdgeVerdict verdict = assess_bandwidth(index, credit);
     verdict.is_drained = is_drained(graph_, edge, query_.destination);
-    if (verdict.is_drained && !query_.allows_drained &&
-        (!query_.allows_credited_drained || credit_mbps == 0)) {
-      verdict.rejection = ReasonCode::kDrained;
+    if (verdict.is_drained) {
+      const bool has_drained_transit = enters_drained_transit(graph_, edge, query_.destination);
+      const bool is_credited = credit.bandwidth_mbps > 0 && !(has_drained_transit && credit.is_last_edge);
+      verdict.has_two_drains = edge.is_drained && has_drained_transit;
+      if (!query_.allows_drained && !(query_.allows_credited_drained && is_credited)) {
+        verdict.rejection = ReasonCode::kDrained;
+      }
     }
     return verdict;
   }
@@ -77,11 +86,12 @@ class EdgeFilter {
   [[nodiscard]] std::optional<ReasonCode> find_restriction(EdgeIndex index) const;
 
  private:
-  [[nodiscard]] EdgeVerdict assess_bandwidth(EdgeIndex index, Mbps growth_mbps) const {
+  [[nodiscard]] EdgeVerdict assess_bandwidth(EdgeIndex index, const Credit& credit) const {
     if (query_.level >= AdmissionLevel::kEmptyNetwork) {
       return get_available_mbps(index) < query_.bandwidth_mbps ? EdgeVerdict{ReasonCode::kExceedsCapacity}
                                                                : EdgeVerdict{};
     }
+    const Mbps growth_mbps = query_.bandwidth_mbps - credit.bandwidth_mbps;
     const Mbps free_mbps = view_.get_free_mbps(index);
     const Mbps offset_mbps = graph_.get_edge(index).congestion_offset_mbps;
     if (growth_mbps <= 0) {
@@ -91,7 +101,7 @@ class EdgeFilter {
     EdgeVerdict verdict{.needs_preemption = growth_mbps > free_mbps,
                         .is_congested = std::min(growth_mbps, free_mbps) > free_mbps + offset_mbps};
     if (verdict.needs_preemption && (query_.level != AdmissionLevel::kPreempt ||
-                                     growth_mbps > view_.get_unreserved_mbps(index, query_.priority))) {
+                                     growth_mbps > free_mbps + get_preemptible_mbps(index, credit))) {
       verdict.rejection = ReasonCode::kInsufficientBandwidth;
     } else if (verdict.is_congested && query_.level == AdmissionLevel::kUncongested) {
       verdict.rejection = ReasonCode::kCongested;
@@ -99,14 +109,26 @@ class EdgeFilter {
     return verdict;
   }
 
-  [[nodiscard]] Mbps get_credit_mbps(EdgeIndex index) const {
-    Mbps credit_mbps = 0;
+  // The tunnel's own reservation is its credit, also if its priority is lower than the query's.
+  [[nodiscard]] Mbps get_preemptible_mbps(EdgeIndex index, const Credit& credit) const {
+    const Mbps own_mbps = credit.priority > query_.priority ? credit.bandwidth_mbps : 0;
+    return std::max<Mbps>(
+        view_.get_unreserved_mbps(index, query_.priority) - view_.get_free_mbps(index) - own_mbps, 0);
+  }
+
+  // A ledger counts the LSPs of one tunnel once, at their largest bandwidth and best priority.
+  [[nodiscard]] Credit merge_credits(EdgeIndex index) const {
+    Credit merged{.edge = index, .priority = kLowestPriority, .is_last_edge = true};
     if (may_be_listed(index)) {
       for (const Credit& credit : query_.credits) {
-        credit_mbps = credit.edge == index ? std::max(credit_mbps, credit.bandwidth_mbps) : credit_mbps;
+        if (credit.edge == index) {
+          merged.bandwidth_mbps = std::max(merged.bandwidth_mbps, credit.bandwidth_mbps);
+          merged.priority = std::min(merged.priority, credit.priority);
+          merged.is_last_edge = merged.is_last_edge && credit.is_last_edge;
+        }
       }
     }
-    return credit_mbps;
+    return merged;
   }
 
   [[nodiscard]] bool may_be_listed(EdgeIndex index) const {

@@ -126,7 +126,13 @@ BlockingLink make_blocking_link(const Graph& graph, const EdgeFilter& filter, co
           .available_mbps = std::min(filter.get_available_mbps(edge), kMaxMbps)};
 }
 
-// Returns the blocking links that come closest to fitting first.
+// The link that comes closest to fitting is first.
+void sort_blocking_links(std::vector<BlockingLink>& links) {
+  std::ranges::sort(links, [](const BlockingLink& first, const BlockingLink& second) {
+    return std::tie(second.available_mbps, first.link) < std::tie(first.available_mbps, second.link);
+  });
+}
+
 std::vector<BlockingLink> list_blocking_links(const BandwidthView& view, const PathQuery& failed,
                                               const PathQuery& relaxed, const Path& relaxed_path) {
   const Graph& graph = view.get_graph();
@@ -141,40 +147,45 @@ std::vector<BlockingLink> list_blocking_links(const BandwidthView& view, const P
       links.push_back(make_blocking_link(graph, filter, failed, edge, *rejection));
     }
   }
-  std::ranges::sort(links, [](const BlockingLink& first, const BlockingLink& second) {
-    return std::tie(second.available_mbps, first.link) < std::tie(first.available_mbps, second.link);
-  });
+  sort_blocking_links(links);
   links.resize(std::min(links.size(), kMaxBlockingLinks));
   return links;
 }
 
-// max_delay and max_hops prune no single link. Adds to `reason` the least delay or hop count of any path, and
-// the links of that path that end beyond the bound. Adds nothing if that path is within the bound, as when
-// the bound blocks only together with explicit hops.
-void explain_exceeded_bound(const BandwidthView& view, const PathQuery& failed, Reason& reason) {
+// max_delay and max_hops prune no single link. Adds to `reason` the least delay or hop count of any path that
+// meets the other constraints of `query`, and the links of that path that end beyond the bound. `relaxed`
+// lacks the bound, and has `relaxed_path`. Adds nothing if the path is within the bound, which only the
+// effort limit causes.
+void explain_exceeded_bound(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
+                            PathQuery relaxed, const Path& relaxed_path, Reason& reason) {
   const Graph& graph = view.get_graph();
-  const EdgeFilter filter(view, failed);
-  const ResolvedConstraints& constraints = get_constraints(failed);
   const bool is_delay = reason.code == ReasonCode::kMaxDelay;
+  const ResolvedConstraints& constraints = get_constraints(query);
   const std::int64_t bound = is_delay ? constraints.max_delay->count() : *constraints.max_hops;
-  const auto extend = [&](std::int64_t total, EdgeIndex edge) {
-    return filter.assess_edge(edge).rejection ? kNotReached
-                                              : total + (is_delay ? graph.get_edge(edge).delay_us : 1);
-  };
-  std::vector<EdgeIndex> last_edges;
-  const auto totals = compute_best_values(graph, failed.source, 0, extend, &last_edges);
-  const std::int64_t least_total = totals[failed.destination];
-  if (least_total <= bound || least_total == kNotReached) {
-    return;
+  relaxed.objective = is_delay ? SearchObjective::kDelay : SearchObjective::kHopCount;
+  std::optional<Path> path;
+  if (!is_delay && constraints.max_delay) {  // `relaxed` has dropped that bound too.
+    ResolvedConstraints delay_constraints = get_constraints(relaxed);
+    delay_constraints.max_delay = constraints.max_delay;
+    PathQuery delay_query = relaxed;
+    delay_query.constraints = &delay_constraints;
+    path = finder.find_path(view, delay_query);
   }
-  reason.message += fmt::format("; the least possible is {}", least_total);
-  std::vector<BlockingLink>& links = reason.blocking_links;
-  for (NodeIndex node = failed.destination; totals[node] > bound;
-       node = graph.get_edge(last_edges[node]).from) {
-    links.push_back(make_blocking_link(graph, filter, failed, last_edges[node], reason.code));
+  if (!path) {
+    path = finder.find_path(view, relaxed).value_or(relaxed_path);
   }
-  std::ranges::reverse(links);
-  links.resize(std::min(links.size(), kMaxBlockingLinks));
+
+  const EdgeFilter filter(view, relaxed);
+  std::int64_t total = 0;
+  for (const EdgeIndex edge : path->edges) {
+    total += is_delay ? graph.get_edge(edge).delay_us : 1;
+    if (total > bound && reason.blocking_links.size() < kMaxBlockingLinks) {
+      reason.blocking_links.push_back(make_blocking_link(graph, filter, query, edge, reason.code));
+    }
+  }
+  if (total > bound) {
+    reason.message += fmt::format("; the least possible is {}", total);
+  }
 }
 
 // Completes the sentence "no path from A to B ...".
@@ -234,11 +245,10 @@ ExplanationStep run_explanation_step(PathFinder& finder, const BandwidthView& vi
       return {.next_index = index + 1};
     }
     Reason reason = make_reason(view.get_graph(), requirement, query);
-    // Either branch searches the whole graph.
-    finder.record_other_search(view.get_graph().get_nodes().size());
     if (requirement == ReasonCode::kMaxDelay || requirement == ReasonCode::kMaxHops) {
-      explain_exceeded_bound(view, failed.get_query(), reason);
+      explain_exceeded_bound(finder, view, query, relaxed.get_query(), *path, reason);
     } else {
+      finder.record_other_search(view.get_graph().get_nodes().size());
       reason.blocking_links = list_blocking_links(view, failed.get_query(), relaxed.get_query(), *path);
     }
     return {std::move(reason)};
@@ -261,6 +271,25 @@ Reason explain_failure(PathFinder& finder, const BandwidthView& view, const Path
     step = run_explanation_step(finder, view, query, step.next_index);
   }
   return std::move(*step.reason);
+}
+
+bool update_blocking_links(const BandwidthView& view, Priority priority, std::vector<BlockingLink>& links) {
+  const Graph& graph = view.get_graph();
+  const PathQuery query{.priority = priority, .level = AdmissionLevel::kPreempt};
+  const EdgeFilter filter(view, query);
+  for (BlockingLink& link : links) {
+    if (link.constraint != ReasonCode::kInsufficientBandwidth) {
+      continue;
+    }
+    const EdgeIndex edge =
+        graph.find_edge(graph.find_node(make_router_id(link.from)), make_link_id(link.link));
+    if (edge == kNoEdge || filter.get_available_mbps(edge) >= link.requested_mbps) {
+      return false;
+    }
+    link.available_mbps = filter.get_available_mbps(edge);
+  }
+  sort_blocking_links(links);
+  return true;
 }
 
 bool can_ever_fit(PathFinder& finder, const BandwidthView& view, const PathQuery& query) {

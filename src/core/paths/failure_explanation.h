@@ -22,6 +22,10 @@ struct ExplanationStep {
 ExplanationStep run_explanation_step(PathFinder& finder, const BandwidthView& view, const PathQuery& query,
                                      std::size_t step_index);
 
+// Updates the available bandwidth in the `links` of an explanation at AdmissionLevel::kPreempt. Returns false
+// if one of them no longer lacks bandwidth, so that the failure needs a new explanation.
+bool update_blocking_links(const BandwidthView& view, Priority priority, std::vector<BlockingLink>& links);
+
 // Returns whether a path would exist if no link had reservations, a drain or an avoided mark. One search.
 bool can_ever_fit(PathFinder& finder, const BandwidthView& view, const PathQuery& query);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "core/model/evidence_limits.h"
+
 namespace pomona {
 namespace {
 
@@ -10,7 +12,7 @@ namespace {
 // kMaxHopCount hops, and the metric's field also has room for a 32-bit distance bound.
 constexpr std::uint64_t kCongestionCost = std::uint64_t{1} << 33U;
 constexpr std::uint64_t kDrainCost = std::uint64_t{1} << 41U;
-constexpr std::uint64_t kPreemptionCost = std::uint64_t{1} << 49U;
+constexpr std::uint64_t kPreemptionCost = std::uint64_t{1} << 50U;
 
 // Most searches succeed within this many expansions, and then need no probe.
 constexpr std::size_t kProbeStartExpansionCount = 32;
@@ -25,7 +27,15 @@ std::uint64_t get_metric(std::uint64_t cost) {
 
 std::uint64_t compute_penalty(const EdgeVerdict& verdict, bool is_discouraged) {
   return (verdict.is_congested ? kCongestionCost : 0) + (verdict.is_drained ? kDrainCost : 0) +
-         (verdict.needs_preemption ? kPreemptionCost : 0) + (is_discouraged ? kPreemptionCost : 0);
+         (verdict.has_two_drains ? kDrainCost : 0) + (verdict.needs_preemption ? kPreemptionCost : 0) +
+         (is_discouraged ? kPreemptionCost : 0);
+}
+
+std::uint64_t get_edge_cost(const Edge& edge, SearchObjective objective, std::uint32_t hop_cost) {
+  if (objective == SearchObjective::kCost) {
+    return std::uint64_t{edge.metric} + hop_cost;
+  }
+  return objective == SearchObjective::kDelay ? edge.delay_us : 1;
 }
 
 // The order of the heap. Of equal estimates the newest label goes first, since it is nearest to the source.
@@ -46,11 +56,13 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
   Pass pass{.request = request,
             .filter = EdgeFilter(request.view, request.query),
             .max_hops = std::min(constraints.max_hops.value_or(kMaxHopCount), kMaxHopCount),
-            .compares_hops = constraints.max_hops.has_value(),
-            .compares_metric = request.query.max_metric.has_value()};
-  if (constraints.max_delay) {
-    pass.max_delay_us = static_cast<std::uint32_t>(std::clamp<Duration::rep>(
-        constraints.max_delay->count(), 0, std::numeric_limits<std::uint32_t>::max()));
+            .compares_hops = constraints.max_hops || request.prunes_long_paths,
+            .compares_metric = request.query.max_metric.has_value(),
+            .objective = request.query.objective};
+  if (constraints.max_delay || request.prunes_long_paths) {
+    pass.max_delay_us = static_cast<std::uint32_t>(
+        std::clamp<Duration::rep>(constraints.max_delay.value_or(get_max_path_delay(1)).count(), 0,
+                                  std::numeric_limits<std::uint32_t>::max()));
   }
 
   const std::uint64_t first_expansion = expansion_count_;
@@ -74,7 +86,7 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
   if (pass.has_reached_effort_limit) {
     // The path of least delay, or of fewest hops, meets its bound if any path does, and needs few labels.
     pass.effort_limit = request.effort_limit;
-    pass.minimizes_bound = true;
+    pass.objective = pass.max_delay_us ? SearchObjective::kDelay : SearchObjective::kHopCount;
     pass.compares_hops = true;
     pass.compares_metric = false;
     result = run_pass(pass);
@@ -91,8 +103,9 @@ std::optional<SearchResult> LabelSearch::run_pass(Pass& pass) {
   begin_pass(pass);
   const bool has_bounds = pass.max_delay_us || pass.compares_hops || pass.compares_metric;
   // Any other pass expands each node at most once.
-  const bool is_limited = pass.request.waypoints.size() > 1 ||
-                          (pass.minimizes_bound ? pass.max_delay_us.has_value() : has_bounds);
+  const bool is_limited =
+      pass.request.waypoints.size() > 1 ||
+      (pass.objective == SearchObjective::kHopCount ? pass.max_delay_us.has_value() : has_bounds);
   std::size_t pass_expansion_count = 0;
   std::uint8_t earliest_segment = labels_.front().segment;
 
@@ -155,16 +168,16 @@ void LabelSearch::begin_pass(Pass& pass) {
     }
     const Edge& edge = graph_.get_edge(out_edge.reverse);
     const std::uint64_t delay_us = pass.max_delay_us ? std::uint64_t{parent.delay_us} + edge.delay_us : 0;
-    const std::uint64_t bounded_value = pass.max_delay_us ? delay_us : parent.hop_count + 1;
-    Label label{.cost = pass.minimizes_bound ? bounded_value
-                                             : parent.cost + edge.metric + pass.request.query.hop_cost,
+    Label label{.cost = parent.cost + get_edge_cost(edge, pass.objective, pass.request.query.hop_cost),
                 .delay_us = static_cast<std::uint32_t>(delay_us),
                 .node = out_edge.to,
                 .edge = out_edge.reverse,
                 .parent = index,
                 .hop_count = static_cast<std::uint8_t>(parent.hop_count + 1),
                 .segment = parent.segment};
-    if (delay_us > pass.max_delay_us.value_or(0) || !assign_segment(pass, label) ||
+    const bool is_too_long =
+        pass.request.prunes_long_paths && Duration(delay_us) > get_max_path_delay(label.hop_count);
+    if (is_too_long || delay_us > pass.max_delay_us.value_or(0) || !assign_segment(pass, label) ||
         is_dominated(pass, label)) {
       continue;
     }
@@ -174,7 +187,8 @@ void LabelSearch::begin_pass(Pass& pass) {
     }
     const RiskSet* risks = pass.request.discouraged;
     const bool is_discouraged = risks != nullptr && risks->covers_edge(graph_, label.edge);
-    const std::uint64_t penalty = pass.minimizes_bound ? 0 : compute_penalty(verdict, is_discouraged);
+    const std::uint64_t penalty =
+        pass.objective != SearchObjective::kCost ? 0 : compute_penalty(verdict, is_discouraged);
     label.cost += penalty;
     if (penalty == 0 || !is_dominated(pass, label)) {
       add_label(pass, label);
@@ -236,7 +250,7 @@ std::uint64_t LabelSearch::get_remaining_bound(const Pass& pass, const Label& la
 }
 
 void LabelSearch::add_label(const Pass& pass, Label label) {
-  const std::uint64_t bound = pass.minimizes_bound ? 0 : get_remaining_bound(pass, label);
+  const std::uint64_t bound = pass.objective != SearchObjective::kCost ? 0 : get_remaining_bound(pass, label);
   const std::uint64_t estimate = label.cost + bound * pass.request.query.bound_weight_percent / 100;
   if (pass.compares_metric && label.parent != kNoLabel &&
       get_metric(estimate) > *pass.request.query.max_metric) {

@@ -34,6 +34,7 @@ struct SearchRequest {
   std::span<const SegmentBan> bans;
   const RiskSet* discouraged = nullptr;
   std::uint64_t effort_limit = 0;  // The value of get_effort() at which to give up.
+  bool prunes_long_paths = false;  // Those beyond get_max_path_delay.
 };
 
 struct SearchResult {
@@ -87,7 +88,7 @@ class LabelSearch {
     std::uint64_t effort_limit = 0;
     bool compares_hops = false;
     bool compares_metric = false;
-    bool minimizes_bound = false;  // The delay if that is bounded, and else the hops, replace the cost.
+    SearchObjective objective = SearchObjective::kCost;
     bool has_reached_hop_limit = false;
     bool has_reached_effort_limit = false;
     std::size_t probe_position = 0;

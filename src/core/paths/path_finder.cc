@@ -25,33 +25,31 @@ std::optional<Path> PathFinder::find_path(const BandwidthView& view, const PathQ
   if (query.source == kNoNode || !waypoints) {
     return std::nullopt;
   }
-  ++search_count_;
-  const SearchRequest request{.view = view,
-                              .query = query,
-                              .waypoints = *waypoints,
-                              .discouraged = discouraged,
-                              .effort_limit = get_effort() + max_effort};
-  const auto result =
-      waypoints->size() == 1 ? search_->run_search(request) : find_explicit_route(*search_, request);
-  charge_new_expansions();
-  if (!result) {
-    return std::nullopt;
+  // Pruning long paths needs several labels for each node, and few networks have such paths.
+  for (const bool prunes_long_paths : {false, true}) {
+    ++search_count_;
+    const SearchRequest request{.view = view,
+                                .query = query,
+                                .waypoints = *waypoints,
+                                .discouraged = discouraged,
+                                .effort_limit = get_effort() + max_effort,
+                                .prunes_long_paths = prunes_long_paths};
+    const auto result =
+        waypoints->size() == 1 ? search_->run_search(request) : find_explicit_route(*search_, request);
+    charge_new_expansions();
+    if (!result) {
+      break;
+    }
+    Path path = describe_path(view, query, result->edges);
+    // A search that has fallen back to the least delay no longer tracks the metric.
+    if (query.max_metric && path.metric > *query.max_metric) {
+      break;
+    }
+    if (!query.limits_path_length || path.delay <= get_max_path_delay(path.edges.size())) {
+      return path;
+    }
   }
-  Path path = describe_path(view, query, result->edges);
-  // A search that has fallen back to the least delay no longer tracks the metric.
-  if (query.max_metric && path.metric > *query.max_metric) {
-    return std::nullopt;
-  }
-  if (const Duration max_delay = get_max_path_delay(path.edges.size());
-      query.limits_path_length && path.delay > max_delay) {
-    // Each repetition has a lower bound, so its path has more hops or passes.
-    ResolvedConstraints constraints = get_constraints(query);
-    constraints.max_delay = max_delay;
-    PathQuery bounded_query = query;
-    bounded_query.constraints = &constraints;
-    return find_path(view, bounded_query, discouraged);
-  }
-  return path;
+  return std::nullopt;
 }
 
 std::uint64_t PathFinder::get_expansion_count() const {

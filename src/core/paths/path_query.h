@@ -29,6 +29,15 @@ enum class AdmissionLevel : std::uint8_t {
 struct Credit {
   EdgeIndex edge = kNoEdge;
   Mbps bandwidth_mbps = 0;
+  Priority priority = 0;
+  bool is_last_edge = false;  // Of its LSP, which therefore does not cross the router that `edge` enters.
+};
+
+// What a search minimizes.
+enum class SearchObjective : std::uint8_t {
+  kCost,  // In the order that AdmissionLevel states.
+  kDelay,
+  kHopCount,
 };
 
 // The links and SRLGs whose failure breaks a path: the values for PathQuery::diverse_links and diverse_srlgs.
@@ -66,6 +75,7 @@ struct PathQuery {
   // congested link that it can.
   bool leaves_congested_links = false;
   bool limits_path_length = true;  // To get_max_path_delay, which promise P3 needs.
+  SearchObjective objective = SearchObjective::kCost;
 };
 
 // Effort counts the comparisons of two labels, and kEdgeEffort for each edge examined. This limit bounds the

@@ -15,6 +15,7 @@ constexpr std::uint32_t kMaxRepairAttemptCount = 4;
 // A search looks near the failure first, which is faster and keeps more of the path.
 constexpr std::array kSearchWindows{BypassWindow{3, 3}, BypassWindow{}};
 constexpr WorkUnits kPlannedRepairUnits = 2;
+constexpr std::size_t kMaxExpiriesPerSlice = 4096;
 
 }  // namespace
 
@@ -63,7 +64,8 @@ void Restoration::run_due_work() {
 }
 
 TimePoint Restoration::get_next_deadline() const {
-  if (signaling_.has_repair_changes() || planning_.has_abandoned_lsps() || !unplanned_hops_.empty()) {
+  if (signaling_.has_repair_changes() || planning_.has_abandoned_lsps() || !unplanned_hops_.empty() ||
+      !expired_lsps_.empty()) {
     return context_.now.monotonic;
   }
   return std::min({detached_hops_.empty()
@@ -296,14 +298,20 @@ void Restoration::expire_broken_hops() {
       if (deadline > now) {
         next_check = std::min(next_check, deadline);
       } else if (hop != nullptr) {
-        ++timeout_count_;
-        signaling_.fail_broken_hop(*hop);
+        expired_lsps_.push_back(lsp);
       }
       return deadline <= now;
     });
     if (!wait.lsps.empty()) {
       broken_lsps_.emplace(std::max(next_check, now + kRepairQueueingTime / 4), std::move(wait));
     }
+  }
+  for (std::size_t count = 0; count < kMaxExpiriesPerSlice && !expired_lsps_.empty(); ++count) {
+    if (Hop* hop = signaling_.find_broken_hop(expired_lsps_.front())) {
+      ++timeout_count_;
+      signaling_.fail_broken_hop(*hop);
+    }
+    expired_lsps_.pop_front();
   }
 }
 

@@ -69,6 +69,7 @@ class Restoration {
   std::vector<const LinkPlan*> used_plans_;  // In this slice.
   std::map<RouterId, wire::PlanPayload> abandoned_lsps_;
   std::multimap<TimePoint, Wait> broken_lsps_;  // By the time of their next check.
+  std::deque<LspId> expired_lsps_;              // Their repair has timed out, and their PathErr is due.
   std::multimap<TimePoint, std::vector<LspId>> merged_lsps_;
 
   std::uint64_t planned_repair_count_ = 0;

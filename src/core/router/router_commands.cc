@@ -65,7 +65,7 @@ void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings ne
   congestion.begin_capacity_change(
       settings.links, new_settings.links,
       {.list_names = [this](LinkId link) { return signaling.list_incoming_tunnels(link); },
-       .request_moves = [this](LinkId link) { signaling.request_incoming_moves(link); }});
+       .request_moves = [this](std::span<const LinkId> links) { signaling.request_incoming_moves(links); }});
   pending_reconfiguration.emplace(request, std::move(new_settings));
 }
 

@@ -55,9 +55,9 @@ class Signaling {
 
   // Link owner calls.
   void request_move(LinkId link, TunnelId tunnel, MoveCause cause);
-  // For the removal of `link`: the tunnels that arrive on it, and a request that they all leave it.
+  // For the removal of links: the tunnels that arrive on one, and a request that they all avoid `links`.
   [[nodiscard]] std::vector<TunnelName> list_incoming_tunnels(LinkId link) const;
-  void request_incoming_moves(LinkId link);
+  void request_incoming_moves(std::span<const LinkId> links);
   [[nodiscard]] std::vector<MoveDecline> take_move_declines();
   // Continues the preemptions that have too many victims for one step.
   void notify_further_victims(WorkBudget& budget);

@@ -1,6 +1,8 @@
 // Notices and probes: the messages that follow an LSP without changing its state.
 #include <algorithm>
 
+#include <set>
+
 #include "core/signaling/signaling.h"
 
 namespace pomona {
@@ -22,11 +24,24 @@ std::vector<TunnelName> Signaling::list_incoming_tunnels(LinkId link) const {
   return names;
 }
 
-void Signaling::request_incoming_moves(LinkId link) {
+// The neighbors still admit tunnels to `links`, so each head-end first learns of those that it does not use.
+void Signaling::request_incoming_moves(std::span<const LinkId> links) {
+  std::set<std::pair<RouterId, LinkId>> informed_head_ends;
   for (const Hop& hop : hops_.get_slots()) {
-    if (hop.in_link == link) {
-      send_upstream(link, NoticeMessage{hop.path.lsp, NoticeKind::kCapacityChangeMove, link, {}});
+    if (std::ranges::count(links, hop.in_link) == 0) {
+      continue;
     }
+    const auto send_request = [&](LinkId link) {
+      send_upstream(hop.in_link, NoticeMessage{hop.path.lsp, NoticeKind::kCapacityChangeMove, link, {}});
+    };
+    if (informed_head_ends.emplace(hop.path.head_end, hop.in_link).second) {
+      for (const LinkId link : links) {
+        if (link != hop.in_link) {
+          send_request(link);
+        }
+      }
+    }
+    send_request(hop.in_link);
   }
 }
 

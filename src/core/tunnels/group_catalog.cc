@@ -5,60 +5,110 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/paths/best_values.h"
+
 namespace pomona {
+namespace {
+
+// After the restoration, and long before a record ages out.
+constexpr Duration kGroupCopyDelay = kMinRecordMaxAge / 4;
+
+}  // namespace
 
 void GroupCatalog::handle_graph_changes(const GraphChanges& changes) {
-  if (changes.has_attribute_change || !changes.gained_edges.empty()) {
-    structure_version_.reset();
+  if (!changes.lost_edges.empty() || !changes.gained_edges.empty()) {
+    copy_time_ = std::min(copy_time_, context_.now.monotonic + kGroupCopyDelay);
+  }
+}
+
+void GroupCatalog::run_due_work() {
+  if (context_.now.monotonic < copy_time_) {
+    return;
+  }
+  copy_time_ = kNever;
+  if (list_missing_routers().empty()) {
+    unreachable_groups_.clear();
+  }
+  const auto distances = compute_best_values(
+      graph_, network_.get_own_node(), 0,
+      [&](std::int64_t, EdgeIndex edge) { return graph_.get_edge(edge).is_usable ? 0 : kNotReached; });
+  context_.budget.charge(distances.size() * kNodeVisitUnits);
+  for (NodeIndex index = 0; index < distances.size(); ++index) {
+    const Node& node = graph_.get_node(index);
+    if (distances[index] != kNotReached) {
+      unreachable_groups_.erase(node.id);
+    } else if (!node.out_edges.empty()) {
+      Groups& groups = unreachable_groups_[node.id] = {};
+      for (const EdgeIndex edge : node.out_edges) {
+        groups.srlgs.insert(graph_.get_srlgs(edge).begin(), graph_.get_srlgs(edge).end());
+        groups.admin_groups.insert(graph_.get_admin_groups(edge).begin(),
+                                   graph_.get_admin_groups(edge).end());
+      }
+    }
   }
 }
 
 std::optional<CommandError> GroupCatalog::find_exclusion_error(const Constraints& constraints,
                                                                const Tunnel* saved) {
-  for (const auto& [field_name, field, groups] :
-       {std::tuple{"exclude_srlgs", &Constraints::exclude_srlgs, &srlgs_},
-        std::tuple{"exclude_admin_groups", &Constraints::exclude_admin_groups, &admin_groups_}}) {
+  for (const auto& [field_name, field, is_srlg] :
+       {std::tuple{"exclude_srlgs", &Constraints::exclude_srlgs, true},
+        std::tuple{"exclude_admin_groups", &Constraints::exclude_admin_groups, false}}) {
     for (const std::string& name : constraints.*field) {
-      update_groups();
-      if (groups->contains(make_group_id(name)) ||
-          (saved != nullptr && std::ranges::count(saved->saved->spec.constraints.*field, name) > 0)) {
+      const GroupId group = make_group_id(name);
+      if ((saved != nullptr && std::ranges::count(saved->saved->spec.constraints.*field, name) > 0) ||
+          (is_srlg ? !graph_.find_srlg_edges(group).empty() : has_admin_group(group))) {
         continue;
       }
-      if (is_loading()) {
-        return CommandError{
-            ErrorCode::kNotReady,
-            fmt::format("{} names \"{}\", and the database, which is still being loaded, does not have it",
-                        field_name, name)};
+      if (auto error = find_missing_group_error(field_name, name, is_srlg)) {
+        return error;
       }
-      return CommandError{ErrorCode::kInvalidRequest,
-                          fmt::format("{} names \"{}\", which the network does not have", field_name, name)};
     }
   }
   return std::nullopt;
 }
 
-void GroupCatalog::update_groups() {
-  const Graph& graph = network_.get_graph();
-  if (std::exchange(structure_version_, graph.get_structure_version()) == graph.get_structure_version()) {
-    return;
-  }
-  srlgs_.clear();
-  admin_groups_.clear();
-  for (const Node& node : graph.get_nodes()) {
-    for (const EdgeIndex edge : node.out_edges) {
-      srlgs_.insert(graph.get_srlgs(edge).begin(), graph.get_srlgs(edge).end());
-      admin_groups_.insert(graph.get_admin_groups(edge).begin(), graph.get_admin_groups(edge).end());
-    }
-  }
-  has_all_records_ = std::ranges::none_of(graph.get_edges(), [&](const Edge& edge) {
-    return edge.to != kNoNode && graph.get_node(edge.to).out_edges.empty();
+bool GroupCatalog::has_admin_group(GroupId group) const {
+  return std::ranges::any_of(graph_.get_nodes(), [&](const Node& node) {
+    context_.budget.charge(kNodeVisitUnits);
+    return std::ranges::any_of(node.out_edges, [&](EdgeIndex edge) {
+      return std::ranges::count(graph_.get_admin_groups(edge), group) > 0;
+    });
   });
 }
 
-// A router that never starts has no record either, so a missing one counts only while links are changing.
-bool GroupCatalog::is_loading() const {
-  return !has_all_records_ &&
-         context_.now.monotonic < network_.get_last_link_change_time() + settings_.timers.request_timeout;
+std::vector<NodeIndex> GroupCatalog::list_missing_routers() const {
+  std::vector<NodeIndex> routers;
+  context_.budget.charge(graph_.get_nodes().size() * kNodeVisitUnits);
+  for (const Node& node : graph_.get_nodes()) {
+    for (const EdgeIndex edge : node.out_edges) {
+      if (const NodeIndex neighbor = graph_.get_edge(edge).to; graph_.get_node(neighbor).out_edges.empty()) {
+        routers.push_back(neighbor);
+      }
+    }
+  }
+  return routers;
+}
+
+std::optional<CommandError> GroupCatalog::find_missing_group_error(std::string_view field_name,
+                                                                   const std::string& name,
+                                                                   bool is_srlg) const {
+  const std::vector<NodeIndex> missing_routers = list_missing_routers();
+  const auto has_group = [is_srlg, group = make_group_id(name)](const auto& entry) {
+    return (is_srlg ? entry.second.srlgs : entry.second.admin_groups).contains(group);
+  };
+  if (!missing_routers.empty() && std::ranges::any_of(unreachable_groups_, has_group)) {
+    return std::nullopt;
+  }
+  for (const NodeIndex router : missing_routers) {
+    if (!unreachable_groups_.contains(graph_.get_node(router).id)) {
+      return CommandError{
+          ErrorCode::kNotReady,
+          fmt::format("{} names \"{}\", which no known link has; the links of router {} are not known yet",
+                      field_name, name, graph_.get_router_name(router))};
+    }
+  }
+  return CommandError{ErrorCode::kInvalidRequest,
+                      fmt::format("{} names \"{}\", which the network does not have", field_name, name)};
 }
 
 }  // namespace pomona

@@ -1,7 +1,8 @@
-// The SRLGs and administrative groups that the TED has. Excluding any other one would exclude no link, so a
+// The SRLGs and administrative groups of the network. Excluding any other one would exclude no link, so a
 // misspelled name must not be accepted.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "core/feedback/te_database.h"
@@ -11,10 +12,12 @@ namespace pomona {
 
 class GroupCatalog {
  public:
-  GroupCatalog(const Context& context, const RouterSettings& settings, const TeDatabase& network)
-      : context_(context), settings_(settings), network_(network) {}
+  GroupCatalog(Context& context, const TeDatabase& network)
+      : context_(context), network_(network), graph_(network.get_graph()) {}
 
   void handle_graph_changes(const GraphChanges& changes);
+  void run_due_work();
+  [[nodiscard]] TimePoint get_next_deadline() const { return copy_time_; }
 
   // Names the first group that `constraints` exclude and no link has. The exclusions of `saved`, which may be
   // null, stay valid after their groups are retired.
@@ -22,16 +25,25 @@ class GroupCatalog {
                                                                  const Tunnel* saved);
 
  private:
-  void update_groups();
-  [[nodiscard]] bool is_loading() const;
+  struct Groups {
+    absl::flat_hash_set<GroupId> srlgs;
+    absl::flat_hash_set<GroupId> admin_groups;
+  };
 
-  const Context& context_;
-  const RouterSettings& settings_;
+  [[nodiscard]] bool has_admin_group(GroupId group) const;
+  // The routers that a link leads to, and that have no record.
+  [[nodiscard]] std::vector<NodeIndex> list_missing_routers() const;
+  // For a group that no record has.
+  [[nodiscard]] std::optional<CommandError> find_missing_group_error(std::string_view field_name,
+                                                                     const std::string& name,
+                                                                     bool is_srlg) const;
+
+  Context& context_;
   const TeDatabase& network_;
-  std::optional<std::uint64_t> structure_version_;  // Of the graph that the fields below describe.
-  absl::flat_hash_set<GroupId> srlgs_;
-  absl::flat_hash_set<GroupId> admin_groups_;
-  bool has_all_records_ = false;
+  const Graph& graph_;
+  // Copies from the records of unreachable routers, which age out.
+  absl::flat_hash_map<RouterId, Groups> unreachable_groups_;
+  TimePoint copy_time_ = kNever;
 };
 
 }  // namespace pomona

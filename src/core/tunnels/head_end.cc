@@ -13,14 +13,14 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& n
       network_(network),
       signaling_(signaling),
       table_(context, settings, network),
-      groups_(context, settings, network),
+      groups_(context, network),
       selector_(context, settings, network, table_),
       engine_(context, settings, network, signaling, table_, selector_, boot_id),
-      path_hints_(context, log, table_),
+      path_hints_(context, network, log, table_),
       lifecycle_(context, settings, network, signaling, table_, engine_, path_hints_),
       loader_(context, settings, log, table_, engine_, lifecycle_, path_hints_),
       moves_(context, settings, network, signaling, table_, selector_, engine_, lifecycle_),
-      requests_(context, settings, log, table_, groups_, engine_, lifecycle_, path_hints_),
+      requests_(context, settings, network, log, table_, groups_, engine_, lifecycle_, path_hints_),
       previewer_(context, settings, network, table_, groups_, selector_),
       tracer_(context, network, signaling) {}
 
@@ -42,13 +42,17 @@ tl::expected<TunnelView, CommandError> HeadEnd::get_tunnel(std::string_view name
 void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty()) {
     handle_lost_edges(changes.lost_edges);
+    engine_.handle_links_lost();
   }
   // The index of an edge that has left the graph may be reused.
   if (const std::uint64_t version = network_.get_graph().get_structure_version();
       std::exchange(structure_version_, version) != version) {
     expire_repairs(kNever);
   }
-  if (!changes.gained_edges.empty() || changes.has_cleared_drain || changes.has_attribute_change) {
+  // A router that starts counts as drained until it has a copy of its request log.
+  if (!changes.gained_edges.empty() || changes.has_cleared_drain) {
+    engine_.handle_links_returned();
+  } else if (changes.has_attribute_change) {
     engine_.handle_topology_changed();
   } else if (changes.has_bandwidth_increase) {
     engine_.handle_bandwidth_improved();
@@ -69,6 +73,8 @@ void HeadEnd::handle_messages() {
 void HeadEnd::run_due_work() {
   tracer_.expire_probes();
   expire_repairs(context_.now.monotonic);
+  lifecycle_.take_down_lost_tunnels();
+  groups_.run_due_work();
   loader_.run_due_steps();
   if (!loader_.has_due_step() && network_.get_loading_end_time() <= context_.now.monotonic) {
     moves_.run_due_work();
@@ -83,7 +89,7 @@ void HeadEnd::run_due_work() {
 }
 
 TimePoint HeadEnd::get_next_deadline() const {
-  if (loader_.has_due_step()) {
+  if (loader_.has_due_step() || lifecycle_.has_lost_tunnels()) {
     return context_.now.monotonic;
   }
   const TimePoint search_time = previewer_.has_pending_work()
@@ -91,7 +97,8 @@ TimePoint HeadEnd::get_next_deadline() const {
                                     : std::min(engine_.get_next_deadline(), moves_.get_next_deadline());
   return std::min({std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline(),
                    repair_deadlines_.empty() ? kNever : repair_deadlines_.begin()->first,
-                   requests_.get_next_deadline(), path_hints_.get_next_deadline()});
+                   requests_.get_next_deadline(), path_hints_.get_next_deadline(),
+                   groups_.get_next_deadline()});
 }
 
 void HeadEnd::fill_status(StatusView& status) const {
@@ -103,8 +110,8 @@ void HeadEnd::fill_status(StatusView& status) const {
         tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove && engine_.has_pending_work();
   }
   status.has_pending_moves |= moves_.has_pending_work();
-  status.has_pending_work |=
-      engine_.has_pending_work() || moves_.has_pending_work() || requests_.has_pending_work();
+  status.has_pending_work |= engine_.has_pending_work() || moves_.has_pending_work() ||
+                             requests_.has_pending_work() || lifecycle_.has_lost_tunnels();
   engine_.fill_status(status);
   moves_.fill_status(status);
 }
@@ -126,7 +133,7 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
 HeadEnd::LspOwner HeadEnd::find_owner(LspId lsp) {
   Tunnel* tunnel = table_.find(lsp.tunnel);
   const std::optional<LspRole> role = tunnel == nullptr ? std::nullopt : tunnel->find_role(lsp);
-  return role ? LspOwner{tunnel, *role} : LspOwner{};
+  return role && !tunnel->find_lsp(*role)->is_lost ? LspOwner{tunnel, *role} : LspOwner{};
 }
 
 void HeadEnd::handle_message(ResvMessage resv) {
@@ -168,7 +175,7 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
   } else {
     const auto cause =
         static_cast<MoveCause>(std::ranges::find(kMoveNoticeKinds, notice.kind) - kMoveNoticeKinds.begin());
-    moves_.handle_move_request(*tunnel, {notice.link, edge, cause});
+    moves_.handle_move_request(*tunnel, {notice.link, edge, cause, context_.now.monotonic + kMoveTimeout});
   }
 }
 
@@ -237,7 +244,7 @@ void HeadEnd::expire_repairs(TimePoint time) {
 void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason,
                               PlannedRoute planned_route) {
   if (role == LspRole::kActive) {
-    lifecycle_.take_down(tunnel, cause, std::move(reason), std::move(planned_route));
+    lifecycle_.handle_active_lost(tunnel, cause, std::move(reason), std::move(planned_route));
   } else if (role == LspRole::kUncommitted) {
     lifecycle_.release_change(tunnel);
   } else {

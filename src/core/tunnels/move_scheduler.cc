@@ -7,14 +7,17 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A pass waits for the other links of a repaired conduit, visits every tunnel within kPassStepCount steps,
-// and a move gives up after kMoveTimeout. Together they stay below the 3 s after a trigger that P4 allows.
+// A pass waits for further triggers, and longer for the last paths over links that return. It then visits
+// every tunnel within kPassStepCount steps. Its moves start within the 3 s after a trigger that P4 allows.
+constexpr Duration kMaxReoptimizationDelay = milliseconds(2900);
 constexpr Duration kPassDelay = milliseconds(400);
 constexpr Duration kPassJitter = milliseconds(300);
 constexpr Duration kPassStepInterval = milliseconds(40);
 constexpr std::size_t kPassStepCount = 25;
 constexpr std::size_t kMinTunnelsPerStep = 32;
 constexpr WorkUnits kReviewUnits = 2;
+// The attempt of a client's change may end without ending the change.
+constexpr Duration kBusyReviewInterval = milliseconds(50);
 // A tunnel that could not leave a drain tries again soon after the map improves, and also without that: what
 // blocked it may have been a reservation too brief to be advertised.
 constexpr Duration kMinDrainRetryInterval = milliseconds(250);
@@ -31,6 +34,10 @@ constexpr Duration kCongestionMoveWindow = milliseconds(3000);
 constexpr double kMaxReoptimizationPenalty = 2.5;
 constexpr double kMaxCongestionMovePenalty = 4.5;
 constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
+
+void remove_expired_requests(Tunnel& tunnel, TimePoint now) {
+  std::erase_if(tunnel.move_requests, [now](const MoveRequest& request) { return request.expiry <= now; });
+}
 
 }  // namespace
 
@@ -60,22 +67,34 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
   if (is_trigger) {
     schedule_reoptimization();
   }
+  if (!changes.gained_edges.empty() && unvisited_count_ > 0) {
+    const TimePoint end = get_postponement_end(first_trigger_time_, context_.now.monotonic);
+    next_pass_step_ = next_pass_step_ < end ? end + context_.draw_jitter(kPassJitter) : next_pass_step_;
+  }
   has_ted_improved_ |= is_trigger || changes.has_bandwidth_increase;
 }
 
 void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
+  if (request.edge == kNoEdge && request.cause == MoveCause::kCapacityChange) {
+    closing_links_[request.link] = request.expiry;
+    return;
+  }
+  remove_expired_requests(tunnel, context_.now.monotonic);
   const auto existing = std::ranges::find(tunnel.move_requests, request.edge, &MoveRequest::edge);
   if (existing == tunnel.move_requests.end()) {
     tunnel.move_requests.push_back(request);
   } else {
     existing->cause = std::max(existing->cause, request.cause);
+    existing->expiry = request.expiry;
   }
   due_reviews_.insert(tunnel.id);
 }
 
 // A trigger during a pass extends it by one full cycle from where it stands.
 void MoveScheduler::schedule_reoptimization() {
+  last_trigger_time_ = context_.now.monotonic;
   if (unvisited_count_ == 0 && !table_.get_all().empty()) {
+    first_trigger_time_ = context_.now.monotonic;
     next_pass_step_ = context_.now.monotonic + kPassDelay + context_.draw_jitter(kPassJitter);
   }
   scheduled_visit_count_ += table_.get_all().size() - std::min(unvisited_count_, table_.get_all().size());
@@ -179,7 +198,8 @@ void MoveScheduler::schedule_drain_moves() {
 }
 
 void MoveScheduler::start_drain_move(Tunnel& tunnel) {
-  if (const TimePoint start_time = drain_start_times_[tunnel.saved->spec.priority];
+  if (const TimePoint start_time =
+          std::max(drain_start_times_[tunnel.saved->spec.priority], tunnel.earliest_drain_move);
       context_.now.monotonic < start_time) {
     deferred_reviews_.emplace(start_time, tunnel.id);
   } else {
@@ -195,9 +215,10 @@ TimePoint MoveScheduler::get_drain_retry_time() const {
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {
-  if (!tunnel.is_idle()) {
+  if (!tunnel.can_move()) {
     return;
   }
+  remove_expired_requests(tunnel, context_.now.monotonic);
   std::erase_if(tunnel.move_requests, [&](const MoveRequest& request) {
     // The index of a removed edge may be another link's by now, which no move would leave.
     return std::ranges::count(tunnel.active->edges, request.edge) == 0 ||
@@ -210,11 +231,17 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     start_move(tunnel, ChangeCause::kUnconfirmed);
   } else if (tunnel.saved->constraints && !selector_.is_permitted(tunnel, *tunnel.active)) {
     start_move(tunnel, ChangeCause::kConstraintViolation);
+  } else if (!tunnel.is_idle()) {
+    if (tunnel.change) {
+      deferred_reviews_.emplace(context_.now.monotonic + kBusyReviewInterval, tunnel.id);
+    }
   } else if (!tunnel.move_requests.empty()) {
     start_requested_move(tunnel);
   } else if (network_.count_drained(tunnel.active->edges) > 0 &&
              !drain_blocked_tunnels_.contains(tunnel.id)) {
     start_drain_move(tunnel);
+  } else if (tunnel.reoptimization_time <= context_.now.monotonic) {
+    start_reoptimization(tunnel);
   }
 }
 
@@ -235,6 +262,7 @@ void MoveScheduler::start_requested_move(Tunnel& tunnel) {
   } else if (context_.now.monotonic < tunnel.congestion_move_times.front() + window ||
              tunnel.congestion_move_penalty.get_value(context_.now.monotonic) > kMaxCongestionMovePenalty) {
     std::ranges::for_each(links, [&](LinkId link) { decline_move(tunnel, link); });
+    due_reviews_.insert(tunnel.id);
   } else {
     start_move(tunnel, ChangeCause::kCongestion, std::move(links));
   }
@@ -245,13 +273,22 @@ void MoveScheduler::decline_move(Tunnel& tunnel, LinkId link) {
   signaling_.decline_move(tunnel.active->id, link);
 }
 
-void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave) {
+void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave,
+                               TimePoint deadline) {
+  std::erase_if(closing_links_, [this](const auto& entry) { return entry.second <= context_.now.monotonic; });
+  std::vector<LinkId> links_to_avoid;
+  if (cause == ChangeCause::kCapacityChange) {
+    for (const auto& [link, expiry] : closing_links_) {
+      links_to_avoid.push_back(link);
+    }
+  }
   engine_.start_setup(
       tunnel, {.purpose = SetupPurpose::kMove,
                .cause = cause,
                .demand = tunnel.saved,
-               .deadline = context_.now.monotonic + kMoveTimeout,
+               .deadline = std::min(deadline, context_.now.monotonic + kMoveTimeout),
                .links_to_leave = std::move(links_to_leave),
+               .links_to_avoid = std::move(links_to_avoid),
                .allows_drained = cause == ChangeCause::kDrain || cause == ChangeCause::kConstraintViolation ||
                                  cause == ChangeCause::kUnconfirmed});
 }
@@ -271,17 +308,32 @@ void MoveScheduler::continue_reoptimization() {
       entry = tunnels.begin();
     }
     last_visited_ = entry->first;
-    if (const TimePoint time =
-            entry->second.congestion_move_penalty.get_decay_time(kMaxReoptimizationPenalty);
-        time > context_.now.monotonic) {
-      penalty_retry_time_ =
-          std::min(penalty_retry_time_, std::max(time, context_.now.monotonic + kMinPenaltyRetryInterval));
-    } else if (entry->second.is_idle() && entry->second.is_up()) {
-      start_move(entry->second, ChangeCause::kReoptimization);
-    }
+    entry->second.reoptimization_time = context_.now.monotonic;
+    due_reviews_.insert(entry->first);
   }
   unvisited_count_ -= step_size;
   next_pass_step_ = context_.now.monotonic + kPassStepInterval;
+}
+
+void MoveScheduler::start_reoptimization(Tunnel& tunnel) {
+  const TimePoint now = context_.now.monotonic;
+  // A router that runs late also visits its tunnels late.
+  const TimePoint deadline = std::max(last_trigger_time_ + kMaxReoptimizationDelay,
+                                      std::exchange(tunnel.reoptimization_time, kNever) + kPassDelay);
+  if (const TimePoint time = tunnel.congestion_move_penalty.get_decay_time(kMaxReoptimizationPenalty);
+      time > now) {
+    penalty_retry_time_ = std::min(penalty_retry_time_, std::max(time, now + kMinPenaltyRetryInterval));
+    return;
+  }
+  if (deadline < now || !tunnel.is_up() || !selector_.has_shorter_path(tunnel)) {
+    return;
+  }
+  // The TED may still count what was released before the trigger, such as the tunnel's own former path.
+  if (const TimePoint time = last_trigger_time_ + get_max_ted_lag(settings_.timers); now < time) {
+    tunnel.reoptimization_time = time;
+    deferred_reviews_.emplace(time, tunnel.id);
+  }
+  start_move(tunnel, ChangeCause::kReoptimization, {}, deadline);
 }
 
 }  // namespace pomona

@@ -38,12 +38,14 @@ class MoveScheduler {
   void schedule_drain_moves();
   void start_drain_move(Tunnel& tunnel);
   [[nodiscard]] TimePoint get_replacement_time(const Tunnel& tunnel) const;
-  // Starts the move that `tunnel` needs most, if it is up and has no setup.
+  // Starts the move that `tunnel` needs most, if it can move.
   void review_tunnel(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
   void decline_move(Tunnel& tunnel, LinkId link);
-  void start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave = {});
+  void start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave = {},
+                  TimePoint deadline = kNever);
   void continue_reoptimization();
+  void start_reoptimization(Tunnel& tunnel);
 
   Context& context_;
   const RouterSettings& settings_;
@@ -55,11 +57,13 @@ class MoveScheduler {
   TunnelLifecycle& lifecycle_;
 
   std::set<TunnelId> due_reviews_;
-  // Unconfirmed tunnels, and those that let higher priorities leave a drain first.
+  // Unconfirmed tunnels, those that let higher priorities leave a drain first, those whose change is being
+  // signaled, and those that repeat their reoptimization.
   std::set<std::pair<TimePoint, TunnelId>> deferred_reviews_;
 
   std::array<TimePoint, kPriorityCount> drain_start_times_{};
-  std::set<TunnelId> drain_blocked_tunnels_;  // They found no way off a drained element.
+  std::set<TunnelId> drain_blocked_tunnels_;   // They found no way off a drained element.
+  std::map<LinkId, TimePoint> closing_links_;  // They are being removed, as far as is known until that time.
   bool are_replacements_suspended_ = false;
   bool has_ted_improved_ = false;
   TimePoint last_drain_retry_;
@@ -67,6 +71,8 @@ class MoveScheduler {
   std::size_t unvisited_count_ = 0;          // The tunnels that the reoptimization pass has yet to visit.
   std::uint64_t scheduled_visit_count_ = 0;  // Of all passes so far.
   TunnelId last_visited_{};
+  TimePoint first_trigger_time_;  // Of the pass.
+  TimePoint last_trigger_time_;
   TimePoint next_pass_step_;
   TimePoint penalty_retry_time_ = kNever;  // The next pass for the tunnels that a penalty held back.
 };

@@ -17,21 +17,24 @@ std::string make_path_key(std::string_view name) {
   return std::string(kPathKeyPrefix).append(name);
 }
 
-std::string encode_path_hint(const Route& route) {
+}  // namespace
+
+std::string PathHintStore::encode_path_hint(const Route& route) const {
   wire::SavedPath saved;
   encode_ids(route, *saved.mutable_links());
+  for (std::string& name : network_.find_route_names(route)) {
+    saved.add_link_names(std::move(name));
+  }
   return saved.SerializeAsString();
 }
 
-}  // namespace
-
-Route PathHintStore::load_hint(const std::string& name) const {
+LastPath PathHintStore::load_hint(const std::string& name) const {
   const auto entry = log_.get_entries().find(make_path_key(name));
   wire::SavedPath saved;
   if (entry == log_.get_entries().end() || !saved.ParseFromString(entry->second.value)) {
     return {};
   }
-  return decode_ids<Route>(saved.links());
+  return {decode_ids<Route>(saved.links()), {saved.link_names().begin(), saved.link_names().end()}};
 }
 
 void PathHintStore::remove_if_orphan(const std::string& key) {
@@ -46,7 +49,7 @@ void PathHintStore::remove_hint(const std::string& name) {
 }
 
 void PathHintStore::append_hint(const std::string& name, const Route& route, Duration max_write_delay) {
-  if (load_hint(name) != route) {
+  if (load_hint(name).route != route) {
     log_.append(make_path_key(name), route.empty() ? std::nullopt : std::optional(encode_path_hint(route)),
                 max_write_delay);
   }

@@ -11,11 +11,11 @@ namespace pomona {
 
 class PathHintStore {
  public:
-  PathHintStore(Context& context, RequestLog& log, TunnelTable& table)
-      : context_(context), log_(log), table_(table) {}
+  PathHintStore(Context& context, const TeDatabase& network, RequestLog& log, TunnelTable& table)
+      : context_(context), network_(network), log_(log), table_(table) {}
 
   // Returns an empty route if the tunnel has no hint.
-  [[nodiscard]] Route load_hint(const std::string& name) const;
+  [[nodiscard]] LastPath load_hint(const std::string& name) const;
   // Removes the log's entry `key` if it is a hint that has outlived its tunnel.
   void remove_if_orphan(const std::string& key);
   void remove_hint(const std::string& name);
@@ -29,7 +29,10 @@ class PathHintStore {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
+  [[nodiscard]] std::string encode_path_hint(const Route& route) const;
+
   Context& context_;
+  const TeDatabase& network_;
   RequestLog& log_;
   TunnelTable& table_;
   absl::btree_set<TunnelId> unsaved_;

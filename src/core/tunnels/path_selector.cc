@@ -22,6 +22,15 @@ bool is_optional(const Setup& setup) {
   return setup.cause == ChangeCause::kCongestion || setup.cause == ChangeCause::kReoptimization;
 }
 
+bool may_move_partner(const Setup& setup, const PathQuery& query) {
+  return setup.purpose != SetupPurpose::kMove && !query.diverse_links.empty() &&
+         setup.partner_move_count < kMaxPartnerMoves;
+}
+
+ReserveMode get_reserve_mode(AdmissionLevel level) {
+  return level == AdmissionLevel::kPreempt ? ReserveMode::kPreempt : ReserveMode::kUnreservedOnly;
+}
+
 }  // namespace
 
 PathSelector::PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network,
@@ -40,8 +49,12 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
   add_diversity(query, tunnel);
   apply_purpose(query, tunnel, setup);
   if (stage == SearchStage::kSuggestion) {
-    EdgeList edges = network_.resolve_route(table_.get_own_id(), setup.suggested_route);
-    query.get().allows_drained = false;
+    EdgeList edges = network_.resolve_route(table_.get_own_id(), setup.keeps_path && tunnel.active
+                                                                     ? tunnel.active->route
+                                                                     : setup.suggested_route);
+    // The path in a backup may be that of a tunnel that could not leave a drain.
+    query.get().allows_drained =
+        setup.purpose == SetupPurpose::kRequest && setup.allows_drained && !setup.keeps_path;
     if (is_permitted(query.get(), edges)) {
       return make_selected(tunnel, setup, std::move(edges), ReserveMode::kUnreservedOnly);
     }
@@ -50,14 +63,15 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
   if (stage == SearchStage::kUnreserved) {
     return select_unreserved_path(tunnel, setup, query.get());
   }
-  if (stage == SearchStage::kPartnerMove) {
+  if (stage == SearchStage::kPartnerMove || stage == SearchStage::kPreemptionWithPartnerMove) {
     return select_partner_move(tunnel, setup, query);
   }
   query.get().level = AdmissionLevel::kPreempt;
   if (std::optional<Path> path = search_path(setup, query.get())) {
     return make_selected(tunnel, setup, std::move(path->edges), ReserveMode::kPreempt);
   }
-  return SearchCursor{SearchStage::kExhausted};
+  return SearchCursor{may_move_partner(setup, query.get()) ? SearchStage::kPreemptionWithPartnerMove
+                                                           : SearchStage::kExhausted};
 }
 
 Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup& setup,
@@ -74,9 +88,7 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
     }
     return make_selected(tunnel, setup, std::move(path->edges), admission);
   }
-  const bool may_move_partner = setup.purpose != SetupPurpose::kMove && !query.diverse_links.empty() &&
-                                setup.partner_move_count < kMaxPartnerMoves;
-  return may_move_partner ? SearchCursor{SearchStage::kPartnerMove} : skip_to_preemption(setup);
+  return may_move_partner(setup, query) ? SearchCursor{SearchStage::kPartnerMove} : skip_to_preemption(setup);
 }
 
 bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp, std::optional<TunnelId> except) const {
@@ -100,6 +112,19 @@ bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) const
   query.get().excluded_edges = {};
   return !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get()) &&
          !may_gain_path(query.get());
+}
+
+bool PathSelector::has_shorter_path(const Tunnel& tunnel) const {
+  TunnelQuery query(network_, tunnel, *tunnel.saved);
+  add_diversity(query, tunnel);
+  query.get().excluded_edges = {};
+  query.get().max_metric = get_max_reoptimized_metric(tunnel);
+  return can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get());
+}
+
+std::uint64_t PathSelector::get_max_reoptimized_metric(const Tunnel& tunnel) const {
+  const std::uint64_t metric = network_.measure_path(tunnel.active->edges).metric;
+  return metric - 1 - metric * kHysteresisPercent / 100;
 }
 
 // A link that the database shows as down may already be up again. That is likely while the topology settles.
@@ -152,6 +177,16 @@ void PathSelector::add_diversity(TunnelQuery& query, const Tunnel& tunnel,
   }
 }
 
+const Risks& PathSelector::get_partner_risks(Tunnel& tunnel) const {
+  const std::uint64_t structure_version = network_.get_graph().get_structure_version();
+  if (!tunnel.partner_risks || tunnel.partner_risks->structure_version != structure_version) {
+    TunnelQuery query(network_, tunnel, *tunnel.saved);
+    add_diversity(query, tunnel);
+    tunnel.partner_risks = std::make_unique<PartnerRisks>(PartnerRisks{query.get_risks(), structure_version});
+  }
+  return tunnel.partner_risks->risks;
+}
+
 void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const {
   PathQuery& fields = query.get();
   query.exclude_edges(setup.refusing_edges);
@@ -167,6 +202,7 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
     }
     return;
   }
+  query.exclude_risks({.links = setup.links_to_avoid});
   const Lsp& active = *tunnel.active;
   for (std::size_t index = 0; index < active.route.size(); ++index) {
     if (std::ranges::count(setup.links_to_leave, active.route[index]) > 0) {
@@ -178,8 +214,7 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
     fields.leaves_congested_links = setup.cause == ChangeCause::kCongestion;
   }
   if (setup.cause == ChangeCause::kReoptimization) {
-    const std::uint64_t metric = network_.measure_path(active.edges).metric;
-    fields.max_metric = metric - 1 - metric * kHysteresisPercent / 100;
+    fields.max_metric = get_max_reoptimized_metric(tunnel);
   }
 }
 
@@ -201,13 +236,18 @@ Selection PathSelector::select_paired_path(const Tunnel& tunnel, const Setup& se
   add_diversity(own_query, tunnel, partner.id);
   TunnelQuery partner_query(network_, partner, partner_demand);
   add_diversity(partner_query, partner, tunnel.id);
-  for (const AdmissionLevel level : {own_query.get().level, AdmissionLevel::kPreempt}) {
-    own_query.get().level = partner_query.get().level = level;
+  // The partner may preempt in its own request, and not in its move.
+  PathQuery first_query = partner_query.get();
+  first_query.level = AdmissionLevel::kPreempt;
+  for (const Path first_path = search_path(setup, first_query).value_or(Path());
+       const EdgeIndex edge : first_path.edges) {
+    partner_query.add_credit({edge, partner_demand.spec.bandwidth_mbps});
+  }
+  for (const AdmissionLevel level : {AdmissionLevel::kUnreservedOnly, AdmissionLevel::kPreempt}) {
+    own_query.get().level = level;
     if (auto pair = find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
                                       partner_query.get())) {
-      return make_selected(
-          tunnel, setup, std::move(pair->first.edges),
-          level == AdmissionLevel::kPreempt ? ReserveMode::kPreempt : ReserveMode::kUnreservedOnly);
+      return make_selected(tunnel, setup, std::move(pair->first.edges), get_reserve_mode(level));
     }
   }
   return Reason{
@@ -218,26 +258,29 @@ Selection PathSelector::select_paired_path(const Tunnel& tunnel, const Setup& se
 Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& setup,
                                             const TunnelQuery& query) const {
   const std::vector<TunnelId> partners = query.list_blocking_partners();
+  const bool preempts = setup.cursor.stage == SearchStage::kPreemptionWithPartnerMove;
   if (setup.cursor.index >= partners.size()) {
-    return skip_to_preemption(setup);
+    return preempts ? SearchCursor{SearchStage::kExhausted} : skip_to_preemption(setup);
   }
-  const SearchCursor next_partner{SearchStage::kPartnerMove, setup.cursor.index + 1};
-  const Tunnel& partner = *table_.find(partners[setup.cursor.index]);
+  const SearchCursor next_partner{setup.cursor.stage, setup.cursor.index + 1};
+  Tunnel& partner = *table_.find(partners[setup.cursor.index]);
   if (!partner.is_idle()) {
+    partner.has_waiting_partner = true;
     return next_partner;
   }
   TunnelQuery own_query(network_, tunnel, *setup.demand);
   add_diversity(own_query, tunnel, partner.id);
   apply_purpose(own_query, tunnel, setup);
+  own_query.get().level = preempts ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly;
   TunnelQuery partner_query(network_, partner, *partner.saved);
-  add_diversity(partner_query, partner);
+  partner_query.exclude_risks(get_partner_risks(partner));
   auto pair = find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
                                 partner_query.get());
   if (!pair || pair->second.edges == partner.active->edges) {
     return next_partner;
   }
   SelectedPath path =
-      make_selected(tunnel, setup, std::move(pair->first.edges), ReserveMode::kUnreservedOnly);
+      make_selected(tunnel, setup, std::move(pair->first.edges), get_reserve_mode(own_query.get().level));
   path.partner_move = {partner.id, network_.make_route(pair->second.edges)};
   return path;
 }
@@ -249,8 +292,8 @@ bool PathSelector::is_permitted(PathQuery query, std::span<const EdgeIndex> edge
 
 SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
                                          ReserveMode admission) const {
-  const bool is_head_end_routed = !setup.demand->spec.constraints.explicit_hops.empty() ||
-                                  !table_.find_partners(tunnel.id, setup.demand->diverse_from).empty();
+  const bool is_head_end_routed =
+      !setup.demand->spec.constraints.explicit_hops.empty() || table_.has_partner(tunnel.id, *setup.demand);
   const bool allows_crankback = settings_.restoration.detours && setup.purpose == SetupPurpose::kRestore &&
                                 admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&
                                 setup.search_from == TimePoint::min();

@@ -1,7 +1,7 @@
 // The head-end's routing policy: which path a setup tries next. It changes no tunnel and no setup.
 //
 // In order: a path suggested with the setup, a search that avoids the suspected
-// conduit, a search that does not, moving a diverse partner out of the way, and preemption.
+// conduit, a search that does not, moving a diverse partner out of the way, preemption, and both of these.
 #pragma once
 
 #include <variant>
@@ -41,7 +41,12 @@ class PathSelector {
   // Whether no path could hold the request even when empty, and no returning link is likely to change that.
   [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup) const;
 
+  // Whether a reoptimization would move `tunnel` if no link had reservations or load.
+  [[nodiscard]] bool has_shorter_path(const Tunnel& tunnel) const;
+
  private:
+  [[nodiscard]] std::uint64_t get_max_reoptimized_metric(const Tunnel& tunnel) const;
+  [[nodiscard]] const Risks& get_partner_risks(Tunnel& tunnel) const;
   [[nodiscard]] std::vector<Tunnel*> find_partners(const Tunnel& tunnel, const TunnelQuery& query) const;
   void add_diversity(TunnelQuery& query, const Tunnel& tunnel, std::optional<TunnelId> except = {}) const;
   void apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const;

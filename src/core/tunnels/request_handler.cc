@@ -45,11 +45,12 @@ std::optional<CommandError> find_revision_error(const TunnelWrite& write, const 
 
 }  // namespace
 
-RequestHandler::RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log,
-                               TunnelTable& table, GroupCatalog& groups, SetupEngine& engine,
+RequestHandler::RequestHandler(Context& context, const RouterSettings& settings, const TeDatabase& network,
+                               RequestLog& log, TunnelTable& table, GroupCatalog& groups, SetupEngine& engine,
                                TunnelLifecycle& lifecycle, PathHintStore& path_hints)
     : context_(context),
       settings_(settings),
+      network_(network),
       log_(log),
       table_(table),
       groups_(groups),
@@ -125,42 +126,41 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
   }
 
   operation.needs_lsp = true;
+  if (Operation* creation = find_partner_creation(operation.demand->spec, saved);
+      creation != nullptr && !operation.restore && creation->phase != Phase::kSaving && !creation->revision) {
+    operation.has_pending_partner = true;
+    creation->dependent_numbers.push_back(operation.number);
+  }
   start_setup(operation, table_.find_or_insert(name));
   return std::nullopt;
 }
 
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
   const TimePoint now = context_.now.monotonic;
-  SetupGoal goal{.purpose = SetupPurpose::kRequest,
-                 .cause = ChangeCause::kRequest,
-                 .demand = operation.demand,
-                 .preempt_from = now + get_max_ted_lag(settings_.timers),
-                 .deadline = now + get_refusal_delay(settings_.timers),
-                 .allows_drained = operation.restore.has_value()};
+  SetupGoal goal{
+      .purpose = SetupPurpose::kRequest,
+      .cause = ChangeCause::kRequest,
+      .demand = operation.demand,
+      .preempt_from = operation.has_pending_partner ? kNever : now + get_max_ted_lag(settings_.timers),
+      .deadline = now + get_refusal_delay(settings_.timers),
+      .allows_drained = operation.restore.has_value()};
   if (operation.restore && !operation.restore->path.empty()) {
     std::ranges::transform(operation.restore->path, std::back_inserter(goal.suggested_route), make_link_id);
-  } else if (tunnel.active && operation.demand->spec.bandwidth_mbps <= tunnel.saved->spec.bandwidth_mbps) {
-    goal.suggested_route = tunnel.active->route;
+  } else {
+    goal.keeps_path = tunnel.keeps_path(*operation.demand);
   }
-  lifecycle_.cancel_move(tunnel);
   operation.phase = Phase::kSignaling;
   engine_.start_setup(tunnel, std::move(goal));
 }
 
 std::optional<CommandError> RequestHandler::find_admission_error(const std::string& name,
-                                                                 const TunnelSpec& spec,
-                                                                 bool is_restore) const {
+                                                                 const TunnelSpec& spec, bool is_restore) {
   if (auto message = find_spec_error(settings_.name, name, spec)) {
     return CommandError{ErrorCode::kInvalidRequest, std::move(*message)};
   }
   const Tunnel* existing = table_.find(table_.make_id(name));
-  if (existing != nullptr && existing->name != name) {
-    return CommandError{ErrorCode::kInvalidRequest,
-                        fmt::format(R"(name "{}" has the same identifier as "{}")", name, existing->name)};
-  }
-  if (existing == nullptr && table_.get_all().size() >= settings_.max_tunnels) {
-    return CommandError{ErrorCode::kLimitExceeded,
-                        fmt::format("{} has reached max_tunnels, {}", settings_.name, settings_.max_tunnels)};
+  if (auto error = table_.find_insertion_error(name)) {
+    return error;
   }
   if (is_restore) {  // What the tunnel names may have been retired since it was saved, or be restored later.
     return log_.find_write_error();
@@ -169,10 +169,49 @@ std::optional<CommandError> RequestHandler::find_admission_error(const std::stri
     return error;
   }
   if (auto error = table_.find_partner_error(spec, existing);
-      error && !queues_.contains(table_.make_id(spec.constraints.diverse_from))) {
+      error && find_partner_creation(spec, existing) == nullptr) {
     return error;
   }
   return log_.find_write_error();
+}
+
+RequestHandler::Operation* RequestHandler::find_partner_creation(const TunnelSpec& spec,
+                                                                 const Tunnel* existing) {
+  const auto queue = table_.find_partner_error(spec, existing)
+                         ? queues_.find(table_.make_id(spec.constraints.diverse_from))
+                         : queues_.end();
+  return queue == queues_.end() ? nullptr : &queue->second.front();
+}
+
+void RequestHandler::notify_dependents(Operation& operation, const std::optional<CommandError>& error,
+                                       Duration max_write_delay) {
+  for (const std::uint64_t number : std::exchange(operation.dependent_numbers, {})) {
+    partner_verdicts_.push_back({number, error, max_write_delay});
+  }
+}
+
+void RequestHandler::handle_partner_verdict(PartnerVerdict verdict) {
+  const auto timeout = timeouts_.find(verdict.dependent_number);
+  if (timeout == timeouts_.end()) {
+    return;
+  }
+  const TunnelId id = timeout->second.tunnel;
+  Tunnel& tunnel = *table_.find(id);
+  Operation& operation = queues_.at(id).front();
+  operation.has_pending_partner = false;
+  if (verdict.error) {
+    // After any other error, a repeat of both writes may succeed.
+    const bool is_refused =
+        verdict.error->code == ErrorCode::kRefused || verdict.error->code == ErrorCode::kInvalidRequest;
+    abandon_change(id, tl::unexpected(is_refused ? table_.make_partner_error(operation.demand->spec)
+                                                 : std::move(*verdict.error)));
+  } else if (operation.phase == Phase::kSignaling) {
+    engine_.allow_preemption(tunnel);
+  } else if (tunnel.uncommitted) {
+    save_signaled_request(id, verdict.max_write_delay);
+  } else {
+    start_setup(operation, tunnel);
+  }
 }
 
 void RequestHandler::finish_setup(SetupResult result) {
@@ -183,27 +222,39 @@ void RequestHandler::finish_setup(SetupResult result) {
     tunnel.uncommitted = std::make_unique<Lsp>(std::move(*result.lsp));
     operation.trace = result.trace;
     std::ranges::move(result.victims, std::back_inserter(operation.victims));
-  } else if (operation.restore) {
-    operation.failure = std::move(result.reason);
-  } else if (operation.revision) {
-    fail_committed_change(id, std::move(*result.reason));
-    return;
-  } else {
-    abandon_change(id,
-                   tl::unexpected(CommandError{ErrorCode::kRefused, result.reason->message, result.reason}));
+  }
+  if (operation.has_pending_partner) {
+    operation.phase = Phase::kAwaitingPartner;
     return;
   }
+  if (!tunnel.uncommitted && !operation.restore) {
+    if (operation.revision) {
+      fail_committed_change(id, std::move(*result.reason));
+    } else {
+      abandon_change(
+          id, tl::unexpected(CommandError{ErrorCode::kRefused, result.reason->message, result.reason}));
+    }
+    return;
+  }
+  operation.failure = std::move(result.reason);
   if (operation.revision) {
     apply_change(id);
-  } else if (auto error = log_.find_write_error()) {
+  } else {
+    save_signaled_request(
+        id, result.has_pending_siblings ? get_max_group_commit_delay(settings_.timers) : Duration{});
+  }
+}
+
+void RequestHandler::save_signaled_request(TunnelId id, Duration max_write_delay) {
+  if (auto error = log_.find_write_error()) {
     abandon_change(id, tl::unexpected(std::move(*error)));
   } else {
-    save_request(operation, tunnel,
-                 result.has_pending_siblings ? get_max_group_commit_delay(settings_.timers) : Duration{});
+    save_request(queues_.at(id).front(), *table_.find(id), max_write_delay);
   }
 }
 
 void RequestHandler::abandon_change(TunnelId id, Reply reply) {
+  notify_dependents(queues_.at(id).front(), reply.error());
   if (Tunnel& tunnel = *table_.find(id); tunnel.saved) {
     lifecycle_.release_change(tunnel);
   } else {
@@ -233,6 +284,7 @@ void RequestHandler::fail_committed_change(TunnelId id, Reason reason) {
 
 void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel, Duration max_write_delay) {
   operation.phase = Phase::kSaving;
+  notify_dependents(operation, std::nullopt, max_write_delay);
   if (!operation.demand) {
     path_hints_.append_hint(tunnel.name, {}, max_write_delay);
   } else if (tunnel.uncommitted) {
@@ -279,6 +331,10 @@ void RequestHandler::apply_change(TunnelId id) {
     table_.record_change(tunnel, ChangeCause::kRequest,
                          is_unchanged ? "a change without a path was reverted" : "description changed");
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
+    if (operation.restore && network_.count_drained(lsp->edges) > 0) {
+      // Its move would take the bandwidth of the backup's other tunnels before they have arrived.
+      tunnel.earliest_drain_move = context_.now.monotonic + settings_.timers.request_timeout;
+    }
     lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
   } else {
     lifecycle_.take_down(tunnel, tunnel.active ? ChangeCause::kRequest : ChangeCause::kRestoration,
@@ -303,6 +359,7 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
       queue.erase(operation);
       break;
     case Phase::kSignaling:
+    case Phase::kAwaitingPartner:
       if (operation->revision) {
         fail_committed_change(id, {ReasonCode::kSetupTimeout, "the setup has not finished"});
       } else {
@@ -339,6 +396,10 @@ void RequestHandler::finish_writes() {
       const PendingCommit commit = commits_.front();
       commits_.pop_front();
       finish_commit(commit);
+    } else if (!partner_verdicts_.empty()) {
+      PartnerVerdict verdict = std::move(partner_verdicts_.front());
+      partner_verdicts_.pop_front();
+      handle_partner_verdict(std::move(verdict));
     } else {
       expire_operation(timeouts_.begin()->first, timeouts_.begin()->second.tunnel);
     }
@@ -350,7 +411,7 @@ bool RequestHandler::has_finished_commit() const {
 }
 
 TimePoint RequestHandler::get_next_deadline() const {
-  if (has_finished_commit()) {
+  if (has_finished_commit() || !partner_verdicts_.empty()) {
     return context_.now.monotonic;
   }
   return timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline;

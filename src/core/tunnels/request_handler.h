@@ -18,8 +18,8 @@ using TunnelWrite = std::variant<PutTunnel, PatchTunnel, DeleteTunnel>;
 
 class RequestHandler {
  public:
-  RequestHandler(Context& context, const RouterSettings& settings, RequestLog& log, TunnelTable& table,
-                 GroupCatalog& groups, SetupEngine& engine, TunnelLifecycle& lifecycle,
+  RequestHandler(Context& context, const RouterSettings& settings, const TeDatabase& network, RequestLog& log,
+                 TunnelTable& table, GroupCatalog& groups, SetupEngine& engine, TunnelLifecycle& lifecycle,
                  PathHintStore& path_hints);
 
   void submit_write(RequestId request, TunnelWrite write);
@@ -33,7 +33,7 @@ class RequestHandler {
   [[nodiscard]] bool has_pending_work() const { return !queues_.empty(); }
 
  private:
-  enum class Phase : std::uint8_t { kQueued, kSignaling, kSaving };
+  enum class Phase : std::uint8_t { kQueued, kSignaling, kAwaitingPartner, kSaving };
 
   struct Operation {
     std::uint64_t number = 0;
@@ -43,8 +43,11 @@ class RequestHandler {
     std::shared_ptr<const Demand> demand;  // Null for a deletion.
     std::optional<RestoreOptions> restore;
     bool needs_lsp = false;
-    std::optional<std::uint64_t> revision;  // Once the log has committed it.
-    std::optional<Reason> failure;          // Why the last setup found no path.
+    // Its diverse_from names a new tunnel that may yet be refused. Until then it neither preempts nor ends.
+    bool has_pending_partner = false;
+    std::vector<std::uint64_t> dependent_numbers;  // Of the operations whose pending partner this one adds.
+    std::optional<std::uint64_t> revision;         // Once the log has committed it.
+    std::optional<Reason> failure;                 // Why the last setup found no path.
     SetupTrace trace;
     std::vector<TunnelName> victims;
   };
@@ -59,13 +62,25 @@ class RequestHandler {
     TunnelId tunnel;
   };
 
+  struct PartnerVerdict {
+    std::uint64_t dependent_number;
+    std::optional<CommandError> error;  // Of the partner. Without one, the partner is in the log.
+    Duration max_write_delay;
+  };
+
   void start_queued_operations(TunnelId id);
   // These return the reply if the operation ends at once.
   std::optional<Reply> start_operation(Operation& operation);
   std::optional<Reply> start_change(Operation& operation, const std::string& name, TunnelSpec spec);
   [[nodiscard]] std::optional<CommandError> find_admission_error(const std::string& name,
-                                                                 const TunnelSpec& spec,
-                                                                 bool is_restore) const;
+                                                                 const TunnelSpec& spec, bool is_restore);
+  // Returns the operation that adds the tunnel in the diverse_from of `spec`, or nullptr.
+  [[nodiscard]] Operation* find_partner_creation(const TunnelSpec& spec, const Tunnel* existing);
+  void handle_partner_verdict(PartnerVerdict verdict);
+  void notify_dependents(Operation& operation, const std::optional<CommandError>& error,
+                         Duration max_write_delay = {});
+  // Saves the request of an operation whose setup has ended, if the log accepts writes.
+  void save_signaled_request(TunnelId id, Duration max_write_delay);
   void start_timeout(Operation& operation, TunnelId id);
   void start_setup(Operation& operation, Tunnel& tunnel);
   void save_request(Operation& operation, const Tunnel& tunnel, Duration max_write_delay = {});
@@ -80,6 +95,7 @@ class RequestHandler {
 
   Context& context_;
   const RouterSettings& settings_;
+  const TeDatabase& network_;
   RequestLog& log_;
   TunnelTable& table_;
   GroupCatalog& groups_;
@@ -89,6 +105,7 @@ class RequestHandler {
   std::map<TunnelId, std::list<Operation>> queues_;   // Only the front operation has started.
   std::map<std::uint64_t, PendingTimeout> timeouts_;  // By operation number, which is the order of arrival.
   std::deque<PendingCommit> commits_;
+  std::deque<PartnerVerdict> partner_verdicts_;
   std::uint64_t last_operation_number_ = 0;
 };
 

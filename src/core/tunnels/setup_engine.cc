@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/paths/failure_explanation.h"
 #include "core/paths/widest_paths.h"
 
 namespace pomona {
@@ -10,12 +11,13 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::size_t kMaxWakeCountPerStep = 1024;
-// A starting head-end waits this long for its links, so that it does not route from part of the TED.
-constexpr Duration kMaxSynchronizationWait = std::chrono::seconds(1);
+// Blocked restorations that wake up precede requests and moves, but most of them fail again. After this many
+// steps they take turns among themselves, and leave every other step to the other setups.
+constexpr std::size_t kMaxOrderedRetrySteps = 256;
 
 // No message is lost while its adjacencies live, so a setup without an answer is either a claim whose victims
 // do not leave, or is slowed by overloaded routers, to whose load a retry would add.
-constexpr Duration kClaimTimeout = std::chrono::seconds(2);
+constexpr Duration kClaimTimeout = std::chrono::seconds(2);  // For each link with victims.
 constexpr Duration kSetupTimeout = std::chrono::seconds(6);
 constexpr Duration kPartnerMoveTimeout = std::chrono::seconds(2);
 constexpr std::uint32_t kMaxImmediateRetries = 6;
@@ -24,14 +26,15 @@ constexpr Duration kMaxBackoff = milliseconds(200);
 // Waking blocked setups searches the whole graph, so it is rarer in a large network.
 constexpr Duration kMinWakeInterval = milliseconds(20);
 constexpr Duration kWakeIntervalPerRouter = std::chrono::microseconds(33);
+constexpr Duration kWakeIntervalPerSetup = std::chrono::microseconds(5);
+// Without an improvement, a round only keeps the reasons of down tunnels current.
+constexpr Duration kReasonReviewInterval = std::chrono::seconds(1);
 // Explaining a failure costs several searches, so it waits until a restoration has passed.
 constexpr Duration kExplanationDelay = milliseconds(250);
 
-// A route that has just failed is worth a look only after the setup has waited for the TED to change.
-SearchCursor make_first_cursor(const Setup& setup) {
-  const bool tries_suggestion = !setup.suggested_route.empty() && !setup.has_tried_suggestion &&
-                                (!setup.follows_link_failure || setup.was_blocked);
-  return {tries_suggestion ? SearchStage::kSuggestion : SearchStage::kUnreserved};
+// Whether an explanation with `code` shows that no path would exist in an empty network.
+bool is_independent_of_bandwidth(ReasonCode code) {
+  return code != ReasonCode::kInsufficientBandwidth && code != ReasonCode::kLinkDown;
 }
 
 void record_outage_reason(Tunnel& tunnel, Reason reason) {
@@ -56,9 +59,9 @@ SetupEngine::SetupEngine(Context& context, const RouterSettings& settings, TeDat
       last_lsp_id_(boot_id) {}
 
 void SetupEngine::start_setup(Tunnel& tunnel, SetupGoal goal) {
-  table_.register_diversity(tunnel, *goal.demand);
   std::unique_ptr<Setup>& slot = get_slot(tunnel, goal.purpose);
   slot = std::make_unique<Setup>(Setup{std::move(goal)});
+  table_.update_diversity(tunnel);
   slot->started = context_.now.monotonic;
   slot->cursor = make_first_cursor(*slot);
   queue_.insert(make_key(tunnel, *slot));
@@ -77,11 +80,22 @@ void SetupEngine::cancel_setup(Tunnel& tunnel, SetupPurpose purpose) {
   }
 }
 
+void SetupEngine::allow_preemption(Tunnel& tunnel) {
+  Setup& setup = get_setup(tunnel, LspRole::kChange);
+  setup.preempt_from = setup.started + get_max_ted_lag(settings_.timers);
+  if (!setup.lsp) {
+    set_phase(tunnel, setup, SetupPhase::kQueued);
+  }
+}
+
 SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
   const std::unique_ptr<Setup> setup = std::move(get_slot(tunnel, purpose));
   unschedule_setup(make_key(tunnel, *setup), *setup);
-  if (setup->cause == ChangeCause::kDiversity) {
+  if (setup->cause == ChangeCause::kDiversity || tunnel.has_waiting_partner) {
     wake_partners(tunnel);
+  }
+  if (tunnel.change && tunnel.change->phase == SetupPhase::kAwaitingMove) {
+    set_phase(tunnel, get_setup(tunnel, LspRole::kChange), SetupPhase::kQueued);
   }
   const bool has_pending_siblings = remove_unblocked_request(*setup);
   return {.tunnel = tunnel.id,
@@ -164,6 +178,8 @@ void SetupEngine::handle_path_error(Tunnel& tunnel, LspRole role, const PathErrM
   }
   if (error.reason != ReasonCode::kLinkDown) {
     tunnel.released.clear();  // Other tunnels have taken it.
+  } else if (setup.follows_link_failure || setup.cause == ChangeCause::kStart) {
+    setup.has_tried_suggestion = false;  // The last path may not have returned in full.
   }
   retry_setup(tunnel, setup);
 }
@@ -172,9 +188,11 @@ void SetupEngine::handle_lsp_lost(Tunnel& tunnel, LspRole role) {
   retry_setup(tunnel, get_setup(tunnel, role));
 }
 
-void SetupEngine::wake_partners(const Tunnel& tunnel) {
+void SetupEngine::wake_partners(Tunnel& tunnel) {
+  tunnel.has_waiting_partner = false;
   for (Tunnel* partner : table_.find_partners(tunnel.id)) {
     ++improvement_count_;
+    partner->partner_risks.reset();
     for (Setup* setup : {partner->reroute.setup_.get(), partner->change.setup_.get()}) {
       if (setup != nullptr &&
           (setup->phase == SetupPhase::kBlocked || setup->phase == SetupPhase::kAwaitingPartner)) {
@@ -189,7 +207,7 @@ bool SetupEngine::has_due_step() {
     handle_bandwidth_improved();
   }
   if (blocked_.empty()) {
-    is_bandwidth_improved_ = is_topology_changed_ = false;
+    is_bandwidth_improved_ = is_topology_changed_ = has_lost_links_ = false;
     wake_round_.reset();
   }
   return std::min({get_timer_time(), get_wake_time(), get_search_time()}) <= context_.now.monotonic;
@@ -207,8 +225,50 @@ std::optional<SetupResult> SetupEngine::run_next_step() {
     wake_blocked_setups();
     return std::nullopt;
   }
-  const SetupKey key = *queue_.begin();
-  return run_search_step(*table_.find(key.tunnel), key.purpose);
+  const SetupKey key = select_next_setup();
+  const bool is_retry = retry_queue_.contains(key);
+  std::optional<SetupResult> result = run_search_step(*table_.find(key.tunnel), key.purpose);
+  if (is_retry) {
+    const auto next = retry_queue_.lower_bound(key);
+    next_retry_key_ = next == retry_queue_.end() ? std::nullopt : std::optional(*next);
+  }
+  retry_step_count_ = retry_queue_.empty() ? 0 : retry_step_count_ + 1;
+  return result;
+}
+
+SetupEngine::SetupKey SetupEngine::select_next_setup() {
+  if (retry_queue_.empty()) {
+    return *queue_.begin();
+  }
+  const bool takes_turns = retry_step_count_ > kMaxOrderedRetrySteps;
+  const auto next =
+      takes_turns && next_retry_key_ ? retry_queue_.lower_bound(*next_retry_key_) : retry_queue_.end();
+  const SetupKey retry_key = *(next == retry_queue_.end() ? retry_queue_.begin() : next);
+  if (queue_.empty()) {
+    return retry_key;
+  }
+  return takes_turns && retry_step_count_ % 2 == 0 ? *queue_.begin() : std::min(*queue_.begin(), retry_key);
+}
+
+// The first searches after a cut are never postponed.
+bool SetupEngine::postpone_search(Tunnel& tunnel, Setup& setup) {
+  const bool follows_return = setup.has_waited() && last_link_return_time_ >= setup.started;
+  if (setup.purpose != SetupPurpose::kRestore || (setup.cause != ChangeCause::kStart && !follows_return)) {
+    return false;
+  }
+  const TimePoint now = context_.now.monotonic;
+  const TimePoint since = std::min(setup.postponed_since, now);
+  const TimePoint end = get_postponement_end(since, std::max(last_link_return_time_, setup.started));
+  if (end <= now) {
+    return false;
+  }
+  setup.postponed_since = since;
+  setup.was_blocked = true;
+  // A link that has returned since the look at the last path wakes nobody again.
+  const bool is_outdated = make_first_cursor(setup).stage == SearchStage::kSuggestion &&
+                           setup.first_step_version != improvement_count_;
+  set_phase(tunnel, setup, SetupPhase::kBlocked, is_outdated ? std::min(end, now + kMaxBackoff) : end);
+  return true;
 }
 
 TimePoint SetupEngine::get_next_deadline() const {
@@ -238,13 +298,14 @@ SetupEngine::SetupKey SetupEngine::make_key(const Tunnel& tunnel, const Setup& s
 void SetupEngine::unschedule_setup(const SetupKey& key, const Setup& setup) {
   if (setup.phase == SetupPhase::kQueued) {
     queue_.erase(key);
+    retry_queue_.erase(key);
   } else if (setup.phase == SetupPhase::kBlocked) {
     blocked_.erase(key);
   }
   timers_.erase({setup.timer, key});
 }
 
-// The only function that changes a phase or a timer, so the three sets always agree with the setups.
+// The only function that changes a phase or a timer, so the sets always agree with the setups.
 void SetupEngine::set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, TimePoint timer) {
   unschedule_setup(make_key(tunnel, setup), setup);
   setup.phase = phase;
@@ -252,7 +313,7 @@ void SetupEngine::set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, Time
   setup.cursor = make_first_cursor(setup);
   const SetupKey key = make_key(tunnel, setup);
   if (phase == SetupPhase::kQueued) {
-    queue_.insert(key);
+    get_queue(setup).insert(key);
   } else if (phase == SetupPhase::kBlocked) {
     blocked_.insert(key);
   }
@@ -265,6 +326,15 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   Setup& setup = *get_slot(tunnel, purpose);
   if (setup.lsp) {  // It was awaiting its partner.
     return check_diversity(tunnel, setup) ? std::optional(finish_setup(tunnel, purpose)) : std::nullopt;
+  }
+  if (purpose == SetupPurpose::kRequest && tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove &&
+      context_.now.monotonic < setup.deadline) {
+    set_phase(tunnel, setup, SetupPhase::kAwaitingMove, setup.deadline);
+    return std::nullopt;
+  }
+  setup.needs_topology_change = false;
+  if (setup.cursor.stage == SearchStage::kUnreserved && postpone_search(tunnel, setup)) {
+    return std::nullopt;
   }
   const bool is_first_step = setup.cursor.stage <= SearchStage::kUnreserved;
   if (is_first_step) {
@@ -281,15 +351,18 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
     send_path(tunnel, setup, std::move(*path));
   } else if (const auto* cursor = std::get_if<SearchCursor>(&selection)) {
-    queue_.erase(make_key(tunnel, setup));
+    get_queue(setup).erase(make_key(tunnel, setup));
     setup.cursor = *cursor;
-    queue_.insert(make_key(tunnel, setup));
+    get_queue(setup).insert(make_key(tunnel, setup));
   } else if (auto* reason = std::get_if<Reason>(&selection)) {
     if (purpose != SetupPurpose::kRestore) {
       SetupResult result = finish_setup(tunnel, purpose);
       result.reason = std::move(*reason);
       return result;
     }
+    // The move of a partner needs bandwidth too.
+    setup.needs_topology_change =
+        is_independent_of_bandwidth(reason->code) && !table_.has_partner(tunnel.id, *setup.demand);
     record_outage_reason(tunnel, std::move(*reason));
     setup.explain_at = kNever;
     block_setup(tunnel, setup);
@@ -299,9 +372,23 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   return std::nullopt;
 }
 
+// A Resv waits for the victims of one link after the other. After a timeout, the TED may have missed such
+// links.
+Duration SetupEngine::get_attempt_timeout(const Setup& setup, const SelectedPath& path) {
+  if (path.admission != ReserveMode::kPreempt) {
+    return kSetupTimeout;
+  }
+  const BandwidthView& bandwidth = network_.get_bandwidth();
+  const auto claim_count = std::ranges::count_if(path.edges, [&](EdgeIndex edge) {
+    return setup.has_timed_out || bandwidth.get_free_mbps(edge) < setup.demand->spec.bandwidth_mbps;
+  });
+  return kClaimTimeout * std::max<Duration::rep>(claim_count, 1);
+}
+
 void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   const TimePoint now = context_.now.monotonic;
   const Demand& demand = *setup.demand;
+  const Duration timeout = get_attempt_timeout(setup, path);
   ++attempt_count_;
   if (setup.trace.attempt_count++ == 0) {
     setup.first_attempt = now;
@@ -328,7 +415,9 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                path.edges,
                network_.make_route(path.edges),
                !path.is_head_end_routed};
-  const Duration timeout = path.admission == ReserveMode::kPreempt ? kClaimTimeout : kSetupTimeout;
+  for (Tunnel* partner : table_.find_partners(tunnel.id)) {
+    partner->partner_risks.reset();
+  }
   set_phase(tunnel, setup, SetupPhase::kSignaling, now + round_trip + timeout);
   // Waiting at a full link costs up to a round trip, which a restoration spends only when it has no
   // alternative.
@@ -371,6 +460,12 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
   const TimePoint now = context_.now.monotonic;
   remove_unblocked_request(setup);
   setup.was_blocked = true;
+  setup.postponed_since = kNever;
+  if (std::exchange(setup.is_planned, false)) {
+    setup.suggested_route = tunnel.last_path.route;
+    setup.follows_link_failure = true;
+    setup.has_tried_suggestion = false;
+  }
   if (!setup.refusing_edges.empty()) {
     // No advertisement need follow such a refusal, so only time lifts it.
     setup.refusing_edges.clear();
@@ -408,6 +503,7 @@ void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
 void SetupEngine::handle_timer(Tunnel& tunnel, Setup& setup) {
   if (setup.phase == SetupPhase::kSignaling) {
     ++timeout_count_;
+    setup.has_timed_out = true;
     retry_setup(tunnel, setup);
   } else {
     set_phase(tunnel, setup, SetupPhase::kQueued);
@@ -432,33 +528,32 @@ void SetupEngine::clear_pending(Setup& setup) {
 // A lone link failure may be the first sign of a cut conduit. A search waits a moment for the others, because
 // a path through the same conduit costs a round trip.
 TimePoint SetupEngine::get_search_time() const {
-  if (queue_.empty()) {
-    return kNever;
-  }
-  const TimePoint time = std::max(context_.now.monotonic, network_.get_diagnosis().evidence_deadline);
-  const TimePoint synchronization_end = start_time_ + kMaxSynchronizationWait;
-  const bool is_synchronizing = time < synchronization_end &&
-                                queue_.begin()->purpose == SetupPurpose::kRestore &&
-                                !network_.has_all_own_links();
-  return is_synchronizing ? synchronization_end : time;
+  return queue_.empty() && retry_queue_.empty()
+             ? kNever
+             : std::max(context_.now.monotonic, network_.get_diagnosis().evidence_deadline);
 }
 
 TimePoint SetupEngine::get_wake_time() const {
+  if (blocked_.empty()) {
+    return kNever;
+  }
   if (wake_round_) {
     return context_.now.monotonic;
   }
-  return is_bandwidth_improved_ || is_topology_changed_ ? next_wake_time_ : kNever;
+  const bool has_news = is_bandwidth_improved_ || is_topology_changed_ || has_lost_links_;
+  return next_wake_time_ + (has_news ? Duration{} : kReasonReviewInterval);
 }
 
 // One widest-path search tells which of the blocked setups of one priority need a search of their own.
 void SetupEngine::wake_blocked_setups() {
   const Graph& graph = network_.get_graph();
   if (!wake_round_) {
-    wake_round_ = {*blocked_.begin(), std::exchange(is_topology_changed_, false)};
-    is_bandwidth_improved_ = false;
+    wake_round_ = {*blocked_.begin(), std::exchange(is_topology_changed_, false),
+                   std::exchange(is_bandwidth_improved_, false), std::exchange(has_lost_links_, false)};
     reachability_.clear();
     next_wake_time_ = context_.now.monotonic +
-                      std::max(kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(graph.get_nodes()));
+                      std::max({kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(graph.get_nodes()),
+                                kWakeIntervalPerSetup * std::ssize(blocked_)});
   }
   std::vector<SetupKey> keys;
   auto next = blocked_.lower_bound(wake_round_->next_key);
@@ -467,8 +562,12 @@ void SetupEngine::wake_blocked_setups() {
        ++next) {
     keys.push_back(*next);
   }
-  const bool ignores_bandwidth = wake_round_->ignores_bandwidth;
-  wake_round_ = next == blocked_.end() ? std::nullopt : std::optional(WakeRound{*next, ignores_bandwidth});
+  const WakeRound round = *wake_round_;
+  if (next == blocked_.end()) {
+    wake_round_.reset();
+  } else {
+    wake_round_->next_key = *next;
+  }
 
   FitFilter filter(network_.get_bandwidth(), network_.get_own_node());
   context_.budget.charge(keys.size() + graph.get_nodes().size());
@@ -476,12 +575,27 @@ void SetupEngine::wake_blocked_setups() {
     Tunnel& tunnel = *table_.find(key.tunnel);
     Setup& setup = *get_slot(tunnel, key.purpose);
     const NodeIndex tail_end = graph.find_node(setup.demand->tail_end);
+    const bool may_gain =
+        round.ignores_bandwidth || (round.is_bandwidth_improved && !setup.needs_topology_change);
     // The filter knows nothing of a tunnel's credit for its own reservations.
-    if (ignores_bandwidth || tunnel.active
-            ? is_reachable(tail_end)
-            : filter.may_fit(tail_end, setup.demand->spec.bandwidth_mbps, key.priority)) {
+    if (may_gain && (round.ignores_bandwidth || tunnel.active
+                         ? is_reachable(tail_end)
+                         : filter.may_fit(tail_end, setup.demand->spec.bandwidth_mbps, key.priority))) {
       set_phase(tunnel, setup, SetupPhase::kQueued);
+    } else if (key.purpose == SetupPurpose::kRestore && setup.timer == kNever) {
+      review_outage_reason(tunnel, setup, round.has_lost_links || round.ignores_bandwidth);
     }
+  }
+}
+
+void SetupEngine::review_outage_reason(Tunnel& tunnel, Setup& setup, bool is_topology_changed) {
+  Reason& reason = *tunnel.reason;
+  if ((is_topology_changed && reason.code != ReasonCode::kUnreachable) ||
+      (!setup.needs_topology_change &&
+       !update_blocking_links(network_.get_bandwidth(), setup.demand->spec.priority,
+                              reason.blocking_links))) {
+    setup.explain_at = context_.now.monotonic + kExplanationDelay;
+    set_phase(tunnel, setup, SetupPhase::kBlocked, setup.explain_at);
   }
 }
 

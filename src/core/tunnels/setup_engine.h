@@ -34,6 +34,9 @@ class SetupEngine {
   // Ends the setup in the slot of `purpose`, if there is one, and tears down its LSP.
   void cancel_setup(Tunnel& tunnel, SetupPurpose purpose);
 
+  // For a request that has started without `preempt_from`.
+  void allow_preemption(Tunnel& tunnel);
+
   // These concern the LSP of a setup: `role` is kReroute or kChange.
   [[nodiscard]] std::optional<SetupResult> handle_resv(Tunnel& tunnel, LspRole role, ResvMessage resv);
   void handle_path_error(Tunnel& tunnel, LspRole role, const PathErrMessage& error);
@@ -49,15 +52,24 @@ class SetupEngine {
     ++improvement_count_;
     is_topology_changed_ = true;
   }
-  // The path of `tunnel` no longer blocks the tunnels that are diverse from it.
-  void wake_partners(const Tunnel& tunnel);
+  // The same, but restorations try only their last paths until links have stopped returning.
+  void handle_links_returned() {
+    last_link_return_time_ = context_.now.monotonic;
+    handle_topology_changed();
+  }
+  // Blocked restorations may now have other reasons.
+  void handle_links_lost() { has_lost_links_ = true; }
+  // The LSPs of `tunnel` have changed, and may no longer block the tunnels that are diverse from it.
+  void wake_partners(Tunnel& tunnel);
 
   // Whether a step is due: a timer, waking a group of blocked setups, or one bounded search.
   [[nodiscard]] bool has_due_step();
   // Requires has_due_step().
   [[nodiscard]] std::optional<SetupResult> run_next_step();
   [[nodiscard]] TimePoint get_next_deadline() const;
-  [[nodiscard]] bool has_pending_work() const { return !queue_.empty() || !timers_.empty(); }
+  [[nodiscard]] bool has_pending_work() const {
+    return !queue_.empty() || !retry_queue_.empty() || !timers_.empty();
+  }
   void fill_status(StatusView& status) const;
 
  private:
@@ -77,11 +89,16 @@ class SetupEngine {
   struct WakeRound {
     SetupKey next_key{};
     bool ignores_bandwidth = false;
+    bool is_bandwidth_improved = false;
+    bool has_lost_links = false;
   };
 
   static std::unique_ptr<Setup>& get_slot(Tunnel& tunnel, SetupPurpose purpose);
   static Setup& get_setup(Tunnel& tunnel, LspRole role);
   static SetupKey make_key(const Tunnel& tunnel, const Setup& setup);
+  absl::btree_set<SetupKey>& get_queue(const Setup& setup) {
+    return setup.purpose == SetupPurpose::kRestore && setup.was_blocked ? retry_queue_ : queue_;
+  }
   void unschedule_setup(const SetupKey& key, const Setup& setup);
   void set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, TimePoint timer = kNever);
   // Removes the setup from its slot.
@@ -90,6 +107,10 @@ class SetupEngine {
   [[nodiscard]] bool handle_search_failure(Tunnel& tunnel, Setup& setup);
   [[nodiscard]] bool check_diversity(Tunnel& tunnel, Setup& setup);
 
+  [[nodiscard]] SetupKey select_next_setup();
+  // Returns whether it has blocked `setup` in favor of the last paths of other tunnels.
+  [[nodiscard]] bool postpone_search(Tunnel& tunnel, Setup& setup);
+  [[nodiscard]] Duration get_attempt_timeout(const Setup& setup, const SelectedPath& path);
   [[nodiscard]] std::optional<SetupResult> run_search_step(Tunnel& tunnel, SetupPurpose purpose);
   void send_path(Tunnel& tunnel, Setup& setup, SelectedPath path);
   void block_setup(Tunnel& tunnel, Setup& setup);
@@ -100,6 +121,7 @@ class SetupEngine {
   // Removes `setup` from `unblocked_requests_`. Returns whether it was there with others of its slice.
   bool remove_unblocked_request(const Setup& setup);
   void wake_blocked_setups();
+  void review_outage_reason(Tunnel& tunnel, Setup& setup, bool is_topology_changed);
   [[nodiscard]] bool is_reachable(NodeIndex node);
   [[nodiscard]] TimePoint get_timer_time() const { return timers_.empty() ? kNever : timers_.begin()->first; }
   [[nodiscard]] TimePoint get_search_time() const;
@@ -111,14 +133,18 @@ class SetupEngine {
   Signaling& signaling_;
   TunnelTable& table_;
   const PathSelector& selector_;
-  const TimePoint start_time_ = context_.now.monotonic;
 
-  absl::btree_set<SetupKey> queue_;    // In phase kQueued.
-  absl::btree_set<SetupKey> blocked_;  // In phase kBlocked.
+  absl::btree_set<SetupKey> queue_;        // In phase kQueued, except for:
+  absl::btree_set<SetupKey> retry_queue_;  // The queued restorations that were blocked before.
+  absl::btree_set<SetupKey> blocked_;      // In phase kBlocked.
   absl::btree_set<std::pair<TimePoint, SetupKey>> timers_;
   absl::btree_multiset<TimePoint> unblocked_requests_;  // The start times of those that were never blocked.
   bool is_bandwidth_improved_ = false;
   bool is_topology_changed_ = false;
+  bool has_lost_links_ = false;
+  TimePoint last_link_return_time_ = TimePoint::min();
+  std::size_t retry_step_count_ = 0;  // Of all search steps since `retry_queue_` was last empty.
+  std::optional<SetupKey> next_retry_key_;
   std::uint64_t improvement_count_ = 0;
   TimePoint next_wake_time_;
   std::optional<WakeRound> wake_round_;

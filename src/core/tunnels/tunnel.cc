@@ -17,6 +17,14 @@ std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec) {
   return demand;
 }
 
+// A route that has just failed is worth a look only after the setup has waited for the TED to change.
+SearchCursor make_first_cursor(const Setup& setup) {
+  const bool tries_suggestion = (setup.keeps_path || !setup.suggested_route.empty()) &&
+                                !setup.has_tried_suggestion &&
+                                (!setup.follows_link_failure || setup.has_waited());
+  return {tries_suggestion ? SearchStage::kSuggestion : SearchStage::kUnreserved};
+}
+
 void ReleasedBandwidth::add_lsp(const Lsp& lsp, TimePoint now, const Timers& timers) {
   if (expiry_ <= now) {
     credits_.clear();
@@ -25,8 +33,10 @@ void ReleasedBandwidth::add_lsp(const Lsp& lsp, TimePoint now, const Timers& tim
   credits_.reserve(lsp.edges.size());
   for (const EdgeIndex edge : lsp.edges) {
     const auto known = std::ranges::find(credits_, edge, &Credit::edge);
-    Credit& credit = known == credits_.end() ? credits_.emplace_back(Credit{edge}) : *known;
+    Credit& credit =
+        known == credits_.end() ? credits_.emplace_back(Credit{edge, 0, kLowestPriority}) : *known;
     credit.bandwidth_mbps = std::max(credit.bandwidth_mbps, lsp.demand->spec.bandwidth_mbps);
+    credit.priority = std::min(credit.priority, lsp.demand->spec.priority);
   }
 }
 

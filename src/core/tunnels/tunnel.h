@@ -24,13 +24,14 @@ struct Demand {
 
 std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec);
 
-// A path that has been signaled. Its edges are usable, unless it awaits a repair.
+// A path that has been signaled. Its edges are usable, unless it awaits a repair or is lost.
 struct Lsp {
   LspId id;
   std::shared_ptr<const Demand> demand;
   EdgeList edges;
   Route route;
   bool is_repairable = false;
+  bool is_lost = false;           // Its tunnel is reported down, and its teardown is queued.
   EdgeIndex lost_edge = kNoEdge;  // Set while it awaits a repair.
   TimePoint repair_deadline = kNever;
 };
@@ -42,7 +43,7 @@ enum class SetupPurpose : std::uint8_t {
   kMove,     // The tunnel is up, and stays where it is if the setup fails.
 };
 
-// What a setup is asked for. It never changes.
+// What a setup is asked for. It never changes, except that the last route replaces a planned one that fails.
 struct SetupGoal {
   SetupPurpose purpose = SetupPurpose::kRestore;
   ChangeCause cause = ChangeCause::kRequest;
@@ -50,7 +51,9 @@ struct SetupGoal {
   TimePoint preempt_from = kNever;  // Before this time a search may not preempt.
   TimePoint deadline = kNever;
   std::vector<LinkId> links_to_leave;        // For a move that link owners asked for.
+  std::vector<LinkId> links_to_avoid;        // In both directions, because they are being removed.
   Route suggested_route;                     // Tried once, as soon as it is up and meets the constraints.
+  bool keeps_path = false;                   // The route of the active LSP is the suggested one.
   bool allows_drained = false;               // As a last resort.
   bool follows_link_failure = false;         // So `suggested_route` is the route that has failed.
   TimePoint search_from = TimePoint::min();  // The setup waits until then.
@@ -61,8 +64,9 @@ enum class SetupPhase : std::uint8_t {
   kQueued,           // Waits for its next search step.
   kSignaling,        // Waits for a Resv, a PathErr or its timeout.
   kAwaitingPartner,  // Its LSP is reserved, and becomes diverse once the partner has moved.
-  kBackingOff,       // Waits for its timer.
-  kBlocked,          // Found no path, and waits for the TED to improve.
+  kAwaitingMove,  // A request lets the running move of its tunnel finish, and then starts from the new path.
+  kBackingOff,    // Waits for its timer.
+  kBlocked,       // Found no path, and waits for the TED to improve.
 };
 
 enum class SearchStage : std::uint8_t {
@@ -70,6 +74,7 @@ enum class SearchStage : std::uint8_t {
   kUnreserved,
   kPartnerMove,
   kPreemption,
+  kPreemptionWithPartnerMove,
   kExhausted,
   kExplanation
 };
@@ -97,7 +102,10 @@ struct Setup : SetupGoal {
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
   bool was_blocked = false;
   bool has_tried_suggestion = false;
-  TimePoint explain_at = kNever;  // When to compute the reason for which the tunnel stays down.
+  bool has_timed_out = false;
+  bool needs_topology_change = false;  // No free bandwidth would give it a path.
+  TimePoint postponed_since = kNever;  // Since then its next search has waited for returning links.
+  TimePoint explain_at = kNever;       // When to compute the reason for which the tunnel stays down.
 
   // The current attempt.
   std::optional<Lsp> lsp;
@@ -110,7 +118,11 @@ struct Setup : SetupGoal {
   TimePoint first_attempt;
   TimePoint last_attempt;
   SetupTrace trace;
+
+  [[nodiscard]] bool has_waited() const { return was_blocked || search_from != TimePoint::min(); }
 };
+
+SearchCursor make_first_cursor(const Setup& setup);
 
 // Holds a setup, which only SetupEngine creates, changes and destroys.
 class SetupSlot {
@@ -140,6 +152,7 @@ struct MoveRequest {
   LinkId link{};
   EdgeIndex edge = kNoEdge;
   MoveCause cause = MoveCause::kCongestion;
+  TimePoint expiry;  // When the owner stops waiting for the move.
 };
 
 // The bandwidth of a tunnel's own LSPs that have been torn down, while the TED may still count it.
@@ -167,6 +180,26 @@ inline Duration get_refusal_delay(const Timers& timers) {
   return 2 * timers.bandwidth_pacing_interval;
 }
 
+// The links of a conduit, and routers that start together, return one by one. A search in between would take
+// bandwidth from last paths that are about to return, also from those of other head-ends. So it waits for a
+// quiet time, which exceeds the 1 s after which a starting router without a quorum signals its tunnels.
+inline TimePoint get_postponement_end(TimePoint postponed_since, TimePoint last_link_return_time) {
+  constexpr Duration kQuietTime = std::chrono::milliseconds(1250);
+  constexpr Duration kMaxPostponement = std::chrono::seconds(3);
+  return std::min(last_link_return_time + kQuietTime, postponed_since + kMaxPostponement);
+}
+
+struct LastPath {
+  Route route;
+  std::vector<std::string> link_names;  // Empty if they are unknown.
+};
+
+// The links and SRLGs of all partners of a tunnel.
+struct PartnerRisks {
+  Risks risks;
+  std::uint64_t structure_version = 0;  // Of the graph that had the SRLGs.
+};
+
 // A client's change and a reroute run side by side, so restoration never waits for a disk or a replica.
 struct Tunnel {
   TunnelId id{};
@@ -184,17 +217,30 @@ struct Tunnel {
   // Of its last two moves away from congestion, oldest first.
   std::array<TimePoint, 2> congestion_move_times{TimePoint::min(), TimePoint::min()};
   DecayingPenalty congestion_move_penalty;
+  TimePoint reoptimization_time = kNever;  // From then on it is due to look for a shorter path.
+  TimePoint earliest_drain_move = TimePoint::min();
 
-  Route last_route;
+  // A cache for partners that try to move this tunnel, of which there may be thousands.
+  std::unique_ptr<PartnerRisks> partner_risks;
+  bool has_waiting_partner = false;  // A partner could not move it, because it was not idle.
+
+  LastPath last_path;  // While it has no active LSP.
   UnixTime path_changed;
   std::optional<Reason> reason;
   std::vector<HistoryEntry> history;
 
   [[nodiscard]] bool is_up() const { return active && unconfirmed_since == kNever; }
-  // Whether it has an active LSP, and no other LSP is on its way.
-  [[nodiscard]] bool is_idle() const {
-    return active && active->lost_edge == kNoEdge && !uncommitted && !reroute && !change;
+  // Whether it has an active LSP that nothing repairs or replaces, except for a client's change.
+  [[nodiscard]] bool can_move() const {
+    return active && active->lost_edge == kNoEdge && !active->is_lost && !reroute;
   }
+  // Whether it can move, and no other LSP is on its way.
+  [[nodiscard]] bool is_idle() const { return can_move() && !uncommitted && !(change && change->lsp); }
+  // Whether a change to `demand` first tries the present path.
+  [[nodiscard]] bool keeps_path(const Demand& demand) const {
+    return active && demand.spec.bandwidth_mbps <= saved->spec.bandwidth_mbps;
+  }
+
   // Returns nullptr if no LSP has `role`.
   [[nodiscard]] const Lsp* find_lsp(LspRole role) const;
   [[nodiscard]] std::optional<LspRole> find_role(LspId lsp) const;

@@ -5,6 +5,12 @@
 #include "core/model/link_state_timing.h"
 
 namespace pomona {
+namespace {
+
+// About 10 ms of work.
+constexpr std::size_t kMaxTakeDownsPerSlice = 1024;
+
+}  // namespace
 
 TunnelLifecycle::TunnelLifecycle(Context& context, const RouterSettings& settings, TeDatabase& network,
                                  Signaling& signaling, TunnelTable& table, SetupEngine& engine,
@@ -24,7 +30,7 @@ void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec
     return;
   }
   tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
-  tunnel.last_route = path_hints_.load_hint(name);
+  tunnel.last_path = path_hints_.load_hint(name);
   take_down(tunnel, ChangeCause::kStart,
             {ReasonCode::kStarting, "the head-end has started and has not signaled the tunnel yet"});
 }
@@ -54,6 +60,7 @@ void TunnelLifecycle::release_change(Tunnel& tunnel) {
     tunnel.released.add_lsp(*lsp, context_.now.monotonic, settings_.timers);
     engine_.wake_partners(tunnel);
   }
+  table_.update_diversity(tunnel);
   mark_settled(tunnel.id);
 }
 
@@ -69,22 +76,15 @@ void TunnelLifecycle::remove_tunnel(TunnelId id) {
   table_.erase(id);
 }
 
-void TunnelLifecycle::cancel_move(Tunnel& tunnel) {
-  if (tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove) {
+void TunnelLifecycle::cancel_replacement(Tunnel& tunnel) {
+  if (tunnel.reroute && tunnel.reroute->cause == ChangeCause::kUnconfirmed) {
     engine_.cancel_setup(tunnel, SetupPurpose::kMove);
     mark_settled(tunnel.id);
   }
 }
 
-void TunnelLifecycle::cancel_replacement(Tunnel& tunnel) {
-  if (tunnel.reroute && tunnel.reroute->cause == ChangeCause::kUnconfirmed) {
-    cancel_move(tunnel);
-  }
-}
-
 void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed) {
   tunnel.unconfirmed_since = is_confirmed ? kNever : context_.now.monotonic;
-  tunnel.last_route = is_confirmed ? Route() : tunnel.active->route;
   tunnel.path_changed = context_.now.wall;
   if (is_confirmed) {
     tunnel.reason.reset();
@@ -97,9 +97,38 @@ void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed) {
                        is_confirmed ? "the path is confirmed again" : tunnel.reason->message);
 }
 
+void TunnelLifecycle::handle_active_lost(Tunnel& tunnel, ChangeCause cause, Reason reason,
+                                         PlannedRoute planned_route) {
+  if (tunnel.active->is_lost) {
+    return;
+  }
+  if (lost_lsps_.empty() && take_down_count_ < kMaxTakeDownsPerSlice) {
+    take_down(tunnel, cause, std::move(reason), std::move(planned_route));
+    return;
+  }
+  tunnel.active->is_lost = true;
+  tunnel.unconfirmed_since = context_.now.monotonic;
+  tunnel.path_changed = context_.now.wall;
+  tunnel.reason = std::move(reason);
+  lost_lsps_.push_back({tunnel.active->id, cause, std::move(planned_route)});
+}
+
+void TunnelLifecycle::take_down_lost_tunnels() {
+  for (; !lost_lsps_.empty() && take_down_count_ < kMaxTakeDownsPerSlice; lost_lsps_.pop_front()) {
+    LostLsp& lost = lost_lsps_.front();
+    if (Tunnel* tunnel = table_.find(lost.id.tunnel);
+        tunnel != nullptr && tunnel->active && tunnel->active->id == lost.id) {
+      take_down(*tunnel, lost.cause, *tunnel->reason, std::move(lost.planned_route));
+    }
+  }
+  take_down_count_ = 0;
+}
+
 void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason,
                                 PlannedRoute planned_route) {
   const bool is_start = cause == ChangeCause::kStart;
+  const bool is_failure = cause == ChangeCause::kLinkFailure || cause == ChangeCause::kUnconfirmed;
+  ++take_down_count_;
   // After a restart, the TED shows this head-end's old reservations until the link owners advertise again.
   SetupGoal goal{
       .purpose = SetupPurpose::kRestore,
@@ -107,13 +136,13 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
       .demand = tunnel.saved,
       .preempt_from = context_.now.monotonic + (is_start ? get_refusal_delay(settings_.timers) : Duration{}),
       .allows_drained = true,
-      .follows_link_failure = cause == ChangeCause::kLinkFailure};
+      .follows_link_failure = is_failure};
   if (tunnel.active) {
-    tunnel.last_route = tunnel.active->route;
+    tunnel.last_path = {tunnel.active->route, network_.find_route_names(tunnel.active->route)};
   }
   // Tunnels that go down together fit together on their last routes, which new searches may not repeat.
-  if (is_start || cause == ChangeCause::kLinkFailure) {
-    goal.suggested_route = tunnel.last_route;
+  if (is_start || is_failure) {
+    goal.suggested_route = tunnel.last_path.route;
   }
   const bool has_no_capacity = planned_route && planned_route->empty();
   if (has_no_capacity) {
@@ -170,7 +199,9 @@ void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, Route route,
 
 void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace) {
   path_hints_.schedule_save(tunnel.id, cause == ChangeCause::kRestoration);
-  tunnel.last_route = {};
+  engine_.wake_partners(tunnel);
+  table_.update_diversity(tunnel);
+  tunnel.last_path = {};
   tunnel.reason.reset();
   const PathCost cost = network_.measure_path(tunnel.active->edges);
   table_.record_change(

@@ -2,6 +2,8 @@
 // removed. A saved tunnel always has either an active LSP or a restoration.
 #pragma once
 
+#include <deque>
+
 #include "core/tunnels/path_hint_store.h"
 #include "core/tunnels/setup_engine.h"
 
@@ -31,12 +33,17 @@ class TunnelLifecycle {
   void activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
   // The active LSP has been repaired, and now takes `edges`.
   void finish_repair(Tunnel& tunnel, EdgeList edges, Route route, bool is_planned);
-  void cancel_move(Tunnel& tunnel);
 
   // The evidence for the active LSP has expired or returned. The reservation stays in both cases.
   void set_confirmed(Tunnel& tunnel, bool is_confirmed);
   // Reports the tunnel down, releases its path and starts its restoration.
   void take_down(Tunnel& tunnel, ChangeCause cause, Reason reason, PlannedRoute planned_route = {});
+  // Like take_down. If many tunnels lose their LSPs at once, only their views change now, and their events,
+  // teardowns and restorations follow in later slices.
+  void handle_active_lost(Tunnel& tunnel, ChangeCause cause, Reason reason, PlannedRoute planned_route);
+  // Call it once in each slice.
+  void take_down_lost_tunnels();
+  [[nodiscard]] bool has_lost_tunnels() const { return !lost_lsps_.empty(); }
 
   void mark_settled(TunnelId id) { settled_tunnels_.push_back(id); }
   // Returns the tunnels whose setups have ended since the last call, which may now need a move.
@@ -44,6 +51,12 @@ class TunnelLifecycle {
   [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }
 
  private:
+  struct LostLsp {
+    LspId id;
+    ChangeCause cause;
+    PlannedRoute planned_route;
+  };
+
   // Ends the move, if any, that would replace an unconfirmed LSP.
   void cancel_replacement(Tunnel& tunnel);
   void record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace);
@@ -57,6 +70,8 @@ class TunnelLifecycle {
   SetupEngine& engine_;
   PathHintStore& path_hints_;
   std::vector<TunnelId> settled_tunnels_;
+  std::deque<LostLsp> lost_lsps_;
+  std::size_t take_down_count_ = 0;  // In this slice.
 };
 
 }  // namespace pomona

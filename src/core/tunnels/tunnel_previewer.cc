@@ -18,6 +18,12 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
     context_.send_reply(request, make_error(ErrorCode::kInvalidRequest, std::move(*message)));
     return;
   }
+  const bool adds_partner =
+      command.partner && table_.find_saved(command.spec.constraints.diverse_from) == nullptr;
+  if (auto error = table_.find_insertion_error(command.name, adds_partner ? 1 : 0)) {
+    context_.send_reply(request, tl::unexpected(std::move(*error)));
+    return;
+  }
   if (auto error = groups_.find_exclusion_error(command.spec.constraints, table_.find_saved(command.name))) {
     context_.send_reply(request, tl::unexpected(std::move(*error)));
     return;
@@ -40,7 +46,10 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
                  .demand = make_demand(table_.get_own_id(), std::move(command.spec)),
                  .preempt_from = now,
                  .deadline = now + settings_.timers.request_timeout};
+  const Tunnel* saved = table_.find_saved(preview.name);
+  goal.keeps_path = saved != nullptr && saved->keeps_path(*goal.demand);
   preview.setup = Setup{std::move(goal)};
+  preview.setup.cursor = make_first_cursor(preview.setup);
   previews_.push_back(std::move(preview));
 }
 

@@ -16,7 +16,8 @@ TunnelQuery::TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand
              .allows_credited_drained = true} {
   tunnel.for_each_lsp([this](const Lsp& lsp, LspRole /*role*/) {
     for (const EdgeIndex edge : lsp.edges) {
-      add_credit({edge, lsp.demand->spec.bandwidth_mbps});
+      add_credit(
+          {edge, lsp.demand->spec.bandwidth_mbps, lsp.demand->spec.priority, edge == lsp.edges.back()});
     }
   });
   exclude_edges(network.get_failed_edges());
@@ -50,6 +51,13 @@ void TunnelQuery::require_diversity(const Lsp& lsp) {
       add_risk(srlg, srlg_owners_, risks_.srlgs);
     }
   }
+  query_.diverse_links = risks_.links;
+  query_.diverse_srlgs = risks_.srlgs;
+}
+
+void TunnelQuery::exclude_risks(const Risks& risks) {
+  risks_.links.insert(risks_.links.end(), risks.links.begin(), risks.links.end());
+  risks_.srlgs.insert(risks_.srlgs.end(), risks.srlgs.begin(), risks.srlgs.end());
   query_.diverse_links = risks_.links;
   query_.diverse_srlgs = risks_.srlgs;
 }

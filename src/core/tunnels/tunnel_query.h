@@ -17,6 +17,8 @@ class TunnelQuery {
   void exclude_edges(std::span<const EdgeIndex> edges);
   // Excludes the links and SRLGs of `lsp`, which is a partner's, if it must be diverse from this tunnel.
   void require_diversity(const Lsp& lsp);
+  void exclude_risks(const Risks& risks);
+  [[nodiscard]] const Risks& get_risks() const { return risks_; }
   // Returns the partners that alone exclude some link or SRLG, in ascending order. Moving another one opens
   // no path.
   [[nodiscard]] std::vector<TunnelId> list_blocking_partners() const;

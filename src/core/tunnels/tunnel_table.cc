@@ -13,13 +13,6 @@ TunnelState get_state(const Tunnel& tunnel) {
   return tunnel.is_up() ? TunnelState::kUp : TunnelState::kDown;
 }
 
-// Returns whether the saved request of `tunnel`, or its change in progress, has `partner` as diverse_from.
-bool has_diverse_from(const Tunnel& tunnel, TunnelId partner) {
-  return (tunnel.saved && tunnel.saved->diverse_from == partner) ||
-         (tunnel.uncommitted && tunnel.uncommitted->demand->diverse_from == partner) ||
-         (tunnel.change && tunnel.change->demand->diverse_from == partner);
-}
-
 }  // namespace
 
 TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& network)
@@ -44,12 +37,31 @@ std::optional<CommandError> TunnelTable::find_partner_error(const TunnelSpec& sp
   if (!is_new_partner || find_saved(partner) != nullptr) {
     return std::nullopt;
   }
-  return CommandError{ErrorCode::kInvalidRequest,
-                      fmt::format("diverse_from \"{}\" is not a tunnel of {}", partner, settings_.name)};
+  return make_partner_error(spec);
+}
+
+CommandError TunnelTable::make_partner_error(const TunnelSpec& spec) const {
+  return CommandError{ErrorCode::kInvalidRequest, fmt::format("diverse_from \"{}\" is not a tunnel of {}",
+                                                              spec.constraints.diverse_from, settings_.name)};
 }
 
 tl::unexpected<CommandError> TunnelTable::make_not_found(std::string_view name) const {
   return make_error(ErrorCode::kNotFound, fmt::format("{} has no tunnel \"{:.80}\"", settings_.name, name));
+}
+
+std::optional<CommandError> TunnelTable::find_insertion_error(const std::string& name,
+                                                              std::size_t assumed_count) const {
+  const auto existing = tunnels_.find(make_id(name));
+  if (existing != tunnels_.end() && existing->second.name != name) {
+    return CommandError{
+        ErrorCode::kInvalidRequest,
+        fmt::format(R"(name "{}" has the same identifier as "{}")", name, existing->second.name)};
+  }
+  if (existing == tunnels_.end() && tunnels_.size() + assumed_count >= settings_.max_tunnels) {
+    return CommandError{ErrorCode::kLimitExceeded,
+                        fmt::format("{} has reached max_tunnels, {}", settings_.name, settings_.max_tunnels)};
+  }
+  return std::nullopt;
 }
 
 Tunnel& TunnelTable::find_or_insert(const std::string& name) {
@@ -67,45 +79,56 @@ void TunnelTable::erase(TunnelId id) {
   if (const auto node = tunnels_.extract(id)) {
     tunnels_by_name_.erase(node.mapped().name);
   }
-  const auto entry = partners_.find(id);
-  if (entry == partners_.end()) {
-    return;
-  }
-  // A pair outlives a tunnel that its partner names, because a new tunnel of that name must be diverse again.
-  std::erase_if(entry->second, [&](TunnelId partner) {
-    if (const Tunnel* survivor = find(partner); survivor != nullptr && has_diverse_from(*survivor, id)) {
-      return false;
+  remove_named_partners(id);
+}
+
+void TunnelTable::remove_named_partners(TunnelId tunnel) {
+  while (const auto pair = named_partners_.extract(tunnel)) {
+    const auto naming = naming_partners_.find(pair.mapped());
+    naming->second.erase(tunnel);
+    if (naming->second.empty()) {
+      naming_partners_.erase(naming);
     }
-    if (partners_[partner].erase(id); partners_[partner].empty()) {
-      partners_.erase(partner);
-    }
-    return true;
-  });
-  if (entry->second.empty()) {
-    partners_.erase(entry);
   }
 }
 
-void TunnelTable::register_diversity(const Tunnel& tunnel, const Demand& demand) {
-  if (demand.diverse_from) {
-    partners_[tunnel.id].insert(*demand.diverse_from);
-    partners_[*demand.diverse_from].insert(tunnel.id);
+void TunnelTable::update_diversity(const Tunnel& tunnel) {
+  remove_named_partners(tunnel.id);
+  const auto add_demand = [&](const Demand& demand) {
+    if (demand.diverse_from && naming_partners_[*demand.diverse_from].insert(tunnel.id).second) {
+      named_partners_.emplace(tunnel.id, *demand.diverse_from);
+    }
+  };
+  if (tunnel.saved) {
+    add_demand(*tunnel.saved);
   }
+  if (tunnel.change) {
+    add_demand(*tunnel.change->demand);
+  }
+  tunnel.for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) { add_demand(*lsp.demand); });
+}
+
+bool TunnelTable::has_partner(TunnelId tunnel, const Demand& demand) const {
+  return naming_partners_.contains(tunnel) ||
+         (demand.diverse_from && tunnels_.contains(*demand.diverse_from));
 }
 
 std::vector<Tunnel*> TunnelTable::find_partners(TunnelId tunnel, std::optional<TunnelId> named) {
   std::vector<Tunnel*> partners;
-  const auto add_partner = [&](TunnelId id) {
-    if (Tunnel* partner = find(id)) {
+  if (const auto naming = naming_partners_.find(tunnel); naming != naming_partners_.end()) {
+    std::ranges::transform(naming->second, std::back_inserter(partners),
+                           [this](TunnelId id) { return find(id); });
+  }
+  const auto add_named_partner = [&](TunnelId id) {
+    if (Tunnel* partner = find(id); partner != nullptr && std::ranges::count(partners, partner) == 0) {
       partners.push_back(partner);
     }
   };
-  const auto entry = partners_.find(tunnel);
-  if (entry != partners_.end()) {
-    std::ranges::for_each(entry->second, add_partner);
+  for (auto [pair, end] = named_partners_.equal_range(tunnel); pair != end; ++pair) {
+    add_named_partner(pair->second);
   }
-  if (named && (entry == partners_.end() || !entry->second.contains(*named))) {
-    add_partner(*named);
+  if (named) {
+    add_named_partner(*named);
   }
   return partners;
 }
@@ -161,8 +184,10 @@ TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) c
   if (tunnel.is_up()) {
     view.path = network_.get_link_names(tunnel.active->edges);
     view.path_delay = network_.measure_path(tunnel.active->edges).delay;
+  } else if (tunnel.last_path.link_names.empty()) {
+    view.last_path = network_.find_route_names(tunnel.active ? tunnel.active->route : tunnel.last_path.route);
   } else {
-    view.last_path = network_.get_link_names(network_.resolve_route(own_id_, tunnel.last_route));
+    view.last_path = tunnel.last_path.link_names;
   }
   if (includes_history) {
     view.history = tunnel.history;

@@ -23,13 +23,19 @@ class TunnelTable {
   // Refuses a diverse_from that names no saved tunnel, unless `existing`, which may be null, already has it.
   [[nodiscard]] std::optional<CommandError> find_partner_error(const TunnelSpec& spec,
                                                                const Tunnel* existing) const;
+  [[nodiscard]] CommandError make_partner_error(const TunnelSpec& spec) const;
+  // Refuses a `name` for which the table, with `assumed_count` further tunnels, has no room.
+  [[nodiscard]] std::optional<CommandError> find_insertion_error(const std::string& name,
+                                                                 std::size_t assumed_count = 0) const;
   Tunnel& find_or_insert(const std::string& name);
   void erase(TunnelId id);
   [[nodiscard]] std::map<TunnelId, Tunnel>& get_all() { return tunnels_; }
   [[nodiscard]] const std::map<TunnelId, Tunnel>& get_all() const { return tunnels_; }
 
-  // Diversity is mutual. Call this for each demand that a tunnel takes on.
-  void register_diversity(const Tunnel& tunnel, const Demand& demand);
+  // Diversity is mutual. Call this after `tunnel` has taken on or dropped a demand.
+  void update_diversity(const Tunnel& tunnel);
+  // Whether `demand` of `tunnel` names an existing tunnel, or another tunnel names `tunnel`.
+  [[nodiscard]] bool has_partner(TunnelId tunnel, const Demand& demand) const;
   // Returns every tunnel that one of `tunnel`'s demands names, or that names `tunnel`, and `named`.
   [[nodiscard]] std::vector<Tunnel*> find_partners(TunnelId tunnel, std::optional<TunnelId> named = {});
 
@@ -51,6 +57,7 @@ class TunnelTable {
                                                           std::size_t max_count) const;
 
  private:
+  void remove_named_partners(TunnelId tunnel);
   void publish_event(const Tunnel& tunnel, TunnelState state, ChangeCause cause, const SetupTrace& trace);
 
   Context& context_;
@@ -59,7 +66,10 @@ class TunnelTable {
   const RouterId own_id_;
   std::map<TunnelId, Tunnel> tunnels_;
   std::map<std::string_view, const Tunnel*> tunnels_by_name_;
-  std::map<TunnelId, std::set<TunnelId>> partners_;
+  // Each diverse_from of a present demand, by the tunnel that has it, and by the one that it names. The
+  // latter need not exist, because a new tunnel of that name must be diverse again.
+  std::multimap<TunnelId, TunnelId> named_partners_;
+  std::map<TunnelId, std::set<TunnelId>> naming_partners_;
   bool is_publishing_ = false;
 };
 

@@ -15,7 +15,8 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 IncomingTunnels make_no_incoming_tunnels() {
-  return {.list_names = [](LinkId) { return std::vector<TunnelName>{}; }, .request_moves = [](LinkId) {}};
+  return {.list_names = [](LinkId) { return std::vector<TunnelName>{}; },
+          .request_moves = [](std::span<const LinkId>) {}};
 }
 
 // A router with the links "a" and "b". The test plays the head-ends; tunnel N has the ID N and the name "tN".

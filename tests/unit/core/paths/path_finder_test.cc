@@ -69,6 +69,16 @@ TEST_F(SquareTest, LeavesACongestedCreditedLinkOnlyOnRequest) {
   EXPECT_EQ(network.find_path(query), "l2 l3");
 }
 
+// The limit on the delay is 742.5 ms for three links, and 747.5 ms for one.
+TEST(PathFinderTest, APathOfFewerLinksMayHaveMoreDelayThanTheRejectedOneMay) {
+  TestNetwork network{4,
+                      {{.a = 0, .b = 1, .delay_us = 250'000},
+                       {.a = 1, .b = 2, .delay_us = 250'000},
+                       {.a = 2, .b = 3, .delay_us = 244'000},
+                       {.a = 0, .b = 3, .metric = 100, .delay_us = 746'000}}};
+  EXPECT_EQ(network.find_path({.source = 0, .destination = 3}), "l3");
+}
+
 TEST(PathFinderTest, HopCostPrefersFewerHopsButIsNotPartOfTheMetric) {
   TestNetwork network{3, {{.a = 0, .b = 1}, {.a = 1, .b = 2}, {.a = 0, .b = 2, .metric = 24}}};
   PathQuery query{.source = 0, .destination = 2, .hop_cost = 3};

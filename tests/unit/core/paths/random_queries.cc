@@ -65,8 +65,9 @@ bool score_edge(const BandwidthView& view, const PathQuery& query, EdgeIndex ind
     credit_mbps = std::max(credit_mbps, credit.edge == index ? credit.bandwidth_mbps : 0);
   }
   metric += edge.metric;
-  if (edge.is_drained || (edge.to != query.destination && graph.get_node(edge.to).is_drained)) {
-    ++drained_count;
+  const bool has_drained_transit = edge.to != query.destination && graph.get_node(edge.to).is_drained;
+  if (edge.is_drained || has_drained_transit) {
+    drained_count += edge.is_drained && has_drained_transit ? 2 : 1;
     if (!query.allows_drained && (!query.allows_credited_drained || credit_mbps == 0)) {
       return false;
     }

@@ -19,7 +19,7 @@ class TunnelTableTest : public testing::Test {
   Tunnel& add_tunnel(const std::string& name, const std::string& diverse_from = "") {
     Tunnel& tunnel = table.find_or_insert(name);
     tunnel.saved = make_demand(table.get_own_id(), {.constraints = {.diverse_from = diverse_from}});
-    table.register_diversity(tunnel, *tunnel.saved);
+    table.update_diversity(tunnel);
     return tunnel;
   }
 
@@ -34,6 +34,18 @@ class TunnelTableTest : public testing::Test {
 TEST_F(TunnelTableTest, APairOutlivesTheTunnelThatIsNamed) {
   table.erase(table.make_id("primary"));
   EXPECT_THAT(table.find_partners(add_tunnel("primary").id), ElementsAre(table.find_saved("backup")));
+}
+
+TEST_F(TunnelTableTest, APairEndsWhenTheTunnelNamesAnotherPartner) {
+  const Tunnel& other = add_tunnel("other");
+  EXPECT_THAT(table.find_partners(add_tunnel("backup", "other").id), ElementsAre(&other));
+  EXPECT_THAT(table.find_partners(table.make_id("primary")), IsEmpty());
+}
+
+TEST_F(TunnelTableTest, APairWithADeletedTunnelEndsWhenTheSurvivorNamesAnotherPartner) {
+  table.erase(table.make_id("primary"));
+  add_tunnel("backup", "other");
+  EXPECT_THAT(table.find_partners(add_tunnel("primary").id), IsEmpty());
 }
 
 TEST_F(TunnelTableTest, APairEndsWithTheTunnelThatNamesTheOther) {

@@ -1,0 +1,7 @@
+# preview_of_decrease_names_other_path
+Status: fixed
+- **Found by:** the tester `tunnels`, a model.
+- **Symptom:** The preview of a decrease named the best path, and the request kept the present one.
+- **Cause:** Only the request suggested the present path.
+- **Fix:** Both start their selection with it.
+- **Test:** `Verdicts.PreviewOfADecreaseKeepsThePath` in `tests/scenarios/verdicts_test.cc`.
