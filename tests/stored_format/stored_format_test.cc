@@ -26,9 +26,9 @@ class StoredFormatTest : public StorageFixture {
   static void recover_router(Router& router) {
     router.begin_slice({});
     router.submit_command(RequestId{1}, RecoverRequestLog{});
-    for (int slice = 0; slice < 3; ++slice) {
+    for (int slice = 0; slice < 4; ++slice) {
       const Output output = router.finish_slice();
-      router.begin_slice({});
+      router.begin_slice({.monotonic = TimePoint() + std::chrono::seconds(4)});
       for (const StorageWrite& write : output.storage_writes) {
         router.handle_storage_synced(write.sequence);
       }

@@ -8,6 +8,13 @@
 namespace pomona {
 namespace {
 
+// Added to the clock's milliseconds in a recovery. It is 557 years, so the epoch exceeds those that a wrong
+// clock has left on unread replicas, and stays below 2^53.
+constexpr std::uint64_t kRecoveryEpochOffset = std::uint64_t{1} << 44U;
+
+constexpr Duration kFetchComparisonInterval = std::chrono::milliseconds(500);
+constexpr std::size_t kRaceChunkCount = 8;
+
 template <typename Predicate>
 std::size_t count_sessions(const ReplicaSessions& sessions, Predicate predicate) {
   return static_cast<std::size_t>(std::ranges::count_if(sessions, predicate));
@@ -36,7 +43,8 @@ CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_
       own_copy_(own_copy),
       sessions_(sessions),
       network_id_(settings.network_id),
-      generation_(settings.generation) {}
+      generation_(settings.generation),
+      connect_timeout_(std::chrono::seconds(1) + 3 * settings.timers.hold_time) {}
 
 void CatchUp::advance_rounds() {
   // A boot that ended in round 1 can leave a promise on a minority, which would refuse this epoch forever.
@@ -46,6 +54,7 @@ void CatchUp::advance_rounds() {
     restart_rounds();
   }
   if (phase_ == Phase::kPromising && !is_ready_) {
+    update_connect_deadline();
     stage_best_state();
   }
   if (phase_ == Phase::kPromising) {
@@ -58,10 +67,37 @@ void CatchUp::advance_rounds() {
 }
 
 void CatchUp::handle_replica_set_changed() {
-  is_changing_replica_set_ = true;
-  // The write of a fetched state cannot be withdrawn, so finish_store_round() restarts after it.
-  if (phase_ != Phase::kWritingOwnCopy) {
+  is_changing_replica_set_ = is_ready_;
+  restart_rounds();
+}
+
+void CatchUp::handle_replica_set_restored() {
+  is_changing_replica_set_ = false;
+  restart_rounds();
+}
+
+void CatchUp::waive_quorum() {
+  // The write of a fetched state cannot be withdrawn, and has had its quorum.
+  if (!is_writing_own_copy() && !std::exchange(is_quorum_waived_, true)) {
+    restart_connect_timeout();
     restart_rounds();
+  }
+}
+
+TimePoint CatchUp::get_next_deadline() const {
+  return phase_ == Phase::kPromising && !is_ready_ ? std::min(connect_deadline_, comparison_time_) : kNever;
+}
+
+void CatchUp::restart_connect_timeout() {
+  connect_deadline_ = context_.now.monotonic + connect_timeout_ + context_.lag.get_timeout_grace();
+}
+
+// The source of a fetch that breaks has a better copy, so a recovery gives it the whole timeout again.
+void CatchUp::update_connect_deadline() {
+  if (is_quorum_waived_ && comparison_time_ != kNever) {
+    restart_connect_timeout();
+  } else if (connect_deadline_ <= context_.now.monotonic) {
+    connect_deadline_ = kNever;
   }
 }
 
@@ -88,24 +124,69 @@ void CatchUp::stage_best_state() {
   for (ReplicaSession& session : sessions_) {
     if (std::optional<ReceivedState> state = session.take_fetched_state()) {
       own_copy_.stage_state(std::move(*state));
+      staged_source_ = session.get_name();
+      // The other fetches are relative to the previous entries.
+      std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);
     }
   }
+  const ReadCopies copies = read_copies();
+  // A source that now holds another log was running on a foreign data directory.
+  if (const auto source = copies.replicas.find(staged_source_);
+      source != copies.replicas.end() && own_copy_.get_header().origin_epoch != source->second.origin_epoch) {
+    staged_source_.clear();
+    own_copy_.discard_staged_state();
+    std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);
+  }
+  const LogHeader& best = select_state(copies, own_copy_.get_header());
+  compare_fetch_sources(copies, best);
   if (is_fetching()) {
     return;
   }
-  const ReadCopies copies = read_copies();
-  const LogHeader& best = select_state(copies, own_copy_.get_header());
   if (&best == &copies.own) {
     own_copy_.discard_staged_state();
   }
   for (const auto& [name, header] : copies.replicas) {
     if (&best == &header) {
       std::ranges::find(sessions_, name, &ReplicaSession::get_name)->begin_fetch(own_copy_.get_content());
+      compared_sources_ = {name};
+    }
+  }
+  comparison_time_ = is_fetching() ? context_.now.monotonic + kFetchComparisonInterval : kNever;
+}
+
+// A fetch that lasts races against one from each equal copy, once. The first to deliver kRaceChunkCount
+// chunks continues alone.
+void CatchUp::compare_fetch_sources(const ReadCopies& copies, const LogHeader& best) {
+  if (!is_fetching()) {
+    return;
+  }
+  const bool is_due = comparison_time_ <= context_.now.monotonic;
+  if (is_due) {
+    comparison_time_ = context_.now.monotonic + kFetchComparisonInterval;
+  }
+  const ReplicaSession& leader =
+      *std::ranges::max_element(sessions_, {}, &ReplicaSession::get_fetched_chunk_count);
+  const bool has_winner = leader.get_fetched_chunk_count() >= kRaceChunkCount;
+  for (ReplicaSession& session : sessions_) {
+    const bool has_best =
+        has_answered(session) && is_same_state(copies.replicas.at(session.get_name()), best);
+    if (!has_best || (has_winner && session.is_fetching() && &session != &leader)) {
+      session.cancel_transfers();
+    } else if (is_due && compared_sources_.insert(session.get_name()).second) {
+      std::ranges::for_each(sessions_, &ReplicaSession::reset_fetched_chunk_count);
+      session.begin_fetch(own_copy_.get_content());
     }
   }
 }
 
 void CatchUp::run_promise_round() {
+  // No majority of an earlier replica set may stay caught up once this one stores a state.
+  if (is_quorum_waived_ || std::ranges::all_of(sessions_, has_answered)) {
+    const std::vector<std::string> replicas = get_replica_set(sessions_);
+    for (ReplicaSession& session : sessions_) {
+      session.revoke_other_replica_set(replicas);
+    }
+  }
   if (!has_read_quorum() || is_fetching()) {
     obstacle_.reset();
     return;
@@ -132,8 +213,9 @@ void CatchUp::run_promise_round() {
 
 bool CatchUp::has_read_quorum() const {
   if (is_quorum_waived_) {
-    return std::ranges::all_of(sessions_, [](const ReplicaSession& session) {
-      return !session.is_connected() || session.is_refused() || has_answered(session);
+    return std::ranges::all_of(sessions_, [&](const ReplicaSession& session) {
+      return session.is_connected() ? session.is_refused() || has_answered(session)
+                                    : connect_deadline_ == kNever;
     });
   }
   // A committed entry is on three disks, so after the loss of two it is on the own disk or on some replica.
@@ -146,7 +228,12 @@ bool CatchUp::has_read_quorum() const {
   }
   // A caught-up replica has forgotten no acknowledgment, so a majority of them intersects every commit. A
   // ready owner holds every committed entry itself.
-  return count_sessions(sessions_, is_ready_ ? has_answered : is_caught_up) >= get_write_quorum();
+  const std::vector<std::string> replicas = get_replica_set(sessions_);
+  const auto is_counted = [&](const ReplicaSession& session) {
+    return is_ready_ ? has_answered(session)
+                     : is_caught_up(session) && session.find_status()->header.replicas == replicas;
+  };
+  return count_sessions(sessions_, is_counted) >= get_write_quorum();
 }
 
 std::optional<std::string> CatchUp::find_obstacle() const {
@@ -176,7 +263,10 @@ void CatchUp::choose_epoch() {
     if (const ReplicaStatus* status = session.find_status()) {
       const LogHeader& header = status->header;
       highest_promise = std::max(highest_promise, header.promised_epoch);
-      is_epoch_valid = is_epoch_valid && header.promised_epoch <= epoch_ && header.position.epoch < epoch_;
+      // A promise names no owner. One that this connection has not requested may be a second router's.
+      const bool is_exclusive = header.promised_epoch < epoch_ ||
+                                (header.promised_epoch == epoch_ && session.has_sent_promise(epoch_));
+      is_epoch_valid = is_epoch_valid && is_exclusive && header.position.epoch < epoch_;
     }
   }
   if (is_epoch_valid) {
@@ -186,7 +276,8 @@ void CatchUp::choose_epoch() {
   // of the replicas that were not read.
   const auto wall_ms = std::chrono::floor<std::chrono::milliseconds>(context_.now.wall.time_since_epoch());
   epoch_ =
-      std::max(highest_promise + 1, static_cast<std::uint64_t>(std::max<std::int64_t>(wall_ms.count(), 0)));
+      std::max(highest_promise + 1, static_cast<std::uint64_t>(std::max<std::int64_t>(wall_ms.count(), 0)) +
+                                        (is_quorum_waived_ ? kRecoveryEpochOffset : 0));
   own_copy_.write_promise(epoch_);
 }
 
@@ -266,9 +357,25 @@ bool CatchUp::is_superseded(const ReplicaSession& session) const {
     return false;
   }
   const LogHeader& header = session.find_status()->header;
-  return header.generation > generation_ ||
-         (is_ready_ && header.generation == generation_ && header.position.epoch > last_store_epoch_ &&
-          get_provenance(header) >= get_provenance(own_copy_.get_header()));
+  const bool is_newer = header.has_state()
+                            ? header.position.epoch > last_store_epoch_ &&
+                                  get_provenance(header) >= get_provenance(own_copy_.get_header())
+                            : header.replica_set_epoch > last_store_epoch_;
+  return header.generation > generation_ || (is_ready_ && header.generation == generation_ && is_newer);
+}
+
+bool CatchUp::holds_other_log(const ReplicaSession& session) const {
+  const LogHeader& own = own_copy_.get_header();
+  if (!is_superseded(session) || !own.network_id.empty()) {
+    return false;
+  }
+  const LogHeader& header = session.find_status()->header;
+  return header.has_state() && header.generation == generation_ && header.origin_epoch != own.origin_epoch;
+}
+
+std::string CatchUp::describe_failure(const ReplicaSession& session) const {
+  return holds_other_log(session) ? "its data directory is that of another network"
+                                  : session.describe_failure();
 }
 
 bool CatchUp::is_writable(const ReplicaSession& session) const {
@@ -288,12 +395,16 @@ LogHeader CatchUp::make_state_header() const {
   const std::vector<std::string> replicas = get_replica_set(sessions_);
   if (header.has_state() && header.replicas != replicas) {
     header.replica_set_epoch = epoch_;
+    header.accepted_replicas.clear();
   }
   header.replicas = replicas;
   header.promised_epoch = header.position.epoch = epoch_;
   header.format_version = kLogFormatVersion;
   header.network_id = get_network_id();
   header.generation = generation_;
+  if (header.network_id.empty() && header.origin_epoch == 0) {
+    header.origin_epoch = own_copy_.get_header().position.epoch;
+  }
   return header;
 }
 

@@ -24,22 +24,30 @@ class CatchUp {
   // Takes every step that the sessions and the own copy now allow. Once an epoch is established, that is
   // sending the state to each replica that connects.
   void advance_rounds();
+  // These two require !is_writing_own_copy(). The second also requires is_changing_replica_set().
   void handle_replica_set_changed();
+  void handle_replica_set_restored();
   void set_network_id(std::string network_id) { network_id_ = std::move(network_id); }
-  void waive_quorum() { is_quorum_waived_ = true; }  // Requires !is_ready().
+  void waive_quorum();  // Requires !is_ready().
 
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Whether appends may be written and committed.
   [[nodiscard]] bool is_established() const { return phase_ == Phase::kEstablished; }
+  [[nodiscard]] bool is_writing_own_copy() const { return phase_ == Phase::kWritingOwnCopy; }
+  [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
   // The configured one, or else that of the log's state.
   [[nodiscard]] const std::string& get_network_id() const;
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
   // Whether the replica has answered, and can store this owner's state.
   [[nodiscard]] bool is_writable(const ReplicaSession& session) const;
-  // Whether the replica holds a state that a later owner of the same name has written.
+  // Whether a later owner of the same name has written the replica's state, or has removed the replica.
   [[nodiscard]] bool is_superseded(const ReplicaSession& session) const;
-  // Whether the replica set has changed, so that round 1 needs an answer from every replica.
+  // Whether is_superseded() holds for a state that does not descend from this log.
+  [[nodiscard]] bool holds_other_log(const ReplicaSession& session) const;
+  // Returns why the replica cannot acknowledge a write, or an empty string.
+  [[nodiscard]] std::string describe_failure(const ReplicaSession& session) const;
+  // Whether the ready owner has changed its replica set, so that round 1 needs an answer from every replica.
   [[nodiscard]] bool is_changing_replica_set() const { return is_changing_replica_set_; }
   // Whether the own copy holds a state, or a majority of the replicas has answered without one.
   [[nodiscard]] bool has_any_copy() const;
@@ -56,6 +64,9 @@ class CatchUp {
   void restart_rounds();
   [[nodiscard]] ReadCopies read_copies() const;
   void stage_best_state();
+  void compare_fetch_sources(const ReadCopies& copies, const LogHeader& best);
+  void restart_connect_timeout();
+  void update_connect_deadline();
   void run_promise_round();
   [[nodiscard]] bool has_read_quorum() const;
   [[nodiscard]] std::optional<std::string> find_obstacle() const;
@@ -79,6 +90,13 @@ class CatchUp {
   std::uint64_t epoch_ = 0;              // 0 until round 1 has its read quorum.
   std::uint64_t last_store_epoch_ = 0;   // The latest epoch under which this process has sent its state.
   std::optional<std::string> obstacle_;  // Why round 1 does not continue although it has its read quorum.
+  Duration connect_timeout_;             // Covers a failing connection attempt, and the next ones.
+  TimePoint connect_deadline_ =
+      kNever;  // Until then a recovery waits for the replicas that are not connected.
+  TimePoint comparison_time_ =
+      kNever;                  // Of the next compare_fetch_sources(). kNever unless a fetch has begun.
+  std::string staged_source_;  // The replica that has sent the staged state.
+  std::set<std::string> compared_sources_;  // The replicas that have been asked for the best state.
   bool is_ready_ = false;
   bool is_quorum_waived_ = false;
   bool is_changing_replica_set_ = false;

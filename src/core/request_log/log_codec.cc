@@ -24,6 +24,9 @@ void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
   message.set_format_version(header.format_version);
   message.set_network_id(header.network_id);
   message.set_generation(header.generation);
+  message.set_origin_epoch(header.origin_epoch);
+  message.mutable_accepted_replicas()->Assign(header.accepted_replicas.begin(),
+                                              header.accepted_replicas.end());
   message.clear_holder();
 }
 
@@ -63,7 +66,8 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
     return tl::unexpected(fmt::format("a copy has format {}, but protocol_version is {}",
                                       message.format_version(), protocol_version));
   }
-  if (!std::ranges::all_of(replicas, is_valid_name) || !std::is_sorted(replicas.begin(), replicas.end())) {
+  if (!std::ranges::all_of(replicas, is_valid_name) ||
+      std::adjacent_find(replicas.begin(), replicas.end(), std::greater_equal()) != replicas.end()) {
     return tl::unexpected<std::string>("the replica set is not a sorted list of router names");
   }
   if (!message.network_id().empty() && !is_valid_name(message.network_id())) {
@@ -75,15 +79,18 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
         fmt::format("invalid position: promised_epoch {}, replica_set_epoch {}, epoch {}, index {}",
                     message.promised_epoch(), message.replica_set_epoch(), message.epoch(), message.index()));
   }
-  return LogHeader{.promised_epoch = message.promised_epoch(),
-                   .position = {message.epoch(), message.index()},
-                   .replicas = {replicas.begin(), replicas.end()},
-                   .replica_set_epoch = message.replica_set_epoch(),
-                   .digest = message.digest(),
-                   .format_version = std::max(message.format_version(), 1U),
-                   .network_id = message.network_id(),
-                   .generation = message.generation(),
-                   .unknown_fields = encode_unknown_fields(message)};
+  return LogHeader{
+      .promised_epoch = message.promised_epoch(),
+      .position = {message.epoch(), message.index()},
+      .replicas = {replicas.begin(), replicas.end()},
+      .replica_set_epoch = message.replica_set_epoch(),
+      .digest = message.digest(),
+      .format_version = std::max(message.format_version(), 1U),
+      .network_id = message.network_id(),
+      .generation = message.generation(),
+      .origin_epoch = message.origin_epoch(),
+      .accepted_replicas = {message.accepted_replicas().begin(), message.accepted_replicas().end()},
+      .unknown_fields = encode_unknown_fields(message)};
 }
 
 std::size_t add_update(WireUpdates& updates, const std::string& key, const std::string* value,

@@ -3,17 +3,25 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 #include <set>
 
 #include "core/model/invariant.h"
 
 namespace pomona {
+namespace {
+
+constexpr std::uint64_t kMinIndexGap = std::uint64_t{1} << 30U;
+
+}  // namespace
 
 LogOwner::LogOwner(Context& context, const RouterSettings& settings, const StoredState& stored_state)
     : context_(context),
       name_(settings.name),
       configured_replicas_(settings.replicas),
       own_copy_(context, settings, stored_state),
+      addressed_replicas_(settings.replicas.begin(), settings.replicas.end()),
       catch_up_(context, settings, own_copy_, sessions_) {
   for (const std::string& replica : settings.replicas) {
     sessions_.emplace_back(context_, SessionId{name_, replica});
@@ -27,10 +35,14 @@ std::uint64_t LogOwner::append_entry(std::string key, std::optional<std::string>
   POMONA_CHECK(is_valid_entry_size(key.size(), value_bytes), "key of {} bytes, value of {} bytes", key.size(),
                value_bytes);
   // A log that was rebuilt or recovered has forgotten its indexes. No log appends an entry every microsecond,
-  // so the wall clock exceeds them.
+  // so the wall clock exceeds them. An index that is ahead of the clock is a plain counter, whose forgotten
+  // values follow it closely. The gap is random, because two starts may continue the same old copy.
   if (last_append_index_ == 0) {
-    const auto wall_us = std::max<Duration::rep>(context_.now.wall.time_since_epoch().count(), 0);
-    last_append_index_ = std::max(own_copy_.get_header().position.index, static_cast<std::uint64_t>(wall_us));
+    const auto wall_us =
+        static_cast<std::uint64_t>(std::max<Duration::rep>(context_.now.wall.time_since_epoch().count(), 0));
+    const std::uint64_t stored_index = own_copy_.get_header().position.index;
+    last_append_index_ =
+        stored_index <= wall_us ? wall_us : stored_index + kMinIndexGap + context_.random() % kMinIndexGap;
   }
   unwritten_updates_.push_back({std::move(key), std::move(value), ++last_append_index_});
   // A larger group gains nothing, and its write is one step.
@@ -63,16 +75,13 @@ std::optional<CommandError> LogOwner::find_write_error() const {
   }
   std::vector<std::string> unavailable;
   for (const ReplicaSession& session : sessions_) {
-    if (const std::string failure = session.describe_failure(); !failure.empty()) {
+    if (const std::string failure = catch_up_.describe_failure(session); !failure.empty()) {
       unavailable.push_back(fmt::format("{} ({})", session.get_name(), failure));
     }
   }
   if (sessions_.size() - unavailable.size() < get_majority_count(sessions_.size())) {
     return make_not_ready(
         fmt::format("has no quorum: waiting for replicas {}", fmt::join(unavailable, ", ")));
-  }
-  if (catch_up_.is_changing_replica_set() && !std::ranges::all_of(sessions_, &ReplicaSession::is_connected)) {
-    return make_not_ready("is changing its replica set: " + catch_up_.describe_wait());
   }
   if (own_copy_.get_uncommitted_count() + unwritten_updates_.size() >= kMaxUncommittedEntries) {
     return make_not_ready(
@@ -103,6 +112,7 @@ void LogOwner::send_hello(ReplicaSession& session, std::vector<std::string> repl
   hello.set_network_id(catch_up_.get_network_id());
   hello.set_generation(catch_up_.get_generation());
   hello.mutable_replicas()->Assign(replicas.begin(), replicas.end());
+  hello.set_keeps_caught_up(true);
   session.send_hello(hello);
 }
 
@@ -137,8 +147,13 @@ void LogOwner::handle_storage_synced(std::uint64_t sequence) {
 
 // A superseded owner leaves the sessions to its successor, since each connection would displace the other.
 void LogOwner::detect_successor() {
-  const auto witness = std::ranges::find_if(
-      sessions_, [&](const ReplicaSession& session) { return catch_up_.is_superseded(session); });
+  // Another log on a minority is a misplaced data directory. On a majority, a successor may have rebuilt it.
+  const bool has_lost_majority = std::cmp_greater_equal(
+      std::ranges::count_if(sessions_, std::bind_front(&CatchUp::holds_other_log, &catch_up_)),
+      get_majority_count(sessions_.size()));
+  const auto witness = std::ranges::find_if(sessions_, [&](const ReplicaSession& session) {
+    return catch_up_.is_superseded(session) && (has_lost_majority || !catch_up_.holds_other_log(session));
+  });
   if (!catch_up_.is_ready() || witness == sessions_.end()) {
     return;
   }
@@ -176,6 +191,7 @@ void LogOwner::run_timers() {
   for (ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
     std::ranges::for_each(*sessions, &ReplicaSession::run_timers);
   }
+  switch_replica_set();
   catch_up_.advance_rounds();
   if (write_deadline_ <= context_.now.monotonic) {
     write_appends();
@@ -198,7 +214,7 @@ void LogOwner::write_appends() {
 }
 
 TimePoint LogOwner::get_next_deadline() const {
-  TimePoint deadline = catch_up_.is_established() ? write_deadline_ : kNever;
+  TimePoint deadline = catch_up_.is_established() ? write_deadline_ : catch_up_.get_next_deadline();
   for (const ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
     for (const ReplicaSession& session : *sessions) {
       deadline = std::min(deadline, session.get_next_deadline());
@@ -222,7 +238,7 @@ void LogOwner::fill_status(StatusView& status) const {
                                .is_caught_up = is_caught_up,
                                .epoch = position.epoch,
                                .index = position.index,
-                               .failure = session.describe_failure()});
+                               .failure = catch_up_.describe_failure(session)});
   }
   status.counters["log_appends"] = append_count_;
   status.counters["log_append_batches"] = batch_count_;
@@ -240,8 +256,12 @@ std::vector<std::string> LogOwner::get_replica_names() const {
   if (superseded_cause_) {
     return {};
   }
-  std::vector<std::string> names = list_removed_replicas(get_replica_set(sessions_), configured_replicas_);
-  names.insert(names.begin(), configured_replicas_.begin(), configured_replicas_.end());
+  std::vector<std::string> names = configured_replicas_;
+  for (const ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
+    std::ranges::copy_if(list_removed_replicas(get_replica_set(*sessions), configured_replicas_),
+                         std::back_inserter(names),
+                         [&](const std::string& name) { return addressed_replicas_.contains(name); });
+  }
   return names;
 }
 
@@ -289,23 +309,38 @@ std::optional<std::string> LogOwner::find_unsafe_change(const std::vector<std::s
     if (unread.empty()) {
       return std::nullopt;
     }
+    // Missing replicas may be put back one at a time.
+    const auto missing = list_removed_replicas(catch_up_.find_stored_replica_set(), configured_replicas_);
+    if (unread != missing && std::ranges::includes(missing, unread)) {
+      return std::nullopt;
+    }
     return fmt::format(
         "it has not caught up, and {} may hold the only copies of saved requests; start them, or first run "
         "`pomona router recover --accept-data-loss`",
         fmt::join(unread, ", "));
   }
-  if (std::ranges::is_permutation(replicas, get_replica_set(sessions_))) {
+  const auto serving = catch_up_.is_changing_replica_set() ? previous_replicas_ : get_replica_set(sessions_);
+  if (std::ranges::is_permutation(replicas, serving)) {
     return std::nullopt;  // This withdraws a pending change.
   }
   const std::vector<std::string> removed = list_removed_replicas(configured_replicas_, replicas);
   if (removed.size() > 1) {
     return fmt::format("the change removes {}; replace one replica at a time", fmt::join(removed, ", "));
   }
+  const auto is_available = [&](const std::string& name) {
+    return catch_up_.describe_failure(*find_session(name)).empty();
+  };
+  if (const auto leaving = list_removed_replicas(serving, replicas);
+      leaving.size() > 1 &&
+      !std::ranges::includes(list_removed_replicas(serving, configured_replicas_), leaving) &&
+      std::ranges::any_of(leaving, is_available)) {
+    return fmt::format("with the pending change it removes {}; complete or revert that change first",
+                       fmt::join(leaving, ", "));
+  }
   // The new set needs an answer from every member. Replacing one of two unreachable replicas is still
   // allowed, because writes have stopped already and the other one is replaced next.
   std::vector<std::string> disconnected = configured_replicas_;
-  std::erase_if(disconnected,
-                [&](const std::string& name) { return find_session(name)->describe_failure().empty(); });
+  std::erase_if(disconnected, is_available);
   if (!disconnected.empty() && (removed.empty() || std::ranges::count(disconnected, removed.front()) == 0)) {
     return fmt::format("replicas {} are not connected; restore or replace them first",
                        fmt::join(disconnected, ", "));
@@ -316,13 +351,12 @@ std::optional<std::string> LogOwner::find_unsafe_change(const std::vector<std::s
 void LogOwner::reconfigure(const RouterSettings& settings) {
   catch_up_.set_network_id(settings.network_id);
   configured_replicas_ = settings.replicas;
-  remove_sessions(joining_sessions_, configured_replicas_);
-  for (const std::string& replica : configured_replicas_) {
-    if (find_session(replica) == nullptr) {
-      joining_sessions_.emplace_back(context_, SessionId{name_, replica});
-    }
+  addressed_replicas_.insert(configured_replicas_.begin(), configured_replicas_.end());
+  has_sent_probes_ = false;
+  if (catch_up_.is_ready()) {
+    own_copy_.record_accepted_replicas(configured_replicas_);
   }
-  is_switch_pending_ = !std::ranges::is_permutation(configured_replicas_, get_replica_set(sessions_));
+  add_sessions(configured_replicas_);
   context_.output.has_new_replica_names = true;
   switch_replica_set();
 }
@@ -333,27 +367,91 @@ void LogOwner::remove_sessions(ReplicaSessions& sessions, const std::vector<std:
     session->close_session();
     session->add_counters(counters_);
     sessions.erase(session);
+    context_.output.has_new_replica_names = true;
   }
 }
 
 void LogOwner::switch_replica_set() {
-  const auto is_writable = [&](const std::string& name) {
-    return catch_up_.is_writable(*find_session(name));
-  };
-  if (!is_switch_pending_ || superseded_cause_ ||
-      (catch_up_.is_ready() && !std::ranges::all_of(configured_replicas_, is_writable))) {
+  // The write of a fetched state cannot be withdrawn.
+  if (superseded_cause_ || catch_up_.is_writing_own_copy()) {
     return;
   }
-  is_switch_pending_ = false;
-  remove_sessions(sessions_, configured_replicas_);
-  std::ranges::move(std::exchange(joining_sessions_, {}), std::back_inserter(sessions_));
-  for (ReplicaSession& session : sessions_) {
-    if (session.is_connected()) {
-      send_hello(session, configured_replicas_);
+  const auto is_selected = [&](const std::vector<std::string>& replicas) {
+    return std::ranges::is_permutation(sessions_ | std::views::transform(&ReplicaSession::get_name),
+                                       replicas);
+  };
+  const auto has_failed = [&](const ReplicaSession& session) {
+    return !catch_up_.describe_failure(session).empty();
+  };
+  if (!catch_up_.is_ready()) {
+    if (const auto replicas = choose_catch_up_replicas(); !is_selected(replicas)) {
+      select_sessions(replicas);
+      catch_up_.handle_replica_set_changed();
+    }
+  } else if (catch_up_.is_changing_replica_set()) {
+    if (!is_selected(configured_replicas_) || std::ranges::any_of(sessions_, has_failed)) {
+      select_sessions(previous_replicas_);
+      catch_up_.handle_replica_set_restored();
+    }
+  } else if (!is_selected(configured_replicas_) && probe_configured_replicas()) {
+    has_sent_probes_ = false;
+    previous_replicas_ = get_replica_set(sessions_);
+    select_sessions(configured_replicas_);
+    catch_up_.handle_replica_set_changed();
+  }
+  if (!catch_up_.is_changing_replica_set()) {
+    remove_sessions(joining_sessions_, configured_replicas_);
+  }
+}
+
+void LogOwner::add_sessions(const std::vector<std::string>& replicas) {
+  for (const std::string& replica : replicas) {
+    if (find_session(replica) == nullptr) {
+      joining_sessions_.emplace_back(context_, SessionId{name_, replica});
     }
   }
-  catch_up_.handle_replica_set_changed();
+}
+
+void LogOwner::select_sessions(const std::vector<std::string>& replicas) {
+  add_sessions(replicas);
+  std::ranges::move(std::exchange(sessions_, {}), std::back_inserter(joining_sessions_));
+  for (ReplicaSession& session : std::exchange(joining_sessions_, {})) {
+    session.cancel_transfers();
+    const bool is_member = std::ranges::count(replicas, session.get_name()) > 0;
+    (is_member ? sessions_ : joining_sessions_).push_back(std::move(session));
+  }
+  std::ranges::sort(sessions_, {}, &ReplicaSession::get_name);
   context_.output.has_new_replica_names = true;
+}
+
+// If a majority of another set is still caught up, the change to the configured one is pending. That set
+// then serves as it did before the start.
+std::vector<std::string> LogOwner::choose_catch_up_replicas() const {
+  std::map<std::vector<std::string>, std::size_t> caught_up_counts;
+  for (const std::string& replica : configured_replicas_) {
+    const ReplicaSession& session = *find_session(replica);
+    if (catch_up_.is_writable(session) && session.find_status()->is_caught_up) {
+      const std::vector<std::string>& replicas = session.find_status()->header.replicas;
+      if (++caught_up_counts[replicas] == get_majority_count(replicas.size())) {
+        return replicas;
+      }
+    }
+  }
+  return configured_replicas_;
+}
+
+bool LogOwner::probe_configured_replicas() {
+  const auto sessions =
+      configured_replicas_ |
+      std::views::transform([&](const std::string& name) -> ReplicaSession& { return *find_session(name); });
+  if (!std::ranges::all_of(sessions, std::bind_front(&CatchUp::is_writable, &catch_up_))) {
+    has_sent_probes_ = false;
+    return false;
+  }
+  if (!std::exchange(has_sent_probes_, true)) {
+    std::ranges::for_each(sessions, &ReplicaSession::send_probe);
+  }
+  return std::ranges::none_of(sessions, &ReplicaSession::has_unanswered_probe);
 }
 
 void LogOwner::waive_quorum() {

@@ -50,8 +50,14 @@ class LogOwner {
   void send_hello(ReplicaSession& session, std::vector<std::string> replicas) const;
   void advance_commit_index();
   void detect_successor();
+  void add_sessions(const std::vector<std::string>& replicas);
   void remove_sessions(ReplicaSessions& sessions, const std::vector<std::string>& kept_replicas);
   void switch_replica_set();
+  // Makes `replicas` the set that commits.
+  void select_sessions(const std::vector<std::string>& replicas);
+  [[nodiscard]] std::vector<std::string> choose_catch_up_replicas() const;
+  // Returns whether each configured replica is writable, and has answered a probe since all of them were.
+  bool probe_configured_replicas();
   [[nodiscard]] std::optional<std::string> find_unsafe_change(const std::vector<std::string>& replicas) const;
 
   Context& context_;
@@ -60,8 +66,11 @@ class LogOwner {
   OwnCopy own_copy_;
   // The replica set that commits. It stays in use until each of `configured_replicas_` has answered.
   ReplicaSessions sessions_;
-  ReplicaSessions joining_sessions_;  // With the configured replicas that `sessions_` lacks.
-  bool is_switch_pending_ = false;
+  // With the members of `configured_replicas_` and `previous_replicas_` that `sessions_` lacks.
+  ReplicaSessions joining_sessions_;
+  std::vector<std::string> previous_replicas_;  // The set that serves again if round 1 of a change fails.
+  std::set<std::string> addressed_replicas_;    // Those that any configuration of this process has named.
+  bool has_sent_probes_ = false;
   CatchUp catch_up_;
   std::optional<std::string> superseded_cause_;
   std::uint64_t last_append_index_ = 0;  // 0 until this process has appended.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "core/request_log/state_selection.h"
+
 namespace pomona {
 
 OwnCopy::OwnCopy(Context& context, const RouterSettings& settings, const StoredState& stored_state)
@@ -40,9 +42,27 @@ void OwnCopy::discard_staged_state() {
 }
 
 void OwnCopy::write_promise(std::uint64_t epoch) {
-  (staged_ ? staged_->header : copy_.header).promised_epoch = epoch;
-  storage_.write_changes(get_stored_header());
+  LogHeader& header = staged_ ? staged_->header : copy_.header;
+  header.promised_epoch = epoch;
+  // A new log's origin is on three disks as soon as a majority has stored it, so no later start chooses
+  // another.
+  if (!header.has_state() && header.network_id.empty() && header.origin_epoch == 0) {
+    header.origin_epoch = epoch;
+  }
+  storage_.write_changes(header);
   track_last_write();
+}
+
+void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
+  LogHeader& header = copy_.header;
+  std::ranges::sort(replicas);
+  if (list_removed_replicas(header.replicas, replicas).size() < get_majority_count(header.replicas.size())) {
+    replicas.clear();
+  }
+  if (std::exchange(header.accepted_replicas, replicas) != replicas) {
+    storage_.write_changes(header);
+    track_last_write();
+  }
 }
 
 void OwnCopy::write_state(LogHeader header) {

@@ -7,6 +7,9 @@
 namespace pomona {
 namespace {
 
+// The window doubles with each request, so a canceled fetch leaves little queued on a slow session.
+constexpr std::size_t kInitialFetchWindowBytes = std::size_t{8} << 10U;
+
 Decoded<void> check_epoch(std::uint64_t epoch, const LogHeader& header) {
   if (epoch < header.promised_epoch || epoch > kMaxLogCounter) {
     return tl::unexpected(
@@ -118,7 +121,8 @@ Decoded<void> ReplicaHost::handle_hello(const Request& request, const wire::LogH
   // Majorities of different replica sets need not intersect, so being caught up under one says nothing about
   // the entries committed under another.
   const LogHeader& header = request.hosted.copy.header;
-  if (!std::ranges::equal(hello.replicas(), header.replicas) || hello.generation() != header.generation) {
+  if ((!hello.keeps_caught_up() && !std::ranges::equal(hello.replicas(), header.replicas)) ||
+      hello.generation() != header.generation) {
     request.hosted.is_caught_up = false;
   }
   request.hosted.reported_refusal.clear();
@@ -207,15 +211,17 @@ Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::Log
 Decoded<void> ReplicaHost::handle_fetch(const Request& request, const wire::LogFetch& fetch) {
   const LogCopy& copy = request.hosted.copy;
   std::optional<StateSender>& sender = request.connection.sender;
+  std::size_t& window_bytes = request.connection.fetch_window_bytes;
   if (fetch.has_summary()) {
     if (auto result = check_summary(fetch.summary()); !result) {
       return result;
     }
     sender.emplace(LogView(copy.entries), copy.header.digest, fetch.summary());
+    window_bytes = kInitialFetchWindowBytes;
   } else if (!sender) {
     return tl::unexpected<std::string>("a fetch continues no transfer");
   }
-  for (std::size_t byte_count = 0; sender && byte_count < kTransferWindowBytes;) {
+  for (std::size_t byte_count = 0; sender && byte_count < window_bytes;) {
     wire::ReplicaFrame frame;
     frame.set_request_number(request.connection.request_count);
     *frame.mutable_state() = sender->take_chunk(copy.header, LogView(copy.entries));
@@ -224,6 +230,7 @@ Decoded<void> ReplicaHost::handle_fetch(const Request& request, const wire::LogF
       sender.reset();
     }
   }
+  window_bytes = std::min(2 * window_bytes, kTransferWindowBytes);
   return {};
 }
 

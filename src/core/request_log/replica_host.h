@@ -27,8 +27,8 @@ class ReplicaHost {
   struct HostedCopy {
     CopyStorage storage;
     LogCopy copy;
-    // Whether this process has received the owner's state under the owner's current replica set. It is never
-    // stored, because no router can tell that its disk is old.
+    // Whether this process has received the owner's state and the owner has not left that state's
+    // replica set since. It is never stored, because no router can tell that its disk is old.
     bool is_caught_up = false;
     std::string reported_refusal;
   };
@@ -45,6 +45,7 @@ class ReplicaHost {
     bool has_state = false;
     StateReceiver receiver;
     std::optional<StateSender> sender;
+    std::size_t fetch_window_bytes = 0;
     // Each waits until the state that it describes is durable.
     std::deque<DeferredResponse> deferred_responses;
   };

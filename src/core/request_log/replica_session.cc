@@ -130,6 +130,7 @@ Decoded<void> ReplicaSession::handle_summary(std::uint64_t request_number, const
 }
 
 Decoded<void> ReplicaSession::handle_fetched_chunk(const wire::LogChunk& chunk, const LogCopy& own_copy) {
+  ++fetched_chunk_count_;
   auto state = connection_->receiver.add_chunk(chunk, own_copy, connection_->protocol_version);
   if (!state || !*state) {
     return state.map([](const auto& /*incomplete_state*/) {});
@@ -174,9 +175,7 @@ void ReplicaSession::run_timers() {
     if (is_refused()) {
       send_hello(connection_->hello);
     } else {
-      wire::OwnerFrame frame;
-      frame.mutable_probe();
-      send_request(frame.SerializeAsString());
+      send_probe();
     }
   } else if (is_due || connection_->backlog_bytes > kMaxAppendBacklogBytes) {
     context_->raise_alarm(
@@ -205,6 +204,23 @@ void ReplicaSession::send_hello(const wire::LogHello& hello) {
   connection_->hello_number = send_request(frame.SerializeAsString());
   connection_->status.reset();
   cancel_transfers();
+}
+
+void ReplicaSession::revoke_other_replica_set(const std::vector<std::string>& replicas) {
+  const ReplicaStatus* status = find_status();
+  if (status != nullptr && ((status->is_caught_up && status->header.replicas != replicas) ||
+                            connection_->completed_count < connection_->last_state_chunk_number)) {
+    wire::LogHello hello = connection_->hello;
+    hello.mutable_replicas()->Assign(replicas.begin(), replicas.end());
+    hello.set_keeps_caught_up(false);
+    send_hello(hello);
+  }
+}
+
+void ReplicaSession::send_probe() {
+  wire::OwnerFrame frame;
+  frame.mutable_probe();
+  connection_->probe_number = send_request(frame.SerializeAsString());
 }
 
 void ReplicaSession::send_promise_once(std::uint64_t epoch) {

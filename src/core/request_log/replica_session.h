@@ -22,8 +22,8 @@ inline constexpr Duration kProbeInterval = std::chrono::seconds(5);
 inline constexpr std::size_t kMaxAppendBacklogBytes = std::size_t{32} << 20U;
 
 struct ReplicaStatus {
-  LogHeader header;  // Appends advance only its index.
-  bool is_caught_up = false;
+  LogHeader header;           // Appends advance only its index.
+  bool is_caught_up = false;  // Under `header.replicas`.
   bool is_storage_failing = false;
 };
 
@@ -41,6 +41,9 @@ class ReplicaSession {
 
   // These require is_connected().
   void send_hello(const wire::LogHello& hello);
+  // If the replica may be caught up under another set than `replicas`, sends a hello that ends this.
+  void revoke_other_replica_set(const std::vector<std::string>& replicas);
+  void send_probe();
   void send_promise_once(std::uint64_t epoch);
   void begin_fetch(const LogCopy& own_copy);
   // Begins or continues the transfer of a state under `header.position.epoch`, as far as the window allows.
@@ -51,6 +54,7 @@ class ReplicaSession {
   void send_appends(std::uint64_t epoch, std::span<const LogUpdate> updates,
                     std::span<const std::string> frames);
   void cancel_transfers();
+  void reset_fetched_chunk_count() { fetched_chunk_count_ = 0; }
   std::optional<ReceivedState> take_fetched_state();
 
   [[nodiscard]] const std::string& get_name() const { return id_.replica; }
@@ -60,10 +64,20 @@ class ReplicaSession {
   [[nodiscard]] bool is_refused() const { return connection_ && !connection_->refusal.empty(); }
   // Returns why the replica cannot acknowledge a write, or an empty string.
   [[nodiscard]] std::string describe_failure() const;
+  [[nodiscard]] bool has_unanswered_probe() const {
+    return connection_ && connection_->completed_count < connection_->probe_number;
+  }
+  [[nodiscard]] bool has_sent_promise(std::uint64_t epoch) const {
+    return connection_ && connection_->sent_promise_epoch == epoch;
+  }
   [[nodiscard]] bool has_sent_state(std::uint64_t epoch) const;
   // Returns the index up to which the replica has synced the state and the appends sent under `epoch`.
   [[nodiscard]] std::optional<std::uint64_t> find_synced_index(std::uint64_t epoch) const;
   [[nodiscard]] bool is_fetching() const { return connection_ && connection_->fetch_number != 0; }
+  // Returns how many chunks have arrived since reset_fetched_chunk_count(), or 0 unless is_fetching().
+  [[nodiscard]] std::size_t get_fetched_chunk_count() const {
+    return is_fetching() ? fetched_chunk_count_ : 0;
+  }
   // Returns the age of the oldest outstanding request, or 0.
   [[nodiscard]] Duration get_lag() const;
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -90,6 +104,7 @@ class ReplicaSession {
     TimePoint last_response_time;
     wire::LogHello hello;
     std::uint64_t hello_number = 0;
+    std::uint64_t probe_number = 0;
     std::uint32_t protocol_version = 0;
     std::string refusal;
     std::optional<ReplicaStatus> status;
@@ -116,6 +131,7 @@ class ReplicaSession {
   SessionId id_;
   Duration response_timeout_ = kInitialResponseTimeout;
   std::optional<Connection> connection_;
+  std::size_t fetched_chunk_count_ = 0;
   // For the alarms and the status only.
   LogPosition acknowledged_position_;
   std::string reported_failure_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace pomona {
 namespace {
@@ -75,6 +76,37 @@ std::optional<std::string> find_foreign_own_copy(const ReadCopies& copies) {
       copies.own.network_id);
 }
 
+bool is_stored_on_majority(const ReadCopies& copies, const LogHeader& header) {
+  const auto count = std::ranges::count_if(
+      copies.replicas, [&](const auto& copy) { return copy.second.position.epoch == header.position.epoch; });
+  return std::cmp_greater_equal(count, get_majority_count(header.replicas.size()));
+}
+
+// An interrupted start can leave another origin_epoch on a minority. But once a majority has stored one, as
+// it has that of the own copy, every later state inherits it.
+std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const LogHeader& selected) {
+  if (!selected.network_id.empty()) {
+    return std::nullopt;
+  }
+  const bool is_own_epoch_ahead = std::ranges::all_of(copies.replicas, [&](const auto& copy) {
+    return copy.second.position.epoch < copies.own.position.epoch;
+  });
+  const std::vector<NamedHeader> headers = list_headers(copies);
+  const auto source = std::ranges::find_if(
+      headers, [&](const NamedHeader& copy) { return is_same_state(*copy.header, selected); });
+  for (const auto& [description, header] : headers) {
+    const bool is_own = header == &copies.own;
+    const bool is_other_log = header->origin_epoch != 0 ? header->origin_epoch != selected.origin_epoch
+                                                        : !is_own && is_own_epoch_ahead;
+    if (header->has_state() && is_other_log && (is_own || is_stored_on_majority(copies, *header))) {
+      return fmt::format(
+          "{} does not continue the log of {}, so one of the two data directories is that of another network",
+          source != headers.end() ? source->description : "the fetched state", description);
+    }
+  }
+  return std::nullopt;
+}
+
 // A committed entry is on the own disk and on a majority of the replica set of its state.
 std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogHeader& selected,
                                             const std::vector<std::string>& replicas) {
@@ -88,7 +120,10 @@ std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogH
   }
   // A first start that was interrupted leaves a state without appends on a minority.
   const bool may_be_first_state = removed.empty() && selected.position.index == 0;
-  if (selected.replicas.empty() || may_be_first_state ||
+  // The owner held every committed entry when it accepted the removal.
+  const bool is_removal_accepted = copies.own.has_state() && copies.own.replicas == selected.replicas &&
+                                   !replicas.empty() && copies.own.accepted_replicas == replicas;
+  if (selected.replicas.empty() || may_be_first_state || is_removal_accepted ||
       removed.size() + empty.size() < get_majority_count(selected.replicas.size())) {
     return std::nullopt;
   }
@@ -154,6 +189,9 @@ std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const Lo
     return risk;
   }
   if (auto risk = find_content_conflict(copies, selected)) {
+    return risk;
+  }
+  if (auto risk = find_origin_conflict(copies, selected)) {
     return risk;
   }
   return find_lost_quorum(copies, selected, replicas);

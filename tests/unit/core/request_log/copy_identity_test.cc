@@ -47,6 +47,7 @@ class CopyIdentityTest : public RequestLogTest {
       header.clear_digest();
       header.clear_network_id();
       header.clear_holder();
+      header.clear_origin_epoch();
     });
   }
 
@@ -131,6 +132,37 @@ TEST_F(CopyIdentityTest, ForeignCopyOverwritesNothingWhenOnlyOneNetworkHasAnId) 
     restart_all(network_id);
     expect_intact_copies();
   }
+}
+
+TEST_F(CopyIdentityTest, ForeignOwnCopyOverwritesNothingWhenNoNetworkHasAnId) {
+  const StoredState own_disk = std::exchange(get_node(kOwner).disk, make_staging_disk(""));
+  restart_all("");
+  EXPECT_THAT(get_write_error(), HasSubstr("the own copy does not continue the log of the copy on a"));
+
+  // Earlier releases stored no origin_epoch.
+  for (const std::string& name : copy_holders) {
+    edit_header(name, [](wire::LogHeader& header) { header.clear_origin_epoch(); });
+  }
+  restart_all("");
+  EXPECT_THAT(get_write_error(), HasSubstr("the own copy does not continue the log of the copy on a"));
+
+  get_node(kOwner).disk = own_disk;
+  restart_all("");
+  expect_intact_copies();
+}
+
+TEST_F(CopyIdentityTest, ForeignCopyOnAReplicaOverwritesNothingWhenNoNetworkHasAnId) {
+  const StoredState replica_disk = get_node("a").disk;
+  restart_node_on_disk("a", make_staging_disk(""));
+  run_until_idle();
+  EXPECT_EQ(get_write_error(), "");
+  EXPECT_THAT(get_owner_status().replicas[0].failure, HasSubstr("another network"));
+
+  restart_all("");
+  EXPECT_THAT(get_write_error(), HasSubstr("the copy on a does not continue the log of the own copy"));
+  restart_node_on_disk("a", replica_disk);
+  run_until_idle();
+  expect_intact_copies();
 }
 
 TEST_F(CopyIdentityTest, ReplicaOfAnotherNetworkRefusesUntilItIsCorrected) {

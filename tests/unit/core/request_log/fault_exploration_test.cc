@@ -49,9 +49,7 @@ class FaultExploration {
     }
     cluster_.run_until_idle();
     if (!cluster_.get_owner().is_ready() && count_empty_disks() > max_lost_disk_count_) {
-      cluster_.get_owner().recover_accepting_data_loss();
-      cluster_.finish_slice(kOwner);
-      cluster_.run_until_idle();
+      cluster_.recover_owner();
     }
     check_owner();
     ASSERT_FALSE(cluster_.get_owner().find_write_error()) << cluster_.get_owner().find_write_error()->message;

@@ -52,6 +52,7 @@ void LogCluster::start_node(const std::string& name) {
   LogNode& node = get_node(name);
   node.context = std::make_unique<Context>();
   node.context->now = {now_, node.wall_time};
+  node.context->random.seed(++start_count_);
   node.log = std::make_unique<RequestLog>(*node.context, make_settings(name), node.disk);
   finish_slice(name);
 }
@@ -208,6 +209,16 @@ void LogCluster::run_until_idle() {
     if (!has_progress) {
       return;
     }
+  }
+}
+
+void LogCluster::recover_owner() {
+  get_owner().recover_accepting_data_loss();
+  finish_slice(kOwner);
+  run_until_idle();
+  for (int second = 0; second < 4 && !get_owner().is_ready(); ++second) {
+    advance_time(std::chrono::seconds(1));
+    run_until_idle();
   }
 }
 

@@ -69,6 +69,8 @@ class LogCluster {
   void advance_time(Duration duration);
   void run_until_idle();
 
+  // Forces a recovery, and waits for as long as the owner waits for its unreachable replicas.
+  void recover_owner();
   std::uint64_t append_entry(const std::string& key, std::optional<std::string> value);
   // Changes the configuration, and also the running owner's replica set unless that refuses.
   std::optional<CommandError> reconfigure_owner(const Names& replicas);
@@ -79,6 +81,7 @@ class LogCluster {
   std::map<std::string, LogConnection> connections_;  // By replica.
   Names replicas_;
   TimePoint now_;
+  std::uint64_t start_count_ = 0;
 };
 
 }  // namespace pomona

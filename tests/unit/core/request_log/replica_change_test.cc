@@ -1,3 +1,4 @@
+#include "core/request_log/replica_session.h"
 #include "request_log_fixture.h"
 
 namespace pomona {
@@ -131,13 +132,91 @@ TEST_F(LastCopyTest, EmptyDiskInItsPlaceBlocksTheStart) {
 TEST_F(RequestLogTest, NewReplicaSetWaitsForEveryMember) {
   get_node("b").is_paused = true;
   EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
-  append_entry("t1", "value");
-  run_until_idle();
-  expect_committed_keys({});
+  commit_entry("t1");
+  EXPECT_EQ(load_stored_copy("c").entries.size(), 1U);
+  EXPECT_FALSE(load_stored_copy("d").header.has_state());
 
   get_node("b").is_paused = false;
   run_until_idle();
+  EXPECT_EQ(load_stored_copy("d").entries.size(), 1U);
+}
+
+TEST_F(RequestLogTest, OldReplicaSetServesAgainIfAMemberHangsDuringTheSwitch) {
+  ASSERT_FALSE(reconfigure_owner({"a", "b", "d"}));
+  exchange_hello("d");
+  deliver_to_replica("b");  // The probe.
+  get_node("b").is_paused = true;
+  run_until_idle();
+  append_entry("t1", "value");
+  advance_time(kInitialResponseTimeout);
+  run_until_idle();
   expect_committed_keys({"t1"});
+  EXPECT_FALSE(load_stored_copy("d").header.has_state());
+
+  get_node("b").is_paused = false;
+  run_until_idle();
+  EXPECT_EQ(load_stored_copy(kOwner).header.replicas, get_replicas());
+  EXPECT_EQ(get_owner().get_replica_names(), get_replicas());
+}
+
+TEST_F(RequestLogTest, PendingChangeStaysPendingAcrossARestart) {
+  commit_entry("t1");
+  stop_node("d");
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  for (const StoredState& disk : {get_node(kOwner).disk, StoredState()}) {
+    restart_node_on_disk(kOwner, disk);
+    run_until_idle();
+    ASSERT_EQ(get_write_error(), "");
+    EXPECT_EQ(get_owner().get_replica_names(), get_replicas());
+    commit_entry("t2");
+  }
+  restart_and_settle("d");
+  EXPECT_EQ(load_stored_copy("d").entries.size(), 2U);
+}
+
+TEST_F(RequestLogTest, SecondChangeCannotAddARemovalToThatOfAWorkingReplica) {
+  stop_node("d");
+  EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
+  stop_node("c");
+  EXPECT_THAT(change_replicas({"a", "d", "e"}), HasSubstr("with the pending change it removes b, c"));
+}
+
+TEST_F(RequestLogTest, AcceptedRemovalOfTwoDeadReplicasSurvivesARestart) {
+  commit_entry("t1");
+  for (const char* name : {"b", "c", "e"}) {
+    stop_node(name);
+  }
+  EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
+  EXPECT_EQ(change_replicas({"a", "d", "e"}), "");
+  restart_and_settle(kOwner);
+  restart_and_settle("e");
+  expect_committed_keys({"t1"});
+  EXPECT_THAT(load_stored_copy(kOwner).header.accepted_replicas, testing::IsEmpty());
+}
+
+TEST_F(RequestLogTest, MissingReplicasArePutBackOneAtATime) {
+  commit_entry("t1");
+  edit_configuration({"a", "d", "e"});
+  restart_and_settle(kOwner);
+  EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, RemovedReplicasTellAnOldProcessOfItsSuccessor) {
+  LogNode other_process;
+  swap_owner_process(other_process);
+  restart_and_settle(kOwner);
+  commit_entry("t1");
+  EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
+  EXPECT_EQ(change_replicas({"a", "d", "e"}), "");
+  deliver_replica_set_notice("b");
+  deliver_replica_set_notice("c");
+  stop_node("a");
+
+  swap_owner_process(other_process);
+  run_until_idle();
+  EXPECT_THAT(get_write_error(), HasSubstr("is superseded"));
+  EXPECT_FALSE(load_stored_copy("b").header.has_state());
 }
 
 TEST_F(RequestLogTest, TwoDeadReplicasAreReplacedInTurn) {

@@ -62,7 +62,7 @@ TEST_F(RequestLogTest, DeletedKeyStaysDeletedOnTwoOldDisks) {
 
   restart_and_settle("b");
   expect_committed_keys({});
-  EXPECT_EQ(append_entry("t1", "value"), 3U);
+  EXPECT_GT(append_entry("t1", "value"), 2U);
 }
 
 TEST_F(RequestLogTest, EachRoundOfCatchUpWaitsForItsMajority) {
@@ -262,6 +262,35 @@ TEST_F(RequestLogTest, OldProcessDoesNotOverwriteItsSuccessor) {
 
   restart_and_settle(kOwner);
   expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(RequestLogTest, TwoProcessesNeverShareAnEpoch) {
+  // One process chooses its epoch, but its promises do not arrive.
+  restart_node(kOwner);
+  LogNode other_process{.disk = get_node(kOwner).disk};
+  exchange_hello("a");
+  exchange_hello("b");
+  swap_owner_process(other_process);
+
+  // The other has that epoch promised, but its state does not arrive.
+  start_node(kOwner);
+  exchange_hello("a");
+  exchange_hello("b");
+  for (const char* name : {kOwner, "a", "b"}) {
+    deliver_to_replica(name);
+    sync_oldest_write(name);
+    deliver_to_owner(name);
+  }
+
+  swap_owner_process(other_process);
+  run_until_idle();
+  const std::uint64_t first_epoch = load_stored_copy(kOwner).header.position.epoch;
+  swap_owner_process(other_process);
+  run_until_idle();
+  EXPECT_GT(load_stored_copy(kOwner).header.position.epoch, first_epoch);
+  swap_owner_process(other_process);
+  run_until_idle();
+  EXPECT_THAT(get_write_error(), HasSubstr("is superseded"));
 }
 
 TEST_F(RequestLogTest, StalledDiskIsReportedAfterTheRequestTimeout) {

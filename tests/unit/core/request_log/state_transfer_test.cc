@@ -79,6 +79,35 @@ TEST_F(StateTransferTest, OwnerFetchesOneWindowAtATime) {
   EXPECT_TRUE(load_stored_copy("a").entries == get_owner().get_entries());
 }
 
+TEST_F(StateTransferTest, SlowSourceGivesWayToAnEqualCopy) {
+  const LogEntries expected_entries = get_owner().get_entries();
+  restart_node_on_disk(kOwner, {});
+  exchange_hello("a");
+  ASSERT_TRUE(deliver_to_replica("a"));
+  EXPECT_LT(count_bytes(get_connection("a").frames_to_owner), 20'000U);
+  get_node("a").is_paused = true;
+  run_until_idle();
+  advance_time(std::chrono::milliseconds(500));
+  run_until_idle();
+  EXPECT_EQ(get_write_error(), "");
+  EXPECT_TRUE(get_owner().get_entries() == expected_entries);
+
+  get_node("a").is_paused = false;
+  run_until_idle();
+  EXPECT_THAT(list_alarm_codes(kOwner), testing::ElementsAre("log_copy_repaired"));
+}
+
+TEST_F(StateTransferTest, SlowSourceGivesWayToANewerCopyAtOnce) {
+  stop_node("a");
+  commit_entry("newer");
+  start_node("a");
+  restart_node_on_disk(kOwner, {});
+  exchange_hello("a");
+  get_node("a").is_paused = true;
+  run_until_idle();
+  EXPECT_EQ(get_write_error(), "");
+}
+
 TEST_F(StateTransferTest, SlowTransferCompletesWhileTheLogChanges) {
   stop_node("b");
   stop_node("c");

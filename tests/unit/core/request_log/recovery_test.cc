@@ -1,0 +1,85 @@
+// What a forced recovery keeps, also after errors of the wall clock.
+#include <set>
+
+#include "request_log_fixture.h"
+
+namespace pomona {
+namespace {
+
+class RecoveryTest : public RequestLogTest {
+ protected:
+  void stop_replicas() {
+    for (const std::string& replica : get_replicas()) {
+      stop_node(replica);
+    }
+  }
+
+  // Leaves the owner on an empty disk, 3 s into a recovery without any replica.
+  void begin_recovery() {
+    commit_entry("t1");
+    stop_replicas();
+    restart_node_on_disk(kOwner, {});
+    get_owner().recover_accepting_data_loss();
+    finish_slice(kOwner);
+    advance_time(std::chrono::seconds(3));
+    run_until_idle();
+  }
+
+  void commit_with_clock_ahead(const std::string& key) {
+    get_node(kOwner).wall_time = UnixTime(std::chrono::hours(24));
+    restart_and_settle(kOwner);
+    commit_entry(key);
+    get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+  }
+};
+
+TEST_F(RecoveryTest, WaitsForAReplicaThatIsStillBeingDialed) {
+  begin_recovery();
+  start_node("c");
+  recover_owner();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RecoveryTest, WaitsAgainAfterABrokenFetch) {
+  begin_recovery();
+  start_node("c");
+  exchange_hello("c");
+  advance_time(std::chrono::seconds(1));
+  drop_connection("c");
+  recover_owner();
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RecoveryTest, OutranksAnEpochFromAClockThatWasAhead) {
+  commit_with_clock_ahead("abandoned");
+  stop_replicas();
+  for (const char* name : {kOwner, "a", "b"}) {
+    restart_node_on_disk(name, {});
+  }
+  recover_owner();
+  commit_entry("added");
+  restart_and_settle("c");
+  EXPECT_EQ(get_write_error(), "");
+  restart_and_settle(kOwner);
+  expect_committed_keys({"added"});
+}
+
+TEST_F(RecoveryTest, ReusesNoIndexFromAClockThatWasAhead) {
+  commit_with_clock_ahead("t1");
+  const StoredState snapshot = get_node(kOwner).disk;
+  std::set<std::uint64_t> indexes;
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    commit_entry("t1");
+    EXPECT_TRUE(indexes.insert(get_owner().get_commit_index()).second);
+    stop_replicas();
+    get_node(kOwner).wall_time += std::chrono::minutes(1);
+    restart_node_on_disk(kOwner, snapshot);
+    recover_owner();
+    for (const std::string& replica : get_replicas()) {
+      restart_and_settle(replica);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pomona
