@@ -1,11 +1,12 @@
 """Tunnel commands beside other clients, and with lost responses."""
+import itertools
 import json
 import subprocess
 
 import pytest
 
 from api_proxy import serve_api_proxies
-from lab_harness import POMONA, make_link, make_topology, run_pomona
+from lab_harness import POMONA, make_link, make_topology, run_pomona, wait_until
 from test_import_export import list_tunnels, write_table
 
 ADD_BOTH = ("tunnel", "add", "r0/video", "--to", "r1", "--bandwidth", "5G", "--max-hops", 1,
@@ -58,6 +59,17 @@ def test_a_failed_write_of_the_output_fails_the_command(ring):
             result = subprocess.run([POMONA, "--lab", ring.directory, *arguments], stdout=full_disk,
                                     stderr=subprocess.PIPE, text=True, timeout=60)
             assert result.returncode == 1 and "standard output" in result.stderr
+
+
+def test_following_events_ends_when_the_output_fails(ring):
+    bandwidths = itertools.count(1)
+    command = [POMONA, "--lab", ring.directory, "events", "--follow"]
+    with open("/dev/full", "w") as full_disk, subprocess.Popen(command, stdout=full_disk) as follower:
+        try:
+            assert wait_until(lambda: ring.add_tunnel("r0", "t", "r1", next(bandwidths)) and follower.poll())
+        finally:
+            follower.kill()
+    assert follower.returncode == 1
 
 
 def test_bidirectional_add_keeps_what_a_concurrent_repeat_acknowledged(ring):

@@ -98,6 +98,8 @@ ExitStatus Application::run_selected_command() {
     return handler->second();
   } catch (const std::system_error& error) {
     throw CliError(ExitStatus::kFailed, error.what());
+  } catch (const std::bad_alloc&) {
+    throw CliError(ExitStatus::kFailed, "out of memory");
   }
 }
 

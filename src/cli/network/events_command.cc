@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <deque>
+#include <iostream>
 
 #include "cli/common/router_query.h"
 #include "cli/network/network_commands.h"
@@ -147,14 +148,14 @@ class EventFollower {
   bool has_answered_ = false;
 };
 
-// Runs until it is interrupted, or until it has failed for every router.
+// Runs until it is interrupted, its output fails, or it has failed for every router.
 ExitStatus follow_events(Application& application, const EventOptions& options) {
   std::deque<EventFollower> followers;
   for (const std::string& router : select_routers(application, options.router)) {
     followers.emplace_back(application, router, make_query(options, UINT64_MAX)).open_stream({});
   }
   application.get_client().run_until(
-      [&] { return std::ranges::all_of(followers, &EventFollower::has_failed); });
+      [&] { return std::cout.fail() || std::ranges::all_of(followers, &EventFollower::has_failed); });
   return ExitStatus::kFailed;
 }
 

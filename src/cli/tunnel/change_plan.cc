@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "formats/topology_import/names.h"
+
 namespace pomona {
 namespace {
 
@@ -238,6 +240,12 @@ class ChangePlanner {
 tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,
                                                    const NetworkState& network,
                                                    const ChangeOptions& options) {
+  for (const auto& [label, name] : table.router_names) {
+    if (const std::string namesake = add_name_suffix(name, 2); network.names.routers.contains(namesake)) {
+      return tl::unexpected(fmt::format("\"{:.80}\" may be the router {} or {}; write the router's name",
+                                        label, name, namesake));
+    }
+  }
   return ChangePlanner(table, network, options).make_plan();
 }
 

@@ -1,1 +1,1 @@
-pomona_add_module(csv_table DEPENDS tl::expected PRIVATE_DEPENDS absl::strings Boost::headers fmt::fmt ${CSV_LIBRARY})
+pomona_add_module(csv_table DEPENDS tl::expected PRIVATE_DEPENDS absl::strings Boost::headers fmt::fmt ICU::uc ${CSV_LIBRARY})

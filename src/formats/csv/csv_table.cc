@@ -7,7 +7,7 @@
 
 #include <algorithm>
 #include <boost/locale/encoding_utf.hpp>
-#include <numeric>
+#include <map>
 #include <optional>
 
 #include "formats/csv/csv_records.h"
@@ -19,30 +19,8 @@ using Status = tl::expected<void, std::string>;
 
 constexpr std::size_t kMaxTitleRows = 100;
 
-bool is_column_name(const CsvColumn& column, std::string_view field) {
-  std::vector<std::string> names = split_csv_list(column.aliases);
-  names.emplace_back(column.name);
-  return std::ranges::count(names, normalize_column_name(field), normalize_column_name) > 0;
-}
-
-// Returns the Levenshtein distance.
-std::size_t compute_edit_distance(std::string_view first, std::string_view second) {
-  std::vector<std::size_t> row(second.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char character : first) {
-    std::size_t diagonal = row[0]++;
-    for (std::size_t index = 1; index < row.size(); ++index) {
-      const std::size_t substitution = diagonal + (character == second[index - 1] ? 0 : 1);
-      diagonal = std::exchange(row[index], std::min({substitution, row[index] + 1, row[index - 1] + 1}));
-    }
-  }
-  return row.back();
-}
-
-// Returns whether `field` differs from the name of `column` in at most a quarter of its characters.
-bool is_similar_name(const CsvColumn& column, std::string_view field) {
-  const std::string name = normalize_column_name(column.name);
-  return compute_edit_distance(normalize_column_name(field), name) <= name.size() / 4;
+bool is_word(const std::string& field) {
+  return field.size() > 1;
 }
 
 // Returns whether `cell` starts like a formula, after any apostrophes.
@@ -88,6 +66,9 @@ class TableBuilder {
       if (column.is_required) {
         missing_columns_.push_back(column.name);
       }
+      for (const std::string& name : list_column_names(column)) {
+        columns_by_name_.emplace(normalize_column_name(name), &column);
+      }
     }
   }
 
@@ -101,7 +82,7 @@ class TableBuilder {
     if (row_number > (has_header() ? kMaxCsvRows : kMaxTitleRows)) {
       return tl::unexpected(fmt::format("the table exceeds the limit of {} rows", kMaxCsvRows));
     }
-    if (fields.empty() || fields == header_) {
+    if (fields.empty() || (fields == header_ && std::ranges::any_of(fields, is_word))) {
       return {};
     }
     return has_header() ? add_row(row_number, fields) : consider_header(row_number, fields);
@@ -115,20 +96,30 @@ class TableBuilder {
   CsvTable take_table() { return std::move(table_); }
 
  private:
-  // Routers named A and B match the columns a and b. Such a row has numbers, or the real header above it.
+  [[nodiscard]] const CsvColumn* find_column(const std::string& field) const {
+    const auto column = columns_by_name_.find(normalize_column_name(field));
+    return column == columns_by_name_.end() ? nullptr : column->second;
+  }
+
+  // Routers named A and B match the columns a and b. Such a row names no other column, and has numbers, or
+  // the real header above it.
   [[nodiscard]] bool is_data_row(const std::vector<std::string>& fields) const {
     const auto is_letter = [](const std::string& field) { return field.size() == 1; };
     const auto is_number = [](const std::string& field) {
       return !field.empty() && absl::ascii_isdigit(field[0]);
     };
-    return std::ranges::count_if(fields, is_letter) > 1 &&
+    const auto is_certain_title = [&](const std::string& field) {
+      const CsvColumn* column = find_column(field);
+      return column != nullptr && (is_word(field) || column->is_user_title);
+    };
+    return std::ranges::count_if(fields, is_letter) > 1 && std::ranges::none_of(fields, is_certain_title) &&
            (widest_title_.cells.size() >= fields.size() || std::ranges::any_of(fields, is_number));
   }
 
   Status consider_header(std::size_t row_number, const std::vector<std::string>& fields) {
     std::vector<std::string_view> missing;
     for (const CsvColumn& column : columns_) {
-      const auto is_match = [&](const std::string& field) { return is_column_name(column, field); };
+      const auto is_match = [&](const std::string& field) { return find_column(field) == &column; };
       if (column.is_required && std::ranges::none_of(fields, is_match)) {
         missing.push_back(column.name);
       }
@@ -142,7 +133,9 @@ class TableBuilder {
     if (fields.size() > widest_title_.cells.size()) {
       widest_title_ = {row_number, fields};
     }
-    table_.skipped_rows.push_back({{row_number, fields}, format_excerpt(fields)});
+    if (std::ssize(fields) - std::ranges::count(fields, "") > 1) {
+      table_.skipped_rows.push_back({{row_number, fields}, format_excerpt(fields)});
+    }
     return {};
   }
 
@@ -150,11 +143,10 @@ class TableBuilder {
     header_ = fields;
     field_indices_.resize(columns_.size());
     for (std::size_t field = 0; field < fields.size(); ++field) {
-      const auto column = std::ranges::find_if(
-          columns_, [&](const CsvColumn& candidate) { return is_column_name(candidate, fields[field]); });
-      if (column == columns_.end()) {
+      const CsvColumn* column = find_column(fields[field]);
+      if (column == nullptr) {
         table_.ignored_columns.push_back(fields[field]);
-      } else if (std::exchange(field_indices_[column - columns_.begin()], field)) {
+      } else if (std::exchange(field_indices_[column - columns_.data()], field)) {
         return tl::unexpected(fmt::format("the header has the column {} twice", column->name));
       }
     }
@@ -179,15 +171,29 @@ class TableBuilder {
     return cells;
   }
 
+  // Returns the names and aliases of missing columns that `field` resembles most.
+  [[nodiscard]] std::vector<std::string> list_similar_names(const std::string& field) const {
+    std::map<std::size_t, std::vector<std::string>> names_by_distance;
+    for (std::size_t index = 0; index < columns_.size(); ++index) {
+      for (const std::string& name : list_column_names(columns_[index])) {
+        // Aliases need a closer match, since many are common words.
+        const auto distance = find_misspelling_distance(field, name, name == columns_[index].name ? 4 : 7);
+        if (distance && !field_indices_[index]) {
+          names_by_distance[*distance].push_back(name);
+        }
+      }
+    }
+    return names_by_distance.empty() ? std::vector<std::string>() : names_by_distance.begin()->second;
+  }
+
   // Skipping a misspelled column would replace its values, such as a constraint, with the default.
   [[nodiscard]] Status check_ignored_columns() const {
-    for (std::size_t index = 0; index < columns_.size(); ++index) {
-      for (const std::string& field : table_.ignored_columns) {
-        if (!field_indices_[index] && is_similar_name(columns_[index], field)) {
-          return tl::unexpected(fmt::format(
-              "the column \"{:.80}\" resembles {}; give it that name, or an unrelated one to skip it", field,
-              columns_[index].name));
-        }
+    for (const std::string& field : table_.ignored_columns) {
+      if (const std::vector<std::string> names = list_similar_names(field); !names.empty()) {
+        return tl::unexpected(
+            fmt::format("the column \"{:.80}\" resembles {}; give it that name if it has that meaning and "
+                        "unit, or an unrelated one to skip it",
+                        field, fmt::join(names, " or ")));
       }
     }
     return {};
@@ -216,6 +222,7 @@ class TableBuilder {
   }
 
   std::span<const CsvColumn> columns_;
+  std::map<std::string, const CsvColumn*> columns_by_name_;  // By normalized name or alias.
   std::vector<std::string_view> missing_columns_;
   CsvRow widest_title_;
   std::vector<std::string> header_;
@@ -235,10 +242,10 @@ std::string format_csv_cell(const std::string& cell) {
 
 }  // namespace
 
-std::string normalize_column_name(std::string_view name) {
-  std::string normalized = absl::AsciiStrToLower(std::string(name));
-  std::erase_if(normalized, [](char character) { return !absl::ascii_isalnum(character); });
-  return normalized;
+std::vector<std::string> list_column_names(const CsvColumn& column) {
+  std::vector<std::string> names = split_csv_list(column.aliases);
+  names.emplace(names.begin(), column.name);
+  return names;
 }
 
 tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,

@@ -9,12 +9,15 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "formats/csv/column_names.h"
+
 namespace pomona {
 
 struct CsvColumn {
   std::string_view name;
-  bool is_required = false;  // The header must have the column, and each row a value in it.
-  std::string_view aliases;  // Other accepted names, separated by spaces.
+  bool is_required = false;    // The header must have the column, and each row a value in it.
+  std::string_view aliases;    // Other accepted names, separated by spaces.
+  bool is_user_title = false;  // The user has said that the file has this name.
 };
 
 struct CsvRow {
@@ -23,7 +26,7 @@ struct CsvRow {
   std::vector<std::string> cells;
 };
 
-// A row above the header. Its `cells` are those that it would have below the header.
+// A row of several cells above the header. Its `cells` are those that it would have below the header.
 struct SkippedCsvRow : CsvRow {
   std::string excerpt;  // The start of the whole row, in quotes.
 };
@@ -44,8 +47,8 @@ inline constexpr std::size_t kMaxCsvColumns = 16'384;
 // Starts the error for a text in which no row is a header.
 inline constexpr std::string_view kNoHeaderError = "found no header row";
 
-// Returns the letters and digits of `name`, in lower case.
-std::string normalize_column_name(std::string_view name);
+// Returns the name of `column`, and then its aliases.
+std::vector<std::string> list_column_names(const CsvColumn& column);
 
 // The header is the first row that names every required column, unless it looks like data. An unknown column
 // whose name resembles that of a missing one is an error. An error names the row.

@@ -45,6 +45,14 @@ tl::expected<Host, std::string> parse_host(const std::vector<std::string>& cells
 }
 
 tl::expected<HostTable, std::string> convert_table(const CsvTable& table) {
+  for (const SkippedCsvRow& row : table.skipped_rows) {
+    if (parse_host(row.cells)) {
+      return tl::unexpected(
+          fmt::format("row {}: {} reads as a host, but is above the header; move the header to the top, or "
+                      "remove the row",
+                      row.number, row.excerpt));
+    }
+  }
   std::vector<Host> hosts;
   std::set<std::string> names;
   std::set<std::string> addresses;

@@ -21,9 +21,20 @@ void fill_missing_values(LinkValues& values, const LinkValues& other) {
   }
 }
 
-void merge_reverse_edge(SourceLink& link, SourceLink reverse) {
-  fill_missing_values(reverse.values, link.values);
-  fill_missing_values(link.values, reverse.values);
+void merge_reverse_edge(SourceLink& link, SourceLink reverse, Assumptions& assumptions) {
+  for (const auto& [edge, other] : {std::pair(&reverse, &link), std::pair(&link, &reverse)}) {
+    const LinkValues stated_values = edge->values;
+    fill_missing_values(edge->values, other->values);
+    if (edge->values != stated_values) {
+      assumptions.add_case("Directions take the values that they lack from their reverse", edge->location);
+    }
+  }
+  if (link.name.empty()) {
+    link.name = reverse.name;
+  } else if (!reverse.name.empty() && reverse.name != link.name) {
+    assumptions.add_case("Directions with different names become one link with the first name",
+                         fmt::format("{} and {}", link.location, reverse.location));
+  }
   if (reverse.values != link.values || reverse.admin_groups != link.admin_groups) {
     link.b_to_a = {reverse.values, std::move(reverse.admin_groups)};
   }
@@ -42,11 +53,10 @@ class DirectionMatcher {
     }
   }
 
-  // Pairs each unpaired edge with the first unpaired reverse edge that matches. Returns the number of pairs.
+  // Pairs each unpaired edge with the first unpaired reverse edge that matches.
   // `guesses` gets the pairs that had an alternative.
-  std::size_t pair_edges(const std::function<bool(const SourceLink&, const SourceLink&)>& is_match,
-                         Assumptions* guesses = nullptr) {
-    std::size_t pair_count = 0;
+  void pair_edges(const std::function<bool(const SourceLink&, const SourceLink&)>& is_match,
+                  Assumptions* guesses = nullptr) {
     for (std::size_t index = 0; index < edges_.size(); ++index) {
       const SourceLink& edge = edges_[index];
       std::vector<std::size_t>& siblings = unpaired_[{edge.a, edge.b}];
@@ -66,9 +76,7 @@ class DirectionMatcher {
       reverses_[*reverse] = index;
       candidates.erase(reverse);
       std::erase(siblings, index);
-      ++pair_count;
     }
-    return pair_count;
   }
 
   [[nodiscard]] std::optional<std::size_t> get_reverse(std::size_t index) const { return reverses_[index]; }
@@ -80,6 +88,20 @@ class DirectionMatcher {
 };
 
 }  // namespace
+
+tl::expected<void, std::string> check_link_counts(std::span<const SourceLink> edges,
+                                                  std::size_t edges_per_link) {
+  std::map<std::string, std::size_t> edge_counts;
+  for (const SourceLink& edge : edges) {
+    for (const std::string& router : {edge.a, edge.b}) {
+      if (++edge_counts[router] > edges_per_link * kMaxLinkCount) {
+        return tl::unexpected(
+            fmt::format("{}: {} has more than {} links", edge.location, router, kMaxLinkCount));
+      }
+    }
+  }
+  return {};
+}
 
 tl::expected<void, std::string> check_table_rows(std::span<const SourceLink> rows,
                                                  const ImportOptions& options, Assumptions& assumptions) {
@@ -93,9 +115,6 @@ tl::expected<void, std::string> check_table_rows(std::span<const SourceLink> row
                       row.location, rows[reverses.front()].location));
     }
     std::vector<std::size_t>& parallels = earlier_rows[{row.a, row.b}];
-    if (parallels.size() > kMaxLinkCount) {
-      return tl::unexpected(fmt::format("{}: {} has more than {} links", row.location, row.a, kMaxLinkCount));
-    }
     for (const std::size_t parallel : parallels) {
       const SourceLink& earlier = rows[parallel];
       const bool is_equal = row.values == earlier.values && row.srlgs == earlier.srlgs &&
@@ -119,20 +138,18 @@ tl::expected<void, std::string> check_table_rows(std::span<const SourceLink> row
 
 std::vector<SourceLink> join_directions(std::vector<SourceLink> edges, Assumptions& assumptions) {
   DirectionMatcher matcher(edges);
-  // If some directions share a name, names identify circuits. Otherwise they may be those of interfaces.
-  const bool has_circuit_names = matcher.pair_edges([](const SourceLink& edge, const SourceLink& reverse) {
+  // Different names do not separate two directions, since they may be those of interfaces.
+  matcher.pair_edges([](const SourceLink& edge, const SourceLink& reverse) {
     return !edge.name.empty() && edge.name == reverse.name;
-  }) > 0;
-  const auto may_pair = [&](const SourceLink& edge, const SourceLink& reverse) {
-    return !has_circuit_names || edge.name.empty() || reverse.name.empty();
-  };
-  matcher.pair_edges([&](const SourceLink& edge, const SourceLink& reverse) {
-    return may_pair(edge, reverse) && edge.srlgs == reverse.srlgs && edge.values == reverse.values;
   });
-  matcher.pair_edges([&](const SourceLink& edge, const SourceLink& reverse) {
-    return may_pair(edge, reverse) && !edge.srlgs.empty() && edge.srlgs == reverse.srlgs;
+  matcher.pair_edges([](const SourceLink& edge, const SourceLink& reverse) {
+    return edge.srlgs == reverse.srlgs && edge.values == reverse.values;
   });
-  matcher.pair_edges(may_pair, &assumptions);
+  matcher.pair_edges([](const SourceLink& edge, const SourceLink& reverse) {
+    return !edge.srlgs.empty() && edge.srlgs == reverse.srlgs;
+  });
+  matcher.pair_edges([](const SourceLink& /*edge*/, const SourceLink& /*reverse*/) { return true; },
+                     &assumptions);
   std::vector<SourceLink> links;
   for (std::size_t index = 0; index < edges.size(); ++index) {
     const std::optional<std::size_t> reverse = matcher.get_reverse(index);
@@ -141,7 +158,8 @@ std::vector<SourceLink> join_directions(std::vector<SourceLink> edges, Assumptio
                            edges[index].location);
       links.push_back(std::move(edges[index]));
     } else if (*reverse > index) {
-      merge_reverse_edge(links.emplace_back(std::move(edges[index])), std::move(edges[*reverse]));
+      merge_reverse_edge(links.emplace_back(std::move(edges[index])), std::move(edges[*reverse]),
+                         assumptions);
     }
   }
   return links;

@@ -5,6 +5,10 @@
 
 namespace pomona {
 
+// Fails if a router has more links than it can have.
+tl::expected<void, std::string> check_link_counts(std::span<const SourceLink> edges,
+                                                  std::size_t edges_per_link);
+
 // Fails if the rows of a table may repeat a link, and `options` does not say whether they do.
 tl::expected<void, std::string> check_table_rows(std::span<const SourceLink> rows,
                                                  const ImportOptions& options, Assumptions& assumptions);

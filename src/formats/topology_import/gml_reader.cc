@@ -50,8 +50,7 @@ class GraphBuilder {
     }
     if (std::vector<SourceElement>* elements = find_open_elements()) {
       // A key that occurs several times is a list.
-      const std::string& earlier = elements->back().get_attribute(key_);
-      elements->back().set_attribute(key_, earlier.empty() ? value : fmt::format("{}, {}", earlier, value));
+      elements->back().append_attribute(key_, value);
     } else if (is_in_graph(1) && key_ == "directed") {
       graph_.is_directed = value != "0";
     } else if (is_in_graph(1) && key_ == "label") {

@@ -29,10 +29,12 @@ class GroupResolver {
   tl::expected<void, std::string> resolve_names(std::span<SourceLink> links,
                                                 std::vector<std::string> SourceLink::* groups) {
     for (const SourceLink& link : links) {
-      for (const std::string& label : link.*groups) {
-        for (const std::string& word : split_csv_list(label)) {
-          labels_by_word_[word].insert(label);
-        }
+      labels_.insert((link.*groups).begin(), (link.*groups).end());
+    }
+    for (const std::string& label : labels_) {
+      const std::vector<std::string> words = split_csv_list(label);
+      for (const std::string& word : std::set(words.begin(), words.end())) {
+        ++label_counts_by_word_[word];
       }
     }
     for (SourceLink& link : links) {
@@ -52,8 +54,7 @@ class GroupResolver {
   // blue" unless one of its words occurs elsewhere and never alone.
   [[nodiscard]] bool is_ambiguous(const std::vector<std::string>& words) const {
     const auto is_shared_fragment = [&](const std::string& word) {
-      const std::set<std::string>& labels = labels_by_word_.at(word);
-      return labels.size() > 1 && !labels.contains(word);
+      return label_counts_by_word_.at(word) > 1 && !labels_.contains(word);
     };
     return words.size() > 1 && std::ranges::any_of(words, is_plain_word) &&
            (std::ranges::any_of(words, is_ordinal) || std::ranges::any_of(words, is_shared_fragment));
@@ -88,6 +89,9 @@ class GroupResolver {
       if (std::ranges::count(names, name) == 0) {
         names.push_back(name);
       }
+      if (names.size() > kMaxLinkGroupCount) {
+        return fmt::format("the link has more than {} {}s", kMaxLinkGroupCount, kind_);
+      }
     }
     return std::nullopt;
   }
@@ -96,7 +100,8 @@ class GroupResolver {
   const ImportOptions& options_;
   Assumptions& assumptions_;
   SpellingChecker spellings_;
-  std::map<std::string, std::set<std::string>> labels_by_word_;
+  std::set<std::string> labels_;
+  std::map<std::string, std::size_t> label_counts_by_word_;
   std::set<std::string> renamed_labels_;
 };
 

@@ -12,7 +12,8 @@ namespace {
 constexpr std::array kEndColumns{
     CsvColumn{"a", true, "source from src router_a node_a a_end device_a local_node local_router"},
     CsvColumn{"b", true,
-              "target to dest destination router_b node_b b_end z z_end device_b remote_node remote_router"}};
+              "target to dest destination router_b node_b b_end z z_end node_z router_z device_z device_b "
+              "remote_node remote_router"}};
 
 // `keys` has the attribute that each of `columns` becomes.
 struct LinkColumns {
@@ -25,7 +26,7 @@ LinkColumns choose_columns(const ColumnTitles& titles) {
   LinkColumns chosen;
   std::set<std::string> replaced_names;
   for (const auto& [key, title] : titles) {
-    chosen.columns.push_back({title, key == "a" || key == "b"});
+    chosen.columns.push_back({.name = title, .is_required = key == "a" || key == "b", .is_user_title = true});
     chosen.keys.emplace_back(key);
     replaced_names.insert({normalize_column_name(key), normalize_column_name(title)});
   }
@@ -38,6 +39,27 @@ LinkColumns choose_columns(const ColumnTitles& titles) {
     }
   }
   return chosen;
+}
+
+// A row above the header that has two ends, one of which other rows name too, is a link.
+ParsedGraph add_skipped_rows(SourceGraph graph, const CsvTable& table, std::span<const CsvColumn> columns,
+                             const std::set<std::string>& routers) {
+  for (const SkippedCsvRow& row : table.skipped_rows) {
+    bool has_both_ends = true;
+    bool has_known_end = false;
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (columns[index].is_required) {
+        has_both_ends = has_both_ends && !row.cells[index].empty();
+        has_known_end = has_known_end || routers.contains(normalize_text(row.cells[index]));
+      }
+    }
+    if (has_both_ends && has_known_end) {
+      return tl::unexpected(fmt::format("row {}: the link {} is above the header; move the header to the top",
+                                        row.number, row.excerpt));
+    }
+    graph.ignored_rows.push_back(fmt::format("row {} {}", row.number, row.excerpt));
+  }
+  return graph;
 }
 
 }  // namespace
@@ -72,10 +94,15 @@ ParsedGraph parse_link_table(std::string_view text, const ColumnTitles& titles) 
       if (const auto error = spellings.add_label(router)) {
         return tl::unexpected(fmt::format("row {}: {}", row.number, *error));
       }
+      if (is_placeholder(router)) {
+        return tl::unexpected(
+            fmt::format("row {}: the end \"{}\" is a placeholder; name its router, or remove the row",
+                        row.number, router));
+      }
       graph.nodes.emplace_back(edge.get_location()).set_attribute("id", router);
     }
   }
-  return graph;
+  return add_skipped_rows(std::move(graph), *table, columns, routers);
 }
 
 }  // namespace pomona

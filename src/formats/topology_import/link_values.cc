@@ -129,18 +129,15 @@ std::optional<double> read_described_capacity(const SourceElement& edge, const I
 }
 
 // `keys` are the names of one coordinate.
-tl::expected<std::optional<double>, std::string> read_degrees(const SourceElement& node,
-                                                              std::initializer_list<std::string_view> keys,
-                                                              double maximum, Assumptions& assumptions) {
+tl::expected<std::optional<double>, std::string> read_coordinate(const SourceElement& node,
+                                                                 std::initializer_list<std::string_view> keys,
+                                                                 Assumptions& assumptions) {
   for (const std::string_view key : keys) {
     if (const std::string& text = node.use_attribute(key);
         !text.empty() && !skip_placeholder(text, node.get_location(), assumptions)) {
-      const Number degrees = parse_decimal_number(text, '.');
-      if (!degrees || std::abs(*degrees) > maximum) {
-        return tl::unexpected(fmt::format("{}: {} is \"{:.80}\"; expected -{} to {}", node.get_location(),
-                                          key, text, maximum, maximum));
-      }
-      return *degrees;
+      return parse_decimal_number(text, '.').map_error([&](const std::string& error) {
+        return fmt::format("{}: {} {}", node.get_location(), key, error);
+      });
     }
   }
   return std::nullopt;
@@ -158,16 +155,20 @@ std::vector<CsvColumn> list_link_attributes() {
   return attributes;
 }
 
-bool skip_placeholder(const std::string& text, const std::string& location, Assumptions& assumptions) {
+bool is_placeholder(const std::string& text) {
   // "NA" is missing from the list, since it is also a group for North America.
   static const std::set<std::string> placeholders{"-",    "--",  "\u2013", "\u2014", "?",    "??",
                                                   "#n/a", "n/a", "n.a.",   "nan",    "none", "null",
                                                   "tba",  "tbc", "tbd",    "unknown"};
-  const bool is_placeholder = placeholders.contains(absl::AsciiStrToLower(text));
-  if (is_placeholder) {
+  return placeholders.contains(absl::AsciiStrToLower(text));
+}
+
+bool skip_placeholder(const std::string& text, const std::string& location, Assumptions& assumptions) {
+  const bool is_skipped = is_placeholder(text);
+  if (is_skipped) {
     assumptions.add_case(fmt::format("\"{}\" is read as a missing value", text), location);
   }
-  return is_placeholder;
+  return is_skipped;
 }
 
 tl::expected<LinkValues, std::string> read_link_values(const SourceElement& edge,
@@ -199,8 +200,8 @@ tl::expected<LinkValues, std::string> read_link_values(const SourceElement& edge
 
 tl::expected<TopologyRouter, std::string> read_router_values(const SourceElement& node,
                                                              Assumptions& assumptions) {
-  const auto latitude = read_degrees(node, {"latitude", "lat"}, 90, assumptions);
-  const auto longitude = read_degrees(node, {"longitude", "lon", "lng", "long"}, 360, assumptions);
+  const auto latitude = read_coordinate(node, {"latitude", "lat"}, assumptions);
+  const auto longitude = read_coordinate(node, {"longitude", "lon", "lng", "long"}, assumptions);
   if (!latitude || !longitude) {
     return tl::unexpected(latitude ? longitude.error() : latitude.error());
   }

@@ -28,14 +28,16 @@ inline constexpr CsvColumn kAdminGroupsAttribute{"admin_groups", false, "admin_g
 // Returns the columns of a table, which are also the attributes of an edge, without the two ends.
 std::vector<CsvColumn> list_link_attributes();
 
-// Returns whether `text` is a placeholder such as "TBD" or "N/A". If so, it adds that to `assumptions`.
+// Returns whether `text` is a placeholder such as "TBD" or "N/A".
+bool is_placeholder(const std::string& text);
+// The same, and if so it adds that to `assumptions`.
 bool skip_placeholder(const std::string& text, const std::string& location, Assumptions& assumptions);
 
 tl::expected<LinkValues, std::string> read_link_values(const SourceElement& edge,
                                                        const ImportOptions& options,
                                                        Assumptions& assumptions);
 
-// Returns the router with its site and position, and without its name.
+// Returns the router with its site and position, and without its name. The position may not be in degrees.
 tl::expected<TopologyRouter, std::string> read_router_values(const SourceElement& node,
                                                              Assumptions& assumptions);
 

@@ -107,6 +107,10 @@ std::string make_valid_name(const std::string& label) {
   return name.empty() ? std::string(kUnnamed) : name;
 }
 
+std::string add_name_suffix(std::string_view name, std::size_t number) {
+  return fmt::format("{}-{}", name.substr(0, kMaxStemLength), number);
+}
+
 std::vector<std::string> make_distinct_names(std::span<const std::string> labels) {
   std::vector<std::string> names(labels.size());
   std::set<std::string> used_names;
@@ -121,7 +125,7 @@ std::vector<std::string> make_distinct_names(std::span<const std::string> labels
       names[index] = make_valid_name(labels[index]);
       const std::string stem = names[index].substr(0, kMaxStemLength);
       while (!used_names.insert(names[index]).second) {
-        names[index] = fmt::format("{}-{}", stem, 2 + suffix_counts[stem]++);
+        names[index] = add_name_suffix(stem, 2 + suffix_counts[stem]++);
       }
     }
   }

@@ -20,6 +20,9 @@ std::optional<std::string> find_label_error(const std::string& label);
 // suffix. A valid name is returned as it is.
 std::string make_valid_name(const std::string& label);
 
+// Returns the name that make_distinct_names gives to occurrence `number` of `name`.
+std::string add_name_suffix(std::string_view name, std::size_t number);
+
 // Returns one name for each of `labels`. A valid label keeps its name at its first occurrence. Where names
 // would collide, the later ones get the suffixes -2, -3 and so on.
 std::vector<std::string> make_distinct_names(std::span<const std::string> labels);

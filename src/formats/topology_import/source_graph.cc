@@ -11,6 +11,15 @@ void SourceElement::set_attribute(std::string_view key, std::string_view value) 
   }
 }
 
+void SourceElement::append_attribute(std::string_view key, std::string_view value) {
+  const auto attribute = attributes_.find(normalize_column_name(key));
+  if (attribute == attributes_.end()) {
+    set_attribute(key, value);
+  } else {
+    attribute->second.value += ", " + normalize_text(value);
+  }
+}
+
 bool SourceElement::rename_attribute(std::string_view key, std::string_view new_key) {
   auto entry = attributes_.extract(normalize_column_name(key));
   if (entry) {

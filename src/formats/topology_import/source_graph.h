@@ -18,6 +18,8 @@ class SourceElement {
 
   // Letter case and punctuation of a key do not matter. An empty value is no value.
   void set_attribute(std::string_view key, std::string_view value);
+  // The same, but an earlier value stays, as the start of a list.
+  void append_attribute(std::string_view key, std::string_view value);
   // Moves the value of `key`, if it has one. Returns whether it has.
   bool rename_attribute(std::string_view key, std::string_view new_key);
   // Returns the empty string if there is no such attribute. It counts the attribute as used.
@@ -46,6 +48,7 @@ struct SourceGraph {
   std::vector<SourceElement> nodes;
   std::vector<SourceElement> edges;
   std::vector<std::string> ignored_columns;
+  std::vector<std::string> ignored_rows;
 };
 
 // The title that a file has for a column or an edge attribute, by the name in docs/import-export.md.

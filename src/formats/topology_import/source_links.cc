@@ -7,15 +7,9 @@
 namespace pomona {
 namespace {
 
-std::vector<std::string> list_attribute_keys(const CsvColumn& attribute) {
-  std::vector<std::string> keys = split_csv_list(attribute.aliases);
-  keys.emplace(keys.begin(), attribute.name);
-  return keys;
-}
-
 std::string read_link_name(const SourceElement& edge, Assumptions& assumptions) {
   for (const CsvColumn& attribute : {kLinkNameAttribute, kCircuitAttribute}) {
-    for (const std::string& key : list_attribute_keys(attribute)) {
+    for (const std::string& key : list_column_names(attribute)) {
       if (const std::string& name = edge.use_attribute(key);
           !name.empty() && !skip_placeholder(name, edge.get_location(), assumptions)) {
         return name;
@@ -27,7 +21,7 @@ std::string read_link_name(const SourceElement& edge, Assumptions& assumptions) 
 
 std::vector<std::string> read_group_labels(const SourceElement& edge, const CsvColumn& attribute) {
   std::string text;
-  for (const std::string& key : list_attribute_keys(attribute)) {
+  for (const std::string& key : list_column_names(attribute)) {
     text += edge.use_attribute(key) + ",";
   }
   return split_group_labels(text);

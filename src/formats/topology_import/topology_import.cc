@@ -58,6 +58,9 @@ std::string get_node_label(const SourceElement& node) {
 void list_ignored_values(const SourceGraph& graph, const ImportOptions& options, Assumptions& assumptions) {
   const char* edge_statement = options.format == ImportFormat::kCsv ? "These columns are ignored"
                                                                     : "These edge attributes are ignored";
+  for (const std::string& row : graph.ignored_rows) {
+    assumptions.add_case("Rows above the header are ignored", row);
+  }
   for (const std::string& column : graph.ignored_columns) {
     assumptions.add_name(edge_statement, column);
   }
@@ -67,6 +70,22 @@ void list_ignored_values(const SourceGraph& graph, const ImportOptions& options,
       for (const std::string& key : element.list_unused_keys()) {
         assumptions.add_name(statement, key);
       }
+    }
+  }
+}
+
+// The coordinates of a drawing have no unit, also those that happen to be in the range of degrees.
+void remove_planar_positions(std::span<TopologyRouter> routers, Assumptions& assumptions) {
+  bool is_planar = false;
+  for (const TopologyRouter& router : routers) {
+    if (const auto error = find_position_error(router)) {
+      assumptions.add_case("All coordinates are ignored, since some are not degrees", *error);
+      is_planar = true;
+    }
+  }
+  if (is_planar) {
+    for (TopologyRouter& router : routers) {
+      router.latitude = router.longitude = std::nullopt;
     }
   }
 }
@@ -106,17 +125,25 @@ Status add_routers(const SourceGraph& graph, ImportedNetwork& network, Assumptio
       assumptions.add_case("Junctions and nodes of other networks become routers", names[index]);
     }
   }
+  remove_planar_positions(network.topology.routers, assumptions);
   return {};
 }
 
 SourceLinks make_duplex_links(std::vector<SourceLink> edges, const SourceGraph& graph,
                               const ImportOptions& options, Assumptions& assumptions) {
-  return (options.format == ImportFormat::kCsv ? check_table_rows(edges, options, assumptions) : Status())
-      .map([&] {
-        return options.is_directed.value_or(graph.is_directed)
-                   ? join_directions(std::move(edges), assumptions)
-                   : std::move(edges);
-      });
+  // Pairing at most halves the edges. The first check bounds the steps that compare all parallel edges.
+  return check_link_counts(edges, 2)
+      .and_then([&] {
+        return options.format == ImportFormat::kCsv ? check_table_rows(edges, options, assumptions)
+                                                    : Status();
+      })
+      .and_then([&] {
+        if (options.is_directed.value_or(graph.is_directed)) {
+          edges = join_directions(std::move(edges), assumptions);
+        }
+        return check_link_counts(edges, 1);
+      })
+      .map([&] { return std::move(edges); });
 }
 
 // The format specifies microseconds, but some published files hold milliseconds.

@@ -1,6 +1,7 @@
 #include "formats/workload/topology.h"
 
 #include <cmath>
+#include <map>
 #include <set>
 
 #include "core/model/field_checks.h"
@@ -93,15 +94,21 @@ void add_nullable_field(auto& fields, std::string_view key, Value& value) {
   }
 }
 
-ErrorMessage find_position_error(const TopologyRouter& router) {
-  for (const auto& [field, degrees, maximum] :
-       {std::tuple("latitude", router.latitude, 90), std::tuple("longitude", router.longitude, 360)}) {
-    if (std::abs(degrees.value_or(0)) > maximum) {
-      return fmt::format("router \"{}\": {} is {}; expected -{} to {}", router.name, field, *degrees, maximum,
-                         maximum);
-    }
+ErrorMessage find_size_error(std::size_t router_count, std::size_t link_count) {
+  if (router_count > kMaxTopologyRouters) {
+    return fmt::format("routers has {} entries; the limit is {}", router_count, kMaxTopologyRouters);
+  }
+  if (link_count > kMaxTopologyLinks) {
+    return fmt::format("links has {} entries; the limit is {}", link_count, kMaxTopologyLinks);
   }
   return std::nullopt;
+}
+
+// A decoded entry can be a hundred times as large as its text, so the sizes are checked first.
+Decoded<Topology> decode_topology(const Json& json) {
+  const auto count_entries = [&](const char* key) { return json.contains(key) ? json[key].size() : 0; };
+  const ErrorMessage error = find_size_error(count_entries("routers"), count_entries("links"));
+  return error ? tl::unexpected(*error) : decode_json<Topology>(json);
 }
 
 nlohmann::ordered_json encode_direction(const LinkDirection& direction) {
@@ -199,13 +206,23 @@ LinkSettings make_link_settings(const TopologyLink& link, const std::string& rou
           .admin_groups = std::move(direction.admin_groups)};
 }
 
-std::optional<std::string> find_topology_error(const Topology& topology) {
-  if (topology.routers.empty() || topology.routers.size() > kMaxTopologyRouters) {
-    return fmt::format("routers has {} entries; expected 1 to {}", topology.routers.size(),
-                       kMaxTopologyRouters);
+ErrorMessage find_position_error(const TopologyRouter& router) {
+  for (const auto& [field, degrees, maximum] :
+       {std::tuple("latitude", router.latitude, 90), std::tuple("longitude", router.longitude, 360)}) {
+    if (std::abs(degrees.value_or(0)) > maximum) {
+      return fmt::format("router \"{}\": {} is {}; expected -{} to {}", router.name, field, *degrees, maximum,
+                         maximum);
+    }
   }
-  if (topology.links.size() > kMaxTopologyLinks) {
-    return fmt::format("links has {} entries; the limit is {}", topology.links.size(), kMaxTopologyLinks);
+  return std::nullopt;
+}
+
+std::optional<std::string> find_topology_error(const Topology& topology) {
+  if (topology.routers.empty()) {
+    return fmt::format("routers has 0 entries; expected 1 to {}", kMaxTopologyRouters);
+  }
+  if (ErrorMessage error = find_size_error(topology.routers.size(), topology.links.size())) {
+    return error;
   }
   NameSet routers;
   for (const TopologyRouter& router : topology.routers) {
@@ -217,6 +234,7 @@ std::optional<std::string> find_topology_error(const Topology& topology) {
     }
   }
   NameSet links;
+  std::map<std::string_view, std::size_t> link_counts;
   for (const TopologyLink& link : topology.links) {
     if (ErrorMessage error = find_new_name_error("link name", link.name, links)) {
       return error;
@@ -224,12 +242,18 @@ std::optional<std::string> find_topology_error(const Topology& topology) {
     if (ErrorMessage error = find_topology_link_error(link, routers)) {
       return error;
     }
+    for (const std::string* router : {&link.a, &link.b}) {
+      if (++link_counts[*router] > kMaxLinkCount) {
+        return fmt::format("link \"{}\": {} has more than {} links", link.name, *router, kMaxLinkCount);
+      }
+    }
   }
   return std::nullopt;
 }
 
 tl::expected<Topology, std::string> parse_topology(std::string_view text) {
-  Decoded<Topology> topology = parse_json(text).and_then(decode_json<Topology>);
+  Decoded<Topology> topology =
+      parse_limited_json(text, {.max_value_count = kMaxTopologyValues}).and_then(decode_topology);
   if (ErrorMessage error = topology ? find_topology_error(*topology) : std::nullopt) {
     return tl::unexpected(std::move(*error));
   }

@@ -58,6 +58,7 @@ struct Topology {
 
 inline constexpr std::size_t kMaxTopologyRouters = 100'000;
 inline constexpr std::size_t kMaxTopologyLinks = 1'000'000;
+inline constexpr std::size_t kMaxTopologyValues = 20'000'000;  // Of its JSON, whose tree must fit in memory.
 
 // Returns the direction of `link` that leaves the router `from`.
 LinkDirection get_link_direction(const TopologyLink& link, std::string_view from);
@@ -65,6 +66,9 @@ void set_link_directions(TopologyLink& link, const LinkDirection& a_to_b, const 
 
 // Returns `link` as its end `router` sees it.
 LinkSettings make_link_settings(const TopologyLink& link, const std::string& router);
+
+// Returns a message if a coordinate of `router` is outside the range of degrees.
+std::optional<std::string> find_position_error(const TopologyRouter& router);
 
 // Returns a message that names the first invalid router or link, or nullopt.
 std::optional<std::string> find_topology_error(const Topology& topology);

@@ -7,6 +7,8 @@
 namespace pomona {
 namespace {
 
+constexpr JsonLimits kEventJsonLimits{.max_value_count = 100'000};
+
 // The first values are in the order of the alternatives of WorkloadAction.
 enum class EventType : std::uint8_t {
   kAddTunnel,
@@ -189,7 +191,7 @@ std::optional<std::string> get_action_router(const WorkloadAction& action) {
 }
 
 tl::expected<WorkloadEvent, std::string> parse_workload_event(std::string_view text) {
-  return parse_json(text)
+  return parse_limited_json(text, kEventJsonLimits)
       .and_then(decode_json<EventFields>)
       .and_then([](EventFields event) -> Decoded<WorkloadEvent> {
         if (!event.at_ms) {
@@ -201,9 +203,9 @@ tl::expected<WorkloadEvent, std::string> parse_workload_event(std::string_view t
 }
 
 tl::expected<WorkloadAction, std::string> parse_workload_action(std::string_view text) {
-  return parse_json(text).and_then(decode_json<EventFields>).map([](const EventFields& event) {
-    return event.action;
-  });
+  return parse_limited_json(text, kEventJsonLimits)
+      .and_then(decode_json<EventFields>)
+      .map([](const EventFields& event) { return event.action; });
 }
 
 std::string format_workload_event(const WorkloadEvent& event) {
