@@ -36,12 +36,17 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
   return syscall(SYS_write, descriptor, bytes, size);
 }
 
-// Every name resolves to the loopback address.
+// Every name resolves to the loopback address, and two-addresses.test first to a second one.
 int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints, struct addrinfo** result) {
   if (strcmp(name, "127.0.0.1") != 0) {
     wait_for_recovery("silent_dns");
     usleep(has_fault("slow_dns") ? 500000 : 0);
   }
   __typeof__(getaddrinfo)* resolve_name = dlsym(RTLD_NEXT, "getaddrinfo");
+  if (strcmp(name, "two-addresses.test") == 0) {
+    return hints->ai_flags & AI_NUMERICHOST ? EAI_NONAME
+                                            : resolve_name("127.0.0.2", service, hints, result) ||
+                                                  resolve_name("127.0.0.1", service, hints, &(*result)->ai_next);
+  }
   return resolve_name("127.0.0.1", service, hints, result);
 }

@@ -44,9 +44,9 @@ void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
   delay_ = link.delay;
 }
 
-void Adjacency::open_connection(TimePoint now, std::uint64_t nonce) {
-  connection_ =
-      Connection{.lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}), .nonce = nonce};
+void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id) {
+  connection_ = Connection{
+      .lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}), .nonce = nonce, .boot_id = boot_id};
 }
 
 void Adjacency::close_connection(TimePoint now) {
@@ -99,6 +99,23 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
   return {};
 }
 
+bool Adjacency::detect_duplicate_neighbor(std::uint64_t boot_id, TimePoint now) {
+  constexpr std::size_t kMaxBootIdCount = 8;
+  if (boot_id == 0 || (!peer_boot_ids_.empty() && peer_boot_ids_.back() == boot_id)) {
+    return false;
+  }
+  const bool has_returned = std::erase(peer_boot_ids_, boot_id) > 0;
+  if (peer_boot_ids_.size() == kMaxBootIdCount) {
+    peer_boot_ids_.erase(peer_boot_ids_.begin());
+  }
+  peer_boot_ids_.push_back(boot_id);
+  if (!has_returned || now < next_duplicate_report_at_) {
+    return false;
+  }
+  next_duplicate_report_at_ = now + std::chrono::minutes(1);
+  return true;
+}
+
 void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
   apply_peer_timers(message);
   connection_->lease.extend_term(message, now, get_negotiated_timers());
@@ -137,6 +154,7 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
     hello.set_neighbor(neighbor_);
     hello.set_link(link_name_);
     hello.set_nonce(connection.nonce);
+    hello.set_boot_id(connection.boot_id);
   }
   connection.lease.fill_message(*frame.mutable_lease(), now);
   if (!std::exchange(connection.has_sent_timers, true)) {

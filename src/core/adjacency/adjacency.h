@@ -27,12 +27,14 @@ class Adjacency {
   // `link` has the same name and neighbor as before.
   void reconfigure(const LinkSettings& link, const Timers& timers);
 
-  void open_connection(TimePoint now, std::uint64_t nonce);
+  void open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id = 0);
   void close_connection(TimePoint now);
   // Adds the parts that the frame's fragments complete. After an error the caller closes the connection.
   // `arrival_time` is that of a frame that waited.
   tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now,
                                                TimePoint arrival_time = kNever);
+  // Returns true, at most once a minute, if the neighbor's hello is from a process that another had replaced.
+  bool detect_duplicate_neighbor(std::uint64_t boot_id, TimePoint now);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
   // Until the next tick, a lease lasts `lease_grace` longer.
@@ -77,6 +79,7 @@ class Adjacency {
     Lease lease;
     FramePacer pacer;
     std::uint64_t nonce = 0;
+    std::uint64_t boot_id = 0;
     std::optional<std::uint64_t> peer_nonce;  // Set by the peer's hello.
     std::uint32_t protocol_version = 0;
     Duration peer_keepalive_interval{};
@@ -104,6 +107,8 @@ class Adjacency {
   Timers timers_;
   Duration delay_;
   Duration lease_grace_{};
+  std::vector<std::uint64_t> peer_boot_ids_;  // Of the last few processes of the neighbor, oldest first.
+  TimePoint next_duplicate_report_at_ = TimePoint::min();
   std::string router_;
   std::string link_name_;
   std::string neighbor_;

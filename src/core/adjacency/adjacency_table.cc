@@ -42,7 +42,9 @@ void AdjacencyTable::handle_connected(LinkId link) {
     end_connection(*adjacency, "a new connection replaced the old one");
     // A close that is still in the output would apply to the new connection.
     std::erase(context_.output.link_closes, link);
-    adjacency->open_connection(context_.now.monotonic, context_.random());
+    const std::uint64_t nonce = context_.random();
+    boot_id_ = boot_id_ == 0 ? nonce : boot_id_;
+    adjacency->open_connection(context_.now.monotonic, nonce, boot_id_);
     earliest_expiry_ = std::min(earliest_expiry_, adjacency->get_expiry());
   }
 }
@@ -70,7 +72,16 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
   if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic, arrival_time); !result) {
     const bool is_incompatible = frame.has_hello() && find_version_error(frame.hello());
     handle_protocol_error(link, result.error(), is_incompatible ? "incompatible_version" : "protocol_error");
-  } else if (adjacency->is_up() && !was_up) {
+    return false;
+  }
+  if (adjacency->detect_duplicate_neighbor(frame.hello().boot_id(), context_.now.monotonic)) {
+    context_.raise_alarm(
+        "duplicate_router_name",
+        fmt::format("link {}: several running routers are named {}, and replace each other's "
+                    "connection; stop all but one",
+                    adjacency->get_link_name(), adjacency->get_neighbor()));
+  }
+  if (adjacency->is_up() && !was_up) {
     changes_.push_back({.link = link, .is_up = true});
     context_.output.events.emplace_back(AdjacencyEvent{.link = adjacency->get_link_name(), .is_up = true});
   }

@@ -44,6 +44,7 @@ class AdjacencyTable {
   void abort_connection(Adjacency& adjacency, std::string_view cause);
 
   Context& context_;
+  std::uint64_t boot_id_ = 0;  // The nonce of this process's first connection.
   Duration keepalive_interval_{};
   Duration hold_time_{};
   Duration tick_lag_{};  // The decaying peak of how late the ticks have run.

@@ -51,8 +51,8 @@ tl::expected<InstalledRecord, std::string> Database::install_record(RecordKind k
   const std::uint64_t routing_version = graph_.get_routing_version();
   const std::size_t lost_edge_count = graph_.get_changes().lost_edges.size();
   const std::size_t gained_edge_count = graph_.get_changes().gained_edges.size();
-  const auto origin =
-      kind == RecordKind::kTopology ? apply_topology(router, body) : apply_bandwidth(router, body);
+  const auto origin = kind == RecordKind::kTopology ? apply_topology(router, version.incarnation, body)
+                                                    : apply_bandwidth(router, body);
   if (!origin) {
     return tl::unexpected(fmt::format("{} record of origin {}: {}", get_enum_name(kind),
                                       format_hex(to_integer(router)), origin.error()));
@@ -201,7 +201,10 @@ DatabaseView Database::make_view() {
   return view;
 }
 
-tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router, const std::string& body) {
+// After a restart with an empty disk and a wrong clock, an earlier boot can have the higher incarnation. Only
+// the neighbors can tell which boot is running.
+tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router, std::uint64_t incarnation,
+                                                                const std::string& body) {
   const auto decoded = decoder_.decode_topology(body);
   if (!decoded) {
     return tl::unexpected(decoded.error());
@@ -212,16 +215,78 @@ tl::expected<OriginIndex, std::string> Database::apply_topology(RouterId router,
   }
   const OriginIndex index = find_or_add_origin(router);
   Origin& origin = origins_[index];
+  const Record& old_record = origin.records.topology;
+  const bool is_other_boot =
+      old_record.version.incarnation != incarnation || deferred_topologies_.contains(origin.node);
+  if (is_other_boot && origin.node != kNoNode && router != own_router_ &&
+      is_contradicted(origin.node, content)) {
+    deferred_topologies_.insert_or_assign(origin.node, DeferredTopology{content, get_applied_body(origin)});
+    return index;
+  }
+  std::vector<NodeIndex> neighbors;
+  add_deferred_neighbors(origin.node, neighbors);
+  set_topology(origin, content);
+  deferred_topologies_.erase(origin.node);
+  add_deferred_neighbors(origin.node, neighbors);
+  apply_deferred_topologies(std::move(neighbors));
+  return index;
+}
+
+bool Database::is_contradicted(NodeIndex node, const TopologyContent& content) const {
+  const auto is_usable = [this](EdgeIndex edge) { return graph_.get_edge(edge).is_usable; };
+  const auto is_confirmed = [this](const AdvertisedLink& link) {
+    const EdgeIndex reverse = graph_.find_edge(graph_.find_node(make_router_id(link.settings.neighbor)),
+                                               make_link_id(link.settings.name));
+    return link.adjacency_id != 0 && reverse != kNoEdge &&
+           graph_.get_details(reverse).adjacency_id == link.adjacency_id;
+  };
+  return std::ranges::any_of(graph_.get_node(node).out_edges, is_usable) &&
+         std::ranges::none_of(content.links, is_confirmed);
+}
+
+void Database::add_deferred_neighbors(NodeIndex node, std::vector<NodeIndex>& nodes) const {
+  if (deferred_topologies_.empty() || node == kNoNode) {
+    return;
+  }
+  for (const EdgeIndex edge : graph_.get_node(node).out_edges) {
+    if (deferred_topologies_.contains(graph_.get_edge(edge).to)) {
+      nodes.push_back(graph_.get_edge(edge).to);
+    }
+  }
+}
+
+void Database::apply_deferred_topologies(std::vector<NodeIndex> nodes) {
+  while (!nodes.empty()) {
+    const NodeIndex node = nodes.back();
+    nodes.pop_back();
+    if (const auto entry = deferred_topologies_.find(node);
+        entry != deferred_topologies_.end() && !is_contradicted(node, entry->second.content)) {
+      add_deferred_neighbors(node, nodes);
+      set_topology(origins_[find_origin(graph_.get_node(node).id)], entry->second.content);
+      deferred_topologies_.erase(entry);
+      add_deferred_neighbors(node, nodes);
+    }
+  }
+}
+
+const std::string& Database::get_applied_body(const Origin& origin) const {
+  const auto entry = deferred_topologies_.find(origin.node);
+  return entry == deferred_topologies_.end() ? origin.records.topology.body : entry->second.applied_body;
+}
+
+void Database::set_topology(Origin& origin, const TopologyContent& content) {
   origin.node = graph_.set_router(content.router, content.links, content.is_drained);
   if (!content.replica_set_notice.empty()) {
     replica_set_notices_[content.router] = content.replica_set_notice;
+  }
+  if (content.generation > 0) {
+    generations_[content.router] = content.generation;
   }
   set_advertised_drains(origin.node, content.drains);
   // The graph must not depend on which of the two records arrived first.
   if (origin.records.bandwidth.is_present()) {
     set_usage(origin.node, *decoder_.decode_bandwidth(origin.records.bandwidth.body).value());
   }
-  return index;
 }
 
 tl::expected<OriginIndex, std::string> Database::apply_bandwidth(RouterId router, const std::string& body) {
@@ -260,6 +325,7 @@ void Database::remove_origin(OriginIndex index) {
   const Origin origin = std::exchange(origins_[index], {});
   if (origin.node != kNoNode) {
     set_advertised_drains(origin.node, {});
+    deferred_topologies_.erase(origin.node);
     graph_.remove_router(origin.node);
   }
   origin_indexes_.erase(origin.router);
@@ -285,7 +351,7 @@ void Database::update_unreachable_origins() {
 
 // The graph holds only the IDs of groups, so their names come from the record.
 void Database::add_link_views(const Origin& origin, std::vector<DatabaseLinkView>& views) {
-  const TopologyContent& content = *decoder_.decode_topology(origin.records.topology.body).value();
+  const TopologyContent& content = *decoder_.decode_topology(get_applied_body(origin)).value();
   for (std::size_t index = 0; index < content.links.size(); ++index) {
     const EdgeIndex edge = graph_.get_node(origin.node).out_edges[index];
     if (!graph_.get_edge(edge).is_usable) {
@@ -316,7 +382,7 @@ void Database::add_far_end_srlgs(EdgeIndex edge, std::vector<std::string>& srlgs
       std::ranges::find(far_end.out_edges, graph_.get_edge(edge).reverse) - far_end.out_edges.begin();
   RecordDecoder decoder;
   const TopologyContent& content =
-      *decoder.decode_topology(get_record(RecordKind::kTopology, find_origin(far_end.id)).body).value();
+      *decoder.decode_topology(get_applied_body(origins_[find_origin(far_end.id)])).value();
   for (const std::string& srlg : content.links[position].settings.srlgs) {
     if (std::ranges::count(srlgs, srlg) == 0) {
       srlgs.push_back(srlg);

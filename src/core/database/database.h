@@ -69,6 +69,9 @@ class Database {
     return std::exchange(replica_set_notices_, {});
   }
 
+  // By router, where it is not 0. An entry outlasts its router's records.
+  [[nodiscard]] const std::map<std::string, std::uint64_t>& get_generations() const { return generations_; }
+
   // Spreads the work that the functions below would otherwise do at once.
   UpdateProgress advance_reachability(WorkBudget& budget) { return reachability_.advance_update(budget); }
   bool is_reachable(NodeIndex node) { return reachability_.is_reachable(node); }
@@ -86,7 +89,22 @@ class Database {
   [[nodiscard]] UnixTime get_routing_change_time() const { return routing_changed_at_; }
 
  private:
-  tl::expected<OriginIndex, std::string> apply_topology(RouterId router, const std::string& body);
+  // A topology record that is stored and flooded, but that the graph does not show yet.
+  struct DeferredTopology {
+    TopologyContent content;
+    std::string applied_body;  // Of the record that the graph shows.
+  };
+
+  tl::expected<OriginIndex, std::string> apply_topology(RouterId router, std::uint64_t incarnation,
+                                                        const std::string& body);
+  void set_topology(Origin& origin, const TopologyContent& content);
+  // Whether the neighbors of `node` confirm an adjacency that the graph shows, and none of `content`.
+  [[nodiscard]] bool is_contradicted(NodeIndex node, const TopologyContent& content) const;
+  void add_deferred_neighbors(NodeIndex node, std::vector<NodeIndex>& nodes) const;
+  // Applies the deferred records of `nodes` that are no longer contradicted, and then those of their
+  // neighbors.
+  void apply_deferred_topologies(std::vector<NodeIndex> nodes);
+  [[nodiscard]] const std::string& get_applied_body(const Origin& origin) const;
   tl::expected<OriginIndex, std::string> apply_bandwidth(RouterId router, const std::string& body);
   void set_advertised_drains(NodeIndex node, const std::vector<DrainId>& drains);
   void set_usage(NodeIndex node, const BandwidthContent& content);
@@ -100,10 +118,12 @@ class Database {
   Graph graph_;
   RecordDecoder decoder_;
   std::map<std::string, std::string> replica_set_notices_;
+  std::map<std::string, std::uint64_t> generations_;
   std::vector<Origin> origins_;
   std::vector<OriginIndex> free_origins_;
   absl::flat_hash_map<RouterId, OriginIndex> origin_indexes_;
   absl::flat_hash_map<NodeIndex, std::vector<DrainId>> advertised_drains_;  // Sorted, and not empty.
+  absl::flat_hash_map<NodeIndex, DeferredTopology> deferred_topologies_;
   std::optional<std::uint64_t> drains_routing_version_;  // nullopt after a record with drains has changed.
   UnixTime changed_at_;
   UnixTime routing_changed_at_;

@@ -111,7 +111,7 @@ std::size_t compute_max_drain_count(const RouterSettings& settings) {
   // The notice's network ID, generation and epoch, and the tags and lengths of the notice and the drains.
   constexpr std::size_t kFixedBytes = 96;
   constexpr std::size_t kBytesPerReplica = 2;
-  TopologyContent largest{.router = settings.name, .is_drained = true};
+  TopologyContent largest{.router = settings.name, .is_drained = true, .generation = settings.generation};
   for (const LinkSettings& link : settings.links) {
     largest.links.push_back({.settings = link, .adjacency_id = 1, .is_drained = true, .is_unstable = true});
     largest.links.back().settings.reservable_mbps = kMaxMbps;
@@ -127,6 +127,7 @@ std::string encode_topology(const TopologyContent& content) {
   wire::TopologyRecord message;
   message.set_router(content.router);
   message.set_is_drained(content.is_drained);
+  message.set_generation(content.generation);
   message.set_replica_set_notice(content.replica_set_notice);
   for (const DrainId drain : content.drains) {
     message.add_drain_ids(to_integer(drain));
@@ -166,6 +167,7 @@ tl::expected<const TopologyContent*, std::string> RecordDecoder::decode_topology
   }
   topology_.is_drained = topology_message_.is_drained();
   topology_.replica_set_notice = topology_message_.replica_set_notice();
+  topology_.generation = topology_message_.generation();
   topology_.drains.clear();
   for (const std::uint64_t drain : topology_message_.drain_ids()) {
     topology_.drains.push_back(DrainId{drain});

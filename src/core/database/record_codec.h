@@ -15,6 +15,7 @@ struct TopologyContent {
   bool is_drained = false;
   std::string replica_set_notice;  // Only the request log reads it.
   std::vector<DrainId> drains;     // Saved here, for other routers to adopt.
+  std::uint64_t generation = 0;
 };
 
 // What a bandwidth record says about one link. It lists reserved rather than unreserved bandwidth, because

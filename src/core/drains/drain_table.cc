@@ -1,5 +1,6 @@
 #include "core/drains/drain_table.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
@@ -110,12 +111,17 @@ std::size_t DrainTable::count_advertised_drains(std::set<Drain> added_drains) co
 void DrainTable::load_drains() {
   drains_.clear();
   link_identities_.clear();
+  max_drained_generations_.clear();
   const LogEntries& entries = log_.get_entries();
   for (auto entry = entries.lower_bound(kKeyPrefix);
        entry != entries.end() && entry->first.starts_with(kKeyPrefix); ++entry) {
     if (std::optional<Drain> drain = parse_key(entry->first)) {
       if (drain->kind == DrainKind::kLink) {
         link_identities_.emplace(drain->name, absl::StrSplit(entry->second.value, ','));
+      } else if (drain->kind == DrainKind::kRouter && drain->name != settings_.name) {
+        std::uint64_t generation = 0;
+        max_drained_generations_[drain->name] =
+            absl::SimpleAtoi(entry->second.value, &generation) ? std::optional(generation) : std::nullopt;
       }
       drains_.insert(std::move(*drain));
     }
@@ -149,6 +155,28 @@ TimePoint DrainTable::get_next_deadline() const {
   return pending_commands_.empty()
              ? kNever
              : std::ranges::min(pending_commands_, {}, &PendingCommand::deadline).deadline;
+}
+
+void DrainTable::update_former_neighbors(const std::map<std::string, std::uint64_t>& generations) {
+  if (max_drained_generations_.empty() || !pending_commands_.empty() || log_.find_write_error()) {
+    return;
+  }
+  for (const auto& [router, max_generation] : max_drained_generations_) {
+    const Drain drain{DrainKind::kRouter, router};
+    const auto append_value = [&](const std::optional<std::string>& value) {
+      pending_commands_.push_back(
+          {log_.append(make_key(drain), value), {}, kNever, {drain, value.has_value()}});
+    };
+    if (!max_generation && !concerns_router(drain, settings_)) {
+      std::uint64_t generation = 0;
+      for (const auto& entry : generations) {
+        generation = std::max(generation, entry.second);
+      }
+      append_value(std::to_string(generation));
+    } else if (max_generation && generations.contains(router) && generations.at(router) > *max_generation) {
+      append_value(std::nullopt);
+    }
+  }
 }
 
 void DrainTable::adopt_drains(const std::function<bool(DrainId)>& is_advertised) {

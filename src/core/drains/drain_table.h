@@ -29,6 +29,10 @@ class DrainTable {
   bool finish_commands();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
+  // Once no link leads to a drained neighbor, saves the highest generation known with its drain. Clears the
+  // drain when a router of that name has a higher one, since that is a new router.
+  void update_former_neighbors(const std::map<std::string, std::uint64_t>& generations);
+
   // Replaces the adopted drains by those that concern this router, and for which `is_advertised` holds.
   void adopt_drains(const std::function<bool(DrainId)>& is_advertised);
 
@@ -63,6 +67,8 @@ class DrainTable {
   std::set<Drain> adopted_drains_;
   // For each drained link: its neighbor, and then the other links to that neighbor when the drain was saved.
   std::map<std::string, std::vector<std::string>> link_identities_;
+  // For each drained router but this one: the generation that update_former_neighbors has saved.
+  std::map<std::string, std::optional<std::uint64_t>> max_drained_generations_;
   std::deque<PendingCommand> pending_commands_;
 };
 

@@ -120,6 +120,10 @@ bool LinkState::take_drain_change() {
   return modules_->database.take_drain_change();
 }
 
+const std::map<std::string, std::uint64_t>& LinkState::get_generations() const {
+  return modules_->database.get_generations();
+}
+
 void LinkState::set_replica_set_notice(std::string notice) {
   modules_->originator.set_replica_set_notice(std::move(notice));
 }

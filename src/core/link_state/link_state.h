@@ -33,6 +33,7 @@ class LinkState {
   // See the same functions of Database.
   [[nodiscard]] bool is_drain_advertised(DrainId drain);
   [[nodiscard]] bool take_drain_change();
+  [[nodiscard]] const std::map<std::string, std::uint64_t>& get_generations() const;
   // A topology record carries this for the request log, which the notices of all routers reach, by router.
   void set_replica_set_notice(std::string notice);
   std::map<std::string, std::string> take_replica_set_notices();

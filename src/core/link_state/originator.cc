@@ -30,6 +30,7 @@ Originator::Originator(Context& context, const StoredState& stored_state, LocalL
 void Originator::reconfigure(const RouterSettings& settings) {
   timers_ = settings.timers;
   topology_.router = settings.name;
+  topology_.generation = settings.generation;
   max_drain_count_ = compute_max_drain_count(settings);
   topology_.links.clear();
   for (const LinkSettings& link : settings.links) {

@@ -186,6 +186,7 @@ void Router::Modules::run_timers() {
   for (const auto& [owner, notice] : link_state.take_replica_set_notices()) {
     log.handle_replica_set_notice(owner, notice);
   }
+  drains.update_former_neighbors(link_state.get_generations());
   log.flush();
   signaling.get_evidence().set_lag(context.lag.get_lag());
   for (const LinkId link : signaling.get_evidence().take_due_links(context.now.monotonic)) {

@@ -209,7 +209,10 @@ void Daemon::finish_reload(const Reply& reply) {
     if (!stored) {
       log_.write_entry(LogLevel::kError, "reload_not_recorded", stored.error());
     }
-    answer_reload(reply);
+    transport_.wait_for_key_proofs([this, reply] {
+      answer_reload(reply);
+      loop_.schedule_api_handlers();
+    });
   });
   loop_.schedule_api_handlers();
 }

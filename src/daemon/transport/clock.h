@@ -1,6 +1,7 @@
 #pragma once
 
 #include <ctime>
+#include <string_view>
 
 #include "core/model/units.h"
 
@@ -19,6 +20,12 @@ inline Duration read_clock(clockid_t clock) {
 inline TimePoint read_monotonic_clock() {
   return TimePoint(read_clock(kMonotonicClock));
 }
+
+// Equal for processes of one machine that read the same monotonic clock. It is 0 unless a time namespace
+// shifts that clock.
+std::int32_t read_clock_id();
+// The same, from the text of /proc/self/timens_offsets.
+std::int32_t parse_clock_id(std::string_view offsets);
 
 inline UnixTime read_wall_clock() {
   return std::chrono::floor<Duration>(std::chrono::system_clock::now());

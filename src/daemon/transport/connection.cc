@@ -23,12 +23,16 @@ constexpr int kWakeupBytes = 1024;
 // Above every delay that a configuration permits.
 constexpr Duration kMaxMarkedDelay = std::chrono::seconds(1);
 
+constexpr std::string_view kRevocationCause =
+    "the peer has proved no network key that this router still lists";
+
 Duration get_slack(Marker::Kind kind) {
   return kind == Marker::Kind::kKeepalivesDue ? Duration::max() : kFrameSlack;
 }
 
 Marker make_ports_marker(std::uint16_t sender_port, std::uint16_t receiver_port) {
-  return {Marker::Kind::kPorts, TimePoint(Duration(std::int64_t{sender_port} << 16U | receiver_port))};
+  return {Marker::Kind::kPorts, TimePoint(Duration(std::int64_t{read_clock_id()} << 32U |
+                                                   std::int64_t{sender_port} << 16U | receiver_port))};
 }
 
 void append_buffer(std::string& buffer, std::string suffix) {
@@ -49,9 +53,10 @@ void erase_prefix(std::string& buffer, std::size_t size) {
 }  // namespace
 
 Connection::Connection(const Environment& environment, FileDescriptor socket, Peer peer,
-                       TimePoint handshake_deadline)
+                       Duration connect_timeout)
     : environment_(environment),
-      timeout_time_(handshake_deadline),
+      timeout_time_(read_monotonic_clock() + connect_timeout),
+      connect_timeout_(connect_timeout),
       socket_(std::move(socket)),
       watch_(environment.poller, socket_.get(),
              [this](std::uint32_t events) { handle_socket_events(events); }),
@@ -69,10 +74,13 @@ void Connection::start_accepting(const TlsContext& context, TlsChannel::KeySelec
   tls_.emplace(context, std::move(select_key));
 }
 
-void Connection::apply_keys(const std::vector<NetworkKey>& keys) {
-  if (is_active() && tls_->is_peer_revoked(keys)) {
-    fail("the peer has proved no network key that this router still lists");
+void Connection::apply_keys(const std::vector<NetworkKey>& keys, Duration proof_timeout) {
+  const bool is_revoked = is_active() && tls_->is_peer_revoked(keys);
+  if (is_revoked && phase_ == Phase::kHandshaking) {
+    fail(kRevocationCause);
   } else if (phase_ == Phase::kEstablished) {
+    awaited_keys_ = is_revoked ? keys : std::vector<NetworkKey>{};
+    timeout_time_ = is_revoked ? std::min(timeout_time_, read_monotonic_clock() + proof_timeout) : kNever;
     for (const KeyProof& proof : tls_->prove_keys(keys)) {
       append_key_proof(queued_plaintext_, proof);
       // Unlike a keepalive, a proof must wake the peer, whose next reload depends on it.
@@ -89,7 +97,7 @@ void Connection::queue_frame(std::string_view frame, FramePriority priority) {
 
 void Connection::flush_frames(TimePoint now) {
   const FramePriority priority = std::exchange(queued_priority_, FramePriority::kKeepalive);
-  const bool is_marked = !queued_plaintext_.empty() && locality_ == Locality::kLocal;
+  const bool is_marked = !queued_plaintext_.empty() && is_local_;
   const TimePoint due_time = std::max(last_marked_due_time_, now + outgoing_.get_delay());
   if (is_marked) {
     prepend_marker(queued_plaintext_, {priority == FramePriority::kKeepalive ? Marker::Kind::kKeepalivesDue
@@ -108,8 +116,7 @@ void Connection::flush_frames(TimePoint now) {
 
 std::string Connection::encrypt_queued_plaintext(FramePriority priority) {
   if (!queued_plaintext_.empty()) {
-    const bool is_padded = locality_ == Locality::kSameAddress ||
-                           (locality_ == Locality::kLocal && priority != FramePriority::kKeepalive);
+    const bool is_padded = is_local_ && priority != FramePriority::kKeepalive;
     const auto result = tls_->encrypt(queued_plaintext_, is_padded ? kWakeupBytes : 0);
     erase_prefix(queued_plaintext_, queued_plaintext_.size());
     if (!result) {
@@ -152,6 +159,8 @@ void Connection::run_timers(TimePoint now) {
   send_ciphertext(std::move(ciphertext));
   if (phase_ == Phase::kHandshaking && now >= timeout_time_) {
     fail("the handshake timed out");
+  } else if (is_awaiting_key_proof() && now >= timeout_time_) {
+    fail(kRevocationCause);
   } else if (is_close_due || now >= timeout_time_) {
     finish();
   }
@@ -212,6 +221,7 @@ void Connection::read_socket() {
     return;
   }
   if (phase_ == Phase::kHandshaking) {
+    start_handshake_timeout();
     if (tls_->is_established()) {
       handle_established();
     }
@@ -232,21 +242,35 @@ void Connection::handle_established() {
   phase_ = Phase::kEstablished;
   timeout_time_ = kNever;
   if (const auto ports = find_local_ports(socket_); ports && std::holds_alternative<LinkId>(*peer_.stream)) {
-    locality_ = Locality::kSameAddress;
     prepend_marker(queued_plaintext_, make_ports_marker(ports->own_port, ports->peer_port));
   }
   environment_.listener.handle_established(*this);
 }
 
+void Connection::handle_key_proof(const KeyProof& proof) {
+  tls_->add_peer_proof(proof);
+  if (is_awaiting_key_proof() && !tls_->is_peer_revoked(awaited_keys_)) {
+    awaited_keys_.clear();
+    timeout_time_ = kNever;
+  }
+}
+
 void Connection::handle_ports_marker(const Marker& marker) {
   const auto ports = find_local_ports(socket_);
   const bool is_direct = ports && marker == make_ports_marker(ports->peer_port, ports->own_port);
-  locality_ = is_direct ? Locality::kLocal : Locality::kRemote;
+  // The peer may have set its low-water mark before the earlier, unpadded writes arrived. A padded copy of
+  // the marker wakes it.
+  if (!std::exchange(is_local_, is_direct) && is_direct) {
+    prepend_marker(queued_plaintext_, make_ports_marker(ports->own_port, ports->peer_port));
+    queued_priority_ = FramePriority::kNormal;
+    flush_frames(read_monotonic_clock());
+    environment_.listener.schedule_connection(*this);
+  }
 }
 
 // The remainder of a write may be shorter than the mark.
 void Connection::update_low_water_mark(bool is_read_incomplete) {
-  const int mark = locality_ == Locality::kLocal && !is_read_incomplete ? kWakeupBytes : 1;
+  const int mark = is_local_ && !is_read_incomplete ? kWakeupBytes : 1;
   if (phase_ == Phase::kEstablished && std::exchange(low_water_mark_, mark) != mark) {
     set_low_water_mark(socket_, mark);
   }
@@ -264,7 +288,7 @@ void Connection::consume_plaintext() {
     } else if (const auto* marker = std::get_if<Marker>(&**item)) {
       handle_marker(*marker, now);
     } else if (const auto* proof = std::get_if<KeyProof>(&**item)) {
-      tls_->add_peer_proof(*proof);
+      handle_key_proof(*proof);
     } else {
       handle_frame(std::get<std::string_view>(**item), now);
     }
@@ -286,9 +310,6 @@ void Connection::handle_marker(const Marker& marker, TimePoint now) {
 
 void Connection::handle_frame(std::string_view frame, TimePoint now) {
   ++environment_.counters.frames_received;
-  if (locality_ == Locality::kSameAddress) {
-    locality_ = Locality::kRemote;  // The peer has sent no kPorts marker, so the address is that of a proxy.
-  }
   if (incoming_marker_.time <= now && incoming_.is_empty()) {
     const bool is_marked = incoming_marker_.time != TimePoint();
     environment_.listener.handle_event(*this, StreamEvent::Kind::kFrame, std::string(frame),
@@ -319,6 +340,14 @@ void Connection::send_ciphertext(std::string ciphertext) {
   }
 }
 
+// A proxy accepts at once, and then needs a round trip of its own before that of TLS. A link's round trip is
+// shorter than the hold time.
+void Connection::start_handshake_timeout() {
+  if (const auto timeout = std::exchange(connect_timeout_, std::nullopt)) {
+    timeout_time_ = read_monotonic_clock() + 2 * *timeout;
+  }
+}
+
 void Connection::write_socket() {
   const std::string_view unsent = std::string_view(unsent_ciphertext_).substr(sent_prefix_size_);
   const ssize_t size = send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
@@ -330,6 +359,9 @@ void Connection::write_socket() {
   const std::size_t sent_size = std::max<ssize_t>(size, 0);
   environment_.counters.bytes_sent += sent_size;
   sent_prefix_size_ += sent_size;
+  if (sent_size > 0 && phase_ == Phase::kHandshaking) {
+    start_handshake_timeout();
+  }
   // Erasing only from half the size on keeps the cost of a long backlog linear.
   if (2 * sent_prefix_size_ >= unsent_ciphertext_.size()) {
     erase_prefix(unsent_ciphertext_, std::exchange(sent_prefix_size_, 0));

@@ -52,13 +52,19 @@ class Connection {
     bool is_dialed = false;
   };
 
-  Connection(const Environment& environment, FileDescriptor socket, Peer peer, TimePoint handshake_deadline);
+  // `connect_timeout` lasts until this end has written or read its first bytes. The remaining handshake gets
+  // twice as long.
+  Connection(const Environment& environment, FileDescriptor socket, Peer peer, Duration connect_timeout);
 
   void start_dialing(const TlsContext& context, const Preamble& preamble, const NetworkKey& key);
   void start_accepting(const TlsContext& context, TlsChannel::KeySelector select_key);
 
-  // Fails the connection unless the peer has proved one of `keys`, and proves the new ones to the peer.
-  void apply_keys(const std::vector<NetworkKey>& keys);
+  // Fails the connection unless the peer proves one of `keys` within `proof_timeout`, since its proof may be
+  // in flight. Proves the new keys to the peer.
+  void apply_keys(const std::vector<NetworkKey>& keys, Duration proof_timeout);
+  [[nodiscard]] bool is_awaiting_key_proof() const {
+    return phase_ == Phase::kEstablished && !awaited_keys_.empty();
+  }
 
   // Requires kEstablished. All frames up to the next flush_frames() share one write.
   void queue_frame(std::string_view frame, FramePriority priority);
@@ -93,13 +99,8 @@ class Connection {
   [[nodiscard]] Peer& get_peer() { return peer_; }
 
  private:
-  enum class Locality : std::uint8_t {
-    kRemote,
-    kSameAddress,  // Until the peer's kPorts marker shows whether a proxy lies between.
-    kLocal,
-  };
-
   void handle_established();
+  void handle_key_proof(const KeyProof& proof);
   void handle_ports_marker(const Marker& marker);
   void update_low_water_mark(bool is_read_incomplete);
   void handle_socket_events(std::uint32_t events);
@@ -111,6 +112,7 @@ class Connection {
   std::string encrypt_queued_plaintext(FramePriority priority);
   void send_ciphertext(std::string ciphertext);
   void write_socket();
+  void start_handshake_timeout();
   void finish();
 
   Environment environment_;
@@ -118,7 +120,9 @@ class Connection {
   FramePriority queued_priority_ = FramePriority::kKeepalive;  // The highest among the queued frames.
   bool is_blocked_ = false;
   TimePoint timeout_time_;
-  Locality locality_ = Locality::kRemote;
+  std::optional<Duration> connect_timeout_;  // Until the first write or read.
+  std::vector<NetworkKey> awaited_keys_;     // The peer must prove one of these before `timeout_time_`.
+  bool is_local_ = false;                    // The peer reads the same clock, and no proxy lies between.
   int low_water_mark_ = 1;
   TimePoint last_marked_due_time_;  // Of the frames that the peer holds for this end.
   Marker incoming_marker_;          // The latest due time that the peer has sent.

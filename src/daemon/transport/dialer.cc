@@ -6,6 +6,7 @@ namespace pomona {
 
 tl::expected<FileDescriptor, std::string> Dialer::dial(TimePoint now) {
   if (untried_addresses_.empty()) {
+    failed_pass_count_ += std::exchange(has_open_pass_, false) ? 1 : 0;
     if (auto result = refill_addresses(); !result) {
       skip_attempt(now);
       return tl::unexpected(std::move(result.error()));
@@ -18,6 +19,7 @@ tl::expected<FileDescriptor, std::string> Dialer::dial(TimePoint now) {
   skip_attempt(now);
   const SocketAddress address = untried_addresses_.back();
   untried_addresses_.pop_back();
+  has_open_pass_ = true;
   return start_connect(address);
 }
 
@@ -28,6 +30,7 @@ void Dialer::skip_attempt(TimePoint now) {
 
 void Dialer::handle_established(TimePoint now) {
   untried_addresses_.clear();
+  has_open_pass_ = false;
   next_attempt_time_ = now + kMaxRetryInterval;
   retry_interval_ = kMinRetryInterval;
 }

@@ -27,6 +27,8 @@ class Dialer {
   void retry_immediately();
 
   [[nodiscard]] TimePoint get_next_attempt_time() const { return next_attempt_time_; }
+  // The passes over all addresses that failed before the present attempt.
+  [[nodiscard]] std::size_t get_failed_pass_count() const { return failed_pass_count_; }
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
 
  private:
@@ -37,6 +39,8 @@ class Dialer {
 
   Endpoint endpoint_;
   std::vector<SocketAddress> untried_addresses_;
+  bool has_open_pass_ = false;  // An address has been tried since the last resolution, without success.
+  std::size_t failed_pass_count_ = 0;
   std::future<Resolution> resolution_;
   TimePoint next_attempt_time_{};
   Duration retry_interval_ = kMinRetryInterval;

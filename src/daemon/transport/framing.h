@@ -17,7 +17,7 @@ namespace pomona {
 // Sent only between processes of one machine, because `time` is a reading of its monotonic clock.
 struct Marker {
   enum class Kind : std::uint32_t {
-    // `time` holds the sender's two port numbers, which show whether a proxy lies between.
+    // `time` holds the sender's clock ID, and its two port numbers, which show whether a proxy lies between.
     kPorts = 0xFFFF'FFFC,
     kFramesDue,      // The following frames arrive at `time`.
     kKeepalivesDue,  // The same, and they wake nobody.

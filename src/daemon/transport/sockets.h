@@ -31,7 +31,7 @@ struct PortPair {
   std::uint16_t peer_port = 0;
 };
 
-// Returns the ports of a connection whose ends have the same address, and so read the same clock.
+// Returns the ports of a connection whose ends have the same address.
 std::optional<PortPair> find_local_ports(const FileDescriptor& socket);
 // `socket` becomes readable only when it holds `byte_count` bytes, or is closed.
 void set_low_water_mark(const FileDescriptor& socket, int byte_count);

@@ -35,6 +35,17 @@ void Transport::apply_settings(TransportSettings settings) {
   update_streams();
 }
 
+void Transport::wait_for_key_proofs(std::function<void()> handler) {
+  key_proofs_handler_ = std::move(handler);
+  report_key_proofs();
+}
+
+void Transport::report_key_proofs() {
+  if (key_proofs_handler_ && std::ranges::none_of(connections_, &Connection::is_awaiting_key_proof)) {
+    std::exchange(key_proofs_handler_, nullptr)();
+  }
+}
+
 void Transport::select_replicas(const std::vector<std::string>& names) {
   selected_replicas_.emplace(names.begin(), names.end());
   update_streams();
@@ -64,7 +75,7 @@ void Transport::update_streams() {
     entry = streams_.erase(entry);
   }
   for (const auto& connection : connections_) {
-    connection->apply_keys(settings_.tls.get_keys());
+    connection->apply_keys(settings_.tls.get_keys(), settings_.hold_time);
     unflushed_connections_.push_back(connection.get());
   }
   flush_frames();
@@ -163,6 +174,7 @@ void Transport::run_connection_timers(TimePoint now) {
 void Transport::run_timers(TimePoint now) {
   flush_frames();
   run_connection_timers(now);
+  report_key_proofs();
   if (now >= accept_resume_time_) {
     accept_resume_time_ = kNever;
     listener_watch_.set_events(EPOLLIN);
@@ -247,7 +259,7 @@ void Transport::handle_established(Connection& connection) {
     stream.dialer->handle_established(read_monotonic_clock());
   }
   handle_event(connection, StreamEvent::Kind::kConnected, {}, kNever);
-  connection.apply_keys(settings_.tls.get_keys());
+  connection.apply_keys(settings_.tls.get_keys(), settings_.hold_time);
 }
 
 void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std::string data,

@@ -39,8 +39,11 @@ class Transport : private Connection::Listener {
   Transport(Poller& poller, FileDescriptor listener, TransportSettings settings,
             FailureHandler report_failure);
 
-  // A connection stays unless its stream is removed, its peer changes, or the peer has proved no listed key.
+  // A connection stays unless its stream is removed, its peer changes, or the peer proves no listed key
+  // within the hold time.
   void apply_settings(TransportSettings settings);
+  // Calls `handler` once each peer has proved a listed key or lost its connection. One call waits at a time.
+  void wait_for_key_proofs(std::function<void()> handler);
   // From now on dials only the replicas `names`, each at the last address that any settings had for it.
   void select_replicas(const std::vector<std::string>& names);
   // Requires a configured link.
@@ -78,7 +81,6 @@ class Transport : private Connection::Listener {
     std::string peer;
     std::string link;  // Empty for a replica session.
     std::unique_ptr<Dialer> dialer;
-    std::size_t key_index = 0;  // Advances with each failed attempt, so any key that both ends list is found.
     std::string last_failure;
   };
 
@@ -89,6 +91,7 @@ class Transport : private Connection::Listener {
                         const std::optional<Endpoint>& dial_address);
   void schedule_connection(Connection& connection) override;
   void run_connection_timers(TimePoint now);
+  void report_key_proofs();
   void close_connections(const StreamId& id, std::string_view cause);
   void close_connection(Connection& connection, std::string_view cause);
   // Detaches `connection` from its stream, and reports the close if it was established.
@@ -112,6 +115,7 @@ class Transport : private Connection::Listener {
   TransportSettings settings_;
   std::optional<std::set<std::string>> selected_replicas_;
   FailureHandler report_failure_;
+  std::function<void()> key_proofs_handler_;
   FileDescriptor listener_;
   Poller::Watch listener_watch_;
   Duration handshake_grace_{};

@@ -8,9 +8,8 @@ namespace pomona {
 
 Connection& Transport::add_connection(FileDescriptor socket, Connection::Peer peer) {
   const Connection::Environment environment{.poller = poller_, .listener = *this, .counters = counters_};
-  Connection& connection = *connections_.emplace_back(
-      std::make_unique<Connection>(environment, std::move(socket), std::move(peer),
-                                   read_monotonic_clock() + settings_.hold_time + handshake_grace_));
+  Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(
+      environment, std::move(socket), std::move(peer), settings_.hold_time + handshake_grace_));
   schedule_connection(connection);
   return connection;
 }
@@ -52,14 +51,14 @@ void Transport::dial_stream(const StreamId& id, Stream& stream, TimePoint now) {
   stream.connection = &connection;
   connection.set_emulation(stream.emulated_delay, EmulationState::kUp);
   const std::vector<NetworkKey>& keys = settings_.tls.get_keys();
-  const NetworkKey& key = keys[stream.key_index % keys.size()];
+  // Each key is tried at each address, so any key that both ends list is found.
+  const NetworkKey& key = keys[stream.dialer->get_failed_pass_count() % keys.size()];
   connection.start_dialing(
       settings_.tls,
       {.key_id = key.id, .dialer = settings_.name, .acceptor = stream.peer, .link = stream.link}, key);
 }
 
 void Transport::report_dial_failure(Stream& stream, std::string_view cause) {
-  ++stream.key_index;
   if (std::exchange(stream.last_failure, cause) != cause) {
     report_failure_("dial_failed", fmt::format("{} at {}: {}", describe_stream(stream),
                                                format_endpoint(stream.dialer->get_endpoint()), cause));

@@ -80,7 +80,6 @@ void CheckedSimulator::apply_action(const WorkloadAction& action) {
 void CheckedSimulator::jump_wall_clock(const std::string& router, Duration amount) {
   trace_.write_note(fmt::format("wall clock of {} jumps by {} us", router, amount.count()));
   simulator_.jump_wall_clock(router, amount);
-  update_exemptions().record_clock_jump(router, amount);
 }
 
 void CheckedSimulator::set_link_conditions(const std::string& link, LinkConditions conditions) {

@@ -189,8 +189,7 @@ bool CauseChecker::may_have_failed(DirectionIndex direction, UnixTime since) con
   const MirroredLink& link = mirror_.get_link(get_link_index(direction));
   return !link.is_live ||
          std::max(link.last_failure, link.live_changed) + kRerouteDeadline + options_.timestamp_tolerance >=
-             since ||
-         exemptions_.may_be_hidden(graph_.get_router_name(graph_.get_direction(direction).to));
+             since;
 }
 
 }  // namespace pomona::verify

@@ -6,9 +6,6 @@
 namespace pomona::verify {
 namespace {
 
-// A new adjacency exchanges its records, their origin jumps, and its new record floods, all within this time.
-constexpr Duration kVersionJumpTime = std::chrono::seconds(2);
-
 // A lease covers a queue of less than this in each direction, and so does the evidence of a whole path.
 constexpr Duration kToleratedQueueingDelay = std::chrono::milliseconds(250);
 
@@ -42,21 +39,10 @@ void Exemptions::record_action(const WorkloadAction& action) {
                    }
                  },
                  [&](const ResumeRouterAction& resume) { process_start_times_[resume.router] = now_; },
-                 [&](const StartRouterAction& start) {
-                   process_start_times_[start.router] = now_;
-                   if (routers_with_rewound_clock_.contains(start.router)) {
-                     routers_with_old_incarnation_.insert(start.router);
-                   }
-                 },
+                 [&](const StartRouterAction& start) { process_start_times_[start.router] = now_; },
                  [](const auto& /*other*/) {},
              },
              action);
-}
-
-void Exemptions::record_clock_jump(const std::string& router, Duration amount) {
-  if (amount < Duration::zero()) {
-    routers_with_rewound_clock_.insert(router);
-  }
 }
 
 void Exemptions::record_disk_health(const std::string& router, bool is_healthy) {
@@ -168,11 +154,6 @@ Exemptions::Impairment Exemptions::get_impairment(const std::string& link) const
     }
   }
   return worst;
-}
-
-// An old record can only surface when an adjacency comes up.
-bool Exemptions::may_be_hidden(const std::string& router) const {
-  return routers_with_old_incarnation_.contains(router) && now_ <= last_adjacency_up_time_ + kVersionJumpTime;
 }
 
 // A ready owner needs a majority of its replicas. One that has restarted needs a majority that has caught up,

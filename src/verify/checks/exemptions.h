@@ -20,7 +20,6 @@ class Exemptions {
   void set_time(UnixTime time) { now_ = time; }
 
   void record_action(const WorkloadAction& action);
-  void record_clock_jump(const std::string& router, Duration amount);
   void record_disk_health(const std::string& router, bool is_healthy);
   // A queue in both directions of the link, or a low bit rate. Zero and false end it.
   void record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow);
@@ -28,7 +27,6 @@ class Exemptions {
   void record_management_partition(const std::set<std::string>& side);
   // A fault of a process, of a disk or of the management network.
   void record_replication_fault() { has_had_replication_faults_ = true; }
-  void record_adjacency_up() { last_adjacency_up_time_ = now_; }
   // Call it before the router has applied `settings`.
   void record_reconfiguration(const RouterSettings& settings);
   // Ends the exemptions of the link changes that have been reverted.
@@ -55,8 +53,6 @@ class Exemptions {
   [[nodiscard]] bool may_fail_write(const std::string& owner, UnixTime sent) const;
   // Whether `router` has at some time since `sent` used the timed retries that replace feedback.
   [[nodiscard]] bool has_lacked_feedback(const std::string& router, UnixTime sent) const;
-  // Whether a record of an earlier boot may hide the router's links, until it has jumped past that version.
-  [[nodiscard]] bool may_be_hidden(const std::string& router) const;
   // Whether `owner` may lack its read or write quorum in a quiet network.
   // A replica that was started or resumed after `since` counts as absent.
   [[nodiscard]] bool may_lack_quorum(const std::string& owner, UnixTime since = UnixTime::max()) const;
@@ -98,11 +94,6 @@ class Exemptions {
   std::map<std::string, UnixTime> process_start_times_;  // Of the latest start or resumption.
   // Of the latest reconfiguration before or after which the router had no feedback.
   std::map<std::string, UnixTime> times_without_feedback_;
-
-  std::set<std::string> routers_with_rewound_clock_;
-  // Those that have started since. One whose disk lacks its incarnation restarts below its old records.
-  std::set<std::string> routers_with_old_incarnation_;
-  UnixTime last_adjacency_up_time_;
 
   std::map<std::string, Replication> replication_;  // By owner.
   std::set<std::string> owners_with_new_replicas_;  // Until they are seen ready.

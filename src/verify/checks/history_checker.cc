@@ -214,9 +214,6 @@ void HistoryChecker::handle_adjacency_event(UnixTime time, RouterIndex router, c
   if (causes_.get_adjacency_losses().size() > loss_count) {
     last_topology_input_ = last_input_ = time;
   }
-  if (event.is_up) {
-    exemptions_.record_adjacency_up();
-  }
   mirror_.set_adjacency(time, *direction, event.is_up);
 }
 

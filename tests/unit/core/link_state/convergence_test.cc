@@ -298,6 +298,61 @@ TEST(DuplicateNameTest, RaisesAlarmAndLimitsOrigination) {
   EXPECT_LT(network.sum_counter("records_originated"), 40);
 }
 
+TEST(DuplicateNameTest, CopiesThatReplaceEachOthersConnectionRaiseOneAlarm) {
+  TestNetwork network(TestTopology::make_line(2));
+  TestRouter& router = network.get_router(0);
+  const auto count_alarms = [&] {
+    return std::ranges::count(network.get_router(1).alarms, "duplicate_router_name", &AlarmEvent::code);
+  };
+  std::unique_ptr<LinkState> other_copy;
+  for (int restart = 0; restart < 4; ++restart) {
+    network.run_for(1s);
+    other_copy = std::move(router.link_state);
+    network.stop_router(0);
+    network.start_router(0);
+  }
+  network.run_for(1s);
+  EXPECT_EQ(count_alarms(), 0);
+
+  for (int turn = 0; turn < 4; ++turn) {
+    network.cut_link(get_test_link(0));
+    network.run_for(10ms);
+    std::swap(other_copy, router.link_state);
+    network.repair_link(get_test_link(0));
+    network.run_for(1s);
+  }
+  EXPECT_EQ(count_alarms(), 1);
+}
+
+TEST(OldRecordTest, RecordOfAnEarlierBootWithAHigherIncarnationWithdrawsNoLink) {
+  TestTopology topology(4);  // Router 1 restarts, and router 3 keeps its old record.
+  topology.add_link(0, 1);
+  topology.add_link(1, 2);
+  topology.add_link(1, 3);
+  topology.add_link(0, 3);
+  TestNetwork network(topology);
+  for (const int link : {0, 1, 3}) {
+    network.cut_link(get_test_link(link));
+  }
+  network.run_for(5s);
+  network.cut_link(get_test_link(2));
+  network.stop_router(1);
+  network.get_router(1).disk.clear();
+  network.get_router(1).clock_offset = -10min;
+  network.repair_link(get_test_link(0));
+  network.repair_link(get_test_link(1));
+  network.start_router(1);
+  network.run_for(5s);
+
+  network.repair_link(get_test_link(3));
+  for (int step = 0; step < 10'000; ++step) {
+    network.run_for(200us);
+    ASSERT_GE(network.get_link_state(0).get_database().links.size(), 4);
+  }
+  EXPECT_TRUE(network.is_converged());
+  EXPECT_EQ(network.sum_counter("version_jumps"), 1);
+}
+
 TEST(CorruptionTest, NetworkRecoversFromDamagedFrames) {
   const TestTopology topology = TestTopology::make_ring(6);
   for (std::uint64_t seed = 0; seed < 100; ++seed) {

@@ -189,6 +189,51 @@ TEST_F(TransportPair, FindsTheSharedKeyAndKeepsTheConnectionThroughARotation) {
   EXPECT_THAT(b.events, ElementsAre("frame"));
 }
 
+TEST_F(TransportPair, KeepsTheConnectionIfARotationOvertakesTheKeyProof) {
+  connect_hosts();
+  a.settings.tls = b.settings.tls = make_tls({"key", "new key"});
+  apply_settings();
+  a.settings.tls = b.settings.tls = make_tls({"new key"});
+  apply_settings();
+  a.send_frame(link, "frame");
+  b.send_frame(link, "frame");
+  run_until([&] { return !a.events.empty() && !b.events.empty(); });
+  EXPECT_THAT(a.events, ElementsAre("frame"));
+  EXPECT_THAT(b.events, ElementsAre("frame"));
+  run_for(1ms);
+  EXPECT_EQ(a.transport->get_next_deadline(), kNever);
+}
+
+TEST_F(TransportPair, ReportsKeyProofsOnlyOnceARevokedPeerIsDisconnected) {
+  connect_hosts();
+  a.settings.tls = make_tls({"new key"});
+  a.settings.hold_time = 50ms;
+  apply_settings();
+  std::optional<std::vector<std::string>> failures;
+  a.transport->wait_for_key_proofs([&] { failures = a.failures; });
+  ASSERT_TRUE(run_until([&] { return failures.has_value(); }));
+  EXPECT_THAT(*failures, ElementsAre(HasSubstr("the peer has proved no network key")));
+}
+
+TEST_F(TransportPair, CompletesAHandshakeWhoseFourTraversalsTakeAHoldTime) {
+  a.settings.hold_time = b.settings.hold_time = 1s;
+  // Emulation does not delay TCP's handshake, so each of the other traversals counts twice.
+  a.settings.links[0].emulated_delay = b.settings.links[0].emulated_delay = 500ms;
+  connect_hosts();
+}
+
+TEST_F(TransportPair, PadsNothingBeforeItKnowsThatNoProxyLiesBetween) {
+  apply_settings();
+  while (a.events.empty()) {
+    b.run_once();
+    a.run_once();
+  }
+  a.send_frame(link, "hello");
+  EXPECT_LT(a.transport->get_counters().bytes_sent, 1024);
+  run_until([&] { return b.events.size() == 2; });
+  EXPECT_THAT(b.events, ElementsAre("connected", "hello"));
+}
+
 // A dialer's own address is 127.0.0.1. With another address at the acceptor, the sender holds the frames.
 class EmulatedLink : public TransportPair, public testing::WithParamInterface<const char*> {
  protected:
@@ -245,6 +290,15 @@ TEST(ClockTest, CountsTheTimeForWhichTheMachineWasSuspended) {
   const Duration now = read_monotonic_clock().time_since_epoch();
   EXPECT_EQ(kMonotonicClock, CLOCK_BOOTTIME);
   EXPECT_GE(now, before);
+}
+
+TEST(ClockTest, IdFollowsTheBootTimeOffsetOfTheTimeNamespace) {
+  EXPECT_EQ(parse_clock_id(""), 0);
+  EXPECT_EQ(parse_clock_id("monotonic         100         0\nboottime            0         0\n"), 0);
+  const std::int32_t id =
+      parse_clock_id("monotonic           0         0\nboottime          100         0\n");
+  EXPECT_GT(id, 0);
+  EXPECT_NE(id, parse_clock_id("monotonic           0         0\nboottime         -100         0\n"));
 }
 
 TEST_P(EmulatedLink, DelaysFramesAndTheClose) {

@@ -1,0 +1,56 @@
+// The drain of a dead router is saved at its neighbors. It covers that router, but not a later one of its
+// name.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+class DrainOfDeadRouter : public Scenario {
+ protected:
+  // Drains router b while it is dead, removes its links, and adds them again with b at `generation`.
+  void return_router_with_generation(std::uint64_t generation, DiskChoice disk) {
+    start_network(make_diamond());
+    apply_action(KillRouterAction{"b"});
+    for (const std::string neighbor : {"a", "d"}) {
+      ASSERT_EQ(get_outcome(run_command(neighbor, SetDrain{{DrainKind::kRouter, "b"}, true})), "ok");
+      const RouterSettings settings = get_simulator().get_settings(neighbor);
+      RouterSettings reduced_settings = settings;
+      std::erase_if(reduced_settings.links, [](const LinkSettings& link) { return link.neighbor == "b"; });
+      ASSERT_EQ(get_outcome(run_command(neighbor, Reconfigure{reduced_settings})), "ok");
+      run_for(1s);
+      restart_router(neighbor);
+      run_for(3s);
+      ASSERT_EQ(get_outcome(run_command(neighbor, Reconfigure{settings})), "ok");
+    }
+    RouterSettings settings = get_simulator().get_settings("b");
+    settings.generation = generation;
+    get_simulator().edit_settings(settings);
+    apply_action(StartRouterAction{"b", disk});
+    run_for(10s);
+  }
+
+  std::string request_transit() {
+    return get_outcome(
+        put_tunnel("a/transit",
+                   {.tail_end = "d", .bandwidth_mbps = 1, .constraints = {.explicit_hops = {{"b", true}}}}));
+  }
+};
+
+TEST_F(DrainOfDeadRouter, OutlastsTheRemovalOfItsLinks) {
+  return_router_with_generation(0, DiskChoice::kKept);
+
+  EXPECT_EQ(request_transit(), "refused: drained");
+}
+
+TEST_F(DrainOfDeadRouter, EndsWhenANewRouterTakesItsName) {
+  return_router_with_generation(1, DiskChoice::kEmpty);
+
+  EXPECT_EQ(request_transit(), "ok");
+  for (const std::string neighbor : {"a", "d"}) {
+    EXPECT_THAT(get_status(neighbor).drains, testing::IsEmpty());
+    run_command(neighbor, SetDrain{{DrainKind::kRouter, "b"}, false});  // Tells the checkers.
+  }
+}
+
+}  // namespace
+}  // namespace pomona
