@@ -26,6 +26,7 @@ LinkSelection select_links(const LinksByRouter& links, const Drain& element) {
       if (is_part_of(router, link, element)) {
         selection.links.insert(link.name);
         selection.routers.insert(router);
+        selection.link_ends.insert({router, link.neighbor});
         // An SRLG may be configured at one end only. A neighbor that has answered is selected by its own
         // links.
         if (!links.contains(link.neighbor)) {

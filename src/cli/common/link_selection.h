@@ -13,7 +13,8 @@ using LinksByRouter = std::map<std::string, std::vector<LinkView>>;
 
 struct LinkSelection {
   std::set<std::string> links;
-  std::set<std::string> routers;  // Both ends of each link, also an end that did not answer.
+  std::set<std::string> routers;    // The ends that list the element, and those that did not answer.
+  std::set<std::string> link_ends;  // Both ends of each link.
 };
 
 LinkSelection select_links(const LinksByRouter& links, const Drain& element);

@@ -3,7 +3,6 @@
 #include <fmt/args.h>
 
 namespace pomona {
-namespace {
 
 // A lost machine has hundreds of routers, whose errors would scroll the command's output out of view.
 void print_unanswered_routers(const RouterErrors& unanswered) {
@@ -20,8 +19,6 @@ void print_unanswered_routers(const RouterErrors& unanswered) {
   }
 }
 
-}  // namespace
-
 std::vector<std::string> select_routers(Application& application, const std::string& name) {
   const std::vector<std::string>& routers = application.get_client().get_router_names();
   if (name.empty()) {
@@ -31,6 +28,21 @@ std::vector<std::string> select_routers(Application& application, const std::str
     throw CliError(ExitStatus::kUsage, fmt::format("the inventory has no router \"{}\"", name));
   }
   return {name};
+}
+
+LinksByRouter query_network_links(Application& application, RouterErrors& unanswered,
+                                  bool includes_reservations) {
+  LinksByRouter links = query_routers(application, select_routers(application),
+                                      make_links_call(includes_reservations), unanswered);
+  for (const auto& [router, own_links] : links) {
+    for (const LinkView& link : own_links) {
+      if (!links.contains(link.neighbor)) {
+        unanswered.try_emplace(link.neighbor,
+                               CommandError{ErrorCode::kUnavailable, "it is not in the inventory"});
+      }
+    }
+  }
+  return links;
 }
 
 Reply submit_command(Application& application, const std::string& router, const Command& command) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/common/application.h"
+#include "cli/common/link_selection.h"
 #include "cli/common/output.h"
 
 namespace pomona {
@@ -31,6 +32,11 @@ std::map<std::string, Value> query_routers(Application& application, const std::
   return values;
 }
 
+// Returns the links of all routers. `unanswered` also gets each neighbor that the inventory lacks, so it
+// stays empty only if the whole network was read.
+LinksByRouter query_network_links(Application& application, RouterErrors& unanswered,
+                                  bool includes_reservations = false);
+
 // Asks the router `name`, or if that is empty, the first router that answers. Returns it and its result.
 template <typename Value>
 std::pair<std::string, Value> query_one_router(Application& application, const std::string& name,
@@ -47,6 +53,8 @@ std::pair<std::string, Value> query_one_router(Application& application, const s
 }
 
 Reply submit_command(Application& application, const std::string& router, const Command& command);
+
+void print_unanswered_routers(const RouterErrors& unanswered);
 
 // Prints `document` with the added field "unanswered", which text output sends to standard error. Returns
 // kFailed if a router did not answer.

@@ -207,9 +207,15 @@ ExitStatus generate_configs(const Application& application, const ConfigOptions&
 }
 
 ExitStatus check_topology(Application& application, const ConfigOptions& options) {
-  require_no_impact(predict_topology_impact(application, require_value(read_topology(options.topology_path))),
-                    "");
-  return print_result(application, {{"blocking_tunnels", Json::array()}}, "The change takes no tunnel down.");
+  const TopologyImpact impact =
+      predict_topology_impact(application, require_value(read_topology(options.topology_path)));
+  require_no_impact(impact, "");
+  return print_answers(
+      application, {{"blocking_tunnels", Json::array()}}, impact.unanswered, [&](const Json& /*document*/) {
+        print_line(impact.unanswered.empty()
+                       ? "The change takes no tunnel down."
+                       : "The effect on the tunnels of the routers that were not read is unknown.");
+      });
 }
 
 }  // namespace

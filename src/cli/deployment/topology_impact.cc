@@ -16,19 +16,24 @@ namespace {
 std::map<std::string, std::vector<LinkView>> predict_links(const Topology& topology,
                                                            const ReportedNetwork& current,
                                                            const RouterErrors& unanswered) {
+  std::set<std::string> used_links;  // They are up, even if an end does not answer.
+  for (const TunnelView& tunnel : current.tunnels) {
+    used_links.insert(tunnel.path.begin(), tunnel.path.end());
+  }
   std::map<std::string, std::vector<LinkView>> links;
   for (const TopologyLink& link : topology.links) {
     for (const std::string& router : {link.a, link.b}) {
       const LinkSettings settings = make_link_settings(link, router);
-      LinkView& view = links[router].emplace_back(LinkView{.name = link.name,
-                                                           .neighbor = settings.neighbor,
-                                                           .is_up = !unanswered.contains(router),
-                                                           .capacity_mbps = settings.capacity_mbps,
-                                                           .reservable_mbps = settings.reservable_mbps,
-                                                           .srlgs = settings.srlgs,
-                                                           .admin_groups = settings.admin_groups,
-                                                           .metric = settings.metric,
-                                                           .delay = settings.delay});
+      LinkView& view = links[router].emplace_back(
+          LinkView{.name = link.name,
+                   .neighbor = settings.neighbor,
+                   .is_up = !unanswered.contains(router) || used_links.contains(link.name),
+                   .capacity_mbps = settings.capacity_mbps,
+                   .reservable_mbps = settings.reservable_mbps,
+                   .srlgs = settings.srlgs,
+                   .admin_groups = settings.admin_groups,
+                   .metric = settings.metric,
+                   .delay = settings.delay});
       if (const auto views = current.links.find(router); views != current.links.end()) {
         const auto existing = std::ranges::find(views->second, link.name, &LinkView::name);
         view.is_up = existing == views->second.end() || existing->is_up;
@@ -67,6 +72,30 @@ void release_invalid_paths(NetworkModel& model) {
   }
 }
 
+// The inventory of `config generate` already lists the routers that `topology` adds. No running router has a
+// link to one of those.
+void remove_added_routers(const Topology& topology, const ReportedNetwork& current,
+                          RouterErrors& unanswered) {
+  std::set<std::string> existing_routers;
+  for (const auto& [router, links] : current.links) {
+    existing_routers.insert(router);
+    std::ranges::transform(links, std::inserter(existing_routers, existing_routers.end()),
+                           &LinkView::neighbor);
+  }
+  std::set<std::string> added_routers;
+  for (bool has_progress = true; std::exchange(has_progress, false);) {
+    for (const TopologyLink& link : topology.links) {
+      for (const auto& [router, neighbor] : {std::tie(link.a, link.b), std::tie(link.b, link.a)}) {
+        if ((current.links.contains(router) || added_routers.contains(router)) &&
+            !existing_routers.contains(neighbor)) {
+          has_progress |= added_routers.insert(neighbor).second;
+          unanswered.erase(neighbor);
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 
 TopologyImpact predict_topology_impact(Application& application, const Topology& topology) {
@@ -76,7 +105,8 @@ TopologyImpact predict_topology_impact(Application& application, const Topology&
   for (const TopologyRouter& router : topology.routers) {
     next.links.try_emplace(router.name);
   }
-  TopologyImpact impact;
+  remove_added_routers(topology, current, unanswered);
+  TopologyImpact impact{.unanswered = std::move(unanswered)};
   const NetworkModel empty_model(next);
   for (TunnelView& tunnel : current.tunnels) {
     if (!next.links.contains(tunnel.head_end)) {
@@ -106,6 +136,7 @@ void require_no_impact(const TopologyImpact& impact, std::string_view remedy) {
     error.message =
         fmt::format("the change would take {} tunnel(s) down, and delete {} with their head-end{}",
                     impact.failing_tunnels.size(), impact.deleted_tunnels.size(), remedy);
+    print_unanswered_routers(impact.unanswered);
     throw CliError(std::move(error));
   }
 }

@@ -1,7 +1,7 @@
 // What a new topology would do to the tunnels of a running network.
 #pragma once
 
-#include "cli/common/application.h"
+#include "cli/common/router_query.h"
 #include "formats/workload/topology.h"
 
 namespace pomona {
@@ -9,9 +9,9 @@ namespace pomona {
 struct TopologyImpact {
   std::vector<TunnelName> failing_tunnels;  // Up now, and without a path afterwards.
   std::vector<TunnelName> deleted_tunnels;  // Saved by a router that the topology lacks.
+  RouterErrors unanswered;                  // Their tunnels are missing from both lists.
 };
 
-// A head-end that does not answer has no tunnel up, and is left out.
 TopologyImpact predict_topology_impact(Application& application, const Topology& topology);
 
 // Ends the command with an error that lists the tunnels of `impact`, if it has any. `remedy` ends the

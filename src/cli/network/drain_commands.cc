@@ -8,6 +8,7 @@
 #include "cli/common/link_selection.h"
 #include "cli/network/drain_outlook.h"
 #include "cli/network/drain_wait.h"
+#include "cli/network/live_network.h"
 
 namespace pomona {
 namespace {
@@ -16,7 +17,7 @@ using Clock = std::chrono::steady_clock;
 
 // From benchmarks/prediction: see journal/predictions.md.
 constexpr std::string_view kDrainRaceNote =
-    "Not exact: moves of one priority will race for the remaining bandwidth. In measured drains with a race, "
+    "moves of one priority will race for the remaining bandwidth. In measured drains with a race, "
     "37% to 81% as many tunnels stayed as predicted, mostly other ones, with 54% to 100% of the predicted "
     "bandwidth.";
 
@@ -106,7 +107,8 @@ void print_preview(const Json& document) {
         fmt::format("{} more start or end at the router, and are down while it is", terminating.size()));
   }
   if (!document["exact"].get<bool>()) {
-    print_line(kDrainRaceNote);
+    print_line(fmt::format("Not exact: {}",
+                           document["unanswered"].empty() ? kDrainRaceNote : kIncompleteNetworkNote));
   }
 }
 
@@ -118,7 +120,7 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
   const DrainOutlook outlook = predict_live_drain(application, drain, scope, tunnels, unanswered);
   Json document = describe_scope(options, scope);
   document.update({{"initial_tunnel_count", tunnels.size()},
-                   {"exact", !outlook.prediction.has_race},
+                   {"exact", !outlook.prediction.has_race && unanswered.empty()},
                    {"terminating_tunnels", encode_tunnels(outlook.terminating_tunnels)}});
   for (Json& row : document["tunnels"] = encode_tunnels(tunnels, outlook.prediction.staying_tunnels)) {
     row["can_leave"] = !row.contains("reason");
@@ -166,15 +168,19 @@ ExitStatus drain_element(Application& application, const DrainOptions& options) 
 ExitStatus undrain_element(Application& application, const DrainOptions& options) {
   const Clock::time_point deadline = Clock::now() + std::chrono::seconds(options.timeout_s);
   const Drain& drain = options.command.drain;
-  RouterErrors ignored;  // A router outside the scope that does not answer moves no tunnel.
-  const auto statuses = query_routers(application, select_routers(application), make_status_call(), ignored);
-  RoutersByDrain saved_drains = group_saved_drains(statuses);
-  const std::set<std::string>& saved_at = saved_drains[drain];
+  SavedDrains saved = query_saved_drains(application);
+  const std::set<std::string>& saved_at = saved.routers_by_drain[drain];
   RouterErrors unanswered;
-  const DrainScope scope = find_undrain_scope(application, drain, saved_at, unanswered);
+  const DrainScope scope = find_undrain_scope(application, drain, saved_at, saved.unread_routers, unanswered);
+  const bool has_unread_router = std::ranges::any_of(
+      scope.routers, [&](const std::string& router) { return saved.unread_routers.contains(router); });
+  if (options.is_dry_run && has_unread_router) {
+    unanswered.merge(saved.unread_routers);
+  }
   const bool is_cleared =
       !options.is_dry_run && submit_drain(application, options.command, scope, unanswered);
-  if (is_cleared && options.waits && !wait_until_reoptimized(application, statuses, deadline)) {
+  if (is_cleared && options.waits &&
+      !wait_until_reoptimized(application, scope, saved.statuses, deadline, unanswered)) {
     throw CliError(
         {ErrorCode::kTimeout,
          fmt::format("the drain is cleared, but tunnels still move after {} s", options.timeout_s)});
@@ -182,13 +188,13 @@ ExitStatus undrain_element(Application& application, const DrainOptions& options
   Json document = describe_scope(options, scope);
   document["was_drained"] = !saved_at.empty();
   Json& other_drains = document["other_drains"] = Json::array();
-  for (const auto& [other, routers] : saved_drains) {
+  for (const auto& [other, routers] : saved.routers_by_drain) {
     if (other != drain && std::ranges::find_first_of(routers, scope.routers) != routers.end()) {
       other_drains.push_back(encode_json(other));
     }
   }
   return print_answers(application, document, unanswered, [&](const Json& /*document*/) {
-    if (saved_at.empty() && unanswered.empty()) {
+    if (saved_at.empty() && unanswered.empty() && !has_unread_router) {
       print_scope(document, "No drain is saved for");
     } else {
       print_scope(document, is_cleared && unanswered.empty() ? "Undrained" : "Did not undrain");
@@ -199,11 +205,11 @@ ExitStatus undrain_element(Application& application, const DrainOptions& options
 
 ExitStatus list_drains(Application& application) {
   RouterErrors unanswered;
-  const std::vector<std::string> routers = select_routers(application);
-  const LinksByRouter links = query_routers(application, routers, make_links_call(false), unanswered);
+  const LinksByRouter links = query_network_links(application, unanswered);
+  SavedDrains saved = query_saved_drains(application);
+  unanswered.merge(saved.unread_routers);
   Json rows = Json::array();
-  for (const auto& [drain, saved_at] :
-       group_saved_drains(query_routers(application, routers, make_status_call(), unanswered))) {
+  for (const auto& [drain, saved_at] : saved.routers_by_drain) {
     Json& row = rows.emplace_back(encode_json(drain));
     row["routers"] = saved_at;
     for (const std::string& router : select_links(links, drain).routers) {

@@ -6,19 +6,24 @@ namespace pomona {
 
 DrainOutlook predict_live_drain(Application& application, const Drain& drain, const DrainScope& scope,
                                 const TunnelBandwidths& tunnels, RouterErrors& unanswered) {
-  RouterErrors errors;  // The prediction avoids a router that does not answer, as a head-end would.
+  RouterErrors errors;
   ReportedNetwork state = read_live_network(application, errors);
   state.drains.insert(drain);
-  DrainOutlook outlook{predict_drain(NetworkModel(state), scope.links)};
+  NetworkModel model(state);
+  TunnelBandwidths unmodeled_tunnels = errors.empty() ? TunnelBandwidths() : tunnels;
+  for (const ModelTunnel& tunnel : model.get_tunnels()) {
+    unmodeled_tunnels.erase(tunnel.get_name());
+  }
+  DrainOutlook outlook{predict_drain(std::move(model), scope.links)};
   std::erase_if(outlook.prediction.staying_tunnels,
                 [&](const auto& entry) { return !tunnels.contains(entry.first); });
-  for (const auto& [tunnel, bandwidth_mbps] : tunnels) {
-    if (const auto error = errors.find(tunnel.head_end); error != errors.end()) {
-      outlook.prediction.staying_tunnels[tunnel] = {
-          {ReasonCode::kUnreachable, "its head-end does not answer"}};
-      unanswered.insert(*error);
-    }
+  for (const auto& [tunnel, bandwidth_mbps] : unmodeled_tunnels) {
+    outlook.prediction.staying_tunnels[tunnel] = {
+        {ReasonCode::kUnreachable, errors.contains(tunnel.head_end)
+                                       ? "its head-end does not answer"
+                                       : "a router on its path does not answer"}};
   }
+  unanswered.merge(errors);
   for (const TunnelView& tunnel : state.tunnels) {
     if (drain.kind == DrainKind::kRouter &&
         (tunnel.head_end == drain.name || tunnel.spec.tail_end == drain.name)) {

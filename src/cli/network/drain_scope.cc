@@ -6,21 +6,32 @@ namespace pomona {
 namespace {
 
 DrainScope make_scope(LinkSelection selection) {
-  return {std::move(selection.links), {selection.routers.begin(), selection.routers.end()}};
+  return {std::move(selection.links),
+          {selection.routers.begin(), selection.routers.end()},
+          {selection.link_ends.begin(), selection.link_ends.end()}};
 }
 
-LinkSelection find_element(Application& application, const Drain& drain, RouterErrors& errors) {
-  return select_links(query_routers(application, select_routers(application), make_links_call(false), errors),
-                      drain);
+// Returns whether a router that was not read may list an SRLG for a link that can carry tunnels.
+bool may_hide_srlg_links(Application& application, const LinksByRouter& links, const RouterErrors& errors) {
+  if (errors.size() != 1) {
+    return !errors.empty();
+  }
+  const std::string& unread_router = errors.begin()->first;
+  return std::ranges::count(select_routers(application), unread_router) == 0 ||
+         std::ranges::any_of(links, [&](const auto& entry) {
+           return std::ranges::any_of(entry.second, [&](const LinkView& link) {
+             return link.is_up && link.neighbor == unread_router;
+           });
+         });
 }
 
-// A link between two routers that both did not answer is unknown.
-DrainScope complete_scope(LinkSelection selection, const Drain& drain, RouterErrors errors,
-                          RouterErrors& unanswered) {
+DrainScope complete_scope(Application& application, const LinksByRouter& links, LinkSelection selection,
+                          const Drain& drain, RouterErrors errors, RouterErrors& unanswered) {
   if (selection.routers.empty() && errors.empty()) {
     throw describe_unknown_element(drain);
   }
-  if (selection.routers.empty() || (drain.kind == DrainKind::kSrlg && errors.size() > 1)) {
+  if (selection.routers.empty() ||
+      (drain.kind == DrainKind::kSrlg && may_hide_srlg_links(application, links, errors))) {
     unanswered.merge(errors);
   }
   return make_scope(std::move(selection));
@@ -34,7 +45,7 @@ DrainScope find_router_scope(Application& application, const Drain& drain, Route
     return {select_links(query_routers(application, router, make_links_call(false), unanswered), drain).links,
             router};
   }
-  LinkSelection selection = find_element(application, drain, errors);
+  LinkSelection selection = select_links(query_network_links(application, errors), drain);
   std::erase_if(selection.routers,
                 [&](const std::string& name) { return name == drain.name || errors.contains(name); });
   if (selection.routers.empty()) {
@@ -59,43 +70,47 @@ DrainScope find_drain_scope(Application& application, const Drain& drain, Router
     return find_router_scope(application, drain, unanswered);
   }
   RouterErrors errors;
-  LinkSelection selection = find_element(application, drain, errors);
-  return complete_scope(std::move(selection), drain, std::move(errors), unanswered);
+  const LinksByRouter links = query_network_links(application, errors);
+  return complete_scope(application, links, select_links(links, drain), drain, std::move(errors), unanswered);
 }
 
 DrainScope find_undrain_scope(Application& application, const Drain& drain,
-                              const std::set<std::string>& saved_at, RouterErrors& unanswered) {
+                              const std::set<std::string>& saved_at, const RouterErrors& unread_routers,
+                              RouterErrors& unanswered) {
   RouterErrors errors;
-  LinkSelection selection = find_element(application, drain, errors);
+  const LinksByRouter links = query_network_links(application, errors);
+  LinkSelection selection = select_links(links, drain);
+  errors.insert(unread_routers.begin(), unread_routers.end());
   if (drain.kind == DrainKind::kRouter) {
     std::erase_if(selection.routers,
                   [&](const std::string& name) { return name != drain.name && !errors.contains(name); });
-    // Only a router that could not save its own drain has left it with its neighbors.
-    if (saved_at == std::set{drain.name}) {
-      selection.routers.clear();
-    }
   }
   selection.routers.insert(saved_at.begin(), saved_at.end());
-  return complete_scope(std::move(selection), drain, std::move(errors), unanswered);
+  return complete_scope(application, links, std::move(selection), drain, std::move(errors), unanswered);
 }
 
-RoutersByDrain group_saved_drains(const std::map<std::string, StatusView>& statuses) {
-  RoutersByDrain routers_by_drain;
-  for (const auto& [router, status] : statuses) {
+SavedDrains query_saved_drains(Application& application) {
+  SavedDrains saved;
+  saved.statuses =
+      query_routers(application, select_routers(application), make_status_call(), saved.unread_routers);
+  for (const auto& [router, status] : saved.statuses) {
+    if (!status.is_ready) {
+      saved.unread_routers.emplace(router, CommandError{ErrorCode::kNotReady, status.not_ready_reason});
+    }
     for (const Drain& drain : status.drains) {
-      routers_by_drain[drain].insert(router);
+      saved.routers_by_drain[drain].insert(router);
     }
   }
-  return routers_by_drain;
+  return saved;
 }
 
 // A drained router's own tunnels stay. Those that end at it have no reservation on its directions.
 TunnelBandwidths find_tunnels(Application& application, const Drain& drain, const DrainScope& scope,
                               RouterErrors& unanswered) {
   const bool is_router = drain.kind == DrainKind::kRouter;
-  const std::vector<std::string> owners = is_router ? std::vector{drain.name} : scope.routers;
+  const std::vector<std::string> owners = is_router ? std::vector{drain.name} : scope.link_ends;
   TunnelBandwidths tunnels;
-  if (owners != scope.routers && !has_live_link(application, scope, unanswered)) {
+  if (is_router && owners != scope.routers && !has_live_link(application, scope, unanswered)) {
     return tunnels;
   }
   for (const auto& [router, links] : query_routers(application, owners, make_links_call(), unanswered)) {

@@ -18,10 +18,9 @@ constexpr Duration kMaxMoveTime = std::chrono::milliseconds(1200);
 // Follows one head-end through the pass that an undrain starts. Continuous writes may start further ones.
 struct ReoptimizationProgress {
   // Returns whether the pass has ended.
-  bool record_status(StatusView& status, Clock::time_point flooding_deadline) {
+  bool record_status(StatusView& status, bool is_flooded) {
     const Clock::time_point now = Clock::now();
-    // The topology stays the same if another drain covers the same links, or if none was saved.
-    if (!scheduled_count && (status.topology_digest != initial_digest || now >= flooding_deadline)) {
+    if (!scheduled_count && is_flooded) {
       scheduled_count = status.counters["reoptimizations_scheduled"];
     }
     if (scheduled_count && status.counters["reoptimizations_started"] >= *scheduled_count) {
@@ -30,7 +29,6 @@ struct ReoptimizationProgress {
     return scheduled_count && (!status.has_pending_moves || now >= moves_deadline);
   }
 
-  std::uint64_t initial_digest = 0;
   std::optional<std::uint64_t> scheduled_count;
   Clock::time_point moves_deadline = Clock::time_point::max();
 };
@@ -54,25 +52,37 @@ TunnelBandwidths wait_until_drained(Application& application, const Drain& drain
   }
 }
 
-bool wait_until_reoptimized(Application& application, const std::map<std::string, StatusView>& statuses,
-                            Clock::time_point deadline) {
+bool wait_until_reoptimized(Application& application, const DrainScope& scope,
+                            const std::map<std::string, StatusView>& statuses, Clock::time_point deadline,
+                            RouterErrors& unanswered) {
+  // The digests stay the same if another drain covers the same links, and stay different in a partition.
   const Clock::time_point flooding_deadline = Clock::now() + kMaxTimeWithoutProgress;
+  std::set<std::string> unadvertised_routers(scope.routers.begin(), scope.routers.end());
   std::map<std::string, ReoptimizationProgress> pending;
   for (const auto& [router, status] : statuses) {
-    pending[router].initial_digest = status.topology_digest;
+    pending.try_emplace(router);
   }
   while (!pending.empty() && Clock::now() < deadline) {
     std::this_thread::sleep_for(kPollInterval);
     std::vector<std::string> routers;
     std::ranges::transform(pending, std::back_inserter(routers),
                            [](const auto& entry) { return entry.first; });
-    RouterErrors errors;
-    for (auto& [router, status] : query_routers(application, routers, make_status_call(), errors)) {
-      if (pending[router].record_status(status, flooding_deadline)) {
+    auto current = query_routers(application, routers, make_status_call(), unanswered);
+    std::erase_if(unadvertised_routers, [&](const std::string& router) {
+      return current.contains(router) && !current.at(router).has_unadvertised_changes;
+    });
+    const auto has_new_common_digest = [&](const auto& entry) {
+      return entry.second.topology_digest == current.begin()->second.topology_digest &&
+             entry.second.topology_digest != statuses.at(entry.first).topology_digest;
+    };
+    const bool is_flooded =
+        Clock::now() >= flooding_deadline ||
+        (unadvertised_routers.empty() && std::ranges::all_of(current, has_new_common_digest));
+    for (const std::string& router : routers) {
+      if (!current.contains(router) || pending[router].record_status(current.at(router), is_flooded)) {
         pending.erase(router);
       }
     }
-    std::erase_if(pending, [&](const auto& entry) { return errors.contains(entry.first); });
   }
   return pending.empty();
 }

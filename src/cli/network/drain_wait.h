@@ -11,7 +11,8 @@ TunnelBandwidths wait_until_drained(Application& application, const Drain& drain
 
 // `statuses` are from before the undrain. Returns whether each router that answers has finished the
 // reoptimization pass that followed.
-bool wait_until_reoptimized(Application& application, const std::map<std::string, StatusView>& statuses,
-                            std::chrono::steady_clock::time_point deadline);
+bool wait_until_reoptimized(Application& application, const DrainScope& scope,
+                            const std::map<std::string, StatusView>& statuses,
+                            std::chrono::steady_clock::time_point deadline, RouterErrors& unanswered);
 
 }  // namespace pomona

@@ -55,8 +55,10 @@ ExitStatus list_links(Application& application, const LinkOptions& options) {
   const std::vector<std::string> routers = select_routers(application);
   const bool names_router = std::ranges::find(routers, options.name) != routers.end();
   RouterErrors unanswered;
-  const LinksByRouter links = query_routers(application, names_router ? std::vector{options.name} : routers,
-                                            make_links_call(options.includes_reservations), unanswered);
+  const LinksByRouter links =
+      names_router ? query_routers(application, {options.name},
+                                   make_links_call(options.includes_reservations), unanswered)
+                   : query_network_links(application, unanswered, options.includes_reservations);
   std::optional<std::set<std::string>> named_links;
   if (!options.name.empty() && !names_router) {
     named_links = select_links(links, {DrainKind::kLink, options.name}).links;

@@ -3,8 +3,7 @@
 namespace pomona {
 
 ReportedNetwork read_live_network(Application& application, RouterErrors& unanswered) {
-  ReportedNetwork state{
-      .links = query_routers(application, select_routers(application), make_links_call(false), unanswered)};
+  ReportedNetwork state{.links = query_network_links(application, unanswered)};
   std::vector<std::string> routers;
   routers.reserve(state.links.size());
   for (const auto& [router, links] : state.links) {

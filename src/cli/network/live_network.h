@@ -6,7 +6,10 @@
 
 namespace pomona {
 
-// Adds the routers that do not answer to `unanswered`.
+inline constexpr std::string_view kIncompleteNetworkNote =
+    "the prediction lacks the links and tunnels of the routers that were not read.";
+
+// Adds the routers that do not answer, are not ready or are not in the inventory to `unanswered`.
 ReportedNetwork read_live_network(Application& application, RouterErrors& unanswered);
 
 }  // namespace pomona

@@ -45,18 +45,38 @@ CutTargets list_cut_targets(const ReportedNetwork& state) {
   return targets;
 }
 
-Cut resolve_cut(const CutTargets& targets, const std::vector<std::string>& names) {
+// Returns the links of NAME, link/NAME or srlg/NAME. The result is empty if the name is unknown.
+std::set<std::string> resolve_cut_target(const CutTargets& targets, const std::string& target) {
+  const bool is_link = target.starts_with("link/");
+  const bool is_srlg = target.starts_with("srlg/");
+  const std::string name = is_link || is_srlg ? target.substr(target.find('/') + 1) : target;
+  const bool has_link = !is_srlg && targets.has_srlg_by_link.contains(name);
+  if (is_link || !targets.links_by_srlg.contains(name)) {
+    return has_link ? std::set{name} : std::set<std::string>();
+  }
+  if (has_link && targets.links_by_srlg.at(name) != std::set{name}) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("\"{0}\" is both a link and an SRLG; expected link/{0} or srlg/{0}", name));
+  }
+  return targets.links_by_srlg.at(name);
+}
+
+// Returns no cut if a name is unknown, but may belong to one of the `unanswered` routers.
+std::vector<Cut> resolve_cut(const CutTargets& targets, const std::vector<std::string>& names,
+                             const RouterErrors& unanswered) {
   Cut cut{.name = fmt::to_string(fmt::join(names, ","))};
   for (const std::string& name : names) {
-    if (const auto srlg = targets.links_by_srlg.find(name); srlg != targets.links_by_srlg.end()) {
-      cut.links.insert(srlg->second.begin(), srlg->second.end());
-    } else if (targets.has_srlg_by_link.contains(name)) {
-      cut.links.insert(name);
-    } else {
+    std::set<std::string> links = resolve_cut_target(targets, name);
+    if (links.empty() && unanswered.empty()) {
       throw CliError(ExitStatus::kUsage, fmt::format("the network has no SRLG or link \"{:.80}\"", name));
     }
+    if (links.empty()) {
+      print_error_line(fmt::format("pomona: no router that answered has the SRLG or link \"{:.80}\"", name));
+      return {};
+    }
+    cut.links.merge(links);
   }
-  return cut;
+  return {cut};
 }
 
 // A link without an SRLG is a risk of its own.
@@ -68,7 +88,7 @@ std::vector<Cut> list_single_cuts(const CutTargets& targets) {
   }
   for (const auto& [link, has_srlg] : targets.has_srlg_by_link) {
     if (!has_srlg) {
-      cuts.push_back({link, {link}});
+      cuts.push_back({targets.links_by_srlg.contains(link) ? "link/" + link : link, {link}});
     }
   }
   return cuts;
@@ -133,7 +153,14 @@ Json describe_cut(const NetworkModel& model, const Cut& cut, std::size_t fullest
           {"fullest_links", list_fullest_links(model, prediction.outcome, fullest_count)}};
 }
 
+std::string_view explain_inexact_cut(const Json& document) {
+  return document["unanswered"].empty() ? kCutRaceNote : kIncompleteNetworkNote;
+}
+
 void print_one_cut(const Json& document) {
+  if (document["cuts"].empty()) {
+    return;
+  }
   const Json& cut = document["cuts"][0];
   print_fields(cut, {{"Cut", "/target"},
                      {"Affected tunnels", "/affected_tunnels"},
@@ -159,7 +186,7 @@ void print_one_cut(const Json& document) {
                                                   {"RESERVABLE", "/reservable_mbps"},
                                                   {"PERCENT", "/reserved_percent"}});
   if (!cut["exact"].get<bool>()) {
-    print_line(fmt::format("\nNot exact: {}", kCutRaceNote));
+    print_line(fmt::format("\nNot exact: {}", explain_inexact_cut(document)));
   }
 }
 
@@ -178,7 +205,7 @@ void print_all_cuts(const Json& document) {
                          std::ranges::count_if(cuts, [](const Json& cut) { return !cut["down"].empty(); }),
                          cuts.size()));
   if (std::ranges::any_of(cuts, [](const Json& cut) { return !cut["exact"].get<bool>(); })) {
-    print_line(fmt::format("Where it is not exact: {}", kCutRaceNote));
+    print_line(fmt::format("Where it is not exact: {}", explain_inexact_cut(document)));
   }
 }
 
@@ -190,11 +217,14 @@ ExitStatus run_plan(Application& application, const WhatIfOptions& options) {
   const ReportedNetwork state = read_live_network(application, unanswered);
   const CutTargets targets = list_cut_targets(state);
   const std::vector<Cut> cuts = options.covers_all_srlgs ? list_single_cuts(targets)
-                                                         : std::vector{resolve_cut(targets, options.targets)};
+                                                         : resolve_cut(targets, options.targets, unanswered);
   const NetworkModel model(state);
   std::vector<Json> predictions(cuts.size());
   verify::run_in_parallel(cuts.size(), state.links.size(), [&](std::size_t index) {
     predictions[index] = describe_cut(model, cuts[index], options.fullest_count);
+    if (!unanswered.empty()) {
+      predictions[index]["exact"] = false;
+    }
   });
   std::ranges::stable_sort(predictions, std::greater(), [](const Json& cut) {
     return std::pair(cut["down_mbps"].get<Mbps>(), cut["affected_mbps"].get<Mbps>());

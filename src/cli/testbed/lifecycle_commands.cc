@@ -47,6 +47,32 @@ ExitStatus run_up(const Application& application, const LifecycleOptions& option
                       "Started {routers} routers in {duration_s} s.");
 }
 
+// A dead or paused router has no tunnel up, but may have saved some. Each host decides for its own routers.
+void require_consent_for_unread_routers(const Lab& lab, const Topology& topology,
+                                        const RouterErrors& unanswered, const LifecycleOptions& options) {
+  const TopologyIndex index(topology);
+  for (const auto& [router, error] : unanswered) {
+    const bool was_never_ready =
+        lab.settings.joining_routers.contains(router) &&
+        (error.code == ErrorCode::kNotReady || !exists(lab.directory.get_router_files(router).log));
+    if (options.accepts_data_loss || !is_local_router(lab, router) || was_never_ready) {
+      continue;
+    }
+    if (!index.find_router(router)) {
+      throw CliError(
+          ExitStatus::kFailed,
+          fmt::format("the change would delete {}, whose saved tunnels are unknown: {}; start it, or give "
+                      "--accept-data-loss",
+                      router, error.message));
+    }
+    if (!options.is_forced && probe_process_state(lab, router) == ProcessState::kRunning) {
+      throw CliError(ExitStatus::kFailed,
+                     fmt::format("the effect on the tunnels of {} is unknown: {}; --force permits that",
+                                 router, error.message));
+    }
+  }
+}
+
 ExitStatus run_apply(Application& application, const LifecycleOptions& options) {
   Topology topology = require_value(read_topology(options.topology_path));
   const FileDescriptor lock = lock_existing_lab(application);
@@ -54,8 +80,9 @@ ExitStatus run_apply(Application& application, const LifecycleOptions& options) 
   const TopologyImpact impact = predict_topology_impact(application, topology);
   require_no_impact(
       {options.is_forced || options.accepts_data_loss ? std::vector<TunnelName>() : impact.failing_tunnels,
-       options.accepts_data_loss ? std::vector<TunnelName>() : impact.deleted_tunnels},
+       options.accepts_data_loss ? std::vector<TunnelName>() : impact.deleted_tunnels, impact.unanswered},
       "; --force permits the first, and --accept-data-loss both");
+  require_consent_for_unread_routers(lab, topology, impact.unanswered, options);
   // An interrupt takes effect where the change can be undone, or else not at all.
   catch_interrupts();
   const ReconfigurationResult result =

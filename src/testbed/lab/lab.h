@@ -11,8 +11,9 @@ namespace pomona {
 struct LabSettings {
   std::string local_host;  // This machine's name in the plan.
   bool has_link_delay = true;
-  RouterSettings router_defaults;  // Only the policies are saved. The timers follow the plan.
-  bool is_changing = false;        // A `lab apply` has started, and has not finished.
+  RouterSettings router_defaults;         // Only the policies are saved. The timers follow the plan.
+  bool is_changing = false;               // A `lab apply` has started, and has not finished.
+  std::set<std::string> joining_routers;  // The routers that the unfinished change adds.
 };
 
 inline constexpr std::string_view kUnfinishedChangeMessage =

@@ -41,6 +41,7 @@ Lab make_next_lab(const Lab& lab, Topology topology) {
   next.topology = std::move(topology);
   next.plan = update_lab_plan(lab.directory, lab.plan, next.topology, are_all_running ? kReplicaCount : 0);
   next.settings.is_changing = false;
+  next.settings.joining_routers.clear();
   return next;
 }
 
@@ -52,6 +53,7 @@ Lab make_transition_lab(Lab current, const Lab& next) {
       current.topology.routers.push_back(router);
       current.plan.routers.emplace(router.name, next.plan.routers.at(router.name));
       current.plan.removed_routers.erase(router.name);
+      current.settings.joining_routers.insert(router.name);
     }
   }
   std::ranges::copy_if(next.topology.links, std::back_inserter(current.topology.links),
