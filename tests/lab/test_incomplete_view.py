@@ -19,12 +19,13 @@ def line(create_lab):
 
 
 def run_without_routers(lab, routers, *arguments, is_listed=True):
-    """Return the JSON output of a command that cannot read `routers`, and so must name them and exit with 1."""
+    """Return the output of a command that cannot read `routers`. It must name them, and exit with 1."""
     inventory = lab.read_inventory()
     for entry in inventory["routers"]:
         if entry["name"] in routers:
             entry["api"] = f"http://127.0.0.1:{lab.base_port + 48}"
-    inventory["routers"] = [entry for entry in inventory["routers"] if is_listed or entry["name"] not in routers]
+    inventory["routers"] = [entry for entry in inventory["routers"]
+                            if is_listed or entry["name"] not in routers]
     path = lab.directory.with_name("partial-inventory.json")
     path.write_text(json.dumps(inventory))
     path.chmod(0o600)

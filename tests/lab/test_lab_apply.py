@@ -136,10 +136,21 @@ def test_router_that_lab_up_left_out_resumes_with_its_tunnels(create_lab):
     with_router = make_topology([*make_ring(5)["links"], make_link("x", "r0")])
     lab = create_lab(with_router)
     lab.add_tunnel("x", "t", "r0", 100)
-    for topology in (make_ring(5), with_router):
-        lab.run("lab", "down")
-        lab.start(topology)
+    lab.run("lab", "down")
+    assert "saved requests of x" in lab.start(make_ring(5), expected_status=2).stderr
+    lab.start(make_ring(5), "--accept-data-loss")
+    lab.run("lab", "down")
+    lab.start(with_router)
     assert lab.fetch("x", "tunnels/t")["bandwidth_mbps"] == 100
+
+
+def test_lab_up_without_two_replicas_of_a_router_changes_nothing(create_lab):
+    lab = create_lab(make_ring(8))
+    lab.add_tunnel("r2", "t", "r0", 100)
+    lab.run("lab", "down")
+    assert "lab apply" in lab.start(make_ring(5), "--timeout", 5, expected_status=2).stderr
+    lab.start(make_ring(8))
+    assert lab.fetch("r2", "tunnels/t")["bandwidth_mbps"] == 100
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])

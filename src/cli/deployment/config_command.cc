@@ -8,6 +8,7 @@
 #include "cli/deployment/deployment_commands.h"
 #include "cli/deployment/plan_options.h"
 #include "cli/deployment/topology_impact.h"
+#include "cli/network/router_reports.h"
 #include "formats/deployment/host_directories.h"
 #include "formats/deployment/lab_directory.h"
 #include "formats/deployment/secrets_directory.h"
@@ -37,7 +38,7 @@ void require_data_loss_consent(const ConfigOptions& options, const std::string& 
 }
 
 // A plan of release 0.1.0 does not record the root, but the generated files show it.
-void update_data_root(DeploymentPlan& plan, GeneratedConfigs& existing, const ConfigOptions& options) {
+void update_data_root(DeploymentPlan& plan, const GeneratedConfigs& existing, const ConfigOptions& options) {
   if (plan.data_root.empty() && !existing.empty()) {
     plan.data_root = existing.begin()->second.data_directory.parent_path();
   }
@@ -51,104 +52,29 @@ void update_data_root(DeploymentPlan& plan, GeneratedConfigs& existing, const Co
         options,
         fmt::format("the saved requests are under {}, and every router would start empty", plan.data_root));
     plan.data_root = normalize(*options.data_root);
-    for (auto& [router, config] : existing) {
-      config.data_directory = fs::path(plan.data_root) / router;
-    }
+    plan.pending_changes.resets_data_directories = true;
   }
 }
 
-struct Rollout {
-  RunningReplicas replicas;
-  bool is_complete =
-      false;  // Every router answers, with the replicas and the link count of its generated file.
-};
-
-// Asks the routers of the last run what they use, since its files may never have been installed.
-Rollout fetch_rollout(const Application& application, const GeneratedConfigs& generated,
-                      const fs::path& root) {
-  const auto inventory = read_inventory(root / "inventory.json");
-  if (!inventory) {
-    return {};
-  }
-  ClientOptions client_options = application.get_client_options();
-  client_options.fan_out = inventory->routers.size();  // A network that is out of reach costs one timeout.
-  const auto client = ApiClient::create(*inventory, client_options);
-  if (!client) {
-    return {};
-  }
-  Rollout rollout{.is_complete = true};
-  const std::vector<std::string>& routers = (*client)->get_router_names();
-  const auto statuses = (*client)->call_routers(routers, make_status_call());
-  for (std::size_t index = 0; index < routers.size(); ++index) {
-    const auto& status = statuses[index];
-    if (!status || status->name != routers[index]) {
-      rollout.is_complete = false;
-      continue;
-    }
-    std::vector<std::string>& replicas = rollout.replicas[status->name];
-    std::ranges::transform(status->replicas, std::back_inserter(replicas), &ReplicaView::name);
-    const auto config = generated.find(status->name);
-    rollout.is_complete = rollout.is_complete && config != generated.end() &&
-                          config->second.settings.links.size() == status->link_count &&
-                          std::ranges::is_permutation(config->second.settings.replicas, replicas);
-  }
-  return rollout;
-}
-
-// A router that was left out of the topology by mistake still runs, and a new generation would end its log.
-// Returns the other routers of `topology` that have the name of a removed one.
-std::vector<std::string> reinstate_running_routers(const Application& application, DeploymentPlan& plan,
-                                                   const Topology& topology, const fs::path& root) {
-  for (const std::string& router : list_returning_routers(plan, topology)) {
-    require_value(create_missing_secrets(root / "secrets", plan));  // Trusts a returning host again.
-    DeploymentPlan reinstated = plan;
-    reinstate_router(reinstated, router);
-    if (std::ranges::count(plan.hosts, reinstated.routers.at(router).host, &Host::name) > 0) {
-      Inventory inventory =
-          require_value(make_inventory({.routers = {{.name = router}}}, reinstated, root / "secrets"));
-      inventory.ca_file = inventory.ca_file.empty() ? "" : root / inventory.ca_file;
-      const auto status = require_value(ApiClient::create(inventory, application.get_client_options()))
-                              ->call_router(router, make_status_call());
-      if (status && status->name == router) {
-        plan = std::move(reinstated);
-      }
-    }
-  }
-  return list_returning_routers(plan, topology);
-}
-
-DeploymentPlan make_safe_plan(const Application& application, const Topology& topology,
-                              const DeploymentPlan& previous, DeploymentPlan plan,
-                              const GeneratedConfigs& existing, const ConfigOptions& options) {
+PlanChange make_safe_change(const Application& application, const Topology& topology,
+                            const DeploymentPlan& previous, const ConfigOptions& options) {
   const fs::path root = options.output_directory;
-  const std::vector<std::string> reused_names = reinstate_running_routers(application, plan, topology, root);
-  // A router gives up one replica in one change, and none in the change that gives its log an identity.
-  const std::size_t max_replacement_count = plan.network_id.empty() ? 0 : 1;
-  plan.network_id = plan.network_id.empty() ? generate_network_id() : plan.network_id;
-  DeploymentPlan updated = require_value(update_plan(plan, topology, max_replacement_count));
-  if (reused_names.empty() && !moves_copies(previous, updated)) {
-    return updated;
+  const GeneratedConfigs existing = require_value(read_generated_configs(root, previous, previous));
+  std::map<std::string, std::size_t> link_counts;
+  for (const auto& [router, config] : existing) {
+    link_counts.emplace(router, config.settings.links.size());
   }
-  const Rollout rollout = fetch_rollout(application, existing, root);
-  if (!rollout.is_complete && !rollout.replicas.empty()) {
-    updated = require_value(update_plan(plan, topology, /*max_replacement_count=*/0));
+  PlanChange change = require_value(make_plan_change(
+      previous, options.plan, topology, link_counts,
+      [&](const RouterApis& apis) { return fetch_router_reports(application, root, apis); }));
+  update_data_root(change.plan, existing, options);
+  if (change.data_loss) {
+    require_data_loss_consent(options, *change.data_loss);
   }
-  if (const auto cause = find_data_loss(previous, updated, rollout.replicas)) {
-    require_data_loss_consent(options,
-                              *cause + ". Change one host or router at a time, and roll each change out");
+  for (const auto& [key, value] : options.plan.settings) {
+    change.plan.pending_changes.settings[key] = value;
   }
-  for (const std::string& router : reused_names) {
-    if (!rollout.is_complete) {
-      require_data_loss_consent(
-          options,
-          fmt::format("{} does not answer, and its removal may not be rolled out. Start it to keep its "
-                      "saved requests, which a new router of that name erases",
-                      router));
-    }
-    print_error_line(fmt::format(
-        "{} has the name of a retired router. It is a new one, and needs an empty data directory", router));
-  }
-  return updated;
+  return change;
 }
 
 std::size_t count_replica_changes(const DeploymentPlan& before, const DeploymentPlan& after) {
@@ -158,18 +84,49 @@ std::size_t count_replica_changes(const DeploymentPlan& before, const Deployment
   });
 }
 
-// The plan is written before the files that follow from it, so an interrupted run is completed by the next.
-void write_deployment(const Topology& topology, const DeploymentPlan& previous, const DeploymentPlan& plan,
+// Two processes of one router take each other's links and log.
+Json list_moved_routers(const DeploymentPlan& before, const DeploymentPlan& after) {
+  Json moves = Json::array();
+  for (const auto& [router, placement] : after.routers) {
+    const std::string address = get_api_endpoint(after, router).host;
+    std::set<std::string> former_addresses;
+    std::ranges::transform(placement.former_apis, std::inserter(former_addresses, former_addresses.end()),
+                           &ApiLocation::address);
+    former_addresses.erase(address);
+    for (const std::string& former_address : former_addresses) {
+      const auto host = std::ranges::find(before.hosts, former_address, &Host::address);
+      moves.push_back(fmt::format(
+          "{} moves from {} to {} ({})", router,
+          host == before.hosts.end() ? former_address : fmt::format("{} ({})", host->name, former_address),
+          placement.host, address));
+    }
+  }
+  return moves;
+}
+
+// The plan is saved first, with the changes that the existing files need, so the next run completes an
+// interrupted one.
+void write_deployment(const Topology& topology, const DeploymentPlan& previous, DeploymentPlan plan,
                       const GeneratedConfigs& configs, const ConfigOptions& options) {
   const fs::path root = options.output_directory;
+  require_value(check_secrets(root / "secrets", previous, plan));
+  plan.pending_changes.renames = list_config_renames(root, previous, plan);
+  for (const auto& [source, target] :
+       require_value(stage_renamed_certificates(root / "secrets", previous, plan), ExitStatus::kFailed)) {
+    plan.pending_changes.renames.emplace("secrets/" + source, "secrets/" + target);
+  }
+  require_value(
+      write_plan(root / "plan.json", plan).and_then([&] { return apply_pending_renames(root, plan); }),
+      ExitStatus::kFailed);
   require_value(create_missing_secrets(root / "secrets", plan));
   if (options.prunes_certificates) {
     require_value(prune_trusted_certificates(root / "secrets", plan), ExitStatus::kFailed);
   }
   const Inventory inventory = require_value(make_inventory(topology, plan, root / "secrets"));
-  require_value(write_plan(root / "plan.json", plan)
-                    .and_then([&] { return write_inventory(root / "inventory.json", inventory); })
-                    .and_then([&] { return write_host_directories(root, previous, plan, configs); }),
+  plan.pending_changes = {};
+  require_value(write_inventory(root / "inventory.json", inventory)
+                    .and_then([&] { return write_host_directories(root, plan, configs); })
+                    .and_then([&] { return write_plan(root / "plan.json", plan); }),
                 ExitStatus::kFailed);
 }
 
@@ -179,14 +136,23 @@ ExitStatus generate_configs(const Application& application, const ConfigOptions&
   require_value(create_directory_tree(root), ExitStatus::kFailed);
   const FileDescriptor lock = LabDirectory(root).lock_files();
   const DeploymentPlan previous = require_value(read_plan(root / "plan.json"));
-  GeneratedConfigs existing = require_value(read_generated_configs(root, previous));
+  require_value(apply_pending_renames(root, previous), ExitStatus::kFailed);
 
-  DeploymentPlan plan = apply_plan_options(previous, options.plan);
-  update_data_root(plan, existing, options);
-  plan = make_safe_plan(application, topology, previous, std::move(plan), existing, options);
+  const PlanChange change = make_safe_change(application, topology, previous, options);
+  const DeploymentPlan& plan = change.plan;
+  GeneratedConfigs existing = require_value(read_generated_configs(root, previous, plan));
+  if (plan.pending_changes.resets_data_directories) {
+    for (auto& [router, config] : existing) {
+      config.data_directory = fs::path(plan.data_root) / router;
+    }
+  }
   const GeneratedConfigs configs =
-      require_value(make_generated_configs(topology, plan, existing, options.plan.settings));
+      require_value(make_generated_configs(topology, plan, existing, plan.pending_changes.settings));
   write_deployment(topology, previous, plan, configs, options);
+  for (const std::string& router : change.reused_names) {
+    print_error_line(fmt::format(
+        "{} has the name of a retired router. It is a new one, and needs an empty data directory", router));
+  }
 
   const std::size_t postponed_count = count_replica_changes(plan, require_value(update_plan(plan, topology)));
   std::string sentence =
@@ -197,8 +163,17 @@ ExitStatus generate_configs(const Application& application, const ConfigOptions&
                   ? "\nThe copies of {postponed_replica_changes} routers can be spread better. Once `check "
                     "--wait --redundant` passes with these files, generate them again."
                   : "";
+  const Json moves = list_moved_routers(previous, plan);
+  sentence +=
+      moves.empty()
+          ? ""
+          : "\nStop and disable each of these routers on its old machine before it starts on the new one:";
+  for (const Json& move : moves) {
+    sentence += "\n  " + move.get<std::string>();
+  }
   return print_result(application,
                       {{"routers", configs.size()},
+                       {"moves", moves},
                        {"hosts", plan.hosts.size()},
                        {"directory", root.string()},
                        {"replica_changes", count_replica_changes(previous, plan)},

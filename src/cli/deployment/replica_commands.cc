@@ -8,6 +8,7 @@
 #include "cli/common/router_query.h"
 #include "formats/deployment/host_directories.h"
 #include "formats/deployment/lab_directory.h"
+#include "formats/deployment/plan_change.h"
 #include "formats/files/files.h"
 
 namespace pomona {
@@ -143,8 +144,20 @@ RouterConfig make_new_config(const fs::path& file, const StatusView& status,
   return config;
 }
 
-void record_replacement(DeploymentPlan& plan, const std::vector<std::string>& replicas,
+void record_replacement(Deployment& deployment, const std::vector<std::string>& replicas,
                         const ReplaceOptions& options) {
+  DeploymentPlan& plan = deployment.plan;
+  for (const std::string& replica : replicas) {
+    if (!plan.routers.contains(replica)) {
+      throw CliError(
+          ExitStatus::kFailed,
+          fmt::format("the file of {} has the replica {}, which plan.json has removed; first install {}",
+                      options.router, replica, deployment.config_file.string()));
+    }
+  }
+  if (!exists(deployment.directory.get_settings_file())) {
+    add_planned_state(plan, options.router);
+  }
   RouterPlacement& placement = plan.routers.at(options.router);
   placement.replicas = replicas;
   std::erase(placement.replaced_replicas, options.new_replica);
@@ -171,7 +184,9 @@ fs::path rewrite_and_reload(Application& application, const ReplaceOptions& opti
     RouterConfig config = require_value(parse_router_config(text, file, RelativePaths::kKeep));
     const std::string normalized_text = format_router_config(config);
     config.settings.replicas = new_config.settings.replicas;
-    config.replica_addresses = new_config.replica_addresses;
+    // The generated file may have newer addresses than the installed one.
+    config.replica_addresses.erase(options.new_replica);
+    config.replica_addresses.insert(new_config.replica_addresses.begin(), new_config.replica_addresses.end());
     if (format_router_config(config) != normalized_text) {
       old_texts[file] = text;
       new_texts[file] = format_router_config(config);
@@ -180,7 +195,7 @@ fs::path rewrite_and_reload(Application& application, const ReplaceOptions& opti
   if (deployment) {
     const fs::path plan_file = deployment->directory.get_plan_file();
     old_texts[plan_file] = require_value(read_file(plan_file));
-    record_replacement(deployment->plan, new_config.settings.replicas, options);
+    record_replacement(*deployment, new_config.settings.replicas, options);
     require_value(write_plan(plan_file, deployment->plan), ExitStatus::kFailed);
   }
   for (const auto& [file, text] : new_texts) {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cli/common/router_query.h"
-#include "formats/deployment/deployment_plan.h"
+#include "cli/network/router_reports.h"
 #include "formats/placement/replica_placement.h"
 
 namespace pomona {
@@ -79,6 +79,9 @@ DeploymentAudit audit_deployment(Application& application, const std::vector<std
       }
       std::ranges::move(list_shared_domains(plan, router, list_replica_names(status)),
                         std::back_inserter(audit.shared_copies));
+    }
+    if (requires_redundancy && audit.violations.empty() && has_unconfirmed_rollout(plan)) {
+      record_rollout(application, directory.value());
     }
     return audit;
   }

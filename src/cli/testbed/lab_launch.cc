@@ -5,11 +5,17 @@
 
 namespace pomona {
 
+void add_data_loss_option(CLI::App& command, LaunchOptions& options) {
+  command.add_flag("--accept-data-loss", options.accepts_data_loss,
+                   "Permit a topology that leaves a router's data directory unused");
+}
+
 void add_launch_options(CLI::App& command, LaunchOptions& options) {
   add_plan_options(command, options.plan);
   command.add_option("--host", options.settings.local_host, "This machine's name in the hosts file");
   command.add_flag("--delay,!--no-delay", options.settings.has_link_delay, "Emulate each link's delay_us");
   command.add_flag("--fresh", options.clears_data, "First delete the routers' data directories and logs");
+  add_data_loss_option(command, options);
   command.add_option("--timeout", options.timeout_s, "Seconds to wait for convergence; 0 does not wait")
       ->check(CLI::Range(0.0, 86'400.0))
       ->capture_default_str();
@@ -20,7 +26,8 @@ LabLaunch::LabLaunch(const LabDirectory& directory, Topology topology, const Lau
   const auto start = std::chrono::steady_clock::now();
   create_directories(directory.get_root());
   const FileDescriptor lock = directory.lock_commands();
-  lab_ = prepare_lab(directory, std::move(topology), options.plan, options.settings, options.clears_data);
+  lab_ = prepare_lab(directory, std::move(topology), options.plan, options.settings, options.clears_data,
+                     options.accepts_data_loss);
   catch_interrupts();
   guard_.emplace(directory);
   start_lab(*lab_, options.clears_data);

@@ -11,10 +11,12 @@ struct LaunchOptions {
   PlanOptions plan;
   LabSettings settings;
   bool clears_data = false;
+  bool accepts_data_loss = false;
   double timeout_s = 300;
 };
 
 // `options` must outlive `command`.
+void add_data_loss_option(CLI::App& command, LaunchOptions& options);
 void add_launch_options(CLI::App& command, LaunchOptions& options);
 
 // `lab run` without a report file: starts the lab, runs the workload, prints the result, and stops the lab.

@@ -24,7 +24,8 @@ ExitStatus run_prepare(const Application& application, const LifecycleOptions& o
   Topology topology = require_value(read_topology(options.topology_path));
   create_directories(directory.get_root());
   const FileDescriptor lock = directory.lock_commands();
-  const Lab lab = prepare_lab(directory, std::move(topology), options.launch.plan, {}, false);
+  const Lab lab = prepare_lab(directory, std::move(topology), options.launch.plan, {}, false,
+                              options.launch.accepts_data_loss);
   const auto crosses_hosts = [&](const TopologyLink& link) {
     return lab.plan.routers.at(link.a).host != lab.plan.routers.at(link.b).host;
   };
@@ -123,10 +124,10 @@ void add_lifecycle_commands(Application& application, CLI::App& group) {
   };
   add_launch_options(add_topology_command("up", "Start the routers, and wait until they agree", run_up),
                      options->launch);
-  add_plan_options(
-      add_topology_command("prepare", "Write the plan and the secrets that all hosts of a lab share",
-                           run_prepare),
-      options->launch.plan);
+  CLI::App& prepare = add_topology_command(
+      "prepare", "Write the plan and the secrets that all hosts of a lab share", run_prepare);
+  add_plan_options(prepare, options->launch.plan);
+  add_data_loss_option(prepare, options->launch);
   CLI::App& apply = add_topology_command("apply", "Change the topology of the running lab", run_apply);
   apply.add_flag("--force", options->is_forced, "Apply a change that takes tunnels down");
   apply.add_flag("--accept-data-loss", options->accepts_data_loss,

@@ -97,6 +97,17 @@ std::optional<std::string> find_certificate_error(const std::string& certificate
   return std::nullopt;
 }
 
+bool is_matching_key(const std::string& certificate_pem, const std::string& private_key_pem) {
+  const Owner<BIO> text(BIO_new_mem_buf(private_key_pem.c_str(), -1), BIO_free_all);
+  std::string passphrase;  // Without one, OpenSSL would prompt for it.
+  const Owner<EVP_PKEY> key(PEM_read_bio_PrivateKey(text.get(), nullptr, nullptr, passphrase.data()),
+                            EVP_PKEY_free);
+  const bool is_matching =
+      key && X509_check_private_key(parse_certificate(certificate_pem).get(), key.get()) == 1;
+  ERR_clear_error();
+  return is_matching;
+}
+
 std::optional<std::string> find_generated_host(const std::string& certificate_pem) {
   const auto validity = parse_certificate_validity(certificate_pem);
   // The two ends of the period come from two readings of the clock.

@@ -11,16 +11,17 @@ namespace pomona {
 
 // A plan of release 0.1.0 lacks some fields.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Host, name, address, weight, members, listen)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ApiLocation, address, port, uses_tls)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingFileChanges, renames, settings, resets_data_directories)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RouterPlacement, host, site, port_index, generation, replicas,
-                                                replaced_replicas)
+                                                replaced_replicas, former_apis, former_copies)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeploymentPlan, network_id, generation, base_port, data_root,
-                                                settings, hosts, routers, removed_routers)
+                                                settings, hosts, routers, removed_routers, pending_changes)
 
 namespace {
 
 constexpr std::uint32_t kPortsPerRouter = 2;
 constexpr std::uint32_t kMaxPort = 65'535;
-constexpr std::size_t kMaxLostCopyCount = 2;  // A committed entry is on at least three disks.
 
 const Host& get_host(const DeploymentPlan& plan, const std::string& router) {
   return plan.hosts.at(std::ranges::find(plan.hosts, plan.routers.at(router).host, &Host::name) -
@@ -56,31 +57,6 @@ std::map<std::string, RouterPlacement> place_routers(const DeploymentPlan& plan,
   return placements;
 }
 
-// Returns whether `router` still has the disk that it had in `before`.
-bool keeps_disk(const DeploymentPlan& before, const DeploymentPlan& after, const std::string& router) {
-  return before.routers.contains(router) && after.routers.contains(router) &&
-         (before.routers.at(router).host == after.routers.at(router).host ||
-          get_host(before, router).address == get_host(after, router).address);
-}
-
-bool has_replica(const DeploymentPlan& plan, const std::string& owner, const std::string& replica) {
-  return std::ranges::count(plan.routers.at(owner).replicas, replica) > 0;
-}
-
-// Returns the routers whose copies of the log of `owner` are of no use under `after`. A router that is
-// missing from `running` may have moved already, and not have started yet.
-std::vector<std::string> list_lost_copies(const DeploymentPlan& before, const DeploymentPlan& after,
-                                          const std::string& owner, const RunningReplicas& running) {
-  std::vector<std::string> copies =
-      running.contains(owner) ? running.at(owner) : before.routers.at(owner).replicas;
-  copies.insert(copies.begin(), owner);
-  std::erase_if(copies, [&](const std::string& router) {
-    return keeps_disk(before, after, router) && (running.empty() || running.contains(router)) &&
-           (router == owner || has_replica(after, owner, router));
-  });
-  return copies;
-}
-
 std::vector<std::size_t> find_routers(const TopologyIndex& index, const std::vector<std::string>& names) {
   std::vector<std::size_t> routers;
   for (const std::string& name : names) {
@@ -93,11 +69,14 @@ std::vector<std::size_t> find_routers(const TopologyIndex& index, const std::vec
 
 void update_replicas(DeploymentPlan& plan, const Topology& topology,
                      const std::vector<std::size_t>& host_indices, const std::set<std::string>& moved_routers,
-                     std::size_t max_replacement_count) {
+                     const std::set<std::string>& silent_routers, std::size_t max_replacement_count) {
   const TopologyIndex index(topology);
   const auto has_moved = [&](std::size_t router) {
     return moved_routers.contains(topology.routers[router].name);
   };
+  std::vector<std::string> dead_routers;
+  std::ranges::set_difference(silent_routers, moved_routers, std::back_inserter(dead_routers));
+  const std::vector<std::size_t> dead_indices = find_routers(index, dead_routers);
   std::vector<ExistingReplicas> existing;
   for (std::size_t owner = 0; owner < topology.routers.size(); ++owner) {
     RouterPlacement& placement = plan.routers.at(topology.routers[owner].name);
@@ -106,11 +85,15 @@ void update_replicas(DeploymentPlan& plan, const Topology& topology,
     ExistingReplicas& set = existing.emplace_back();
     set.replicas = find_routers(index, placement.replicas);
     set.excluded_routers = find_routers(index, placement.replaced_replicas);
+    std::ranges::copy(dead_indices, std::back_inserter(set.excluded_routers));
     // A replica that has moved has an empty disk, so replacing it discards no further copy.
     const std::size_t moved_count =
         set.replicas.size() - std::ranges::stable_partition(set.replicas, has_moved).size();
+    // The owner is disconnected from a moved replica until it reloads, and refuses to remove another
+    // meanwhile.
+    set.replaceable_count = moved_count > 0 ? moved_count : set.replicas.size();
     const std::size_t removed_count = placement.replicas.size() - set.replicas.size();
-    if (removed_count + moved_count + (has_moved(owner) ? 1 : 0) < kMaxLostCopyCount) {
+    if (removed_count + moved_count + (has_moved(owner) ? 1 : 0) < kMaxAbandonedCopyCount) {
       set.max_replacement_count = max_replacement_count - std::min(max_replacement_count, removed_count);
     }
   }
@@ -127,6 +110,19 @@ void update_replicas(DeploymentPlan& plan, const Topology& topology,
 
 }  // namespace
 
+std::map<std::string, std::string> list_renamed_hosts(std::span<const Host> before,
+                                                      std::span<const Host> after) {
+  std::map<std::string, std::string> previous_names;
+  for (const Host& host : after) {
+    const auto previous = std::ranges::find(before, host.address, &Host::address);
+    if (previous != before.end() && std::ranges::count(after, previous->name, &Host::name) == 0 &&
+        std::ranges::count(before, host.name, &Host::name) == 0) {
+      previous_names.emplace(host.name, previous->name);
+    }
+  }
+  return previous_names;
+}
+
 DeploymentPlan apply_plan_options(DeploymentPlan plan, const PlanOptions& options) {
   plan.base_port = options.base_port.value_or(plan.base_port);
   const std::vector<Host> previous_hosts = std::exchange(plan.hosts, options.hosts.value_or(plan.hosts));
@@ -139,11 +135,11 @@ DeploymentPlan apply_plan_options(DeploymentPlan plan, const PlanOptions& option
     if (host.listen.empty() && previous->listen == host.address) {
       host.listen = host.address;
     }
-    // A host that is only renamed keeps its routers.
-    if (std::ranges::count(plan.hosts, previous->name, &Host::name) == 0 &&
-        std::ranges::count(previous_hosts, host.name, &Host::name) == 0) {
-      for (auto& [router, placement] : plan.routers) {
-        placement.host = placement.host == previous->name ? host.name : placement.host;
+  }
+  for (const auto& [name, previous_name] : list_renamed_hosts(previous_hosts, plan.hosts)) {
+    for (auto* placements : {&plan.routers, &plan.removed_routers}) {
+      for (auto& [router, placement] : *placements) {
+        placement.host = placement.host == previous_name ? name : placement.host;
       }
     }
   }
@@ -178,7 +174,9 @@ void reinstate_router(DeploymentPlan& plan, const std::string& router) {
 }
 
 tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology,
-                                                      std::size_t max_replacement_count) {
+                                                      std::size_t max_replacement_count,
+                                                      const DeploymentPlan& previous,
+                                                      const std::set<std::string>& silent_routers) {
   std::map<std::string, std::string> previous_hosts;
   for (const auto& [router, placement] : plan.routers) {
     previous_hosts.emplace(router, placement.host);
@@ -194,11 +192,13 @@ tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const
   std::set<std::string> moved_routers;
   for (const auto& [router, placement] : plan.routers) {
     plan.removed_routers.erase(router);
-    if (previous_hosts.contains(router) && previous_hosts.at(router) != placement.host) {
+    if ((previous_hosts.contains(router) && previous_hosts.at(router) != placement.host) ||
+        (previous.routers.contains(router) &&
+         get_host(previous, router).address != get_host(plan, router).address)) {
       moved_routers.insert(router);
     }
   }
-  update_replicas(plan, topology, *host_indices, moved_routers, max_replacement_count);
+  update_replicas(plan, topology, *host_indices, moved_routers, silent_routers, max_replacement_count);
   for (const auto& [router, placement] : plan.routers) {
     if (get_api_port(plan, placement) + 1 > kMaxPort) {
       return tl::unexpected(
@@ -207,36 +207,6 @@ tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const
     }
   }
   return plan;
-}
-
-bool moves_copies(const DeploymentPlan& before, const DeploymentPlan& after) {
-  return std::ranges::any_of(before.routers, [&](const auto& entry) {
-    return after.routers.contains(entry.first) && !list_lost_copies(before, after, entry.first, {}).empty();
-  });
-}
-
-std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after,
-                                          const RunningReplicas& running) {
-  for (const auto& [owner, placement] : before.routers) {
-    if (!after.routers.contains(owner) || list_lost_copies(before, after, owner, {}).empty()) {
-      continue;
-    }
-    const std::vector<std::string> lost_copies = list_lost_copies(before, after, owner, running);
-    if (lost_copies.size() > std::min(kMaxLostCopyCount, placement.replicas.size())) {
-      return fmt::format(
-          "{} store the saved requests of {}, and all of them move to other hosts, are removed or do not "
-          "answer",
-          fmt::join(lost_copies, ", "), owner);
-    }
-    std::vector<std::string> removed =
-        running.contains(owner) ? running.at(owner) : std::vector<std::string>();
-    std::erase_if(removed, [&](const std::string& name) { return has_replica(after, owner, name); });
-    if (removed.size() > 1) {
-      return fmt::format("{} runs with the replicas {}, and refuses to give up more than one in a reload",
-                         owner, fmt::join(removed, ", "));
-    }
-  }
-  return std::nullopt;
 }
 
 std::vector<std::string> list_shared_domains(const DeploymentPlan& plan, const std::string& owner,
@@ -303,6 +273,15 @@ Endpoint get_link_endpoint(const DeploymentPlan& plan, const std::string& router
   Endpoint endpoint = get_api_endpoint(plan, router);
   ++endpoint.port;
   return endpoint;
+}
+
+ApiLocation get_api_location(const DeploymentPlan& plan, const std::string& router) {
+  const Endpoint endpoint = get_api_endpoint(plan, router);
+  return {endpoint.host, endpoint.port, uses_api_tls(plan)};
+}
+
+std::string format_api_url(const ApiLocation& api) {
+  return (api.uses_tls ? "https://" : "http://") + format_endpoint({api.address, api.port});
 }
 
 tl::expected<std::vector<RouterConfig>, std::string> make_router_configs(const Topology& topology,

@@ -10,6 +10,18 @@
 
 namespace pomona {
 
+struct ApiLocation {
+  std::string address;
+  std::uint16_t port = 0;
+  bool uses_tls = false;
+
+  auto operator<=>(const ApiLocation&) const = default;
+};
+
+// Where one request log is stored: the address of the machine of its owner and of each replica, by router. It
+// is empty for a replica that is not known to have a current copy.
+using CopyAddresses = std::map<std::string, std::string>;
+
 struct RouterPlacement {
   std::string host;
   std::string site;
@@ -17,8 +29,20 @@ struct RouterPlacement {
   std::uint64_t generation = 0;
   std::vector<std::string> replicas;
   std::vector<std::string> replaced_replicas;  // An operator replaced these, so they may be dead.
+  // What may still be in force instead of this plan, until the routers show that it is rolled out.
+  std::set<ApiLocation> former_apis;
+  std::set<CopyAddresses> former_copies;
 
   bool operator==(const RouterPlacement&) const = default;
+};
+
+// What `config generate` has yet to do to the existing files, after it has saved the plan.
+struct PendingFileChanges {
+  std::map<std::string, std::string> renames;  // Relative to the plan's directory.
+  ConfigOverrides settings;
+  bool resets_data_directories = false;
+
+  bool operator==(const PendingFileChanges&) const = default;
 };
 
 struct DeploymentPlan {
@@ -30,6 +54,7 @@ struct DeploymentPlan {
   std::vector<Host> hosts{{.name = "localhost", .address = "127.0.0.1"}};
   std::map<std::string, RouterPlacement> routers;
   std::map<std::string, RouterPlacement> removed_routers;
+  PendingFileChanges pending_changes;
 
   bool operator==(const DeploymentPlan&) const = default;
 };
@@ -40,6 +65,11 @@ struct PlanOptions {
   std::optional<std::vector<Host>> hosts;
   ConfigOverrides settings;
 };
+
+// Returns the previous name of each host that is only renamed, by its new name. If either name is in both
+// lists, the hosts may have been renamed or readdressed, so it counts as another machine.
+std::map<std::string, std::string> list_renamed_hosts(std::span<const Host> before,
+                                                      std::span<const Host> after);
 
 DeploymentPlan apply_plan_options(DeploymentPlan plan, const PlanOptions& options);
 
@@ -52,20 +82,12 @@ void reinstate_router(DeploymentPlan& plan, const std::string& router);
 
 // Returns `plan` with exactly the routers of `topology`; those that it adds get a new generation. A replica
 // is replaced if its router is removed. Up to `max_replacement_count` for each router, those included, it is
-// also replaced if that spreads the copies better.
+// also replaced if that spreads the copies better. `previous` shows which hosts have got another address.
+// `silent_routers` become replicas only if no other router is left.
 tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology,
-                                                      std::size_t max_replacement_count = 1);
-
-// The replicas that each router runs with, for the routers that answer. Empty if the network is out of reach.
-using RunningReplicas = std::map<std::string, std::vector<std::string>>;
-
-// Returns whether a router of both plans moves to another machine, or gets another replica.
-bool moves_copies(const DeploymentPlan& before, const DeploymentPlan& after);
-
-// Returns a message if a router of both plans keeps too few of its copies on the same hosts to be sure of its
-// saved requests, or nullopt. `running` adds what an earlier change that is not rolled out gives up.
-std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after,
-                                          const RunningReplicas& running = {});
+                                                      std::size_t max_replacement_count = 1,
+                                                      const DeploymentPlan& previous = {},
+                                                      const std::set<std::string>& silent_routers = {});
 
 // Returns a message for each site or host that stores several copies of the log of `owner`, unless it is the
 // network's only one.
@@ -81,6 +103,8 @@ bool uses_api_tls(const DeploymentPlan& plan);
 // These return the addresses to dial.
 Endpoint get_api_endpoint(const DeploymentPlan& plan, const std::string& router);
 Endpoint get_link_endpoint(const DeploymentPlan& plan, const std::string& router);
+ApiLocation get_api_location(const DeploymentPlan& plan, const std::string& router);
+std::string format_api_url(const ApiLocation& api);
 
 // Returns the configuration of each router, in the order of `topology.routers`, without any file paths.
 // What the plan does not set comes from `defaults`. Fails if a router would refuse its settings.

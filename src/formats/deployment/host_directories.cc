@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "formats/deployment/numbered_backup.h"
 #include "formats/deployment/secrets_directory.h"
 #include "formats/files/files.h"
 
@@ -18,35 +19,97 @@ RouterConfig merge_planned_values(RouterConfig existing, RouterConfig planned) {
   existing.replica_addresses = planned.replica_addresses;
   existing.listen = planned.listen;
   existing.api.listen = planned.api.listen;
-  if (existing.api.certificate_file.empty() ||
-      existing.api.certificate_file.parent_path() == kHostSecretsDirectory) {
+  if (existing.api.certificate_file.empty()) {
     existing.api.certificate_file = planned.api.certificate_file;
     existing.api.private_key_file = planned.api.private_key_file;
   }
   return replace_links(std::move(existing), std::move(planned));
 }
 
+// Returns whether `router` of `plan` is one that `previous` has or has removed, and not a new one of its
+// name.
+bool is_known_router(const DeploymentPlan& previous, const DeploymentPlan& plan, const std::string& router) {
+  return previous.routers.contains(router) ||
+         (previous.removed_routers.contains(router) &&
+          previous.removed_routers.at(router).generation == plan.routers.at(router).generation);
+}
+
 }  // namespace
 
 std::filesystem::path get_generated_config_file(const std::filesystem::path& root, const DeploymentPlan& plan,
                                                 const std::string& router) {
-  return root / "hosts" / plan.routers.at(router).host / (router + ".toml");
+  return (plan.routers.contains(router) ? root / "hosts" / plan.routers.at(router).host : root / "removed") /
+         (router + ".toml");
 }
 
 tl::expected<GeneratedConfigs, std::string> read_generated_configs(const std::filesystem::path& root,
+                                                                   const DeploymentPlan& previous,
                                                                    const DeploymentPlan& plan) {
   GeneratedConfigs configs;
   for (const auto& [router, placement] : plan.routers) {
-    const std::filesystem::path file = get_generated_config_file(root, plan, router);
-    if (std::error_code error; exists(file, error)) {
+    const std::filesystem::path file = get_generated_config_file(root, previous, router);
+    if (std::error_code error; is_known_router(previous, plan, router) && exists(file, error)) {
       auto config = read_router_config(file, RelativePaths::kKeep);
       if (!config) {
         return tl::unexpected(config.error() + "; correct the file, or delete it to discard its edits");
+      }
+      if (is_host_certificate_file(config->api.certificate_file.lexically_relative(kHostSecretsDirectory),
+                                   root / "secrets", previous)) {
+        config->api.certificate_file.clear();
       }
       configs.emplace(router, std::move(*config));
     }
   }
   return configs;
+}
+
+std::map<std::string, std::string> list_config_renames(const std::filesystem::path& root,
+                                                       const DeploymentPlan& previous,
+                                                       const DeploymentPlan& plan) {
+  std::map<std::string, std::string> renames;
+  for (const DeploymentPlan* source : {&previous, &plan}) {
+    for (const auto& [router, placement] : source->routers) {
+      const std::string before = get_generated_config_file({}, previous, router);
+      const std::string after = get_generated_config_file({}, plan, router);
+      if (before != after && is_known_router(previous, plan, router)) {
+        renames.emplace(before, after);
+      }
+    }
+  }
+  // An edited file may refer to others beside it.
+  for (const auto& [name, previous_name] : list_renamed_hosts(previous.hosts, plan.hosts)) {
+    const std::filesystem::path directory = root / "hosts" / previous_name;
+    std::error_code ignored;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory, ignored)) {
+      if (!entry.is_directory()) {
+        renames.emplace(entry.path().lexically_relative(root),
+                        "hosts" / (name / entry.path().lexically_relative(directory)));
+      }
+    }
+  }
+  return renames;
+}
+
+tl::expected<void, std::string> apply_pending_renames(const std::filesystem::path& root,
+                                                      const DeploymentPlan& plan) {
+  for (const auto& [source_name, target_name] : plan.pending_changes.renames) {
+    const std::filesystem::path source = root / source_name;
+    const std::filesystem::path target = root / target_name;
+    std::error_code error;
+    if (exists(source, error)) {
+      if (auto result = create_directory_tree(target.parent_path()).and_then([&] {
+            return move_to_numbered_backup(target);
+          });
+          !result) {
+        return result;
+      }
+      rename(source, target, error);
+    }
+    if (error) {
+      return tl::unexpected(fmt::format("{}: {}", source.string(), error.message()));
+    }
+  }
+  return {};
 }
 
 tl::expected<GeneratedConfigs, std::string> make_generated_configs(const Topology& topology,
@@ -75,7 +138,6 @@ tl::expected<GeneratedConfigs, std::string> make_generated_configs(const Topolog
 }
 
 tl::expected<void, std::string> write_host_directories(const std::filesystem::path& root,
-                                                       const DeploymentPlan& previous,
                                                        const DeploymentPlan& plan,
                                                        const GeneratedConfigs& configs) {
   tl::expected<void, std::string> result;
@@ -87,11 +149,11 @@ tl::expected<void, std::string> write_host_directories(const std::filesystem::pa
       result = copy_host_secrets(root / "secrets", file.parent_path() / kHostSecretsDirectory, plan, host);
     }
     result = result.and_then([&] { return write_router_config(entry.second, file); });
-  }
-  for (const auto& [router, placement] : previous.routers) {
-    if (result && (!plan.routers.contains(router) || plan.routers.at(router).host != placement.host)) {
-      std::error_code ignored;
-      remove(get_generated_config_file(root, previous, router), ignored);
+    if (result) {
+      // The installed file belongs to root and has no secret. The service's user must read it, whatever the
+      // umask.
+      permissions(file, std::filesystem::perms::group_read | std::filesystem::perms::others_read,
+                  std::filesystem::perm_options::add);
     }
   }
   return result;

@@ -5,6 +5,7 @@
 
 #include "formats/config/secrets.h"
 #include "formats/deployment/certificate.h"
+#include "formats/deployment/numbered_backup.h"
 #include "formats/files/files.h"
 
 namespace pomona {
@@ -26,38 +27,62 @@ fs::path get_private_key_file(const fs::path& directory, const std::string& host
   return directory / ("api-" + host + ".key");
 }
 
-// The key may be an operator's, so it is renamed and not overwritten.
-Status replace_private_key(const fs::path& file, const std::string& private_key_pem) {
-  std::error_code error;
-  for (int number = 1; exists(file, error); ++number) {
-    if (const fs::path backup = fmt::format("{}.{}", file.string(), number); !exists(backup, error)) {
-      fs::rename(file, backup, error);
-    }
-    if (error) {
-      return tl::unexpected(fmt::format("{}: {}", file.string(), error.message()));
-    }
+// Returns the PEM text of `file`, or an empty one if the host needs a new self-signed certificate.
+tl::expected<std::string, std::string> read_valid_certificate(const fs::path& file, const Host& host) {
+  if (std::error_code ignored; !exists(file, ignored)) {
+    return "";
   }
-  return write_file(file, private_key_pem, FileAccess::kOwnerOnly);
+  auto existing = read_file(file);
+  const auto error = existing ? find_certificate_error(*existing, host) : std::nullopt;
+  if (!error) {
+    return existing;
+  }
+  if (!find_generated_host(*existing)) {
+    return tl::unexpected(fmt::format("{}: {}; replace the file, or delete it to get a self-signed one",
+                                      file.string(), *error));
+  }
+  return "";
 }
 
 // Returns the PEM text of the host's certificate.
 tl::expected<std::string, std::string> provide_certificate(const fs::path& directory, const Host& host) {
   const fs::path certificate_file = get_certificate_file(directory, host.name);
-  if (std::error_code ignored; exists(certificate_file, ignored)) {
-    auto existing = read_file(certificate_file);
-    const auto error = existing ? find_certificate_error(*existing, host) : std::nullopt;
-    if (!error) {
-      return existing;
-    }
-    if (!find_generated_host(*existing)) {
-      return tl::unexpected(fmt::format("{}: {}; replace the file, or delete it to get a self-signed one",
-                                        certificate_file.string(), *error));
-    }
+  if (auto existing = read_valid_certificate(certificate_file, host); !existing || !existing->empty()) {
+    return existing;
   }
+  const fs::path key_file = get_private_key_file(directory, host.name);
   return generate_certificate(host).and_then([&](const Certificate& generated) {
-    return replace_private_key(get_private_key_file(directory, host.name), generated.private_key_pem)
+    return move_to_numbered_backup(key_file)
+        .and_then([&] { return write_file(key_file, generated.private_key_pem, FileAccess::kOwnerOnly); })
         .and_then([&] { return write_file(certificate_file, generated.certificate_pem); })
         .map([&] { return generated.certificate_pem; });
+  });
+}
+
+// Returns the host name under which the certificate of `host` is stored: the one that its address had in
+// `previous`, unless the operator has provided a certificate under the new name.
+std::string find_certificate_name(const fs::path& directory, const DeploymentPlan& previous,
+                                  const Host& host) {
+  const auto former = std::ranges::find(previous.hosts, host.address, &Host::address);
+  std::error_code ignored;
+  if (former == previous.hosts.end() || !exists(get_certificate_file(directory, former->name), ignored)) {
+    return host.name;
+  }
+  const std::string pem =
+      read_valid_certificate(get_certificate_file(directory, host.name), host).value_or("");
+  return !pem.empty() && !find_generated_host(pem) ? host.name : former->name;
+}
+
+// Returns whether a router may run at an address that `certificate` names.
+bool is_certificate_in_use(const std::string& certificate, const DeploymentPlan& plan) {
+  std::set<std::string> addresses;
+  for (const auto& [router, placement] : plan.routers) {
+    addresses.insert(get_api_endpoint(plan, router).host);
+    std::ranges::transform(placement.former_apis, std::inserter(addresses, addresses.end()),
+                           &ApiLocation::address);
+  }
+  return std::ranges::any_of(addresses, [&](const std::string& address) {
+    return !find_certificate_error(certificate, {.address = address});
   });
 }
 
@@ -86,7 +111,8 @@ Status update_certificates(const fs::path& directory, const DeploymentPlan& plan
   for (const std::string& certificate : split_certificates(*trusted_pem)) {
     const auto host = find_generated_host(certificate);
     if (host && !current_certificates.contains(certificate) &&
-        (!keeps_replaced || std::ranges::count(plan.hosts, *host, &Host::name) == 0)) {
+        (!keeps_replaced || (std::ranges::count(plan.hosts, *host, &Host::name) == 0 &&
+                             !is_certificate_in_use(certificate, plan)))) {
       absl::StrReplaceAll({{certificate + '\n', ""}, {certificate, ""}}, &*trusted_pem);
     }
   }
@@ -117,6 +143,64 @@ Status create_missing_secrets(const fs::path& directory, const DeploymentPlan& p
   return status.and_then([&] { return sync_directory(directory); });
 }
 
+Status check_secrets(const fs::path& directory, const DeploymentPlan& previous, const DeploymentPlan& plan) {
+  for (const char* name : {kNetworkKeyFile, kAdminTokenFile, kReadOnlyTokenFile}) {
+    if (std::error_code ignored; exists(directory / name, ignored)) {
+      if (const auto values = read_secret_file(directory / name); !values) {
+        return tl::unexpected(values.error());
+      }
+    }
+  }
+  for (const Host& host : uses_api_tls(plan) ? plan.hosts : std::vector<Host>()) {
+    const std::string name = find_certificate_name(directory, previous, host);
+    const fs::path key_file = get_private_key_file(directory, name);
+    const auto pem = read_valid_certificate(get_certificate_file(directory, name), host);
+    const auto key_pem = pem && !pem->empty() ? read_file(key_file) : pem;
+    if (!key_pem) {
+      return tl::unexpected(key_pem.error());
+    }
+    if (!pem->empty() && !is_matching_key(*pem, *key_pem)) {
+      return tl::unexpected(fmt::format("{}: expected the unencrypted private key of {}", key_file.string(),
+                                        get_certificate_file({}, name).string()));
+    }
+  }
+  return {};
+}
+
+tl::expected<std::map<std::string, std::string>, std::string> stage_renamed_certificates(
+    const fs::path& directory, const DeploymentPlan& previous, const DeploymentPlan& plan) {
+  std::map<std::string, std::string> renames;
+  Status status;
+  for (const Host& host : plan.hosts) {
+    if (const std::string name = find_certificate_name(directory, previous, host); name != host.name) {
+      for (const auto get_file : {get_certificate_file, get_private_key_file}) {
+        const std::string target = get_file({}, host.name);
+        const std::string staged = target + ".staged";
+        renames.emplace(staged, target);
+        status = status.and_then([&] { return read_file(get_file(directory, name)); })
+                     .and_then([&](const std::string& pem) {
+                       return write_file(directory / staged, pem, FileAccess::kOwnerOnly);
+                     });
+      }
+    }
+  }
+  return status.map([&] { return renames; });
+}
+
+tl::expected<std::string, std::string> read_known_certificates(const fs::path& directory) {
+  std::error_code ignored;
+  auto known_pem = exists(directory / kTrustedCertificatesFile, ignored)
+                       ? read_file(directory / kTrustedCertificatesFile)
+                       : std::string();
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    const std::string pem = entry.path().extension() == ".crt" ? read_file(entry.path()).value_or("") : "";
+    if (known_pem && !pem.empty() && find_generated_host(pem)) {
+      *known_pem += '\n' + pem;
+    }
+  }
+  return known_pem;
+}
+
 Status prune_trusted_certificates(const fs::path& directory, const DeploymentPlan& plan) {
   return uses_api_tls(plan) ? update_certificates(directory, plan, false) : Status();
 }
@@ -140,6 +224,12 @@ Status copy_host_secrets(const fs::path& directory, const fs::path& target_direc
   return status;
 }
 
+bool is_host_certificate_file(const fs::path& file, const fs::path& directory, const DeploymentPlan& plan) {
+  return std::ranges::any_of(plan.hosts,
+                             [&](const Host& host) { return file == get_certificate_file({}, host.name); }) ||
+         (file.string().starts_with("api-") && exists(directory / file));
+}
+
 void set_secret_paths(RouterConfig& config, const fs::path& directory, const DeploymentPlan& plan) {
   config.network_key_file = directory / kNetworkKeyFile;
   config.api.admin_token_file = directory / kAdminTokenFile;
@@ -159,13 +249,12 @@ tl::expected<Inventory, std::string> make_inventory(const Topology& topology, co
     return tl::unexpected(admin_tokens ? read_only_tokens.error() : admin_tokens.error());
   }
   Inventory inventory{.token = admin_tokens->front(), .read_only_token = read_only_tokens->front()};
-  const std::string scheme = uses_api_tls(plan) ? "https://" : "http://";
   if (uses_api_tls(plan)) {
     inventory.ca_file = directory.filename() / kTrustedCertificatesFile;
   }
   for (const TopologyRouter& router : topology.routers) {
     inventory.routers.push_back(
-        {.name = router.name, .api = scheme + format_endpoint(get_api_endpoint(plan, router.name))});
+        {.name = router.name, .api = format_api_url(get_api_location(plan, router.name))});
   }
   return inventory;
 }

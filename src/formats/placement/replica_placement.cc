@@ -61,7 +61,7 @@ class ReplicaPlacer {
       };
       for (std::size_t index = 0;
            index < set.replicas.size() && best.cost > compute_min_cost(set.replicas.size()); ++index) {
-        if (set.max_replacement_count > 0 || !is_previous(index)) {
+        if ((set.max_replacement_count > 0 && index < set.replaceable_count) || !is_previous(index)) {
           best = std::ranges::min(best, find_best_choice(owner, set, index), {}, &Choice::cost);
         }
       }

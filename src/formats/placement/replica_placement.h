@@ -9,6 +9,7 @@
 namespace pomona {
 
 inline constexpr std::size_t kReplicaCount = 3;
+inline constexpr std::size_t kMaxAbandonedCopyCount = 2;  // A committed entry is on at least three disks.
 
 // Routers with an equal value in one of the fields can fail together.
 struct FailureDomains {
@@ -20,7 +21,8 @@ struct FailureDomains {
 struct ExistingReplicas {
   std::vector<std::size_t> replicas;  // Among equally good replacements, that of the earliest one is made.
   std::size_t max_replacement_count = 0;
-  std::vector<std::size_t> excluded_routers;  // Chosen only if no other router is left.
+  std::vector<std::size_t> excluded_routers;      // Chosen only if no other router is left.
+  std::size_t replaceable_count = kReplicaCount;  // Only so many of the first replicas may be replaced.
 };
 
 using ReplicaSets = std::vector<std::vector<std::size_t>>;  // Router indices, by the index of the owner.

@@ -63,10 +63,43 @@ void run_in_parallel(const RouterConfigs& configs, const std::function<void(cons
   }
 }
 
+// The routers are stopped, so any data directory may hold saved tunnels.
+void require_resumable_data(const LabDirectory& directory, const DeploymentPlan& previous,
+                            const DeploymentPlan& plan, bool accepts_data_loss) {
+  std::vector<std::string> abandoned_routers;
+  for (const std::string& router : directory.list_router_directories()) {
+    if (!exists(directory.get_router_files(router).data)) {
+      continue;
+    }
+    if (previous.routers.contains(router) && plan.routers.contains(router)) {
+      std::vector<std::string> removed = previous.routers.at(router).replicas;
+      std::erase_if(removed, [&](const std::string& replica) { return plan.routers.contains(replica); });
+      if (2 * removed.size() > previous.routers.at(router).replicas.size()) {
+        throw LabInputError(
+            fmt::format("the topology lacks {}, without which {} cannot read its saved requests; start the "
+                        "lab with {} and use "
+                        "`lab apply`, or delete its data with --fresh",
+                        fmt::join(removed, ", "), router, directory.get_topology_file().string()));
+      }
+    } else if (previous.routers.contains(router) ||
+               (plan.routers.contains(router) && plan.routers.at(router).generation > previous.generation)) {
+      abandoned_routers.push_back(router);
+    }
+  }
+  std::ranges::sort(abandoned_routers);
+  if (!abandoned_routers.empty() && !accepts_data_loss) {
+    throw LabInputError(fmt::format(
+        "the lab would run without the saved requests of {}, which the topology lacks or adds as new "
+        "routers; give "
+        "--accept-data-loss to leave their data directories unused, or --fresh to delete all data",
+        fmt::join(abandoned_routers, ", ")));
+  }
+}
+
 }  // namespace
 
 Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOptions& options,
-                LabSettings settings, bool is_fresh) {
+                LabSettings settings, bool is_fresh, bool accepts_data_loss) {
   require_stopped_lab(directory);
   const DeploymentPlan previous = get_or_throw(read_plan(directory.get_plan_file()));
   DeploymentPlan plan = apply_plan_options(previous, options);
@@ -83,6 +116,9 @@ Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOpti
   }
   const bool has_new_hosts = plan.hosts != previous.hosts;
   plan = update_lab_plan(directory, std::move(plan), topology, has_new_hosts ? 1 : 0);
+  if (!is_fresh) {
+    require_resumable_data(directory, previous, plan, accepts_data_loss);
+  }
   settings.router_defaults.timers = get_planned_timers(plan);
   Lab lab{directory, std::move(topology), std::move(plan), std::move(settings)};
   make_local_configs(lab);  // Refuses invalid settings before any file changes.

@@ -7,9 +7,9 @@ namespace pomona {
 
 // Extends the directory's plan to `topology`, and creates the missing secrets. A lab that spans machines
 // needs the same result on each of them. Refuses a lab that is running. With `is_fresh`, a lab on one machine
-// becomes a new network.
+// becomes a new network. Otherwise it needs `accepts_data_loss` to leave a data directory unused.
 Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOptions& options,
-                LabSettings settings, bool is_fresh);
+                LabSettings settings, bool is_fresh, bool accepts_data_loss);
 
 // Starts the local routers from their data directories, with no cut or load in force. With `clears_data` it
 // deletes those directories first.

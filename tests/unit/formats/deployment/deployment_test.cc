@@ -3,6 +3,7 @@
 #include <set>
 
 #include "formats/deployment/certificate.h"
+#include "formats/deployment/plan_change.h"
 #include "formats/deployment/secrets_directory.h"
 #include "formats/files/files.h"
 #include "tests/support/bundled_workload.h"
@@ -19,6 +20,14 @@ class Deployment : public testing::Test {
   DeploymentPlan make_plan(std::string_view hosts_text) {
     return update_plan({.network_id = "test", .hosts = parse_hosts(hosts_text).value().hosts}, topology)
         .value();
+  }
+
+  // Every router is out of reach.
+  std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after) {
+    return make_plan_change(before, {.hosts = after.hosts}, topology, {},
+                            [](const RouterApis&) { return RouterReports(); })
+        .value()
+        .data_loss;
   }
 
   Topology topology = read_bundled_workload().topology;

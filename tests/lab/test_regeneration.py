@@ -1,0 +1,173 @@
+"""Repeated runs of `config generate`: consent is counted against what runs, and no edit is lost."""
+import tomllib
+
+import pytest
+
+from lab_harness import make_link, make_ring, make_topology, run_pomona
+from test_deployment import issue_certificate
+
+WITH_SPUR = make_topology([*make_ring(5)["links"], make_link("r0", "r5")])
+
+
+def generate_with_hosts(network, topology, hosts, *arguments, **options):
+    """`hosts` are tuples (name, the last byte of the address, routers)."""
+    path = network.root / "hosts.csv"
+    rows = [f"{name},127.0.0.{number},{routers}\n" for name, number, routers in hosts]
+    path.write_text("host,address,routers\n" + "".join(rows))
+    return run_pomona("config", "generate", network.write_topology(topology), "--hosts", path,
+                      "--output", network.directory, *arguments, **options)
+
+
+def read_directory(network):
+    return {path: path.read_bytes() for path in network.directory.rglob("*") if path.is_file()}
+
+
+def read_only_config(network, router):
+    [path] = network.directory.glob(f"hosts/*/{router}.toml")
+    return tomllib.loads(path.read_text())
+
+
+def edit_log_level(network, router):
+    path = network.get_generated_path(router)
+    path.write_text(path.read_text().replace('"info"', '"debug"'))
+
+
+@pytest.mark.parametrize("first_number", [2, 101])
+def test_other_addresses_under_the_same_host_names_need_consent(network, first_number):
+    network.generate(make_ring(5))
+    hosts = [(f"r{index}", first_number + index, "") for index in range(5)]
+    files = read_directory(network)
+    result = generate_with_hosts(network, make_ring(5), hosts, expected_status=2)
+    assert "--accept-data-loss" in result.stderr
+    assert read_directory(network) == files
+
+
+def test_runs_count_together_while_no_router_answers(network):
+    network.generate(make_ring())
+    network.generate(make_ring(), moved_routers=["r0", "r1"])
+    result = network.generate(make_ring(), moved_routers=["r0", "r1", "r2"], expected_status=2)
+    assert "r0, r1, r2 store the saved requests" in result.stderr
+
+
+def test_passed_gate_lets_a_dead_machine_be_replaced_without_consent(network):
+    network.deploy(make_ring())
+    addresses = {"r1": "127.0.0.101", "r2": "127.0.0.102"}
+    network.generate(make_ring(), addresses=addresses)
+    network.stop_routers("r1", "r2")
+    network.roll_out()
+    network.start_routers("r1", "r2")
+    network.wait_for_redundancy()
+    network.stop_routers("r0")
+    network.generate(make_ring(), addresses=addresses | {"r0": "127.0.0.100"})
+
+
+@pytest.mark.parametrize("host, port_offset", [("r5", 0), ("renamed", 0), ("r5", 10)])
+def test_reinstated_router_keeps_its_generation_and_its_edits(network, host, port_offset):
+    network.deploy(WITH_SPUR)
+    edit_log_level(network, "r5")
+    network.generate(make_ring(5))
+    hosts = [(f"r{index}", index + 1, "") for index in range(5)] + [(host, 6, "r5")]
+    generate_with_hosts(network, WITH_SPUR, hosts, "--base-port", network.base_port + port_offset)
+    config = read_only_config(network, "r5")
+    assert (config.get("generation", 0), config["log_level"]) == (0, "debug")
+
+
+def test_refused_run_with_a_returning_router_changes_no_file(network):
+    network.generate(WITH_SPUR)
+    network.generate(make_ring(5))
+    files = read_directory(network)
+    generate_with_hosts(network, WITH_SPUR, [("r3", 4, ""), ("r4", 5, "")], expected_status=2)
+    assert read_directory(network) == files
+
+
+@pytest.mark.parametrize("blocked_path", ["hosts/new-r1", "hosts/new-r1/secrets"])
+def test_next_run_completes_a_failed_one(network, blocked_path):
+    network.generate(make_ring())
+    edit_log_level(network, "r1")
+    blocking_file = network.directory / blocked_path
+    blocking_file.parent.mkdir(exist_ok=True)
+    blocking_file.touch()
+    network.generate(make_ring(), "--set", "limits.max_tunnels=7", "--data-root", "/srv/pomona",
+                     "--accept-data-loss", moved_routers=["r1"], expected_status=1)
+    blocking_file.unlink()
+    network.generate(make_ring(), moved_routers=["r1"])
+    assert read_only_config(network, "r1")["log_level"] == "debug"
+    for router in ("r0", "r1", "r2", "r3"):
+        config = read_only_config(network, router)
+        assert (config["limits"]["max_tunnels"], config["data_directory"]) == (7, f"/srv/pomona/{router}")
+
+
+@pytest.mark.parametrize("added_line, mode", [("short\n", 0o600), ("", 0o644)])
+def test_invalid_network_key_reaches_no_host(network, added_line, mode):
+    network.generate(make_ring())
+    key_file = network.directory / "secrets" / "network.key"
+    key_file.write_text(key_file.read_text() + added_line)
+    key_file.chmod(mode)
+    files = read_directory(network)
+    assert "network.key" in network.generate(make_ring(5), expected_status=2).stderr
+    assert read_directory(network) == files
+
+
+def test_renamed_hosts_keep_their_certificates(network):
+    network.generate(make_ring())
+    secrets = network.directory / "secrets"
+    issue_certificate(secrets, "r0", "127.0.0.1", days=10)
+    generate_with_hosts(network, make_ring(), [(f"h{index}", index + 1, "") for index in range(4)])
+    for index in range(4):
+        for suffix in ("crt", "key"):
+            installed = network.directory / f"hosts/h{index}/secrets/api-h{index}.{suffix}"
+            assert installed.read_text() == (secrets / f"api-r{index}.{suffix}").read_text()
+
+
+def test_renamed_host_stays_trusted_before_the_rollout(network):
+    network.deploy(make_ring())
+    generate_with_hosts(network, make_ring(), [(f"h{index}", index + 1, "") for index in range(4)])
+    network.run("status")
+
+
+def test_edited_certificate_path_is_kept_with_its_file(network):
+    network.generate(make_ring())
+    path = network.get_generated_path("r0")
+    path.write_text(path.read_text().replace("api-r0", "company"))
+    (path.parent / "secrets/company.crt").touch()
+    generate_with_hosts(network, make_ring(), [(f"h{index}", index + 1, "") for index in range(4)])
+    assert read_only_config(network, "r0")["api"]["certificate_file"] == "secrets/company.crt"
+    assert read_only_config(network, "r1")["api"]["certificate_file"] == "secrets/api-h1.crt"
+    assert (network.directory / "hosts/h0/secrets/company.crt").exists()
+
+
+def test_private_key_of_another_certificate_reaches_no_host(network):
+    network.generate(make_ring())
+    secrets = network.directory / "secrets"
+    (secrets / "api-r0.key").write_text((secrets / "api-r1.key").read_text())
+    files = read_directory(network)
+    assert "api-r0.key" in network.generate(make_ring(), expected_status=2).stderr
+    assert read_directory(network) == files
+
+
+def test_moved_router_is_named_with_both_hosts(network):
+    network.generate(make_ring())
+    output = network.generate(make_ring(), moved_routers=["r1"]).stdout
+    assert "r1 moves from r1 (127.0.0.2) to new-r1 (127.0.1.2)" in output
+
+
+def test_generated_file_is_readable_under_a_private_umask(network):
+    network.generate(make_ring(), umask=0o077)
+    assert network.get_generated_path("r0").stat().st_mode & 0o777 == 0o644
+
+
+def test_new_router_gets_no_dead_replica(network):
+    network.deploy(make_ring())
+    network.stop_routers("r0")
+    network.generate(make_ring(5))
+    assert {replica["name"] for replica in read_only_config(network, "r4")["replicas"]} == {"r1", "r2", "r3"}
+
+
+def test_replacement_of_a_replica_does_not_undo_a_retirement(network):
+    network.deploy(make_ring(6))
+    network.generate(make_topology([make_link("r0", leaf) for leaf in ("r2", "r3", "r4", "r5")]))
+    files = read_directory(network)
+    result = network.run("router", "replace-replica", "r0", "r2", "r5", "--config",
+                         network.get_config_path("r0"), expected_status=1)
+    assert "the replica r1, which plan.json has removed" in result.stderr
+    assert read_directory(network) == files
