@@ -530,7 +530,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Tunnel"}
     Error:
-      description: An invalid request (400), a missing token (401), a read-only token (403), or a limit (413, 431, 503).
+      description: An invalid request (400), a missing token (401), a read-only token (403), another router's name (421), or a limit (413, 431, 503).
       content: &error-content
         application/json:
           schema:
@@ -698,7 +698,7 @@ components:
           anyOf:
             - $ref: "#/components/schemas/ReasonCode"
             - enum: [invalid_request, unauthorized, forbidden, not_found, unknown_endpoint, method_not_allowed,
-                     refused, limit_exceeded, revision_mismatch, body_too_large, header_too_large,
+                     refused, limit_exceeded, revision_mismatch, body_too_large, wrong_router, header_too_large,
                      too_many_connections, overloaded, not_ready, timeout, storage_failure]
         message: {type: string}
         blocking_links: {$ref: "#/components/schemas/BlockingLinks"}

@@ -14,22 +14,31 @@ CommandError get_stream_error(const ApiResult<ApiResponse>& response) {
   return response ? decode_stream_error(*response) : response.error();
 }
 
-// `tunnels` starts at `first_index` of the caller's batch.
-void send_batch(HttpClient& http, std::string_view router, std::span<const PutTunnel> tunnels,
-                std::size_t first_index, const std::shared_ptr<ApiClient::BatchHandler>& handle_reply) {
-  const bool is_too_long = tunnels.size() > kMaxTunnelsPerRequest;
+struct Batch {
+  std::string router;
+  std::vector<PutTunnel> tunnels;
+  ApiClient::BatchHandler handle_reply;
+};
+
+// Sends `count` tunnels of `batch`, from `first_index` on.
+void send_batch(HttpClient& http, const std::shared_ptr<const Batch>& batch, std::size_t first_index,
+                std::size_t count) {
+  const auto send_halves = [&http, batch, first_index, count] {
+    send_batch(http, batch, first_index, count / 2);
+    send_batch(http, batch, first_index + count / 2, count - count / 2);
+  };
+  const std::span tunnels = std::span(batch->tunnels).subspan(first_index, count);
+  const bool is_too_long = count > kMaxTunnelsPerRequest;
   ApiRequest request = is_too_long ? ApiRequest{} : make_batch_request(tunnels);
-  if (is_too_long || (request.body.size() > kMaxBatchRequestBytes && tunnels.size() > 1)) {
-    const std::size_t half = tunnels.size() / 2;
-    send_batch(http, router, tunnels.first(half), first_index, handle_reply);
-    send_batch(http, router, tunnels.subspan(half), first_index + half, handle_reply);
+  if (is_too_long || (request.body.size() > kMaxBatchRequestBytes && count > 1)) {
+    send_halves();
     return;
   }
   auto is_answered = std::make_shared<std::vector<bool>>(tunnels.size());
-  const auto answer_once = [is_answered, first_index, handle_reply](std::size_t index, Reply reply) {
+  const auto answer_once = [is_answered, first_index, batch](std::size_t index, Reply reply) {
     if (index < is_answered->size() && !(*is_answered)[index]) {
       (*is_answered)[index] = true;
-      (*handle_reply)(first_index + index, std::move(reply));
+      batch->handle_reply(first_index + index, std::move(reply));
     }
   };
   // A tunnel whose line is unreadable or missing gets the error that ends the stream.
@@ -38,13 +47,18 @@ void send_batch(HttpClient& http, std::string_view router, std::span<const PutTu
       answer_once(line->index, std::move(line->reply));
     }
   };
-  const auto handle_end = [answer_once, is_answered](const ApiResult<ApiResponse>& response) {
+  const auto handle_end = [answer_once, is_answered, send_halves](const ApiResult<ApiResponse>& response) {
+    // The router, or a proxy, has a lower limit. It has started none of the writes.
+    if (response && response->status == 413 && is_answered->size() > 1) {
+      send_halves();
+      return;
+    }
     const CommandError error = get_stream_error(response);
     for (std::size_t index = 0; index < is_answered->size(); ++index) {
       answer_once(index, tl::unexpected(error));
     }
   };
-  http.start_call(router, {std::move(request), handle_line, handle_end});
+  http.start_call(batch->router, {std::move(request), handle_line, handle_end});
 }
 
 }  // namespace
@@ -83,7 +97,9 @@ void ApiClient::send_request(std::string_view router, ApiRequest request,
 void ApiClient::submit_batch(std::string_view router, const std::vector<PutTunnel>& tunnels,
                              BatchHandler handle_reply) {
   if (!tunnels.empty()) {
-    send_batch(*http_, router, tunnels, 0, std::make_shared<BatchHandler>(std::move(handle_reply)));
+    send_batch(*http_,
+               std::make_shared<const Batch>(Batch{std::string(router), tunnels, std::move(handle_reply)}), 0,
+               tunnels.size());
   }
 }
 

@@ -10,6 +10,7 @@
 #include <boost/beast/http/write.hpp>
 #include <charconv>
 
+#include "formats/api/target.h"
 #include "http/stream/deadline_timer.h"
 
 namespace pomona {
@@ -86,7 +87,12 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
         call_(std::move(call)),
         message_(make_request_message(std::move(call_.request), destination.url, client.token_)),
         retry_deadline_(Clock::now() + client.options_.timeout),
-        timer_(client.io_.get_executor(), [this] { shared_from_this()->handle_timeout(); }) {}
+        timer_(client.io_.get_executor(), [this] { shared_from_this()->handle_timeout(); }) {
+    // A caller that does not know the router's name uses an invalid one.
+    if (is_valid_name(destination.router)) {
+      message_.set(kRouterNameField, destination.router);
+    }
+  }
 
   // The request is written first, so that the timer does not delay it.
   void queue_request(Duration delay) {

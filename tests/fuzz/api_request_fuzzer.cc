@@ -16,11 +16,12 @@ using namespace std::chrono_literals;
 // Serves the router "a". Most requests are refused before they reach it, so the network starts on demand.
 class SimulatedBackend final : public ApiBackend {
  public:
-  void submit_command(Command command, ReplyHandler handle_reply) override {
+  void submit_command(Command command, ReplyHandler handle_reply,
+                      std::function<bool()> /*is_abandoned*/) override {
     get_network().get_simulator().submit_command("a", std::move(command), std::move(handle_reply));
   }
   void reload_configuration(ReplyHandler handle_reply) override {
-    submit_command(Reconfigure{get_network().get_simulator().get_settings("a")}, std::move(handle_reply));
+    submit_command(Reconfigure{get_network().get_simulator().get_settings("a")}, std::move(handle_reply), {});
   }
   Reply set_emulation(const std::vector<LinkEmulation>& /*changes*/) override {
     return make_error(ErrorCode::kRefused, "emulation is not enabled");

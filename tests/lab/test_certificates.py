@@ -37,11 +37,11 @@ def router(tmp_path, reserve_ports):
 
 def run_status(router, hosts=("localhost",), port=None, token=ADMIN_TOKEN, **options):
     """Run `pomona status` with an inventory that has one entry for each of `hosts`."""
-    entries = [{"name": f"r{index}", "api": f"https://{host}:{port or router.api_address[1]}"}
+    entries = [{"name": f"a{index or ''}", "api": f"https://{host}:{port or router.api_address[1]}"}
                for index, host in enumerate(hosts)]
     inventory = {"token": token, "ca_file": "trusted.pem", "routers": entries}
     router.write_secrets("inventory.json", json.dumps(inventory))
-    return run_pomona("--inventory", router.directory / "inventory.json", "status", **options)
+    return run_pomona("--inventory", router.directory / "inventory.json", "--json", "status", **options)
 
 
 def test_a_reload_keeps_a_valid_certificate_against_an_expired_one(router):
@@ -50,7 +50,7 @@ def test_a_reload_keeps_a_valid_certificate_against_an_expired_one(router):
     result = router.run_reload_command()
     assert (result.returncode, "api.pem: the certificate expired" in result.stderr) == (1, True)
     run_status(router, token="new-token-0123456789")
-    assert "token" in run_status(router, expected_status=1).stderr
+    assert "token" in run_status(router, expected_status=1).stdout
 
     (router.directory / "api.pem").write_text(issue_certificate(router.directory, 30))
     assert router.run_reload_command().returncode == 0
@@ -68,8 +68,8 @@ def test_check_names_an_expired_certificate_later_in_the_chain(router):
 def test_slow_lookups_do_not_add_up_to_a_timeout(router, host_count):
     (router.directory / "slow_dns").touch()
     hosts = [f"h{index % host_count}.pomona.test" for index in range(30)]
-    result = run_status(router, hosts, env=make_fault_environment(router.directory))
-    assert "timeout" not in result.stdout + result.stderr
+    result = run_status(router, hosts, env=make_fault_environment(router.directory), expected_status=1)
+    assert result.stdout.count("the router a answers at its address") == 29
 
 
 @pytest.mark.parametrize("host, expected_name", [("localhost", "localhost"), ("127.0.0.1", None)])

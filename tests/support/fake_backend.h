@@ -8,7 +8,8 @@
 namespace pomona {
 
 struct FakeBackend : ApiBackend {
-  void submit_command(Command command, ReplyHandler handle_reply) override {
+  void submit_command(Command command, ReplyHandler handle_reply,
+                      std::function<bool()> /*is_abandoned*/) override {
     commands.push_back(command);
     if (holds_replies) {
       held_handlers.push_back(std::move(handle_reply));

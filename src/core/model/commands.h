@@ -13,6 +13,9 @@ namespace pomona {
 inline constexpr std::uint64_t kNoRevision = 0;
 inline constexpr std::uint64_t kAnyRevision = UINT64_MAX;
 
+inline constexpr std::string_view kAbandonedMessage =
+    "the client closed its connection before the request started";
+
 // Marks a write as the restore of a tunnel from a backup, which is saved even if it does not fit.
 struct RestoreOptions {
   std::vector<std::string> path;  // The names of the links to try first, or empty.

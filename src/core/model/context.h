@@ -2,6 +2,7 @@
 // outputs.
 #pragma once
 
+#include <functional>
 #include <random>
 #include <utility>
 
@@ -66,6 +67,7 @@ struct Context {
   std::mt19937_64 random;
   Output output;
   std::uint64_t last_storage_sequence = 0;
+  std::function<bool(RequestId)> is_request_abandoned = [](RequestId /*request*/) { return false; };
 
   // Queues one atomic write. Returns the sequence that Router::handle_storage_synced later reports.
   std::uint64_t write_storage(std::vector<StorageMutation> mutations) {

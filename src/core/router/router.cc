@@ -84,6 +84,10 @@ void Router::handle_storage_failed(std::string_view message) {
   modules_->begin_input().log.handle_storage_failed(message);
 }
 
+void Router::set_abandonment_check(std::function<bool(RequestId)> is_abandoned) {
+  modules_->context.is_request_abandoned = std::move(is_abandoned);
+}
+
 void Router::submit_command(RequestId request, Command command) {
   modules_->report_evidence();
   modules_->begin_input().execute_command(request, std::move(command));

@@ -54,6 +54,8 @@ class Router {
 
   // The reply leaves in the output of this slice or a later one.
   void submit_command(RequestId request, Command command);
+  // A tunnel's write, which may wait for earlier ones, does not start if `is_abandoned` returns true.
+  void set_abandonment_check(std::function<bool(RequestId)> is_abandoned);
 
   // Tunnel queries fail with kNotReady until the request log has caught up, and once it is superseded.
   [[nodiscard]] tl::expected<std::vector<TunnelView>, CommandError> get_tunnels();

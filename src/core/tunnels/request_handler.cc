@@ -84,6 +84,9 @@ void RequestHandler::start_queued_operations(TunnelId id) {
 }
 
 std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
+  if (operation.request && context_.is_request_abandoned(*operation.request)) {
+    return make_error(ErrorCode::kInvalidRequest, std::string(kAbandonedMessage));
+  }
   const std::string& name = get_name(operation.write);
   const Tunnel* saved = table_.find_saved(name);
   if (saved == nullptr && !std::holds_alternative<PutTunnel>(operation.write)) {

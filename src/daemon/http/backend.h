@@ -19,7 +19,8 @@ class ApiBackend {
   virtual ~ApiBackend() = default;
 
   // A batch makes many of these calls in a row, so the slice should end later, not inside each call.
-  virtual void submit_command(Command command, ReplyHandler handle_reply) = 0;
+  virtual void submit_command(Command command, ReplyHandler handle_reply,
+                              std::function<bool()> is_abandoned) = 0;
   // Reads the configuration file again. An invalid file gives kInvalidRequest, and changes nothing.
   virtual void reload_configuration(ReplyHandler handle_reply) = 0;
   // Applies all of `changes` or none: kNotFound for an unknown link, kRefused if emulation is not enabled.

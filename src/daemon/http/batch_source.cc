@@ -80,7 +80,7 @@ class BatchSource final : public BodySource, public std::enable_shared_from_this
         self->finish_entry({name, {index, std::move(reply)}});
       }
     };
-    backend_.submit_command(std::move(*entry.command), std::move(handle_reply));
+    backend_.submit_command(std::move(*entry.command), std::move(handle_reply), is_abandoned_);
   }
 
   void finish_entry(FinishedEntry entry) {

@@ -118,7 +118,7 @@ ApiBackend::ReplyHandler Call::make_reply_handler() const {
 }
 
 void Call::submit_command(Command command) const {
-  services.backend.submit_command(std::move(command), make_reply_handler());
+  services.backend.submit_command(std::move(command), make_reply_handler(), request.is_abandoned);
 }
 
 }  // namespace pomona

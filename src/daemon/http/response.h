@@ -7,8 +7,6 @@
 namespace pomona {
 
 inline constexpr std::string_view kJsonLinesType = "application/x-ndjson";
-inline constexpr std::string_view kAbandonedMessage =
-    "the client closed its connection before the request started";
 
 HttpResponse make_reply_response(const Reply& reply);
 HttpResponse make_tunnel_response(const TunnelView& tunnel);

@@ -1,5 +1,7 @@
 #include "daemon/http/server.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "daemon/http/background_worker.h"
@@ -42,7 +44,14 @@ class HttpServer::Service : public HttpService {
   }
 
   void handle_request(const HttpRequest& request, const ResponseHandler& respond) override {
-    dispatch_request(services_, request, respond);
+    if (request.router_name.empty() || settings_.router_name.empty() ||
+        request.router_name == settings_.router_name) {
+      dispatch_request(services_, request, respond);
+    } else {
+      respond(make_error_response(421, "wrong_router",
+                                  fmt::format("{:.80} was not reached: the router {} answers at its address",
+                                              request.router_name, settings_.router_name)));
+    }
   }
 
   void report_problem(ClientProblem problem, std::string_view message) override {

@@ -17,7 +17,8 @@ struct HttpSettings {
   std::vector<std::string> tokens;
   std::vector<std::string> read_only_tokens;            // They permit the calls that change nothing.
   std::size_t max_event_bytes = std::size_t{2} << 20U;  // The event buffer grows on demand up to this size.
-  bool keeps_certificate = false;                       // For apply_settings, which then ignores `listener`.
+  std::string router_name;         // If it is set, a request that names another router is refused.
+  bool keeps_certificate = false;  // For apply_settings, which then ignores `listener`.
 };
 
 // Returns why a server would refuse `settings`, or nullopt. It reads the TLS files and opens no socket.

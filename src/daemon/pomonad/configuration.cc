@@ -50,7 +50,8 @@ HttpSettings make_http_settings(const RouterConfig& config, const std::string& a
                        .max_body_bytes = config.limits.max_body_bytes},
           .tokens = secrets.admin_tokens,
           .read_only_tokens = secrets.read_only_tokens,
-          .max_event_bytes = config.limits.max_event_bytes};
+          .max_event_bytes = config.limits.max_event_bytes,
+          .router_name = config.settings.name};
 }
 
 std::optional<std::string> find_restart_only_change(const RouterConfig& current, const RouterConfig& next) {

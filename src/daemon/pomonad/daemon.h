@@ -46,7 +46,8 @@ class Daemon : private ApiBackend {
   void answer_reload(const Reply& reply);
 
   // ApiBackend.
-  void submit_command(Command command, ReplyHandler handle_reply) override;
+  void submit_command(Command command, ReplyHandler handle_reply,
+                      std::function<bool()> is_abandoned) override;
   void reload_configuration(ReplyHandler handle_reply) override;
   Reply set_emulation(const std::vector<LinkEmulation>& changes) override;
   tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(std::string_view after_name,

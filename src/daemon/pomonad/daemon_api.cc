@@ -6,11 +6,14 @@
 
 namespace pomona {
 
-void Daemon::submit_command(Command command, ReplyHandler handle_reply) {
-  host_.submit_command(std::move(command), [this, handle_reply = std::move(handle_reply)](Reply reply) {
-    handle_reply(std::move(reply));
-    loop_.schedule_api_handlers();
-  });
+void Daemon::submit_command(Command command, ReplyHandler handle_reply, std::function<bool()> is_abandoned) {
+  host_.submit_command(
+      std::move(command),
+      [this, handle_reply = std::move(handle_reply)](Reply reply) {
+        handle_reply(std::move(reply));
+        loop_.schedule_api_handlers();
+      },
+      std::move(is_abandoned));
 }
 
 void Daemon::log_warning(std::string_view event, std::string_view message) {

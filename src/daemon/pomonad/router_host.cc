@@ -21,7 +21,12 @@ RouterHost::RouterHost(Poller& poller, Transport& transport, const RouterSetting
       transport_(transport),
       publish_events_(std::move(publish_events)),
       router_(settings, stored_state, draw_seed(), read_clocks()),
-      storage_(std::move(store), make_storage_callbacks()) {}
+      storage_(std::move(store), make_storage_callbacks()) {
+  router_.set_abandonment_check([this](RequestId request) {
+    const auto& is_abandoned = reply_handlers_.at(request).is_abandoned;
+    return is_abandoned && is_abandoned();
+  });
+}
 
 StorageCallbacks RouterHost::make_storage_callbacks() {
   return {
@@ -30,10 +35,11 @@ StorageCallbacks RouterHost::make_storage_callbacks() {
           [this](std::string message) { storage_results_.post_value(tl::unexpected(std::move(message))); }};
 }
 
-void RouterHost::submit_command(Command command, ReplyHandler handle_reply) {
+void RouterHost::submit_command(Command command, ReplyHandler handle_reply,
+                                std::function<bool()> is_abandoned) {
   const RequestId request{++last_request_number_};
   commands_.emplace_back(request, std::move(command));
-  reply_handlers_[request] = std::move(handle_reply);
+  reply_handlers_[request] = {std::move(handle_reply), std::move(is_abandoned)};
 }
 
 void RouterHost::run_ready_work() {
@@ -144,7 +150,7 @@ void RouterHost::finish_slice() {
   for (auto& [request, reply] : output.replies) {
     const auto entry = reply_handlers_.extract(request);
     POMONA_CHECK(!entry.empty(), "request {} is not pending", to_integer(request));
-    entry.mapped()(std::move(reply));
+    entry.mapped().handle_reply(std::move(reply));
   }
 }
 

@@ -25,7 +25,7 @@ class RouterHost {
              const StoredState& stored_state, EventHandler publish_events);
 
   // The next slice takes the command. `handle_reply` may submit commands, and must not run a slice.
-  void submit_command(Command command, ReplyHandler handle_reply);
+  void submit_command(Command command, ReplyHandler handle_reply, std::function<bool()> is_abandoned = {});
 
   // Runs a slice if the router has an input or a due timer. The poller's handlers must have run just before.
   void run_ready_work();
@@ -51,6 +51,11 @@ class RouterHost {
   [[nodiscard]] std::uint64_t get_slice_count() const { return slice_count_; }
 
  private:
+  struct PendingReply {
+    ReplyHandler handle_reply;
+    std::function<bool()> is_abandoned;  // Empty for a command without a client.
+  };
+
   // The synced sequence, or the message of a failure.
   using StorageResult = tl::expected<std::uint64_t, std::string>;
 
@@ -72,7 +77,7 @@ class RouterHost {
   std::uint64_t slice_count_ = 0;
   std::uint64_t last_request_number_ = 0;
   std::deque<std::pair<RequestId, Command>> commands_;
-  absl::flat_hash_map<RequestId, ReplyHandler> reply_handlers_;
+  absl::flat_hash_map<RequestId, PendingReply> reply_handlers_;
   Mailbox<StorageResult> storage_results_{poller_};
   StorageThread storage_;  // Last, so that its thread ends first.
 };

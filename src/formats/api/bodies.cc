@@ -59,8 +59,9 @@ Json encode_error(const CommandError& error) {
 
 CommandError decode_error(unsigned status, ErrorBody error) {
   CommandError decoded{
-      .code = parse_enum<ErrorCode>(error.code)
-                  .value_or(status < 500 ? ErrorCode::kInvalidRequest : ErrorCode::kUnavailable),
+      .code =
+          parse_enum<ErrorCode>(error.code)
+              .value_or(status < 500 && status != 421 ? ErrorCode::kInvalidRequest : ErrorCode::kUnavailable),
       .message = std::move(error.message),
       .blocking_tunnels = std::move(error.blocking_tunnels).value_or(std::vector<TunnelName>())};
   if (const std::optional<ReasonCode> reason = parse_enum<ReasonCode>(error.code)) {

@@ -8,6 +8,9 @@
 
 namespace pomona {
 
+// The header field that names the router for which a request is meant.
+inline constexpr const char* kRouterNameField = "Pomona-Router";
+
 struct RequestTarget {
   std::vector<std::string> segments;
   std::map<std::string, std::string, std::less<>> parameters;

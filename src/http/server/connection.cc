@@ -12,6 +12,8 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
 
+#include "formats/api/target.h"
+
 namespace pomona {
 namespace {
 
@@ -75,7 +77,8 @@ bool has_known_body_length(const RequestHeader& header) {
 HttpRequest copy_request_header(const RequestHeader& header) {
   HttpRequest request{
       .method = header.method() == http::verb::head ? "GET" : std::string(header.method_string()),
-      .target = std::string(header.target())};
+      .target = std::string(header.target()),
+      .router_name = std::string(header[kRouterNameField])};
   for (const auto& field : header) {
     if (iequals(field.name_string().substr(0, 3), "If-") || field.name() == http::field::if_) {
       const auto name = field.name() == http::field::unknown ? field.name_string() : to_string(field.name());
