@@ -7,9 +7,11 @@ import threading
 
 import pytest
 
+from dashboard_browser import serve_dashboard
 from host_faults import make_fault_environment
 from lab_harness import run_pomona
 from standalone_router import ADMIN_TOKEN, StandaloneRouter
+from test_dashboard import send_request
 
 
 def issue_certificate(directory, day_count):
@@ -23,11 +25,15 @@ def issue_certificate(directory, day_count):
     return certificate
 
 
+def generate_key(router):
+    subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", router.directory / "api.key"],
+                   check=True)
+
+
 @pytest.fixture
 def router(tmp_path, reserve_ports):
     router = StandaloneRouter(tmp_path, reserve_ports(), "a", {})
-    subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", router.directory / "api.key"],
-                   check=True)
+    generate_key(router)
     (router.directory / "api.pem").write_text(issue_certificate(router.directory, 365))
     router.edit_config("[api]", '[api]\ncertificate_file = "api.pem"\nprivate_key_file = "api.key"')
     router.start()
@@ -55,6 +61,23 @@ def test_a_reload_keeps_a_valid_certificate_against_an_expired_one(router):
     (router.directory / "api.pem").write_text(issue_certificate(router.directory, 30))
     assert router.run_reload_command().returncode == 0
     run_status(router, token="new-token-0123456789")
+
+
+def test_a_mismatched_key_does_not_keep_a_revoked_token_valid(router):
+    generate_key(router)
+    router.write_secrets("admin.token", "new-token-0123456789")
+    assert router.run_reload_command().returncode == 1
+    run_status(router, token="new-token-0123456789")
+    run_status(router, expected_status=1)
+
+
+def test_a_running_dashboard_trusts_a_rotated_certificate(router, reserve_ports):
+    run_status(router)
+    inventory_path = router.directory / "inventory.json"
+    with serve_dashboard("--inventory", inventory_path, "--port", reserve_ports()) as address:
+        (router.directory / "api.pem").write_text(issue_certificate(router.directory, 30))
+        assert router.run_reload_command().returncode == 0
+        assert "status" in json.loads(send_request(address, "/api/network")[1])["routers"][0]
 
 
 def test_check_names_an_expired_certificate_later_in_the_chain(router):

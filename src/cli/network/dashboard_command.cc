@@ -9,6 +9,7 @@
 #include "cli/common/output.h"
 #include "dashboard/dashboard_service.h"
 #include "formats/config/secrets.h"
+#include "formats/files/files.h"
 #include "http/server/listener.h"
 
 namespace pomona {
@@ -48,7 +49,7 @@ class NetworkFiles {
 
  private:
   std::unique_ptr<ApiClient> create_client_if_changed(const Inventory& inventory) {
-    std::vector<std::string> endpoints{inventory.token, inventory.ca_file};
+    std::vector<std::string> endpoints{inventory.token, read_file(inventory.ca_file).value_or("")};
     for (const InventoryRouter& router : inventory.routers) {
       endpoints.insert(endpoints.end(), {router.name, router.api});
     }

@@ -118,7 +118,9 @@ HttpResponse make_events_response(const EventBuffer& buffer, const EventQuery& q
 }
 
 HttpResponse make_follow_response(EventBuffer& buffer, const EventQuery& query, Duration batching_interval) {
+  // By default, nginx holds a response back until its buffer is full.
   return {.content_type = kJsonLinesType,
+          .headers = {{"X-Accel-Buffering", "no"}},
           .source = std::make_shared<FollowSource>(buffer, query, batching_interval)};
 }
 

@@ -176,6 +176,11 @@ TEST_F(Endpoints, TheReservationsOfOneLinkAreSentInSlices) {
                               format_as_json(backend.links[1]), format_as_json(backend.links[2])));
 }
 
+TEST_F(Endpoints, AnEventStreamTellsAProxyNotToBuffer) {
+  EXPECT_THAT(send_request({"GET", "/v1/events?follow=true"}).headers,
+              testing::Contains(testing::Pair("X-Accel-Buffering", "no")));
+}
+
 TEST_F(Endpoints, AcceptsATargetInAbsoluteForm) {
   EXPECT_EQ(send_request({"GET", "http://router:80/v1/ping"}).status, 204);
 }
