@@ -65,3 +65,13 @@ def test_prune_deletes_nothing_by_a_backup_without_checksums(ring, tmp_path):
     ring.run("apply", backup)
     assert ring.run_json("apply", backup / "tunnels.csv", "--prune", "--yes")["deleted"] == 1
     ring.run("apply", backup, "--prune")
+
+
+def test_restore_saves_the_drain_of_a_stopped_router_at_its_neighbors(create_lab, tmp_path):
+    lab = create_lab(make_ring(5))
+    lab.run("drain", "router", "r1")
+    lab.run("export", tmp_path / "backup")
+    lab.run("undrain", "router", "r1")
+    lab.run("lab", "kill", "r1")
+    assert lab.run_json("apply", tmp_path / "backup", expected_status=1)["drains_saved"] == 1
+    assert [drain["name"] for drain in lab.fetch("r0", "drains")["drains"]] == ["r1"]

@@ -49,6 +49,7 @@ def test_an_argument_never_gets_another_meaning(ring, tmp_path):
                       (*add, "--description", "--dry-run"),
                       (*add, "--description", "Z\udcfcrich")):
         ring.run(*arguments, expected_status=2, cwd=tmp_path)
+    assert ring.run("tunnel", "delete", "r0/saved", "--if-revision", 0, expected_status=None).returncode
     assert list_tunnels(ring) == before
     assert ring.run_json(*add, "--description=--dry-run", "--max-hops", "none")["description"] == "--dry-run"
 
@@ -161,3 +162,39 @@ def test_apply_does_not_deny_the_tunnels_of_a_silent_head_end(ring, tmp_path):
     result = ring.run_json("apply", table, expected_status=1)
     assert [entry["router"] for entry in result["unanswered"]] == ["r0"]
     assert [change["outcome"] for change in result["changes"]] == ["refused", "created"]
+
+
+def test_apply_names_the_routers_that_the_inventory_lacks(ring, tmp_path):
+    inventory = ring.read_inventory()
+    del inventory["routers"][3]
+    path = tmp_path / "inventory.json"
+    path.touch(mode=0o600)
+    path.write_text(json.dumps(inventory))
+    apply = ("--inventory", path, "--json", "apply", write_table(tmp_path, "new,r0,r1,1\n"))
+    run_pomona(*apply)
+    assert "not in the inventory" in run_pomona(*apply, "--prune", "--yes", expected_status=1).stdout
+    write_table(tmp_path, "new,r3,r1,1\n")
+    assert json.loads(run_pomona(*apply, expected_status=1).stdout)["refused"] == 1
+
+
+def test_apply_does_not_wait_for_silent_routers_in_turn(ring, tmp_path):
+    awaited_requests = []
+
+    def answer_only_as_r3(request, forward_request):
+        if request.router == "r3":
+            return forward_request()
+        if request.path != "/v1/ping":
+            awaited_requests.append((request.router, request.path.split("?")[0]))
+
+    with serve_api_proxies(ring, answer_only_as_r3) as inventory:
+        run_pomona("--inventory", inventory, "apply", write_table(tmp_path, "t,r3,r0,1\n"), expected_status=1)
+    assert "r3/t" in list_tunnels(ring)
+    assert {request for request in awaited_requests if request[1] != "/v1/links"} == {("r0", "/v1/database")}
+
+
+def test_repeated_add_accepts_its_own_late_write(ring):
+    result = run_with_hooks(ring, {("r0", "PUT"): lambda forward_request: None}, *ADD_BOTH, expected_status=1)
+    assert "the outcome is unknown" in result["error"]["message"]
+    hooks = {("r0", "PUT"): call_before_request(lambda: ring.run(*ADD_BOTH[:-1]))}
+    run_with_hooks(ring, hooks, *ADD_BOTH, expected_status=0)
+    assert set(list_tunnels(ring)) == {"r0/video", "r1/video"}

@@ -109,17 +109,9 @@ std::vector<std::string> prepare_arguments(std::span<const char* const> argument
 
 void parse_arguments(CLI::App& root, std::span<const char* const> arguments) {
   add_number_checks(root);
-  const auto refuse_absent_values = [&] {
-    refuse_empty_values(root);
-    refuse_missing_values(root, arguments);
-  };
-  try {
-    root.parse(prepare_arguments(arguments));
-  } catch (const CLI::ValidationError&) {
-    refuse_absent_values();  // That would be the cause.
-    throw;
-  }
-  refuse_absent_values();
+  root.parse(prepare_arguments(arguments));
+  refuse_empty_values(root);
+  refuse_missing_values(root, arguments);
 }
 
 }  // namespace pomona

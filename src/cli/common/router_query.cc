@@ -30,6 +30,10 @@ std::vector<std::string> select_routers(Application& application, const std::str
   return {name};
 }
 
+void add_unlisted_router(RouterErrors& unanswered, const std::string& router) {
+  unanswered.try_emplace(router, CommandError{ErrorCode::kUnavailable, "it is not in the inventory"});
+}
+
 LinksByRouter query_network_links(Application& application, RouterErrors& unanswered,
                                   bool includes_reservations) {
   LinksByRouter links = query_routers(application, select_routers(application),
@@ -37,12 +41,41 @@ LinksByRouter query_network_links(Application& application, RouterErrors& unansw
   for (const auto& [router, own_links] : links) {
     for (const LinkView& link : own_links) {
       if (!links.contains(link.neighbor)) {
-        unanswered.try_emplace(link.neighbor,
-                               CommandError{ErrorCode::kUnavailable, "it is not in the inventory"});
+        add_unlisted_router(unanswered, link.neighbor);
       }
     }
   }
   return links;
+}
+
+std::vector<std::string> list_answering_routers(const LinksByRouter& links) {
+  std::vector<std::string> routers(links.size());
+  std::ranges::transform(links, routers.begin(), &LinksByRouter::value_type::first);
+  return routers;
+}
+
+void prefer_responsive_router(Application& application, std::vector<std::string>& routers) {
+  struct PingResults {
+    std::optional<std::size_t> first_index;
+    std::size_t failure_count = 0;
+  };
+  const auto results = std::make_shared<PingResults>();  // The slower pings outlive this call.
+  for (std::size_t index = 0; index < routers.size(); ++index) {
+    application.get_client().open_connection(routers[index], [results, index](const ApiResult<Done>& result) {
+      if (result) {
+        results->first_index = results->first_index.value_or(index);
+      } else {
+        ++results->failure_count;
+      }
+    });
+  }
+  application.get_client().run_until(
+      [&] { return results->first_index || results->failure_count == routers.size(); });
+  if (const std::optional<std::size_t> index = results->first_index) {
+    std::swap(routers.front(), routers[*index]);
+  } else {
+    routers.clear();
+  }
 }
 
 Reply submit_command(Application& application, const std::string& router, const Command& command) {

@@ -32,22 +32,36 @@ std::map<std::string, Value> query_routers(Application& application, const std::
   return values;
 }
 
+// Records that the inventory lacks `router`, unless it already has an error.
+void add_unlisted_router(RouterErrors& unanswered, const std::string& router);
+
 // Returns the links of all routers. `unanswered` also gets each neighbor that the inventory lacks, so it
 // stays empty only if the whole network was read.
 LinksByRouter query_network_links(Application& application, RouterErrors& unanswered,
                                   bool includes_reservations = false);
+
+// Returns the routers that have an entry in `links`. Asking the others again would cost another timeout.
+std::vector<std::string> list_answering_routers(const LinksByRouter& links);
+
+// Pings `routers` at once, and moves the first that answers to the front. Empties the list if none does.
+void prefer_responsive_router(Application& application, std::vector<std::string>& routers);
 
 // Asks the router `name`, or if that is empty, the first router that answers. Returns it and its result.
 template <typename Value>
 std::pair<std::string, Value> query_one_router(Application& application, const std::string& name,
                                                const ApiCall<Value>& call) {
   CommandError error{.message = "the inventory has no routers"};
-  for (const std::string& router : select_routers(application, name)) {
+  for (std::vector<std::string> routers = select_routers(application, name); !routers.empty();) {
+    const std::string router = routers.front();
     ApiResult<Value> result = application.get_client().call_router(router, call);
     if (result) {
       return {router, std::move(*result)};
     }
     error = std::move(result.error());
+    routers.erase(routers.begin());
+    if (error.code == ErrorCode::kUnavailable) {
+      prefer_responsive_router(application, routers);
+    }
   }
   throw CliError(std::move(error));
 }

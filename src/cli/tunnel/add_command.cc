@@ -142,7 +142,7 @@ Reply roll_back_addition(Application& application, const Addition& forward, std:
 // so at least one of them notices, and adds the forward direction again.
 std::vector<Json> add_both_directions(Application& application, const AddOptions& options, Addition& forward,
                                       Addition& reverse) {
-  CommandResult forward_result = require_value(submit_addition(application, forward));
+  CommandResult forward_result = require_write_result(submit_addition(application, forward));
   Reply reverse_reply = submit_addition(application, reverse);
   const bool may_be_rolled_back = !reverse_reply || is_repeat(forward);
   if (!reverse_reply) {
@@ -153,7 +153,7 @@ std::vector<Json> add_both_directions(Application& application, const AddOptions
   if (may_be_rolled_back) {
     try {
       forward = prepare_addition(application, options, forward.tunnel, forward.spec);
-      forward_result = require_value(submit_addition(application, forward));
+      forward_result = require_write_result(submit_addition(application, forward));
     } catch (const CliError& failure) {
       CommandError error = failure.get_error();
       error.message =
@@ -183,7 +183,7 @@ ExitStatus add_tunnel(Application& application, const AddOptions& options) {
   } else if (options.is_bidirectional) {
     directions = add_both_directions(application, options, additions.front(), additions.back());
   } else {
-    directions.push_back(encode_reply(require_value(submit_addition(application, additions.front()))));
+    directions.push_back(encode_reply(require_write_result(submit_addition(application, additions.front()))));
   }
   print_directions(application, directions, options.is_dry_run ? print_preview : print_tunnel);
   return ExitStatus::kDone;

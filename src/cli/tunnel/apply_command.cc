@@ -65,7 +65,7 @@ NetworkState read_network_state(Application& application, const LinksByRouter& l
                        .has_unread_links = !unanswered.empty()};
   network.unread_head_ends = network.names.routers;
   for (auto& [head_end, tunnels] :
-       query_routers(application, select_routers(application), make_tunnels_call(), unanswered)) {
+       query_routers(application, list_answering_routers(links), make_tunnels_call(), unanswered)) {
     network.unread_head_ends.erase(head_end);
     for (TunnelView& tunnel : tunnels) {
       TunnelName name{head_end, tunnel.name};
@@ -147,9 +147,17 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   BackupRequests input = read_input(options);
   options.changes.paths = std::move(input.paths);
   RouterErrors unanswered;
+  // A plain table concerns only its own head-ends, so the inventory may lack other routers.
   const LinksByRouter links =
-      query_routers(application, select_routers(application), make_links_call(false), unanswered);
+      options.changes.prunes || options.changes.is_backup
+          ? query_network_links(application, unanswered)
+          : query_routers(application, select_routers(application), make_links_call(false), unanswered);
   const NetworkState network = read_network_state(application, links, unanswered);
+  for (const TunnelRow& row : input.tunnels.rows) {
+    if (!links.contains(row.request.head_end)) {
+      add_unlisted_router(unanswered, row.request.head_end);
+    }
+  }
   const ChangePlan plan = require_value(
       plan_changes(input.tunnels, network, options.changes).map_error([&](const std::string& error) {
         return fmt::format("{}: {}", options.path, error);

@@ -25,7 +25,7 @@ ExitStatus patch_tunnel(Application& application, const TunnelCommandOptions& op
   const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
   require_known_names(application, tunnel.head_end, apply_patch({}, options.patch).constraints);
   const PatchTunnel command{tunnel.name, options.patch, options.expected_revision};
-  const CommandResult result = require_value(submit_command(application, tunnel.head_end, command));
+  const CommandResult result = require_write_result(submit_command(application, tunnel.head_end, command));
   print_document(application.get_options().is_json, encode_reply(result), print_tunnel);
   note_unchanged_reverse(application, std::get<TunnelResult>(result).tunnel);
   return ExitStatus::kDone;
@@ -35,7 +35,7 @@ ExitStatus delete_tunnel(Application& application, const TunnelCommandOptions& o
   const TunnelName tunnel = resolve_tunnel(application, options.reference, TunnelUse::kChange);
   const ApiResult<TunnelView> saved =
       application.get_client().call_router(tunnel.head_end, make_tunnel_call(tunnel.name));
-  require_value(
+  require_write_result(
       submit_command(application, tunnel.head_end, DeleteTunnel{tunnel.name, options.expected_revision}));
   print_document(application.get_options().is_json, {{"deleted", encode_json(tunnel)}},
                  [&](const Json& /*document*/) {
@@ -61,7 +61,9 @@ void add_revision_option(CLI::App& command, TunnelCommandOptions& options) {
   command
       .add_option("--if-revision", options.expected_revision,
                   "Change nothing unless the tunnel has this revision")
-      ->check(CLI::Range(kNoRevision + 1, kAnyRevision - 1).description(""))
+      ->check([](const std::string& text) {
+        return text == std::to_string(kAnyRevision) ? text + " is not a revision" : "";
+      })
       ->type_name("N");
 }
 

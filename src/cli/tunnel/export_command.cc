@@ -39,8 +39,7 @@ void add_link_end(std::map<std::string, TopologyLink>& links, const std::string&
 }
 
 // The routers' own link lists include the links that are down, which a database lacks.
-Topology read_live_topology(Application& application, const LinksByRouter& router_links,
-                            RouterErrors& unanswered) {
+Topology read_live_topology(Application& application, const LinksByRouter& router_links) {
   std::vector<std::string> routers = select_routers(application);
   std::set<std::string> known_routers(routers.begin(), routers.end());
   std::map<std::string, TopologyLink> links;
@@ -49,8 +48,6 @@ Topology read_live_topology(Application& application, const LinksByRouter& route
       add_link_end(links, router, view);
       if (known_routers.insert(view.neighbor).second) {
         routers.push_back(view.neighbor);
-        unanswered.emplace(view.neighbor,
-                           CommandError{ErrorCode::kUnavailable, "it is not in the inventory"});
       }
     }
   }
@@ -82,16 +79,16 @@ void add_annotations(Topology& topology, const Topology& lab_topology) {
 }
 
 Backup read_live_backup(Application& application, RouterErrors& unanswered) {
-  const std::vector<std::string> routers = select_routers(application);
-  const LinksByRouter links = query_routers(application, routers, make_links_call(false), unanswered);
-  Backup backup{.topology = read_live_topology(application, links, unanswered)};
+  const LinksByRouter links = query_network_links(application, unanswered);
+  Backup backup{.topology = read_live_topology(application, links)};
   if (const GlobalOptions& global = application.get_options();
       global.inventory_file.empty() && global.api_url.empty()) {
     add_annotations(backup.topology,
                     require_value(read_topology(application.get_lab_directory()), ExitStatus::kFailed));
   }
   // A router answers for its tunnels only once it has caught up, so its drains are read after them.
-  for (auto& [head_end, tunnels] : query_routers(application, routers, make_tunnels_call(), unanswered)) {
+  for (auto& [head_end, tunnels] :
+       query_routers(application, list_answering_routers(links), make_tunnels_call(), unanswered)) {
     std::ranges::sort(tunnels, {}, &TunnelView::name);
     for (TunnelView& tunnel : tunnels) {
       if (tunnel.is_up) {

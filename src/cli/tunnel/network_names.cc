@@ -56,11 +56,10 @@ void require_known_names(Application& application, const std::string& head_end, 
     return;
   }
   RouterErrors unanswered;
-  const LinksByRouter links =
-      query_routers(application, select_routers(application), make_links_call(false), unanswered);
+  const LinksByRouter links = query_network_links(application, unanswered);
   const NetworkNames names = read_network_names(application, links, head_end);
   for (const std::string& message : list_unknown_names(names, constraints)) {
-    if (links.size() == names.routers.size()) {
+    if (unanswered.empty()) {
       throw CliError(ExitStatus::kUsage, message);
     }
     print_error_line(escape_for_terminal(fmt::format("pomona: warning: {}{}", message, kUnreadNamesSuffix)));

@@ -31,8 +31,7 @@ LinkSets find_required_links(Application& application, const TunnelFilter& filte
   if (elements.empty()) {
     return {};
   }
-  const LinksByRouter links =
-      query_routers(application, select_routers(application), make_links_call(false), unanswered);
+  const LinksByRouter links = query_network_links(application, unanswered);
   LinkSets link_sets;
   for (const Drain& element : elements) {
     link_sets.push_back(select_links(links, element).links);

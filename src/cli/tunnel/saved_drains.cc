@@ -38,7 +38,7 @@ std::vector<RouterDrain> read_router_drains(Application& application, const Link
                                             RouterErrors& unanswered) {
   DrainHolders holders;
   for (const auto& [router, drains] :
-       query_routers(application, select_routers(application), make_drains_call(), unanswered)) {
+       query_routers(application, list_answering_routers(links), make_drains_call(), unanswered)) {
     for (const Drain& drain : drains) {
       holders[drain].insert(router);
     }

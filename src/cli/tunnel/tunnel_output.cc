@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/common/cli_error.h"
 #include "cli/common/output.h"
 #include "formats/workload/tunnel_requests.h"
 
@@ -42,6 +43,13 @@ void print_tunnel(const Json& tunnel) {
   print_table_unless_empty(
       tunnel["history"],
       {{"TIME", "/time_unix_us"}, {"STATE", "/state"}, {"CAUSE", "/cause"}, {"DETAILS", "/message"}});
+}
+
+CommandResult require_write_result(Reply reply) {
+  if (!reply && is_outcome_unknown(reply.error().code)) {
+    reply.error().message += "; the outcome is unknown, so repeat the command";
+  }
+  return require_value(std::move(reply));
 }
 
 }  // namespace pomona
