@@ -16,7 +16,7 @@ run_pytest = POMONA_BIN=$(abspath $(1))/bin /usr/bin/python3 -m pytest \
 sanitized_options = -DCMAKE_BUILD_TYPE=Sanitized -DCMAKE_CXX_FLAGS_SANITIZED="-O1 -g1 -w -D_GLIBCXX_ASSERTIONS"
 
 .PHONY: build demo install package test build-tests run-tests configure-asan build-asan test-asan build-tsan \
-  test-tsan fuzz test-mutations lint test-packages clean
+  test-tsan fuzz test-known-issues test-mutations lint test-packages clean
 .NOTPARALLEL:
 
 build:
@@ -72,6 +72,11 @@ build-tsan: test-packages
 test-tsan: build build-tsan
 	cp $(BUILD_DIRECTORY)/bin/pomona build-tsan/bin/
 	TSAN_OPTIONS=halt_on_error=1 $(call run_pytest,build-tsan) -m sanitized
+
+# A stage of its own, because its load would disturb the deadlines of the other tests.
+test-known-issues: test-packages build
+	$(call run_pytest,$(BUILD_DIRECTORY)) -m known_issue --junit-xml=$(BUILD_DIRECTORY)/known-issues-results.xml \
+	  tests/known_issues
 
 test-mutations: test-packages
 	tests/mutations/check_mutations.py build-mutations --jobs $(JOBS)
