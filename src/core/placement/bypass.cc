@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/paths/edge_filter.h"
 #include "core/paths/path_check.h"
 
 namespace pomona {
@@ -70,6 +71,22 @@ bool meets_constraints(const BandwidthView& view, const ResolvedConstraints* con
                      path);
 }
 
+RoutePenalties assess_penalties(const BandwidthView& view, std::span<const EdgeIndex> edges,
+                                std::span<const EdgeIndex> path, Mbps bandwidth_mbps) {
+  const PathQuery query{.source = view.get_graph().get_edge(path.front()).from,
+                        .destination = view.get_graph().get_edge(path.back()).to,
+                        .bandwidth_mbps = bandwidth_mbps,
+                        .level = AdmissionLevel::kUnreservedOnly};
+  const EdgeFilter filter(view, query);
+  RoutePenalties penalties;
+  for (const EdgeIndex edge : edges) {
+    const EdgeVerdict verdict = filter.assess_edge(edge);
+    penalties.is_drained |= verdict.is_drained;
+    penalties.is_congested |= verdict.is_congested && std::ranges::count(path, edge) == 0;
+  }
+  return penalties;
+}
+
 std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view, PathQuery query,
                                   std::span<const EdgeIndex> path, LostRange lost, BypassWindow window) {
   const Graph& graph = view.get_graph();
@@ -90,10 +107,11 @@ std::optional<Bypass> find_bypass(PathFinder& finder, const BandwidthView& view,
   query.excluded_edges = excluded_edges;
   query.excluded_nodes = std::span(nodes).subspan(lost.begin + 1, lost.end - lost.begin - 1);
   query.honors_avoided = true;
-  // A wider window may avoid the drain.
-  query.allows_drained = source_index == 0 && destination_index == path.size();
+  // A wider window may avoid the drain or the congestion.
+  const bool is_widest = source_index == 0 && destination_index == path.size();
+  query.allows_drained = is_widest;
   const std::optional<Path> found = finder.find_path(view, query);
-  if (!found || found->edges.empty()) {
+  if (!found || found->edges.empty() || (found->is_congested && !is_widest)) {
     return std::nullopt;
   }
   Bypass bypass = trim_to_bypass(graph, nodes, lost, found->edges);

@@ -29,6 +29,16 @@ LostRange find_lost_range(const BandwidthView& view, std::span<const EdgeIndex> 
 bool meets_constraints(const BandwidthView& view, const ResolvedConstraints* constraints,
                        std::span<const EdgeIndex> path);
 
+// What makes a route a last resort.
+struct RoutePenalties {
+  bool is_drained = false;
+  bool is_congested = false;
+};
+
+// For a tunnel of `bandwidth_mbps` that takes `edges` in place of its `path`, or of a part of it.
+RoutePenalties assess_penalties(const BandwidthView& view, std::span<const EdgeIndex> edges,
+                                std::span<const EdgeIndex> path, Mbps bandwidth_mbps);
+
 // How many edges before and after the lost range a search may replace.
 struct BypassWindow {
   std::uint32_t upstream_edge_count = kMaxHopCount;

@@ -69,6 +69,13 @@ std::uint32_t compute_hop_cost(const Graph& graph, std::span<const PlannedTunnel
 
 }  // namespace
 
+std::int32_t get_preferred_mbps(const Graph& graph, const Edge& edge) {
+  if (!edge.is_usable || edge.is_drained || graph.get_node(edge.to).is_drained) {
+    return 0;
+  }
+  return std::max(0, edge.free_mbps + std::min(0, edge.congestion_offset_mbps));
+}
+
 Placement::Placement(const Graph& graph, PathFinder& finder, const FailureScenario& failure,
                      std::vector<PlannedTunnel> tunnels)
     : graph_(graph),
@@ -129,8 +136,8 @@ std::vector<EdgeAssumption> Placement::list_assumptions() const {
   for (EdgeIndex edge = 0; edge < edges.size(); ++edge) {
     if (const Mbps added_mbps = edges[edge].free_mbps - initial_bandwidth_.get_free_mbps(edge);
         added_mbps > 0) {
-      assumptions.push_back(
-          {edge, edges[edge].free_mbps, static_cast<std::int32_t>(added_mbps), margins_mbps_[edge]});
+      assumptions.push_back({edge, edges[edge].free_mbps, static_cast<std::int32_t>(added_mbps),
+                             margins_mbps_[edge], get_preferred_mbps(graph_, edges[edge])});
     }
   }
   return assumptions;
@@ -227,6 +234,8 @@ void Placement::place_tunnel(PlannedTunnel& tunnel) {
     tunnel.planned_edges = std::move(path->edges);
     tunnel.needs_preemption = path->needs_preemption;
   }
+  tunnel.penalties = assess_penalties(view, tunnel.bypass ? tunnel.bypass->edges : tunnel.planned_edges,
+                                      tunnel.current_edges, tunnel.bandwidth_mbps);
   add_reservation(tunnel, 1);
   if (tunnel.planned_edges.empty() && pass_ != Pass::kPreempt) {
     ++pass_failure_count_;
@@ -264,7 +273,7 @@ bool Placement::can_keep_bypass(const PlannedTunnel& tunnel, const PathQuery& qu
   return std::ranges::none_of(bypass.edges,
                               [&](EdgeIndex edge) {
                                 const EdgeVerdict verdict = filter.assess_edge(edge);
-                                return verdict.rejection || verdict.is_drained;
+                                return verdict.rejection || verdict.is_drained || verdict.is_congested;
                               }) &&
          meets_constraints(initial_bandwidth_, query.constraints, bypass.apply(tunnel.current_edges));
 }

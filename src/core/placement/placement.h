@@ -33,6 +33,7 @@ struct PlannedTunnel {
   std::optional<Bypass> bypass;   // What makes `planned_edges` of `current_edges`, unless it is a new path.
   std::uint64_t best_metric = 0;  // See BypassChoice.
   bool needs_preemption = false;
+  RoutePenalties penalties;  // Of the bypass or the new path.
 
   [[nodiscard]] bool is_unplaced() const { return planned_edges.empty() && !is_head_end_routed; }
 };
@@ -43,7 +44,11 @@ struct EdgeAssumption {
   std::int32_t free_mbps = 0;
   std::int32_t added_mbps = 0;
   std::int32_t margin_mbps = 0;
+  std::int32_t preferred_mbps = 0;
 };
+
+// The free bandwidth of `edge` that is no last resort: neither drained nor congesting.
+std::int32_t get_preferred_mbps(const Graph& graph, const Edge& edge);
 
 // What fails together.
 struct FailureScenario {

@@ -25,12 +25,27 @@ FailureScenario describe_cut(TeDatabase& network, GroupId srlg) {
   return failure;
 }
 
+// Half of what the drain or the load takes, so that the noise of a load starts no computation.
+std::vector<std::pair<EdgeIndex, Mbps>> list_relief_thresholds(const Graph& graph) {
+  std::vector<std::pair<EdgeIndex, Mbps>> thresholds_mbps;
+  for (EdgeIndex index = 0; index < graph.get_edges().size(); ++index) {
+    const Edge& edge = graph.get_edge(index);
+    if (const Mbps withheld_mbps = edge.free_mbps - get_preferred_mbps(graph, edge);
+        edge.is_usable && withheld_mbps > 0) {
+      thresholds_mbps.emplace_back(index, edge.free_mbps - withheld_mbps / 2);
+    }
+  }
+  return thresholds_mbps;
+}
+
 void encode_entry(const TeDatabase& network, const PlannedTunnel& tunnel, std::uint32_t route_hash,
                   wire::LinkPlan::Entry& entry) {
   const Graph& graph = network.get_graph();
   const EdgeList& edges = tunnel.bypass ? tunnel.bypass->edges : tunnel.planned_edges;
   entry.set_tunnel(to_integer(tunnel.id));
   entry.set_route_hash(route_hash);
+  entry.set_is_drained(tunnel.penalties.is_drained);
+  entry.set_is_congested(tunnel.penalties.is_congested);
   encode_compact_route(graph, edges, *entry.mutable_route());
   if (!edges.empty()) {
     entry.set_first_router(to_integer(graph.get_node(graph.get_edge(edges.front()).from).id));
@@ -127,6 +142,11 @@ void PlanComputation::summarize_placement() {
     result_.total_mbps += tunnel.bandwidth_mbps;
     result_.largest_mbps = std::max(result_.largest_mbps, tunnel.bandwidth_mbps);
     result_.has_unplaced_tunnels |= tunnel.is_unplaced();
+  }
+  if (std::ranges::any_of(placement_->get_tunnels(), [](const PlannedTunnel& tunnel) {
+        return tunnel.penalties.is_drained || tunnel.penalties.is_congested;
+      })) {
+    result_.relief_thresholds_mbps = list_relief_thresholds(network_.get_graph());
   }
 }
 

@@ -42,7 +42,8 @@ void PlanTable::replace_plan(GroupId srlg, const wire::LinkPlan& plan) {
       stored.entries[TunnelId{entry.tunnel()}] = {
           entry.route_hash(),
           {entry.branch_index(), entry.merge_index(), std::move(edges)},
-          {Duration(entry.delay_us()), Duration(entry.suffix_delay_us())}};
+          {Duration(entry.delay_us()), Duration(entry.suffix_delay_us())},
+          {entry.is_drained(), entry.is_congested()}};
     }
   }
   for (const wire::LinkPlan::Residual& residual : plan.residuals()) {

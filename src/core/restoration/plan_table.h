@@ -26,6 +26,7 @@ struct PlanEntry {
   // capacity.
   Bypass bypass;
   RepairDelays delays;
+  RoutePenalties penalties;  // Those that the planner knew of.
 };
 
 struct LinkPlan {

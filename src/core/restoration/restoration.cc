@@ -181,6 +181,9 @@ bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
         })) {
       continue;
     }
+    if (!admit_planned_route(hop.path, match->second)) {
+      continue;
+    }
     if (bypass.merge_index == 0) {
       abandon_lsp(hop, network_.make_route(bypass.edges));
       return true;
@@ -191,6 +194,30 @@ bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
     }
   }
   return false;
+}
+
+// Refuses an entry that a drain or a load has made worse than the planner knew. A last resort stays valid,
+// since searches for it would race.
+bool Restoration::admit_planned_route(const PathMessage& path, const PlanEntry& entry) {
+  const Graph& graph = network_.get_graph();
+  EdgeList restricted_edges;
+  std::ranges::copy_if(entry.bypass.edges, std::back_inserter(restricted_edges), [&](EdgeIndex edge) {
+    return get_preferred_mbps(graph, graph.get_edge(edge)) < graph.get_edge(edge).free_mbps;
+  });
+  const EdgeList edges =
+      restricted_edges.empty() ? EdgeList() : network_.resolve_route(path.head_end, path.explicit_route);
+  if (edges.empty()) {
+    return restricted_edges.empty();
+  }
+  const RoutePenalties penalties =
+      assess_penalties(network_.get_bandwidth(), restricted_edges, edges, path.bandwidth_mbps);
+  if ((penalties.is_drained && !entry.penalties.is_drained) ||
+      (penalties.is_congested && !entry.penalties.is_congested)) {
+    return false;
+  }
+  // Tunnels that each fit beside a load may congest the link together.
+  network_.assume_reserved(restricted_edges, path.bandwidth_mbps);
+  return true;
 }
 
 void Restoration::search_bypass(Hop& hop, const DetachedHop& detached) {

@@ -45,6 +45,7 @@ class Restoration {
   void repair_detached_hops();
   // Returns false if no plan has a usable entry for the hop.
   bool follow_plan(Hop& hop, LinkId lost_link);
+  bool admit_planned_route(const PathMessage& path, const PlanEntry& entry);
   void search_bypass(Hop& hop, const DetachedHop& detached);
   void learn_from_refusal(const RepairErrMessage& refusal);
   void start_repair(Hop& hop, const Bypass& bypass, RepairDelays delays, bool is_planned);

@@ -141,14 +141,20 @@ Mbps SrlgPlanner::measure_drift(const Plan& plan) const {
     const Edge& edge = graph.get_edge(assumption.edge);
     const Mbps free_mbps = edge.is_usable ? edge.free_mbps : 0;
     const Mbps expected_mbps = std::min(assumption.added_mbps, assumption.free_mbps);
-    drift_mbps += kShortfallWeight * std::max<Mbps>(0, expected_mbps - free_mbps);
+    const Mbps expected_preferred_mbps = std::min(assumption.added_mbps, assumption.preferred_mbps);
+    drift_mbps +=
+        kShortfallWeight * std::max<Mbps>({0, expected_mbps - free_mbps,
+                                           expected_preferred_mbps - get_preferred_mbps(graph, edge)});
     // New room matters only where the plan left tunnels out, on a link that it filled.
     if (plan.result.has_unplaced_tunnels &&
         Mbps{assumption.added_mbps} * 10 > Mbps{assumption.free_mbps} * 9) {
       drift_mbps += std::max<Mbps>(0, free_mbps - assumption.free_mbps);
     }
   }
-  return drift_mbps;
+  const bool has_relief = std::ranges::any_of(plan.result.relief_thresholds_mbps, [&](const auto& threshold) {
+    return get_preferred_mbps(graph, graph.get_edge(threshold.first)) >= threshold.second;
+  });
+  return drift_mbps + (has_relief ? get_drift_tolerance(plan.result) + 1 : 0);
 }
 
 // While tunnels are still moving, a plan would be out of date before it arrived.

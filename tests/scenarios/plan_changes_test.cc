@@ -1,0 +1,99 @@
+// Drains and loads that change between a plan and its cut.
+#include <fmt/core.h>
+
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+
+// The parameter is the time from the arrival of the change's record to the cut: shorter or longer than a new
+// plan takes.
+class PlanChanges : public Scenario, public testing::WithParamInterface<Duration> {
+ protected:
+  void start_planned_network(int tunnel_count) {
+    start_network({{.name = "az", .srlgs = {"conduit"}},
+                   {"ab"},
+                   {"bz"},
+                   {.name = "ac", .metric = 11},
+                   {.name = "cz", .metric = 11}});
+    for (int index = 0; index < tunnel_count; ++index) {
+      add_tunnel(fmt::format("a/t{}", index), {.tail_end = "z", .bandwidth_mbps = 500 / tunnel_count});
+    }
+    wait_for_convergence();
+  }
+
+  // Returns once the merge point has the record.
+  void advertise_load(const std::string& link, Mbps load_mbps) {
+    const auto digest = get_status("z").database_digest;
+    set_load(link, load_mbps);
+    for (int count = 0; count < 200 && get_status("z").database_digest == digest; ++count) {
+      run_for(10ms);
+    }
+  }
+
+  // Returns the path with which a/t0 is first reported after the cut.
+  Path cut_conduit() {
+    run_for(GetParam());
+    const std::size_t event_count = get_events("a/t0").size();
+    cut_link("az");
+    run_for(20ms);
+    return get_events("a/t0").at(event_count).path;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, PlanChanges, testing::Values(10ms, 5s),
+                         [](const auto& test) { return std::to_string(test.param / 1ms) + "ms"; });
+
+TEST_P(PlanChanges, ALoadAfterThePlanIsAvoided) {
+  start_planned_network(1);
+  advertise_load("bz", 900);
+  EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
+  EXPECT_EQ(get_events("a/t0").back().setup.used_plan, GetParam() > 1s);
+}
+
+TEST_P(PlanChanges, ADrainAfterThePlanIsAvoided) {
+  start_planned_network(1);
+  set_drain({DrainKind::kLink, "bz"}, true);
+  EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
+  EXPECT_EQ(get_events("a/t0").back().setup.used_plan, GetParam() > 1s);
+}
+
+TEST_P(PlanChanges, TunnelsThatCongestTogetherAreSplit) {
+  start_planned_network(10);
+  advertise_load("bz", 800);
+  cut_conduit();
+  EXPECT_FALSE(get_link("bz").is_congested);
+  EXPECT_EQ(get_status("a").up_tunnel_count, 10);
+}
+
+TEST_P(PlanChanges, ALastResortIsFollowedUntilThereIsABetterRoute) {
+  start_planned_network(1);
+  set_load("bz", 900);
+  set_load("cz", 900);
+  wait_for_convergence();
+  EXPECT_THAT(cut_conduit(), ElementsAre("ab", "bz"));
+  EXPECT_TRUE(get_events("a/t0").back().setup.used_plan);
+
+  repair_link("az");
+  wait_for_convergence();
+  set_load("cz", 0);
+  wait_for_convergence();
+  EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
+}
+
+TEST_F(Scenario, ASearchWidensItsWindowToAvoidCongestion) {
+  start_network(
+      {{"ba"}, {"bc"}, {"cd"}, {"de"}, {"ez"}, {.name = "ez2", .metric = 20}, {.name = "az", .metric = 100}});
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  set_load("ez2", 900);
+  set_load("ba", 900);
+  wait_for_convergence();
+  cut_link("ez");
+  run_for(50ms);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("az"));
+}
+
+}  // namespace
+}  // namespace pomona
