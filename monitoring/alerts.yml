@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses tunnel writes"
 
-      # The next restart would apply the file, whatever it does to tunnels.
+      # The router keeps its previous configuration, also across a restart.
       - alert: PomonaReloadFailed
         expr: pomona_config_last_reload_successful == 0
         for: 1m
@@ -76,9 +76,13 @@ groups:
         annotations:
           summary: "Loads of {{ $labels.instance }} have expired and count as 0"
 
-      # The repair of a router's own copy precedes its first scrape, so the counter starts above 0.
+      # The repair of a router's own copy precedes its first scrape, so the counter starts above 0. After a restart, an
+      # unchanged value is a new repair.
       - alert: PomonaLogCopyRepaired
-        expr: pomona_log_repaired_copies_total > 0 unless pomona_log_repaired_copies_total == pomona_log_repaired_copies_total offset 15m
+        expr: >
+          pomona_log_repaired_copies_total > 0
+          unless (pomona_log_repaired_copies_total == pomona_log_repaired_copies_total offset 15m
+                  unless pomona_start_timestamp_seconds != pomona_start_timestamp_seconds offset 15m)
         labels: {severity: warning}
         annotations:
           summary: "A copy of the saved requests of {{ $labels.instance }} was lost or damaged, and is refilled"

@@ -105,6 +105,20 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: "A copy of the saved requests of r1 was lost or damaged, and is refilled"}
 
+  - name: a copy that is repaired at two starts is reported both times
+    interval: 1m
+    input_series:
+      - {series: 'pomona_log_repaired_copies_total{instance="r1"}', values: 1x50}
+      - {series: 'pomona_start_timestamp_seconds{instance="r1"}', values: 0x29 1800x20}
+    alert_rule_test:
+      - {alertname: PomonaLogCopyRepaired, eval_time: 20m, exp_alerts: []}
+      - alertname: PomonaLogCopyRepaired
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: r1}
+            exp_annotations: {summary: "A copy of the saved requests of r1 was lost or damaged, and is refilled"}
+      - {alertname: PomonaLogCopyRepaired, eval_time: 50m, exp_alerts: []}
+
   - name: a link that is too slow, and a router that keeps shedding load
     interval: 1m
     input_series:

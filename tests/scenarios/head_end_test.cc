@@ -13,6 +13,7 @@ class UncommittedWrite : public Scenario {
   void SetUp() override {
     start_network({{.name = "ab"}, {.name = "bc"}, {.name = "cd"}, {.name = "ea"}});
     add_tunnel("a/saved", {.tail_end = "c", .bandwidth_mbps = 600});
+    run_for(10ms);  // The disk is idle once it has the commit index.
     get_network().set_disk_health("a", DiskHealth::kStalled);
   }
 

@@ -128,6 +128,15 @@ void DrainTable::load_drains() {
   }
 }
 
+std::set<Drain> DrainTable::get_drains() const {
+  std::set<Drain> drains = drains_;
+  std::erase_if(drains, [&](const Drain& drain) {
+    const auto entry = log_.get_entries().find(make_key(drain));
+    return entry == log_.get_entries().end() || entry->second.index > log_.get_known_commit_index();
+  });
+  return drains;
+}
+
 bool DrainTable::finish_commands() {
   bool has_commit = false;
   while (!pending_commands_.empty() && pending_commands_.front().index <= log_.get_commit_index()) {

@@ -36,8 +36,9 @@ class DrainTable {
   // Replaces the adopted drains by those that concern this router, and for which `is_advertised` holds.
   void adopt_drains(const std::function<bool(DrainId)>& is_advertised);
 
-  // The saved drains, and those of them that other routers may need to adopt.
-  [[nodiscard]] const std::set<Drain>& get_drains() const { return drains_; }
+  // The saved drains that are known to be committed. Before catch-up, others may be in force too.
+  [[nodiscard]] std::set<Drain> get_drains() const;
+  // The saved drains that other routers may need to adopt.
   [[nodiscard]] std::vector<DrainId> list_advertised_drains() const;
   [[nodiscard]] bool is_router_drained() const;
   [[nodiscard]] std::set<LinkId> get_drained_links() const;

@@ -27,6 +27,7 @@ void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
   message.set_origin_epoch(header.origin_epoch);
   message.mutable_accepted_replicas()->Assign(header.accepted_replicas.begin(),
                                               header.accepted_replicas.end());
+  message.set_commit_index(header.commit_index);
   message.clear_holder();
 }
 
@@ -90,6 +91,7 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
       .generation = message.generation(),
       .origin_epoch = message.origin_epoch(),
       .accepted_replicas = {message.accepted_replicas().begin(), message.accepted_replicas().end()},
+      .commit_index = std::min(message.commit_index(), message.index()),
       .unknown_fields = encode_unknown_fields(message)};
 }
 
@@ -116,12 +118,14 @@ Decoded<void> decode_updates(const WireUpdates& updates, LogChanges& changes) {
   return {};
 }
 
-std::vector<std::string> encode_appends(std::uint64_t previous_index, std::span<const LogUpdate> updates) {
+std::vector<std::string> encode_appends(const LogHeader& header, std::span<const LogUpdate> updates) {
+  std::uint64_t previous_index = header.position.index;
   std::vector<std::string> frames;
   for (auto update = updates.begin(); update != updates.end();) {
     wire::OwnerFrame frame;
     wire::LogAppend& append = *frame.mutable_append();
     append.set_previous_index(previous_index);
+    append.set_commit_index(header.commit_index);
     for (std::size_t bytes = 0; update != updates.end() && bytes < kAppendFrameBytes; ++update) {
       bytes += add_update(*append.mutable_updates(), update->key, update->value ? &*update->value : nullptr,
                           update->index);

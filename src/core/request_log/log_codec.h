@@ -39,7 +39,7 @@ std::size_t add_update(WireUpdates& updates, const std::string& key, const std::
 // Records `updates` in `changes`.
 Decoded<void> decode_updates(const WireUpdates& updates, LogChanges& changes);
 
-// Returns the encoded frames that append `updates` to a copy at `previous_index`.
-std::vector<std::string> encode_appends(std::uint64_t previous_index, std::span<const LogUpdate> updates);
+// Returns the encoded frames that append `updates` to a copy with `header`.
+std::vector<std::string> encode_appends(const LogHeader& header, std::span<const LogUpdate> updates);
 
 }  // namespace pomona

@@ -196,6 +196,7 @@ void LogOwner::run_timers() {
   if (write_deadline_ <= context_.now.monotonic) {
     write_appends();
   }
+  own_copy_.write_commit_index();
 }
 
 void LogOwner::write_appends() {
@@ -205,7 +206,7 @@ void LogOwner::write_appends() {
   write_deadline_ = kNever;
   // Shipping overlaps the local sync. Every copy of an epoch is a prefix of this process's appends, so it
   // does not matter which disk is ahead at a crash.
-  const auto frames = encode_appends(own_copy_.get_header().position.index, unwritten_updates_);
+  const auto frames = encode_appends(own_copy_.get_header(), unwritten_updates_);
   for (ReplicaSession& session : sessions_) {
     session.send_appends(catch_up_.get_epoch(), unwritten_updates_, frames);
   }

@@ -86,7 +86,15 @@ void OwnCopy::write_updates(std::vector<LogUpdate> updates) {
   }
 }
 
+void OwnCopy::write_commit_index() {
+  if (!is_commit_index_written_) {
+    storage_.write_changes(copy_.header);
+    track_last_write();
+  }
+}
+
 void OwnCopy::track_last_write() {
+  is_commit_index_written_ = true;
   unsynced_writes_.push_back({storage_.get_last_sequence(), get_stored_header().position.index});
 }
 
@@ -99,6 +107,9 @@ void OwnCopy::handle_storage_synced(std::uint64_t sequence) {
 
 void OwnCopy::commit_updates(std::uint64_t last_index) {
   commit_index_ = std::max(commit_index_, last_index);
+  if (std::exchange(copy_.header.commit_index, commit_index_) != commit_index_) {
+    is_commit_index_written_ = false;
+  }
   while (!uncommitted_updates_.empty() && uncommitted_updates_.front().index <= commit_index_) {
     apply_update(copy_.entries, std::move(uncommitted_updates_.front()));
     uncommitted_updates_.pop_front();

@@ -41,6 +41,8 @@ class OwnCopy {
   void write_updates(std::vector<LogUpdate> updates);
   void handle_storage_synced(std::uint64_t sequence);
   void commit_updates(std::uint64_t last_index);
+  // Writes the header, unless a write has already included the present commit index.
+  void write_commit_index();
 
  private:
   struct UnsyncedWrite {
@@ -58,6 +60,7 @@ class OwnCopy {
   std::deque<UnsyncedWrite> unsynced_writes_;
   std::uint64_t synced_index_ = 0;
   std::uint64_t commit_index_ = 0;
+  bool is_commit_index_written_ = true;
 };
 
 }  // namespace pomona

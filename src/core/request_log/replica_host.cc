@@ -201,6 +201,7 @@ Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::Log
   LogChanges changes;
   return decode_updates(append.updates(), changes).map([&] {
     copy.header.position.index = index;
+    copy.header.commit_index = append.commit_index();
     copy.header.digest += LogView(copy.entries).compute_digest_change(changes);
     request.hosted.storage.write_changes(copy.header, changes);
     apply_changes(copy.entries, std::move(changes));

@@ -77,6 +77,10 @@ std::uint64_t RequestLog::get_commit_index() const {
   return owner_->get_copy().get_commit_index();
 }
 
+std::uint64_t RequestLog::get_known_commit_index() const {
+  return owner_->get_copy().get_header().commit_index;
+}
+
 std::optional<CommandError> RequestLog::find_read_error() const {
   std::optional<CommandError> error = owner_->find_read_error();
   // A disk that fails during catch-up is the cause, and the message names it.
@@ -165,6 +169,9 @@ void RequestLog::flush() {
   append_due_hints();
   owner_->run_timers();
   storage_monitor_.run_timer(stall_timeout_);
+  if (storage_monitor_.get_error()) {
+    replica_host_->handle_storage_failed();
+  }
 }
 
 TimePoint RequestLog::get_next_deadline() const {

@@ -50,6 +50,8 @@ class RequestLog {
 
   // Every entry up to this index is committed and visible in get_entries(). 0 before is_ready().
   [[nodiscard]] std::uint64_t get_commit_index() const;
+  // The same once is_ready(). Before that, the index up to which get_entries() is known to be committed.
+  [[nodiscard]] std::uint64_t get_known_commit_index() const;
 
   // Returns why get_entries() may differ from the committed entries, or nullopt: the log has not caught up,
   // or another router of this name has taken it over.

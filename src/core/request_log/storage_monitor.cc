@@ -6,7 +6,7 @@ namespace pomona {
 
 void StorageMonitor::handle_storage_synced(std::uint64_t sequence) {
   synced_sequence_ = sequence;
-  stall_deadline_ = kNever;
+  stall_deadline_ = check_time_ = kNever;
   error_.reset();
 }
 
@@ -18,10 +18,17 @@ void StorageMonitor::handle_storage_failed(std::string_view message) {
 }
 
 void StorageMonitor::run_timer(Duration timeout) {
-  if (synced_sequence_ < context_.last_storage_sequence) {
-    stall_deadline_ = std::min(stall_deadline_, context_.now.monotonic + timeout);
+  constexpr int kChecksPerTimeout = 10;
+  if (error_ || synced_sequence_ >= context_.last_storage_sequence) {
+    return;
   }
-  if (get_next_deadline() <= context_.now.monotonic) {
+  const TimePoint now = context_.now.monotonic;
+  if (check_time_ < now) {
+    stall_deadline_ += now - check_time_;
+  }
+  stall_deadline_ = std::min(stall_deadline_, now + timeout);
+  check_time_ = std::min(stall_deadline_, now + timeout / kChecksPerTimeout);
+  if (stall_deadline_ <= now) {
     handle_storage_failed(fmt::format("the disk has completed no write for {}",
                                       duration_cast<std::chrono::milliseconds>(timeout)));
   }

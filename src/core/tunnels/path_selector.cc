@@ -88,7 +88,8 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
     }
     return make_selected(tunnel, setup, std::move(path->edges), admission);
   }
-  return may_move_partner(setup, query) ? SearchCursor{SearchStage::kPartnerMove} : skip_to_preemption(setup);
+  return may_move_partner(setup, query) ? SearchCursor{SearchStage::kPartnerMove}
+                                        : skip_to_preemption(tunnel, setup);
 }
 
 bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp, std::optional<TunnelId> except) const {
@@ -260,7 +261,7 @@ Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& s
   const std::vector<TunnelId> partners = query.list_blocking_partners();
   const bool preempts = setup.cursor.stage == SearchStage::kPreemptionWithPartnerMove;
   if (setup.cursor.index >= partners.size()) {
-    return preempts ? SearchCursor{SearchStage::kExhausted} : skip_to_preemption(setup);
+    return preempts ? SearchCursor{SearchStage::kExhausted} : skip_to_preemption(tunnel, setup);
   }
   const SearchCursor next_partner{setup.cursor.stage, setup.cursor.index + 1};
   Tunnel& partner = *table_.find(partners[setup.cursor.index]);
@@ -300,14 +301,14 @@ SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setu
   return {std::move(edges), admission, is_head_end_routed, allows_crankback ? kCrankbackBudget : 0};
 }
 
-// Tunnels from the own disk may never have been committed, so they preempt nothing before catch-up.
-bool PathSelector::may_preempt(const Setup& setup) const {
+// Before catch-up, a loaded tunnel may never have been committed. Such a tunnel preempts nothing.
+bool PathSelector::may_preempt(const Tunnel& tunnel, const Setup& setup) const {
   return setup.demand->spec.priority < kLowestPriority && setup.preempt_from <= context_.now.monotonic &&
-         table_.is_publishing();
+         (table_.is_publishing() || tunnel.revision <= table_.get_loaded_commit_index());
 }
 
-Selection PathSelector::skip_to_preemption(const Setup& setup) const {
-  return SearchCursor{may_preempt(setup) ? SearchStage::kPreemption : SearchStage::kExhausted};
+Selection PathSelector::skip_to_preemption(const Tunnel& tunnel, const Setup& setup) const {
+  return SearchCursor{may_preempt(tunnel, setup) ? SearchStage::kPreemption : SearchStage::kExhausted};
 }
 
 }  // namespace pomona

@@ -59,8 +59,8 @@ class PathSelector {
   [[nodiscard]] bool is_permitted(PathQuery query, std::span<const EdgeIndex> edges) const;
   [[nodiscard]] SelectedPath make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
                                            ReserveMode admission) const;
-  [[nodiscard]] bool may_preempt(const Setup& setup) const;
-  [[nodiscard]] Selection skip_to_preemption(const Setup& setup) const;
+  [[nodiscard]] bool may_preempt(const Tunnel& tunnel, const Setup& setup) const;
+  [[nodiscard]] Selection skip_to_preemption(const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] bool may_gain_path(const PathQuery& query) const;
 
   Context& context_;

@@ -20,6 +20,7 @@ SavedTunnelLoader::SavedTunnelLoader(Context& context, const RouterSettings& set
 void SavedTunnelLoader::start_loading() {
   phase_ = Phase::kRemoving;
   is_log_ready_ = log_.is_ready();
+  table_.set_loaded_commit_index(log_.get_known_commit_index());
   last_tunnel_.reset();
   last_key_.clear();
   run_due_steps();

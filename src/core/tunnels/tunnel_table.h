@@ -50,6 +50,9 @@ class TunnelTable {
   // Publishes the state that `tunnel` had reached before that.
   void publish_state(const Tunnel& tunnel);
   [[nodiscard]] bool is_publishing() const { return is_publishing_; }
+  // The loaded tunnels up to this revision are known to be committed, also before catch-up.
+  void set_loaded_commit_index(std::uint64_t index) { loaded_commit_index_ = index; }
+  [[nodiscard]] std::uint64_t get_loaded_commit_index() const { return loaded_commit_index_; }
 
   [[nodiscard]] TunnelView make_view(const Tunnel& tunnel, bool includes_history) const;
   // The first `max_count` saved tunnels whose names follow `after_name`.
@@ -70,6 +73,7 @@ class TunnelTable {
   // latter need not exist, because a new tunnel of that name must be diverse again.
   std::multimap<TunnelId, TunnelId> named_partners_;
   std::map<TunnelId, std::set<TunnelId>> naming_partners_;
+  std::uint64_t loaded_commit_index_ = 0;
   bool is_publishing_ = false;
 };
 

@@ -86,6 +86,10 @@ std::string SqliteConnection::query_value(const char* sql) {
   return std::string(statement.read_next_row() ? statement.get_bytes(0) : "");
 }
 
+bool SqliteConnection::is_read_only() const {
+  return sqlite3_db_readonly(connection_.get(), "main") != 0;
+}
+
 void SqliteConnection::set_checkpoint_on_close(bool is_enabled) {
   check_result(connection_.get(), sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE,
                                                     is_enabled ? 0 : 1, static_cast<int*>(nullptr)));

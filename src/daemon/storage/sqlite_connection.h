@@ -50,6 +50,7 @@ class SqliteConnection {
   [[nodiscard]] SqliteStatement prepare_statement(const char* sql) { return {connection_.get(), sql}; }
   // Returns the first column of the first row as text.
   std::string query_value(const char* sql);
+  [[nodiscard]] bool is_read_only() const;
   // By default, closing the connection moves the write-ahead log into the database file, and deletes it.
   void set_checkpoint_on_close(bool is_enabled);
   // Ends the open transaction, if SQLite has not done so after an error.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kInitialRetryDelay{50};
 constexpr std::chrono::milliseconds kMaxRetryDelay{1000};
-constexpr std::chrono::seconds kIdleFileCheckInterval{5};
+constexpr std::chrono::milliseconds kIdleFileCheckInterval{5000};
 
 }  // namespace
 
@@ -34,11 +34,14 @@ void StorageThread::submit_writes(std::vector<StorageWrite> writes) {
 void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
   std::vector<StorageWrite> batch;  // After a failure it keeps its writes, so that none is skipped.
   auto retry_delay = kInitialRetryDelay;
+  std::uint64_t synced_sequence = 0;
+  bool has_failed_check = false;
   for (bool is_last_attempt = false; !is_last_attempt;) {
     {
       std::unique_lock lock(mutex_);
       if (batch.empty()) {
-        queue_changed_.wait_for(lock, stop_token, kIdleFileCheckInterval, [&] { return !queue_.empty(); });
+        queue_changed_.wait_for(lock, stop_token, has_failed_check ? kMaxRetryDelay : kIdleFileCheckInterval,
+                                [&] { return !queue_.empty(); });
       } else {
         queue_changed_.wait_for(lock, stop_token, retry_delay, [] { return false; });
         retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
@@ -48,10 +51,16 @@ void StorageThread::run_commit_loop(const std::stop_token& stop_token) {
     }
     if (batch.empty()) {
       if (auto result = store_.check_files(); !result && !is_last_attempt) {
+        has_failed_check = true;
         callbacks_.on_failed(std::move(result.error()));
+      } else if (result && std::exchange(has_failed_check, false)) {
+        callbacks_.on_synced(synced_sequence);
       }
     } else if (auto result = store_.commit_writes(batch)) {
-      callbacks_.on_synced(batch.back().sequence);
+      synced_sequence = batch.back().sequence;
+      has_failed_check = false;
+      callbacks_.on_synced(synced_sequence);
+      store_.release_free_space();
       batch = std::vector<StorageWrite>();
       retry_delay = kInitialRetryDelay;
     } else {

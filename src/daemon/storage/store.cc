@@ -8,6 +8,7 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <tuple>
 #include <utility>
 
 #include "daemon/storage/sqlite_connection.h"
@@ -30,6 +31,10 @@ constexpr const char* kConnectionSettings = R"(
   PRAGMA wal_autocheckpoint = 256;
   PRAGMA journal_size_limit = 2097152;
 )";
+
+// Each transaction then returns its free pages. It takes effect in a new database, or with a VACUUM.
+constexpr const char* kEnableAutoVacuum = "PRAGMA auto_vacuum = FULL";
+constexpr std::uintmax_t kMinReleasedBytes = std::uintmax_t{256} << 10U;
 
 constexpr const char* kSchema = R"(
   CREATE TABLE rows (
@@ -110,6 +115,12 @@ SqliteConnection open_database(const fs::path& database_path) {
         fmt::format("its format version is {}, and this program supports versions up to {}; upgrade pomonad",
                     version, kStoredFormatVersion));
   }
+  if (connection.is_read_only() && ::access(database_path.c_str(), W_OK) == 0) {
+    throw_corruption("its header forbids writes");
+  }
+  if (is_new) {
+    connection.execute_script(kEnableAutoVacuum);
+  }
   if (connection.query_value("PRAGMA journal_mode = WAL") != "wal") {
     throw std::runtime_error("SQLite cannot enable write-ahead logging for it");
   }
@@ -132,7 +143,14 @@ std::int64_t compute_checksum(std::string_view table, std::string_view key, std:
 // Returns the inode of `path`, or 0 if it is missing. An inode is not reused while SQLite has its file open.
 ino_t read_inode(const fs::path& path) {
   struct stat status{};
-  return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+  if (::stat(path.c_str(), &status) != 0 && errno != ENOENT) {
+    throw SqliteError(SQLITE_IOERR, "stat: " + std::generic_category().message(errno));
+  }
+  return status.st_ino;
+}
+
+bool is_mostly_unused(std::uintmax_t total_bytes, std::uintmax_t used_bytes) {
+  return total_bytes > 2 * used_bytes + kMinReleasedBytes;
 }
 
 std::string describe_remedy(const std::exception& error) {
@@ -145,6 +163,8 @@ std::string describe_remedy(const std::exception& error) {
     case SQLITE_FULL:
     case SQLITE_IOERR:
       return "; free space on the disk or repair it";
+    case SQLITE_READONLY:
+      return "; make its files and their file system writable, and restart the router";
     default:
       return "";
   }
@@ -211,6 +231,24 @@ class Store::Implementation {
     check_files();
   }
 
+  void release_free_space() {
+    if (!std::exchange(may_have_free_space_, false)) {
+      return;
+    }
+    const auto query_number = [&](const char* sql) { return std::stoull(connection_.query_value(sql)); };
+    const std::uintmax_t page_bytes = query_number("PRAGMA page_size");
+    const std::uintmax_t total_bytes = query_number("PRAGMA page_count") * page_bytes;
+    const std::uintmax_t used_bytes = total_bytes - query_number("PRAGMA freelist_count") * page_bytes;
+    // Only a database of an earlier release has free pages. Its rewrite needs disk space, so it is tried
+    // once.
+    if (is_mostly_unused(total_bytes, used_bytes) && !std::exchange(has_tried_vacuum_, true)) {
+      connection_.execute_script(fmt::format("{}; PRAGMA temp_store = MEMORY; VACUUM", kEnableAutoVacuum));
+    }
+    if (is_mostly_unused(fs::file_size(database_path_), used_bytes)) {
+      connection_.execute_script("PRAGMA wal_checkpoint(RESTART)");
+    }
+  }
+
   // Writes to a deleted file succeed, and are lost when the process ends.
   void check_files() const {
     if (read_inode(database_path_) != database_inode_ ||
@@ -236,6 +274,7 @@ class Store::Implementation {
 
   void apply_mutation(const StorageMutation& mutation) {
     const auto& [table, key, value] = mutation;
+    may_have_free_space_ = may_have_free_space_ || !value;
     if (!key) {
       delete_table_.execute_with({table});
     } else if (!value) {
@@ -248,6 +287,8 @@ class Store::Implementation {
   fs::path database_path_;
   FileDescriptor locked_directory_;
   bool has_recovered_frames_;
+  bool may_have_free_space_ = true;
+  bool has_tried_vacuum_ = false;
   SqliteConnection connection_;
   SqliteStatement begin_ = connection_.prepare_statement("BEGIN IMMEDIATE");
   SqliteStatement commit_ = connection_.prepare_statement("COMMIT");
@@ -289,6 +330,13 @@ tl::expected<void, std::string> Store::commit_writes(std::span<const StorageWrit
 tl::expected<void, std::string> Store::check_files() {
   return run_guarded("write", implementation_->get_path(), [&]() -> tl::expected<void, std::string> {
     implementation_->check_files();
+    return {};
+  });
+}
+
+void Store::release_free_space() {
+  std::ignore = run_guarded("shrink", implementation_->get_path(), [&]() -> tl::expected<void, std::string> {
+    implementation_->release_free_space();
     return {};
   });
 }

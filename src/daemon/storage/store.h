@@ -39,6 +39,9 @@ class Store {
   // Fails if the database or its write-ahead log was deleted or replaced since it was opened.
   tl::expected<void, std::string> check_files();
 
+  // Shrinks the files if most of their space is unused. A failure leaves them as they are.
+  void release_free_space();
+
  private:
   class Implementation;
   explicit Store(std::unique_ptr<Implementation> implementation);

@@ -14,14 +14,23 @@ namespace {
 constexpr int kStepCount = 5000;
 constexpr std::uint64_t kDefaultSeedCount = 500;
 
+// kExtended adds stalled disks, clocks that are hours ahead, changes of a pending replica change, and
+// recoveries that can reach every replica.
+enum class FaultSet : std::uint8_t { kBasic, kExtended };
+
 class FaultExploration {
  public:
-  explicit FaultExploration(std::uint64_t seed)
+  FaultExploration(std::uint64_t seed, FaultSet fault_set)
       : random_(seed),
+        clock_unit_(fault_set == FaultSet::kBasic ? Duration(std::chrono::milliseconds(1))
+                                                  : std::chrono::hours(1)),
         // Without a clock, epochs come from the promises alone, which is the harder case.
         has_wall_clock_(seed % 3 == 0),
         cluster_(choose_replicas(seed)),
         max_lost_disk_count_(std::min<std::size_t>(2, cluster_.get_replicas().size())) {
+    if (fault_set == FaultSet::kExtended) {
+      actions_.insert(actions_.end(), extended_actions_.begin(), extended_actions_.end());
+    }
     // Each seed has its own mix of faults, and its own slow nodes.
     for (const Action& action : actions_) {
       action_weights_.push_back(action.weight *
@@ -42,11 +51,7 @@ class FaultExploration {
 
   // Once the faults end, the log must commit again and fill every replica.
   void check_convergence() {
-    for (const std::string& name : LogCluster::get_node_names()) {
-      LogNode& node = cluster_.get_node(name);
-      node.is_paused = node.is_disk_failing = false;
-      start_if_down(name);
-    }
+    end_faults();
     cluster_.run_until_idle();
     if (!cluster_.get_owner().is_ready() && count_empty_disks() > max_lost_disk_count_) {
       cluster_.recover_owner();
@@ -95,7 +100,7 @@ class FaultExploration {
   void start_if_down(const std::string& name) {
     LogNode& node = cluster_.get_node(name);
     if (node.log == nullptr) {
-      node.wall_time = UnixTime(std::chrono::milliseconds(has_wall_clock_ ? draw_below(100) : 0));
+      node.wall_time = UnixTime(clock_unit_ * static_cast<int>(has_wall_clock_ ? draw_below(100) : 0));
       cluster_.start_node(name);
     }
   }
@@ -165,7 +170,7 @@ class FaultExploration {
         has_unfinished_replacement_ || !try_mark_lost(name)) {
       return;
     }
-    *replaced = successor;
+    replaced_name_ = std::exchange(*replaced, successor);
     if (cluster_.get_node(kOwner).log == nullptr) {
       cluster_.edit_configuration(replicas);
     } else if (!cluster_.is_running(kOwner) || cluster_.reconfigure_owner(replicas)) {
@@ -174,7 +179,35 @@ class FaultExploration {
     lost_disks_.erase(name);
     lost_disks_.insert(successor);
     has_unfinished_replacement_ = true;
+    successor_name_ = successor;
     shuffle_node_speeds();
+  }
+
+  // Withdraws an unfinished replacement. The successor may already hold entries, so it stays a lost disk.
+  void revert_replacement() {
+    Names replicas = cluster_.get_replicas();
+    std::ranges::replace(replicas, successor_name_, replaced_name_);
+    if (has_unfinished_replacement_ && cluster_.is_running(kOwner) && !cluster_.reconfigure_owner(replicas)) {
+      lost_disks_.erase(successor_name_);
+      lost_disks_.insert(replaced_name_);
+      std::swap(successor_name_, replaced_name_);
+    }
+  }
+
+  // The replicas start only just before the recovery, which must therefore lose nothing.
+  void recover_with_all_replicas() {
+    if (cluster_.is_running(kOwner) && !cluster_.get_owner().is_ready()) {
+      end_faults();
+      cluster_.recover_owner();
+    }
+  }
+
+  void end_faults() {
+    for (const std::string& name : LogCluster::get_node_names()) {
+      LogNode& node = cluster_.get_node(name);
+      node.is_paused = node.is_disk_failing = node.is_disk_stalled = false;
+      start_if_down(name);
+    }
   }
 
   void append_update() {
@@ -236,7 +269,7 @@ class FaultExploration {
     }
   }
 
-  const std::vector<Action> actions_ = {
+  std::vector<Action> actions_ = {
       {300, false, [this](const auto& name) { cluster_.deliver_to_replica(name); }},
       {300, false, [this](const auto& name) { cluster_.deliver_to_owner(name); }},
       {300, false, [this](const auto& name) { cluster_.sync_oldest_write(name); }},
@@ -259,8 +292,17 @@ class FaultExploration {
       {3, true, [this](const auto& name) { replace_replica(name); }},
       {2, true, [this](const auto& /*name*/) { cluster_.advance_time(std::chrono::seconds(2)); }},
   };
+  const std::vector<Action> extended_actions_ = {
+      {20, false, [this](const auto& name) { cluster_.get_node(name).is_disk_stalled = false; }},
+      {20, false, [this](const auto& /*name*/) { cluster_.advance_time(std::chrono::milliseconds(500)); }},
+      {3, true, [this](const auto& name) { cluster_.get_node(name).is_disk_stalled = true; }},
+      {6, true, [this](const auto& name) { replace_replica(name); }},
+      {2, true, [this](const auto& /*name*/) { revert_replacement(); }},
+      {1, true, [this](const auto& /*name*/) { recover_with_all_replicas(); }},
+  };
 
   std::mt19937_64 random_;
+  Duration clock_unit_;
   bool has_wall_clock_;
   LogCluster cluster_;
   std::vector<int> action_weights_;
@@ -269,6 +311,8 @@ class FaultExploration {
   std::size_t max_lost_disk_count_;
   std::set<std::string> lost_disks_;
   bool has_unfinished_replacement_ = false;
+  std::string replaced_name_;
+  std::string successor_name_;
 
   bool is_owner_ready_ = false;
   LogEntries committed_entries_;
@@ -282,24 +326,79 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(RequestLogExplorationTest, NoCommittedEntryIsEverUndone) {
+// `run_seed` returns how many entries it has committed.
+void explore_seeds(const std::function<std::uint64_t(std::uint64_t)>& run_seed) {
   const std::uint64_t first_seed = read_environment_number("POMONA_LOG_FIRST_SEED", 0);
   const std::uint64_t seed_count = read_environment_number("POMONA_LOG_SEED_COUNT", kDefaultSeedCount);
   std::uint64_t commit_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure();
+       ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    FaultExploration exploration(seed);
-    exploration.run_steps();
-    commit_count += exploration.get_commit_count();
-    if (!HasFailure()) {
-      exploration.check_convergence();
-    }
+    commit_count += run_seed(seed);
   }
   // Schedules that rarely commit would check nothing.
   if (seed_count >= kDefaultSeedCount) {
     EXPECT_GE(commit_count, 5 * seed_count);
   }
-  RecordProperty("commit_count", std::to_string(commit_count));
+  testing::Test::RecordProperty("commit_count", std::to_string(commit_count));
+}
+
+std::uint64_t run_fault_schedule(FaultSet fault_set, std::uint64_t seed) {
+  FaultExploration exploration(seed, fault_set);
+  exploration.run_steps();
+  const std::uint64_t commit_count = exploration.get_commit_count();
+  if (!testing::Test::HasFailure()) {
+    exploration.check_convergence();
+  }
+  return commit_count;
+}
+
+// Two processes of the owner, each on its own disk, take the replica sessions from each other.
+std::uint64_t run_two_process_schedule(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  LogCluster cluster;
+  LogNode other_process;
+  cluster.swap_owner_process(other_process);
+  cluster.start_node(kOwner);
+  LogEntries committed_entries;
+  for (int step = 0; step < kStepCount; ++step) {
+    const std::string& name = LogCluster::get_node_names()[random() % 4];
+    if (const std::uint64_t choice = random() % 100; choice < 2) {
+      cluster.swap_owner_process(other_process);
+    } else if (choice < 4 && cluster.get_owner().is_ready()) {
+      cluster.restart_node(kOwner);
+    } else if (choice < 14 && !cluster.get_owner().find_write_error()) {
+      cluster.append_entry(std::to_string(step), "value");
+    } else if (choice < 60) {
+      cluster.connect_replica(name);
+      cluster.deliver_to_replica(name);
+    } else {
+      cluster.sync_oldest_write(name);
+      cluster.deliver_to_owner(name);
+    }
+    if (const RequestLog& owner = cluster.get_owner(); owner.is_ready()) {
+      committed_entries.insert(owner.get_entries().begin(), owner.get_entries().end());
+    }
+  }
+  cluster.restart_node(kOwner);
+  cluster.run_until_idle();
+  EXPECT_FALSE(cluster.get_owner().find_write_error()) << cluster.get_owner().find_write_error()->message;
+  for (const auto& [key, entry] : committed_entries) {
+    EXPECT_TRUE(cluster.get_owner().get_entries().contains(key)) << "lost the committed key " << key;
+  }
+  return committed_entries.size();
+}
+
+TEST(RequestLogExplorationTest, NoCommittedEntryIsEverUndone) {
+  explore_seeds(std::bind_front(run_fault_schedule, FaultSet::kBasic));
+}
+
+TEST(RequestLogExplorationTest, StallsWrongClocksAndRecoveriesUndoNoCommittedEntry) {
+  explore_seeds(std::bind_front(run_fault_schedule, FaultSet::kExtended));
+}
+
+TEST(RequestLogExplorationTest, TwoProcessesOfTheOwnerUndoNoCommittedEntry) {
+  explore_seeds(run_two_process_schedule);
 }
 
 }  // namespace

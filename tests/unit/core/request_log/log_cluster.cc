@@ -78,6 +78,16 @@ void LogCluster::restart_node_on_disk(const std::string& name, StoredState disk)
   restart_node(name);
 }
 
+void LogCluster::swap_owner_process(LogNode& other_process) {
+  for (const std::string& name : get_node_names()) {
+    get_connection(name).frames_to_replica.clear();
+    if (std::exchange(get_connection(name).is_owner_end_open, false)) {
+      get_owner().handle_session_closed({kOwner, name});
+    }
+  }
+  std::swap(get_node(kOwner), other_process);
+}
+
 bool LogCluster::connect_replica(const std::string& replica) {
   LogConnection& connection = get_connection(replica);
   if (connection.is_owner_end_open || !is_running(kOwner) || !is_running(replica) ||
@@ -212,13 +222,21 @@ void LogCluster::run_until_idle() {
   }
 }
 
+void LogCluster::run_for(Duration duration) {
+  constexpr Duration kStep = std::chrono::milliseconds(100);
+  run_until_idle();
+  for (Duration elapsed{}; elapsed < duration; elapsed += kStep) {
+    advance_time(kStep);
+    run_until_idle();
+  }
+}
+
 void LogCluster::recover_owner() {
   get_owner().recover_accepting_data_loss();
   finish_slice(kOwner);
   run_until_idle();
-  for (int second = 0; second < 4 && !get_owner().is_ready(); ++second) {
-    advance_time(std::chrono::seconds(1));
-    run_until_idle();
+  if (!get_owner().is_ready()) {
+    run_for(std::chrono::seconds(4));
   }
 }
 

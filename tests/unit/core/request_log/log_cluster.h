@@ -55,6 +55,8 @@ class LogCluster {
   void crash_node(const std::string& name);
   void restart_node(const std::string& name);
   void restart_node_on_disk(const std::string& name, StoredState disk);
+  // Suspends the running owner, ends its connections, and continues `other_process` instead.
+  void swap_owner_process(LogNode& other_process);
 
   // Each of these is one slice on one node, and returns whether it had anything to do.
   bool connect_replica(const std::string& replica);
@@ -68,6 +70,8 @@ class LogCluster {
   void finish_slice(const std::string& name);
   void advance_time(Duration duration);
   void run_until_idle();
+  // Unlike advance_time(), it runs each timer when it is due.
+  void run_for(Duration duration);
 
   // Forces a recovery, and waits for as long as the owner waits for its unreachable replicas.
   void recover_owner();

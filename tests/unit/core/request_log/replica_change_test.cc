@@ -194,6 +194,17 @@ TEST_F(RequestLogTest, AcceptedRemovalOfTwoDeadReplicasSurvivesARestart) {
   EXPECT_THAT(load_stored_copy(kOwner).header.accepted_replicas, testing::IsEmpty());
 }
 
+TEST_F(RequestLogTest, AcceptedReplacementOfTheOnlyReplicaSurvivesARestart) {
+  EXPECT_EQ(change_replicas({"a", "b"}), "");
+  EXPECT_EQ(change_replicas({"a"}), "");
+  stop_node("d");
+  EXPECT_EQ(change_replicas({"d"}), "");
+  commit_entry("t1");
+  restart_node(kOwner);
+  restart_and_settle("d");
+  expect_committed_keys({"t1"});
+}
+
 TEST_F(RequestLogTest, MissingReplicasArePutBackOneAtATime) {
   commit_entry("t1");
   edit_configuration({"a", "d", "e"});

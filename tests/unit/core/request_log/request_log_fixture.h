@@ -52,16 +52,6 @@ class RequestLogTest : public testing::Test, public LogCluster {
     ASSERT_TRUE(connect_replica(replica) && deliver_to_replica(replica) && deliver_to_owner(replica));
   }
 
-  // Suspends the running owner, ends its connections, and continues `other_process` instead.
-  void swap_owner_process(LogNode& other_process) {
-    for (const std::string& name : get_node_names()) {
-      if (std::exchange(get_connection(name).is_owner_end_open, false)) {
-        get_owner().handle_session_closed({kOwner, name});
-      }
-    }
-    std::swap(get_node(kOwner), other_process);
-  }
-
   void expect_committed_keys(const Names& keys) {
     ASSERT_TRUE(get_owner().is_ready()) << get_write_error();
     Names actual_keys;

@@ -296,8 +296,7 @@ TEST_F(RequestLogTest, TwoProcessesNeverShareAnEpoch) {
 TEST_F(RequestLogTest, StalledDiskIsReportedAfterTheRequestTimeout) {
   get_node(kOwner).is_disk_stalled = true;
   append_entry("t1", "value");
-  run_until_idle();
-  advance_time(Timers().request_timeout);
+  run_for(Timers().request_timeout);
   EXPECT_THAT(get_write_error(), HasSubstr("the disk has completed no write for 5000ms"));
   EXPECT_THAT(list_alarm_codes(kOwner), ElementsAre("storage_failed"));
   EXPECT_FALSE(get_owner().find_read_error());
@@ -305,6 +304,47 @@ TEST_F(RequestLogTest, StalledDiskIsReportedAfterTheRequestTimeout) {
   get_node(kOwner).is_disk_stalled = false;
   run_until_idle();
   EXPECT_EQ(get_write_error(), "");
+}
+
+TEST_F(RequestLogTest, PauseDuringASyncIsNoStall) {
+  for (const Duration pause : {Timers().request_timeout, 10 * Timers().request_timeout}) {
+    append_entry("t1", "value");
+    advance_time(pause);
+    run_until_idle();
+  }
+  EXPECT_EQ(get_owner_status().counters["log_storage_failures"], 0U);
+}
+
+TEST_F(RequestLogTest, StalledReplicasCountAsFailed) {
+  get_node("a").is_disk_stalled = get_node("b").is_disk_stalled = true;
+  append_entry("t1", "value");
+  run_for(Timers().request_timeout);
+  EXPECT_THAT(get_write_error(), HasSubstr("waiting for replicas a (storage failure), b (storage failure)"));
+
+  get_node("a").is_disk_stalled = false;
+  run_until_idle();
+  expect_committed_keys({"t1"});
+  restart_node("c");
+  restart_and_settle(kOwner);  // This needs an answer from b.
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, OwnerWithoutQuorumKnowsWhichEntriesWereCommitted) {
+  commit_entry("committed");
+  const std::uint64_t commit_index = get_owner().get_commit_index();
+  stop_node("a");
+  stop_node("b");
+  const StoredState idle_disk = get_node(kOwner).disk;
+  append_entry("uncommitted", "value");
+  run_until_idle();
+  for (const StoredState& disk : {get_node(kOwner).disk, StoredState()}) {
+    restart_node_on_disk(kOwner, disk);
+    run_until_idle();
+    EXPECT_EQ(get_owner().get_entries().size(), 2U);
+    EXPECT_EQ(get_owner().get_known_commit_index(), commit_index);
+  }
+  restart_node_on_disk(kOwner, idle_disk);
+  EXPECT_EQ(get_owner().get_known_commit_index(), commit_index);
 }
 
 TEST_F(RequestLogTest, PausedReplicaOfAnIdleOwnerStopsCountingAsCaughtUp) {

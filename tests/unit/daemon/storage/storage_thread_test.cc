@@ -84,5 +84,16 @@ TEST_F(StorageThreadTest, DestructorCommitsTheQueuedWrites) {
   EXPECT_EQ(load_directory(data_directory), (StoredState{{"table", {{"key", "value"}}}}));
 }
 
+TEST_F(StorageThreadTest, IdleDiskReportsItsRecovery) {
+  StorageThread thread(open_store(data_directory), make_callbacks());
+  thread.submit_writes({{7, {{"table", "key", "value"}}}});
+  ASSERT_TRUE(wait_until_synced(7));
+  std::filesystem::rename(data_directory, root_directory / "moved");
+  ASSERT_TRUE(wait_until([&] { return !failures.empty(); }));
+  std::filesystem::rename(root_directory / "moved", data_directory);
+  ASSERT_TRUE(wait_until([&] { return synced_sequences.size() == 2; }));
+  EXPECT_THAT(synced_sequences, testing::ElementsAre(7, 7));
+}
+
 }  // namespace
 }  // namespace pomona
