@@ -47,7 +47,7 @@ TEST_F(LinkShares, RecordsCrossASlowLinkThatAgesFill) {
   start_network({{.name = "ab", .capacity_mbps = 100'000, .delay = 50ms}, {"bc"}, {"bd"}, {"cd"}});
   add_tunnels("a", 1500, {.tail_end = "b", .bandwidth_mbps = 1});
   reconnect_link("ab", {.rate_kbps = 64});
-  run_for(2min);
+  run_for(20s);
 
   cut_link("bc");
   run_for(3s);
@@ -57,6 +57,85 @@ TEST_F(LinkShares, RecordsCrossASlowLinkThatAgesFill) {
   get_simulator().set_link_conditions("ab", {});
   run_for(15s);
 }
+
+TEST_F(LinkShares, ResvWithManyVictimsKeepsASlowAdjacency) {
+  start_network({{.name = "ab", .capacity_mbps = 2000}, {.name = "bc", .capacity_mbps = 400}});
+  reconnect_link("ab", {.rate_kbps = 64});
+  add_tunnels("b", 400, {.tail_end = "c", .bandwidth_mbps = 1});
+  run_for(10s);
+
+  add_tunnel("a/premium", {.tail_end = "c", .bandwidth_mbps = 400, .priority = 0});
+  run_for(3s);
+
+  EXPECT_EQ(get_loss_count("a"), 1);
+  EXPECT_EQ(get_down_count("a/premium"), 0);
+}
+
+TEST_F(LinkShares, CutOfALargeConduitKeepsASlowAdjacencyDownstream) {
+  constexpr std::size_t kLinkCount = 250;
+  std::vector<ScenarioLink> links{{"bc"}, {.name = "ac", .metric = 1000}};
+  for (std::size_t index = 0; index < kLinkCount; ++index) {
+    links.push_back({.name = fmt::format("ab{}", index), .capacity_mbps = 1, .srlgs = {"conduit"}});
+  }
+  start_network(links);
+  reconnect_link("bc", {.rate_kbps = 64});
+  run_for(10s);
+  for (std::size_t index = 0; index < 40; ++index) {
+    add_tunnel(fmt::format("a/t{}", index), {.tail_end = "c", .bandwidth_mbps = 1});
+  }
+  run_for(20s);
+
+  apply_action(CutAction{{CutTargetKind::kSrlg, "conduit"}, CutMode::kSignal});
+  run_for(10s);
+
+  EXPECT_EQ(get_loss_count("c"), 1);
+}
+
+struct BottleneckCase {
+  std::int64_t rate_kbps = 0;
+  std::size_t tunnel_count = 0;
+  Duration delay{};
+};
+
+class SharedBottleneck : public LinkShares, public testing::WithParamInterface<BottleneckCase> {};
+
+TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
+  constexpr std::size_t kLinkCount = 45;
+  const auto [rate_kbps, tunnel_count, delay] = GetParam();
+  allow_violations("unconfirmed");
+  std::vector<ScenarioLink> links;
+  links.reserve(kLinkCount);
+  for (std::size_t index = 0; index < kLinkCount; ++index) {
+    links.push_back({.name = fmt::format("{}{}{}", "abc"[index % 3], "xyz"[index / 3 % 3], index),
+                     .capacity_mbps = static_cast<Mbps>(15 * tunnel_count / kLinkCount),
+                     .metric = 100,
+                     .delay = delay});
+  }
+  for (const char* name : {"ab", "bc", "ac", "xy", "yz", "xz", "ax"}) {
+    links.push_back({.name = name, .capacity_mbps = 1'000'000});
+  }
+  start_network(links);
+  const LinkConditions conditions{.rate_kbps = rate_kbps, .bottleneck = std::make_shared<Bottleneck>()};
+  for (const ScenarioLink& link : std::span(links).first(kLinkCount)) {
+    reconnect_link(link.name, conditions);
+  }
+  run_for(10s);
+  add_tunnels("a", tunnel_count, {.tail_end = "x", .bandwidth_mbps = 10});
+  run_for(3s);
+  const auto count_losses = [&] { return get_loss_count("a") + get_loss_count("b") + get_loss_count("c"); };
+  EXPECT_EQ(count_losses(), kLinkCount);
+
+  cut_link("ax");
+  run_for(10s);
+
+  EXPECT_EQ(count_losses(), kLinkCount + 1);
+  EXPECT_EQ(get_status("a").down_tunnel_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, SharedBottleneck,
+                         testing::Values(BottleneckCase{2000, 6000, 1ms}, BottleneckCase{1000, 2000, 1ms},
+                                         BottleneckCase{1500, 3000, 100ms},
+                                         BottleneckCase{10'000, 15'000, 1ms}));
 
 }  // namespace
 }  // namespace pomona

@@ -48,7 +48,7 @@ TEST_F(SlowLink, LinkThatCannotCarryItsAgesKeepsItsAdjacencyAndRaisesAnAlarm) {
   cut_link("ab");
   get_simulator().set_link_conditions("ab", {.rate_kbps = 64});
   repair_link("ab");
-  run_for(90s);
+  run_for(15s);
 
   get_network().set_event_listener([](const std::string& /*router*/, const Event& /*event*/) {});
   EXPECT_THAT(alarm_codes, testing::Contains("link_too_slow"));

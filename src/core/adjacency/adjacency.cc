@@ -45,8 +45,10 @@ void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
 }
 
 void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id) {
-  connection_ = Connection{
-      .lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}), .nonce = nonce, .boot_id = boot_id};
+  connection_ = Connection{.lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}),
+                           .pacer = FramePacer(2 * delay_),
+                           .nonce = nonce,
+                           .boot_id = boot_id};
 }
 
 void Adjacency::close_connection(TimePoint now) {
@@ -68,6 +70,7 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
       return result;
     }
     connection.peer_nonce = frame.hello().nonce();
+    connection.unchecked_peer_boot_id = frame.hello().boot_id();
     connection.protocol_version = std::min<int>(frame.hello().max_version(), kMaxProtocolVersion);
     connection.is_handshake_reply_due = true;
   }
@@ -77,7 +80,9 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
       !result) {
     return result;
   }
-  if (auto result = connection.pacer.handle_frame(frame, std::min(now, arrival_time), timers); !result) {
+  if (auto result = connection.pacer.handle_frame(frame, std::min(now, arrival_time), timers,
+                                                  lease_grace_ > Duration{});
+      !result) {
     return result;
   }
   connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
@@ -99,8 +104,10 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
   return {};
 }
 
-bool Adjacency::detect_duplicate_neighbor(std::uint64_t boot_id, TimePoint now) {
+bool Adjacency::detect_duplicate_neighbor(const wire::Frame& frame, TimePoint now) {
   constexpr std::size_t kMaxBootIdCount = 8;
+  const std::uint64_t boot_id =
+      frame.lease().echo_timestamp_us() == 0 ? 0 : std::exchange(connection_->unchecked_peer_boot_id, 0);
   if (boot_id == 0 || (!peer_boot_ids_.empty() && peer_boot_ids_.back() == boot_id)) {
     return false;
   }
@@ -155,6 +162,7 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
     hello.set_link(link_name_);
     hello.set_nonce(connection.nonce);
     hello.set_boot_id(connection.boot_id);
+    hello.set_accepts_signaling_fragments(true);
   }
   connection.lease.fill_message(*frame.mutable_lease(), now);
   if (!std::exchange(connection.has_sent_timers, true)) {

@@ -33,8 +33,9 @@ class Adjacency {
   // `arrival_time` is that of a frame that waited.
   tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now,
                                                TimePoint arrival_time = kNever);
-  // Returns true, at most once a minute, if the neighbor's hello is from a process that another had replaced.
-  bool detect_duplicate_neighbor(std::uint64_t boot_id, TimePoint now);
+  // Returns true, at most once a minute, if a process that another had replaced answers again. A hello alone
+  // may be a late one of a process that has ended.
+  bool detect_duplicate_neighbor(const wire::Frame& frame, TimePoint now);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
   // Until the next tick, a lease lasts `lease_grace` longer.
@@ -80,7 +81,8 @@ class Adjacency {
     FramePacer pacer;
     std::uint64_t nonce = 0;
     std::uint64_t boot_id = 0;
-    std::optional<std::uint64_t> peer_nonce;  // Set by the peer's hello.
+    std::uint64_t unchecked_peer_boot_id = 0;  // From the hello until the first echo.
+    std::optional<std::uint64_t> peer_nonce;   // Set by the peer's hello.
     std::uint32_t protocol_version = 0;
     Duration peer_keepalive_interval{};
     Duration peer_hold_time{};

@@ -74,7 +74,7 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
     handle_protocol_error(link, result.error(), is_incompatible ? "incompatible_version" : "protocol_error");
     return false;
   }
-  if (adjacency->detect_duplicate_neighbor(frame.hello().boot_id(), context_.now.monotonic)) {
+  if (adjacency->detect_duplicate_neighbor(frame, context_.now.monotonic)) {
     context_.raise_alarm(
         "duplicate_router_name",
         fmt::format("link {}: several running routers are named {}, and replace each other's "

@@ -2,9 +2,27 @@
 
 #include <fmt/core.h>
 
+#include "core/model/evidence_limits.h"
 #include "core/model/settings.h"
 
 namespace pomona {
+namespace {
+
+// An age counts back from the echo of its frame, which is later than that of `part`.
+void merge_signaling(wire::Frame& part, wire::Frame& frame) {
+  constexpr std::uint64_t kMicrosecondsPerMs = 1000;
+  const std::uint64_t elapsed_ms =
+      (frame.lease().echo_timestamp_us() - part.lease().echo_timestamp_us()) / kMicrosecondsPerMs + 1;
+  const auto add_elapsed_time = [elapsed_ms](auto& resv) {
+    resv.set_age_ms(
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(resv.age_ms() + elapsed_ms, kUnconfirmedAgeMs)));
+  };
+  std::ranges::for_each(*part.mutable_signaling()->mutable_resvs(), add_elapsed_time);
+  std::ranges::for_each(*part.mutable_signaling()->mutable_repair_resvs(), add_elapsed_time);
+  frame.mutable_signaling()->MergeFrom(part.signaling());
+}
+
+}  // namespace
 
 void FragmentStream::fill_fragment(wire::Fragment& fragment, std::size_t max_bytes) {
   fragment.set_data(outgoing_.substr(sent_byte_count_, max_bytes));
@@ -34,6 +52,9 @@ tl::expected<void, std::string> FragmentStream::handle_fragment(const wire::Frag
   // Any other field would bypass the checks that `frame` has passed.
   if (part.has_flooding()) {
     frame.mutable_flooding()->MergeFrom(part.flooding());
+  }
+  if (part.has_signaling()) {
+    merge_signaling(part, frame);
   }
   frame.mutable_plan_messages()->MergeFrom(part.plan_messages());
   return {};

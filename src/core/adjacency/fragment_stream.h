@@ -1,5 +1,5 @@
 // Carries a part of a frame that exceeds the send window, such as one large record, in pieces. Keepalives and
-// signaling pass between them. One instance serves both directions of a connection.
+// other payload pass between them. One instance serves both directions of a connection.
 #pragma once
 
 #include <string>

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/model/evidence_limits.h"
+
 namespace pomona {
 namespace {
 
@@ -12,13 +14,18 @@ std::ptrdiff_t measure_bytes(const google::protobuf::MessageLite& message) {
 }  // namespace
 
 tl::expected<void, std::string> FramePacer::handle_frame(wire::Frame& frame, TimePoint now,
-                                                         const Timers& timers) {
+                                                         const Timers& timers, bool is_running_late) {
   const wire::Lease& lease = frame.lease();
   ++received_frame_count_;
   is_ack_due_ |= lease.requests_ack();
   window_.handle_acknowledgment(
       lease.received_frame_count(),
-      Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())), now, timers);
+      Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())), now, timers,
+      is_running_late);
+  may_fragment_signaling_ |= frame.hello().accepts_signaling_fragments();
+  if (frame.has_signaling_fragment()) {
+    return signaling_stream_.fragments.handle_fragment(frame.signaling_fragment(), frame);
+  }
   if (frame.has_flooding_fragment()) {
     return flooding_stream_.fragments.handle_fragment(frame.flooding_fragment(), frame);
   }
@@ -48,7 +55,8 @@ std::ptrdiff_t FramePacer::get_free_bytes(const PayloadStream& stream) const {
 
 TimePoint FramePacer::get_send_time(bool may_add_payload) const {
   if (is_ack_due_ ||
-      (may_add_payload && (can_send_fragment(flooding_stream_) || can_send_fragment(plan_stream_)))) {
+      (may_add_payload && (can_send_fragment(signaling_stream_) || can_send_fragment(flooding_stream_) ||
+                           can_send_fragment(plan_stream_)))) {
     return TimePoint{};
   }
   return may_add_payload ? window_.get_probe_time() : kNever;
@@ -56,6 +64,8 @@ TimePoint FramePacer::get_send_time(bool may_add_payload) const {
 
 bool FramePacer::finish_frame(wire::Frame& frame, TimePoint now, bool may_add_payload) {
   frame.mutable_lease()->set_received_frame_count(received_frame_count_);
+  remove_oversized_signaling(frame);
+  remove_ages_of_unsent_resvs(frame);
   remove_oversized_parts(frame);
   if (may_add_payload) {
     add_fragment(frame);
@@ -90,10 +100,38 @@ void FramePacer::remove_oversized_parts(wire::Frame& frame) {
   }
 }
 
+void FramePacer::remove_oversized_signaling(wire::Frame& frame) {
+  // The sender's count of bytes omits each message's tag and length, which add up to an eighth.
+  if (!frame.has_signaling() || !may_fragment_signaling_ ||
+      measure_bytes(frame.signaling()) <= get_free_bytes(signaling_stream_) * 9 / 8 + SendWindow::kMinBytes) {
+    return;
+  }
+  fragmented_labels_.clear();
+  std::ranges::transform(frame.signaling().resvs(), std::back_inserter(fragmented_labels_),
+                         &wire::Resv::label);
+  std::ranges::transform(frame.signaling().repair_resvs(), std::back_inserter(fragmented_labels_),
+                         &wire::RepairResv::label);
+  std::ranges::sort(fragmented_labels_);
+  wire::Frame part;
+  part.mutable_lease()->set_echo_timestamp_us(frame.lease().echo_timestamp_us());
+  part.mutable_signaling()->Swap(frame.mutable_signaling());
+  frame.clear_signaling();
+  signaling_stream_.fragments.start_part(part);
+}
+
+void FramePacer::remove_ages_of_unsent_resvs(wire::Frame& frame) const {
+  if (signaling_stream_.fragments.has_unsent_bytes()) {
+    const auto removed = std::ranges::remove_if(*frame.mutable_lsp_ages(), [this](std::uint32_t age) {
+      return std::ranges::binary_search(fragmented_labels_, age >> kAgeBitCount);
+    });
+    frame.mutable_lsp_ages()->erase(removed.begin(), removed.end());
+  }
+}
+
 // A frame has one fragment, of the kind that has waited longest.
 void FramePacer::add_fragment(wire::Frame& frame) {
   PayloadStream* next = nullptr;
-  for (PayloadStream* stream : {&flooding_stream_, &plan_stream_}) {
+  for (PayloadStream* stream : {&signaling_stream_, &flooding_stream_, &plan_stream_}) {
     if (can_send_fragment(*stream) && (next == nullptr || stream->end_offset < next->end_offset)) {
       next = stream;
     }
@@ -105,14 +143,12 @@ void FramePacer::add_fragment(wire::Frame& frame) {
   const std::ptrdiff_t free_bytes = get_free_bytes(*next);
   const auto max_bytes = static_cast<std::size_t>(
       std::max(free_bytes - measure_bytes(frame), std::min(free_bytes, get_share_bytes())));
-  next->fragments.fill_fragment(
-      next == &flooding_stream_ ? *frame.mutable_flooding_fragment() : *frame.mutable_plan_fragment(),
-      max_bytes);
+  next->fragments.fill_fragment(*(frame.*next->get_fragment_field)(), max_bytes);
 }
 
 void FramePacer::record_payload(const wire::Frame& frame) {
   const std::int64_t end_offset = window_.get_sent_bytes();
-  if (frame.has_signaling() || !frame.failures().empty()) {
+  if (frame.has_signaling() || frame.has_signaling_fragment() || !frame.failures().empty()) {
     signaling_stream_.end_offset = end_offset;
   }
   if (frame.flooding().has_topology() || frame.flooding().has_bandwidth() || frame.has_flooding_fragment()) {

@@ -14,8 +14,11 @@ inline std::ptrdiff_t measure_age_bytes(const wire::Frame& frame) {
 
 class FramePacer {
  public:
+  explicit FramePacer(Duration declared_round_trip) : window_(declared_round_trip) {}
+
   // Call it for every received frame. It adds the parts that the frame's fragments complete.
-  tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now, const Timers& timers);
+  tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now, const Timers& timers,
+                                               bool is_running_late);
 
   [[nodiscard]] SendBudgets get_budgets() const;
 
@@ -28,6 +31,7 @@ class FramePacer {
  private:
   // One kind of payload.
   struct PayloadStream {
+    wire::Fragment* (wire::Frame::*get_fragment_field)();
     FragmentStream fragments;
     std::int64_t end_offset = 0;  // The bytes sent on the connection, up to the last frame that carried it.
   };
@@ -42,15 +46,20 @@ class FramePacer {
     return stream.fragments.has_unsent_bytes() && get_free_bytes(stream) > 0;
   }
   void remove_oversized_parts(wire::Frame& frame);
+  void remove_oversized_signaling(wire::Frame& frame);
+  // Evidence for a new route must not overtake the message that reports the route.
+  void remove_ages_of_unsent_resvs(wire::Frame& frame) const;
   void add_fragment(wire::Frame& frame);
   void record_payload(const wire::Frame& frame);
 
   SendWindow window_;
-  PayloadStream signaling_stream_;
-  PayloadStream flooding_stream_;
-  PayloadStream plan_stream_;  // Apart, so that a large plan delays no record.
+  PayloadStream signaling_stream_{&wire::Frame::mutable_signaling_fragment};
+  PayloadStream flooding_stream_{&wire::Frame::mutable_flooding_fragment};
+  PayloadStream plan_stream_{&wire::Frame::mutable_plan_fragment};
   std::uint64_t received_frame_count_ = 0;
   bool is_ack_due_ = false;
+  bool may_fragment_signaling_ = false;
+  std::vector<std::uint32_t> fragmented_labels_;  // Of the Resvs in the last signaling part, sorted.
 };
 
 }  // namespace pomona

@@ -3,7 +3,8 @@
 // Leases travel in the same stream as all payload, so they wait for whatever was sent before them. The window
 // is what the link has been measured to deliver within a fifth of the lease's slack. It starts small, and
 // padded frames measure a link that has no payload, so a burst finds the window of a fast link open and that
-// of a slow link narrow. See journal/send-window.md.
+// of a slow link narrow. Slow links may share their bottleneck, and each would measure all of it. So their
+// windows close while they are unused, and a burst opens them gradually. See journal/send-window.md.
 #pragma once
 
 #include <algorithm>
@@ -15,13 +16,15 @@ namespace pomona {
 
 class SendWindow {
  public:
-  static constexpr std::ptrdiff_t kMinBytes = 512;
-  static constexpr std::ptrdiff_t kInitialBytes = 1280;    // 160 ms at 64 kbit/s.
+  static constexpr std::ptrdiff_t kMinBytes = 256;
+  static constexpr std::ptrdiff_t kInitialBytes = 512;
   static constexpr std::ptrdiff_t kBurstBytes = 72 << 10;  // Probes stop at this size.
   static constexpr std::ptrdiff_t kMaxBytes = 256 << 10;
   // Records and plans stop at this many bytes in flight, not counting ages. That leaves room for signaling,
   // and bounds the receiver's work ahead of the next lease.
   static constexpr std::ptrdiff_t kMaxBulkBytes = 64 << 10;
+
+  explicit SendWindow(Duration declared_round_trip) : declared_round_trip_(declared_round_trip) {}
 
   // These return 0 instead of a remainder that is not worth a frame. An acknowledgment is then on its way.
   [[nodiscard]] std::ptrdiff_t get_free_bytes() const { return get_free_bytes(size_bytes_); }
@@ -43,8 +46,9 @@ class SendWindow {
   // Call it for every frame. Returns whether the peer must acknowledge the frame at once.
   bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe);
   // The peer has received `frame_count` frames, the last one `ack_delay` before it sent this acknowledgment.
+  // If `is_running_late`, a delay may be a wait for a core, which makes no link slow.
   void handle_acknowledgment(std::uint64_t frame_count, Duration ack_delay, TimePoint now,
-                             const Timers& timers);
+                             const Timers& timers, bool is_running_late);
 
  private:
   struct SentFrame {
@@ -55,10 +59,13 @@ class SendWindow {
     bool requests_ack = false;
   };
 
-  [[nodiscard]] std::ptrdiff_t get_bulk_limit() const { return std::min(size_bytes_, kMaxBulkBytes); }
   [[nodiscard]] std::ptrdiff_t get_free_bytes(std::ptrdiff_t limit_bytes) const;
+  void choose_first_window(Duration queueing_delay, Duration target_delay, TimePoint now,
+                           const Timers& timers);
   void shrink_window(const SentFrame& frame, Duration round_trip, Duration target_delay);
-  void schedule_probe(bool has_grown, TimePoint now, const Timers& timers);
+  void schedule_probe(bool is_immediate, TimePoint now, const Timers& timers);
+  void record_usage(TimePoint now);
+  [[nodiscard]] bool is_fast() const;
 
   std::vector<SentFrame> frames_;  // Not acknowledged yet, oldest first.
   std::uint64_t acknowledged_frame_count_ = 0;
@@ -68,7 +75,12 @@ class SendWindow {
   std::ptrdiff_t age_flight_bytes_ = 0;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
+  Duration declared_round_trip_;
   Duration base_round_trip_ = Duration::max();
+  std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.
+  std::ptrdiff_t used_bytes_ = 0;                   // The recent peak of `flight_bytes_`, without probes.
+  TimePoint used_at_;
+  bool is_probing_ = true;
   TimePoint probe_time_;
   Duration probe_interval_{};
 };

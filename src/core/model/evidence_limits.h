@@ -19,6 +19,10 @@ inline constexpr Duration kTargetEvidenceAge = kMaxEvidenceAge - 2 * kMaxWakeupD
 // What remains of that for the hops and the round trip, after the tail-end has waited for a keepalive.
 inline constexpr Duration kPathAgeBudget = kTargetEvidenceAge - std::chrono::milliseconds(200);
 
+// A listed age has the label in its upper 20 bits, and age_ms in the others.
+inline constexpr std::uint32_t kAgeBitCount = 12;
+inline constexpr std::uint32_t kUnconfirmedAgeMs = (1U << kAgeBitCount) - 1;
+
 // The time for which one hop may hold evidence before it passes it on.
 inline constexpr Duration kMinHopAllowance = std::chrono::milliseconds(5);
 inline constexpr Duration kMaxHopAllowance = std::chrono::milliseconds(60);

@@ -28,14 +28,15 @@ void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link
   }
 }
 
-void FailureNotifier::add_known_failures(LinkId link, wire::Frame& frame) {
+void FailureNotifier::add_known_failures(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   if (std::exchange(sent_failure_counts_[link], network_.get_failure_count()) ==
       network_.get_failure_count()) {
     return;
   }
+  std::size_t byte_count = 0;
   for (const LinkFailure& failure : network_.get_failures()) {
-    if (network_.get_graph().get_edge(failure.edge).is_usable) {
-      *frame.add_known_failures() = make_notification(failure.edge);
+    if (byte_count < max_bytes && network_.get_graph().get_edge(failure.edge).is_usable) {
+      byte_count += (*frame.add_known_failures() = make_notification(failure.edge)).ByteSizeLong();
     }
   }
 }

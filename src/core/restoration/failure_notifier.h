@@ -21,7 +21,7 @@ class FailureNotifier {
   // Drops the notifications beyond `max_bytes`, since the topology records follow anyway.
   void fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   // Adds the failures that the database does not show yet, unless `link` has carried them already.
-  void add_known_failures(LinkId link, wire::Frame& frame);
+  void add_known_failures(LinkId link, wire::Frame& frame, std::size_t max_bytes);
 
  private:
   // Returns kNoEdge if a record has superseded `notification`.

@@ -76,9 +76,10 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
   begin_input();
   if (!is_decoded) {
     link_state.close_link(link, "a frame does not decode");
-  } else if (const auto error = find_batch_error(frame->signaling(), link)) {
+  } else if (const bool is_up = link_state.handle_frame(link, *frame, arrival_time);
+             const auto error = find_batch_error(frame->signaling(), link)) {
     link_state.close_link(link, *error);
-  } else if (link_state.handle_frame(link, *frame, arrival_time)) {
+  } else if (is_up) {
     propagate_changes();  // A detour must know the failures that this frame reports.
     signaling.get_evidence().set_timing(link, link_state.get_timing(link));
     restoration.get_notifier().handle_frame(*frame, link);
@@ -178,7 +179,7 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
     const std::size_t max_bytes = get_remaining_bytes(budgets.signaling_bytes, budgets.share_bytes, *frame);
     signaling.fill_batch(link, *frame->mutable_signaling(), max_bytes);
     if (!frame->signaling().splices().empty() || !frame->signaling().repair_errors().empty()) {
-      restoration.get_notifier().add_known_failures(link, *frame);
+      restoration.get_notifier().add_known_failures(link, *frame, budgets.share_bytes);
     }
   }
   if (has_plans) {

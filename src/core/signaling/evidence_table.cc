@@ -8,9 +8,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A listed age has the label in its upper 20 bits, and age_ms in the others.
-constexpr std::uint32_t kAgeBitCount = 12;
-constexpr std::uint32_t kUnconfirmedAgeMs = (1U << kAgeBitCount) - 1;
 // Covers the rounding of an age and the drift between two clocks.
 constexpr milliseconds kAgeMargin{1};
 // While evidence is overdue, a router looks for newer evidence at least this often.

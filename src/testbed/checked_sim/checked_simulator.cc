@@ -82,7 +82,7 @@ void CheckedSimulator::jump_wall_clock(const std::string& router, Duration amoun
   simulator_.jump_wall_clock(router, amount);
 }
 
-void CheckedSimulator::set_link_conditions(const std::string& link, LinkConditions conditions) {
+void CheckedSimulator::set_link_conditions(const std::string& link, const LinkConditions& conditions) {
   trace_.write_note(fmt::format("link {} has a queue of {} us, and a rate of {} kbit/s", link,
                                 conditions.queueing_delay.count(), conditions.rate_kbps));
   simulator_.set_link_conditions(link, conditions);

@@ -22,7 +22,7 @@ class CheckedSimulator {
   void submit_listing(const std::string& router);
   void apply_action(const WorkloadAction& action);
   void jump_wall_clock(const std::string& router, Duration amount);
-  void set_link_conditions(const std::string& link, LinkConditions conditions);
+  void set_link_conditions(const std::string& link, const LinkConditions& conditions);
   void set_disk_health(const std::string& router, DiskHealth health);
   void partition_management_network(const std::set<std::string>& side);
   void reset_sessions(const std::string& router);

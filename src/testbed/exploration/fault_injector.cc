@@ -248,7 +248,8 @@ void FaultInjector::cut_around(const std::set<std::string>& side) {
   }
 }
 
-void FaultInjector::begin_impairment(const std::string& link, LinkConditions conditions, Duration duration) {
+void FaultInjector::begin_impairment(const std::string& link, const LinkConditions& conditions,
+                                     Duration duration) {
   network_.set_link_conditions(link, conditions);
   schedule_end(duration, {.end = [this, link] { network_.set_link_conditions(link, {}); }});
 }

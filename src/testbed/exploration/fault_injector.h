@@ -60,7 +60,7 @@ class FaultInjector {
   [[nodiscard]] verify::Path draw_tunnel_path();
 
   void cut_around(const std::set<std::string>& side);
-  void begin_impairment(const std::string& link, LinkConditions conditions, Duration duration);
+  void begin_impairment(const std::string& link, const LinkConditions& conditions, Duration duration);
   void begin_pause(const std::string& router, Duration duration);
   void begin_cut(const CutTarget& target, CutMode mode, Duration duration);
   void begin_outage(const std::string& router, double disk_loss_probability = 0.5);

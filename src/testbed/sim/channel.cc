@@ -258,7 +258,11 @@ void Channel::send_segment(const Connection& connection, std::size_t sender_inde
   direction.serialized_until = std::max(direction.serialized_until, time);
   if (conditions_.rate_kbps > 0) {
     const std::int64_t bit_count = 8 * (kHeaderBytes + (bytes ? std::ssize(*bytes) : 0));
-    direction.serialized_until += Duration(1ms) * bit_count / conditions_.rate_kbps;
+    TimePoint& idle_time =
+        conditions_.bottleneck ? conditions_.bottleneck->at(sender_index) : direction.serialized_until;
+    idle_time =
+        std::max(idle_time, direction.serialized_until) + Duration(1ms) * bit_count / conditions_.rate_kbps;
+    direction.serialized_until = idle_time;
   }
   direction.queued_until =
       std::max(direction.queued_until, direction.serialized_until + conditions_.queueing_delay);

@@ -11,10 +11,15 @@
 
 namespace pomona {
 
+// For each direction: when its last segment has been transmitted.
+using Bottleneck = std::array<TimePoint, 2>;
+
 // What a link's transport network does to both its directions, beyond their propagation delay.
 struct LinkConditions {
   Duration queueing_delay{};
   std::int64_t rate_kbps = 0;  // 0: unlimited.
+  // Links with the same one share `rate_kbps`.
+  std::shared_ptr<Bottleneck> bottleneck;
 };
 
 class Channel {
@@ -34,7 +39,7 @@ class Channel {
   void handle_host_killed(const SimulatedHost& host, bool is_power_loss);
 
   // Applies to the frames that are sent from now on.
-  void set_conditions(LinkConditions conditions) { conditions_ = conditions; }
+  void set_conditions(const LinkConditions& conditions) { conditions_ = conditions; }
 
   // Delivers what a pause or a partition has held back, and lets the initiator connect.
   void resume_traffic();

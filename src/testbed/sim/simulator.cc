@@ -124,7 +124,7 @@ void Simulator::jump_wall_clock(const std::string& router, Duration amount) {
   get_host(router).jump_wall_clock(amount);
 }
 
-void Simulator::set_link_conditions(const std::string& link, LinkConditions conditions) {
+void Simulator::set_link_conditions(const std::string& link, const LinkConditions& conditions) {
   links_.at(make_link_id(link))->set_conditions(conditions);
 }
 

@@ -38,7 +38,7 @@ class Simulator final : public Testbed {
 
   // Faults that a lab of real processes cannot inject.
   void jump_wall_clock(const std::string& router, Duration amount);
-  void set_link_conditions(const std::string& link, LinkConditions conditions);
+  void set_link_conditions(const std::string& link, const LinkConditions& conditions);
   void set_disk_health(const std::string& router, DiskHealth health);
   // Separates `side` from the other routers on the management network. An empty set heals the partition.
   void partition_management_network(std::set<std::string> side);
