@@ -98,6 +98,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   void queue_request(Duration delay) {
     is_postponed_ = delay > Duration{};
     if (!is_postponed_) {
+      step_start_time_ = Clock::now();
       destination_.waiting.push_back(shared_from_this());
       start_waiting_exchanges(destination_);
     }
@@ -111,7 +112,10 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       if (!connection_) {
         return false;
       }
-      send_delay_ = {};
+      send_delay_ = std::chrono::floor<Duration>(Clock::now() - step_start_time_);
+      if (destination_.last_response_time > step_start_time_) {
+        set_timeout(client_.options_.timeout);
+      }
       connection_->stream.get_socket().is_open() ? write_request() : resolve_host();
     }
     return true;
@@ -219,6 +223,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void handle_response(http::response<http::string_body> response) {
+    destination_.last_response_time = Clock::now();
     std::shared_ptr<Connection> connection = std::move(connection_);
     client_.release_connection(destination_, parser_->keep_alive() ? std::move(connection) : nullptr);
     const std::optional<Duration> retry_after = read_retry_after(response);
@@ -239,6 +244,12 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void handle_timeout() {
+    // A router that answers the calls ahead of this one is not silent.
+    if (const auto remaining = destination_.last_response_time + timeout_ - Clock::now();
+        !is_postponed_ && !connection_ && remaining > Duration{}) {
+      timer_.set_timeout(std::chrono::ceil<Duration>(remaining));
+      return;
+    }
     is_postponed_
         ? queue_request({})
         : fail_call(fmt::format("timeout after {} s", std::chrono::duration<double>(timeout_).count()));
@@ -275,8 +286,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   std::shared_ptr<Connection> connection_;
   std::vector<tcp::endpoint> endpoints_;
   std::optional<http::response_parser<http::string_body>> parser_;
-  Duration send_delay_{};              // For which a new connection was ready before the request was written.
-  Clock::time_point step_start_time_;  // Of the connect, the handshake or the request.
+  Duration send_delay_{};              // The wait for a connection, and the time that a new one was unused.
+  Clock::time_point step_start_time_;  // Of the wait, the connect, the handshake or the request.
 };
 
 Decoded<std::shared_ptr<HttpClient>> HttpClient::create(asio::io_context& io, const Inventory& inventory,

@@ -49,6 +49,7 @@ class HttpClient : public std::enable_shared_from_this<HttpClient> {
     std::deque<std::shared_ptr<Connection>> idle;  // Oldest first.
     std::deque<std::weak_ptr<Exchange>> waiting;
     bool is_starved = false;
+    std::chrono::steady_clock::time_point last_response_time;
   };
 
   static void start_waiting_exchanges(Destination& destination);

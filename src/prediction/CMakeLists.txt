@@ -1,1 +1,1 @@
-pomona_add_module(prediction DEPENDS model database paths PRIVATE_DEPENDS ledger lsp_placement)
+pomona_add_module(prediction DEPENDS model database paths workload PRIVATE_DEPENDS ledger lsp_placement)

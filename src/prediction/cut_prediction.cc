@@ -5,6 +5,7 @@
 #include "core/paths/diverse_pair.h"
 #include "core/placement/placement.h"
 #include "prediction/model_query.h"
+#include "prediction/setup_orders.h"
 
 namespace pomona {
 namespace {
@@ -36,7 +37,37 @@ class CutPredictor {
   }
 
   CutPrediction run_prediction() && {
-    apply_plan(compute_plan());
+    apply_plan(result_.affected);
+    return finish_prediction();
+  }
+
+  // Restores the tunnels of `order` one at a time, as happens without a current plan.
+  CutPrediction run_unplanned(const SetupOrder& order, bool uses_repairs) && {
+    if (!uses_repairs) {
+      release_cut_paths(result_.affected);
+    }
+    for (const TunnelIndex index : order) {
+      if (is_cut(index)) {
+        apply_plan({&index, 1});
+      }
+      if (model_.get_tunnels()[index].edges.empty()) {
+        restore_tunnel(index);
+      }
+    }
+    return finish_prediction();
+  }
+
+  // Returns whether a tunnel that is up in `outcome` finds room only once others have released theirs. It may
+  // preempt before that.
+  bool depends_on_releases(const NetworkModel& outcome) && {
+    return std::ranges::any_of(result_.affected, [&](TunnelIndex index) {
+      return !outcome.get_tunnels()[index].edges.empty() &&
+             !finder_.find_path(view_, ModelQuery(model_, index).get());
+    });
+  }
+
+ private:
+  CutPrediction finish_prediction() {
     while (restore_down_tunnels() || !std::exchange(postponed_, {}).empty()) {
     }
     std::ranges::copy_if(list_down_tunnels(), std::back_inserter(result_.down),
@@ -45,10 +76,9 @@ class CutPredictor {
     return std::move(result_);
   }
 
- private:
-  std::vector<PlannedTunnel> compute_plan() {
+  std::vector<PlannedTunnel> compute_plan(std::span<const TunnelIndex> affected) {
     std::vector<PlannedTunnel> tunnels;
-    for (const TunnelIndex index : result_.affected) {
+    for (const TunnelIndex index : affected) {
       const ModelTunnel& tunnel = model_.get_tunnels()[index];
       const TunnelSpec& spec = tunnel.view->spec;
       tunnels.push_back({.id = tunnel.id,
@@ -65,12 +95,12 @@ class CutPredictor {
   }
 
   // The repairs come before any release. Each other tunnel then tries its planned route without preemption.
-  void apply_plan(const std::vector<PlannedTunnel>& plan) {
+  void apply_plan(std::span<const TunnelIndex> affected) {
     std::map<TunnelId, TunnelIndex> indexes;
-    for (const TunnelIndex index : result_.affected) {
+    for (const TunnelIndex index : affected) {
       indexes.emplace(model_.get_tunnels()[index].id, index);
     }
-    for (const PlannedTunnel& entry : plan) {
+    for (const PlannedTunnel& entry : compute_plan(affected)) {
       const TunnelIndex index = indexes.at(entry.id);
       if (entry.bypass) {
         signal_path(index, entry.planned_edges, /*may_preempt=*/false);
@@ -80,8 +110,16 @@ class CutPredictor {
         planned_routes_[index] = entry.planned_edges;
       }
     }
-    for (const TunnelIndex index : result_.affected) {
-      if (find_lost_range(view_, {}, model_.get_tunnels()[index].edges).end > 0) {
+    release_cut_paths(affected);
+  }
+
+  [[nodiscard]] bool is_cut(TunnelIndex index) const {
+    return find_lost_range(view_, {}, model_.get_tunnels()[index].edges).end > 0;
+  }
+
+  void release_cut_paths(std::span<const TunnelIndex> affected) {
+    for (const TunnelIndex index : affected) {
+      if (is_cut(index)) {
         model_.set_path(index, {});
       }
     }
@@ -121,15 +159,18 @@ class CutPredictor {
   bool restore_down_tunnels() {
     bool has_progress = false;
     for (const TunnelIndex index : list_down_tunnels()) {
-      if (postponed_.contains(index)) {
-        continue;
-      }
-      has_progress |= signal_planned_route(index) || search_path(index, AdmissionLevel::kUnreservedOnly) ||
-                      move_partner(index) ||
-                      (model_.get_tunnels()[index].view->spec.priority < kLowestPriority &&
-                       search_path(index, AdmissionLevel::kPreempt));
+      has_progress |= !postponed_.contains(index) && restore_tunnel(index);
     }
     return has_progress;
+  }
+
+  bool restore_tunnel(TunnelIndex index) {
+    const auto find_route = [&](AdmissionLevel level) {
+      return search_path(index, level) || move_partner(index, level);
+    };
+    return signal_planned_route(index) || find_route(AdmissionLevel::kUnreservedOnly) ||
+           (model_.get_tunnels()[index].view->spec.priority < kLowestPriority &&
+            find_route(AdmissionLevel::kPreempt));
   }
 
   bool search_path(TunnelIndex index, AdmissionLevel level) {
@@ -139,16 +180,17 @@ class CutPredictor {
     return path && signal_path(index, path->edges, level == AdmissionLevel::kPreempt);
   }
 
-  bool move_partner(TunnelIndex index) {
+  bool move_partner(TunnelIndex index, AdmissionLevel level) {
     for (const TunnelIndex partner : model_.get_tunnels()[index].partners) {
       if (model_.get_tunnels()[partner].edges.empty()) {
         continue;
       }
       ModelQuery own_query(model_, index, partner);
+      own_query.get().level = level;
       ModelQuery partner_query(model_, partner);
-      if (auto pair = find_diverse_pair(finder_, view_, own_query.get(), partner_query.get())) {
+      if (auto pair = find_diverse_pair(finder_, view_, own_query.get(), partner_query.get());
+          pair && signal_path(index, pair->first.edges, level == AdmissionLevel::kPreempt)) {
         model_.set_path(partner, pair->second.edges);
-        model_.set_path(index, pair->first.edges);
         return true;
       }
     }
@@ -182,10 +224,56 @@ class CutPredictor {
   PathFinder finder_{model_.get_graph(), RouterId{}};
 };
 
+// Returns whether the cut is that of one SRLG, whose plan coordinates the repairs.
+bool has_plan(const Graph& graph, const FailureScenario& failure) {
+  std::map<GroupId, std::vector<EdgeIndex>> edges_by_srlg;
+  for (EdgeIndex edge = 0; edge < graph.get_edges().size(); ++edge) {
+    for (const GroupId srlg : collect_risks(graph, {&edge, 1}).srlgs) {
+      edges_by_srlg[srlg].push_back(edge);
+    }
+  }
+  return std::ranges::any_of(edges_by_srlg, [&](const auto& entry) { return entry.second == failure.edges; });
+}
+
+bool depends_on_restoration_order(const NetworkModel& model, const std::set<std::string>& links,
+                                  const CutPrediction& prediction) {
+  const FailureScenario failure = resolve_failure(model.get_graph(), links);
+  SetupOrder setups;
+  std::ranges::set_union(prediction.affected, prediction.victims, std::back_inserter(setups));
+  model.sort_for_setup(setups);
+  if (setups.size() < 2) {
+    return false;
+  }
+  const bool depends_on_releases = CutPredictor(model, links).depends_on_releases(prediction.outcome);
+  if (!depends_on_releases && !has_contention(prediction.outcome, setups, failure.edges)) {
+    return false;
+  }
+  if (setups.size() > kMaxPermutedSetupCount) {
+    SetupOrder unplanned = setups;
+    std::erase_if(unplanned,
+                  [&](TunnelIndex index) { return !is_head_end_routed(model.get_tunnels()[index]); });
+    if (depends_on_releases || !has_plan(model.get_graph(), failure) ||
+        has_contention(prediction.outcome, unplanned, failure.edges)) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(list_setup_orders(setups), [&](const SetupOrder& order) {
+    return std::ranges::any_of(std::array{true, false}, [&](bool uses_repairs) {
+      if (uses_repairs && order.size() > kMaxPermutedSetupCount) {
+        return false;
+      }
+      const CutPrediction other = CutPredictor(model, links).run_unplanned(order, uses_repairs);
+      return other.down != prediction.down || other.victims != prediction.victims;
+    });
+  });
+}
+
 }  // namespace
 
 CutPrediction predict_cut(const NetworkModel& model, const std::set<std::string>& links) {
-  return CutPredictor(model, links).run_prediction();
+  CutPrediction prediction = CutPredictor(model, links).run_prediction();
+  prediction.has_race = prediction.has_race || depends_on_restoration_order(model, links, prediction);
+  return prediction;
 }
 
 }  // namespace pomona

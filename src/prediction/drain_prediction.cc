@@ -6,6 +6,7 @@
 
 #include "core/paths/path_finder.h"
 #include "prediction/model_query.h"
+#include "prediction/setup_orders.h"
 
 namespace pomona {
 namespace {
@@ -44,7 +45,7 @@ std::string describe_blockers(std::span<const TunnelName> tunnels) {
 
 class DrainPredictor {
  public:
-  explicit DrainPredictor(NetworkModel model) : model_(std::move(model)) {}
+  explicit DrainPredictor(const NetworkModel& model) : initial_(model), model_(model) {}
 
   DrainPrediction run_prediction(const std::set<std::string>& links) {
     std::vector<TunnelIndex> indexes;
@@ -59,25 +60,68 @@ class DrainPredictor {
       const ModelTunnel& tunnel = model_.get_tunnels()[index];
       return std::pair(tunnel.view->spec.priority, graph_.get_node(tunnel.head_end).id);
     });
-    // A move frees bandwidth and risks that an earlier tunnel may have needed.
-    while (std::ranges::count_if(indexes, [this](TunnelIndex index) { return move_tunnel(index); }) > 0) {
-    }
-
     DrainPrediction prediction;
-    for (const TunnelIndex index : indexes) {
+    const std::set<TunnelIndex> staying = move_tunnels(indexes, links);
+    for (const TunnelIndex index : staying) {
       const ModelTunnel& tunnel = model_.get_tunnels()[index];
-      if (std::ranges::any_of(list_drained_edges(tunnel.edges), [&](EdgeIndex edge) {
-            return links.contains(std::string(graph_.get_link_name(edge)));
-          })) {
-        const DrainObstacle& obstacle = prediction.staying_tunnels[tunnel.get_name()] = find_obstacle(index);
-        prediction.has_race |= obstacle.reason.code == ReasonCode::kInsufficientBandwidth &&
-                               moved_priorities_.contains(tunnel.view->spec.priority);
-      }
+      const DrainObstacle& obstacle = prediction.staying_tunnels[tunnel.get_name()] = find_obstacle(index);
+      prediction.has_race |= obstacle.reason.code == ReasonCode::kInsufficientBandwidth &&
+                             moved_priorities_.contains(tunnel.view->spec.priority);
     }
+    const auto changes_outcome = [&](SetupOrder order) {
+      std::ranges::stable_sort(
+          order, {}, [this](TunnelIndex index) { return model_.get_tunnels()[index].view->spec.priority; });
+      return DrainPredictor(initial_).move_tunnels(order, links) != staying;
+    };
+    prediction.has_race =
+        prediction.has_race || std::ranges::any_of(list_setup_orders(indexes), changes_outcome);
+    const bool has_untried_orders = indexes.size() > kMaxPermutedSetupCount;
+    prediction.has_race = prediction.has_race || (!staying.empty() && has_contention(model_, indexes) &&
+                                                  has_equal_cost_paths(initial_, indexes));
+    std::erase_if(indexes, [this](TunnelIndex index) {
+      return model_.get_tunnels()[index].edges == initial_.get_tunnels()[index].edges;
+    });
+    prediction.has_race =
+        prediction.has_race || frees_path_for_down_tunnel(indexes) ||
+        (has_untried_orders && moved_priorities_.size() < indexes.size() && has_contention(model_, indexes));
     return prediction;
   }
 
  private:
+  // Such a tunnel competes with the later moves, and may even return on the drained element.
+  [[nodiscard]] bool frees_path_for_down_tunnel(const SetupOrder& moves) const {
+    NetworkModel released = initial_;
+    for (const TunnelIndex index : moves) {
+      released.set_path(index, {});
+    }
+    const BandwidthView view(released.get_graph());
+    PathFinder finder(released.get_graph(), RouterId{});
+    for (TunnelIndex index = 0; index < released.get_tunnels().size(); ++index) {
+      if (initial_.get_tunnels()[index].edges.empty()) {
+        ModelQuery query(released, index);
+        query.get().level = AdmissionLevel::kPreempt;
+        if (finder.find_path(view, query.get())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  // Returns the tunnels that stay on one of `links`.
+  std::set<TunnelIndex> move_tunnels(const SetupOrder& order, const std::set<std::string>& links) {
+    // A move frees bandwidth and risks that an earlier tunnel may have needed.
+    while (std::ranges::count_if(order, [this](TunnelIndex index) { return move_tunnel(index); }) > 0) {
+    }
+    std::set<TunnelIndex> staying;
+    std::ranges::copy_if(order, std::inserter(staying, staying.end()), [&](TunnelIndex index) {
+      return std::ranges::any_of(list_drained_edges(model_.get_tunnels()[index].edges), [&](EdgeIndex edge) {
+        return links.contains(std::string(graph_.get_link_name(edge)));
+      });
+    });
+    return staying;
+  }
+
   // Lists an edge once if it is drained, and once if it enters a drained transit router.
   [[nodiscard]] EdgeList list_drained_edges(std::span<const EdgeIndex> edges) const {
     EdgeList drained;
@@ -142,6 +186,7 @@ class DrainPredictor {
     return obstacle;
   }
 
+  const NetworkModel& initial_;
   NetworkModel model_;
   const Graph& graph_ = model_.get_graph();
   BandwidthView view_{graph_};
@@ -151,8 +196,8 @@ class DrainPredictor {
 
 }  // namespace
 
-DrainPrediction predict_drain(NetworkModel model, const std::set<std::string>& links) {
-  return DrainPredictor(std::move(model)).run_prediction(links);
+DrainPrediction predict_drain(const NetworkModel& model, const std::set<std::string>& links) {
+  return DrainPredictor(model).run_prediction(links);
 }
 
 }  // namespace pomona

@@ -13,11 +13,11 @@ struct DrainObstacle {
 
 struct DrainPrediction {
   std::map<TunnelName, DrainObstacle> staying_tunnels;
-  // Several moves compete for bandwidth that does not suffice, so their timing decides which succeed.
+  // Several moves compete for bandwidth, and their timing may decide which succeed.
   bool has_race = false;
 };
 
 // The head-ends move tunnels off every drain of `model`. Returns those that stay on one of `links`.
-DrainPrediction predict_drain(NetworkModel model, const std::set<std::string>& links);
+DrainPrediction predict_drain(const NetworkModel& model, const std::set<std::string>& links);
 
 }  // namespace pomona

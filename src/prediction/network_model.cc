@@ -37,7 +37,7 @@ NetworkModel::NetworkModel(const ReportedNetwork& state) {
     for (const LinkView& link : links) {
       const EdgeIndex edge =
           graph_.find_edge(graph_.find_node(make_router_id(router)), make_link_id(link.name));
-      add_reservation(edge, 0, std::max<Mbps>(link.reserved_mbps - get_reserved_mbps(edge), 0));
+      set_bandwidth(edge, 0, std::max<Mbps>(link.reserved_mbps - get_reserved_mbps(edge), 0), link.load_mbps);
     }
   }
 }
@@ -172,7 +172,11 @@ void NetworkModel::link_partners() {
 }
 
 void NetworkModel::add_reservation(EdgeIndex edge, Priority priority, Mbps delta_mbps) {
-  LinkBandwidth bandwidth;
+  set_bandwidth(edge, priority, delta_mbps, graph_.get_details(edge).load_mbps);
+}
+
+void NetworkModel::set_bandwidth(EdgeIndex edge, Priority priority, Mbps delta_mbps, Mbps load_mbps) {
+  LinkBandwidth bandwidth{.load_mbps = load_mbps};
   for (Priority level = 0; level < kPriorityCount; ++level) {
     bandwidth.unreserved_mbps[level] =
         graph_.get_details(edge).unreserved_mbps[level] - (level >= priority ? delta_mbps : 0);

@@ -59,6 +59,7 @@ class NetworkModel {
   void add_tunnel(const TunnelView& view);
   void link_partners();
   void add_reservation(EdgeIndex edge, Priority priority, Mbps delta_mbps);
+  void set_bandwidth(EdgeIndex edge, Priority priority, Mbps delta_mbps, Mbps load_mbps);
 
   Graph graph_;
   std::vector<ModelTunnel> tunnels_;

@@ -171,6 +171,31 @@ def test_interrupted_apply_is_undone_or_reported_and_completed(ring, signal_numb
     assert len(ring.list_process_ids()) == 3
 
 
+def test_interrupted_forced_change_stops_no_router(create_lab):
+    lab = create_lab(make_topology([make_link("a", "b")]))
+    lab.add_tunnel("a", "big", "b", 8000)
+    path = lab.write_topology(make_topology([make_link("a", "b", capacity_mbps=1234)]))
+    with subprocess.Popen([POMONA, "--lab", lab.directory, "lab", "apply", path, "--force"]) as process:
+        wait_until(lambda: "capacity_mbps = 1234" in lab.get_config_path("a").read_text())
+        process.send_signal(signal.SIGINT)
+    assert len(lab.list_process_ids()) == 2
+    apply_topology(lab, make_topology([make_link("a", "b")]))
+    wait_until(lambda: lab.fetch("a", "tunnels/big")["state"] == "up")
+
+
+def test_rollback_returns_a_tunnel_from_the_link_that_replaced_its_only_one(create_lab):
+    lab = create_lab(make_topology([make_link("a", "b", delay_us=200_000)]))
+    lab.add_tunnel("a", "t", "b", 100)
+    path = lab.write_topology(make_topology([make_link("a", "b", name="new", delay_us=200_000)]))
+    with subprocess.Popen([POMONA, "--lab", lab.directory, "lab", "apply", path]) as process:
+        wait_until(lambda: lab.fetch("a", "links")["links"][1:] and lab.fetch_link("a", "new")["reservations"]
+                   or process.poll() is not None)
+        process.send_signal(signal.SIGINT)
+    lab.run("lab", "status")
+    tunnel = lab.fetch("a", "tunnels/t")
+    assert tunnel["path"] == (["new"] if process.returncode == 0 else ["a_b"])
+
+
 def test_settings_of_lab_up_are_kept(create_lab):
     lab = create_lab(make_ring(), "--set", "timers.keepalive_interval_ms=100", "--set", "log_level=debug")
     apply_topology(lab, make_ring(5))

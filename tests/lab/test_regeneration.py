@@ -3,6 +3,7 @@ import tomllib
 
 import pytest
 
+from deployed_network import make_sites
 from lab_harness import make_link, make_ring, make_topology, run_pomona
 from test_deployment import issue_certificate
 
@@ -171,3 +172,14 @@ def test_replacement_of_a_replica_does_not_undo_a_retirement(network):
                          network.get_config_path("r0"), expected_status=1)
     assert "the replica r1, which plan.json has removed" in result.stderr
     assert read_directory(network) == files
+
+
+def test_repeat_of_a_run_that_wrote_only_the_plan_replaces_no_second_replica(network):
+    network.deploy(make_ring(12))
+    files = {path: path.read_bytes() for path in network.directory.glob("hosts/*/*.toml")}
+    network.generate(make_sites(4, 3))
+    for path, content in files.items():
+        path.write_bytes(content)
+    network.generate(make_sites(4, 3))
+    network.roll_out()
+    network.wait_for_redundancy()

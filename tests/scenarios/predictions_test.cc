@@ -1,6 +1,7 @@
 // Each prediction is compared with what the routers then do.
 #include <random>
 
+#include "prediction/change_prediction.h"
 #include "prediction/cut_prediction.h"
 #include "prediction/drain_prediction.h"
 #include "scenario.h"
@@ -203,6 +204,223 @@ TEST_F(Predictions, TunnelThatStaysOnADrainKeepsItsOtherReservations) {
             (std::map<std::string, std::string>{{"blocked", "no undrained path to d has 500 Mbit/s free"},
                                                 {"pinned", "no undrained path to d visits explicit_hops"}}));
 }
+
+TEST_F(Predictions, DrainSteersAroundALoad) {
+  std::vector<ScenarioLink> links = make_diamond();
+  links.front().srlgs = {"north"};
+  links.push_back({.name = "ad", .capacity_mbps = 2000, .metric = 5});
+  start_network(links);
+  add_tunnel("a/gold", {.tail_end = "d", .bandwidth_mbps = 600, .priority = 0});
+  add_tunnel("a/silver",
+             {.tail_end = "d", .bandwidth_mbps = 600, .constraints = {.exclude_srlgs = {"north"}}});
+  set_load("ab", 900);
+
+  EXPECT_THAT(check_drain("ad"), ElementsAre(testing::Key("silver")));
+}
+
+// The parameter is the capacity of the second detour. With 400, the small tunnel can take the room of the
+// large one.
+class RacePredictions : public Predictions, public testing::WithParamInterface<Mbps> {};
+
+TEST_P(RacePredictions, AllClearIsExactOnlyIfEveryOrderFits) {
+  start_network({{"ac"},
+                 {"bc"},
+                 {"cd"},
+                 {.name = "cd2", .capacity_mbps = 700, .metric = 20},
+                 {.name = "cd3", .capacity_mbps = GetParam(), .metric = 30}});
+  add_tunnel("a/large", {.tail_end = "d", .bandwidth_mbps = 600});
+  add_tunnel("b/small", {.tail_end = "d", .bandwidth_mbps = 400});
+  ReportedNetwork state = read_state();
+
+  EXPECT_EQ(predict_cut(NetworkModel(state), {"cd"}).has_race, GetParam() < 600);
+  state.drains = {{DrainKind::kLink, "cd"}};
+  EXPECT_EQ(predict_drain(NetworkModel(state), {"cd"}).has_race, GetParam() < 600);
+}
+
+INSTANTIATE_TEST_SUITE_P(Capacities, RacePredictions, testing::Values(400, 700));
+
+class ChangePredictions : public Predictions {
+ protected:
+  struct Outcome {
+    std::set<std::string> predicted;
+    std::set<std::string> actual;  // Reported down, or named by a refused reload.
+  };
+
+  // Applies `edit` to the link at `index`.
+  Outcome change_link(std::size_t index, const std::function<void(TopologyLink&)>& edit) {
+    run_for(10s);
+    const ReportedNetwork state = read_state();
+    Topology topology = get_network().get_topology();
+    TopologyLink& link = topology.links.at(index);
+    edit(link);
+    Outcome outcome;
+    for (const TunnelName& tunnel : predict_change(state, topology).failing_tunnels) {
+      outcome.predicted.insert(tunnel.name);
+    }
+    std::map<std::string, std::size_t> down_counts;
+    for (const TunnelView& tunnel : state.tunnels) {
+      down_counts[tunnel.name] = get_down_count(tunnel.head_end + "/" + tunnel.name);
+    }
+    for (const std::string& router : {link.a, link.b}) {
+      RouterSettings settings = get_simulator().get_settings(router);
+      *std::ranges::find(settings.links, link.name, &LinkSettings::name) = make_link_settings(link, router);
+      if (const Reply reply = run_command(router, Reconfigure{std::move(settings)}); !reply) {
+        for (const TunnelName& tunnel : reply.error().blocking_tunnels) {
+          outcome.actual.insert(tunnel.name);
+        }
+      }
+    }
+    run_for(10s);
+    for (const TunnelView& tunnel : state.tunnels) {
+      if (tunnel.is_up && get_down_count(tunnel.head_end + "/" + tunnel.name) > down_counts[tunnel.name]) {
+        outcome.actual.insert(tunnel.name);
+      }
+    }
+    return outcome;
+  }
+
+  // Expects a right prediction, and returns it.
+  std::set<std::string> check_change(std::size_t index, const std::function<void(TopologyLink&)>& edit) {
+    const Outcome outcome = change_link(index, edit);
+    EXPECT_EQ(outcome.predicted, outcome.actual);
+    change_link(index, [](TopologyLink& /*link*/) {});  // The checkers know only the initial topology.
+    return outcome.predicted;
+  }
+};
+
+TEST_F(ChangePredictions, NameTheVictimOfATunnelThatReturns) {
+  start_network({{"ab"}, {"bc"}, {"bc2"}});
+  ASSERT_TRUE(reconfigure_link("bc2", [](LinkSettings& link) { link.reservable_mbps = 100; }));
+  add_tunnel("a/urgent", {.tail_end = "c", .bandwidth_mbps = 600, .priority = 0});
+  cut_link("bc");
+  run_for(10s);
+  add_tunnel("a/bulk", {.tail_end = "b", .bandwidth_mbps = 600});
+
+  EXPECT_THAT(check_change(2, [](TopologyLink& link) { link.reservable_mbps = 1000; }), ElementsAre("bulk"));
+}
+
+TEST_F(ChangePredictions, NameTunnelsThatAreDownOnlyBriefly) {
+  start_network({{.name = "ab", .admin_groups = {"fast"}},
+                 {.name = "ab2", .metric = 20, .admin_groups = {"fast"}},
+                 {.name = "ab3", .metric = 30}});
+  add_tunnel("a/urgent", {.tail_end = "b",
+                          .bandwidth_mbps = 700,
+                          .priority = 0,
+                          .constraints = {.include_admin_groups = {"fast"}}});
+  add_tunnel("a/bulk", {.tail_end = "b", .bandwidth_mbps = 600});
+
+  EXPECT_THAT(check_change(0, [](TopologyLink& link) { link.admin_groups = {}; }),
+              ElementsAre("bulk", "urgent"));
+}
+
+TEST_F(ChangePredictions, NameTheTunnelOfAPairThatHasTheConstraint) {
+  start_network({{.name = "ab", .srlgs = {"bridge"}}, {.name = "ab2", .metric = 20}});
+  add_tunnel("a/primary", {.tail_end = "b", .bandwidth_mbps = 100});
+  add_tunnel(
+      "a/backup",
+      {.tail_end = "b", .bandwidth_mbps = 100, .priority = 0, .constraints = {.diverse_from = "primary"}});
+
+  EXPECT_THAT(check_change(1, [](TopologyLink& link) { link.srlgs = {"bridge"}; }), ElementsAre("backup"));
+}
+
+// A network with loads, diverse pairs and four priorities. An earlier cut has left some tunnels down. Each
+// trial compares one prediction with what then happens, and returns whether the prediction made a definite
+// claim.
+class RandomTrial : public ChangePredictions {
+ public:
+  explicit RandomTrial(unsigned seed) : random_(seed) {
+    std::vector<ScenarioLink> links;
+    for (const std::string name : {"ab", "bc", "cd", "de", "ef", "af", "ad", "be", "cf", "ce"}) {
+      links.push_back({.name = name,
+                       .metric = seed % 3 == 0 ? 10 : 10 + draw_number(90),
+                       .delay = 1ms * (1 + draw_number(10))});
+      if (seed % 2 == 0) {
+        links.back().srlgs = {"duct-" + name};
+      }
+    }
+    start_network(links);
+    for (unsigned index = 0; index < 4 + (seed % 17); ++index) {
+      const std::string routers = "abcdefabcde";
+      const std::size_t head_end = draw_number(6);
+      const std::string name = "t" + std::to_string(index);
+      TunnelSpec spec{.tail_end = routers.substr(head_end + 1 + draw_number(5), 1),
+                      .bandwidth_mbps = 100 + draw_number(500),
+                      .priority = static_cast<Priority>(4 + draw_number(4))};
+      if (put_tunnel(routers.substr(head_end, 1) + "/" + name, spec) && draw_number(4) == 0) {
+        spec.constraints.diverse_from = name;
+        std::ignore = put_tunnel(routers.substr(head_end, 1) + "/" + name + "-backup", spec);
+      }
+    }
+    for (const ScenarioLink& link : links) {
+      set_load(link.name, draw_number(4) == 0 ? draw_number(900) : 0);
+    }
+    cut_link("ce");
+    wait_for_convergence();
+    run_for(10s);
+    state_ = read_state();
+  }
+
+  bool run_cut() {
+    const CutPrediction prediction = predict_cut(NetworkModel(state_), {"ab"});
+    cut_link("ab");
+    wait_for_convergence();
+    for (const ModelTunnel& tunnel : prediction.outcome.get_tunnels()) {
+      const bool is_up = get_tunnel(tunnel.view->head_end + "/" + tunnel.view->name).is_up;
+      EXPECT_TRUE(prediction.has_race || !tunnel.view->is_up || is_up != tunnel.edges.empty())
+          << tunnel.view->name;
+    }
+    return !prediction.has_race && !prediction.affected.empty();
+  }
+
+  bool run_drain() {
+    state_.drains = {{DrainKind::kLink, "ab"}};
+    const DrainPrediction prediction = predict_drain(NetworkModel(state_), {"ab"});
+    set_drain({DrainKind::kLink, "ab"}, true);
+    wait_for_convergence();
+    const auto uses_link = [](const TunnelView& tunnel) { return std::ranges::count(tunnel.path, "ab") > 0; };
+    for (const TunnelView& tunnel : read_state().tunnels) {
+      EXPECT_TRUE(prediction.has_race ||
+                  prediction.staying_tunnels.contains({tunnel.head_end, tunnel.name}) == uses_link(tunnel))
+          << tunnel.name;
+    }
+    return !prediction.has_race && std::ranges::any_of(state_.tunnels, uses_link);
+  }
+
+  bool run_change() {
+    const Outcome outcome = change_link(0, [&](TopologyLink& link) {
+      if (!link.srlgs.empty() && draw_number(2) == 0) {
+        link.srlgs = {"duct-ad", "duct-be"};
+      } else {
+        link.reservable_mbps = link.capacity_mbps = 1 + draw_number(1500);
+      }
+    });
+    EXPECT_TRUE(!outcome.predicted.empty() || outcome.actual.empty()) << *outcome.actual.begin();
+    return outcome.predicted.empty();
+  }
+
+ private:
+  void TestBody() override {}
+  std::uint32_t draw_number(std::uint32_t count) { return static_cast<std::uint32_t>(random_() % count); }
+
+  std::mt19937 random_;
+  ReportedNetwork state_;
+};
+
+class RandomPredictions : public testing::TestWithParam<int> {};
+
+TEST_P(RandomPredictions, DefiniteAnswersAreRightAndFrequent) {
+  constexpr std::array kTrials{&RandomTrial::run_cut, &RandomTrial::run_drain, &RandomTrial::run_change};
+  constexpr unsigned kSeedCount = 150;
+  constexpr std::array kMinDefiniteCounts{kSeedCount / 5, kSeedCount / 2, kSeedCount / 2};
+  unsigned definite_count = 0;
+  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    definite_count += std::invoke(kTrials.at(GetParam()), RandomTrial(seed)) ? 1 : 0;
+  }
+  EXPECT_GE(definite_count, kMinDefiniteCounts.at(GetParam()));
+}
+
+INSTANTIATE_TEST_SUITE_P(CutDrainAndChange, RandomPredictions, testing::Range(0, 3));
 
 }  // namespace
 }  // namespace pomona

@@ -7,7 +7,7 @@
 namespace pomona {
 
 struct TopologyImpact {
-  std::vector<TunnelName> failing_tunnels;  // Up now, and without a path afterwards.
+  std::vector<TunnelName> failing_tunnels;  // Up now, and down at least briefly during the change.
   std::vector<TunnelName> deleted_tunnels;  // Saved by a router that the topology lacks.
   RouterErrors unanswered;                  // Their tunnels are missing from both lists.
 };

@@ -9,12 +9,12 @@ DrainOutlook predict_live_drain(Application& application, const Drain& drain, co
   RouterErrors errors;
   ReportedNetwork state = read_live_network(application, errors);
   state.drains.insert(drain);
-  NetworkModel model(state);
+  const NetworkModel model(state);
   TunnelBandwidths unmodeled_tunnels = errors.empty() ? TunnelBandwidths() : tunnels;
   for (const ModelTunnel& tunnel : model.get_tunnels()) {
     unmodeled_tunnels.erase(tunnel.get_name());
   }
-  DrainOutlook outlook{predict_drain(std::move(model), scope.links)};
+  DrainOutlook outlook{predict_drain(model, scope.links)};
   std::erase_if(outlook.prediction.staying_tunnels,
                 [&](const auto& entry) { return !tunnels.contains(entry.first); });
   for (const auto& [tunnel, bandwidth_mbps] : unmodeled_tunnels) {

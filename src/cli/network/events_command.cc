@@ -12,6 +12,7 @@ namespace {
 // Following must not slow down a restoration, so routers send their events in groups.
 constexpr std::chrono::milliseconds kBatchingInterval(100);
 constexpr Duration kReconnectInterval = std::chrono::seconds(1);
+constexpr int kMaxRefusalCount = 3;
 
 struct EventOptions {
   std::string router;
@@ -100,8 +101,6 @@ void print_page(const std::string& router, const EventPage& page, bool has_resta
 // The event stream of one router. After a failure it continues from its last page.
 class EventFollower {
  public:
-  enum class State : std::uint8_t { kConnecting, kFollowing, kReconnecting, kRefused };
-
   EventFollower(Application& application, std::string router, EventQuery query)
       : application_(application), router_(std::move(router)), query_(std::move(query)) {}
 
@@ -112,39 +111,45 @@ class EventFollower {
         delay);
   }
 
-  // Whether the router has refused the request, or has been unreachable from the start.
+  // Whether the router has never answered, or keeps refusing the request.
   [[nodiscard]] bool has_failed() const {
-    return state_ == State::kRefused || (state_ == State::kReconnecting && !has_answered_);
+    return error_ && (!has_answered_ || refusal_count_ >= kMaxRefusalCount);
   }
+  [[nodiscard]] const CommandError& get_error() const { return error_.value(); }
 
  private:
   void handle_page(const EventPage& page) {
-    if (std::exchange(state_, State::kFollowing) == State::kReconnecting) {
+    if (std::exchange(error_, std::nullopt)) {
       print_error_line(fmt::format("pomona: following {} again", router_));
     }
     has_answered_ = true;
+    refusal_count_ = 0;
     print_page(router_, page, query_.boot_id && query_.boot_id != page.boot_id,
                application_.get_options().is_json);
     query_.after = page.last_number;
     query_.boot_id = page.boot_id;
   }
 
-  void handle_error(const CommandError& error) {
-    const State next_state = is_outcome_unknown(error.code) ? State::kReconnecting : State::kRefused;
-    if (std::exchange(state_, next_state) != next_state) {
+  // A refusal may be temporary too, such as the 429 of a proxy.
+  void handle_error(CommandError error) {
+    if (!error.message.starts_with(router_ + ' ')) {
+      error.message = fmt::format("{}: {}", router_, error.message);
+    }
+    if (!error_ || error_->code != error.code) {
       print_error_line(escape_for_terminal("pomona: " + error.message));
     }
-    if (state_ == State::kReconnecting) {
-      // Without a first page the position is unknown. A boot that is not the router's selects all its events.
-      query_.boot_id = query_.boot_id.value_or(0);
-      open_stream(kReconnectInterval);
-    }
+    refusal_count_ = is_outcome_unknown(error.code) ? 0 : refusal_count_ + 1;
+    error_ = std::move(error);
+    // Without a first page the position is unknown. A boot that is not the router's selects all its events.
+    query_.boot_id = query_.boot_id.value_or(0);
+    open_stream(kReconnectInterval);
   }
 
   Application& application_;
   std::string router_;
   EventQuery query_;
-  State state_ = State::kConnecting;
+  std::optional<CommandError> error_;  // Since the last page.
+  int refusal_count_ = 0;
   bool has_answered_ = false;
 };
 
@@ -156,6 +161,9 @@ ExitStatus follow_events(Application& application, const EventOptions& options) 
   }
   application.get_client().run_until(
       [&] { return std::cout.fail() || std::ranges::all_of(followers, &EventFollower::has_failed); });
+  if (application.get_options().is_json && !followers.empty() && followers.front().has_failed()) {
+    print_line(format_json({{"error", encode_error(followers.front().get_error())}}));
+  }
   return ExitStatus::kFailed;
 }
 

@@ -5,9 +5,7 @@
 #include "testbed/lab/lab_error.h"
 
 namespace pomona {
-namespace {
 
-// A router without a file has never been started.
 RouterConfigs read_local_configs(const Lab& lab) {
   RouterConfigs configs;
   for (const std::string& router : list_local_routers(lab)) {
@@ -17,6 +15,8 @@ RouterConfigs read_local_configs(const Lab& lab) {
   }
   return configs;
 }
+
+namespace {
 
 // A link may have joined or left an SRLG that is cut.
 void set_emulated_states(const FaultState& faults, RouterConfig& config) {
@@ -72,15 +72,32 @@ ConfigDifference compare_labs(const Lab& current, const Lab& next, const FaultSt
   return difference;
 }
 
+ConfigDifference reverse_difference(const ConfigDifference& difference, const Lab& transition) {
+  ConfigDifference reverse{.changed = difference.changed_before};
+  reverse.changed.insert(difference.removed.begin(), difference.removed.end());
+  for (const auto& entry : read_local_configs(transition)) {
+    if (reverse.changed.contains(entry.first)) {
+      reverse.changed_before.insert(entry);
+    }
+  }
+  return reverse;
+}
+
 RouterConfigs make_extending_configs(const ConfigDifference& difference) {
   RouterConfigs configs;
   for (const auto& [router, after] : difference.changed) {
     const RouterConfig& before = difference.changed_before.at(router);
     for (const LinkSettings& link : after.settings.links) {
-      if (!before.links.contains(link.name)) {
+      const auto existing = std::ranges::find(before.settings.links, link.name, &LinkSettings::name);
+      if (existing == before.settings.links.end()) {
         RouterConfig& config = configs.try_emplace(router, before).first->second;
         config.settings.links.push_back(link);
         config.links.emplace(link.name, after.links.at(link.name));
+      } else if (existing->neighbor == link.neighbor && existing->reservable_mbps < link.reservable_mbps) {
+        LinkSettings& raised = configs.try_emplace(router, before)
+                                   .first->second.settings.links.at(existing - before.settings.links.begin());
+        raised.reservable_mbps = link.reservable_mbps;
+        raised.capacity_mbps = std::max(raised.capacity_mbps, link.capacity_mbps);
       }
     }
   }

@@ -17,7 +17,13 @@ struct ConfigDifference {
 // unfinished a router may not have loaded its file, so all running routers count as changed.
 ConfigDifference compare_labs(const Lab& current, const Lab& next, const FaultState& faults);
 
-// Returns the routers that get new links, with those links and no other change.
+// Returns the difference that takes the routers from their present files back to those before `difference`.
+ConfigDifference reverse_difference(const ConfigDifference& difference, const Lab& transition);
+
+// Returns the files of the local routers. A router without one has never been started.
+RouterConfigs read_local_configs(const Lab& lab);
+
+// Returns the routers that get new links or more reservable bandwidth, with no other change.
 RouterConfigs make_extending_configs(const ConfigDifference& difference);
 
 // Returns the configurations of a step that empties the links to remove, and ends no adjacency. So a refusal

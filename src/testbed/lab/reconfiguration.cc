@@ -63,23 +63,46 @@ Lab make_transition_lab(Lab current, const Lab& next) {
   return current;
 }
 
-Refusals reload_or_restart(const Lab& lab, const RouterConfigs& configs, bool is_forced) {
+// The directory records the routers meanwhile, so that the next call starts them if this process is killed.
+void restart_routers(Lab& lab, const RouterConfigs& configs) {
+  if (!configs.empty()) {
+    lab.settings.starting_routers = list_names(configs);
+    save_lab(lab);
+    stop_routers(lab.directory, lab.settings.starting_routers);
+    start_routers(lab.directory, configs);
+    lab.settings.starting_routers.clear();
+    save_lab(lab);
+  }
+}
+
+Lab finish_interrupted_starts(Lab lab) {
+  const std::vector<std::string> routers = std::exchange(lab.settings.starting_routers, {});
+  RouterConfigs configs = routers.empty() ? RouterConfigs() : read_local_configs(lab);
+  std::erase_if(configs, [&](const auto& entry) { return std::ranges::count(routers, entry.first) == 0; });
+  restart_routers(lab, configs);
+  wait_until_ready(lab, list_names(configs));
+  return lab;
+}
+
+Refusals reload_or_restart(Lab& lab, const RouterConfigs& configs, bool is_forced) {
   Refusals refusals = reload_routers(lab, configs);
-  if (is_forced) {
+  if (is_forced && !is_interrupted()) {
     RouterConfigs restarted;
     std::erase_if(refusals, [&](const ReloadRefusal& refusal) {
       return !refusal.error.blocking_tunnels.empty() &&
              restarted.insert(*configs.find(refusal.router)).second;
     });
-    stop_routers(lab.directory, list_names(restarted));
-    start_routers(lab.directory, restarted);
+    restart_routers(lab, restarted);
     wait_until_ready(lab, list_names(restarted));
   }
   return refusals;
 }
 
-Refusals change_links(const Lab& lab, const Lab& next, const ConfigDifference& difference, bool is_forced) {
-  start_routers(lab.directory, difference.added);
+enum class ChangeMode : std::uint8_t { kNormal, kForced, kRollback };
+
+Refusals change_links(Lab& lab, const Lab& next, const ConfigDifference& difference, ChangeMode mode) {
+  const bool is_forced = mode == ChangeMode::kForced;
+  restart_routers(lab, difference.added);
   // The tunnels of the links to remove may need the new ones.
   const RouterConfigs extending_configs = make_extending_configs(difference);
   if (Refusals refusals = reload_routers(lab, extending_configs); !refusals.empty()) {
@@ -88,7 +111,7 @@ Refusals change_links(const Lab& lab, const Lab& next, const ConfigDifference& d
   wait_for_new_links(lab, difference.changed_before, extending_configs);
   const RouterConfigs emptying_configs = make_emptying_configs(difference, next);
   Refusals refusals = reload_or_restart(lab, emptying_configs, is_forced);
-  if (is_interrupted()) {
+  if (mode != ChangeMode::kRollback && is_interrupted()) {
     throw LabError("interrupted; the topology is unchanged");
   }
   return refusals.empty() && emptying_configs != difference.changed
@@ -97,10 +120,10 @@ Refusals change_links(const Lab& lab, const Lab& next, const ConfigDifference& d
 }
 
 // Returns the routers to the links of `previous`, unless one refuses that too.
-void roll_back(const Lab& transition, Lab previous, const ConfigDifference& difference) {
-  RouterConfigs configs = difference.changed_before;
-  configs.insert(difference.removed.begin(), difference.removed.end());
-  if (const Refusals refusals = reload_routers(transition, configs); !refusals.empty()) {
+void roll_back(Lab& transition, Lab previous, const ConfigDifference& difference) {
+  if (const Refusals refusals = change_links(transition, previous, reverse_difference(difference, transition),
+                                             ChangeMode::kRollback);
+      !refusals.empty()) {
     throw LabError(fmt::format("the change failed, and the router {} refused to undo it: {}; {}",
                                refusals.front().router, refusals.front().error.message,
                                kUnfinishedChangeMessage));
@@ -128,7 +151,8 @@ std::vector<std::string> list_startable_routers(const Lab& lab, const RouterConf
 
 }  // namespace
 
-ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, bool is_forced) {
+ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, bool is_forced) {
+  const Lab lab = finish_interrupted_starts(saved_lab);
   Lab next = make_next_lab(lab, std::move(topology));
   const FaultState faults = read_faults(next);
   const ConfigDifference difference = compare_labs(lab, next, faults);
@@ -137,7 +161,8 @@ ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, bool is
   save_lab(transition);
   Refusals refusals;
   try {
-    refusals = change_links(transition, next, difference, is_forced);
+    refusals =
+        change_links(transition, next, difference, is_forced ? ChangeMode::kForced : ChangeMode::kNormal);
   } catch (const std::exception&) {
     roll_back(transition, lab, difference);
     throw;

@@ -18,6 +18,6 @@ struct ReconfigurationResult {
 //
 // Meanwhile the directory records the routers and links of both topologies, and LabSettings::is_changing. So
 // after a failure at any step, a call with any topology completes the change or undoes it.
-ReconfigurationResult reconfigure_lab(const Lab& lab, Topology topology, bool is_forced);
+ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, bool is_forced);
 
 }  // namespace pomona

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "formats/files/files.h"
 #include "testbed/lab/lab_error.h"
 
 namespace pomona {
@@ -67,12 +68,15 @@ void wait_for_replicas(const Lab& lab, const ReplicaTargets& targets) {
 
 std::vector<ReloadRefusal> reload_routers(const Lab& lab, const RouterConfigs& configs) {
   std::vector<std::string> running_routers;
+  std::vector<std::string> previous_texts;
   for (const auto& [router, config] : configs) {
     const FileDescriptor lock = lab.directory.lock_files();
-    write_lab_config(config, lab.directory.get_router_files(router).config);
+    const std::filesystem::path file = lab.directory.get_router_files(router).config;
     if (probe_process_state(lab, router) == ProcessState::kRunning) {
       running_routers.push_back(router);
+      previous_texts.push_back(get_or_throw(read_file(file)));
     }
+    write_lab_config(config, file);
   }
   const ClientOptions options{.timeout = kReloadTimeout, .fan_out = std::max<std::size_t>(configs.size(), 1)};
   const auto replies = get_or_throw(ApiClient::create(lab.inventory, options))
@@ -81,6 +85,8 @@ std::vector<ReloadRefusal> reload_routers(const Lab& lab, const RouterConfigs& c
   for (std::size_t index = 0; index < replies.size(); ++index) {
     if (!replies[index]) {
       refusals.push_back({running_routers[index], replies[index].error()});
+      get_or_throw(
+          write_file(lab.directory.get_router_files(running_routers[index]).config, previous_texts[index]));
     }
   }
   return refusals;
@@ -119,16 +125,12 @@ void wait_until_ready(const Lab& lab, const std::vector<std::string>& routers) {
 
 void replace_replicas(const Lab& lab, ReplicaTargets targets) {
   while (!targets.empty()) {
-    RouterConfigs before;
     RouterConfigs after;
     for (const auto& [owner, target] : targets) {
-      before[owner] = get_or_throw(read_router_config(lab.directory.get_router_files(owner).config));
-      after[owner] = advance_replicas(before[owner], target);
+      after[owner] = advance_replicas(
+          get_or_throw(read_router_config(lab.directory.get_router_files(owner).config)), target);
     }
     if (const std::vector<ReloadRefusal> refusals = reload_routers(lab, after); !refusals.empty()) {
-      for (const ReloadRefusal& refusal : refusals) {
-        write_lab_config(before.at(refusal.router), lab.directory.get_router_files(refusal.router).config);
-      }
       throw LabError(fmt::format("the links have changed, but {}; then run `lab apply` again",
                                  refusals.front().error.message));
     }

@@ -10,7 +10,8 @@ struct ReloadRefusal {
   CommandError error;
 };
 
-// Writes `configs`, and makes the running routers among them reload, all at once.
+// Writes `configs`, and makes the running routers among them reload, all at once. One that refuses gets its
+// previous file back, so that the files show what runs.
 std::vector<ReloadRefusal> reload_routers(const Lab& lab, const RouterConfigs& configs);
 
 // Waits until the links that `after` has and `before` lacks are up. It gives up on a link without an error.

@@ -44,21 +44,22 @@ void require_free_port(const std::string& router, const Endpoint& endpoint) {
   }
 }
 
-void run_in_parallel(const RouterConfigs& configs, const std::function<void(const RouterConfig&)>& work) {
+void run_in_parallel(const RouterConfigs& configs, bool is_interruptible,
+                     const std::function<void(const RouterConfig&)>& work) {
   std::vector<std::future<void>> workers;
   workers.reserve(kSpawnThreadCount);
   for (std::size_t worker = 0; worker < kSpawnThreadCount; ++worker) {
     workers.push_back(std::async(std::launch::async, [&, worker] {
       std::size_t index = 0;
       for (const auto& [name, config] : configs) {
-        if (index++ % kSpawnThreadCount == worker && !is_interrupted()) {
+        if (index++ % kSpawnThreadCount == worker && !(is_interruptible && is_interrupted())) {
           work(config);
         }
       }
     }));
   }
   std::ranges::for_each(workers, &std::future<void>::get);
-  if (is_interrupted()) {
+  if (is_interruptible && is_interrupted()) {
     throw LabError("interrupted");
   }
 }
@@ -140,11 +141,11 @@ void start_lab(Lab& lab, bool clears_data) {
       remove_all(lab.directory.get_router_files(router).directory);
     }
   }
-  start_routers(lab.directory, make_local_configs(lab));
+  start_routers(lab.directory, make_local_configs(lab), /*is_interruptible=*/true);
   lab.inventory = get_or_throw(read_inventory(lab.directory.get_inventory_file()));
 }
 
-void start_routers(const LabDirectory& directory, const RouterConfigs& configs) {
+void start_routers(const LabDirectory& directory, const RouterConfigs& configs, bool is_interruptible) {
   if (configs.empty()) {
     return;
   }
@@ -153,7 +154,7 @@ void start_routers(const LabDirectory& directory, const RouterConfigs& configs) 
     require_free_port(name, config.api.listen);
     require_free_port(name, config.listen);
   }
-  run_in_parallel(configs, [&](const RouterConfig& config) {
+  run_in_parallel(configs, is_interruptible, [&](const RouterConfig& config) {
     const RouterFiles files = directory.get_router_files(config.settings.name);
     create_directories(files.data);
     remove(files.data / kRefusedReloadFileName);

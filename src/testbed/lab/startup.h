@@ -17,7 +17,8 @@ void start_lab(Lab& lab, bool clears_data);
 
 // Checks that the ports of `configs` are free, writes the files, and starts the processes. They apply
 // the files even if a reload has refused them.
-void start_routers(const LabDirectory& directory, const RouterConfigs& configs);
+void start_routers(const LabDirectory& directory, const RouterConfigs& configs,
+                   bool is_interruptible = false);
 
 // Waits until the local routers are ready, their links are up, and their databases are complete and equal.
 // A network that clients already write to has no equal bandwidth records, and may have faults. There it

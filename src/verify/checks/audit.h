@@ -29,8 +29,20 @@ void audit_routers(const NetworkGraph& graph, const NetworkSnapshot& snapshot, c
 void audit_topology(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const AuditOptions& options,
                     ViolationLog& log);
 
+// The reservation of one tunnel in the ledger of `router`.
+struct ReservationKey {
+  std::string router;
+  LinkId link{};
+  TunnelId tunnel{};
+
+  auto operator<=>(const ReservationKey&) const = default;
+};
+
+using LeakMessages = std::map<ReservationKey, std::string>;
+
 // P1, P3, constraints, leaks, and P2's demand that a tunnel is down only with a reason and without a path.
-void audit_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log);
+// Also returns the leaks that it logs.
+LeakMessages audit_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log);
 
 // P4: each partition has one database, which matches the ledgers, and routes follow all shortest paths.
 void audit_databases(const NetworkGraph& graph, const NetworkSnapshot& snapshot,

@@ -16,7 +16,7 @@ class TunnelAudit {
         links_(graph, snapshot),
         unclaimed_(graph.get_direction_count()) {}
 
-  void run_checks() {
+  LeakMessages run_checks() {
     for (DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
       check_ledger(direction);
     }
@@ -33,6 +33,7 @@ class TunnelAudit {
     for (DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
       check_leaks(direction);
     }
+    return std::move(leaks_);
   }
 
  private:
@@ -174,10 +175,12 @@ class TunnelAudit {
     for (const ReservationView& reservation : links_.find_view(direction)->reservations) {
       if (unclaimed_[direction].contains(get_id(reservation.tunnel)) &&
           !may_have_unlisted_tunnels(reservation.tunnel.head_end)) {
-        log_.add_violation(kNoLeaks,
-                           fmt::format("{} reserves {} Mbit/s for {}/{}, which is not up on it",
-                                       graph_.format_direction(direction), reservation.bandwidth_mbps,
-                                       reservation.tunnel.head_end, reservation.tunnel.name));
+        const std::string message = fmt::format(
+            "{} reserves {} Mbit/s for {}/{}, which is not up on it", graph_.format_direction(direction),
+            reservation.bandwidth_mbps, reservation.tunnel.head_end, reservation.tunnel.name);
+        log_.add_violation(kNoLeaks, message);
+        leaks_[{graph_.get_router_name(graph_.get_direction(direction).from),
+                make_link_id(graph_.get_link(direction).name), get_id(reservation.tunnel)}] = message;
       }
     }
   }
@@ -196,6 +199,7 @@ class TunnelAudit {
   const NetworkSnapshot& snapshot_;
   ViolationLog& log_;
   ReportedLinks links_;
+  LeakMessages leaks_;
   std::vector<RoutedTunnel> tunnels_;
   std::vector<absl::flat_hash_map<TunnelId, Mbps>> unclaimed_;  // By direction.
   bool is_partial_ = links_.has_unanswered_neighbor();
@@ -203,8 +207,8 @@ class TunnelAudit {
 
 }  // namespace
 
-void audit_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log) {
-  TunnelAudit(graph, snapshot, log).run_checks();
+LeakMessages audit_tunnels(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log) {
+  return TunnelAudit(graph, snapshot, log).run_checks();
 }
 
 }  // namespace pomona::verify

@@ -113,7 +113,7 @@ class LiveAuditor {
     audit_routers(graph, snapshot, options, certain);
     // Requests do not change the topology, but faults do, and only a wait outlasts those.
     audit_topology(graph, snapshot, options, waits_ ? unsettled : suspected);
-    audit_tunnels(graph, snapshot, suspected);
+    dismiss_released_leaks(audit_tunnels(graph, snapshot, suspected));
     audit_moves(graph, snapshot, suspected);
     audit.down_link_count = audit_coverage(graph, snapshot, certain);
     if (waits_) {
@@ -127,6 +127,40 @@ class LiveAuditor {
     update_suspects(unsettled, suspected, audit.violations);
     sample_mismatched_databases();
     return audit;
+  }
+
+  // A client that keeps adding and deleting one tunnel has a setup in flight in every audit. The ledger's
+  // events tell those reservations apart.
+  void dismiss_released_leaks(const LeakMessages& leaks) {
+    std::set<std::string> routers;
+    std::set<std::string> messages;
+    for (const Suspect& suspect : suspects_) {
+      messages.insert(suspect.finding.message);
+    }
+    for (const auto& [key, message] : leaks) {
+      if (messages.contains(message)) {
+        routers.insert(key.router);
+      }
+    }
+    std::size_t pending_count = routers.size();
+    for (const std::string& router : routers) {
+      std::uint64_t& last_number = last_event_numbers_.try_emplace(router, UINT64_MAX).first->second;
+      access_.fetch_events(router, last_number, [&](QueryResult<EventPage> result) {
+        --pending_count;
+        const EventPage page = std::move(result).value_or(EventPage{.last_number = last_number});
+        last_number = page.last_number;
+        for (const RecordedEvent& recorded : page.events) {
+          const auto* change = std::get_if<LedgerEvent>(&recorded.event);
+          if (change != nullptr && change->bandwidth_mbps == 0 &&
+              leaks.contains({router, change->link, change->tunnel})) {
+            messages.erase(leaks.at({router, change->link, change->tunnel}));
+          }
+        }
+      });
+    }
+    run_until_done(access_, [&] { return pending_count == 0; });
+    std::erase_if(suspects_,
+                  [&](const Suspect& suspect) { return !messages.contains(suspect.finding.message); });
   }
 
   // Each finding of `unsettled` becomes a suspect. Writes keep causing those of `suspected`, so they do only
@@ -269,6 +303,7 @@ class LiveAuditor {
   std::set<std::string> moving_routers_;  // Each has had pending moves in every status.
   std::vector<Suspect> suspects_;
   bool admits_suspects_ = true;
+  std::map<std::string, std::uint64_t> last_event_numbers_;  // By router.
   absl::flat_hash_map<TunnelId, TunnelState> recent_moves_;
   std::set<std::string> matched_routers_;
   std::map<std::string, std::size_t> mismatch_counts_;

@@ -275,6 +275,23 @@ TEST_F(Client, ItsDelayCountsAnUnreadResponseButNotASlowRouter) {
   EXPECT_LE(client_delay, Clock::now() - send_time - kStall);
 }
 
+TEST_F(Client, ItsDelayCountsTheWaitForAConnection) {
+  constexpr milliseconds kStall(100);
+  backend.holds_replies = true;
+  start({.max_connections_per_router = 1});
+  std::optional<Duration> client_delay;
+  client->submit_command("r0", ReoptimizeTunnels{}, [](const Reply& /*reply*/) {});
+  client->submit_command("r0", ReoptimizeTunnels{},
+                         [&](const Reply& /*reply*/) { client_delay = client->get_client_delay(); });
+  wait_for_commands(1);
+  std::this_thread::sleep_for(kStall);
+  backend.held_handlers[0](Done{});
+  wait_for_commands(2);
+  backend.held_handlers[1](Done{});
+  client->run_until([&] { return client_delay.has_value(); });
+  EXPECT_GE(client_delay, kStall);
+}
+
 // A router at its limit of connections answers before it has read a request.
 TEST_F(Client, ItsDelayCountsAnEarlyResponseOnce) {
   using boost::asio::ip::tcp;
