@@ -1,6 +1,7 @@
 """Tunnel commands beside other clients, and with lost responses."""
 import itertools
 import json
+import os
 import subprocess
 
 import pytest
@@ -198,3 +199,19 @@ def test_repeated_add_accepts_its_own_late_write(ring):
     hooks = {("r0", "PUT"): call_before_request(lambda: ring.run(*ADD_BOTH[:-1]))}
     run_with_hooks(ring, hooks, *ADD_BOTH, expected_status=0)
     assert set(list_tunnels(ring)) == {"r0/video", "r1/video"}
+
+
+def test_apply_does_not_confirm_a_tunnel_whose_deletion_is_pending(ring, tmp_path):
+    ring.add_tunnel("r0", "video", "r1", 1)
+    for router in ("r2", "r3"):
+        ring.run("lab", "pause", router)
+    assert ring.call_api("r0", "DELETE", "/v1/tunnels/video")[0] == 503
+    table = write_table(tmp_path, "video,r0,r1,1\n")
+    result = run_pomona("--api", ring.get_router("r0")["api"], "--api-timeout", 1, "apply", table,
+                        env={**os.environ, "POMONA_TOKEN": ring.read_inventory()["token"]},
+                        expected_status=None)
+    for router in ("r2", "r3"):
+        ring.run("lab", "resume", router)
+    later_write = {"tail_end": "r1", "bandwidth_mbps": 1}
+    wait_until(lambda: ring.call_api("r0", "PUT", "/v1/tunnels/later", later_write)[0] in (200, 201))
+    assert result.returncode == 1 or ring.call_api("r0", "GET", "/v1/tunnels/video")[0] == 200

@@ -75,6 +75,18 @@ NetworkState read_network_state(Application& application, const LinksByRouter& l
   return network;
 }
 
+// Such a router may hold an uncommitted tunnel or change of a drain, which no read shows.
+RouterErrors list_unready_routers(Application& application, const LinksByRouter& links) {
+  RouterErrors errors;
+  for (const auto& [router, status] :
+       query_routers(application, list_answering_routers(links), make_status_call(), errors)) {
+    if (!status.is_ready) {
+      errors.emplace(router, CommandError{ErrorCode::kNotReady, status.not_ready_reason});
+    }
+  }
+  return errors;
+}
+
 std::vector<std::string> list_input_warnings(const ApplyOptions& options, const BackupRequests& input) {
   std::vector<std::string> warnings;
   if (options.changes.is_backup && !input.is_verified) {
@@ -148,10 +160,11 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   options.changes.paths = std::move(input.paths);
   RouterErrors unanswered;
   // A plain table concerns only its own head-ends, so the inventory may lack other routers.
-  const LinksByRouter links =
-      options.changes.prunes || options.changes.is_backup
-          ? query_network_links(application, unanswered)
-          : query_routers(application, select_routers(application), make_links_call(false), unanswered);
+  const bool covers_network = options.changes.prunes || options.changes.is_backup;
+  const LinksByRouter links = covers_network ? query_network_links(application, unanswered)
+                                             : query_routers(application, select_routers(application),
+                                                             make_links_call(false), unanswered);
+  RouterErrors unready_routers = covers_network ? list_unready_routers(application, links) : RouterErrors();
   const NetworkState network = read_network_state(application, links, unanswered);
   for (const TunnelRow& row : input.tunnels.rows) {
     if (!links.contains(row.request.head_end)) {
@@ -203,6 +216,7 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   }
   write_refused_rows(options.refused_path, input.tunnels, results);
 
+  unanswered.merge(unready_routers);
   Json document = describe_changes(network, plan, results);
   document.update({{"dry_run", options.is_dry_run}, {"warnings", warnings}});
   if (options.changes.is_backup) {

@@ -123,6 +123,7 @@ class ChangePlanner {
     } else {
       request = keep_absent_fields(std::move(request), columns_, saved->spec);
       if (saved->spec == request.spec) {
+        plan_.confirmations.push_back({.row_index = index, .expected_revision = saved->revision});
         return;
       }
       if (const auto error = find_spec_error(request.head_end, request.name, request.spec)) {

@@ -38,6 +38,8 @@ struct Submission {
 struct ChangePlan {
   std::vector<TunnelRow> rows;  // Those of the table, with the saved values in the columns that it lacks.
   std::vector<TunnelName> deletions;  // Sorted.
+  // The rows that equal their saved tunnels. A read hides a pending write, but a repeated write waits for it.
+  std::vector<Submission> confirmations;
   // A wave starts when the one before it has been answered.
   std::vector<std::vector<Submission>> waves;
   std::vector<std::string> warnings;

@@ -67,7 +67,7 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
     const TunnelName name{rows[index].request.head_end, rows[index].request.name};
     const auto existing = network.tunnels.find(name);
     const bool is_new = existing == network.tunnels.end();
-    if (!is_new && existing->second.spec == rows[index].request.spec) {
+    if (!is_new && existing->second.spec == rows[index].request.spec && !results.row_errors.contains(index)) {
       ++unchanged_count;
       continue;
     }

@@ -38,7 +38,7 @@ class ChangeSubmitter {
         previews_(plan, network),
         is_dry_run_(is_dry_run),
         unanswered_(unanswered),
-        total_count_(is_dry_run ? 0 : plan.deletions.size()) {
+        total_count_(is_dry_run ? 0 : plan.confirmations.size() + plan.deletions.size()) {
     for (const auto& wave : plan.waves) {
       total_count_ += wave.size();
     }
@@ -143,7 +143,7 @@ class ChangeSubmitter {
         provisional_revisions_.erase(row_index);
       }
       results_.victims.insert(result->victims.begin(), result->victims.end());
-      if (!result->tunnel.is_up) {
+      if (!result->tunnel.is_up && result->tunnel.revision != submission.expected_revision) {
         results_.down_reasons.emplace(row_index, result->tunnel.reason.value_or(Reason{}).message);
       }
     }
@@ -223,14 +223,21 @@ class ChangeSubmitter {
   std::map<std::size_t, std::uint64_t> provisional_revisions_;
 };
 
+template <typename Element>
+void submit_in_waves(const std::vector<Element>& elements, const auto& submit_wave) {
+  for (std::size_t first = 0; first < elements.size(); first += kMaxWaveSize) {
+    submit_wave(std::span(elements).subspan(first, std::min(kMaxWaveSize, elements.size() - first)));
+  }
+}
+
 }  // namespace
 
 ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
                              const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered) {
   ChangeSubmitter submitter(client, plan, network, options, is_dry_run, unanswered);
-  const std::span<const TunnelName> deletions = plan.deletions;
-  for (std::size_t first = 0; !is_dry_run && first < deletions.size(); first += kMaxWaveSize) {
-    submitter.submit_deletions(deletions.subspan(first, std::min(kMaxWaveSize, deletions.size() - first)));
+  if (!is_dry_run) {
+    submit_in_waves(plan.confirmations, std::bind_front(&ChangeSubmitter::submit_wave, &submitter));
+    submit_in_waves(plan.deletions, std::bind_front(&ChangeSubmitter::submit_deletions, &submitter));
   }
   for (const auto& wave : plan.waves) {
     submitter.submit_wave(wave);
