@@ -15,6 +15,10 @@ void run_script(FuzzNetwork& network) {
   network.submit_command(
       "d", PutTunnel{"reverse",
                      {.tail_end = "a", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"south"}}}});
+  // Before it refuses this, a asks b for its ledger.
+  network.submit_command(
+      "a", PutTunnel{"refused",
+                     {.tail_end = "d", .bandwidth_mbps = 2000, .constraints = {.diverse_from = "large"}}});
   network.submit_command("a", TraceTunnel{"large"});
   network.run_for(20ms);
   network.submit_command("a", PutTunnel{"merging", {.tail_end = "d", .bandwidth_mbps = 1}});

@@ -30,8 +30,8 @@ class TrappedPartner : public Scenario {
     EXPECT_EQ(get_outcome(put_tunnel("a/backup", backup)), expected_outcome);
   }
 
-  const TunnelSpec primary{.tail_end = "z", .bandwidth_mbps = 100, .priority = 0};
-  const TunnelSpec backup{
+  TunnelSpec primary{.tail_end = "z", .bandwidth_mbps = 100, .priority = 0};
+  TunnelSpec backup{
       .tail_end = "z", .bandwidth_mbps = 100, .priority = 0, .constraints = {.diverse_from = "primary"}};
 };
 
@@ -77,6 +77,73 @@ TEST_F(TrappedPartner, RequestAndPreviewRefuseAPairWhosePartnerWouldPreemptInIts
   fill_link("bz");
 
   expect_outcome_of_preview_and_request("refused: diversity");
+}
+
+TEST_F(TrappedPartner, MovesFirstIfTheRequestNeedsItsBandwidth) {
+  cut_link("az");
+  primary.bandwidth_mbps = backup.bandwidth_mbps = 600;
+  add_tunnel("a/primary", primary);
+  wait_for_convergence();
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"backup", backup})), "ok");
+  add_tunnel("a/backup", backup);
+
+  EXPECT_EQ(get_events("a/primary").size(), 2);
+}
+
+TEST_F(TrappedPartner, DoesNotMoveFirstForBandwidthThatIsAlreadyTaken) {
+  cut_link("az");
+  primary.bandwidth_mbps = 500;
+  backup.bandwidth_mbps = 600;
+  add_tunnel("a/primary", primary);
+  add_tunnel("a/other",
+             {.tail_end = "c", .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+  wait_for_convergence();
+  add_tunnel("b/other",
+             {.tail_end = "z", .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/backup", backup)), "refused: diversity");
+  EXPECT_EQ(get_events("a/primary").size(), 1);
+}
+
+TEST_F(TrappedPartner, MovesBackIfARivalTakesTheRoom) {
+  cut_link("az");
+  primary.bandwidth_mbps = 500;
+  backup.bandwidth_mbps = 600;
+  add_tunnel("a/primary", primary);
+  add_tunnel("b/other",
+             {.tail_end = "z", .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/backup", backup);
+  run_for(6ms);
+
+  add_tunnel("a/rival",
+             {.tail_end = "c", .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: diversity");
+  EXPECT_EQ(get_events("a/primary").size(), 3);
+  EXPECT_THAT(get_path("a/primary"), ElementsAre("ab", "bc", "cz"));
+}
+
+using DrainedPartners = Scenario;
+
+TEST_F(DrainedPartners, RestorationMovesItsPartnerRatherThanUseADrainedLink) {
+  start_network({{"ab1"},
+                 {.name = "ab2", .metric = 20},
+                 {.name = "ab3", .capacity_mbps = 100, .metric = 30},
+                 {.name = "ab4", .metric = 40}});
+  add_tunnel("a/primary", {.tail_end = "b", .bandwidth_mbps = 100});
+  add_tunnel("a/backup",
+             {.tail_end = "b", .bandwidth_mbps = 500, .constraints = {.diverse_from = "primary"}});
+  set_drain({DrainKind::kLink, "ab4"}, true);
+
+  cut_link("ab2");
+  run_for(1s);
+  EXPECT_THAT(get_path("a/backup"), ElementsAre("ab1"));
+
+  cut_link("ab1");
+  run_for(1s);
+  EXPECT_THAT(get_path("a/backup"), ElementsAre("ab4"));
 }
 
 class UnsavedPartner : public Scenario {
@@ -137,6 +204,54 @@ TEST_F(FormerPartners, AreRepairedLikeAnyOtherTunnel) {
 
   EXPECT_EQ(get_down_count("a/primary"), 0);
   EXPECT_EQ(get_down_count("a/backup"), 0);
+}
+
+// A reload puts "ab2" into the SRLG of "ab", which carries "backup". The tunnel that it names has no
+// constraints.
+class MergedRisks : public Scenario {
+ protected:
+  void start_with_backup(Mbps primary_mbps, Mbps backup_mbps) {
+    start_network({{.name = "ab1", .capacity_mbps = 100, .metric = 1},
+                   {.name = "ab", .metric = 5, .srlgs = {"duct"}},
+                   {.name = "ab2", .capacity_mbps = 500},
+                   {.name = "ab3", .capacity_mbps = 500, .metric = 20}});
+    add_tunnel("a/primary", {.tail_end = "b", .bandwidth_mbps = 100});
+    add_tunnel("a/backup",
+               {.tail_end = "b", .bandwidth_mbps = backup_mbps, .constraints = {.diverse_from = "primary"}});
+    ASSERT_EQ(get_outcome(resize_tunnel("a/primary", primary_mbps)), "ok");
+    wait_for_convergence();
+  }
+
+  void set_srlgs(const std::vector<std::string>& srlgs) {
+    ASSERT_EQ(get_outcome(reconfigure_link("ab2", [&](LinkSettings& link) { link.srlgs = srlgs; })), "ok");
+  }
+};
+
+TEST_F(MergedRisks, DuringTheCommitOfAResizeMoveThePartnerAfterwards) {
+  start_with_backup(100, 100);
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  const PendingReply reply = submit_put("a/primary", {.tail_end = "b", .bandwidth_mbps = 200});
+  run_for(100ms);
+  set_srlgs({"duct"});
+  run_for(3500ms);
+
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+  ASSERT_THAT(get_tunnel_result(wait_for_reply(reply)).tunnel.path, ElementsAre("ab2"));
+  run_for(100ms);
+
+  EXPECT_THAT(get_path("a/backup"), ElementsAre("ab1"));
+  set_srlgs({});
+}
+
+TEST_F(MergedRisks, MoveThePartnerOfATunnelThatFitsNowhereElse) {
+  start_with_backup(200, 900);
+
+  set_srlgs({"duct"});
+  run_for(1s);
+
+  EXPECT_THAT(get_path("a/primary"), ElementsAre("ab3"));
+  EXPECT_EQ(get_down_count("a/backup") + get_down_count("a/primary"), 0);
+  set_srlgs({});
 }
 
 }  // namespace

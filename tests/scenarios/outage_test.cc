@@ -112,6 +112,39 @@ TEST_F(Outages, LastPathIsCompleteAfterARestartBehindTheCut) {
   EXPECT_THAT(get_tunnel("a/t").last_path, ElementsAre("ab", "bc", "cd"));
 }
 
+TEST_F(Outages, TunnelThatStaysDownAfterItsTailEndReturnsDisplacesNoneInARestart) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("a/old", {.tail_end = "c", .bandwidth_mbps = 800});
+  cut_link("bc");
+  run_for(4s);
+  add_tunnel("a/new", {.tail_end = "b", .bandwidth_mbps = 500});
+  repair_link("bc");
+  wait_for_convergence();
+
+  restart_router("a");
+  wait_for_convergence();
+
+  EXPECT_TRUE(get_tunnel("a/new").is_up);
+}
+
+TEST_F(Outages, RevertedChangeRevertsTheSavedPath) {
+  start_network({{.name = "ab", .capacity_mbps = 600}, {.name = "ab2", .metric = 20}});
+  add_tunnel("a/video", {.tail_end = "b", .bandwidth_mbps = 600});
+  run_for(1s);
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  ASSERT_EQ(get_outcome(resize_tunnel("a/video", 900)), "timeout");
+  cut_link("ab2");
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+  wait_for_convergence();
+  repair_link("ab2");
+  wait_for_convergence();
+
+  restart_router("a");
+  wait_for_convergence();
+
+  EXPECT_EQ(std::ranges::count(get_events("a/video"), Path{"ab2"}, &TunnelEvent::path), 0);
+}
+
 // "a/t" is down because "bc" has only 400 Mbit/s available.
 class OutageReason : public Scenario {
  protected:

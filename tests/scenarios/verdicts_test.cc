@@ -44,6 +44,18 @@ TEST_F(Verdicts, PreviewCountsTheTunnelAndItsAssumedPartnerAgainstMaxTunnels) {
   EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
 }
 
+TEST_F(Verdicts, OnlyAdmittedRequestsCountAgainstMaxTunnels) {
+  start_network({{"ab"}}, {.max_tunnels = 1});
+
+  const PendingReply large = submit_put("a/large", {.tail_end = "b", .bandwidth_mbps = 5000});
+  const PendingReply first = submit_put("a/first", {.tail_end = "b", .bandwidth_mbps = 1});
+  const PendingReply second = submit_put("a/second", {.tail_end = "b", .bandwidth_mbps = 1});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(large)), "refused: exceeds_capacity");
+  EXPECT_EQ(get_outcome(wait_for_reply(first)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(second)), "limit_exceeded");
+}
+
 TEST_F(Verdicts, PreviewOfADecreaseKeepsThePath) {
   start_network({{.name = "az", .capacity_mbps = 500}, {"ab"}, {"bz"}});
   add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 600});

@@ -49,6 +49,7 @@ std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkM
   if (!has_any_excess && std::ranges::all_of(links_, [&](const ShrinkingLink& shrinking) {
         return list_incoming_tunnels(shrinking).empty();
       })) {
+    incoming_.request_moves({});
     return CapacityChangeResult{};
   }
   if (now >= timeout_) {
@@ -110,6 +111,7 @@ TimePoint CapacityChange::advance_rounds(std::vector<LinkMoveRequest>& requests)
 }
 
 CapacityChangeResult CapacityChange::cancel_change() {
+  incoming_.request_moves({});
   std::vector<std::string> details;
   std::set<TunnelName> tunnels;
   for (const ShrinkingLink& shrinking : links_) {

@@ -19,7 +19,8 @@ using CapacityChangeResult = tl::expected<void, CommandError>;
 // The tunnels that arrive on a link. The neighbor's ledger holds them, so only hop state shows them here.
 struct IncomingTunnels {
   std::function<std::vector<TunnelName>(LinkId)> list_names;
-  std::function<void(std::span<const LinkId>)> request_moves;  // Off all the links that are being removed.
+  std::function<void(std::span<const LinkId>)>
+      request_moves;  // Off all links that are being removed, or none any more.
 };
 
 class CapacityChange {

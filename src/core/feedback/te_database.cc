@@ -11,6 +11,8 @@ using std::chrono::milliseconds;
 
 // Longer than a keepalive interval, over which the links of a silently cut conduit are detected.
 constexpr Duration kFeedbackLifetime = milliseconds(300);
+// Bandwidth that an owner has reported as freed stays known while the other owners of a path are asked.
+constexpr Duration kFreedBandwidthLifetime = std::chrono::seconds(2);
 constexpr Duration kExpirySweepInterval = milliseconds(50);
 constexpr Duration kPrepareDelay = milliseconds(300);
 // For each router that the graph has gained. So a database that is being loaded must stop growing for a
@@ -30,13 +32,16 @@ TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const G
       own_id_(make_router_id(settings.name)),
       bandwidth_(graph),
       finder_(graph, own_id_, &context.budget),
-      srlg_index_(graph) {}
+      srlg_index_(graph),
+      ledger_queries_(context, own_id_, graph, ledger) {}
 
 const BandwidthView& TeDatabase::get_bandwidth() {
   update_diagnosis();
   for (const EdgeIndex edge : graph_.get_node(get_own_node()).out_edges) {
     const LinkLedger* link = ledger_.find_link(graph_.get_details(edge).link);
-    record_observation(edge, link != nullptr ? link->get_free_mbps() : 0);
+    bandwidth_.set_observed(edge,
+                            link != nullptr ? link->get_unreserved() : std::array<Mbps, kPriorityCount>{});
+    set_observation_lifetime(edge, kFeedbackLifetime);
   }
   return bandwidth_;
 }
@@ -128,6 +133,22 @@ bool TeDatabase::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
   return bandwidth_.get_free_mbps(edge) > assumed_mbps;
 }
 
+void TeDatabase::handle_ledger_reply(const wire::LedgerReply& reply) {
+  ++ledger_reply_count_;
+  for (const EdgeIndex edge : ledger_queries_.handle_reply(reply)) {
+    const LedgerReport& report = *ledger_queries_.find_report(edge, TimePoint::min());
+    bool exceeds_record = false;
+    for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+      const Mbps unreserved_mbps = report.unreserved_mbps[priority];
+      exceeds_record |= unreserved_mbps > graph_.get_details(edge).unreserved_mbps[priority];
+      has_feedback_expired_ |= unreserved_mbps > bandwidth_.get_unreserved_mbps(edge, priority) +
+                                                     bandwidth_.get_pending_mbps(edge);
+    }
+    bandwidth_.set_observed(edge, report.unreserved_mbps);
+    set_observation_lifetime(edge, exceeds_record ? kFreedBandwidthLifetime : kFeedbackLifetime);
+  }
+}
+
 EdgeIndex TeDatabase::record_path_error(EdgeList edges, const PathErrMessage& error) {
   if (!error.recorded_route.empty()) {
     edges = resolve_route(own_id_, error.recorded_route);
@@ -191,9 +212,14 @@ void TeDatabase::expire_feedback() {
     if (expiry > now) {
       return false;
     }
-    const Mbps observed_mbps = bandwidth_.get_free_mbps(edge);
+    std::array<Mbps, kPriorityCount> observed_mbps{};
+    for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+      observed_mbps[priority] = bandwidth_.get_unreserved_mbps(edge, priority);
+    }
     bandwidth_.clear_observed(edge);
-    has_feedback_expired_ |= bandwidth_.get_free_mbps(edge) > observed_mbps;
+    for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+      has_feedback_expired_ |= bandwidth_.get_unreserved_mbps(edge, priority) > observed_mbps[priority];
+    }
     return true;
   });
   if (std::erase_if(failures_, [&](const LinkFailure& failure) {
@@ -220,8 +246,12 @@ bool TeDatabase::rebuild_index_if_due() {
 }
 
 void TeDatabase::record_observation(EdgeIndex edge, Mbps free_mbps) {
-  const TimePoint expiry = context_.now.monotonic + kFeedbackLifetime;
   bandwidth_.set_observed(edge, free_mbps);
+  set_observation_lifetime(edge, kFeedbackLifetime);
+}
+
+void TeDatabase::set_observation_lifetime(EdgeIndex edge, Duration lifetime) {
+  const TimePoint expiry = context_.now.monotonic + lifetime;
   observation_expiries_[edge] = expiry;
   next_expiry_ = std::min(next_expiry_, expiry);
 }

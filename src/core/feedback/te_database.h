@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "core/feedback/failure_diagnosis.h"
+#include "core/feedback/ledger_queries.h"
 #include "core/ledger/ledger.h"
 #include "core/paths/path_finder.h"
 #include "core/signaling/messages.h"
@@ -25,6 +26,8 @@ class TeDatabase {
   [[nodiscard]] PathFinder& get_finder() { return finder_; }
   [[nodiscard]] WorkBudget& get_budget() { return context_.budget; }
   [[nodiscard]] SrlgIndex& get_srlg_index() { return srlg_index_; }
+  [[nodiscard]] LedgerQueries& get_ledger_queries() { return ledger_queries_; }
+  [[nodiscard]] const LedgerQueries& get_ledger_queries() const { return ledger_queries_; }
   // Brings the own links and the avoided marks up to date, so call it for each search.
   [[nodiscard]] const BandwidthView& get_bandwidth();
 
@@ -46,6 +49,8 @@ class TeDatabase {
   void record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples);
   // Returns whether `free_mbps` is more than this router had assumed.
   bool record_report(RouterId owner, LinkId link, Mbps free_mbps);
+  void handle_ledger_reply(const wire::LedgerReply& reply);
+  [[nodiscard]] std::uint64_t get_ledger_reply_count() const { return ledger_reply_count_; }
   // Learns from a PathErr for the own path `edges`. Returns the edge that it names, or kNoEdge if that is
   // unknown.
   EdgeIndex record_path_error(EdgeList edges, const PathErrMessage& error);
@@ -75,7 +80,8 @@ class TeDatabase {
   // Call at the start of each slice. Expiry needs no wake-up of its own unless a setup waits for it.
   void expire_feedback();
   [[nodiscard]] TimePoint get_next_expiry() const { return next_expiry_; }
-  // Returns whether feedback expired since the last call, which counts as a change of the map.
+  // Returns whether feedback expired, or an owner reported more bandwidth, since the last call, which counts
+  // as a change of the map.
   [[nodiscard]] bool take_feedback_expiry() { return std::exchange(has_feedback_expired_, false); }
 
   // Rebuilds the distance bounds a moment after the topology changed, so that a cut finds them ready. Returns
@@ -88,6 +94,7 @@ class TeDatabase {
 
  private:
   void record_observation(EdgeIndex edge, Mbps free_mbps);
+  void set_observation_lifetime(EdgeIndex edge, Duration lifetime);
   void update_diagnosis();
 
   Context& context_;
@@ -98,6 +105,8 @@ class TeDatabase {
   BandwidthView bandwidth_;
   PathFinder finder_;
   SrlgIndex srlg_index_;
+  LedgerQueries ledger_queries_;
+  std::uint64_t ledger_reply_count_ = 0;
 
   absl::flat_hash_map<EdgeIndex, TimePoint> observation_expiries_;
   std::vector<LinkFailure> failures_;

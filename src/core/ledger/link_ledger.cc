@@ -108,6 +108,14 @@ std::array<Mbps, kPriorityCount> LinkLedger::get_unreserved() const {
   return unreserved_mbps;
 }
 
+Mbps LinkLedger::get_claimed_mbps() const {
+  Mbps claimed_mbps = get_committed_mbps();
+  for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+    claimed_mbps -= candidates_.get_total_mbps(priority);
+  }
+  return claimed_mbps;
+}
+
 Mbps LinkLedger::get_excess_mbps() const {
   const Mbps threshold_mbps = compute_congestion_threshold(capacity_mbps_, reservable_mbps_);
   return std::max<Mbps>(load_mbps_ + reserved_mbps_ - threshold_mbps, 0);

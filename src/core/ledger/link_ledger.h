@@ -50,6 +50,8 @@ class LinkLedger {
   [[nodiscard]] Mbps get_free_mbps() const;
   // What a new tunnel can reserve at each priority, with preemption.
   [[nodiscard]] std::array<Mbps, kPriorityCount> get_unreserved() const;
+  // What claims and their victims hold, which is neither free nor preemptible.
+  [[nodiscard]] Mbps get_claimed_mbps() const;
   // Load plus reservations above the congestion threshold, or 0.
   [[nodiscard]] Mbps get_excess_mbps() const;
 

@@ -3,6 +3,8 @@
 // another view for its hypothetical reservations.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -17,8 +19,17 @@ class BandwidthView {
   // `free_mbps` replaces the advertised value until it is cleared.
   void set_observed(EdgeIndex edge, Mbps free_mbps) {
     get_overlay(edge).observed_mbps = static_cast<std::int32_t>(std::clamp<Mbps>(free_mbps, 0, kMaxMbps));
+    observed_unreserved_mbps_.erase(edge);
   }
-  void clear_observed(EdgeIndex edge) { get_overlay(edge).observed_mbps = kNotObserved; }
+  // The same for each priority.
+  void set_observed(EdgeIndex edge, const std::array<Mbps, kPriorityCount>& unreserved_mbps) {
+    get_overlay(edge).observed_mbps = static_cast<std::int32_t>(unreserved_mbps.back());
+    observed_unreserved_mbps_[edge] = unreserved_mbps;
+  }
+  void clear_observed(EdgeIndex edge) {
+    get_overlay(edge).observed_mbps = kNotObserved;
+    observed_unreserved_mbps_.erase(edge);
+  }
 
   // A negative `delta_mbps` undoes an earlier call, or anticipates a release.
   void add_pending(EdgeIndex edge, Mbps delta_mbps) {
@@ -43,6 +54,7 @@ class BandwidthView {
   // Removes all feedback, pending bandwidth and marks.
   void clear() {
     overlays_.clear();
+    observed_unreserved_mbps_.clear();
     preemptible_deltas_mbps_.clear();
     is_avoided_.clear();
   }
@@ -63,10 +75,18 @@ class BandwidthView {
            overlay.pending_mbps;
   }
 
+  [[nodiscard]] Mbps get_pending_mbps(EdgeIndex edge) const {
+    return edge < overlays_.size() ? overlays_[edge].pending_mbps : 0;
+  }
+
   // The free bandwidth plus what a tunnel of `priority` could preempt.
   [[nodiscard]] Mbps get_unreserved_mbps(EdgeIndex edge, Priority priority) const {
-    return get_free_mbps(edge) + graph_->get_details(edge).unreserved_mbps[priority] -
-           graph_->get_edge(edge).free_mbps +
+    const auto observed = observed_unreserved_mbps_.find(edge);
+    const Mbps preemptible_mbps =
+        observed != observed_unreserved_mbps_.end()
+            ? observed->second[priority] - observed->second.back()
+            : graph_->get_details(edge).unreserved_mbps[priority] - graph_->get_edge(edge).free_mbps;
+    return get_free_mbps(edge) + preemptible_mbps +
            (edge < preemptible_deltas_mbps_.size() ? preemptible_deltas_mbps_[edge] : 0);
   }
 
@@ -87,6 +107,7 @@ class BandwidthView {
 
   const Graph* graph_;
   std::vector<Overlay> overlays_;
+  absl::flat_hash_map<EdgeIndex, std::array<Mbps, kPriorityCount>> observed_unreserved_mbps_;
   std::vector<Mbps> preemptible_deltas_mbps_;
   std::vector<bool> is_avoided_;
 };

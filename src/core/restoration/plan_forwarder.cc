@@ -14,6 +14,7 @@ constexpr std::size_t kFrameBudgetBytes = std::size_t{32} << 10U;  // The last m
 
 bool PlanForwarder::send_payload(RouterId destination, const wire::PlanPayload& payload) {
   wire::PlanMessage message;
+  const bool is_urgent = payload.has_abandoned() || payload.has_ledger_query() || payload.has_ledger_reply();
   const NodeIndex node = network_.get_graph().find_node(destination);
   if (node != network_.get_own_node()) {
     const std::optional<Path> path = network_.get_finder().find_path(
@@ -21,8 +22,9 @@ bool PlanForwarder::send_payload(RouterId destination, const wire::PlanPayload& 
                                    .destination = node,
                                    .level = AdmissionLevel::kIgnoreBandwidth,
                                    .excluded_edges = network_.get_failed_edges(),
-                                   .honors_avoided = payload.has_abandoned(),
-                                   .allows_drained = true});
+                                   .honors_avoided = is_urgent,
+                                   .allows_drained = true,
+                                   .limits_path_length = false});
     if (!path) {
       return false;
     }
@@ -30,7 +32,7 @@ bool PlanForwarder::send_payload(RouterId destination, const wire::PlanPayload& 
     std::for_each(route.rbegin(), route.rend(),
                   [&](LinkId link) { message.add_remaining_route(to_integer(link)); });
   }
-  message.set_is_urgent(payload.has_abandoned());
+  message.set_is_urgent(is_urgent);
   message.set_payload(payload.SerializeAsString());
   forward_message(std::move(message));
   return true;

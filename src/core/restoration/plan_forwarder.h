@@ -1,5 +1,6 @@
-// Carries the messages of SRLG planning across the network, as source-routed datagrams. Plans are only hints,
-// so a message that meets a failed or backlogged link is dropped.
+// Carries the messages of SRLG planning, and ledger queries, across the network, as source-routed datagrams.
+// Plans are only hints, and queries are repeated, so a message that meets a failed or backlogged link is
+// dropped.
 #pragma once
 
 #include <functional>

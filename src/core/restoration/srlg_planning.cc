@@ -16,7 +16,9 @@ SrlgPlanning::SrlgPlanning(Context& context, const RouterSettings& settings, TeD
       forwarder_(context, network, std::bind_front(&SrlgPlanning::handle_payload, this)),
       reporter_(context, network, hops, forwarder_),
       planner_(context, network, forwarder_),
-      plans_(network) {}
+      plans_(network) {
+  network.get_ledger_queries().set_sender(std::bind_front(&PlanForwarder::send_payload, &forwarder_));
+}
 
 void SrlgPlanning::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty() || !changes.gained_edges.empty() || changes.has_attribute_change) {
@@ -54,6 +56,10 @@ void SrlgPlanning::handle_payload(std::string bytes) {
     plans_.replace_plan(srlg, payload.plan());
   } else if (payload.has_abandoned()) {
     abandoned_lsps_.push_back(std::move(*payload.mutable_abandoned()));
+  } else if (payload.has_ledger_query()) {
+    network_.get_ledger_queries().handle_query(payload.ledger_query());
+  } else if (payload.has_ledger_reply()) {
+    network_.handle_ledger_reply(payload.ledger_reply());
   }
 }
 

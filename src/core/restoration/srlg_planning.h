@@ -35,7 +35,7 @@ class SrlgPlanning {
 
   Context& context_;
   const RouterSettings& settings_;
-  const TeDatabase& network_;
+  TeDatabase& network_;
   PlanForwarder forwarder_;
   InventoryReporter reporter_;
   SrlgPlanner planner_;

@@ -134,6 +134,14 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
     refuse_path(path, in_link, ReasonCode::kInsufficientBandwidth);
     return;
   }
+  if (path.hop_index > 0 && std::ranges::count(closing_links_, in_link) > 0) {
+    ++refused_path_count_;
+    send_upstream(in_link, PathErrMessage{.lsp = path.lsp,
+                                          .reason = ReasonCode::kInsufficientBandwidth,
+                                          .hop_index = path.hop_index - 1,
+                                          .recorded_route = get_recorded_route(path)});
+    return;
+  }
   if (path.hop_index == path.explicit_route.size()) {
     terminate_path(std::move(path), in_link);
     return;

@@ -57,6 +57,7 @@ class Signaling {
   void request_move(LinkId link, TunnelId tunnel, MoveCause cause);
   // For the removal of links: the tunnels that arrive on one, and a request that they all avoid `links`.
   [[nodiscard]] std::vector<TunnelName> list_incoming_tunnels(LinkId link) const;
+  // Until the next call, this router refuses the Paths that arrive on `links`.
   void request_incoming_moves(std::span<const LinkId> links);
   [[nodiscard]] std::vector<MoveDecline> take_move_declines();
   // Continues the preemptions that have too many victims for one step.
@@ -170,6 +171,7 @@ class Signaling {
   RepairChanges repairs_;
   std::vector<MoveDecline> move_declines_;
   std::vector<LinkId> refusing_links_;
+  std::vector<LinkId> closing_links_;
 
   std::uint64_t sent_message_count_ = 0;
   std::uint64_t refused_path_count_ = 0;

@@ -24,8 +24,9 @@ std::vector<TunnelName> Signaling::list_incoming_tunnels(LinkId link) const {
   return names;
 }
 
-// The neighbors still admit tunnels to `links`, so each head-end first learns of those that it does not use.
+// Each head-end first learns of the `links` that it does not use, so that it need not try them one by one.
 void Signaling::request_incoming_moves(std::span<const LinkId> links) {
+  closing_links_.assign(links.begin(), links.end());
   std::set<std::pair<RouterId, LinkId>> informed_head_ends;
   for (const Hop& hop : hops_.get_slots()) {
     if (std::ranges::count(links, hop.in_link) == 0) {

@@ -85,6 +85,10 @@ void HeadEnd::run_due_work() {
       previewer_.run_next_step();
     }
   }
+  network_.get_ledger_queries().send_queries();
+  for (const TunnelId id : engine_.take_explained_tunnels()) {
+    path_hints_.schedule_save(id, /*follows_outage=*/true);
+  }
   path_hints_.run_due_work();
 }
 
@@ -106,8 +110,7 @@ void HeadEnd::fill_status(StatusView& status) const {
     if (tunnel.saved) {
       ++(tunnel.is_up() ? status.up_tunnel_count : status.down_tunnel_count);
     }
-    status.has_pending_moves |=
-        tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove && engine_.has_pending_work();
+    status.has_pending_moves |= tunnel.is_moving() && engine_.has_pending_work();
   }
   status.has_pending_moves |= moves_.has_pending_work();
   status.has_pending_work |= engine_.has_pending_work() || moves_.has_pending_work() ||

@@ -16,14 +16,13 @@ constexpr Duration kPassStepInterval = milliseconds(40);
 constexpr std::size_t kPassStepCount = 25;
 constexpr std::size_t kMinTunnelsPerStep = 32;
 constexpr WorkUnits kReviewUnits = 2;
-// The attempt of a client's change may end without ending the change.
+// For a tunnel that waits for the attempt of a client's change, or for a partner's move.
 constexpr Duration kBusyReviewInterval = milliseconds(50);
 // A tunnel that could not leave a drain tries again soon after the map improves, and also without that: what
 // blocked it may have been a reservation too brief to be advertised.
 constexpr Duration kMinDrainRetryInterval = milliseconds(250);
 constexpr Duration kMaxDrainRetryInterval = milliseconds(2000);
-// Head-ends share no order of their moves, so each priority on a drain gets this long for a few attempts.
-constexpr Duration kDrainPriorityInterval = milliseconds(200);
+
 // The loads of one hot spot reach their links, and the head-ends, at different times, so each move may end on
 // a link that is asked next. After two moves within this time a tunnel declines, and the owner asks another
 // one.
@@ -41,7 +40,7 @@ void remove_expired_requests(Tunnel& tunnel, TimePoint now) {
 
 }  // namespace
 
-MoveScheduler::MoveScheduler(Context& context, const RouterSettings& settings, const TeDatabase& network,
+MoveScheduler::MoveScheduler(Context& context, const RouterSettings& settings, TeDatabase& network,
                              Signaling& signaling, TunnelTable& table, PathSelector& selector,
                              SetupEngine& engine, TunnelLifecycle& lifecycle)
     : context_(context),
@@ -51,7 +50,8 @@ MoveScheduler::MoveScheduler(Context& context, const RouterSettings& settings, c
       table_(table),
       selector_(selector),
       engine_(engine),
-      lifecycle_(lifecycle) {}
+      lifecycle_(lifecycle),
+      drain_order_(context, network) {}
 
 void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
   if (changes.has_set_drain || changes.has_attribute_change) {
@@ -59,9 +59,9 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
       due_reviews_.insert(due_reviews_.end(), id);
     }
   }
-  // In a cold start every router is drained for a moment, and each of those records would scan the graph.
-  if (changes.has_set_drain && !table_.get_all().empty()) {
-    schedule_drain_moves();
+  if (changes.has_set_drain) {
+    drain_order_.handle_new_drain();
+    drain_blocked_tunnels_.clear();
   }
   const bool is_trigger = changes.has_external_trigger();
   if (is_trigger) {
@@ -113,7 +113,7 @@ TimePoint MoveScheduler::get_replacement_time(const Tunnel& tunnel) const {
 
 void MoveScheduler::handle_move_failed(Tunnel& tunnel, SetupResult result) {
   const ChangeCause cause = result.goal.cause;
-  if (cause == ChangeCause::kConstraintViolation) {
+  if (cause == ChangeCause::kConstraintViolation && !selector_.meets_own_constraints(tunnel)) {
     lifecycle_.take_down(tunnel, cause, std::move(*result.reason));
     return;
   }
@@ -175,31 +175,9 @@ void MoveScheduler::fill_status(StatusView& status) const {
   status.counters["reoptimizations_started"] = scheduled_visit_count_ - unvisited_count_;
 }
 
-// Only the priorities that have reservations on a drained element delay the lower ones.
-void MoveScheduler::schedule_drain_moves() {
-  const Graph& graph = network_.get_graph();
-  std::array<bool, kPriorityCount> is_reserved{};
-  for (const Node& node : graph.get_nodes()) {
-    for (const EdgeIndex edge : node.out_edges) {
-      if (graph.get_edge(edge).is_usable && (node.is_drained || graph.get_edge(edge).is_drained)) {
-        Mbps previous_mbps = graph.get_details(edge).reservable_mbps;
-        for (Priority priority = 0; priority < kPriorityCount; ++priority) {
-          const Mbps unreserved_mbps = graph.get_details(edge).unreserved_mbps[priority];
-          is_reserved[priority] |= unreserved_mbps < std::exchange(previous_mbps, unreserved_mbps);
-        }
-      }
-    }
-  }
-  TimePoint start_time = context_.now.monotonic;
-  for (Priority priority = 0; priority < kPriorityCount; ++priority) {
-    drain_start_times_[priority] = start_time;
-    start_time += is_reserved[priority] ? kDrainPriorityInterval : Duration{};
-  }
-}
-
 void MoveScheduler::start_drain_move(Tunnel& tunnel) {
   if (const TimePoint start_time =
-          std::max(drain_start_times_[tunnel.saved->spec.priority], tunnel.earliest_drain_move);
+          std::max(drain_order_.get_start_time(tunnel.saved->spec.priority), tunnel.earliest_drain_move);
       context_.now.monotonic < start_time) {
     deferred_reviews_.emplace(start_time, tunnel.id);
   } else {
@@ -229,8 +207,8 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     deferred_reviews_.emplace(context_.now.monotonic + settings_.timers.hold_time, tunnel.id);
   } else if (needs_replacement) {
     start_move(tunnel, ChangeCause::kUnconfirmed);
-  } else if (tunnel.saved->constraints && !selector_.is_permitted(tunnel, *tunnel.active)) {
-    start_move(tunnel, ChangeCause::kConstraintViolation);
+  } else if (!selector_.is_permitted(tunnel, *tunnel.active)) {
+    handle_violation(tunnel);
   } else if (!tunnel.is_idle()) {
     if (tunnel.change) {
       deferred_reviews_.emplace(context_.now.monotonic + kBusyReviewInterval, tunnel.id);
@@ -243,6 +221,23 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   } else if (tunnel.reoptimization_time <= context_.now.monotonic) {
     start_reoptimization(tunnel);
   }
+}
+
+// Of two partners that share a risk, the one that names the other moves, moves the other, or goes down.
+void MoveScheduler::handle_violation(Tunnel& tunnel) {
+  const Tunnel* named = tunnel.saved->diverse_from ? table_.find(*tunnel.saved->diverse_from) : nullptr;
+  if (selector_.meets_own_constraints(tunnel)) {
+    for (const Tunnel* partner : table_.find_partners(tunnel.id)) {
+      if (partner->can_move() && !selector_.meets_own_constraints(*partner)) {
+        due_reviews_.insert(partner->id);
+      }
+    }
+  } else if (named == nullptr || !named->is_moving() ||
+             !selector_.is_permitted(tunnel, *tunnel.active, named->id)) {
+    start_move(tunnel, ChangeCause::kConstraintViolation);
+    return;
+  }
+  deferred_reviews_.emplace(context_.now.monotonic + kBusyReviewInterval, tunnel.id);
 }
 
 void MoveScheduler::start_requested_move(Tunnel& tunnel) {
@@ -303,13 +298,17 @@ void MoveScheduler::continue_reoptimization() {
   const std::size_t step_size =
       std::min(unvisited_count_, std::max(kMinTunnelsPerStep, tunnels.size() / kPassStepCount + 1));
   auto entry = tunnels.upper_bound(last_visited_);
-  for (std::size_t count = 0; count < step_size; ++count, ++entry) {
+  for (std::size_t count = 0, index = 0; count < step_size && index < tunnels.size(); ++index, ++entry) {
     if (entry == tunnels.end()) {
       entry = tunnels.begin();
     }
     last_visited_ = entry->first;
-    entry->second.reoptimization_time = context_.now.monotonic;
-    due_reviews_.insert(entry->first);
+    // The trigger has not counted the tunnels that were added after it.
+    if (Tunnel& tunnel = entry->second; tunnel.creation_time <= last_trigger_time_) {
+      count += tunnel.creation_time < last_trigger_time_ ? 1 : 0;
+      tunnel.reoptimization_time = context_.now.monotonic;
+      due_reviews_.insert(tunnel.id);
+    }
   }
   unvisited_count_ -= step_size;
   next_pass_step_ = context_.now.monotonic + kPassStepInterval;

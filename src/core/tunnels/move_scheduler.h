@@ -5,15 +5,15 @@
 // external trigger. Nothing that a move causes is a trigger, so moves stop.
 #pragma once
 
+#include "core/tunnels/drain_order.h"
 #include "core/tunnels/tunnel_lifecycle.h"
 
 namespace pomona {
 
 class MoveScheduler {
  public:
-  MoveScheduler(Context& context, const RouterSettings& settings, const TeDatabase& network,
-                Signaling& signaling, TunnelTable& table, PathSelector& selector, SetupEngine& engine,
-                TunnelLifecycle& lifecycle);
+  MoveScheduler(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
+                TunnelTable& table, PathSelector& selector, SetupEngine& engine, TunnelLifecycle& lifecycle);
 
   void handle_graph_changes(const GraphChanges& changes);
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
@@ -35,11 +35,11 @@ class MoveScheduler {
 
  private:
   [[nodiscard]] TimePoint get_drain_retry_time() const;
-  void schedule_drain_moves();
   void start_drain_move(Tunnel& tunnel);
   [[nodiscard]] TimePoint get_replacement_time(const Tunnel& tunnel) const;
   // Starts the move that `tunnel` needs most, if it can move.
   void review_tunnel(Tunnel& tunnel);
+  void handle_violation(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
   void decline_move(Tunnel& tunnel, LinkId link);
   void start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave = {},
@@ -61,7 +61,7 @@ class MoveScheduler {
   // signaled, and those that repeat their reoptimization.
   std::set<std::pair<TimePoint, TunnelId>> deferred_reviews_;
 
-  std::array<TimePoint, kPriorityCount> drain_start_times_{};
+  DrainOrder drain_order_;
   std::set<TunnelId> drain_blocked_tunnels_;   // They found no way off a drained element.
   std::map<LinkId, TimePoint> closing_links_;  // They are being removed, as far as is known until that time.
   bool are_replacements_suspended_ = false;

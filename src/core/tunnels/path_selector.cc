@@ -23,8 +23,8 @@ bool is_optional(const Setup& setup) {
 }
 
 bool may_move_partner(const Setup& setup, const PathQuery& query) {
-  return setup.purpose != SetupPurpose::kMove && !query.diverse_links.empty() &&
-         setup.partner_move_count < kMaxPartnerMoves;
+  return (setup.purpose != SetupPurpose::kMove || setup.cause == ChangeCause::kConstraintViolation) &&
+         !query.diverse_links.empty() && setup.partner_move_count < kMaxPartnerMoves;
 }
 
 ReserveMode get_reserve_mode(AdmissionLevel level) {
@@ -63,7 +63,7 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
   if (stage == SearchStage::kUnreserved) {
     return select_unreserved_path(tunnel, setup, query.get());
   }
-  if (stage == SearchStage::kPartnerMove || stage == SearchStage::kPreemptionWithPartnerMove) {
+  if (stage != SearchStage::kPreemption) {
     return select_partner_move(tunnel, setup, query);
   }
   query.get().level = AdmissionLevel::kPreempt;
@@ -86,6 +86,10 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
         network_.count_drained(path->edges) >= network_.count_drained(tunnel.active->edges)) {
       return NoPath{};
     }
+    if (path->is_drained && query.allows_drained && setup.cursor.index == 0 &&
+        may_move_partner(setup, query)) {
+      return SearchCursor{SearchStage::kUndrainedPartnerMove};
+    }
     return make_selected(tunnel, setup, std::move(path->edges), admission);
   }
   return may_move_partner(setup, query) ? SearchCursor{SearchStage::kPartnerMove}
@@ -103,16 +107,46 @@ bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp, std::optio
       }
     });
   }
-  query.get().allows_drained = true;
-  query.get().excluded_edges = {};  // The LSP itself may be newer evidence than a failure notice.
-  return is_permitted(query.get(), lsp.edges);
+  return may_keep_lsp(query.get(), lsp);
+}
+
+bool PathSelector::meets_own_constraints(const Tunnel& tunnel) const {
+  const Demand& demand = *tunnel.active->demand;
+  TunnelQuery query(network_, tunnel, demand);
+  if (const Tunnel* partner = demand.diverse_from ? table_.find(*demand.diverse_from) : nullptr;
+      partner != nullptr && partner->active) {
+    query.require_diversity(*partner->active);
+  }
+  return may_keep_lsp(query.get(), *tunnel.active);
+}
+
+bool PathSelector::may_keep_lsp(PathQuery query, const Lsp& lsp) const {
+  query.allows_drained = true;
+  query.excluded_edges = {};  // The LSP itself may be newer evidence than a failure notice.
+  return is_permitted(query, lsp.edges);
 }
 
 bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) const {
   TunnelQuery query(network_, tunnel, *setup.demand);
   query.get().excluded_edges = {};
+  // A lower delay may be on its way from any router, so no owner can confirm that a path is too long.
+  ResolvedConstraints constraints = get_constraints(query.get());
+  constraints.max_delay.reset();
+  query.get().constraints = &constraints;
+  query.get().limits_path_length = false;
   return !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get()) &&
          !may_gain_path(query.get());
+}
+
+std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Tunnel& tunnel, const Setup& setup,
+                                                            Consequence consequence) const {
+  TunnelQuery query(network_, tunnel, *setup.demand);
+  add_diversity(query, tunnel);
+  apply_purpose(query, tunnel, setup);
+  if (consequence == Consequence::kRefusal) {
+    query.get().level = AdmissionLevel::kPreempt;
+  }
+  return list_unconfirmed_obstacles(network_, query.get(), consequence, setup.confirmation_start);
 }
 
 bool PathSelector::has_shorter_path(const Tunnel& tunnel) const {
@@ -260,7 +294,11 @@ Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& s
                                             const TunnelQuery& query) const {
   const std::vector<TunnelId> partners = query.list_blocking_partners();
   const bool preempts = setup.cursor.stage == SearchStage::kPreemptionWithPartnerMove;
+  const bool avoids_drains = setup.cursor.stage == SearchStage::kUndrainedPartnerMove;
   if (setup.cursor.index >= partners.size()) {
+    if (avoids_drains) {
+      return SearchCursor{SearchStage::kUnreserved, 1};
+    }
     return preempts ? SearchCursor{SearchStage::kExhausted} : skip_to_preemption(tunnel, setup);
   }
   const SearchCursor next_partner{setup.cursor.stage, setup.cursor.index + 1};
@@ -273,16 +311,34 @@ Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& s
   add_diversity(own_query, tunnel, partner.id);
   apply_purpose(own_query, tunnel, setup);
   own_query.get().level = preempts ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly;
+  if (avoids_drains) {
+    own_query.get().allows_drained = own_query.get().allows_credited_drained = false;
+  }
   TunnelQuery partner_query(network_, partner, *partner.saved);
   partner_query.exclude_risks(get_partner_risks(partner));
-  auto pair = find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
-                                partner_query.get());
+  const auto find_pair = [&] {
+    return find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
+                             partner_query.get());
+  };
+  auto pair = find_pair();
+  // A request can undo only one such move. Any other setup waits until the TED shows the last one.
+  const bool goes_first =
+      !pair && (!setup.displacement ||
+                (setup.purpose != SetupPurpose::kRequest &&
+                 setup.displacement->time + get_refusal_delay(settings_.timers) <= context_.now.monotonic));
+  if (goes_first) {
+    for (const EdgeIndex edge : partner.active->edges) {
+      own_query.add_credit({edge, partner.saved->spec.bandwidth_mbps, partner.saved->spec.priority});
+    }
+    own_query.get().allows_credited_drained = false;
+    pair = find_pair();
+  }
   if (!pair || pair->second.edges == partner.active->edges) {
     return next_partner;
   }
   SelectedPath path =
       make_selected(tunnel, setup, std::move(pair->first.edges), get_reserve_mode(own_query.get().level));
-  path.partner_move = {partner.id, network_.make_route(pair->second.edges)};
+  path.partner_move = {partner.id, network_.make_route(pair->second.edges), goes_first};
   return path;
 }
 

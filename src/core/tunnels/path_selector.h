@@ -6,6 +6,7 @@
 
 #include <variant>
 
+#include "core/tunnels/obstacle_check.h"
 #include "core/tunnels/tunnel_query.h"
 
 namespace pomona {
@@ -38,8 +39,14 @@ class PathSelector {
   // Whether `lsp` runs over usable links and meets its constraints, except for diversity from `except`.
   [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Lsp& lsp,
                                   std::optional<TunnelId> except = {}) const;
+  // The same for the active LSP, without the diversity that other tunnels require of it.
+  [[nodiscard]] bool meets_own_constraints(const Tunnel& tunnel) const;
+
   // Whether no path could hold the request even when empty, and no returning link is likely to change that.
   [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup) const;
+
+  [[nodiscard]] std::vector<EdgeIndex> list_unconfirmed_edges(const Tunnel& tunnel, const Setup& setup,
+                                                              Consequence consequence) const;
 
   // Whether a reoptimization would move `tunnel` if no link had reservations or load.
   [[nodiscard]] bool has_shorter_path(const Tunnel& tunnel) const;
@@ -57,6 +64,7 @@ class PathSelector {
   [[nodiscard]] Selection explain_failure(const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] std::optional<Path> search_path(const Setup& setup, PathQuery query) const;
   [[nodiscard]] bool is_permitted(PathQuery query, std::span<const EdgeIndex> edges) const;
+  [[nodiscard]] bool may_keep_lsp(PathQuery query, const Lsp& lsp) const;
   [[nodiscard]] SelectedPath make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
                                            ReserveMode admission) const;
   [[nodiscard]] bool may_preempt(const Tunnel& tunnel, const Setup& setup) const;

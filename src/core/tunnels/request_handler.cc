@@ -64,6 +64,11 @@ void RequestHandler::submit_write(RequestId request, TunnelWrite write) {
   start_queued_operations(id);
 }
 
+bool RequestHandler::is_room_undecided() const {
+  const std::size_t tunnel_count = table_.get_all().size();
+  return tunnel_count >= settings_.max_tunnels && tunnel_count - creation_count_ < settings_.max_tunnels;
+}
+
 void RequestHandler::start_timeout(Operation& operation, TunnelId id) {
   operation.number = ++last_operation_number_;
   timeouts_.emplace_hint(timeouts_.end(), operation.number,
@@ -96,6 +101,12 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
     return tl::unexpected(std::move(*error));
   }
   if (auto* put = std::get_if<PutTunnel>(&operation.write)) {
+    if (saved == nullptr && is_room_undecided()) {
+      operation.phase = Phase::kAwaitingRoom;
+      operation.waiting_since = std::min(operation.waiting_since, context_.now.monotonic);
+      room_waiters_.insert(operation.number);
+      return std::nullopt;
+    }
     operation.restore = std::move(put->restore);
     return start_change(operation, name, std::move(put->spec));
   }
@@ -134,18 +145,20 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
     operation.has_pending_partner = true;
     creation->dependent_numbers.push_back(operation.number);
   }
+  creation_count_ += saved == nullptr ? 1 : 0;
   start_setup(operation, table_.find_or_insert(name));
   return std::nullopt;
 }
 
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint start = std::min(operation.waiting_since, context_.now.monotonic);
+  operation.waiting_since = operation.has_pending_partner ? start : kNever;
   SetupGoal goal{
       .purpose = SetupPurpose::kRequest,
       .cause = ChangeCause::kRequest,
       .demand = operation.demand,
-      .preempt_from = operation.has_pending_partner ? kNever : now + get_max_ted_lag(settings_.timers),
-      .deadline = now + get_refusal_delay(settings_.timers),
+      .preempt_from = operation.has_pending_partner ? kNever : start + get_max_ted_lag(settings_.timers),
+      .deadline = start + get_refusal_delay(settings_.timers),
       .allows_drained = operation.restore.has_value()};
   if (operation.restore && !operation.restore->path.empty()) {
     std::ranges::transform(operation.restore->path, std::back_inserter(goal.suggested_route), make_link_id);
@@ -183,7 +196,12 @@ RequestHandler::Operation* RequestHandler::find_partner_creation(const TunnelSpe
   const auto queue = table_.find_partner_error(spec, existing)
                          ? queues_.find(table_.make_id(spec.constraints.diverse_from))
                          : queues_.end();
-  return queue == queues_.end() ? nullptr : &queue->second.front();
+  // A new tunnel has got its room in the order of arrival, so a partner that waits for room is a later entry.
+  if (queue == queues_.end() ||
+      (existing == nullptr && queue->second.front().phase == Phase::kAwaitingRoom)) {
+    return nullptr;
+  }
+  return &queue->second.front();
 }
 
 void RequestHandler::notify_dependents(Operation& operation, const std::optional<CommandError>& error,
@@ -204,12 +222,14 @@ void RequestHandler::handle_partner_verdict(PartnerVerdict verdict) {
   operation.has_pending_partner = false;
   if (verdict.error) {
     // After any other error, a repeat of both writes may succeed.
-    const bool is_refused =
-        verdict.error->code == ErrorCode::kRefused || verdict.error->code == ErrorCode::kInvalidRequest;
+    const bool is_refused = verdict.error->code == ErrorCode::kRefused ||
+                            verdict.error->code == ErrorCode::kInvalidRequest ||
+                            verdict.error->code == ErrorCode::kLimitExceeded;
     abandon_change(id, tl::unexpected(is_refused ? table_.make_partner_error(operation.demand->spec)
                                                  : std::move(*verdict.error)));
   } else if (operation.phase == Phase::kSignaling) {
-    engine_.allow_preemption(tunnel);
+    engine_.allow_preemption(
+        tunnel, std::exchange(operation.waiting_since, kNever) + get_max_ted_lag(settings_.timers));
   } else if (tunnel.uncommitted) {
     save_signaled_request(id, verdict.max_write_delay);
   } else {
@@ -233,6 +253,10 @@ void RequestHandler::finish_setup(SetupResult result) {
   if (!tunnel.uncommitted && !operation.restore) {
     if (operation.revision) {
       fail_committed_change(id, std::move(*result.reason));
+    } else if (result.has_displaced_partner) {  // A refusal would promise that nothing has changed.
+      abandon_change(
+          id, make_error(ErrorCode::kTimeout, "the path was lost while the partner moved out of its way: " +
+                                                  result.reason->message));
     } else {
       abandon_change(
           id, tl::unexpected(CommandError{ErrorCode::kRefused, result.reason->message, result.reason}));
@@ -257,10 +281,10 @@ void RequestHandler::save_signaled_request(TunnelId id, Duration max_write_delay
 }
 
 void RequestHandler::abandon_change(TunnelId id, Reply reply) {
-  notify_dependents(queues_.at(id).front(), reply.error());
   if (Tunnel& tunnel = *table_.find(id); tunnel.saved) {
     lifecycle_.release_change(tunnel);
   } else {
+    --creation_count_;
     lifecycle_.remove_tunnel(id);
   }
   finish_operation(id, std::move(reply));
@@ -290,8 +314,9 @@ void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel, Du
   notify_dependents(operation, std::nullopt, max_write_delay);
   if (!operation.demand) {
     path_hints_.append_hint(tunnel.name, {}, max_write_delay);
-  } else if (tunnel.uncommitted) {
-    path_hints_.append_hint(tunnel.name, tunnel.uncommitted->route, max_write_delay);
+  } else if (const Lsp* lsp =
+                 tunnel.find_lsp(operation.needs_lsp ? LspRole::kUncommitted : LspRole::kActive)) {
+    path_hints_.append_hint(tunnel.name, lsp->route, max_write_delay);
   }
   std::optional<std::string> value;
   if (operation.demand) {
@@ -329,6 +354,7 @@ void RequestHandler::apply_change(TunnelId id) {
   Operation& operation = queues_.at(id).front();
   const bool is_unchanged = tunnel.saved == operation.demand;
   const bool is_creation = !tunnel.saved;
+  creation_count_ -= is_creation ? 1 : 0;
   lifecycle_.commit_change(tunnel, operation.demand, *operation.revision);
   if (!operation.needs_lsp) {
     table_.record_change(tunnel, ChangeCause::kRequest,
@@ -347,6 +373,28 @@ void RequestHandler::apply_change(TunnelId id) {
                    TunnelResult{table_.make_view(tunnel, false), is_creation, std::move(operation.victims)});
 }
 
+std::optional<CommandError> RequestHandler::find_confirmation_error(const Tunnel& tunnel) const {
+  if (!tunnel.change || tunnel.change->lsp || tunnel.change->unconfirmed_edges.empty()) {
+    return std::nullopt;
+  }
+  const Graph& graph = network_.get_graph();
+  const std::vector<EdgeIndex>& edges = tunnel.change->unconfirmed_edges;
+  for (const EdgeIndex edge : edges) {
+    if (const LedgerReport* report = network_.get_ledger_queries().find_report(edge, tunnel.change->started);
+        report != nullptr && report->topology_digest == kUnknownDrainsDigest) {
+      return CommandError{
+          ErrorCode::kNotReady,
+          fmt::format("the path needs router {}, which has no copy of its request log and may be drained",
+                      graph.get_router_name(graph.get_edge(edge).from))};
+    }
+  }
+  return CommandError{
+      ErrorCode::kTimeout,
+      fmt::format(
+          "request timed out: no path is known, but the owner of {} has not confirmed that it has no room",
+          network_.describe_link(edges.front()))};
+}
+
 void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
   std::list<Operation>& queue = queues_.at(id);
   const auto operation = std::ranges::find(queue, number, &Operation::number);
@@ -361,12 +409,17 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
       send_reply(*operation, make_timeout("an earlier write to this tunnel has not finished"));
       queue.erase(operation);
       break;
+    case Phase::kAwaitingRoom:
+      room_waiters_.erase(number);
+      finish_operation(id, make_timeout("requests that may reach max_tunnels have not finished"));
+      break;
     case Phase::kSignaling:
     case Phase::kAwaitingPartner:
       if (operation->revision) {
         fail_committed_change(id, {ReasonCode::kSetupTimeout, "the setup has not finished"});
       } else {
-        abandon_change(id, make_timeout("the setup has not finished"));
+        abandon_change(id, tl::unexpected(find_confirmation_error(*table_.find(id))
+                                              .value_or(make_timeout("the setup has not finished").value())));
       }
       break;
     case Phase::kSaving:
@@ -380,6 +433,9 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
 
 void RequestHandler::send_reply(Operation& operation, Reply reply) {
   timeouts_.erase(operation.number);
+  if (!reply) {
+    notify_dependents(operation, reply.error());
+  }
   if (const std::optional<RequestId> request = std::exchange(operation.request, std::nullopt)) {
     context_.send_reply(*request, std::move(reply));
   }
@@ -403,6 +459,10 @@ void RequestHandler::finish_writes() {
       PartnerVerdict verdict = std::move(partner_verdicts_.front());
       partner_verdicts_.pop_front();
       handle_partner_verdict(std::move(verdict));
+    } else if (has_due_room_waiter()) {
+      const TunnelId id = timeouts_.at(room_waiters_.extract(room_waiters_.begin()).value()).tunnel;
+      queues_.at(id).front().phase = Phase::kQueued;
+      start_queued_operations(id);
     } else {
       expire_operation(timeouts_.begin()->first, timeouts_.begin()->second.tunnel);
     }
@@ -414,7 +474,7 @@ bool RequestHandler::has_finished_commit() const {
 }
 
 TimePoint RequestHandler::get_next_deadline() const {
-  if (has_finished_commit() || !partner_verdicts_.empty()) {
+  if (has_finished_commit() || !partner_verdicts_.empty() || has_due_room_waiter()) {
     return context_.now.monotonic;
   }
   return timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline;

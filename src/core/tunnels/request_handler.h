@@ -33,7 +33,7 @@ class RequestHandler {
   [[nodiscard]] bool has_pending_work() const { return !queues_.empty(); }
 
  private:
-  enum class Phase : std::uint8_t { kQueued, kSignaling, kAwaitingPartner, kSaving };
+  enum class Phase : std::uint8_t { kQueued, kAwaitingRoom, kSignaling, kAwaitingPartner, kSaving };
 
   struct Operation {
     std::uint64_t number = 0;
@@ -42,6 +42,7 @@ class RequestHandler {
     Phase phase = Phase::kQueued;
     std::shared_ptr<const Demand> demand;  // Null for a deletion.
     std::optional<RestoreOptions> restore;
+    TimePoint waiting_since = kNever;  // A wait for other requests counts toward the wait for a path.
     bool needs_lsp = false;
     // Its diverse_from names a new tunnel that may yet be refused. Until then it neither preempts nor ends.
     bool has_pending_partner = false;
@@ -81,8 +82,12 @@ class RequestHandler {
                          Duration max_write_delay = {});
   // Saves the request of an operation whose setup has ended, if the log accepts writes.
   void save_signaled_request(TunnelId id, Duration max_write_delay);
+  // Whether max_tunnels is reached with tunnels that may yet be refused.
+  [[nodiscard]] bool is_room_undecided() const;
+  [[nodiscard]] bool has_due_room_waiter() const { return !room_waiters_.empty() && !is_room_undecided(); }
   void start_timeout(Operation& operation, TunnelId id);
   void start_setup(Operation& operation, Tunnel& tunnel);
+  [[nodiscard]] std::optional<CommandError> find_confirmation_error(const Tunnel& tunnel) const;
   void save_request(Operation& operation, const Tunnel& tunnel, Duration max_write_delay = {});
   [[nodiscard]] bool has_finished_commit() const;
   void finish_commit(const PendingCommit& commit);
@@ -106,6 +111,8 @@ class RequestHandler {
   std::map<std::uint64_t, PendingTimeout> timeouts_;  // By operation number, which is the order of arrival.
   std::deque<PendingCommit> commits_;
   std::deque<PartnerVerdict> partner_verdicts_;
+  std::size_t creation_count_ = 0;        // Of the tunnels in the table that are not saved yet.
+  std::set<std::uint64_t> room_waiters_;  // The numbers of the operations in phase kAwaitingRoom.
   std::uint64_t last_operation_number_ = 0;
 };
 

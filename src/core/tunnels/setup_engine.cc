@@ -20,6 +20,13 @@ constexpr std::size_t kMaxOrderedRetrySteps = 256;
 constexpr Duration kClaimTimeout = std::chrono::seconds(2);  // For each link with victims.
 constexpr Duration kSetupTimeout = std::chrono::seconds(6);
 constexpr Duration kPartnerMoveTimeout = std::chrono::seconds(2);
+// Setups that need the same report within this time share one query.
+constexpr Duration kQuerySharingTime = milliseconds(100);
+// Without replies, a setup then acts on the TED. Only a refusal waits on, until its request times out.
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(1);
+// A link that has refused a Path for another reason than its bandwidth gets this many further attempts.
+constexpr std::uint32_t kMaxRefusalConfirmations = 3;
+
 constexpr std::uint32_t kMaxImmediateRetries = 6;
 constexpr Duration kFirstBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(200);
@@ -80,9 +87,9 @@ void SetupEngine::cancel_setup(Tunnel& tunnel, SetupPurpose purpose) {
   }
 }
 
-void SetupEngine::allow_preemption(Tunnel& tunnel) {
+void SetupEngine::allow_preemption(Tunnel& tunnel, TimePoint preempt_from) {
   Setup& setup = get_setup(tunnel, LspRole::kChange);
-  setup.preempt_from = setup.started + get_max_ted_lag(settings_.timers);
+  setup.preempt_from = preempt_from;
   if (!setup.lsp) {
     set_phase(tunnel, setup, SetupPhase::kQueued);
   }
@@ -97,12 +104,16 @@ SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
   if (tunnel.change && tunnel.change->phase == SetupPhase::kAwaitingMove) {
     set_phase(tunnel, get_setup(tunnel, LspRole::kChange), SetupPhase::kQueued);
   }
+  if (!setup->lsp) {
+    move_partner_back(*setup);
+  }
   const bool has_pending_siblings = remove_unblocked_request(*setup);
   return {.tunnel = tunnel.id,
           .goal = std::move(static_cast<SetupGoal&>(*setup)),
           .lsp = std::move(setup->lsp),
           .trace = setup->trace,
           .victims = std::move(setup->victims),
+          .has_displaced_partner = find_displaced_partner(*setup) != nullptr,
           .has_pending_siblings = has_pending_siblings};
 }
 
@@ -149,14 +160,9 @@ bool SetupEngine::check_diversity(Tunnel& tunnel, Setup& setup) {
     return true;
   }
   Tunnel* partner = setup.partner_move ? table_.find(setup.partner_move->partner) : nullptr;
-  const TimePoint deadline = setup.last_attempt + setup.trace.signaling + kPartnerMoveTimeout;
   if (partner != nullptr && setup.phase == SetupPhase::kSignaling && partner->is_idle() &&
       selector_.is_permitted(tunnel, *setup.lsp, partner->id)) {
-    start_setup(*partner, {.purpose = SetupPurpose::kMove,
-                           .cause = ChangeCause::kDiversity,
-                           .demand = partner->saved,
-                           .deadline = deadline,
-                           .suggested_route = setup.partner_move->route});
+    start_partner_move(*partner, setup.partner_move->route);
   }
   if (partner != nullptr && partner->reroute && partner->reroute->cause == ChangeCause::kDiversity) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
@@ -164,6 +170,48 @@ bool SetupEngine::check_diversity(Tunnel& tunnel, Setup& setup) {
     retry_setup(tunnel, setup);
   }
   return false;
+}
+
+void SetupEngine::start_partner_move(Tunnel& partner, Route route) {
+  start_setup(partner, {.purpose = SetupPurpose::kMove,
+                        .cause = ChangeCause::kDiversity,
+                        .demand = partner.saved,
+                        .deadline = context_.now.monotonic + kPartnerMoveTimeout,
+                        .suggested_route = std::move(route)});
+}
+
+// Nothing holds the bandwidth of `path` while the partner moves, so its owners first confirm that it is
+// there.
+void SetupEngine::displace_partner(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
+  if (begin_confirmation(setup)) {
+    setup.unconfirmed_edges = list_unconfirmed_room(network_, path.edges, setup.confirmation_start);
+    if (request_reports(tunnel, setup)) {
+      return;
+    }
+  }
+  Tunnel& partner = *table_.find(path.partner_move->partner);
+  setup.displacement = {*path.partner_move, partner.active->route, context_.now.monotonic};
+  setup.confirmation_start = kNever;
+  tunnel.released.add_lsp(*partner.active, context_.now.monotonic, settings_.timers);
+  start_partner_move(partner, path.partner_move->route);
+  set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
+}
+
+Tunnel* SetupEngine::find_displaced_partner(const Setup& setup) {
+  Tunnel* partner = setup.displacement ? table_.find(setup.displacement->move.partner) : nullptr;
+  return partner != nullptr && partner->active && partner->active->route == setup.displacement->move.route
+             ? partner
+             : nullptr;
+}
+
+bool SetupEngine::move_partner_back(Setup& setup) {
+  Tunnel* partner = find_displaced_partner(setup);
+  if (setup.purpose != SetupPurpose::kRequest || partner == nullptr || !partner->can_move() ||
+      setup.displacement->old_route.empty()) {
+    return false;
+  }
+  start_partner_move(*partner, std::exchange(setup.displacement->old_route, {}));
+  return true;
 }
 
 void SetupEngine::handle_path_error(Tunnel& tunnel, LspRole role, const PathErrMessage& error) {
@@ -210,11 +258,16 @@ bool SetupEngine::has_due_step() {
     is_bandwidth_improved_ = is_topology_changed_ = has_lost_links_ = false;
     wake_round_.reset();
   }
-  return std::min({get_timer_time(), get_wake_time(), get_search_time()}) <= context_.now.monotonic;
+  return has_new_replies() ||
+         std::min({get_timer_time(), get_wake_time(), get_search_time()}) <= context_.now.monotonic;
 }
 
 std::optional<SetupResult> SetupEngine::run_next_step() {
   const TimePoint now = context_.now.monotonic;
+  if (has_new_replies()) {
+    wake_answered_setups();
+    return std::nullopt;
+  }
   if (get_timer_time() <= now) {
     const SetupKey key = timers_.begin()->second;
     Tunnel& tunnel = *table_.find(key.tunnel);
@@ -272,6 +325,9 @@ bool SetupEngine::postpone_search(Tunnel& tunnel, Setup& setup) {
 }
 
 TimePoint SetupEngine::get_next_deadline() const {
+  if (has_new_replies()) {
+    return context_.now.monotonic;
+  }
   const TimePoint timer = std::min(get_search_time(), get_timer_time());
   return blocked_.empty() ? timer : std::min({timer, get_wake_time(), network_.get_next_expiry()});
 }
@@ -301,6 +357,8 @@ void SetupEngine::unschedule_setup(const SetupKey& key, const Setup& setup) {
     retry_queue_.erase(key);
   } else if (setup.phase == SetupPhase::kBlocked) {
     blocked_.erase(key);
+  } else if (setup.phase == SetupPhase::kAwaitingOwners) {
+    awaiting_.erase(key);
   }
   timers_.erase({setup.timer, key});
 }
@@ -316,6 +374,8 @@ void SetupEngine::set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, Time
     get_queue(setup).insert(key);
   } else if (phase == SetupPhase::kBlocked) {
     blocked_.insert(key);
+  } else if (phase == SetupPhase::kAwaitingOwners) {
+    awaiting_.insert(key);
   }
   if (timer != kNever) {
     timers_.emplace(timer, key);
@@ -327,9 +387,13 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   if (setup.lsp) {  // It was awaiting its partner.
     return check_diversity(tunnel, setup) ? std::optional(finish_setup(tunnel, purpose)) : std::nullopt;
   }
-  if (purpose == SetupPurpose::kRequest && tunnel.reroute && tunnel.reroute->purpose == SetupPurpose::kMove &&
-      context_.now.monotonic < setup.deadline) {
+  if (purpose == SetupPurpose::kRequest && tunnel.is_moving() && context_.now.monotonic < setup.deadline) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingMove, setup.deadline);
+    return std::nullopt;
+  }
+  if (const Tunnel* partner = setup.displacement ? table_.find(setup.displacement->move.partner) : nullptr;
+      partner != nullptr && partner->reroute && partner->reroute->cause == ChangeCause::kDiversity) {
+    set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
     return std::nullopt;
   }
   setup.needs_topology_change = false;
@@ -349,26 +413,43 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
       static_cast<std::uint32_t>(network_.get_finder().get_search_count() - search_count);
 
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
-    send_path(tunnel, setup, std::move(*path));
+    if (path->partner_move && path->partner_move->goes_first) {
+      displace_partner(tunnel, setup, *path);
+    } else if (path->admission != ReserveMode::kPreempt ||
+               !await_owners(tunnel, setup, Consequence::kOutage)) {
+      send_path(tunnel, setup, std::move(*path));
+    }
   } else if (const auto* cursor = std::get_if<SearchCursor>(&selection)) {
     get_queue(setup).erase(make_key(tunnel, setup));
     setup.cursor = *cursor;
     get_queue(setup).insert(make_key(tunnel, setup));
   } else if (auto* reason = std::get_if<Reason>(&selection)) {
-    if (purpose != SetupPurpose::kRestore) {
-      SetupResult result = finish_setup(tunnel, purpose);
-      result.reason = std::move(*reason);
-      return result;
-    }
-    // The move of a partner needs bandwidth too.
-    setup.needs_topology_change =
-        is_independent_of_bandwidth(reason->code) && !table_.has_partner(tunnel.id, *setup.demand);
-    record_outage_reason(tunnel, std::move(*reason));
-    setup.explain_at = kNever;
-    block_setup(tunnel, setup);
+    return handle_explanation(tunnel, setup, std::move(*reason));
   } else if (handle_search_failure(tunnel, setup)) {
     return finish_setup(tunnel, purpose);
   }
+  return std::nullopt;
+}
+
+std::optional<SetupResult> SetupEngine::handle_explanation(Tunnel& tunnel, Setup& setup, Reason reason) {
+  if (move_partner_back(setup)) {
+    set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
+    return std::nullopt;
+  }
+  if (setup.purpose != SetupPurpose::kRestore) {
+    SetupResult result = finish_setup(tunnel, setup.purpose);
+    result.reason = std::move(reason);
+    return result;
+  }
+  // The move of a partner needs bandwidth too.
+  setup.needs_topology_change =
+      is_independent_of_bandwidth(reason.code) && !table_.has_partner(tunnel.id, *setup.demand);
+  if (reason.code != tunnel.reason->code) {
+    explained_tunnels_.push_back(tunnel.id);
+  }
+  record_outage_reason(tunnel, std::move(reason));
+  setup.explain_at = kNever;
+  block_setup(tunnel, setup);
   return std::nullopt;
 }
 
@@ -442,11 +523,13 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   if (setup.purpose == SetupPurpose::kMove && setup.cause != ChangeCause::kConstraintViolation) {
     return true;
   }
-  setup.consecutive_failure_count = 0;
-  setup.partner_move_count = 0;
   if (setup.purpose == SetupPurpose::kMove || now >= std::min(setup.deadline, setup.explain_at) ||
       (setup.purpose == SetupPurpose::kRequest && selector_.can_never_fit(tunnel, setup))) {
-    setup.cursor = {SearchStage::kExplanation};
+    const Consequence consequence =
+        setup.purpose == SetupPurpose::kRequest ? Consequence::kRefusal : Consequence::kOutage;
+    if (setup.purpose == SetupPurpose::kRestore || !await_owners(tunnel, setup, consequence)) {
+      setup.cursor = {SearchStage::kExplanation};
+    }
     return false;
   }
   if (setup.purpose == SetupPurpose::kRestore) {
@@ -456,11 +539,72 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   return false;
 }
 
+bool SetupEngine::await_owners(Tunnel& tunnel, Setup& setup, Consequence consequence) {
+  const TimePoint now = context_.now.monotonic;
+  const bool is_refusal = consequence == Consequence::kRefusal;
+  if (is_refusal && !setup.refusing_edges.empty() &&
+      setup.refusal_confirmation_count++ < kMaxRefusalConfirmations) {
+    setup.confirmation_start = now;
+    setup.unconfirmed_edges = std::exchange(setup.refusing_edges, {});
+  } else {
+    // The restore of a backup's tunnel, which allows drained links, is saved instead of refused.
+    if (!begin_confirmation(setup) && (!is_refusal || setup.allows_drained)) {
+      return false;
+    }
+    setup.unconfirmed_edges = selector_.list_unconfirmed_edges(tunnel, setup, consequence);
+  }
+  return request_reports(tunnel, setup);
+}
+
+bool SetupEngine::begin_confirmation(Setup& setup) const {
+  if (setup.confirmation_start == kNever) {
+    setup.confirmation_start = std::max(
+        setup.started, context_.now.monotonic - (setup.displacement ? Duration{} : kQuerySharingTime));
+  }
+  return context_.now.monotonic < setup.confirmation_start + kConfirmationTimeout;
+}
+
+bool SetupEngine::request_reports(Tunnel& tunnel, Setup& setup) {
+  const TimePoint now = context_.now.monotonic;
+  if (setup.unconfirmed_edges.empty()) {
+    return false;
+  }
+  for (const EdgeIndex edge : setup.unconfirmed_edges) {
+    network_.get_ledger_queries().request_report(edge, setup.confirmation_start);
+  }
+  setup.last_query_time = now;
+  set_phase(tunnel, setup, SetupPhase::kAwaitingOwners, now + LedgerQueries::kMinQueryInterval);
+  return true;
+}
+
+bool SetupEngine::is_awaiting_reports(const Setup& setup) const {
+  return std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
+    return network_.get_ledger_queries().is_awaiting_report(edge, setup.last_query_time);
+  });
+}
+
+// The timers of any further setups wake those.
+void SetupEngine::wake_answered_setups() {
+  ledger_reply_count_ = network_.get_ledger_reply_count();
+  const std::vector<SetupKey> keys(
+      awaiting_.begin(), std::ranges::next(awaiting_.begin(), kMaxWakeCountPerStep, awaiting_.end()));
+  context_.budget.charge(keys.size());
+  for (const SetupKey& key : keys) {
+    Tunnel& tunnel = *table_.find(key.tunnel);
+    if (Setup& setup = *get_slot(tunnel, key.purpose); !is_awaiting_reports(setup)) {
+      set_phase(tunnel, setup, SetupPhase::kQueued);
+    }
+  }
+}
+
 void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
   const TimePoint now = context_.now.monotonic;
   remove_unblocked_request(setup);
   setup.was_blocked = true;
   setup.postponed_since = kNever;
+  setup.confirmation_start = kNever;
+  setup.consecutive_failure_count = 0;
+  setup.partner_move_count = 0;
   if (std::exchange(setup.is_planned, false)) {
     setup.suggested_route = tunnel.last_path.route;
     setup.follows_link_failure = true;
@@ -483,6 +627,9 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
 
 void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
   release_lsp(tunnel, setup);
+  if (setup.purpose == SetupPurpose::kRequest && setup.deadline <= context_.now.monotonic) {
+    setup.confirmation_start = kNever;
+  }
   const std::uint32_t failure_count = ++setup.consecutive_failure_count;
   Duration backoff{};
   if (!settings_.restoration.feedback) {
@@ -505,6 +652,9 @@ void SetupEngine::handle_timer(Tunnel& tunnel, Setup& setup) {
     ++timeout_count_;
     setup.has_timed_out = true;
     retry_setup(tunnel, setup);
+  } else if (setup.phase == SetupPhase::kAwaitingOwners && is_awaiting_reports(setup)) {
+    set_phase(tunnel, setup, SetupPhase::kAwaitingOwners,
+              context_.now.monotonic + LedgerQueries::kMinQueryInterval);
   } else {
     set_phase(tunnel, setup, SetupPhase::kQueued);
   }

@@ -19,6 +19,7 @@ struct SetupResult {
   SetupTrace trace;
   std::vector<TunnelName> victims;
   std::optional<Reason> reason;  // Why a request, or a tunnel that breaks a constraint, has no path.
+  bool has_displaced_partner = false;
   // Whether a request that started in the same slice is about to end too.
   bool has_pending_siblings = false;
 };
@@ -35,7 +36,7 @@ class SetupEngine {
   void cancel_setup(Tunnel& tunnel, SetupPurpose purpose);
 
   // For a request that has started without `preempt_from`.
-  void allow_preemption(Tunnel& tunnel);
+  void allow_preemption(Tunnel& tunnel, TimePoint preempt_from);
 
   // These concern the LSP of a setup: `role` is kReroute or kChange.
   [[nodiscard]] std::optional<SetupResult> handle_resv(Tunnel& tunnel, LspRole role, ResvMessage resv);
@@ -61,6 +62,11 @@ class SetupEngine {
   void handle_links_lost() { has_lost_links_ = true; }
   // The LSPs of `tunnel` have changed, and may no longer block the tunnels that are diverse from it.
   void wake_partners(Tunnel& tunnel);
+
+  // Returns the down tunnels whose reason has got another code since the last call.
+  [[nodiscard]] std::vector<TunnelId> take_explained_tunnels() {
+    return std::exchange(explained_tunnels_, {});
+  }
 
   // Whether a step is due: a timer, waking a group of blocked setups, or one bounded search.
   [[nodiscard]] bool has_due_step();
@@ -110,8 +116,26 @@ class SetupEngine {
   [[nodiscard]] SetupKey select_next_setup();
   // Returns whether it has blocked `setup` in favor of the last paths of other tunnels.
   [[nodiscard]] bool postpone_search(Tunnel& tunnel, Setup& setup);
+  // Returns whether `setup` must first wait for the owners of the links that are in its way.
+  [[nodiscard]] bool await_owners(Tunnel& tunnel, Setup& setup, Consequence consequence);
+  // Returns false once the owners have had their time to reply.
+  [[nodiscard]] bool begin_confirmation(Setup& setup) const;
+  // Asks for the reports on setup.unconfirmed_edges. Returns whether there are any.
+  bool request_reports(Tunnel& tunnel, Setup& setup);
+  void displace_partner(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
+  // Returns the partner that is still on the route to which `setup` has displaced it, or nullptr.
+  [[nodiscard]] Tunnel* find_displaced_partner(const Setup& setup);
+  // For a request that fails. Returns whether the move has started.
+  bool move_partner_back(Setup& setup);
+  void start_partner_move(Tunnel& partner, Route route);
+  [[nodiscard]] bool is_awaiting_reports(const Setup& setup) const;
+  void wake_answered_setups();
+  [[nodiscard]] bool has_new_replies() const {
+    return !awaiting_.empty() && ledger_reply_count_ != network_.get_ledger_reply_count();
+  }
   [[nodiscard]] Duration get_attempt_timeout(const Setup& setup, const SelectedPath& path);
   [[nodiscard]] std::optional<SetupResult> run_search_step(Tunnel& tunnel, SetupPurpose purpose);
+  [[nodiscard]] std::optional<SetupResult> handle_explanation(Tunnel& tunnel, Setup& setup, Reason reason);
   void send_path(Tunnel& tunnel, Setup& setup, SelectedPath path);
   void block_setup(Tunnel& tunnel, Setup& setup);
   void retry_setup(Tunnel& tunnel, Setup& setup);
@@ -137,6 +161,7 @@ class SetupEngine {
   absl::btree_set<SetupKey> queue_;        // In phase kQueued, except for:
   absl::btree_set<SetupKey> retry_queue_;  // The queued restorations that were blocked before.
   absl::btree_set<SetupKey> blocked_;      // In phase kBlocked.
+  absl::btree_set<SetupKey> awaiting_;     // In phase kAwaitingOwners.
   absl::btree_set<std::pair<TimePoint, SetupKey>> timers_;
   absl::btree_multiset<TimePoint> unblocked_requests_;  // The start times of those that were never blocked.
   bool is_bandwidth_improved_ = false;
@@ -149,6 +174,8 @@ class SetupEngine {
   TimePoint next_wake_time_;
   std::optional<WakeRound> wake_round_;
   std::vector<Mbps> reachability_;  // By node: positive if it is reachable. Computed once in a wake round.
+  std::vector<TunnelId> explained_tunnels_;
+  std::uint64_t ledger_reply_count_ = 0;  // As of the last visit of `awaiting_`.
   std::uint64_t last_lsp_id_;
   std::uint64_t attempt_count_ = 0;
   std::uint64_t timeout_count_ = 0;

@@ -63,15 +63,18 @@ struct SetupGoal {
 enum class SetupPhase : std::uint8_t {
   kQueued,           // Waits for its next search step.
   kSignaling,        // Waits for a Resv, a PathErr or its timeout.
-  kAwaitingPartner,  // Its LSP is reserved, and becomes diverse once the partner has moved.
+  kAwaitingPartner,  // Its LSP becomes diverse, or its path gets room, once the partner has moved.
   kAwaitingMove,  // A request lets the running move of its tunnel finish, and then starts from the new path.
-  kBackingOff,    // Waits for its timer.
-  kBlocked,       // Found no path, and waits for the TED to improve.
+  kAwaitingOwners,  // Waits for the reports on its `unconfirmed_edges`.
+  kBackingOff,      // Waits for its timer.
+  kBlocked,         // Found no path, and waits for the TED to improve.
 };
 
 enum class SearchStage : std::uint8_t {
   kSuggestion,
   kUnreserved,
+  kUndrainedPartnerMove,  // If the search has found only a drained path. Then kUnreserved again, with
+                          // index 1.
   kPartnerMove,
   kPreemption,
   kPreemptionWithPartnerMove,
@@ -89,6 +92,14 @@ struct SearchCursor {
 struct PartnerMove {
   TunnelId partner{};
   Route route;
+  bool goes_first = false;  // The path needs bandwidth that `partner` releases.
+};
+
+// A partner has moved out of the way of a setup that had no LSP yet.
+struct Displacement {
+  PartnerMove move;
+  Route old_route;  // Empty once the partner has been sent back.
+  TimePoint time;
 };
 
 // The attempts to signal one new LSP.
@@ -106,6 +117,14 @@ struct Setup : SetupGoal {
   bool needs_topology_change = false;  // No free bandwidth would give it a path.
   TimePoint postponed_since = kNever;  // Since then its next search has waited for returning links.
   TimePoint explain_at = kNever;       // When to compute the reason for which the tunnel stays down.
+
+  std::optional<Displacement> displacement;
+
+  // Before a preemption or a refusal. Only the replies to queries from `confirmation_start` on count.
+  TimePoint confirmation_start = kNever;
+  TimePoint last_query_time;
+  std::vector<EdgeIndex> unconfirmed_edges;
+  std::uint32_t refusal_confirmation_count = 0;
 
   // The current attempt.
   std::optional<Lsp> lsp;
@@ -204,6 +223,7 @@ struct PartnerRisks {
 struct Tunnel {
   TunnelId id{};
   std::string name;
+  TimePoint creation_time;
   std::shared_ptr<const Demand> saved;  // Null until the first request is committed.
   std::uint64_t revision = 0;
 
@@ -234,6 +254,7 @@ struct Tunnel {
   [[nodiscard]] bool can_move() const {
     return active && active->lost_edge == kNoEdge && !active->is_lost && !reroute;
   }
+  [[nodiscard]] bool is_moving() const { return reroute && reroute->purpose == SetupPurpose::kMove; }
   // Whether it can move, and no other LSP is on its way.
   [[nodiscard]] bool is_idle() const { return can_move() && !uncommitted && !(change && change->lsp); }
   // Whether a change to `demand` first tries the present path.

@@ -70,6 +70,7 @@ Tunnel& TunnelTable::find_or_insert(const std::string& name) {
   if (is_new) {
     entry->second.id = id;
     entry->second.name = name;
+    entry->second.creation_time = context_.now.monotonic;
     tunnels_by_name_.emplace(entry->second.name, &entry->second);
   }
   return entry->second;

@@ -1,0 +1,125 @@
+#include "core/feedback/ledger_queries.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/wire/plans.pb.h"
+
+namespace pomona {
+namespace {
+
+// A query or its reply is lost if a link of its route fails. A late reply still counts.
+constexpr Duration kQueryResendInterval = std::chrono::milliseconds(300);
+constexpr Duration kQueryStateLifetime = std::chrono::seconds(10);
+
+}  // namespace
+
+LedgerQueries::EdgeKey LedgerQueries::make_key(EdgeIndex edge) const {
+  return {graph_.get_node(graph_.get_edge(edge).from).id, graph_.get_details(edge).link};
+}
+
+void LedgerQueries::request_report(EdgeIndex edge, TimePoint since) {
+  const TimePoint now = context_.now.monotonic;
+  if (next_sweep_time_ <= now) {
+    next_sweep_time_ = now + kQueryStateLifetime;
+    std::erase_if(edges_,
+                  [now](const auto& entry) { return entry.second.query_time + kQueryStateLifetime < now; });
+  }
+  const EdgeKey key = make_key(edge);
+  EdgeState& state = edges_[key];
+  const Duration interval = state.unanswered_since == kNever ? kMinQueryInterval : kQueryResendInterval;
+  if (state.query_time < since || state.query_time + interval <= now) {
+    state.query_time = now;
+    state.unanswered_since = std::min(state.unanswered_since, now);
+    queued_links_[key.first].push_back(key.second);
+  }
+}
+
+void LedgerQueries::send_queries() {
+  for (const auto& [owner, links] : std::exchange(queued_links_, {})) {
+    wire::PlanPayload payload;
+    wire::LedgerQuery& query = *payload.mutable_ledger_query();
+    query.set_sender(to_integer(own_id_));
+    query.set_time_us(static_cast<std::uint64_t>(context_.now.monotonic.time_since_epoch().count()));
+    for (const LinkId link : links) {
+      query.add_links(to_integer(link));
+    }
+    sender_(owner, payload);
+  }
+}
+
+bool LedgerQueries::is_awaiting_report(EdgeIndex edge, TimePoint request_time) const {
+  const auto entry = edges_.find(make_key(edge));
+  return entry != edges_.end() && entry->second.unanswered_since <= request_time &&
+         context_.now.monotonic < request_time + kQueryResendInterval;
+}
+
+const LedgerReport* LedgerQueries::find_report(EdgeIndex edge, TimePoint since) const {
+  const auto entry = edges_.find(make_key(edge));
+  return entry != edges_.end() && entry->second.report.query_time >= since ? &entry->second.report : nullptr;
+}
+
+std::uint64_t LedgerQueries::compute_topology_digest(EdgeIndex edge) const {
+  const Edge& fields = graph_.get_edge(edge);
+  std::vector<std::uint64_t> values{fields.is_usable ? 1U : 0U,
+                                    fields.is_drained ? 1U : 0U,
+                                    graph_.get_node(fields.from).is_drained ? 1U : 0U,
+                                    fields.delay_us,
+                                    static_cast<std::uint64_t>(graph_.get_details(edge).reservable_mbps),
+                                    graph_.get_srlgs(edge).size()};
+  for (const std::span<const GroupId> groups : {graph_.get_srlgs(edge), graph_.get_admin_groups(edge)}) {
+    std::ranges::transform(groups, std::back_inserter(values),
+                           [](GroupId group) { return to_integer(group); });
+  }
+  return XXH3_64bits(values.data(), std::span(values).size_bytes());
+}
+
+void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
+  wire::PlanPayload payload;
+  wire::LedgerReply& reply = *payload.mutable_ledger_reply();
+  reply.set_owner(to_integer(own_id_));
+  reply.set_query_time_us(query.time_us());
+  for (const EdgeIndex edge : graph_.get_node(graph_.find_node(own_id_)).out_edges) {
+    const LinkId id = graph_.get_details(edge).link;
+    const LinkLedger* ledger = ledger_.find_link(id);
+    if (ledger == nullptr ||
+        std::ranges::count(query.links() | std::views::take(kMaxLinkCount), to_integer(id)) == 0) {
+      continue;
+    }
+    wire::LedgerReply::Link& link = *reply.add_links();
+    link.set_link(to_integer(id));
+    for (const Mbps unreserved_mbps : ledger->get_unreserved()) {
+      link.add_unreserved_mbps(static_cast<std::uint32_t>(unreserved_mbps));
+    }
+    link.set_claimed_mbps(static_cast<std::uint32_t>(ledger->get_claimed_mbps()));
+    link.set_topology_digest(are_drains_known_ ? compute_topology_digest(edge) : kUnknownDrainsDigest);
+  }
+  sender_(RouterId{query.sender()}, payload);
+}
+
+std::vector<EdgeIndex> LedgerQueries::handle_reply(const wire::LedgerReply& reply) {
+  const RouterId owner{reply.owner()};
+  const TimePoint query_time{Duration(static_cast<Duration::rep>(reply.query_time_us()))};
+  std::vector<EdgeIndex> edges;
+  for (const wire::LedgerReply::Link& link : reply.links()) {
+    const auto entry = edges_.find({owner, LinkId{link.link()}});
+    const EdgeIndex edge = graph_.find_edge(graph_.find_node(owner), LinkId{link.link()});
+    if (entry == edges_.end() || edge == kNoEdge || link.unreserved_mbps_size() != kPriorityCount ||
+        query_time > entry->second.query_time || query_time <= entry->second.report.query_time) {
+      continue;
+    }
+    entry->second.unanswered_since = kNever;
+    LedgerReport& report = entry->second.report;
+    report = {.query_time = query_time,
+              .claimed_mbps = link.claimed_mbps(),
+              .topology_digest = link.topology_digest()};
+    std::ranges::transform(link.unreserved_mbps(), report.unreserved_mbps.begin(),
+                           [](Mbps unreserved_mbps) { return std::min(unreserved_mbps, kMaxMbps); });
+    edges.push_back(edge);
+  }
+  return edges;
+}
+
+}  // namespace pomona

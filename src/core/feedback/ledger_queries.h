@@ -1,0 +1,82 @@
+// Asks the owners of links what their ledgers hold now, and answers such queries. No elapsed time proves that
+// a database is current, so a refusal or a preemption first confirms the links that are in the way.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/database/graph.h"
+#include "core/ledger/ledger.h"
+
+namespace pomona {
+
+namespace wire {
+class LedgerQuery;
+class LedgerReply;
+class PlanPayload;
+}  // namespace wire
+
+inline constexpr std::uint64_t kUnknownDrainsDigest = 0;
+
+// What the owner of an edge has replied.
+struct LedgerReport {
+  TimePoint query_time = TimePoint::min();  // The report is newer than this.
+  std::array<Mbps, kPriorityCount> unreserved_mbps{};
+  Mbps claimed_mbps = 0;  // The most that the end of all preemptions in progress could make available.
+  std::uint64_t topology_digest = 0;
+};
+
+class LedgerQueries {
+ public:
+  using Sender = std::function<void(RouterId, const wire::PlanPayload&)>;
+
+  // An answered query is not repeated sooner.
+  static constexpr Duration kMinQueryInterval = std::chrono::milliseconds(50);
+
+  LedgerQueries(const Context& context, RouterId own_id, const Graph& graph, const Ledger& ledger)
+      : context_(context), own_id_(own_id), graph_(graph), ledger_(ledger) {}
+
+  void set_sender(Sender sender) { sender_ = std::move(sender); }
+  // While its drains are unknown, this router confirms no other router's view of its links.
+  void set_drains_known(bool are_known) { are_drains_known_ = are_known; }
+
+  // Queues a query for `edge`, unless a recent one has left at `since` or later.
+  void request_report(EdgeIndex edge, TimePoint since);
+  // Sends one message to each owner with queued queries.
+  void send_queries();
+  // Whether a report that was requested at `request_time` has neither arrived nor is overdue.
+  [[nodiscard]] bool is_awaiting_report(EdgeIndex edge, TimePoint request_time) const;
+  // Returns nullptr unless a query that left at `since` or later has been answered.
+  [[nodiscard]] const LedgerReport* find_report(EdgeIndex edge, TimePoint since) const;
+  // Of everything but the bandwidth that a search reads about `edge` and its owner.
+  [[nodiscard]] std::uint64_t compute_topology_digest(EdgeIndex edge) const;
+
+  void handle_query(const wire::LedgerQuery& query);
+  // Returns the edges that have a new report.
+  [[nodiscard]] std::vector<EdgeIndex> handle_reply(const wire::LedgerReply& reply);
+
+ private:
+  using EdgeKey = std::pair<RouterId, LinkId>;
+
+  struct EdgeState {
+    TimePoint query_time = TimePoint::min();
+    TimePoint unanswered_since = kNever;  // The first query after the last reply.
+    LedgerReport report;
+  };
+
+  [[nodiscard]] EdgeKey make_key(EdgeIndex edge) const;
+
+  const Context& context_;
+  const RouterId own_id_;
+  const Graph& graph_;
+  const Ledger& ledger_;
+  Sender sender_;
+  bool are_drains_known_ = true;
+  std::map<EdgeKey, EdgeState> edges_;
+  std::map<RouterId, std::vector<LinkId>> queued_links_;
+  TimePoint next_sweep_time_;
+};
+
+}  // namespace pomona

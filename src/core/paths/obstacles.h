@@ -1,0 +1,16 @@
+// The edges on which the failure of a search depends.
+#pragma once
+
+#include <vector>
+
+#include "core/paths/bandwidth_view.h"
+#include "core/paths/path_query.h"
+
+namespace pomona {
+
+// Returns the rejected edges, usable or not, that separate the source of `query` from its destination: no
+// change to other edges gives it a path. If bounds, explicit hops or a partner's path also stand in the way,
+// no such cut need exist, and it adds a limited number of rejected edges, those of the shortest detours.
+std::vector<EdgeIndex> list_obstacles(const BandwidthView& view, const PathQuery& query);
+
+}  // namespace pomona

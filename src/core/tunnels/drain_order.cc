@@ -1,0 +1,103 @@
+#include "core/tunnels/drain_order.h"
+
+#include <algorithm>
+
+#include "core/paths/best_values.h"
+
+namespace pomona {
+namespace {
+
+// For a few attempts, beyond the time that the drain's record and a Path need to cross the network.
+constexpr Duration kMinDrainPriorityInterval = std::chrono::milliseconds(200);
+// `pomona drain --wait` gives up after 3 s in which no tunnel has left.
+constexpr Duration kMaxDrainDelay = std::chrono::milliseconds(2400);
+constexpr Duration kDrainReportCheckInterval = std::chrono::milliseconds(10);
+// Routers that start together all count as drained for a moment. Then the records must do.
+constexpr std::size_t kMaxQueriedDrainedEdges = 256;
+
+}  // namespace
+
+void DrainOrder::handle_new_drain() {
+  drain_time_ = next_check_time_ = context_.now.monotonic;
+  query_time_ = kNever;
+}
+
+TimePoint DrainOrder::get_start_time(Priority priority) {
+  const TimePoint now = context_.now.monotonic;
+  if (priority == 0) {
+    return now;
+  }
+  if (next_check_time_ <= now) {
+    const std::vector<EdgeIndex> edges = list_drained_edges();
+    LedgerQueries& queries = network_.get_ledger_queries();
+    if (query_time_ == kNever && edges.size() <= kMaxQueriedDrainedEdges) {
+      std::ranges::for_each(edges, [&](EdgeIndex edge) { queries.request_report(edge, drain_time_); });
+    }
+    query_time_ = std::min(query_time_, now);
+    if (std::ranges::any_of(edges,
+                            [&](EdgeIndex edge) { return queries.is_awaiting_report(edge, query_time_); })) {
+      next_check_time_ = now + kDrainReportCheckInterval;
+    } else {
+      next_check_time_ = kNever;
+      compute_start_times(edges);
+    }
+  }
+  return next_check_time_ == kNever ? start_times_[priority] : next_check_time_;
+}
+
+std::vector<EdgeIndex> DrainOrder::list_drained_edges() const {
+  const Graph& graph = network_.get_graph();
+  std::vector<EdgeIndex> edges;
+  for (const Node& node : graph.get_nodes()) {
+    std::ranges::copy_if(node.out_edges, std::back_inserter(edges), [&](EdgeIndex edge) {
+      return graph.get_edge(edge).is_usable && (node.is_drained || graph.get_edge(edge).is_drained);
+    });
+  }
+  network_.get_budget().charge(graph.get_nodes().size() * kNodeVisitUnits);
+  return edges;
+}
+
+// The one-way delay from the router that is farthest from here to the one that is farthest from there.
+Duration DrainOrder::estimate_diameter() const {
+  const Graph& graph = network_.get_graph();
+  NodeIndex farthest = network_.get_own_node();
+  Duration delay{};
+  for (int sweep = 0; sweep < 2; ++sweep) {
+    auto delays_us = compute_best_values(graph, farthest, 0, [&](std::int64_t delay_us, EdgeIndex edge) {
+      return graph.get_edge(edge).is_usable ? delay_us + graph.get_edge(edge).delay_us : kNotReached;
+    });
+    std::ranges::replace(delays_us, kNotReached, -1);
+    farthest = static_cast<NodeIndex>(std::ranges::max_element(delays_us) - delays_us.begin());
+    delay = Duration(delays_us[farthest]);
+    network_.get_budget().charge(delays_us.size() * kNodeVisitUnits);
+  }
+  return delay;
+}
+
+void DrainOrder::compute_start_times(std::span<const EdgeIndex> drained_edges) {
+  // A record may lack a new tunnel. A report may lack one that has left one drained link for another.
+  std::array<bool, kLowestPriority> is_reserved{};
+  for (const EdgeIndex edge : drained_edges) {
+    const EdgeDetails& details = network_.get_graph().get_details(edge);
+    const auto add_priorities = [&](const auto& unreserved_mbps) {
+      Mbps previous_mbps = details.reservable_mbps;
+      for (Priority priority = 0; priority < kLowestPriority; ++priority) {
+        is_reserved[priority] |=
+            unreserved_mbps[priority] < std::exchange(previous_mbps, unreserved_mbps[priority]);
+      }
+    };
+    add_priorities(details.unreserved_mbps);
+    if (const LedgerReport* report = network_.get_ledger_queries().find_report(edge, drain_time_)) {
+      add_priorities(report->unreserved_mbps);
+    }
+  }
+  const Duration interval =
+      std::min(kMinDrainPriorityInterval + 2 * estimate_diameter(),
+               kMaxDrainDelay / std::max<Duration::rep>(std::ranges::count(is_reserved, true), 1));
+  start_times_.front() = drain_time_;
+  for (Priority priority = 0; priority < kLowestPriority; ++priority) {
+    start_times_[priority + 1] = start_times_[priority] + (is_reserved[priority] ? interval : Duration{});
+  }
+}
+
+}  // namespace pomona

@@ -1,0 +1,32 @@
+// When each priority may start to leave a drain. Head-ends share no order of their moves, so each priority
+// that has reservations on a drained element gets an interval before the lower ones.
+#pragma once
+
+#include <array>
+
+#include "core/feedback/te_database.h"
+
+namespace pomona {
+
+class DrainOrder {
+ public:
+  DrainOrder(const Context& context, TeDatabase& network) : context_(context), network_(network) {}
+
+  void handle_new_drain();
+  // While the owners of the drained links are being asked, returns the time at which to call again.
+  [[nodiscard]] TimePoint get_start_time(Priority priority);
+
+ private:
+  [[nodiscard]] std::vector<EdgeIndex> list_drained_edges() const;
+  [[nodiscard]] Duration estimate_diameter() const;
+  void compute_start_times(std::span<const EdgeIndex> drained_edges);
+
+  const Context& context_;
+  TeDatabase& network_;
+  TimePoint drain_time_;
+  TimePoint query_time_ = kNever;
+  TimePoint next_check_time_ = kNever;  // kNever once `start_times_` are valid.
+  std::array<TimePoint, kPriorityCount> start_times_{};
+};
+
+}  // namespace pomona

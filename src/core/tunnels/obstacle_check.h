@@ -1,0 +1,23 @@
+// Compares the obstacles of a failed search with what the owners of those links have reported.
+#pragma once
+
+#include "core/feedback/te_database.h"
+
+namespace pomona {
+
+// What a setup is about to do because a search has failed.
+enum class Consequence : std::uint8_t {
+  kOutage,   // It preempts, or takes its own tunnel down. Only free bandwidth could avoid that.
+  kRefusal,  // Whatever could give the request a path counts.
+};
+
+// Returns the edges whose owners have not confirmed, in reply to a query from `since` on, that `query` has no
+// path.
+std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& network, const PathQuery& query,
+                                                  Consequence consequence, TimePoint since);
+
+// Returns the edges of `path` whose owners have not confirmed the free bandwidth that the TED shows.
+std::vector<EdgeIndex> list_unconfirmed_room(TeDatabase& network, std::span<const EdgeIndex> path,
+                                             TimePoint since);
+
+}  // namespace pomona

@@ -1,0 +1,136 @@
+// A refusal or a preemption rests on what the owners of the links hold, however stale the database is.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+
+// The parameter shifts the trigger against the pacing interval of bandwidth records.
+class StaleDatabase : public Scenario, public testing::WithParamInterface<Duration> {
+ protected:
+  void wait_for_phase() {
+    wait_for_convergence();
+    run_for(GetParam());
+  }
+
+  // "a/gold" is on "ad". The paths over b and c are full, and that over b is then freed.
+  void free_one_of_two_detours() {
+    std::vector<ScenarioLink> links = make_diamond();
+    links.insert(links.end(), {{"ad"}, {.name = "ax", .srlgs = {"risky"}}});
+    start_network(links);
+    add_tunnel(
+        "a/gold",
+        {.tail_end = "d", .bandwidth_mbps = 600, .priority = 1, .constraints = {.exclude_srlgs = {"risky"}}});
+    add_tunnel("b/old", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 0});
+    add_tunnel("c/victim", {.tail_end = "d", .bandwidth_mbps = 1000, .constraints = {.max_hops = 1}});
+    wait_for_phase();
+    ASSERT_EQ(get_outcome(delete_tunnel("b/old")), "ok");
+  }
+};
+
+TEST_P(StaleDatabase, RestorationTakesFreedBandwidthInsteadOfPreempting) {
+  free_one_of_two_detours();
+
+  cut_link("ad");
+  run_for(300ms);
+
+  EXPECT_THAT(get_path("a/gold"), ElementsAre("ab", "bd"));
+  EXPECT_EQ(get_down_count("c/victim"), 0);
+}
+
+TEST_P(StaleDatabase, TunnelThatBreaksAConstraintTakesFreedBandwidthInsteadOfGoingDown) {
+  free_one_of_two_detours();
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {"risky"}; })), "ok");
+  run_for(2s);
+
+  EXPECT_EQ(get_down_count("a/gold"), 0);
+  ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+TEST_P(StaleDatabase, ClaimOfAnotherRequestRefusesNoneThatFitsBesideIt) {
+  start_network({{"ab"}, {"bc"}, {.name = "vw", .delay = 150ms}, {.name = "wb", .delay = 150ms}});
+  add_tunnel("v/victim", {.tail_end = "c", .bandwidth_mbps = 1000});
+  wait_for_phase();
+  const TunnelSpec spec{.tail_end = "c", .bandwidth_mbps = 300, .priority = 0};
+
+  const PendingReply first = submit_put("a/first", spec);
+  run_for(50ms);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/second", spec)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(first)), "ok");
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, StaleDatabase, testing::Values(0ms, 250ms, 500ms, 750ms));
+
+using LateRecords = Scenario;
+
+TEST_F(LateRecords, OfARaisedCapacityRefuseNothing) {
+  start_network({{.name = "ab", .capacity_mbps = 5000, .delay = 40ms}, {"bc"}});
+
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.reservable_mbps = 100; })),
+            "ok");
+  run_for(5s);
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.reservable_mbps = 1000; })),
+            "ok");
+
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 400});
+}
+
+TEST_F(LateRecords, OfALoweredDelayRefuseNothing) {
+  start_network({{.name = "ab", .delay = 40ms}, {"bc"}});
+
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.delay = 20ms; })), "ok");
+  run_for(5s);
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.delay = 1ms; })), "ok");
+
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 1, .constraints = {.max_delay = 50ms}});
+}
+
+// The flooding tree lacks one link of the ring, whose ends get each other's records after 1.6 s.
+TEST_F(LateRecords, OfFreedBandwidthRefuseNothing) {
+  const std::string ring = "abcdefghija";
+  const std::string leaves = "klmnopqrst";
+  std::vector<ScenarioLink> links;
+  for (std::size_t index = 0; index < leaves.size(); ++index) {
+    links.push_back({.name = ring.substr(index, 2), .delay = 180ms});
+    links.push_back({.name = {ring[index], leaves[index]}});
+  }
+  start_network(links);
+
+  for (std::size_t round = 0; round < 4 * leaves.size(); ++round) {
+    const std::size_t index = round / 4;
+    const std::string old_tunnel = ring.substr(index, 1) + "/old";
+    const std::string new_tunnel = ring.substr(index + 1, 1) + "/new";
+    const TunnelSpec spec{.tail_end = leaves.substr(index, 1), .bandwidth_mbps = 600};
+    add_tunnel(old_tunnel, spec);
+    run_for(4s + 250ms * (round % 4));
+    ASSERT_EQ(get_outcome(delete_tunnel(old_tunnel)), "ok");
+
+    add_tunnel(new_tunnel, spec);
+
+    ASSERT_EQ(get_outcome(delete_tunnel(new_tunnel)), "ok");
+    run_for(1s);
+  }
+}
+
+TEST_F(LateRecords, TransitRouterWithoutItsLogIsNotReportedAsDrained) {
+  start_network({{"at"}, {"tz"}, {"zb"}, {"zc"}, {"zd"}, {"ze"}, {"zf"}, {"zg"}, {"zh"}, {"zi"}, {"zj"}});
+  const std::vector<ReplicaView> replicas = get_status("t").replicas;
+  for (const ReplicaView& replica : replicas) {
+    apply_action(KillRouterAction{replica.name});
+  }
+  restart_router("t", DiskChoice::kEmpty);
+  run_for(10s);
+  ASSERT_TRUE(get_status("a").is_ready);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 1})), "not_ready");
+
+  for (const ReplicaView& replica : replicas) {
+    apply_action(StartRouterAction{replica.name});
+  }
+}
+
+}  // namespace
+}  // namespace pomona
