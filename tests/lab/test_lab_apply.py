@@ -46,6 +46,12 @@ def test_apply_replaces_the_replicas_on_removed_routers(create_lab):
     assert lab.fetch("r0", "tunnels/t")["bandwidth_mbps"] == 100
 
 
+def test_apply_gives_a_new_router_no_dead_replica(ring):
+    ring.run("lab", "kill", "r1")
+    apply_topology(ring, make_topology([*make_ring()["links"], make_link("r0", "r4")]))
+    assert {replica["name"] for replica in ring.fetch("r4", "status")["replicas"]} == {"r0", "r2", "r3"}
+
+
 def test_new_link_in_a_cut_srlg_is_cut(create_lab):
     links = make_ring()["links"]
     links[0]["srlgs"] = ["duct"]

@@ -66,11 +66,12 @@ def test_passed_gate_lets_a_dead_machine_be_replaced_without_consent(network):
 def test_reinstated_router_keeps_its_generation_and_its_edits(network, host, port_offset):
     network.deploy(WITH_SPUR)
     edit_log_level(network, "r5")
-    network.generate(make_ring(5))
+    network.generate(make_ring(5), "--set", "limits.max_tunnels=7")
     hosts = [(f"r{index}", index + 1, "") for index in range(5)] + [(host, 6, "r5")]
     generate_with_hosts(network, WITH_SPUR, hosts, "--base-port", network.base_port + port_offset)
     config = read_only_config(network, "r5")
     assert (config.get("generation", 0), config["log_level"]) == (0, "debug")
+    assert config["limits"]["max_tunnels"] == 7
 
 
 def test_refused_run_with_a_returning_router_changes_no_file(network):
@@ -117,7 +118,7 @@ def test_renamed_hosts_keep_their_certificates(network):
     for index in range(4):
         for suffix in ("crt", "key"):
             installed = network.directory / f"hosts/h{index}/secrets/api-h{index}.{suffix}"
-            assert installed.read_text() == (secrets / f"api-r{index}.{suffix}").read_text()
+            assert installed.read_text() == (secrets / f"api-r{index}.{suffix}.renamed").read_text()
 
 
 def test_renamed_host_stays_trusted_before_the_rollout(network):
@@ -183,3 +184,41 @@ def test_repeat_of_a_run_that_wrote_only_the_plan_replaces_no_second_replica(net
     network.generate(make_sites(4, 3))
     network.roll_out()
     network.wait_for_redundancy()
+
+
+def test_pruned_certificate_of_a_renamed_host_gets_no_request(network):
+    network.deploy(make_ring())
+    hosts = [(f"h{index}", index + 1, "") for index in range(4)]
+    generate_with_hosts(network, make_ring(), hosts)
+    trusted_file = network.directory / "secrets/trusted.pem"
+    trusted_text = trusted_file.read_text()
+    request_count = network.fetch("r0", "status")["counters"]["api_requests"]
+    (network.directory / "secrets/api-h0.crt").unlink()
+    generate_with_hosts(network, make_ring(), hosts, "--prune-certificates")
+    generate_with_hosts(network, make_ring(5), hosts)
+    trusted_file.write_text(trusted_text)
+    assert network.fetch("r0", "status")["counters"]["api_requests"] == request_count + 1
+
+
+def test_completed_replacements_of_replicas_need_no_later_consent(network):
+    network.deploy(make_ring(8))
+    for old_replica, new_replica in [("r1", "r6"), ("r2", "r7")]:
+        network.run("router", "replace-replica", "r0", old_replica, new_replica, "--config",
+                    network.get_config_path("r0"))
+    network.stop_routers("r0")
+    network.generate(make_ring(8), addresses={"r0": "127.0.0.100"})
+
+
+def test_moved_router_gets_the_certificate_of_its_new_host(network):
+    network.generate(make_ring())
+    path = network.get_generated_path("r0")
+    path.write_text(path.read_text().replace("api-r0", "company"))
+    assert "company.crt" in network.generate(make_ring(), moved_routers=["r0"]).stderr
+    assert read_only_config(network, "r0")["api"]["certificate_file"] == "secrets/api-new-r0.crt"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unstarted_router_needs_data_loss_consent.md")
+def test_correction_of_a_router_that_never_started_needs_no_consent(network):
+    network.deploy(make_ring())
+    network.generate(make_ring(8), addresses={"r4": "127.0.0.100"})
+    network.generate(make_ring(8))

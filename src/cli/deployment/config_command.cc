@@ -123,6 +123,7 @@ void write_deployment(const Topology& topology, const DeploymentPlan& previous, 
     require_value(prune_trusted_certificates(root / "secrets", plan), ExitStatus::kFailed);
   }
   const Inventory inventory = require_value(make_inventory(topology, plan, root / "secrets"));
+  require_value(update_removed_configs(root, plan), ExitStatus::kFailed);
   plan.pending_changes = {};
   require_value(write_inventory(root / "inventory.json", inventory)
                     .and_then([&] { return write_host_directories(root, plan, configs); })
@@ -146,9 +147,12 @@ ExitStatus generate_configs(const Application& application, const ConfigOptions&
       config.data_directory = fs::path(plan.data_root) / router;
     }
   }
+  const std::vector<std::string> certificate_messages =
+      reset_moved_certificates(root, previous, plan, existing);
   const GeneratedConfigs configs =
       require_value(make_generated_configs(topology, plan, existing, plan.pending_changes.settings));
   write_deployment(topology, previous, plan, configs, options);
+  std::ranges::for_each(certificate_messages, print_error_line);
   for (const std::string& router : change.reused_names) {
     print_error_line(fmt::format(
         "{} has the name of a retired router. It is a new one, and needs an empty data directory", router));

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/common/router_query.h"
+#include "cli/network/router_reports.h"
 #include "formats/deployment/host_directories.h"
 #include "formats/deployment/lab_directory.h"
 #include "formats/deployment/plan_change.h"
@@ -236,6 +237,7 @@ ExitStatus replace_replica(Application& application, const ReplaceOptions& optio
     return replica->is_caught_up && status.is_ready;
   };
   const StatusView status = poll_status(application, options.router, is_caught_up);
+  record_rollout(application);
   print_replicas(
       application, status,
       fmt::format("{} replaces {} as a replica of {}{}", options.new_replica, options.old_replica,

@@ -80,8 +80,8 @@ DeploymentAudit audit_deployment(Application& application, const std::vector<std
       std::ranges::move(list_shared_domains(plan, router, list_replica_names(status)),
                         std::back_inserter(audit.shared_copies));
     }
-    if (requires_redundancy && audit.violations.empty() && has_unconfirmed_rollout(plan)) {
-      record_rollout(application, directory.value());
+    if (requires_redundancy) {
+      record_rollout(application);
     }
     return audit;
   }

@@ -19,7 +19,8 @@ RouterReports fetch_router_reports(const Application& application, const std::fi
   if (!inventory) {
     return {};
   }
-  const std::string certificates = require_value(read_known_certificates(root / "secrets"));
+  const std::string certificates =
+      require_value(read_known_certificates(root / "secrets", require_value(read_plan(root / "plan.json"))));
   const FileDescriptor ca_file(memfd_create("certificates", MFD_CLOEXEC));
   if (write(ca_file.get(), certificates.data(), certificates.size()) != std::ssize(certificates)) {
     throw CliError(ExitStatus::kFailed, "cannot buffer the certificates: " + format_system_error());
@@ -55,13 +56,17 @@ RouterReports fetch_router_reports(const Application& application, const std::fi
   return reports;
 }
 
-void record_rollout(const Application& application, const std::filesystem::path& root) {
-  const LabDirectory directory(root);
+void record_rollout(const Application& application) {
+  const auto root = application.find_deployment_directory();
+  if (!root || !has_unconfirmed_rollout(require_value(read_plan(*root / "plan.json")))) {
+    return;
+  }
+  const LabDirectory directory(*root / ".");
   try {
     const FileDescriptor lock = directory.lock_files();
     const DeploymentPlan plan = confirm_rollout(
         require_value(read_plan(directory.get_plan_file())),
-        [&](const RouterApis& apis) { return fetch_router_reports(application, root, apis); });
+        [&](const RouterApis& apis) { return fetch_router_reports(application, *root, apis); });
     require_value(write_plan(directory.get_plan_file(), plan), ExitStatus::kFailed);
   } catch (const std::runtime_error& error) {
     // The network has passed its check, whether or not this user may write to the directory.

@@ -10,8 +10,8 @@ namespace pomona {
 RouterReports fetch_router_reports(const Application& application, const std::filesystem::path& root,
                                    const RouterApis& apis);
 
-// Notes in the plan.json of `root` what is rolled out, which `config generate` cannot learn once a router is
-// dead.
-void record_rollout(const Application& application, const std::filesystem::path& root);
+// Notes in the plan.json beside the inventory what is rolled out, which `config generate` cannot learn once a
+// router is dead.
+void record_rollout(const Application& application);
 
 }  // namespace pomona

@@ -32,14 +32,41 @@ std::uint32_t get_api_port(const DeploymentPlan& plan, const RouterPlacement& pl
   return plan.base_port + kPortsPerRouter * placement.port_index;
 }
 
+// Returns the port indices on `host` at which the router of `placement` may still run.
+std::vector<std::uint32_t> list_former_port_indices(const DeploymentPlan& plan,
+                                                    const RouterPlacement& placement, const Host& host) {
+  std::vector<std::uint32_t> indices;
+  for (const ApiLocation& api : placement.former_apis) {
+    if (api.address == host.address && api.port >= plan.base_port) {
+      indices.push_back((api.port - plan.base_port) / kPortsPerRouter);
+    }
+  }
+  return indices;
+}
+
+// Has an entry of a host's name and a port index for each router that may run there.
+std::multiset<std::pair<std::string, std::uint32_t>> list_used_ports(const DeploymentPlan& plan) {
+  std::multiset<std::pair<std::string, std::uint32_t>> used_ports;
+  for (const auto& [router, placement] : plan.routers) {
+    used_ports.emplace(placement.host, placement.port_index);
+  }
+  for (const auto* placements : {&plan.routers, &plan.removed_routers}) {
+    for (const auto& [router, placement] : *placements) {
+      for (const Host& host : plan.hosts) {
+        for (const std::uint32_t index : list_former_port_indices(plan, placement, host)) {
+          used_ports.emplace(host.name, index);
+        }
+      }
+    }
+  }
+  return used_ports;
+}
+
 // Gives each router that is new on its host the lowest ports that `plan` does not use there. The ports of a
 // router that this update removes count as used, because it runs until the others have been reconfigured.
 std::map<std::string, RouterPlacement> place_routers(const DeploymentPlan& plan, const Topology& topology,
                                                      const std::vector<std::size_t>& host_indices) {
-  std::set<std::pair<std::string, std::uint32_t>> used_ports;
-  for (const auto& [router, placement] : plan.routers) {
-    used_ports.emplace(placement.host, placement.port_index);
-  }
+  const auto used_ports = list_used_ports(plan);
   std::vector<std::uint32_t> next_port_indices(plan.hosts.size());
   std::map<std::string, RouterPlacement> placements;
   for (std::size_t router = 0; router < topology.routers.size(); ++router) {
@@ -48,7 +75,14 @@ std::map<std::string, RouterPlacement> place_routers(const DeploymentPlan& plan,
     RouterPlacement& placement = placements[name] =
         plan.routers.contains(name) ? plan.routers.at(name) : RouterPlacement{.generation = plan.generation};
     placement.site = topology.routers[router].site;
-    if (std::exchange(placement.host, host) != host) {
+    if (std::exchange(placement.host, host) == host) {
+      continue;
+    }
+    // A move that is undone before its rollout must not restart the router.
+    if (const auto former = list_former_port_indices(plan, placement, plan.hosts[host_indices[router]]);
+        !former.empty() && used_ports.count({host, former.front()}) == 1) {
+      placement.port_index = former.front();
+    } else {
       do {
         placement.port_index = next_port_indices[host_indices[router]]++;
       } while (used_ports.contains({host, placement.port_index}));

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "formats/deployment/certificate.h"
 #include "formats/deployment/numbered_backup.h"
 #include "formats/deployment/secrets_directory.h"
 #include "formats/files/files.h"
@@ -88,6 +89,44 @@ std::map<std::string, std::string> list_config_renames(const std::filesystem::pa
     }
   }
   return renames;
+}
+
+std::vector<std::string> reset_moved_certificates(const std::filesystem::path& root,
+                                                  const DeploymentPlan& previous, const DeploymentPlan& plan,
+                                                  GeneratedConfigs& configs) {
+  std::vector<std::string> messages;
+  for (auto& [router, config] : configs) {
+    const std::string address = get_api_endpoint(plan, router).host;
+    std::filesystem::path& file = config.api.certificate_file;
+    if (file.empty() || file.is_absolute() || !previous.routers.contains(router) ||
+        get_api_endpoint(previous, router).host == address) {
+      continue;
+    }
+    const auto pem = read_file(get_generated_config_file(root, plan, router).parent_path() / file);
+    if (const auto error =
+            pem ? find_certificate_error(*pem, {plan.routers.at(router).host, address}) : pem.error()) {
+      messages.push_back(fmt::format("{} moves, and gets its host's certificate instead of {}: {}", router,
+                                     file.string(), *error));
+      file.clear();
+    }
+  }
+  return messages;
+}
+
+tl::expected<void, std::string> update_removed_configs(const std::filesystem::path& root,
+                                                       const DeploymentPlan& plan) {
+  tl::expected<void, std::string> result;
+  for (const auto& [router, placement] : plan.removed_routers) {
+    const std::filesystem::path file = get_generated_config_file(root, plan, router);
+    // An invalid file is reported if its router returns.
+    if (auto config = read_router_config(file, RelativePaths::kKeep);
+        result && config && !plan.pending_changes.settings.empty()) {
+      result = apply_overrides(*config, plan.pending_changes.settings).and_then([&] {
+        return write_router_config(*config, file);
+      });
+    }
+  }
+  return result;
 }
 
 tl::expected<void, std::string> apply_pending_renames(const std::filesystem::path& root,

@@ -22,6 +22,16 @@ std::map<std::string, std::string> list_config_renames(const std::filesystem::pa
                                                        const DeploymentPlan& previous,
                                                        const DeploymentPlan& plan);
 
+// Clears the edited certificate_file of each router that moves to a host where it has no such certificate.
+// Returns a message for each.
+std::vector<std::string> reset_moved_certificates(const std::filesystem::path& root,
+                                                  const DeploymentPlan& previous, const DeploymentPlan& plan,
+                                                  GeneratedConfigs& configs);
+
+// Applies the pending settings of `plan` to the files of its removed routers.
+tl::expected<void, std::string> update_removed_configs(const std::filesystem::path& root,
+                                                       const DeploymentPlan& plan);
+
 // Makes those of the pending renames of `plan` whose source still exists.
 tl::expected<void, std::string> apply_pending_renames(const std::filesystem::path& root,
                                                       const DeploymentPlan& plan);

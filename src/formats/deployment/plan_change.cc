@@ -31,10 +31,22 @@ DeploymentPlan remove_planned_states(DeploymentPlan plan) {
   return plan;
 }
 
+// Includes the removed routers that may still be replicas.
 RouterApis list_former_apis(const DeploymentPlan& plan) {
+  std::map<std::string, const RouterPlacement*> placements;
+  for (const auto& [owner, placement] : plan.routers) {
+    placements.emplace(owner, &placement);
+    for (const CopyAddresses& copies : placement.former_copies) {
+      for (const auto& [router, address] : copies) {
+        if (plan.removed_routers.contains(router)) {
+          placements.emplace(router, &plan.removed_routers.at(router));
+        }
+      }
+    }
+  }
   RouterApis apis;
-  for (const auto& [router, placement] : plan.routers) {
-    for (const ApiLocation& api : placement.former_apis) {
+  for (const auto& [router, placement] : placements) {
+    for (const ApiLocation& api : placement->former_apis) {
       apis.emplace(router, api);
     }
   }
@@ -318,7 +330,13 @@ bool has_unconfirmed_rollout(const DeploymentPlan& plan) {
 DeploymentPlan confirm_rollout(const DeploymentPlan& plan, const ReportFetcher& fetch_reports) {
   DeploymentPlan confirmed = add_planned_states(plan);
   apply_reports(confirmed, plan, fetch_reports(list_former_apis(confirmed)));
-  return remove_planned_states(std::move(confirmed));
+  confirmed = remove_planned_states(std::move(confirmed));
+  for (auto& [router, placement] : confirmed.routers) {
+    if (!placement.former_copies.empty()) {
+      placement.former_copies = plan.routers.at(router).former_copies;
+    }
+  }
+  return confirmed;
 }
 
 }  // namespace pomona

@@ -42,7 +42,7 @@ void add_planned_state(DeploymentPlan& plan, const std::string& owner);
 
 // Returns whether an earlier plan may still be in force.
 bool has_unconfirmed_rollout(const DeploymentPlan& plan);
-// Returns `plan` without the earlier states that the routers have left.
+// Returns `plan` without the earlier states of the routers that run it with all copies current.
 DeploymentPlan confirm_rollout(const DeploymentPlan& plan, const ReportFetcher& fetch_reports);
 
 }  // namespace pomona

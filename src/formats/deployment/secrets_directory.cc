@@ -177,6 +177,10 @@ tl::expected<std::map<std::string, std::string>, std::string> stage_renamed_cert
         const std::string target = get_file({}, host.name);
         const std::string staged = target + ".staged";
         renames.emplace(staged, target);
+        // Otherwise it would outlast a later rotation under its old name.
+        if (std::ranges::count(plan.hosts, name, &Host::name) == 0) {
+          renames.emplace(get_file({}, name), get_file({}, name) += ".renamed");
+        }
         status = status.and_then([&] { return read_file(get_file(directory, name)); })
                      .and_then([&](const std::string& pem) {
                        return write_file(directory / staged, pem, FileAccess::kOwnerOnly);
@@ -187,14 +191,17 @@ tl::expected<std::map<std::string, std::string>, std::string> stage_renamed_cert
   return status.map([&] { return renames; });
 }
 
-tl::expected<std::string, std::string> read_known_certificates(const fs::path& directory) {
+tl::expected<std::string, std::string> read_known_certificates(const fs::path& directory,
+                                                               const DeploymentPlan& plan) {
   std::error_code ignored;
   auto known_pem = exists(directory / kTrustedCertificatesFile, ignored)
                        ? read_file(directory / kTrustedCertificatesFile)
                        : std::string();
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
     const std::string pem = entry.path().extension() == ".crt" ? read_file(entry.path()).value_or("") : "";
-    if (known_pem && !pem.empty() && find_generated_host(pem)) {
+    if (known_pem && !pem.empty() && find_generated_host(pem) &&
+        std::ranges::all_of(
+            plan.hosts, [&](const Host& host) { return find_certificate_error(pem, host).has_value(); })) {
       *known_pem += '\n' + pem;
     }
   }

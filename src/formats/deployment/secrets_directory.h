@@ -21,8 +21,10 @@ tl::expected<void, std::string> check_secrets(const std::filesystem::path& direc
 tl::expected<std::map<std::string, std::string>, std::string> stage_renamed_certificates(
     const std::filesystem::path& directory, const DeploymentPlan& previous, const DeploymentPlan& plan);
 
-// Returns the PEM text of the trusted certificates, and of the generated ones of former hosts.
-tl::expected<std::string, std::string> read_known_certificates(const std::filesystem::path& directory);
+// Returns the PEM text of the trusted certificates, and of the generated ones for addresses that `plan`
+// lacks.
+tl::expected<std::string, std::string> read_known_certificates(const std::filesystem::path& directory,
+                                                               const DeploymentPlan& plan);
 
 // Ends a rotation: stops trusting the generated certificates that no host has any more.
 tl::expected<void, std::string> prune_trusted_certificates(const std::filesystem::path& directory,

@@ -117,7 +117,8 @@ Timers get_planned_timers(const DeploymentPlan& plan) {
 }
 
 DeploymentPlan update_lab_plan(const LabDirectory& directory, DeploymentPlan plan, const Topology& topology,
-                               std::size_t max_replacement_count) {
+                               std::size_t max_replacement_count,
+                               const std::set<std::string>& silent_routers) {
   for (const std::string& router : list_returning_routers(plan, topology)) {
     if (exists(directory.get_router_files(router).config)) {
       reinstate_router(plan, router);
@@ -130,7 +131,8 @@ DeploymentPlan update_lab_plan(const LabDirectory& directory, DeploymentPlan pla
       placement.replicas = config->settings.replicas;
     }
   }
-  return get_or_throw<LabInputError>(update_plan(std::move(plan), topology, max_replacement_count));
+  return get_or_throw<LabInputError>(
+      update_plan(std::move(plan), topology, max_replacement_count, {}, silent_routers));
 }
 
 void set_aside_retired_data(const LabDirectory& directory, const DeploymentPlan& before,

@@ -55,7 +55,8 @@ Timers get_planned_timers(const DeploymentPlan& plan);
 // Like update_plan. It first takes the replicas of the local routers from their files, which are ahead of the
 // plan after an interrupted change. A router that `lab up` has only left out still has its file, and resumes.
 DeploymentPlan update_lab_plan(const LabDirectory& directory, DeploymentPlan plan, const Topology& topology,
-                               std::size_t max_replacement_count);
+                               std::size_t max_replacement_count,
+                               const std::set<std::string>& silent_routers = {});
 
 // Renames the data directory that a retired router has left for each new one of its name.
 void set_aside_retired_data(const LabDirectory& directory, const DeploymentPlan& before,

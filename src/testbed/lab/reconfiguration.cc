@@ -34,12 +34,14 @@ Lab make_next_lab(const Lab& lab, Topology topology) {
       std::ranges::count(routers, ProcessState::kDead, get_state) == std::ssize(routers)) {
     throw LabError("the lab is down; start it with `lab up`");
   }
-  // A replacement that only spreads the copies better can wait until every router runs.
-  const bool are_all_running =
-      std::ranges::count(routers, ProcessState::kRunning, get_state) == std::ssize(routers);
+  std::set<std::string> silent_routers(routers.begin(), routers.end());
+  std::erase_if(silent_routers,
+                [&](const std::string& router) { return get_state(router) == ProcessState::kRunning; });
   Lab next = lab;
   next.topology = std::move(topology);
-  next.plan = update_lab_plan(lab.directory, lab.plan, next.topology, are_all_running ? kReplicaCount : 0);
+  // A replacement that only spreads the copies better can wait until every router runs.
+  next.plan = update_lab_plan(lab.directory, lab.plan, next.topology,
+                              silent_routers.empty() ? kReplicaCount : 0, silent_routers);
   next.settings.is_changing = false;
   next.settings.joining_routers.clear();
   return next;

@@ -39,7 +39,10 @@ class DeploymentModel {
   void add_router() { inputs_.topology.routers.push_back({.name = make_name("r")}); }
   void rename_host() { draw_host().name = make_name("h"); }
   void readdress_host() { draw_host().address = make_name("x"); }
-  void change_base_port() { inputs_.base_port += 100; }
+  void change_base_port() {
+    inputs_.base_port += 100;
+    may_change_ports_ = true;
+  }
 
   void remove_host() {
     if (inputs_.hosts.size() > 4) {
@@ -49,6 +52,7 @@ class DeploymentModel {
   }
 
   void renumber_hosts() {
+    may_change_ports_ = true;
     for (std::size_t index = draw_index(inputs_.hosts.size()); index > 0; --index) {
       std::swap(inputs_.hosts[index].name, inputs_.hosts[index - 1].name);
     }
@@ -109,8 +113,10 @@ class DeploymentModel {
       const auto is_removed = [&](const auto& copy) { return !planned.contains(copy.first); };
       const auto is_moved = [&](const auto& copy) { return is_lost(copy) && !is_removed(copy); };
       const auto is_removed_while_connected = [&](const auto& copy) {
-        return is_removed(copy) && plan_.routers.contains(copy.first) && !has_been_silent_ &&
-               get_api_endpoint(plan_, copy.first).host == copy.second;
+        return is_removed(copy) && !has_been_silent_ &&
+               std::ranges::count(plan_.hosts, copy.second, &Host::address) > 0 &&
+               (!plan_.routers.contains(copy.first) ||
+                get_api_endpoint(plan_, copy.first).host == copy.second);
       };
       EXPECT_EQ(plan_.routers.at(owner).generation, router.generation) << owner;
       EXPECT_LE(std::ranges::count_if(router.copies, is_lost), 2) << owner;
@@ -121,7 +127,21 @@ class DeploymentModel {
     }
   }
 
+  // Checks that no process has to give up its ports, unless the base port has changed or hosts have exchanged
+  // names.
+  void check_ports() const {
+    for (const auto& [name, placement] : plan_.routers) {
+      const ApiLocation api = get_api_location(plan_, name);
+      for (const auto& [running_name, router] : running_) {
+        EXPECT_TRUE(may_change_ports_ || api.address != router.api.address ||
+                    (api.port == router.api.port) == (name == running_name))
+            << name << " and " << running_name;
+      }
+    }
+  }
+
   void roll_out_plan() {
+    may_change_ports_ = false;
     running_.clear();
     has_been_silent_ = false;
     for (const auto& [name, placement] : plan_.routers) {
@@ -191,6 +211,7 @@ class DeploymentModel {
   Inputs accepted_inputs_;
   DeploymentPlan plan_;
   std::map<std::string, ModelRouter> running_;
+  bool may_change_ports_ = false;
   bool has_been_silent_ = false;  // A run since the rollout has taken a router for disconnected.
 };
 
@@ -217,6 +238,7 @@ TEST(PlanChangeProperty, NoSequenceOfRunsLosesAWriteWithoutConsent) {
       model.silence_routers(kSilentPercents.at(model.draw_index(kSilentPercents.size())));
       accepted_count += model.generate_plan() ? 0 : 1;
       model.check_plan();
+      model.check_ports();
       if (const std::size_t choice = model.draw_index(8); choice < 2) {
         model.roll_out_plan();
         if (choice == 0) {
