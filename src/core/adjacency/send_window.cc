@@ -13,6 +13,7 @@ constexpr std::ptrdiff_t kMaxKeepaliveBytes = kFrameOverheadBytes + 56;  // With
 constexpr std::ptrdiff_t kUnqueuedInitialBytes = 1280;
 // A shaper lets a short burst pass at any speed, so a measurement vouches for only this multiple of its size.
 constexpr std::ptrdiff_t kMaxGrowthFactor = 4;
+constexpr std::ptrdiff_t kSlowGrowthDivisor = 8;
 constexpr int kNegligibleDelayDivisor = 8;  // Of the target delay.
 // An idle window is what the link delivers in this time, so a bottleneck can take those of 200 links at once.
 constexpr Duration kIdleDeliveryTime = std::chrono::milliseconds(2);
@@ -92,6 +93,10 @@ void SendWindow::handle_acknowledgment(std::uint64_t frame_count, Duration ack_d
   if (request_count > 0 && round_trip - base_round_trip_ > 2 * target_delay) {
     shrink_window(frames.back(), round_trip, target_delay);
     probe_time_ = std::max(probe_time_, now + timers.hold_time);
+  } else if (request_count > 0 && !is_probing_) {
+    // The queue of the opposite direction hides this one's rate, and would keep a small window small.
+    size_bytes_ = std::max(
+        size_bytes_, std::min(old_size_bytes + delivered_bytes / kSlowGrowthDivisor, kUnqueuedInitialBytes));
   }
   if (request_count > 0 && is_probing_) {
     const bool has_queued =
