@@ -85,6 +85,7 @@ def test_check_names_an_expired_certificate_later_in_the_chain(router):
         chain_file.write(issue_certificate(router.directory, -1))
     result = router.run_to_completion("--check")
     assert (result.returncode, "api.pem: the certificate expired" in result.stderr) == (2, True)
+    assert "number 2 of the chain" in result.stderr
 
 
 @pytest.mark.parametrize("host_count", [1, 30])

@@ -286,9 +286,12 @@ def test_a_refusal_is_recorded_with_its_cause_once_space_returns(pair):
     wait_until(lambda: cause in (b.directory / "data" / "refused-reload.toml").read_text())
 
 
-def test_a_crash_before_the_verdict_does_not_apply_the_file(pair):
-    b = pair[0]
+@pytest.mark.parametrize("adds_replica", [False, True])
+def test_a_crash_before_the_verdict_does_not_apply_the_file(pair, adds_replica):
+    b, c = pair
     lower_capacity_below_tunnel(b)
+    if adds_replica:
+        b.edit_config("[api]", '[[replicas]]\nname = "c"\naddress = "{}:{}"\n[api]'.format(*c.link_address))
     b.process.send_signal(signal.SIGHUP)
     wait_until((b.directory / "data" / "refused-reload.toml").exists)
     assert_restart_keeps_capacity(b)
@@ -319,6 +322,41 @@ def test_an_unreadable_key_does_not_keep_a_revoked_token_valid(pair):
     assert reload_router(b)[0] == 400
     assert b.call("GET", "/v1/status")[0] == 401
     assert pair[1].is_link_up("b-c")
+
+
+def test_a_token_in_both_files_does_not_keep_a_revoked_token_valid(pair):
+    b = pair[0]
+    b.edit_config("[api]", '[api]\nread_only_token_file = "read-only.token"')
+    b.write_secrets("admin.token", NEW_SECRET, "repeated-0123456789")
+    b.write_secrets("read-only.token", "repeated-0123456789")
+    assert reload_router(b)[0] == 400
+    statuses = [b.call("POST", "/v1/reoptimize", token=token)[0]
+                for token in (ADMIN_TOKEN, "repeated-0123456789", NEW_SECRET)]
+    assert statuses == [401, 403, 204]
+
+
+def test_a_refusal_does_not_block_a_new_listen_address(pair):
+    b = pair[0]
+    lower_capacity_below_tunnel(b)
+    assert reload_router(b)[0] == 409
+    assert b.call("DELETE", "/v1/tunnels/t")[0] == 204
+    b.edit_config(f":{b.link_address[1]}", f":{b.base_port + 10}")
+    assert_restart_keeps_capacity(b)
+    assert reload_router(b)[0] == 204
+
+
+def test_a_reload_command_ignores_the_verdict_of_another_process(create_router):
+    router = create_router("a", {})
+    router.start()
+    router.edit_config("emulation = true", "emulation = 1")
+    router.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "(stopped)" in Path(f"/proc/{router.process.pid}/status").read_text())
+    command = subprocess.Popen([POMONAD, "--reload", str(router.process.pid)])
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
+        wait_until(lambda: sender.connect_ex(f"\0pomonad-reload-{command.pid}") == 0)
+        sender.send(b"")
+    router.process.send_signal(signal.SIGCONT)
+    assert command.wait(timeout=60) == 1
 
 
 def test_a_reload_resolves_no_host_name(pair):

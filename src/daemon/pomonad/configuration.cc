@@ -159,15 +159,20 @@ tl::expected<Configuration, std::string> load_start_configuration(const std::fil
   if (!record || (configuration && !record->refuses_settings(configuration->router.settings))) {
     return configuration;
   }
-  return complete_configuration(make_kept_config(record->accepted, file), file)
-      .map([&](Configuration accepted) {
-        accepted.file_error = configuration ? record->refusal.cause : configuration.error();
-        accepted.refusal = record->refusal;
-        if (configuration) {
-          accepted.refusal->refused = configuration->router;
-        }
-        return accepted;
-      });
+  RouterConfig kept = make_kept_config(record->accepted, file);
+  // No reload can apply these, nor judge the rest of the file again while they differ.
+  if (configuration) {
+    kept.listen = configuration->router.listen;
+    kept.api = kept.api.listen == configuration->router.api.listen ? kept.api : configuration->router.api;
+  }
+  return complete_configuration(kept, file).map([&](Configuration accepted) {
+    accepted.file_error = configuration ? record->refusal.cause : configuration.error();
+    accepted.refusal = record->refusal;
+    if (configuration) {
+      accepted.refusal->refused = configuration->router;
+    }
+    return accepted;
+  });
 }
 
 tl::expected<Configuration, std::string> load_next_configuration(const Configuration& current,

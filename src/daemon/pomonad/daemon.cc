@@ -145,9 +145,8 @@ void Daemon::submit_configuration(const Configuration& next) {
     accept_reload(next);
     return;
   }
-  // The verdict on changed links can take seconds. But a restart must not undo a change of replicas, which
-  // the request log may store before the verdict is recorded.
-  if (settings.links != config_.settings.links && settings.replicas == config_.settings.replicas) {
+  // The verdict on changed links can take seconds.
+  if (settings.links != config_.settings.links) {
     reload_recorder_.store_pending_reload();
   }
   // The router may refuse, and then the host's part stays as it is too.

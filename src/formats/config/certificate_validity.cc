@@ -26,11 +26,15 @@ std::string format_certificate_time(UnixTime time) {
 tl::expected<CertificateValidity, std::string> parse_certificate_validity(const std::string& pem) {
   const std::unique_ptr<BIO, void (*)(BIO*)> text(BIO_new_mem_buf(pem.c_str(), -1), BIO_free_all);
   std::optional<CertificateValidity> validity;
+  std::size_t index = 0;
   while (const std::unique_ptr<X509, void (*)(X509*)> certificate{
       PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free}) {
-    const auto [start, end] = validity.value_or(CertificateValidity{UnixTime::min(), UnixTime::max()});
+    const auto [start, end, first_expiring_index] =
+        validity.value_or(CertificateValidity{UnixTime::min(), UnixTime::max()});
+    const UnixTime own_end = convert_certificate_time(X509_get0_notAfter(certificate.get()));
     validity = {std::max(start, convert_certificate_time(X509_get0_notBefore(certificate.get()))),
-                std::min(end, convert_certificate_time(X509_get0_notAfter(certificate.get())))};
+                std::min(end, own_end), own_end < end ? index : first_expiring_index};
+    ++index;
   }
   ERR_clear_error();
   if (!validity) {
@@ -42,7 +46,12 @@ tl::expected<CertificateValidity, std::string> parse_certificate_validity(const 
 std::optional<std::string> find_validity_error(const CertificateValidity& validity) {
   const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
   if (now > validity.end) {
-    return "the certificate expired at " + format_certificate_time(validity.end);
+    return "the certificate expired at " + format_certificate_time(validity.end) +
+           (validity.first_expiring_index == 0
+                ? ""
+                : fmt::format(
+                      "; it is number {} of the chain: renew it, or remove it if clients do not need it",
+                      validity.first_expiring_index + 1));
   }
   if (now < validity.start) {
     return "the certificate is not valid before " + format_certificate_time(validity.start);

@@ -12,6 +12,7 @@ namespace pomona {
 struct CertificateValidity {
   UnixTime start;
   UnixTime end;
+  std::size_t first_expiring_index = 0;  // In the chain.
 };
 
 // Returns the period in which every certificate of the chain `pem` is valid.

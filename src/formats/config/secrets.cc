@@ -74,10 +74,19 @@ tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
   const auto get_hash = [](const std::string& value) {
     return is_token_hash(value) ? value : hash_token(value);
   };
-  if (std::ranges::find_first_of(secrets.read_only_tokens, secrets.admin_tokens, {}, get_hash, get_hash) !=
-      secrets.read_only_tokens.end()) {
+  const auto has_token = [&](const Values& tokens, const std::string& token) {
+    return std::ranges::count(tokens, get_hash(token), get_hash) > 0;
+  };
+  std::erase_if(secrets.read_only_tokens, [&](const std::string& token) {
+    return previous && has_token(previous->admin_tokens, token) && has_token(secrets.admin_tokens, token);
+  });
+  if (std::erase_if(secrets.admin_tokens, std::bind_front(has_token, secrets.read_only_tokens)) > 0 &&
+      !previous) {
     return tl::unexpected(fmt::format("{}: a read-only token is also listed as an admin token",
                                       config.api.read_only_token_file.string()));
+  }
+  if (previous && secrets.admin_tokens.empty()) {
+    secrets.admin_tokens = {generate_secret()};  // All are revoked, and the API needs one.
   }
   return secrets;
 }

@@ -19,7 +19,8 @@ struct Secrets {
   std::vector<std::string> read_only_tokens;
 };
 
-// Reads the secret files that `config` names. With `previous`, a file that cannot be read keeps its values.
+// Reads the secret files that `config` names. With `previous`, a file that cannot be read keeps its values,
+// and a token in both files is an admin token only if it was one.
 tl::expected<Secrets, std::string> read_secrets(const RouterConfig& config,
                                                 const std::optional<Secrets>& previous = std::nullopt);
 
