@@ -118,7 +118,7 @@ class Lab:
         statuses = collections.Counter()
         for index in range(0, len(tunnels), batch_size):
             status, payload = self.send_request(
-                router, "POST", "/v1/tunnel-batches", {"tunnels": tunnels[index : index + batch_size]}
+                router, "POST", "/v1/tunnel-batches", {"tunnels": tunnels[index:index + batch_size]}
             )
             if status != 200:
                 raise RuntimeError(f"the batch at index {index} got {status}: {payload[:300]}")

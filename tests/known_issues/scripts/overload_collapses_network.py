@@ -5,6 +5,7 @@ Expected (T15, M9, B10): overload costs time, never an answer, so the run has no
 The script ends at the first wrong answer, since a collapsed run takes many minutes.
 CONTROL=1 runs pomona-60.
 """
+import http.client
 import json
 import os
 import subprocess
@@ -37,8 +38,8 @@ def has_bug():
                 try:
                     lab.read_inventory()
                     outages = [find_early_outage(lab, name) for name in list(lab.routers)[::30]]
-                except OSError:
-                    continue  # The routers have not started yet.
+                except (OSError, http.client.HTTPException):
+                    continue  # A router has not started yet, or is late.
                 if any(outages):
                     print("without a fault:", next(filter(None, outages)))
                     return True
