@@ -1,4 +1,7 @@
 """`export --replace` keeps what it could not read, and `apply BACKUP` restores all that the backup has."""
+import fcntl
+import os
+
 import pytest
 
 from lab_harness import make_link, make_ring, make_topology, wait_until
@@ -75,3 +78,22 @@ def test_restore_saves_the_drain_of_a_stopped_router_at_its_neighbors(create_lab
     lab.run("lab", "kill", "r1")
     assert lab.run_json("apply", tmp_path / "backup", expected_status=1)["drains_saved"] == 1
     assert [drain["name"] for drain in lab.fetch("r0", "drains")["drains"]] == ["r1"]
+
+
+def test_backup_has_the_drain_of_a_removed_link_beside_a_drained_one(create_lab, tmp_path):
+    topology = make_parallel_ring("kept")
+    lab = create_lab(topology)
+    for name in ("kept", "parallel"):
+        lab.run("drain", "link", name)
+    topology["links"].pop()
+    lab.run("lab", "apply", lab.write_topology(topology))
+    lab.run("export", tmp_path / "backup")
+    assert (tmp_path / "backup/drains.csv").read_text().split()[1:] == ["link,kept", "link,parallel"]
+
+
+def test_export_does_not_wait_for_the_callers_lock_on_the_directory(ring, tmp_path):
+    (tmp_path / "backup").mkdir()
+    descriptor = os.open(tmp_path / "backup", os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    ring.run("export", tmp_path / "backup", timeout_s=30)
+    os.close(descriptor)

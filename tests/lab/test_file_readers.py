@@ -25,6 +25,7 @@ def import_file(tmp_path):
     ("A,Z,Capacity,2027 forecast\nx,y,100G,1\n", ()),
     ("Links,January\nA,B\nx,y\n", ("--column", "a=A", "--column", "b=B", "--default-capacity", "100G")),
     ("A,B\nA,B\n", ("--default-capacity", "100G")),
+    ("A End,Z End,Device Z,Capacity\u00b9\nNAN,PAR,mx480,100G\n", ()),
     ("Node A,Node Z,Capacity\nx,y,100G\n", ()),
     ("From,To,Capacity (Gbit/s),Delay (µs)\nx,y,100,5\n", ()),
     ("From,To,Capacity\u00a0\u2013 Gb/s,Latency (msec)\nx,y,100,5\n", ()),
@@ -108,3 +109,12 @@ def test_apply_refuses_a_label_that_two_routers_may_have_had(create_lab, tmp_pat
     table = tmp_path / "table.csv"
     table.write_text("name,from,to,bandwidth\nt,hub,Columbus?,1G\n")
     assert "Columbus or Columbus-2" in lab.run("apply", table, expected_status=2).stderr
+    table.write_text("name,from,to,bandwidth\nt,hub,Columbus?,1G\nu,hub,Columbus 2,1G\n")
+    lab.run("apply", table)
+
+
+def test_apply_tells_a_title_from_a_tunnel_by_the_routers(ring, tmp_path):
+    table = tmp_path / "table.csv"
+    for first_row, expected_status in (("first,r2,r3,2027", 2), ("Report,Orders,Year,2027", 0)):
+        table.write_text(f"{first_row}\nname,from,to,bandwidth\nt,r0,r1,1\n")
+        assert "above the header" in ring.run("apply", table, expected_status=expected_status).stderr

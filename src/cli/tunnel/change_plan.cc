@@ -92,7 +92,8 @@ class ChangePlanner {
       }
     }
     for (const SkippedTunnelRow& row : skipped_rows_) {
-      if (network_.tunnels.contains(row.tunnel)) {
+      if (network_.tunnels.contains(row.tunnel) ||
+          (row.has_tunnel_cells && network_.names.routers.contains(row.tunnel.head_end))) {
         errors_.push_back(format_misplaced_row_error(row));
       }
     }
@@ -242,7 +243,11 @@ tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& tab
                                                    const NetworkState& network,
                                                    const ChangeOptions& options) {
   for (const auto& [label, name] : table.router_names) {
-    if (const std::string namesake = add_name_suffix(name, 2); network.names.routers.contains(namesake)) {
+    // A label such as "New York 2" shows that the suffix is not that of a duplicate.
+    const std::string namesake = add_name_suffix(name, 2);
+    const auto names_namesake = [&](const auto& entry) { return entry.second == namesake; };
+    if (network.names.routers.contains(namesake) &&
+        std::ranges::none_of(table.router_names, names_namesake)) {
       return tl::unexpected(fmt::format("\"{:.80}\" may be the router {} or {}; write the router's name",
                                         label, name, namesake));
     }

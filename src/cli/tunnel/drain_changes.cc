@@ -47,7 +47,7 @@ DrainPlan plan_drain_changes(Application& application, const BackupRequests& bac
   }
   for (const Drain& drain : drains) {
     const std::set<std::string> routers = select_links(links, drain).routers;
-    if (routers.empty()) {
+    if (routers.empty() && std::ranges::count(saved, drain, &std::pair<Drain, std::string>::first) == 0) {
       plan.warnings.push_back(
           fmt::format("{}, so its drain is left out", describe_unknown_element(drain).what()));
     }

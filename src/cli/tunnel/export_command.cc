@@ -108,8 +108,7 @@ Backup read_live_backup(Application& application, RouterErrors& unanswered) {
 
 ExitStatus run_export(Application& application, const ExportOptions& options) {
   const std::string previous_version = read_backup_version(options.directory);
-  std::error_code error;
-  if (!options.replaces && !std::filesystem::is_empty(options.directory, error) && !error) {
+  if (!options.replaces && has_directory_content(options.directory)) {
     throw CliError(
         ExitStatus::kUsage,
         fmt::format("{} is not empty; choose a new directory, or pass --replace", options.directory));

@@ -18,9 +18,10 @@ std::set<Drain> list_equivalent_drains(const Drain& drain, const std::vector<Lin
   };
   const std::set<std::string>& ends = holders.at(drain);
   std::set<Drain> certain;
-  std::set<Drain> possible;
+  std::set<Drain> possible{drain};  // The link may also have been removed for a while.
   for (const LinkView& link : links) {
-    if (!link.is_drained || (ends.size() > 1 && !ends.contains(link.neighbor))) {
+    if (!link.is_drained || holders.contains({DrainKind::kLink, link.name}) ||
+        (ends.size() > 1 && !ends.contains(link.neighbor))) {
       continue;
     }
     if (std::ranges::none_of(link.srlgs, is_srlg_drained)) {
@@ -29,7 +30,7 @@ std::set<Drain> list_equivalent_drains(const Drain& drain, const std::vector<Lin
       possible.insert({DrainKind::kLink, link.name});
     }
   }
-  return !certain.empty() ? certain : !possible.empty() ? possible : std::set{drain};
+  return certain.empty() ? possible : certain;
 }
 
 }  // namespace

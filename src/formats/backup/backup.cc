@@ -192,6 +192,12 @@ Status check_replacement(const Backup& backup, const BackupDirectory& directory,
 
 }  // namespace
 
+bool has_directory_content(const fs::path& directory) {
+  std::error_code ignored;
+  return std::ranges::any_of(fs::directory_iterator(directory, ignored),
+                             [](const fs::path& entry) { return entry.filename() != kLockFileName; });
+}
+
 std::string read_backup_version(const fs::path& directory) {
   return BackupDirectory::open_for_reading(directory).map(read_version).value_or("");
 }

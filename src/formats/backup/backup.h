@@ -33,6 +33,9 @@ struct BackupRequests {
   bool is_verified = false;  // A backup of 0.1.0 has no checksums.
 };
 
+// Returns whether `directory` has any entry but the lock file that a failed export leaves.
+bool has_directory_content(const std::filesystem::path& directory);
+
 // Returns a value that changes with the content of the backup in `directory`, which need not exist.
 std::string read_backup_version(const std::filesystem::path& directory);
 

@@ -53,8 +53,12 @@ BackupDirectory::BackupDirectory(fs::path root, FileDescriptor lock)
 
 tl::expected<BackupDirectory, std::string> BackupDirectory::open_with_lock(const fs::path& root,
                                                                            int operation) {
-  FileDescriptor lock(::open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.is_open() || ::flock(lock.get(), operation) != 0) {
+  // A lock on the directory itself would wait for a parent process such as `flock DIR pomona export DIR`.
+  const bool is_writer = operation == LOCK_EX;
+  FileDescriptor lock(
+      ::open((root / kLockFileName).c_str(), (is_writer ? O_RDWR | O_CREAT : O_RDONLY) | O_CLOEXEC, 0666));
+  // A copy may lack the file and be read-only. Its checksums still show a concurrent change.
+  if (lock.is_open() ? ::flock(lock.get(), operation) != 0 : is_writer) {
     return tl::unexpected(fmt::format("{}: {}", root.string(), format_system_error()));
   }
   return BackupDirectory(root, std::move(lock));

@@ -14,6 +14,7 @@ namespace pomona {
 inline constexpr std::string_view kDrainsFileName = "drains.csv";
 inline constexpr std::string_view kMissingRoutersFileName = "missing-routers.csv";
 inline constexpr std::string_view kPathsFileName = "paths.csv";
+inline constexpr std::string_view kLockFileName = ".pomona-lock";
 
 class BackupDirectory {
  public:

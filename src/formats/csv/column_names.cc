@@ -12,13 +12,6 @@
 namespace pomona {
 namespace {
 
-// Also turns fullwidth forms into ASCII, and the micro sign into a Greek mu.
-icu::UnicodeString fold_title(const std::string& title) {
-  UErrorCode status = U_ZERO_ERROR;
-  return icu::Normalizer2::getNFKCCasefoldInstance(status)->normalize(icu::UnicodeString::fromUTF8(title),
-                                                                      status);
-}
-
 bool is_unit_sign(UChar32 character) {
   return character == '%' || u_charType(character) == U_CURRENCY_SYMBOL;
 }
@@ -37,6 +30,17 @@ std::string select_characters(const icu::UnicodeString& text, bool (*is_selected
   }
   std::string bytes;
   return selected.toUTF8String(bytes);
+}
+
+// Also turns fullwidth forms into ASCII, and the micro sign into a Greek mu. A superscript marks a footnote,
+// and must not become a digit.
+icu::UnicodeString fold_title(const std::string& title) {
+  const std::string plain_title =
+      select_characters(icu::UnicodeString::fromUTF8(title),
+                        [](UChar32 character) { return u_charType(character) != U_OTHER_NUMBER; });
+  UErrorCode status = U_ZERO_ERROR;
+  return icu::Normalizer2::getNFKCCasefoldInstance(status)->normalize(
+      icu::UnicodeString::fromUTF8(plain_title), status);
 }
 
 void normalize_final_unit(std::string& name) {

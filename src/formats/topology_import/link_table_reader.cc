@@ -9,11 +9,12 @@
 namespace pomona {
 namespace {
 
-constexpr std::array kEndColumns{
-    CsvColumn{"a", true, "source from src router_a node_a a_end device_a local_node local_router"},
-    CsvColumn{"b", true,
-              "target to dest destination router_b node_b b_end z z_end node_z router_z device_z device_b "
-              "remote_node remote_router"}};
+constexpr std::string_view kNearEndAliases =
+    "source from src router_a node_a a_end device_a local_node local_router";
+constexpr std::string_view kFarEndAliases =
+    "target to dest destination router_b node_b b_end z z_end device_b remote_node remote_router";
+// Beside another title for the far end, these describe its equipment.
+constexpr std::string_view kSecondaryFarEndAliases = "node_z router_z device_z";
 
 // `keys` has the attribute that each of `columns` becomes.
 struct LinkColumns {
@@ -22,7 +23,7 @@ struct LinkColumns {
 };
 
 // A column that `titles` names comes first, since a header cell belongs to the first column that it matches.
-LinkColumns choose_columns(const ColumnTitles& titles) {
+LinkColumns choose_columns(const ColumnTitles& titles, std::string_view far_end_aliases) {
   LinkColumns chosen;
   std::set<std::string> replaced_names;
   for (const auto& [key, title] : titles) {
@@ -31,7 +32,7 @@ LinkColumns choose_columns(const ColumnTitles& titles) {
     replaced_names.insert({normalize_column_name(key), normalize_column_name(title)});
   }
   std::vector<CsvColumn> columns = list_link_attributes();
-  columns.insert(columns.begin(), kEndColumns.begin(), kEndColumns.end());
+  columns.insert(columns.begin(), {{"a", true, kNearEndAliases}, {"b", true, far_end_aliases}});
   for (const CsvColumn& column : columns) {
     if (!replaced_names.contains(normalize_column_name(column.name))) {
       chosen.columns.push_back(column);
@@ -39,6 +40,18 @@ LinkColumns choose_columns(const ColumnTitles& titles) {
     }
   }
   return chosen;
+}
+
+tl::expected<CsvTable, std::string> parse_link_cells(std::string_view text, const ColumnTitles& titles) {
+  std::optional<std::string> first_error;
+  for (const std::string_view aliases : {kFarEndAliases, kSecondaryFarEndAliases}) {
+    auto table = parse_csv_table(text, choose_columns(titles, aliases).columns);
+    if (table || !table.error().starts_with(kNoHeaderError)) {
+      return table;
+    }
+    first_error = first_error.value_or(table.error());
+  }
+  return tl::unexpected(*first_error + "; for other titles, pass --column a=TITLE --column b=TITLE");
 }
 
 // A row above the header that has two ends, one of which other rows name too, is a link.
@@ -65,12 +78,10 @@ ParsedGraph add_skipped_rows(SourceGraph graph, const CsvTable& table, std::span
 }  // namespace
 
 ParsedGraph parse_link_table(std::string_view text, const ColumnTitles& titles) {
-  const auto [columns, keys] = choose_columns(titles);
-  auto table = parse_csv_table(text, columns);
+  const auto [columns, keys] = choose_columns(titles, kFarEndAliases);
+  auto table = parse_link_cells(text, titles);
   if (!table) {
-    const bool lacks_header = table.error().starts_with(kNoHeaderError);
-    return tl::unexpected(table.error() +
-                          (lacks_header ? "; for other titles, pass --column a=TITLE --column b=TITLE" : ""));
+    return tl::unexpected(table.error());
   }
   for (std::size_t index = 0; index < titles.size(); ++index) {
     if (table->header_titles[index].empty()) {
@@ -94,7 +105,7 @@ ParsedGraph parse_link_table(std::string_view text, const ColumnTitles& titles) 
       if (const auto error = spellings.add_label(router)) {
         return tl::unexpected(fmt::format("row {}: {}", row.number, *error));
       }
-      if (is_placeholder(router)) {
+      if (is_placeholder(router) && router != "NAN") {  // Programs write NaN or nan, and this is a site code.
         return tl::unexpected(
             fmt::format("row {}: the end \"{}\" is a placeholder; name its router, or remove the row",
                         row.number, router));

@@ -193,9 +193,11 @@ tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells, std:
   for (const SkippedCsvRow& row : cells.skipped_rows) {
     const std::string& label = row.cells[kHeadEndColumnIndex];
     const bool is_name = make_router_name == nullptr || label.empty() || is_valid_name(label);
-    table.skipped_rows.push_back(
-        {row.number, row.excerpt, {is_name ? label : make_router_name(label), row.cells.front()}});
-    if (has_tunnel_cells(row.cells, formats[kBandwidthColumnIndex].default_unit)) {
+    table.skipped_rows.push_back({row.number,
+                                  row.excerpt,
+                                  {is_name ? label : make_router_name(label), row.cells.front()},
+                                  has_tunnel_cells(row.cells, formats[kBandwidthColumnIndex].default_unit)});
+    if (table.skipped_rows.back().has_tunnel_cells && make_router_name == nullptr) {
       errors.push_back(format_misplaced_row_error(table.skipped_rows.back()));
     }
   }

@@ -33,11 +33,12 @@ struct TunnelRow {
 // Column names as docs/workloads.md spells them first, such as "max_delay_us".
 using TunnelColumnSet = std::set<std::string_view>;
 
-// A row above the header that does not read as a tunnel.
+// A row above the header.
 struct SkippedTunnelRow {
   std::size_t row_number = 0;
   std::string excerpt;
   TunnelName tunnel;  // Its cells in the columns head_end and name.
+  bool has_tunnel_cells = false;
 };
 
 struct TunnelRequestTable {
@@ -56,7 +57,9 @@ ExplicitHop parse_explicit_hop(const std::string& text);
 std::string format_explicit_hop(const ExplicitHop& hop);
 
 // Parses a table of tunnels, and validates each row by itself. A name may occur once for each head-end.
-// The error lists the invalid rows. Without `decimal_mark`, a number such as "2,500" is invalid.
+// The error lists the invalid rows. Without `decimal_mark`, a number such as "2,500" is invalid. So is a row
+// above the header that has the cells of a tunnel, except with `make_router_name`: any title may then be a
+// label, so the caller must compare it with the routers.
 tl::expected<TunnelRequestTable, std::string> parse_tunnel_table(
     std::string_view text, std::optional<char> decimal_mark = std::nullopt,
     RouterNamer make_router_name = nullptr);
