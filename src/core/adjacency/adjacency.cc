@@ -142,6 +142,7 @@ void Adjacency::request_keepalive() {
 void Adjacency::set_writable(bool is_writable) {
   if (connection_) {
     connection_->is_writable = is_writable;
+    connection_->blocked_age_bytes = 0;
   }
 }
 
@@ -175,6 +176,17 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
   connection.is_handshake_reply_due = false;
   connection.is_keepalive_due = false;
   return is_keepalive;
+}
+
+bool Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
+  Connection& connection = *connection_;
+  const bool is_urgent = connection.pacer.finish_frame(frame, now, may_send_payload());
+  // Ages alone can keep a socket full. Other payload then joins them, within the window.
+  if (!connection.is_writable) {
+    connection.blocked_age_bytes += measure_age_bytes(frame);
+    connection.is_writable = connection.blocked_age_bytes >= connection.pacer.get_window_bytes();
+  }
+  return is_urgent;
 }
 
 // Ages also enter a socket that is not writable: the window bounds them, and a keepalive without them would

@@ -47,9 +47,7 @@ class Adjacency {
   // Returns whether the added part only renews the lease.
   bool fill_frame(wire::Frame& frame, TimePoint now);
   // Follows fill_frame and all payload. See FramePacer::finish_frame.
-  bool finish_frame(wire::Frame& frame, TimePoint now) {
-    return connection_->pacer.finish_frame(frame, now, may_send_payload());
-  }
+  bool finish_frame(wire::Frame& frame, TimePoint now);
 
   [[nodiscard]] LinkId get_link() const { return link_; }
   [[nodiscard]] const std::string& get_link_name() const { return link_name_; }
@@ -86,6 +84,7 @@ class Adjacency {
     std::uint32_t protocol_version = 0;
     Duration peer_keepalive_interval{};
     Duration peer_hold_time{};
+    std::ptrdiff_t blocked_age_bytes = 0;  // Sent since the socket stopped being writable.
     bool has_sent_timers = false;
     bool has_sent_hello = false;
     bool has_sent_ready = false;

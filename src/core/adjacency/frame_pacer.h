@@ -21,6 +21,7 @@ class FramePacer {
                                                bool is_running_late);
 
   [[nodiscard]] SendBudgets get_budgets() const;
+  [[nodiscard]] std::ptrdiff_t get_window_bytes() const { return window_.get_size_bytes(); }
 
   // When an acknowledgment, a fragment or a probe needs a frame, or kNever.
   [[nodiscard]] TimePoint get_send_time(bool may_add_payload) const;

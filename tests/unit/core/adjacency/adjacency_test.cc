@@ -96,6 +96,20 @@ TEST_F(AdjacencyTest, UnwritableSocketTakesAgesButNoPayload) {
   EXPECT_EQ(near_end.get_send_budgets().signaling_bytes, 0);
 }
 
+TEST_F(AdjacencyTest, AgesThatKeepASocketFullDoNotStarvePayload) {
+  while (near_end.needs_frame(now) || far_end.needs_frame(now)) {
+    exchange_frames();
+  }
+  near_end.set_writable(false);
+  wire::Frame frame;
+  frame.mutable_lsp_ages()->Resize(static_cast<int>(near_end.get_send_budgets().age_bytes / 4 + 1), 0);
+  near_end.fill_frame(frame, now);
+  near_end.finish_frame(frame, now);
+  ASSERT_TRUE(far_end.handle_frame(frame, now));
+  exchange_frames();
+  EXPECT_GT(near_end.get_send_budgets().flooding_bytes, 0);
+}
+
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
   EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(kLaterVersion); }), "");
   EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);
