@@ -23,3 +23,6 @@ pass the gate, and lose another. The dead routers can no longer say that their r
 
 `tests/unit/formats/deployment/plan_change_property_test.cc` runs random sequences against a model of the processes and their copies. It found one
 more case: a replaced replica that moved back to its old machine made its owner refuse the file, although the owner's own copies had not changed.
+
+The test fails with each of seven fixes removed: the earlier states, the disk by address, the check of a reinstated router, the query of a returning
+one, the query of a retired replica, the refusal of a removal during a move, and the reserved ports.

@@ -4,4 +4,4 @@ Status: open
 - **Symptom:** One run adds four routers, which replicate each other. Correcting an address before the rollout needs `--accept-data-loss`.
 - **Cause:** The four are silent, and count as lost copies.
 - **Fix:** None. No answer tells routers that never started from routers that started, acknowledged a write and died, so the consent stays.
-- **Test:** `test_correction_of_a_router_that_never_started_needs_no_consent` in tests/lab/test_regeneration.py, which is expected to fail.
+- **Test:** None that passes. See tests/known_issues.

@@ -239,7 +239,18 @@ bool depends_on_restoration_order(const NetworkModel& model, const std::set<std:
                                   const CutPrediction& prediction) {
   const FailureScenario failure = resolve_failure(model.get_graph(), links);
   SetupOrder setups;
-  std::ranges::set_union(prediction.affected, prediction.victims, std::back_inserter(setups));
+  for (TunnelIndex index = 0; index < model.get_tunnels().size(); ++index) {
+    if (prediction.victims.contains(index) ||
+        model.get_tunnels()[index].edges != prediction.outcome.get_tunnels()[index].edges) {
+      setups.push_back(index);
+    }
+  }
+  // The setups of partners that make room, and of down tunnels that return, are not part of any order.
+  const bool has_indirect_setups = setups.size() > prediction.affected.size() + prediction.victims.size();
+  if ((has_indirect_setups && (prediction.affected.size() > 1 || !prediction.down.empty())) ||
+      (!prediction.victims.empty() && has_equal_cost_paths(model, prediction.affected, failure.edges))) {
+    return true;
+  }
   model.sort_for_setup(setups);
   if (setups.size() < 2) {
     return false;

@@ -75,19 +75,34 @@ class DrainPredictor {
     };
     prediction.has_race =
         prediction.has_race || std::ranges::any_of(list_setup_orders(indexes), changes_outcome);
-    const bool has_untried_orders = indexes.size() > kMaxPermutedSetupCount;
-    prediction.has_race = prediction.has_race || (!staying.empty() && has_contention(model_, indexes) &&
-                                                  has_equal_cost_paths(initial_, indexes));
+    if (!prediction.has_race && has_equal_cost_paths(initial_, indexes)) {
+      prediction.has_race = has_contention(model_, indexes) ||
+                            (indexes.size() <= kMaxPermutedSetupCount && may_fill_new_link(indexes));
+    } else if (!prediction.has_race && indexes.size() > kMaxPermutedSetupCount) {
+      prediction.has_race = has_contention(model_, indexes);
+    }
     std::erase_if(indexes, [this](TunnelIndex index) {
       return model_.get_tunnels()[index].edges == initial_.get_tunnels()[index].edges;
     });
-    prediction.has_race =
-        prediction.has_race || frees_path_for_down_tunnel(indexes) ||
-        (has_untried_orders && moved_priorities_.size() < indexes.size() && has_contention(model_, indexes));
+    prediction.has_race = prediction.has_race || frees_path_for_down_tunnel(indexes);
     return prediction;
   }
 
  private:
+  // Returns whether one of `moves` has taken a link that could not hold them all.
+  [[nodiscard]] bool may_fill_new_link(const SetupOrder& moves) const {
+    Mbps total_mbps = 0;
+    for (const TunnelIndex index : moves) {
+      total_mbps += model_.get_tunnels()[index].view->spec.bandwidth_mbps;
+    }
+    return std::ranges::any_of(moves, [&](TunnelIndex index) {
+      return std::ranges::any_of(model_.get_tunnels()[index].edges, [&](EdgeIndex edge) {
+        return std::ranges::count(initial_.get_tunnels()[index].edges, edge) == 0 &&
+               initial_.get_graph().get_edge(edge).free_mbps < total_mbps;
+      });
+    });
+  }
+
   // Such a tunnel competes with the later moves, and may even return on the drained element.
   [[nodiscard]] bool frees_path_for_down_tunnel(const SetupOrder& moves) const {
     NetworkModel released = initial_;

@@ -13,8 +13,10 @@ class BestPaths {
   explicit BestPaths(const NetworkModel& model) : model_(model) {}
 
   // The result is empty if no path has room.
-  Path find_path(TunnelIndex index, std::span<const EdgeIndex> excluded_edges) {
+  Path find_path(TunnelIndex index, std::span<const EdgeIndex> excluded_edges,
+                 AdmissionLevel level = AdmissionLevel::kUnreservedOnly) {
     ModelQuery query(model_, index);
+    query.get().level = level;
     query.get().excluded_edges = excluded_edges;
     return finder_.find_path(view_, query.get()).value_or(Path());
   }
@@ -60,12 +62,16 @@ bool has_contention(NetworkModel outcome, std::span<const TunnelIndex> tunnels,
   return costs != list_path_costs();
 }
 
-bool has_equal_cost_paths(const NetworkModel& model, std::span<const TunnelIndex> tunnels) {
+bool has_equal_cost_paths(const NetworkModel& model, std::span<const TunnelIndex> tunnels,
+                          std::span<const EdgeIndex> failed_edges) {
   BestPaths paths(model);
   return std::ranges::any_of(tunnels, [&](TunnelIndex index) {
-    const Path best = paths.find_path(index, {});
+    const Path best = paths.find_path(index, failed_edges, AdmissionLevel::kPreempt);
     return std::ranges::any_of(best.edges, [&](EdgeIndex edge) {
-      return get_path_cost(paths.find_path(index, {&edge, 1})) == get_path_cost(best);
+      std::vector<EdgeIndex> excluded_edges(failed_edges.begin(), failed_edges.end());
+      excluded_edges.push_back(edge);
+      return get_path_cost(paths.find_path(index, excluded_edges, AdmissionLevel::kPreempt)) ==
+             get_path_cost(best);
     });
   });
 }

@@ -18,6 +18,7 @@ bool has_contention(NetworkModel outcome, std::span<const TunnelIndex> tunnels,
                     std::span<const EdgeIndex> failed_edges = {});
 
 // Returns whether one of `tunnels` has two equally good paths, of which its head-end may choose either.
-bool has_equal_cost_paths(const NetworkModel& model, std::span<const TunnelIndex> tunnels);
+bool has_equal_cost_paths(const NetworkModel& model, std::span<const TunnelIndex> tunnels,
+                          std::span<const EdgeIndex> failed_edges = {});
 
 }  // namespace pomona

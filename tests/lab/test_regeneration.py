@@ -215,10 +215,3 @@ def test_moved_router_gets_the_certificate_of_its_new_host(network):
     path.write_text(path.read_text().replace("api-r0", "company"))
     assert "company.crt" in network.generate(make_ring(), moved_routers=["r0"]).stderr
     assert read_only_config(network, "r0")["api"]["certificate_file"] == "secrets/api-new-r0.crt"
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unstarted_router_needs_data_loss_consent.md")
-def test_correction_of_a_router_that_never_started_needs_no_consent(network):
-    network.deploy(make_ring())
-    network.generate(make_ring(8), addresses={"r4": "127.0.0.100"})
-    network.generate(make_ring(8))

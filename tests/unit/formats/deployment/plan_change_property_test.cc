@@ -81,6 +81,10 @@ class DeploymentModel {
     for (auto& [name, router] : running_) {
       router.is_silent = draw_index(100) < percent;
     }
+    // A removed router that is silent counts as retired.
+    std::erase_if(running_, [&](const auto& entry) {
+      return entry.second.is_silent && !rolled_out_routers_.contains(entry.first);
+    });
   }
 
   // Returns the cause, and undoes the edits of the inputs, if the change needs consent.
@@ -113,7 +117,8 @@ class DeploymentModel {
       const auto is_removed = [&](const auto& copy) { return !planned.contains(copy.first); };
       const auto is_moved = [&](const auto& copy) { return is_lost(copy) && !is_removed(copy); };
       const auto is_removed_while_connected = [&](const auto& copy) {
-        return is_removed(copy) && !has_been_silent_ &&
+        return is_removed(copy) && !has_been_silent_ && running_.contains(copy.first) &&
+               running_.at(copy.first).api.address == copy.second &&
                std::ranges::count(plan_.hosts, copy.second, &Host::address) > 0 &&
                (!plan_.routers.contains(copy.first) ||
                 get_api_endpoint(plan_, copy.first).host == copy.second);
@@ -140,9 +145,12 @@ class DeploymentModel {
     }
   }
 
-  void roll_out_plan() {
-    may_change_ports_ = false;
-    running_.clear();
+  void roll_out_plan(bool stops_removed_routers = true) {
+    rolled_out_routers_ = plan_.routers;
+    if (stops_removed_routers) {
+      running_.clear();
+      may_change_ports_ = false;
+    }
     has_been_silent_ = false;
     for (const auto& [name, placement] : plan_.routers) {
       running_[name] = {get_api_location(plan_, name), placement.generation, plan_.routers.size() - 1,
@@ -196,7 +204,8 @@ class DeploymentModel {
       if (router != running_.end() && router->second.api == api && !router->second.is_silent) {
         RouterReport report{api, 1, true, router->second.link_count};
         for (const auto& [replica, address] : router->second.copies) {
-          report.is_caught_up_by_replica[replica] = true;
+          report.is_caught_up_by_replica[replica] =
+              running_.contains(replica) && running_.at(replica).api.address == address;
         }
         report.is_caught_up_by_replica.erase(name);
         reports.emplace(name, std::move(report));
@@ -211,6 +220,7 @@ class DeploymentModel {
   Inputs accepted_inputs_;
   DeploymentPlan plan_;
   std::map<std::string, ModelRouter> running_;
+  std::map<std::string, RouterPlacement> rolled_out_routers_;
   bool may_change_ports_ = false;
   bool has_been_silent_ = false;  // A run since the rollout has taken a router for disconnected.
 };
@@ -240,7 +250,7 @@ TEST(PlanChangeProperty, NoSequenceOfRunsLosesAWriteWithoutConsent) {
       model.check_plan();
       model.check_ports();
       if (const std::size_t choice = model.draw_index(8); choice < 2) {
-        model.roll_out_plan();
+        model.roll_out_plan(model.draw_index(3) == 0);
         if (choice == 0) {
           model.pass_gate();
         }
