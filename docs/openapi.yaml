@@ -665,6 +665,10 @@ components:
         victims:
           $ref: "#/components/schemas/TunnelNames"
           description: In the response to a write, the tunnels that it preempted.
+        unlisted_victim_count:
+          type: integer
+          minimum: 0
+          description: Further victims, whose names a slow link had not delivered 1 s before the write's timeout.
 
     TunnelNames:
       type: array

@@ -1,7 +1,7 @@
 # preemption_on_many_links_times_out
-Status: open; no fix was tried yet
-- **Found by:** the tester `tunnels` (a model), on `85f90f3`.
-- **Trigger:** a request of priority 0 needs a different victim on each of 12 links, and each victim's head-end is 100 ms from its link (any sum of round trips over 2 s does it).
-- **Symptom:** 10 tunnels are preempted and stay down for about 3 s. The request then gets 409 `insufficient_bandwidth` after 3.5 s. Each repeat does the same.
-- **Cause:** the Resv waits for each link's victims in turn (src/core/signaling/signaling.cc:268), but kClaimTimeout is 2 s for the whole path (src/core/tunnels/setup_engine.cc:331).
-- **Test:** `tests/known_issues/scripts/preemption_on_many_links_times_out.py`, expected to fail.
+Status: fixed
+- **Found by:** the tester `tunnels`, a model.
+- **Symptom:** A request with distant victims on 12 links took ten down, and then got 409.
+- **Cause:** The Resv waited for the victims of one link after the other, for longer than the setup's timeout.
+- **Fix:** A hop sends its choice upstream at once, in the new message VictimList, so all hops wait at the same time. Behind a router of the previous release they still wait in turn. A request that fails after its head-end has learned of victims gets 503, not 409.
+- **Test:** `Victims.LinksWaitForTheirVictimsAtTheSameTime` and `Victims.RequestThatLosesItsPathAfterPreemptingIsNotRefused` in `tests/scenarios/victims_test.cc`.

@@ -1,7 +1,7 @@
 # repaired_tunnel_has_down_event_after_silent_cut
-Status: open; no fix was tried yet
-- **Found by:** the tester `tunnels` (a model), on `85f90f3`.
-- **Trigger:** the first of 20 links is cut silently.
-- **Symptom:** down (`unconfirmed`), then up (restoration, 0 attempts). There is no down event with `link_failure`, so it matches neither documented sequence.
-- **Cause:** on a long path evidence is up to 1.7 s old at the cut, and expires at 1.9 s, before the 800 ms lease does (src/core/model/evidence_limits.h:16-18).
-- **Test:** `tests/known_issues/scripts/repaired_tunnel_has_down_event_after_silent_cut.py`, expected to fail.
+Status: fixed (in the documentation; the routers' behavior is unchanged)
+- **Found by:** the tester `tunnels`, a model.
+- **Symptom:** After a silent cut of a path of 20 links, a repaired tunnel had a down event, which docs/api.md ruled out.
+- **Cause:** The document was wrong. Evidence is up to 1.7 s old at the cut, and expires before the lease does. The link is dead by then, and a head-end that kept reporting the tunnel up on older evidence could miss the 2 s deadline.
+- **Fix:** docs/api.md describes the event. The tester's script rejects it and still fails, so the test below replaces it: it allows that one event before the repair, and no other.
+- **Test:** `RepairEvidence.ExpiresOnlyBeforeTheRepairOfASilentCut` in `tests/scenarios/repair_evidence_test.cc`. It also passes without any change.

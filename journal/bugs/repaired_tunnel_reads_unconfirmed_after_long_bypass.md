@@ -1,7 +1,7 @@
 # repaired_tunnel_reads_unconfirmed_after_long_bypass
-Status: open; no fix was tried yet
-- **Found by:** the tester `tunnels` (a model), on `85f90f3`.
-- **Trigger:** the second of 20 links is cut. The bypass declares, and has, 190 ms of delay; the whole path stays far below the 700 ms bound.
-- **Symptom:** up (restoration), and then once or twice down (`unconfirmed`) for 15 to 100 ms, on a path that works.
-- **Cause:** the suffix keeps the old path's age limits until the RouteUpdate, which leaves 200 ms after the merge (src/core/restoration/restoration.cc:106), so its evidence is too old for the bypass.
-- **Test:** `tests/known_issues/scripts/repaired_tunnel_reads_unconfirmed_after_long_bypass.py`, expected to fail.
+Status: open (1 of 6 simulated cut times still shows it: the RepairResv's own evidence expires before newer evidence follows)
+- **Found by:** the tester `tunnels`, a model.
+- **Symptom:** A tunnel repaired over a bypass of 190 ms read `unconfirmed` for up to 100 ms.
+- **Cause:** The hops after the merge point kept their old age limits for 200 ms, and a new limit did not advance their next keepalive.
+- **Fix:** A merge point whose limit falls by over 50 ms sends a LimitUpdate at once, and a new limit reschedules the keepalive.
+- **Test:** none yet.

@@ -1,7 +1,7 @@
 # victim_list_is_truncated
-Status: open; no fix was tried yet
-- **Found by:** the tester `clients` (a model), on `85f90f3`.
-- **Trigger:** no fault. One request preempts 3,000 tunnels of 10M (the documented bound is 40,000 on a link).
-- **Symptom:** `victims` has 2,048 entries, with no count, flag or note; 3,000 tunnels are down. With 19,001 victims it also lists 2,048. No document names this limit.
-- **Cause:** src/core/signaling/signaling.cc:271 stops adding to the Resv at kMaxListedVictims, and the head-end returns that list as complete.
-- **Test:** `tests/known_issues/scripts/victim_list_is_truncated.py`, expected to fail.
+Status: fixed
+- **Found by:** the tester `clients`, a model.
+- **Symptom:** A reply listed 2,048 of 3,000 victims, without saying so.
+- **Cause:** The names travelled in the Resv, which had to fit one frame.
+- **Fix:** They travel in small VictimLists, after all other signaling, and the Resv carries their number. A request waits for them until 1 s before its timeout; the new field `unlisted_victim_count` counts those that a slow link has not delivered by then. A router of the previous release passes on only the Resv's first 256 bytes of names.
+- **Test:** `Victims.ReplyListsThousands`, `Victims.ReplyWaitsForNamesOnASlowLink` and `Victims.ReplyCountsTheNamesThatASlowLinkCannotDeliverInTime` in `tests/scenarios/victims_test.cc`.

@@ -63,53 +63,54 @@ void NetworkModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges)
 std::optional<std::vector<TunnelIndex>> NetworkModel::find_victims(TunnelIndex index,
                                                                    std::span<const EdgeIndex> edges) const {
   const TunnelSpec& spec = tunnels_[index].view->spec;
-  // Adds to `victims` what `edge` needs once they have left. It takes those of `claimed` first.
-  const auto add_victims = [&](EdgeIndex edge, std::span<const TunnelIndex> claimed,
-                               std::vector<TunnelIndex>& victims) {
-    const std::vector<TunnelIndex>& others = edge_tunnels_[edge];
+  std::map<TunnelId, TunnelIndex> indexes;
+  // Adds to `victims` what `edge` needs. Returns false if its lower priorities do not suffice.
+  const auto add_victims = [&](EdgeIndex edge, const ReserveRequest& request,
+                               std::vector<TunnelId>& victims) {
     Mbps missing_mbps = spec.bandwidth_mbps - graph_.get_edge(edge).free_mbps;
     if (missing_mbps <= 0) {
       return true;
     }
-    const auto has_left = [&](TunnelIndex other) {
-      return other == index || std::ranges::count(victims, other) > 0;
-    };
-    for (const TunnelIndex other : others) {
-      missing_mbps -= has_left(other) ? tunnels_[other].view->spec.bandwidth_mbps : 0;
-    }
-    for (const TunnelIndex other : claimed) {
-      if (missing_mbps > 0 && !has_left(other) && std::ranges::count(others, other) > 0) {
-        victims.push_back(other);
-        missing_mbps -= tunnels_[other].view->spec.bandwidth_mbps;
+    VictimCandidates candidates;
+    std::map<TunnelId, std::optional<TunnelShare>> shares;
+    for (const TunnelIndex other : edge_tunnels_[edge]) {
+      const TunnelSpec& other_spec = tunnels_[other].view->spec;
+      const TunnelShare share{tunnels_[other].id, other_spec.bandwidth_mbps, other_spec.priority};
+      if (other == index) {
+        missing_mbps -= share.bandwidth_mbps;
+      } else {
+        candidates.add(share);
+        shares[share.tunnel] = share;
+        indexes[share.tunnel] = other;
       }
     }
-    std::vector<TunnelShare> candidates;
-    for (const TunnelIndex other : others) {
-      if (const TunnelSpec& other_spec = tunnels_[other].view->spec;
-          other_spec.priority > spec.priority && !has_left(other)) {
-        candidates.push_back({tunnels_[other].id, other_spec.bandwidth_mbps, other_spec.priority});
-      }
-    }
-    const std::vector<TunnelId> selected = select_victims(candidates, missing_mbps);
-    std::ranges::copy_if(others, std::back_inserter(victims), [&](TunnelIndex other) {
-      return std::ranges::count(selected, tunnels_[other].id) > 0;
-    });
-    return !selected.empty() || missing_mbps <= 0;
+    const VictimSelection selection =
+        candidates.select_for_request(request, missing_mbps, [&](TunnelId tunnel) { return shares[tunnel]; });
+    std::ranges::copy_if(selection.victims, std::back_inserter(victims),
+                         [&](TunnelId victim) { return std::ranges::count(victims, victim) == 0; });
+    return selection.total_mbps >= missing_mbps;
   };
 
-  // As in signaling, the Path claims victims downstream, and the Resv chooses again on its way back.
-  std::vector<TunnelIndex> claimed;
+  // As in signaling, the Path claims victims downstream, and each hop chooses again on the way back.
+  std::vector<TunnelId> claimed;
   std::vector<std::size_t> upstream_counts;
   for (const EdgeIndex edge : edges) {
     upstream_counts.push_back(claimed.size());
-    if (!add_victims(edge, {}, claimed)) {
+    if (!add_victims(edge, {.priority = spec.priority, .upstream_victims = claimed}, claimed)) {
       return std::nullopt;
     }
   }
-  std::vector<TunnelIndex> victims;
+  std::vector<TunnelId> preempted;
   for (std::size_t hop = edges.size(); hop-- > 0;) {
-    add_victims(edges[hop], std::span(claimed).first(upstream_counts[hop]), victims);
+    add_victims(edges[hop],
+                {.priority = spec.priority,
+                 .upstream_victims = std::span(claimed).first(upstream_counts[hop]),
+                 .downstream_victims = preempted},
+                preempted);
   }
+  std::vector<TunnelIndex> victims;
+  std::ranges::transform(preempted, std::back_inserter(victims),
+                         [&](TunnelId victim) { return indexes.at(victim); });
   return victims;
 }
 

@@ -30,11 +30,28 @@ void run_script(FuzzNetwork& network) {
   network.apply_action(CutAction{{CutTargetKind::kLink, "ab2"}});
   network.run_for(120ms);
   network.apply_action(RepairAction{{CutTargetKind::kLink, "ab2"}});
+
+  // The bypass has undeclared delay, so the head-end corrects the age limits.
+  network.get_simulator().set_link_conditions("ab", {.queueing_delay = 40ms});
+  network.run_for(700ms);
+  network.submit_command("b", PutTunnel{"delayed", {.tail_end = "a", .bandwidth_mbps = 1}});
+  network.run_for(100ms);
+  network.apply_action(CutAction{{CutTargetKind::kLink, "ab2"}});
+  network.run_for(120ms);
+  network.get_simulator().set_link_conditions("ab", {});
+  network.apply_action(RepairAction{{CutTargetKind::kLink, "ab2"}});
   network.run_for(1500ms);
 
   // The plan has no capacity for `reverse`.
   network.apply_action(CutAction{{CutTargetKind::kSrlg, "north"}});
+  // These are more victims than a Path carries.
+  for (int index = 0; index < 34; ++index) {
+    network.submit_command(
+        "d", PutTunnel{"victim" + std::to_string(index), {.tail_end = "a", .bandwidth_mbps = 1}});
+  }
   network.run_for(100ms);
+  network.submit_command("d",
+                         PutTunnel{"preemptor", {.tail_end = "a", .bandwidth_mbps = 1000, .priority = 0}});
   network.submit_command("c",
                          PutTunnel{"preemptor", {.tail_end = "d", .bandwidth_mbps = 700, .priority = 0}});
   network.run_for(1600ms);  // A request preempts after 1.5 pacing intervals.

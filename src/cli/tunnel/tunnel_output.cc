@@ -1,5 +1,7 @@
 #include "cli/tunnel/tunnel_output.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/common/cli_error.h"
@@ -39,6 +41,9 @@ void print_tunnel(const Json& tunnel) {
   }
   if (tunnel.contains("victims")) {
     print_table_unless_empty(tunnel["victims"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
+    if (const auto count = tunnel.value("unlisted_victim_count", 0U); count > 0) {
+      fmt::print("Further preempted tunnels, whose names did not arrive in time: {}\n", count);
+    }
   }
   print_table_unless_empty(
       tunnel["history"],

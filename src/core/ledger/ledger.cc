@@ -55,7 +55,7 @@ tl::expected<Admission, ReasonCode> Ledger::reserve(LinkId link, const ReserveRe
   return admission;
 }
 
-bool Ledger::revise_claim(LinkId link, const ReserveRequest& request) {
+ClaimState Ledger::revise_claim(LinkId link, const ReserveRequest& request) {
   const std::size_t index = get_index(link);
   is_changed_[index] = true;
   return links_[index].revise_claim(request);

@@ -25,8 +25,8 @@ class Ledger {
   // nothing. It also refuses a repeated LSP, a new LSP of a victim or of a claimant, and a tunnel
   // whose ID collides with that of another name.
   tl::expected<Admission, ReasonCode> reserve(LinkId link, const ReserveRequest& request);
-  // Requires a claim of `request` on `link`. See LinkLedger::revise_claim.
-  bool revise_claim(LinkId link, const ReserveRequest& request);
+  // See LinkLedger::revise_claim.
+  ClaimState revise_claim(LinkId link, const ReserveRequest& request);
   // Ends the reservation or the claim of `lsp`. Does nothing if it has neither.
   void release(LinkId link, const LspId& lsp);
 

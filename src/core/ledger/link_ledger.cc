@@ -108,6 +108,15 @@ std::array<Mbps, kPriorityCount> LinkLedger::get_unreserved() const {
   return unreserved_mbps;
 }
 
+Mbps LinkLedger::compute_missing_mbps(const ReserveRequest& request) const {
+  const Priority priority = request.mode == ReserveMode::kPreempt ? request.priority : kLowestPriority;
+  const auto own = entries_.find(request.lsp.tunnel);
+  // An own share of a lower priority is part of the unreserved bandwidth.
+  const bool adds_share =
+      own != entries_.end() && (own->second.priority <= priority || own->second.role != Role::kNone);
+  return request.bandwidth_mbps - get_unreserved()[priority] - (adds_share ? own->second.share_mbps : 0);
+}
+
 Mbps LinkLedger::get_claimed_mbps() const {
   Mbps claimed_mbps = get_committed_mbps();
   for (Priority priority = 0; priority < kPriorityCount; ++priority) {
@@ -155,6 +164,11 @@ const TunnelName& LinkLedger::get_tunnel_name(TunnelId tunnel) const {
 std::optional<MoveRecord> LinkLedger::get_last_move(TunnelId tunnel) const {
   const auto found = entries_.find(tunnel);
   return found == entries_.end() ? std::nullopt : found->second.last_move;
+}
+
+bool LinkLedger::is_in_other_claim(TunnelId tunnel, TunnelId claimant) const {
+  const auto found = entries_.find(tunnel);
+  return found != entries_.end() && found->second.role != Role::kNone && found->second.claimant != claimant;
 }
 
 std::size_t LinkLedger::count_victims(const LspId& claimant) const {
@@ -226,65 +240,88 @@ tl::expected<Admission, ReasonCode> LinkLedger::claim_victims(const ReserveReque
                                                               Mbps missing_mbps) {
   // A claim takes over the whole missing amount, so it must not start while the link is above its admission
   // limit: its victims would also pay for the capacity change.
-  const Mbps obtainable_mbps = get_unreserved()[request.priority] + get_share_mbps(request.lsp.tunnel);
-  if (!can_shrink_to(admission_limit_mbps_) || obtainable_mbps < request.bandwidth_mbps) {
+  if (!can_shrink_to(admission_limit_mbps_) || compute_missing_mbps(request) > 0) {
     return tl::unexpected(ReasonCode::kInsufficientBandwidth);
   }
-  const TunnelId claimant = request.lsp.tunnel;
-  Claim& claim = claims_[claimant];
-  claim.lsp = {request.lsp.lsp_id, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority};
-  shortfall_mbps_ += claim.get_shortfall_mbps();
-  set_role(claimant, add_entry(request), Role::kClaimant, claimant);
-  const auto add_victim = [&](TunnelId victim) {
-    Entry& entry = entries_.at(victim);
-    set_role(victim, entry, Role::kVictim, claimant);
-    claim.victims.push_back(victim);
-    missing_mbps -= entry.share_mbps;
-  };
-  for (const TunnelId victim : request.upstream_victims) {
-    if (const auto found = entries_.find(victim); missing_mbps > 0 && found != entries_.end() &&
-                                                  found->second.role == Role::kNone &&
-                                                  found->second.priority > request.priority) {
-      add_victim(victim);
-    }
-  }
-  std::ranges::for_each(
-      candidates_.select_victims(missing_mbps, request.priority + 1, kMaxVictimCount - claim.victims.size()),
-      add_victim);
-  claim.remaining_victim_count = claim.victims.size();
-  claim.surplus_mbps = -missing_mbps;
-  if (missing_mbps > 0) {
-    cancel_claim(claimant);
-    if (entries_.at(claimant).lsps.empty()) {
-      entries_.erase(claimant);
-    }
+  VictimSelection selection = select_victims(request, missing_mbps);
+  if (selection.total_mbps < missing_mbps) {
     return tl::unexpected(ReasonCode::kInsufficientBandwidth);
   }
-  report_change(claimant, get_share_mbps(claimant));
+  add_claim(request, {.victims = std::move(selection.victims)});
+  report_change(request.lsp.tunnel, get_share_mbps(request.lsp.tunnel));
   return Admission::kClaimed;
 }
 
-bool LinkLedger::revise_claim(const ReserveRequest& request) {
-  const TunnelId claimant = request.lsp.tunnel;
-  const Claim& claim = claims_.at(claimant);
-  const Mbps available_mbps = admission_limit_mbps_ - get_committed_mbps() + claim.get_shortfall_mbps();
-  const Mbps surplus_mbps = available_mbps + claim.covered_mbps - request.bandwidth_mbps;
-  if (surplus_mbps <= claim.surplus_mbps || !can_shrink_to(admission_limit_mbps_)) {
-    return false;
+VictimSelection LinkLedger::select_victims(const ReserveRequest& request, Mbps missing_mbps) {
+  const auto find_share = [this](TunnelId tunnel) -> std::optional<TunnelShare> {
+    const auto found = entries_.find(tunnel);
+    if (found == entries_.end() || found->second.share_mbps == 0) {
+      return std::nullopt;
+    }
+    return TunnelShare{tunnel, found->second.share_mbps, found->second.priority};
+  };
+  const std::optional<TunnelShare> own_share = find_share(request.lsp.tunnel);
+  if (own_share) {
+    candidates_.remove(*own_share);
   }
-  const Mbps missing_mbps = request.bandwidth_mbps - get_share_mbps(claimant) - available_mbps;
+  VictimSelection selection = candidates_.select_for_request(request, missing_mbps, find_share);
+  if (own_share) {
+    candidates_.add(*own_share);
+  }
+  return selection;
+}
+
+void LinkLedger::add_claim(const ReserveRequest& request, Claim claim) {
+  const TunnelId claimant = request.lsp.tunnel;
+  claim.lsp = {request.lsp.lsp_id, static_cast<std::int32_t>(request.bandwidth_mbps), request.priority};
+  claim.remaining_victim_count = claim.victims.size();
+  count_claim(claim, true);
+  const Claim& added_claim = claims_[claimant] = std::move(claim);
+  set_role(claimant, add_entry(request), Role::kClaimant, claimant);
+  for (const TunnelId victim : added_claim.victims) {
+    set_role(victim, entries_.at(victim), Role::kVictim, claimant);
+  }
+}
+
+ClaimState LinkLedger::revise_claim(const ReserveRequest& request) {
+  const Claim* claim = find_claim(request.lsp);
+  if (claim == nullptr) {
+    return ClaimState::kNone;
+  }
+  const TunnelId claimant = request.lsp.tunnel;
+  const Mbps old_shortfall_mbps = shortfall_mbps_;
+  const Mbps missing_mbps =
+      request.bandwidth_mbps - get_share_mbps(claimant) - claim->get_shortfall_mbps() - get_free_mbps();
   if (missing_mbps <= 0) {
     grant_claim(claimant);
-    return true;
+    return ClaimState::kNone;
   }
-  // The present victims are the fallback, in case other ones would be too many.
-  ReserveRequest fallback = request;
-  const std::vector<TunnelId> victims = get_victim_ids(request.lsp);
-  fallback.upstream_victims = victims;
+  std::vector<TunnelId> victims = get_victim_ids(request.lsp);
   cancel_claim(claimant);
-  const bool is_claimed = claim_victims(request, missing_mbps) || claim_victims(fallback, missing_mbps);
-  POMONA_CHECK(is_claimed, "the victims on link {} no longer cover {} Mbit/s", name_, missing_mbps);
-  return false;
+  Mbps awaited_mbps = 0;
+  // The present victims stay if other ones would be too many.
+  if (VictimSelection selection = select_victims(request, missing_mbps);
+      selection.total_mbps >= missing_mbps) {
+    if (surplus_mbps_ > 0) {
+      const VictimSelection later = select_victims(request, missing_mbps - surplus_mbps_);
+      if (later.total_mbps >= missing_mbps - surplus_mbps_ && later.added_counts < selection.added_counts) {
+        awaited_mbps = std::max<Mbps>(missing_mbps - later.total_mbps, 0);
+      }
+    }
+    victims = std::move(selection.victims);
+  }
+  add_claim(request,
+            {.victims = std::move(victims), .awaited_mbps = awaited_mbps, .is_final = awaited_mbps == 0});
+  if (shortfall_mbps_ != old_shortfall_mbps) {
+    report_change(claimant, get_share_mbps(claimant));
+  }
+  return awaited_mbps == 0 ? ClaimState::kFinal : ClaimState::kDeferred;
+}
+
+void LinkLedger::count_claim(const Claim& claim, bool is_added) {
+  const Mbps sign = is_added ? 1 : -1;
+  shortfall_mbps_ += sign * claim.get_shortfall_mbps();
+  surplus_mbps_ += sign * claim.get_surplus_mbps();
 }
 
 const LinkLedger::Claim* LinkLedger::find_claim(const LspId& lsp) const {
@@ -305,7 +342,7 @@ void LinkLedger::cancel_claim(TunnelId claimant) {
     }
   }
   set_role(claimant, entries_.at(claimant), Role::kNone);
-  shortfall_mbps_ -= claim.get_shortfall_mbps();
+  count_claim(claim, false);
   claims_.erase(claimant);
 }
 
@@ -358,9 +395,9 @@ void LinkLedger::count_share(TunnelId tunnel, const Entry& entry, bool is_added)
   }
   if (entry.role != Role::kNone) {
     Claim& claim = claims_.at(entry.claimant);
-    shortfall_mbps_ -= claim.get_shortfall_mbps();
+    count_claim(claim, false);
     claim.covered_mbps += is_added ? share.bandwidth_mbps : -share.bandwidth_mbps;
-    shortfall_mbps_ += claim.get_shortfall_mbps();
+    count_claim(claim, true);
   } else if (is_added) {
     candidates_.add(share);
   } else {

@@ -31,9 +31,9 @@ class LinkLedger {
   void set_load(Mbps load_mbps, Mbps admission_load_mbps);
 
   tl::expected<Admission, ReasonCode> reserve(const ReserveRequest& request);
-  // Chooses the victims of the claim of `request` again if bandwidth has been released since. Returns whether
-  // it needs none, which makes it a reservation.
-  bool revise_claim(const ReserveRequest& request);
+  // Chooses the victims of the claim of `request` again, which must not be final yet. Returns kNone if it
+  // needs none, which makes it a reservation. A deferred claim needs another call after each release.
+  ClaimState revise_claim(const ReserveRequest& request);
   // Returns the claim that this release granted, if any.
   std::optional<LspId> release(const LspId& lsp);
 
@@ -50,6 +50,8 @@ class LinkLedger {
   [[nodiscard]] Mbps get_free_mbps() const;
   // What a new tunnel can reserve at each priority, with preemption.
   [[nodiscard]] std::array<Mbps, kPriorityCount> get_unreserved() const;
+  // What `request` lacks beyond its own share, the free bandwidth and what it may preempt.
+  [[nodiscard]] Mbps compute_missing_mbps(const ReserveRequest& request) const;
   // What claims and their victims hold, which is neither free nor preemptible.
   [[nodiscard]] Mbps get_claimed_mbps() const;
   // Load plus reservations above the congestion threshold, or 0.
@@ -64,6 +66,8 @@ class LinkLedger {
   // Requires a share or a claim of `tunnel`.
   [[nodiscard]] const TunnelName& get_tunnel_name(TunnelId tunnel) const;
   [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;
+  // Whether `tunnel` is the claimant or a victim of another claim than that of `claimant`.
+  [[nodiscard]] bool is_in_other_claim(TunnelId tunnel, TunnelId claimant) const;
   // The number of victims that the claim of `claimant` has chosen, or 0 if it has no claim.
   [[nodiscard]] std::size_t count_victims(const LspId& claimant) const;
   // Of `max_count` of those from `first_index` on, the ones that it still waits for.
@@ -101,7 +105,12 @@ class LinkLedger {
     std::vector<TunnelId> victims;  // Includes those that have left.
     std::size_t remaining_victim_count = 0;
     Mbps covered_mbps = 0;  // The shares of the claimant and of the remaining victims.
-    Mbps surplus_mbps = 0;  // By how much the victims exceeded the need when they were chosen.
+    Mbps awaited_mbps = 0;  // The part of the final claims' surplus that it is deferred for.
+    bool is_final = false;
+
+    [[nodiscard]] Mbps get_surplus_mbps() const {
+      return is_final ? std::max<Mbps>(covered_mbps - lsp.bandwidth_mbps, 0) : -awaited_mbps;
+    }
 
     [[nodiscard]] Mbps get_shortfall_mbps() const {
       return std::max<Mbps>(lsp.bandwidth_mbps - covered_mbps, 0);
@@ -111,6 +120,10 @@ class LinkLedger {
   [[nodiscard]] static bool accepts_lsp(const Entry& entry, const ReserveRequest& request);
   Entry& add_entry(const ReserveRequest& request);
   tl::expected<Admission, ReasonCode> claim_victims(const ReserveRequest& request, Mbps missing_mbps);
+  [[nodiscard]] VictimSelection select_victims(const ReserveRequest& request, Mbps missing_mbps);
+  void add_claim(const ReserveRequest& request, Claim claim);
+  // Adds `claim` to the totals of all claims, or takes it out.
+  void count_claim(const Claim& claim, bool is_added);
   [[nodiscard]] const Claim* find_claim(const LspId& lsp) const;
   [[nodiscard]] bool is_victim_of(TunnelId tunnel, TunnelId claimant) const;
   void cancel_claim(TunnelId claimant);
@@ -131,6 +144,7 @@ class LinkLedger {
   Mbps load_mbps_ = 0;
   Mbps admission_load_mbps_ = 0;
   Mbps shortfall_mbps_ = 0;      // Of all claims.
+  Mbps surplus_mbps_ = 0;        // What final claims are about to free, and no deferred one waits for.
   VictimCandidates candidates_;  // The shares without a role.
   absl::flat_hash_map<TunnelId, Entry> entries_;
   absl::flat_hash_map<TunnelId, Claim> claims_;

@@ -25,6 +25,8 @@ struct ReserveRequest {
   ReserveMode mode = ReserveMode::kUnreservedOnly;
   // The LSP's victims on earlier links. They lose their paths anyway, so a claim takes them first.
   std::span<const TunnelId> upstream_victims;
+  // Its victims on later links. They are already being preempted, so they precede `upstream_victims`.
+  std::span<const TunnelId> downstream_victims;
 };
 
 // Bounds the work of one claim. A request that needs more victims on one link is refused there.
@@ -33,6 +35,13 @@ inline constexpr std::size_t kMaxVictimCount = 40'000;
 enum class Admission : std::uint8_t {
   kReserved,
   kClaimed,  // The LSP holds no reservation until its victims have been released.
+};
+
+enum class ClaimState : std::uint8_t {
+  kNone,
+  kOpen,      // Its victims are provisional.
+  kDeferred,  // It needs fewer victims once those of the link's final claims have left.
+  kFinal,     // Its victims are being preempted.
 };
 
 struct Victim {

@@ -1,5 +1,6 @@
 #include "core/ledger/victim_selection.h"
 
+#include <algorithm>
 #include <limits>
 #include <numeric>
 
@@ -45,12 +46,52 @@ std::vector<TunnelId> VictimCandidates::select_victims(Mbps missing_mbps, Priori
   return victims;
 }
 
-std::vector<TunnelId> select_victims(const std::vector<TunnelShare>& candidates, Mbps missing_mbps) {
-  VictimCandidates sorted;
-  for (const TunnelShare& share : candidates) {
-    sorted.add(share);
+VictimSelection VictimCandidates::select_for_request(const ReserveRequest& request, Mbps missing_mbps,
+                                                     ShareLookup find_share) {
+  VictimSelection selection;
+  std::vector<TunnelShare> preferred_shares;
+  const auto take_preferred = [&](std::span<const TunnelId> tunnels) {
+    for (const TunnelId tunnel : tunnels) {
+      if (selection.total_mbps >= missing_mbps || preferred_shares.size() == kMaxVictimCount) {
+        break;
+      }
+      if (const std::optional<TunnelShare> share = find_share(tunnel);
+          share && share->priority > request.priority && shares_.contains(make_key(*share))) {
+        remove(*share);
+        preferred_shares.push_back(*share);
+        selection.total_mbps += share->bandwidth_mbps;
+      }
+    }
+  };
+  take_preferred(request.downstream_victims);
+  std::ranges::transform(preferred_shares, std::back_inserter(selection.victims), &TunnelShare::tunnel);
+  take_preferred(request.upstream_victims);
+  const auto upstream_shares = std::span(preferred_shares).subspan(selection.victims.size());
+
+  const auto add_victim = [&](const TunnelShare& share) {
+    selection.victims.push_back(share.tunnel);
+    ++selection.added_counts[share.priority];
+  };
+  for (const TunnelId tunnel : select_victims(missing_mbps - selection.total_mbps, request.priority + 1,
+                                              kMaxVictimCount - preferred_shares.size())) {
+    const TunnelShare share = find_share(tunnel).value();
+    add_victim(share);
+    selection.total_mbps += share.bandwidth_mbps;
   }
-  return sorted.select_victims(missing_mbps, 0, candidates.size());
+  std::ranges::sort(upstream_shares, {}, [](const TunnelShare& share) {
+    return std::tuple(share.priority, share.bandwidth_mbps, share.tunnel);
+  });
+  for (const TunnelShare& share : upstream_shares) {
+    if (selection.total_mbps - share.bandwidth_mbps >= missing_mbps) {
+      selection.total_mbps -= share.bandwidth_mbps;
+    } else {
+      add_victim(share);
+    }
+  }
+  for (const TunnelShare& share : preferred_shares) {
+    add(share);
+  }
+  return selection;
 }
 
 }  // namespace pomona

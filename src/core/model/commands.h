@@ -88,6 +88,8 @@ struct TunnelResult {
   TunnelView tunnel;
   bool is_created = false;
   std::vector<TunnelName> victims;  // The tunnels that this request preempted.
+  std::uint32_t unlisted_victim_count =
+      0;  // Further ones, whose names a slow link has not delivered in time.
 };
 
 struct PathPreview {

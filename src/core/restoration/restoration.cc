@@ -264,6 +264,18 @@ void Restoration::learn_from_refusal(const RepairErrMessage& refusal) {
   }
 }
 
+// The age limit of a hop reflects the measured round trip from the head-end, until a splice replaces it.
+Duration Restoration::compute_undeclared_round_trip(const Hop& hop) const {
+  const PathMessage& path = hop.path;
+  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
+  if (hop.merge || edges.size() < path.hop_index) {
+    return {};
+  }
+  const Duration declared_delay = network_.measure_path(std::span(edges).first(path.hop_index)).delay;
+  return kTargetEvidenceAge -
+         signaling_.get_evidence().get_limit(hop.in_label).extend(2 * declared_delay, path.hop_index).age;
+}
+
 void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays delays, bool is_planned) {
   const Route& old_route = hop.path.explicit_route;
   const auto suffix_size = static_cast<std::ptrdiff_t>(old_route.size() - bypass.merge_index);
@@ -281,7 +293,8 @@ void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays dela
     splice.route.push_back(network_.get_graph().get_details(edge).link);
   }
   splice.route.insert(splice.route.end(), old_route.end() - suffix_size, old_route.end());
-  splice.age_limit = AgeLimit::compute_for_tail_end(splice.route.size(), 2 * delays.total)
+  splice.age_limit = AgeLimit::compute_for_tail_end(splice.route.size(),
+                                                    2 * delays.total + compute_undeclared_round_trip(hop))
                          .extend(2 * delays.suffix, suffix_size);
   splice.lost_index = hop.merge ? hop.merge->lost_index : hop.path.hop_index - 1;
   ++(is_planned ? planned_repair_count_ : searched_repair_count_);

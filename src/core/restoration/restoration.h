@@ -48,6 +48,7 @@ class Restoration {
   bool admit_planned_route(const PathMessage& path, const PlanEntry& entry);
   void search_bypass(Hop& hop, const DetachedHop& detached);
   void learn_from_refusal(const RepairErrMessage& refusal);
+  [[nodiscard]] Duration compute_undeclared_round_trip(const Hop& hop) const;
   void start_repair(Hop& hop, const Bypass& bypass, RepairDelays delays, bool is_planned);
   void abandon_lsp(Hop& hop, const PlannedRoute& planned_route);
   [[nodiscard]] std::vector<EdgeIndex> list_excluded_edges();

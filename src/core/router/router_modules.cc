@@ -135,6 +135,7 @@ void Router::Modules::apply_drains() {
   drains.adopt_drains([this](DrainId drain) { return link_state.is_drain_advertised(drain); });
   // A router without any copy of its log may have been drained.
   network.get_ledger_queries().set_drains_known(drains_digest.has_value());
+  signaling.set_drains(drains.is_router_drained() || !drains_digest, drains.get_drained_links());
   link_state.set_drain_state(drains.is_router_drained() || !drains_digest, drains.get_drained_links(),
                              drains.list_advertised_drains());
 }

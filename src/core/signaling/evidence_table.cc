@@ -54,6 +54,13 @@ void EvidenceTable::set_limit(Label label, const AgeLimit& limit) {
   entries_[label].hop_allowance_ms = static_cast<std::uint8_t>(limit.hop_allowance / milliseconds(1));
 }
 
+void EvidenceTable::update_limit(Label label, LinkId in_link, const AgeLimit& limit, TimePoint now) {
+  set_limit(label, limit);
+  if (entries_[label].list_index != kNotListed) {
+    schedule_tick(entries_[label], links_.at(in_link), now);
+  }
+}
+
 void EvidenceTable::unbind_label(LinkId out_link, Label out_label) {
   links_.at(out_link).labels_by_out_label.erase(out_label);
 }

@@ -34,6 +34,9 @@ class EvidenceTable {
   // The route downstream has changed, so the evidence is that of a RepairResv. Requires stop_listing.
   void renew_hop(Label label, LinkId out_link, std::uint32_t age_ms, const AgeLimit& downstream_limit);
   void set_limit(Label label, const AgeLimit& limit);
+  // Like set_limit, for a hop that may be listed on `in_link`. A lower limit can make a keepalive due at
+  // once.
+  void update_limit(Label label, LinkId in_link, const AgeLimit& limit, TimePoint now);
   // The neighbor on `out_link` has given `out_label` to another LSP.
   void unbind_label(LinkId out_link, Label out_label);
   // The hop no longer leaves by `out_link`.
@@ -47,6 +50,9 @@ class EvidenceTable {
   bool start_watching(Label label, TimePoint now);
   // Whether any established hop is listed or watched.
   [[nodiscard]] bool has_entries() const { return listed_count_ > 0; }
+  [[nodiscard]] bool has_evidence_since(Label label, TimePoint time) const {
+    return entries_[label].confirmed_at >= time;
+  }
   [[nodiscard]] AgeLimit get_limit(Label label) const;
 
   // Whether `in_link` is too slow for a whole list, and its next part is not due yet.

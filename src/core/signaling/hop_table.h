@@ -2,6 +2,7 @@
 // is derived from its slot.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -30,13 +31,21 @@ struct MergeState {
   std::uint32_t attempt_count = 0;
 };
 
+// What a hop keeps from its claim until it passes the Resv on.
+struct PreemptionState {
+  std::size_t upstream_victim_count = 0;  // The rest of path.victims are this hop's own.
+  absl::btree_set<TunnelId> downstream_victims;
+  std::vector<TunnelName> first_victims;  // Of its first VictimList.
+  std::uint32_t listed_victim_count = 0;
+  std::optional<ResvMessage> held_resv;
+};
+
 // An LSP visits a router at most once, because a route is simple and a crankback or a bypass avoids its
 // routers.
 struct Hop {
   HopPhase phase = HopPhase::kUnused;
-  bool has_claim = false;
-  std::uint16_t upstream_victim_count = 0;  // The rest of path.victims are this hop's own.
-  bool is_repaired = false;                 // A RepairResv has replaced its route downstream.
+  ClaimState claim_state = ClaimState::kNone;
+  bool is_repaired = false;  // A RepairResv has replaced its route downstream.
   // Of the RepairResv that this hop sends.
   bool has_queued_repair = false;
   std::uint8_t branch_index = 0;
@@ -47,7 +56,7 @@ struct Hop {
   LinkId out_link = kNoLink;   // kNoLink at the tail-end.
   LinkId lost_link = kNoLink;  // The failure that its latest repair answers.
   PathMessage path;
-  std::unique_ptr<ResvMessage> held_resv;
+  std::unique_ptr<PreemptionState> preemption;
   std::unique_ptr<MergeState> merge;
   std::unique_ptr<NoticeMessage> open_notice;  // Sent upstream, and not answered yet.
 

@@ -23,7 +23,9 @@ class LinkOutbox {
   void add(SpliceMessage message) { splices_.push_back(std::move(message)); }
   void add(RepairErrMessage message) { repair_errors_.push_back(message); }
   void add(RouteUpdateMessage message) { route_updates_.push_back(std::move(message)); }
+  void add(LimitUpdateMessage message) { limit_updates_.push_back(message); }
   void add(ResvMessage message) { resvs_.push_back(std::move(message)); }
+  void add(VictimListMessage message) { victim_lists_.push_back(std::move(message)); }
   void add(PathErrMessage message) { path_errors_.push_back(std::move(message)); }
   void add(NoticeMessage message) { notices_.push_back(std::move(message)); }
   void add(ProbeMessage message) { probes_.push_back(std::move(message)); }
@@ -35,6 +37,17 @@ class LinkOutbox {
                          std::size_t max_bytes);
 
  private:
+  // The ClaimLists of the Path at the front of `paths_`.
+  struct ClaimListProgress {
+    LspId lsp;
+    std::size_t next_index = 0;
+    TimePoint deadline;
+  };
+
+  // Adds about `max_bytes` of the victims that precede `path`. Returns the bytes, or 0 if `path` is next.
+  std::size_t add_claim_list(const PathMessage& path, TimePoint now, wire::SignalingBatch& batch,
+                             std::size_t max_bytes);
+
   LinkId link_;
   std::vector<PathTearMessage> path_tears_;
   std::vector<SpliceMessage> splices_;
@@ -43,9 +56,12 @@ class LinkOutbox {
   std::vector<ResvMessage> resvs_;
   std::vector<Label> repair_resvs_;
   std::vector<RouteUpdateMessage> route_updates_;
+  std::vector<LimitUpdateMessage> limit_updates_;
   std::vector<LspId> paths_;
   std::vector<NoticeMessage> notices_;
   std::vector<ProbeMessage> probes_;
+  std::vector<VictimListMessage> victim_lists_;
+  ClaimListProgress claim_list_;
 };
 
 }  // namespace pomona

@@ -18,7 +18,7 @@ static_assert(static_cast<int>(NoticeKind::kLoadNoiseMove) == wire::NOTICE_KIND_
 
 // By wire::Refusal.
 constexpr std::array kRefusals{ReasonCode::kUnreachable, ReasonCode::kInsufficientBandwidth,
-                               ReasonCode::kCongested, ReasonCode::kLinkDown};
+                               ReasonCode::kCongested, ReasonCode::kLinkDown, ReasonCode::kDrained};
 
 wire::Refusal encode_refusal(ReasonCode reason) {
   const auto index = std::ranges::find(kRefusals, reason) - kRefusals.begin();
@@ -32,6 +32,22 @@ ReasonCode decode_refusal(wire::Refusal refusal) {
 void encode_name(const TunnelName& name, wire::TunnelName& encoded) {
   encoded.set_head_end(name.head_end);
   encoded.set_name(name.name);
+}
+
+using EncodedNames = google::protobuf::RepeatedPtrField<wire::TunnelName>;
+
+void encode_names(std::span<const TunnelName> names, EncodedNames& encoded) {
+  for (const TunnelName& name : names) {
+    encode_name(name, *encoded.Add());
+  }
+}
+
+std::vector<TunnelName> decode_names(const EncodedNames& encoded) {
+  std::vector<TunnelName> names;
+  for (const wire::TunnelName& name : encoded) {
+    names.push_back({name.head_end(), name.name()});
+  }
+  return names;
 }
 
 bool is_valid_tunnel_name(const wire::TunnelName& name) {
@@ -53,8 +69,8 @@ bool is_valid_path(const wire::Path& path, LinkId link) {
          std::cmp_less(path.hop_index(), path.explicit_route_size()) &&
          LinkId{path.explicit_route(static_cast<int>(path.hop_index()))} == link &&
          path.crankback_budget() <= kMaxCrankbackCount && path.crankback_count() <= kMaxCrankbackCount &&
-         has_bounded_lists(path.constraints()) &&
-         std::cmp_less_equal(path.victims_size(), kMaxPathVictimCount);
+         has_bounded_lists(path.constraints()) && path.known_drained_links_size() <= kMaxRouteSize &&
+         std::cmp_less_equal(path.victims_size(), kMaxVictimCount);
 }
 
 template <typename Reply>
@@ -65,6 +81,10 @@ bool has_valid_feedback(const Reply& reply) {
 
 bool is_valid_resv(const wire::Resv& resv) {
   return has_valid_feedback(resv) && std::ranges::all_of(resv.victims(), is_valid_tunnel_name);
+}
+
+bool is_valid_victim_list(const wire::VictimList& list) {
+  return std::ranges::all_of(list.victims(), is_valid_tunnel_name);
 }
 
 bool is_valid_path_error(const wire::PathErr& error) {
@@ -103,6 +123,7 @@ std::optional<std::string> find_batch_error(const wire::SignalingBatch& batch, L
            std::pair{"PathTear", batch.path_tears_size() % 3 == 0},
            std::pair{"PathErr", std::ranges::all_of(batch.path_errors(), is_valid_path_error)},
            std::pair{"Resv", std::ranges::all_of(batch.resvs(), is_valid_resv)},
+           std::pair{"VictimList", std::ranges::all_of(batch.victim_lists(), is_valid_victim_list)},
            std::pair{"Path", std::ranges::all_of(batch.paths(), is_valid_on_link)},
            std::pair{"Splice", std::ranges::all_of(batch.splices(), is_valid_splice)},
            std::pair{"RepairResv", std::ranges::all_of(batch.repair_resvs(),
@@ -166,7 +187,10 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
       static_cast<std::uint32_t>(std::min(message.round_trip, kMaxEvidenceAge).count()));
   encoded.set_is_head_end_routed(message.is_head_end_routed);
   encoded.set_may_wait(message.may_wait);
-  encode_ids(message.victims, *encoded.mutable_victims());
+  encode_ids(std::span(message.victims).first(std::min(message.victims.size(), kMaxPathVictimCount)),
+             *encoded.mutable_victims());
+  encoded.set_refuses_drained(message.refuses_drained);
+  encode_ids(message.known_drained_links, *encoded.mutable_known_drained_links());
   if (message.constraints) {
     encode_constraints(*message.constraints, *encoded.mutable_constraints());
   }
@@ -182,6 +206,7 @@ PathMessage decode_message(const wire::Path& encoded) {
           .priority = encoded.priority(),
           .admission = static_cast<ReserveMode>(encoded.admission()),
           .is_head_end_routed = encoded.is_head_end_routed(),
+          .refuses_drained = encoded.refuses_drained(),
           .may_wait = encoded.may_wait(),
           .hop_index = encoded.hop_index() + 1,
           .crankback_budget = encoded.crankback_budget(),
@@ -189,7 +214,18 @@ PathMessage decode_message(const wire::Path& encoded) {
           .round_trip = Duration(encoded.round_trip_us()),
           .explicit_route = decode_ids<Route>(encoded.explicit_route()),
           .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr,
-          .victims = decode_ids<std::vector<TunnelId>>(encoded.victims())};
+          .victims = decode_ids<std::vector<TunnelId>>(encoded.victims()),
+          .known_drained_links = decode_ids<Route>(encoded.known_drained_links())};
+}
+
+void encode_message(const VictimListMessage& message, wire::VictimList& encoded) {
+  encode_lsp(message.lsp, encoded);
+  encode_names(message.victims, *encoded.mutable_victims());
+  encoded.set_is_complete(message.is_complete);
+}
+
+VictimListMessage decode_message(const wire::VictimList& encoded) {
+  return {decode_lsp(encoded), decode_names(encoded.victims()), encoded.is_complete()};
 }
 
 void encode_message(const ResvMessage& message, wire::Resv& encoded) {
@@ -200,23 +236,20 @@ void encode_message(const ResvMessage& message, wire::Resv& encoded) {
   encoded.set_crankback_count(message.crankback_count);
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
   encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
-  for (const TunnelName& victim : message.victims) {
-    encode_name(victim, *encoded.add_victims());
-  }
+  encode_names(message.victims, *encoded.mutable_victims());
+  encoded.set_victim_count(message.victim_count);
 }
 
 ResvMessage decode_message(const wire::Resv& encoded) {
-  ResvMessage message{.lsp = decode_lsp(encoded),
-                      .label = encoded.label(),
-                      .crankback_count = encoded.crankback_count(),
-                      .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
-                      .recorded_route = decode_ids<Route>(encoded.recorded_route()),
-                      .age_ms = encoded.age_ms(),
-                      .age_limit = decode_age_limit(encoded)};
-  for (const wire::TunnelName& victim : encoded.victims()) {
-    message.victims.push_back({victim.head_end(), victim.name()});
-  }
-  return message;
+  return {.lsp = decode_lsp(encoded),
+          .label = encoded.label(),
+          .crankback_count = encoded.crankback_count(),
+          .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
+          .recorded_route = decode_ids<Route>(encoded.recorded_route()),
+          .victims = decode_names(encoded.victims()),
+          .victim_count = encoded.victim_count(),
+          .age_ms = encoded.age_ms(),
+          .age_limit = decode_age_limit(encoded)};
 }
 
 void encode_message(const PathErrMessage& message, wire::PathErr& encoded) {
@@ -291,6 +324,16 @@ RouteUpdateMessage decode_message(const wire::RouteUpdate& encoded) {
           .label = encoded.label(),
           .upstream_route = decode_ids<Route>(encoded.upstream_route()),
           .age_limit = decode_age_limit(encoded)};
+}
+
+void encode_message(const LimitUpdateMessage& message, wire::LimitUpdate& encoded) {
+  encode_lsp(message.lsp, encoded);
+  encoded.set_label(message.label);
+  encode_age_limit(message.age_limit, encoded);
+}
+
+LimitUpdateMessage decode_message(const wire::LimitUpdate& encoded) {
+  return {decode_lsp(encoded), encoded.label(), decode_age_limit(encoded)};
 }
 
 void encode_message(const NoticeMessage& message, wire::Notice& encoded) {

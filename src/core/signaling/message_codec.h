@@ -9,25 +9,32 @@
 
 namespace pomona {
 
+// The number of victims that a Path itself carries.
+inline constexpr std::size_t kMaxPathVictimCount = kMaxVictimBytes / sizeof(TunnelId);
+
 // Returns what is invalid in a batch that arrived on `link`, or nullopt.
 std::optional<std::string> find_batch_error(const wire::SignalingBatch& batch, LinkId link);
 
 void encode_message(const PathMessage& message, wire::Path& encoded);
 void encode_message(const ResvMessage& message, wire::Resv& encoded);
+void encode_message(const VictimListMessage& message, wire::VictimList& encoded);
 void encode_message(const PathErrMessage& message, wire::PathErr& encoded);
 void encode_message(const SpliceMessage& message, wire::Splice& encoded);
 void encode_message(const RepairErrMessage& message, wire::RepairErr& encoded);
 void encode_message(const RouteUpdateMessage& message, wire::RouteUpdate& encoded);
+void encode_message(const LimitUpdateMessage& message, wire::LimitUpdate& encoded);
 void encode_message(const NoticeMessage& message, wire::Notice& encoded);
 void encode_message(const ProbeMessage& message, wire::Probe& encoded);
 
 // The result's hop_index names the link after the one that carried `encoded`.
 PathMessage decode_message(const wire::Path& encoded);
 ResvMessage decode_message(const wire::Resv& encoded);
+VictimListMessage decode_message(const wire::VictimList& encoded);
 PathErrMessage decode_message(const wire::PathErr& encoded);
 SpliceMessage decode_message(const wire::Splice& encoded);
 RepairErrMessage decode_message(const wire::RepairErr& encoded);
 RouteUpdateMessage decode_message(const wire::RouteUpdate& encoded);
+LimitUpdateMessage decode_message(const wire::LimitUpdate& encoded);
 NoticeMessage decode_message(const wire::Notice& encoded);
 ProbeMessage decode_message(const wire::Probe& encoded);
 

@@ -32,6 +32,7 @@ struct PathMessage {
   Priority priority = kLowestPriority;
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
+  bool refuses_drained = false;
   bool may_wait = false;        // See ContentionTable.
   std::uint32_t hop_index = 0;  // Of the link in `explicit_route` that the holder of this message sends on.
   std::uint32_t crankback_budget = 0;
@@ -39,10 +40,18 @@ struct PathMessage {
   Duration round_trip{};  // Of the links that the Path has crossed.
   Route explicit_route;
   std::shared_ptr<const ResolvedConstraints> constraints;  // Null if there are none.
-  std::vector<TunnelId> victims;  // Up to kMaxPathVictimCount that the links passed have claimed.
+  std::vector<TunnelId> victims;  // Up to kMaxVictimCount that the links passed have claimed.
+  Route known_drained_links;
 };
 
-inline constexpr std::size_t kMaxPathVictimCount = 256;
+struct VictimListMessage {
+  LspId lsp;
+  std::vector<TunnelName> victims;
+  bool is_complete = false;
+};
+
+// The bytes of victims in one message. It exceeds a send window by no more than this and one name.
+inline constexpr std::size_t kMaxVictimBytes = 256;
 
 struct ResvMessage {
   LspId lsp;
@@ -51,6 +60,7 @@ struct ResvMessage {
   BandwidthSamples samples;
   Route recorded_route;
   std::vector<TunnelName> victims;
+  std::uint32_t victim_count = 0;
   std::uint32_t age_ms = 0;
   AgeLimit age_limit;
 };
@@ -94,6 +104,12 @@ struct RouteUpdateMessage {
   LspId lsp;
   std::uint32_t label = 0;
   Route upstream_route;
+  AgeLimit age_limit;
+};
+
+struct LimitUpdateMessage {
+  LspId lsp;
+  std::uint32_t label = 0;
   AgeLimit age_limit;
 };
 
@@ -147,7 +163,7 @@ struct RepairedMessage {
 };
 
 // A message that travels upstream, and ends at the head-end.
-using UpstreamMessage =
-    std::variant<ResvMessage, PathErrMessage, NoticeMessage, ProbeMessage, EvidenceMessage, RepairedMessage>;
+using UpstreamMessage = std::variant<ResvMessage, PathErrMessage, NoticeMessage, ProbeMessage,
+                                     EvidenceMessage, RepairedMessage, VictimListMessage>;
 
 }  // namespace pomona

@@ -1,18 +1,17 @@
-// Setup, teardown and failure of hops. Repairs are in signaling_repair.cc, and notices and probes in
-// signaling_notices.cc.
+// Setup, teardown and failure of hops. Preemption is in signaling_preemption.cc, repairs are in
+// signaling_repair.cc, and notices and probes in signaling_notices.cc.
 #include "core/signaling/signaling.h"
 
 #include <algorithm>
-#include <set>
 
 #include "core/signaling/message_codec.h"
 
 namespace pomona {
 namespace {
 
-// Keeps a Resv within one frame. Further victims are preempted all the same, and their histories say so.
-// It also bounds the notices of one step.
-constexpr std::size_t kMaxListedVictims = 2048;
+bool refuses_drain(const PathMessage& path, LinkId link) {
+  return path.refuses_drained && std::ranges::count(path.known_drained_links, link) == 0;
+}
 
 Route get_recorded_route(const PathMessage& path) {
   return path.crankback_count > 0 ? path.explicit_route : Route{};
@@ -43,6 +42,11 @@ std::vector<UpstreamMessage> Signaling::take_head_end_messages() {
   return std::exchange(head_end_messages_, {});
 }
 
+void Signaling::set_drains(bool is_router_drained, std::set<LinkId> drained_links) {
+  is_router_drained_ = is_router_drained;
+  drained_links_ = std::move(drained_links);
+}
+
 void Signaling::handle_adjacency_up(LinkId link) {
   evidence_.set_timing(link, {});
   outboxes_.try_emplace(link, link);
@@ -61,6 +65,7 @@ void Signaling::handle_adjacency_down(LinkId link) {
   }
   outboxes_.erase(link);
   evidence_.remove_link(link);
+  claim_lists_.erase(link);
   resume_waiting_hops();
 }
 
@@ -80,19 +85,24 @@ void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
   handle_each(batch.repair_errors());
   handle_each(batch.path_errors());
   resume_waiting_hops();
+  handle_each(batch.victim_lists());
   handle_each(batch.resvs());
   for (const wire::RepairResv& resv : batch.repair_resvs()) {
     handle_repair_resv(resv, link);
   }
   handle_each(batch.route_updates());
+  handle_each(batch.limit_updates());
   resume_waiting_hops();
+  ClaimListBuffer& claim_lists = claim_lists_[link];
+  claim_lists.add_lists(batch);
   for (const wire::Path& path : batch.paths()) {
     if (wire::Admission_IsValid(path.admission())) {
-      handle_path(decode_message(path), link);
+      handle_path(claim_lists.complete_path(decode_message(path)), link);
     } else {
       refuse_path(decode_message(path), link, ReasonCode::kUnreachable);
     }
   }
+  claim_lists.drop_abandoned_lists();
   for (const wire::Notice& notice : batch.notices()) {
     if (wire::NoticeKind_IsValid(notice.kind())) {
       handle_message(decode_message(notice), link);
@@ -134,10 +144,10 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
     refuse_path(path, in_link, ReasonCode::kInsufficientBandwidth);
     return;
   }
-  if (path.hop_index > 0 && std::ranges::count(closing_links_, in_link) > 0) {
+  if (const std::optional<ReasonCode> reason = find_in_link_refusal(path, in_link)) {
     ++refused_path_count_;
     send_upstream(in_link, PathErrMessage{.lsp = path.lsp,
-                                          .reason = ReasonCode::kInsufficientBandwidth,
+                                          .reason = *reason,
                                           .hop_index = path.hop_index - 1,
                                           .recorded_route = get_recorded_route(path)});
     return;
@@ -174,6 +184,21 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
   }
 }
 
+std::optional<ReasonCode> Signaling::find_in_link_refusal(const PathMessage& path, LinkId in_link) const {
+  if (path.hop_index == 0) {
+    return std::nullopt;
+  }
+  if (std::ranges::count(closing_links_, in_link) > 0) {
+    return ReasonCode::kInsufficientBandwidth;
+  }
+  const bool is_transit = path.hop_index < path.explicit_route.size();
+  if (((is_router_drained_ && is_transit) || drained_links_.contains(in_link)) &&
+      refuses_drain(path, in_link)) {
+    return ReasonCode::kDrained;
+  }
+  return std::nullopt;
+}
+
 ReserveRequest Signaling::make_reserve_request(const PathMessage& path, std::size_t upstream_victim_count) {
   return {.lsp = path.lsp,
           .head_end = path.name.head_end,
@@ -190,19 +215,11 @@ bool Signaling::must_wait(const PathMessage& path) const {
     return false;
   }
   const LinkLedger* ledger = ledger_.find_link(link);
-  return ledger != nullptr &&
-         contention_.can_wait(
-             link, path,
-             path.bandwidth_mbps - ledger->get_share_mbps(path.lsp.tunnel) - ledger->get_free_mbps());
-}
-
-void Signaling::record_claim(Hop& hop) {
-  std::vector<TunnelId>& victims = hop.path.victims;
-  hop.has_claim = true;
-  hop.upstream_victim_count = static_cast<std::uint16_t>(victims.size());
-  std::ranges::copy(
-      ledger_.get_link(hop.out_link).get_victim_ids(hop.path.lsp, 0, kMaxPathVictimCount - victims.size()),
-      std::back_inserter(victims));
+  const Mbps missing_mbps =
+      ledger == nullptr ? 0 : ledger->compute_missing_mbps(make_reserve_request(path, 0));
+  // A claim holds whole victims, which may be more than the bandwidth of its Path.
+  return missing_mbps > 0 &&
+         contention_.can_wait(link, path, std::max<Mbps>(missing_mbps - ledger->get_claimed_mbps(), 1));
 }
 
 void Signaling::terminate_path(PathMessage path, LinkId in_link) {
@@ -236,6 +253,9 @@ tl::expected<Admission, ReasonCode> Signaling::reserve_next_link(const PathMessa
   if (!outboxes_.contains(link)) {
     return tl::unexpected(ReasonCode::kLinkDown);
   }
+  if (drained_links_.contains(link) && refuses_drain(path, link)) {
+    return tl::unexpected(ReasonCode::kDrained);
+  }
   auto admission = ledger_.reserve(link, make_reserve_request(path, path.victims.size()));
   if (!admission) {
     record_refusal(link);
@@ -260,56 +280,22 @@ void Signaling::handle_message(ResvMessage resv, LinkId link) {
   if (resv.recorded_route.size() > hop->path.hop_index) {
     hop->path.explicit_route = resv.recorded_route;
   }
-  // The victims of the links downstream have left by now, and may have freed this link too.
-  if (hop->has_claim &&
-      ledger_.revise_claim(link, make_reserve_request(hop->path, hop->upstream_victim_count))) {
-    hop->has_claim = false;
-  }
-  if (hop->has_claim) {
-    preempt_victims(*hop, std::move(resv));
-  } else {
+  if (!hop->preemption) {
     confirm_hop(*hop, std::move(resv));
+    return;
   }
-}
-
-// Every link downstream has admitted the LSP, so only now do the victims learn of the claim.
-void Signaling::preempt_victims(Hop& hop, ResvMessage resv) {
-  const std::set<TunnelName> listed_victims(resv.victims.begin(), resv.victims.end());
-  for (const Victim& victim : notify_victims(hop, 0)) {
-    if (resv.victims.size() < kMaxListedVictims && !listed_victims.contains(victim.name)) {
-      resv.victims.push_back(victim.name);
-    }
-  }
-  hop.phase = HopPhase::kResvHeld;
-  hop.held_resv = std::make_unique<ResvMessage>(std::move(resv));
-}
-
-std::vector<Victim> Signaling::notify_victims(const Hop& hop, std::size_t first_index) {
-  const LinkLedger& link = ledger_.get_link(hop.out_link);
-  std::vector<Victim> victims = link.get_victims(hop.path.lsp, first_index, kMaxListedVictims);
-  for (const Victim& victim : victims) {
-    for (const LspId lsp : victim.lsps) {
-      send_notice(*hops_.find(lsp), {lsp, NoticeKind::kPreempted, hop.out_link, hop.path.name});
-    }
-  }
-  if (first_index + kMaxListedVictims < link.count_victims(hop.path.lsp)) {
-    unnotified_victims_.emplace_back(hop.path.lsp, first_index + kMaxListedVictims);
-  }
-  return victims;
-}
-
-void Signaling::notify_further_victims(WorkBudget& budget) {
-  for (WorkShare share(budget, kMaxListedVictims); has_unnotified_victims() && share.take_step();) {
-    const auto [claimant, first_index] = unnotified_victims_.front();
-    unnotified_victims_.pop_front();
-    if (const Hop* hop = hops_.find(claimant)) {
-      notify_victims(*hop, first_index);
-    }
+  hop->phase = HopPhase::kResvHeld;
+  hop->preemption->held_resv = std::move(resv);
+  if (hop->claim_state == ClaimState::kOpen) {
+    decide_claim(*hop);
+  } else if (hop->claim_state == ClaimState::kNone) {
+    finish_claim(*hop);
   }
 }
 
 void Signaling::confirm_hop(Hop& hop, ResvMessage resv) {
   hop.phase = HopPhase::kEstablished;
+  hop.path.victims = std::vector<TunnelId>();
   resv.label = hop.in_label;
   if (hop.out_link != kNoLink) {
     contention_.remove(hop.out_link, hop.path);
@@ -323,15 +309,11 @@ void Signaling::confirm_hop(Hop& hop, ResvMessage resv) {
 
 void Signaling::resume_waiting_hops() {
   for (const GrantedClaim& claim : ledger_.take_granted_claims()) {
-    Hop* hop = find_hop_by_out_link(claim.lsp, claim.link);
-    if (hop == nullptr) {
-      continue;
-    }
-    hop->has_claim = false;
-    if (const std::unique_ptr<ResvMessage> resv = std::move(hop->held_resv)) {
-      confirm_hop(*hop, std::move(*resv));
+    if (Hop* hop = find_hop_by_out_link(claim.lsp, claim.link)) {
+      finish_claim(*hop);
     }
   }
+  review_deferred_claims();
   // The highest rank gets what is free. If the lowest may go on waiting, so may all between.
   for (auto links = contention_.take_changed_links(); !links.empty();
        links = contention_.take_changed_links()) {
@@ -390,6 +372,9 @@ void Signaling::release_out_link(Hop& hop) {
     ledger_.release(hop.out_link, hop.path.lsp);
     contention_.remove(hop.out_link, hop.path);
     evidence_.unbind_hop(hop.in_label, hop.out_link, hop.out_label);
+    if (const auto claims = deferred_claims_.extract(hop.out_link)) {
+      std::ranges::copy(claims.mapped(), std::back_inserter(due_claims_));
+    }
   }
 }
 

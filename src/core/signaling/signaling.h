@@ -7,10 +7,12 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "core/ledger/ledger.h"
 #include "core/model/context.h"
 #include "core/model/move_cause.h"
+#include "core/signaling/claim_list_buffer.h"
 #include "core/signaling/contention_table.h"
 #include "core/signaling/hop_table.h"
 #include "core/signaling/link_outbox.h"
@@ -54,6 +56,8 @@ class Signaling {
   [[nodiscard]] bool has_head_end_messages() const { return !head_end_messages_.empty(); }
 
   // Link owner calls.
+  // A head-end learns of a drain only from its record, so this router refuses the Paths sent before that.
+  void set_drains(bool is_router_drained, std::set<LinkId> drained_links);
   void request_move(LinkId link, TunnelId tunnel, MoveCause cause);
   // For the removal of links: the tunnels that arrive on one, and a request that they all avoid `links`.
   [[nodiscard]] std::vector<TunnelName> list_incoming_tunnels(LinkId link) const;
@@ -100,6 +104,7 @@ class Signaling {
  private:
   void handle_path(PathMessage path, LinkId in_link);
   void handle_message(ResvMessage resv, LinkId link);
+  void handle_message(VictimListMessage list, LinkId link);
   void handle_message(PathErrMessage error, LinkId link);
   void handle_message(NoticeMessage notice, LinkId link);
   void handle_message(ProbeMessage probe, LinkId link);
@@ -107,6 +112,7 @@ class Signaling {
   void handle_message(SpliceMessage splice, LinkId link);
   void handle_message(const RepairErrMessage& error, LinkId link);
   void handle_message(RouteUpdateMessage update, LinkId link);
+  void handle_message(const LimitUpdateMessage& update, LinkId link);
   void handle_repair_resv(const wire::RepairResv& resv, LinkId link);
   void extend_bypass(const wire::RepairResv& resv, LinkId link);
   void join_bypass(const wire::RepairResv& resv, LinkId link);
@@ -115,6 +121,10 @@ class Signaling {
                      LinkId refusing_link = kNoLink);
   void send_repair_resv(Hop& hop);
   void send_route_update(const Hop& hop);
+  void correct_age_limits(const Hop& hop, const AgeLimit& next_limit);
+  void send_limit_update(const Hop& hop);
+  // Returns the limit of the next hop downstream.
+  [[nodiscard]] AgeLimit compute_next_limit(const Hop& hop) const;
   [[nodiscard]] bool is_repairable(const Hop& hop) const;
   void detach_hop(Hop& hop, DetachedHop detached);
   void break_hop(Hop& hop);
@@ -125,12 +135,15 @@ class Signaling {
   [[nodiscard]] tl::expected<Admission, ReasonCode> reserve_next_link(const PathMessage& path);
   [[nodiscard]] static ReserveRequest make_reserve_request(const PathMessage& path,
                                                            std::size_t upstream_victim_count);
+  [[nodiscard]] std::optional<ReasonCode> find_in_link_refusal(const PathMessage& path, LinkId in_link) const;
   void record_refusal(LinkId link);
   [[nodiscard]] bool must_wait(const PathMessage& path) const;
   void record_claim(Hop& hop);
-  void preempt_victims(Hop& hop, ResvMessage resv);
-  // Returns the victims that it has notified.
-  std::vector<Victim> notify_victims(const Hop& hop, std::size_t first_index);
+  void decide_claim(Hop& hop);
+  void review_deferred_claims();
+  void notify_victims(Hop& hop, std::size_t first_index);
+  // The claim has become a reservation, so a Resv that it holds goes on.
+  void finish_claim(Hop& hop);
   void confirm_hop(Hop& hop, ResvMessage resv);
   // Passes released bandwidth on to the claims and the Paths that wait for it.
   void resume_waiting_hops();
@@ -168,10 +181,15 @@ class Signaling {
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
   std::deque<std::pair<LspId, std::size_t>> unnotified_victims_;  // A claimant, and the next victim's index.
+  absl::flat_hash_map<LinkId, std::vector<LspId>> deferred_claims_;
+  std::vector<LspId> due_claims_;  // Deferred claims on whose link something has been released.
+  absl::flat_hash_map<LinkId, ClaimListBuffer> claim_lists_;
   RepairChanges repairs_;
   std::vector<MoveDecline> move_declines_;
   std::vector<LinkId> refusing_links_;
   std::vector<LinkId> closing_links_;
+  std::set<LinkId> drained_links_;
+  bool is_router_drained_ = false;
 
   std::uint64_t sent_message_count_ = 0;
   std::uint64_t refused_path_count_ = 0;

@@ -29,6 +29,9 @@ bool is_superseded(const Hop& branch_hop, const wire::RepairResv& resv) {
          std::ranges::count(get_downstream_route(branch_hop.path), LinkId{resv.lost_link()}) == 0;
 }
 
+// A limit that is too high by less than this is not worth a LimitUpdate.
+constexpr Duration kAgeLimitTolerance = kMaxWakeupDelay / 2;
+
 }  // namespace
 
 bool Signaling::is_repairable(const Hop& hop) const {
@@ -103,7 +106,14 @@ void Signaling::splice_hop(Hop& hop, SpliceMessage splice) {
     }
     ++hop.merge->attempt_count;
     evidence_.stop_listing(hop.in_label, hop.in_link);
+    const Duration old_age_limit = evidence_.get_limit(hop.in_label).age;
     evidence_.set_limit(hop.in_label, splice.age_limit);
+    // The RouteUpdate suffices if the evidence meets the new limit until then.
+    const Duration max_age = splice.age_limit.age + kAgeLimitTolerance;
+    if (max_age < old_age_limit &&
+        !evidence_.has_evidence_since(hop.in_label, context_.now.monotonic + 2 * kMaxWakeupDelay - max_age)) {
+      send_limit_update(hop);
+    }
     hop.in_link = splice.route[splice.merge_index - 1];
     hop.path.explicit_route = std::move(splice.route);
     hop.path.hop_index = splice.merge_index;
@@ -159,6 +169,7 @@ void Signaling::handle_repair_resv(const wire::RepairResv& resv, LinkId link) {
   }
   evidence_.stop_listing(hop->in_label, hop->in_link);
   evidence_.renew_hop(hop->in_label, link, resv.age_ms(), decode_age_limit(resv));
+  correct_age_limits(*hop, decode_age_limit(resv));
   // A RepairResv that is still queued for a bypass carries the new route too.
   if (!hop->has_queued_repair) {
     hop->branch_index = static_cast<std::uint8_t>(hop->path.hop_index);
@@ -217,6 +228,7 @@ void Signaling::join_bypass(const wire::RepairResv& resv, LinkId link) {
   }
   evidence_.stop_listing(hop->in_label, hop->in_link);
   evidence_.confirm_hop(hop->in_label, link, resv.label(), resv.age_ms(), decode_age_limit(resv));
+  correct_age_limits(*hop, decode_age_limit(resv));
   send_repair_resv(*hop);
 }
 
@@ -281,18 +293,52 @@ void Signaling::handle_message(RouteUpdateMessage update, LinkId link) {
   hop->path.explicit_route = std::move(update.upstream_route);
   hop->path.hop_index = hop_index;
   hop->branch_index = static_cast<std::uint8_t>(hop_index);
-  evidence_.set_limit(hop->in_label, update.age_limit);
+  evidence_.update_limit(hop->in_label, link, update.age_limit, context_.now.monotonic);
   send_route_update(*hop);
 }
 
 void Signaling::send_route_update(const Hop& hop) {
   if (hop.has_next_hop()) {
     const auto route = std::span(hop.path.explicit_route).first(hop.path.hop_index + 1);
-    const AgeLimit limit =
-        evidence_.get_limit(hop.in_label).extend(-evidence_.get_round_trip(hop.out_link), -1);
     outboxes_.at(hop.out_link)
-        .add(RouteUpdateMessage{hop.path.lsp, hop.out_label, Route(route.begin(), route.end()), limit});
+        .add(RouteUpdateMessage{hop.path.lsp, hop.out_label, Route(route.begin(), route.end()),
+                                compute_next_limit(hop)});
   }
+}
+
+// A merge point knows only the declared delays of its bypass. If the measured ones are longer, the limits
+// that a RepairResv adds up exceed the target, and the head-end assigns them again from there.
+void Signaling::correct_age_limits(const Hop& hop, const AgeLimit& next_limit) {
+  if (hop.in_link == kNoLink &&
+      (next_limit.age >= kTargetEvidenceAge ||
+       next_limit.age + next_limit.hop_allowance + evidence_.get_round_trip(hop.out_link) >
+           kTargetEvidenceAge + kAgeLimitTolerance)) {
+    send_limit_update(hop);
+  }
+}
+
+void Signaling::handle_message(const LimitUpdateMessage& update, LinkId link) {
+  if (const Hop* hop = find_hop_by_in_link(update.lsp, link, update.label);
+      hop != nullptr && hop->phase == HopPhase::kEstablished) {
+    evidence_.update_limit(hop->in_label, link, update.age_limit, context_.now.monotonic);
+    send_limit_update(*hop);
+  }
+}
+
+void Signaling::send_limit_update(const Hop& hop) {
+  if (hop.has_next_hop()) {
+    outboxes_.at(hop.out_link).add(LimitUpdateMessage{hop.path.lsp, hop.out_label, compute_next_limit(hop)});
+  }
+}
+
+// The allowance shrinks if the remaining links would leave the tail-end less than a keepalive interval.
+AgeLimit Signaling::compute_next_limit(const Hop& hop) const {
+  AgeLimit limit = evidence_.get_limit(hop.in_label);
+  const Duration round_trip = evidence_.get_round_trip(hop.out_link);
+  const Duration budget = limit.age - round_trip - (kTargetEvidenceAge - kPathAgeBudget);
+  limit.hop_allowance =
+      std::clamp(budget / std::ssize(get_downstream_route(hop.path)), kMinHopAllowance, limit.hop_allowance);
+  return limit.extend(-round_trip, -1);
 }
 
 }  // namespace pomona

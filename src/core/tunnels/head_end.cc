@@ -141,7 +141,17 @@ HeadEnd::LspOwner HeadEnd::find_owner(LspId lsp) {
 
 void HeadEnd::handle_message(ResvMessage resv) {
   if (const auto [tunnel, role] = find_owner(resv.lsp); tunnel != nullptr && is_attempt(role)) {
+    if (role == LspRole::kChange) {
+      requests_.record_victims(resv);
+    }
     finish_setup(engine_.handle_resv(*tunnel, role, std::move(resv)));
+  }
+}
+
+void HeadEnd::handle_message(const VictimListMessage& list) {
+  if (const auto [tunnel, role] = find_owner(list.lsp);
+      tunnel != nullptr && (role == LspRole::kChange || role == LspRole::kUncommitted)) {
+    requests_.record_victims(list);
   }
 }
 

@@ -57,6 +57,7 @@ class HeadEnd {
 
   [[nodiscard]] LspOwner find_owner(LspId lsp);
   void handle_message(ResvMessage resv);
+  void handle_message(const VictimListMessage& list);
   void handle_message(const PathErrMessage& error);
   void handle_message(const NoticeMessage& notice);
   void handle_message(const EvidenceMessage& evidence);

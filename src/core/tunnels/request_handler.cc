@@ -237,6 +237,22 @@ void RequestHandler::handle_partner_verdict(PartnerVerdict verdict) {
   }
 }
 
+void RequestHandler::record_victims(const ResvMessage& resv) {
+  queues_.at(resv.lsp.tunnel).front().victims.add_victims(resv);
+}
+
+void RequestHandler::record_victims(const VictimListMessage& list) {
+  Operation& operation = queues_.at(list.lsp.tunnel).front();
+  operation.victims.add_victims(list);
+  if (operation.victims.count_pending_names() == 0 && victim_waiters_.erase(operation.number) > 0) {
+    save_signaled_request(list.lsp.tunnel, {});
+  }
+}
+
+TimePoint RequestHandler::get_victim_deadline(std::uint64_t number) const {
+  return timeouts_.at(number).deadline - settings_.timers.request_timeout / 5;
+}
+
 void RequestHandler::finish_setup(SetupResult result) {
   const TunnelId id = result.tunnel;
   Tunnel& tunnel = *table_.find(id);
@@ -244,7 +260,6 @@ void RequestHandler::finish_setup(SetupResult result) {
   if (result.lsp) {
     tunnel.uncommitted = std::make_unique<Lsp>(std::move(*result.lsp));
     operation.trace = result.trace;
-    std::ranges::move(result.victims, std::back_inserter(operation.victims));
   }
   if (operation.has_pending_partner) {
     operation.phase = Phase::kAwaitingPartner;
@@ -253,6 +268,10 @@ void RequestHandler::finish_setup(SetupResult result) {
   if (!tunnel.uncommitted && !operation.restore) {
     if (operation.revision) {
       fail_committed_change(id, std::move(*result.reason));
+    } else if (operation.victims.has_victims()) {
+      abandon_change(
+          id, make_error(ErrorCode::kTimeout, "the path was lost after it had preempted other tunnels: " +
+                                                  result.reason->message));
     } else if (result.has_displaced_partner) {  // A refusal would promise that nothing has changed.
       abandon_change(
           id, make_error(ErrorCode::kTimeout, "the path was lost while the partner moved out of its way: " +
@@ -275,8 +294,13 @@ void RequestHandler::finish_setup(SetupResult result) {
 void RequestHandler::save_signaled_request(TunnelId id, Duration max_write_delay) {
   if (auto error = log_.find_write_error()) {
     abandon_change(id, tl::unexpected(std::move(*error)));
+  } else if (Operation& operation = queues_.at(id).front();
+             operation.victims.count_pending_names() > 0 &&
+             context_.now.monotonic < get_victim_deadline(operation.number)) {
+    operation.phase = Phase::kAwaitingVictims;
+    victim_waiters_.insert(operation.number);
   } else {
-    save_request(queues_.at(id).front(), *table_.find(id), max_write_delay);
+    save_request(operation, *table_.find(id), max_write_delay);
   }
 }
 
@@ -369,8 +393,8 @@ void RequestHandler::apply_change(TunnelId id) {
     lifecycle_.take_down(tunnel, tunnel.active ? ChangeCause::kRequest : ChangeCause::kRestoration,
                          std::move(*operation.failure));
   }
-  finish_operation(id,
-                   TunnelResult{table_.make_view(tunnel, false), is_creation, std::move(operation.victims)});
+  finish_operation(id, TunnelResult{table_.make_view(tunnel, false), is_creation,
+                                    operation.victims.list_names(), operation.victims.count_pending_names()});
 }
 
 std::optional<CommandError> RequestHandler::find_confirmation_error(const Tunnel& tunnel) const {
@@ -415,6 +439,7 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
       break;
     case Phase::kSignaling:
     case Phase::kAwaitingPartner:
+    case Phase::kAwaitingVictims:
       if (operation->revision) {
         fail_committed_change(id, {ReasonCode::kSetupTimeout, "the setup has not finished"});
       } else {
@@ -433,6 +458,7 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
 
 void RequestHandler::send_reply(Operation& operation, Reply reply) {
   timeouts_.erase(operation.number);
+  victim_waiters_.erase(operation.number);
   if (!reply) {
     notify_dependents(operation, reply.error());
   }
@@ -463,6 +489,10 @@ void RequestHandler::finish_writes() {
       const TunnelId id = timeouts_.at(room_waiters_.extract(room_waiters_.begin()).value()).tunnel;
       queues_.at(id).front().phase = Phase::kQueued;
       start_queued_operations(id);
+    } else if (!victim_waiters_.empty() &&
+               get_victim_deadline(*victim_waiters_.begin()) <= context_.now.monotonic) {
+      save_signaled_request(timeouts_.at(victim_waiters_.extract(victim_waiters_.begin()).value()).tunnel,
+                            {});
     } else {
       expire_operation(timeouts_.begin()->first, timeouts_.begin()->second.tunnel);
     }
@@ -477,7 +507,8 @@ TimePoint RequestHandler::get_next_deadline() const {
   if (has_finished_commit() || !partner_verdicts_.empty() || has_due_room_waiter()) {
     return context_.now.monotonic;
   }
-  return timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline;
+  return std::min(timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline,
+                  victim_waiters_.empty() ? kNever : get_victim_deadline(*victim_waiters_.begin()));
 }
 
 }  // namespace pomona

@@ -11,6 +11,7 @@
 #include "core/request_log/request_log.h"
 #include "core/tunnels/group_catalog.h"
 #include "core/tunnels/tunnel_lifecycle.h"
+#include "core/tunnels/victim_collector.h"
 
 namespace pomona {
 
@@ -24,6 +25,10 @@ class RequestHandler {
 
   void submit_write(RequestId request, TunnelWrite write);
 
+  // Require an LSP of the tunnel's current write.
+  void record_victims(const ResvMessage& resv);
+  void record_victims(const VictimListMessage& list);
+
   // May erase the tunnel, so the caller keeps no reference to it.
   void finish_setup(SetupResult result);
 
@@ -33,7 +38,14 @@ class RequestHandler {
   [[nodiscard]] bool has_pending_work() const { return !queues_.empty(); }
 
  private:
-  enum class Phase : std::uint8_t { kQueued, kAwaitingRoom, kSignaling, kAwaitingPartner, kSaving };
+  enum class Phase : std::uint8_t {
+    kQueued,
+    kAwaitingRoom,
+    kSignaling,
+    kAwaitingPartner,
+    kAwaitingVictims,
+    kSaving
+  };
 
   struct Operation {
     std::uint64_t number = 0;
@@ -50,7 +62,7 @@ class RequestHandler {
     std::optional<std::uint64_t> revision;         // Once the log has committed it.
     std::optional<Reason> failure;                 // Why the last setup found no path.
     SetupTrace trace;
-    std::vector<TunnelName> victims;
+    VictimCollector victims;
   };
 
   struct PendingTimeout {
@@ -85,6 +97,8 @@ class RequestHandler {
   // Whether max_tunnels is reached with tunnels that may yet be refused.
   [[nodiscard]] bool is_room_undecided() const;
   [[nodiscard]] bool has_due_room_waiter() const { return !room_waiters_.empty() && !is_room_undecided(); }
+  // The wait for the names of victims leaves a part of the request's timeout for the commit.
+  [[nodiscard]] TimePoint get_victim_deadline(std::uint64_t number) const;
   void start_timeout(Operation& operation, TunnelId id);
   void start_setup(Operation& operation, Tunnel& tunnel);
   [[nodiscard]] std::optional<CommandError> find_confirmation_error(const Tunnel& tunnel) const;
@@ -111,8 +125,9 @@ class RequestHandler {
   std::map<std::uint64_t, PendingTimeout> timeouts_;  // By operation number, which is the order of arrival.
   std::deque<PendingCommit> commits_;
   std::deque<PartnerVerdict> partner_verdicts_;
-  std::size_t creation_count_ = 0;        // Of the tunnels in the table that are not saved yet.
-  std::set<std::uint64_t> room_waiters_;  // The numbers of the operations in phase kAwaitingRoom.
+  std::size_t creation_count_ = 0;          // Of the tunnels in the table that are not saved yet.
+  std::set<std::uint64_t> room_waiters_;    // The numbers of the operations in phase kAwaitingRoom.
+  std::set<std::uint64_t> victim_waiters_;  // The same for kAwaitingVictims.
   std::uint64_t last_operation_number_ = 0;
 };
 

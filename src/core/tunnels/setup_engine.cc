@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/paths/edge_filter.h"
 #include "core/paths/failure_explanation.h"
 #include "core/paths/widest_paths.h"
 
@@ -112,7 +113,6 @@ SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
           .goal = std::move(static_cast<SetupGoal&>(*setup)),
           .lsp = std::move(setup->lsp),
           .trace = setup->trace,
-          .victims = std::move(setup->victims),
           .has_displaced_partner = find_displaced_partner(*setup) != nullptr,
           .has_pending_siblings = has_pending_siblings};
 }
@@ -142,7 +142,6 @@ std::optional<SetupResult> SetupEngine::handle_resv(Tunnel& tunnel, LspRole role
     return std::nullopt;
   }
   network_.record_samples(lsp.edges, resv.samples);
-  setup.victims = std::move(resv.victims);
   setup.trace.crankback_count += resv.crankback_count;
   setup.trace.queueing = setup.first_attempt - setup.started;
   setup.trace.retrying = setup.last_attempt - setup.first_attempt;
@@ -453,8 +452,8 @@ std::optional<SetupResult> SetupEngine::handle_explanation(Tunnel& tunnel, Setup
   return std::nullopt;
 }
 
-// A Resv waits for the victims of one link after the other. After a timeout, the TED may have missed such
-// links.
+// At worst, a Resv waits for the victims of one link after the other. After a timeout, the TED may have
+// missed such links.
 Duration SetupEngine::get_attempt_timeout(const Setup& setup, const SelectedPath& path) {
   if (path.admission != ReserveMode::kPreempt) {
     return kSetupTimeout;
@@ -504,6 +503,11 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   // alternative.
   const bool may_wait = setup.purpose == SetupPurpose::kRequest || setup.was_blocked ||
                         setup.consecutive_failure_count > kMaxImmediateRetries;
+  const Graph& graph = network_.get_graph();
+  EdgeList drained_edges;
+  std::ranges::copy_if(path.edges, std::back_inserter(drained_edges), [&](EdgeIndex edge) {
+    return is_drained(graph, graph.get_edge(edge), graph.get_edge(path.edges.back()).to);
+  });
   signaling_.start_setup({.lsp = setup.lsp->id,
                           .name = {settings_.name, tunnel.name},
                           .head_end = table_.get_own_id(),
@@ -512,10 +516,12 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                           .priority = demand.spec.priority,
                           .admission = path.admission,
                           .is_head_end_routed = path.is_head_end_routed,
+                          .refuses_drained = !setup.allows_drained,
                           .may_wait = may_wait,
                           .crankback_budget = path.crankback_budget,
                           .explicit_route = setup.lsp->route,
-                          .constraints = demand.constraints});
+                          .constraints = demand.constraints,
+                          .known_drained_links = network_.make_route(drained_edges)});
 }
 
 bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {

@@ -17,7 +17,6 @@ struct SetupResult {
   SetupGoal goal;
   std::optional<Lsp> lsp;  // Reserved on every hop. Empty if there is no path, which ends no restoration.
   SetupTrace trace;
-  std::vector<TunnelName> victims;
   std::optional<Reason> reason;  // Why a request, or a tunnel that breaks a constraint, has no path.
   bool has_displaced_partner = false;
   // Whether a request that started in the same slice is about to end too.

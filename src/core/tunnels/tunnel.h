@@ -131,7 +131,6 @@ struct Setup : SetupGoal {
   EdgeList pending_edges;  // Where the TED counts `lsp` until its answer arrives.
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   std::optional<PartnerMove> partner_move;
-  std::vector<TunnelName> victims;
 
   TimePoint started;
   TimePoint first_attempt;

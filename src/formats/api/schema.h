@@ -159,6 +159,7 @@ void visit_fields(auto& fields, Is<TunnelView> auto& tunnel) {
 void visit_fields(auto& fields, Is<TunnelResult> auto& result) {
   visit_fields(fields, result.tunnel);
   fields.add("victims", result.victims);
+  fields.add_optional("unlisted_victim_count", result.unlisted_victim_count);
 }
 
 void visit_fields(auto& fields, Is<PathPreview> auto& preview) {

@@ -13,7 +13,7 @@ HistoryChecker::HistoryChecker(const NetworkGraph& graph, const CheckerOptions& 
       mirror_(graph),
       exemptions_(mirror_, options_),
       paths_(mirror_, options_, log),
-      requests_(mirror_, exemptions_, options_, log),
+      requests_(mirror_, options_, log),
       causes_(mirror_, exemptions_, options_, log),
       drains_(options_) {}
 

@@ -47,13 +47,8 @@ std::string format_mismatch(const TunnelSpec* actual, std::span<const TunnelSpec
 
 }  // namespace
 
-RequestChecker::RequestChecker(const NetworkMirror& mirror, const Exemptions& exemptions,
-                               const CheckerOptions& options, ViolationLog& log)
-    : mirror_(mirror),
-      exemptions_(exemptions),
-      options_(options),
-      log_(log),
-      head_ends_(mirror.get_graph().get_router_count()) {}
+RequestChecker::RequestChecker(const NetworkMirror& mirror, const CheckerOptions& options, ViolationLog& log)
+    : mirror_(mirror), options_(options), log_(log), head_ends_(mirror.get_graph().get_router_count()) {}
 
 bool RequestChecker::Write::has_spec(const TunnelSpec& spec) const {
   return std::ranges::any_of(specs, [&](const SharedSpec& own) { return *own == spec; });
@@ -327,11 +322,7 @@ bool RequestChecker::has_fit_throughout(const PendingCall& pending) const {
   const auto tail_end = graph.find_router(spec.tail_end);
   return tail_end && !has_loose_hops(spec.constraints) &&
          find_path(graph, call.head_end, *tail_end, spec.constraints, [&](DirectionIndex direction) {
-           // A router that has found no copy of its request log counts as drained.
-           const RouterIndex router = graph.get_direction(direction).from;
-           return mirror_.has_had_capacity(direction, pending.sent, spec.bandwidth_mbps) &&
-                  (router == call.head_end ||
-                   !exemptions_.may_lack_quorum(graph.get_router_name(router), pending.sent));
+           return mirror_.has_had_capacity(direction, pending.sent, spec.bandwidth_mbps);
          });
 }
 

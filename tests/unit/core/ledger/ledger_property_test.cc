@@ -46,7 +46,7 @@ class LedgerModel {
   void revise_any_claim() {
     if (!claims_.empty()) {
       const auto claim = std::next(claims_.begin(), draw_below(std::ssize(claims_)));
-      if (ledger_.revise_claim(link_, claim->second)) {
+      if (ledger_.revise_claim(link_, claim->second) == ClaimState::kNone) {
         held_.insert(claims_.extract(claim));
       }
     }
@@ -150,7 +150,11 @@ RC_GTEST_PROP(LedgerProperty, SelectsTheFewestVictimsOfEachPriority, ()) {
     }
   }
   std::uint32_t selected = 0;
-  for (const TunnelId victim : select_victims(candidates, missing_mbps)) {
+  VictimCandidates sorted;
+  for (const TunnelShare& share : candidates) {
+    sorted.add(share);
+  }
+  for (const TunnelId victim : sorted.select_victims(missing_mbps, 0, candidates.size())) {
     selected |= 1U << to_integer(victim);
   }
   RC_ASSERT(count_if_sufficient(selected) == best);

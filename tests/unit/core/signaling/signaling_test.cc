@@ -136,8 +136,9 @@ TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
   deliver_all();
   start_setup("claimant", 300, 0);
   const std::vector<UpstreamMessage> messages = deliver_all();
-  ASSERT_EQ(messages.size(), 1);
-  EXPECT_EQ(std::get<NoticeMessage>(messages[0]).lsp, victim);
+  ASSERT_EQ(messages.size(), 2);
+  EXPECT_THAT(std::get<VictimListMessage>(messages[0]).victims, ElementsAre(TunnelName{"a", "victim"}));
+  EXPECT_EQ(std::get<NoticeMessage>(messages[1]).lsp, victim);
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(700, 400));
 
   a.signaling->tear_down(victim);

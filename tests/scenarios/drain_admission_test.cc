@@ -1,0 +1,34 @@
+// A request that reaches its head-end before the record of a drain does.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+class DrainAdmission : public Scenario {
+ protected:
+  std::string put_after_drain(const Drain& drain, const std::string& tail_end) {
+    start_network({{.name = "ab", .delay = 30ms}, {.name = "bc"}, {.name = "cd"}});
+    wait_for_convergence();
+    EXPECT_EQ(get_outcome(run_command("c", SetDrain{drain, true})), "ok");
+    return get_outcome(put_tunnel("a/video", {.tail_end = tail_end, .bandwidth_mbps = 100}));
+  }
+};
+
+TEST_F(DrainAdmission, OwnerRefusesItsDrainedOutgoingLink) {
+  EXPECT_EQ(put_after_drain({DrainKind::kLink, "cd"}, "d"), "refused: drained");
+}
+
+TEST_F(DrainAdmission, FarEndRefusesItsDrainedIncomingLink) {
+  EXPECT_EQ(put_after_drain({DrainKind::kLink, "bc"}, "c"), "refused: drained");
+}
+
+TEST_F(DrainAdmission, DrainedRouterRefusesTransit) {
+  EXPECT_EQ(put_after_drain({DrainKind::kRouter, "c"}, "d"), "refused: drained");
+}
+
+TEST_F(DrainAdmission, DrainedRouterIsATailEnd) {
+  EXPECT_EQ(put_after_drain({DrainKind::kRouter, "c"}, "c"), "ok");
+}
+
+}  // namespace
+}  // namespace pomona
