@@ -108,8 +108,12 @@ groups:
         annotations:
           summary: "{{ $labels.link }} stays congested from {{ $labels.instance }}"
 
+      # Routers are scraped at different times, so their digests differ while all of them keep changing.
       - alert: PomonaTopologyDisagreement
-        expr: count by (job) (count_values by (job) ("digest", pomona_topology_digest)) > 1
+        expr: >
+          count by (job) (count_values by (job) ("digest", pomona_topology_digest)) > 1
+          and count by (job) (changes(pomona_topology_digest[1m]) == 0 and pomona_topology_digest
+                              unless time() - pomona_start_timestamp_seconds < 60)
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -1,7 +1,9 @@
 # replicas_keep_retired_routers_copy
-Status: open; no fix was tried yet
-- **Found by:** the tester `leads` (a model), on `85f90f3`.
-- **Trigger:** a router with 2,000 saved tunnels is removed (`lab apply --accept-data-loss`), as a dead one would be; the lab is restarted.
-- **Symptom:** each of its three replicas still stores 4,000 rows of its log, although the network has no saved request.
-- **Cause:** src/core/request_log/replica_host.cc:272: only the owner's own notice erases a copy; lines 22-27 load every stored copy at each start.
-- **Test:** `tests/known_issues/scripts/replicas_keep_retired_routers_copy.py`, expected to fail.
+Status: open
+- **Found by:** the tester `leads`, a model.
+- **Symptom:** The replicas of a removed router keep its saved requests on disk and in memory.
+- **Cause:** Only the owner's notice erases a copy, and a removed router sends none.
+- **Fix:** Not attempted. A replica cannot tell a retired owner from a dead one, so no timeout is safe. Nor is erasing at the removal:
+  `config generate` reinstates a router that was left out by mistake. It needs an explicit order to each replica, with the owner's
+  generation.
+- **Test:** None.

@@ -1,7 +1,8 @@
 # topology_alert_fires_while_routers_agree
-Status: open; no fix was tried yet
-- **Found by:** the tester `connectors` (a model), on `85f90f3`.
-- **Trigger:** the topology changes at least once in each scrape interval for 2 min. The script drains or undrains a router every 10 s, as a rolling restart does. One link that flapped every 7 s fired it too.
-- **Symptom:** with a real Prometheus and the shipped files, PomonaTopologyDisagreement fires after 150 s, although direct reads show one digest at all 20 routers 0.5 s after every change.
-- **Cause:** Prometheus spreads its scrapes over the 15 s, so the rule in monitoring/alerts.yml compares digests from before and after a change. Unlike the rule for databases, it requires no stable digests.
-- **Test:** `tests/known_issues/scripts/topology_alert_fires_while_routers_agree.py`, expected to fail.
+Status: fixed
+- **Found by:** the tester `connectors`, a model.
+- **Symptom:** `PomonaTopologyDisagreement` fired during a series of drains, although all routers agreed after each.
+- **Cause:** Prometheus scrapes the routers at different times, so the rule compared digests from before and after a change.
+- **Fix:** The rule also needs one router, other than a new one, whose digest has not changed for 1 min. Digests cover record versions, so
+  none returns. A partition whose sides all keep changing is left to `PomonaAdjacencyDown`.
+- **Test:** "topologies may differ while all of them change" in tests/monitoring/alerts_test.yml.

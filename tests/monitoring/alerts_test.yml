@@ -188,6 +188,19 @@ tests:
           - exp_labels: {severity: critical, job: pomona}
             exp_annotations: {summary: The routers hold 2 different topologies}
 
+  - name: topologies may differ while all of them change
+    interval: 15s
+    input_series:
+      - {series: 'pomona_topology_digest{job="pomona", instance="r1"}', values: 0+2x40}
+      - {series: 'pomona_topology_digest{job="pomona", instance="r2"}', values: 1+2x20 41x20}
+    alert_rule_test:
+      - {alertname: PomonaTopologyDisagreement, eval_time: 5m, exp_alerts: []}
+      - alertname: PomonaTopologyDisagreement
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: pomona}
+            exp_annotations: {summary: The routers hold 2 different topologies}
+
   - name: databases may differ while they change
     interval: 1m
     input_series:

@@ -71,6 +71,10 @@ void CheckedSimulator::submit_listing(const std::string& router) {
 
 void CheckedSimulator::apply_action(const WorkloadAction& action) {
   trace_.write_action(action);
+  if (const auto* start = std::get_if<StartRouterAction>(&action);
+      start != nullptr && simulator_.get_disk(start->router).has_replaced_content()) {
+    update_exemptions().record_disk_damage(start->router);
+  }
   process_item(verify::InjectedActions{.actions = {action}});
   simulator_.apply_action(action, [](const tl::expected<void, std::string>& result) {
     POMONA_CHECK(result.has_value(), "{}", result.error());
@@ -104,7 +108,6 @@ void CheckedSimulator::partition_management_network(const std::set<std::string>&
 void CheckedSimulator::reset_sessions(const std::string& router) {
   trace_.write_note(fmt::format("sessions of {} are reset", router));
   simulator_.reset_sessions(router);
-  update_exemptions().record_replication_fault();
 }
 
 void CheckedSimulator::run_for(Duration duration) {

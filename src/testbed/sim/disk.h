@@ -39,7 +39,11 @@ class SimulatedDisk {
   void save_snapshot() { snapshot_ = durable_state_; }
   [[nodiscard]] const std::optional<StoredState>& get_snapshot() const { return snapshot_; }
   // Requires that the router is not running.
-  void replace_content(StoredState state) { durable_state_ = std::move(state); }
+  void replace_content(StoredState state) {
+    durable_state_ = std::move(state);
+    has_replaced_content_ = true;
+  }
+  [[nodiscard]] bool has_replaced_content() const { return has_replaced_content_; }
   // Returns false if `choice` is kSnapshot and no snapshot was saved.
   [[nodiscard]] bool select_content(DiskChoice choice);
 
@@ -52,6 +56,7 @@ class SimulatedDisk {
 
   Environment& environment_;
   Callbacks callbacks_;
+  bool has_replaced_content_ = false;
   DiskHealth health_ = DiskHealth::kHealthy;
   StoredState durable_state_;
   std::optional<StoredState> snapshot_;

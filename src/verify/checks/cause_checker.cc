@@ -109,7 +109,8 @@ void CauseChecker::handle_adjacency_event(UnixTime time, DirectionIndex directio
 }
 
 void CauseChecker::handle_alarm(UnixTime time, RouterIndex router, const AlarmEvent& alarm) {
-  require_cause({time, [=, this] { return exemptions_.may_raise_alarm(alarm); },
+  require_cause({time,
+                 [=, this] { return exemptions_.may_raise_alarm(graph_.get_router_name(router), alarm); },
                  [=, this] {
                    log_.add_violation(kLiveness,
                                       fmt::format("{} raised the alarm {}: {}",

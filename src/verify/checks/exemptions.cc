@@ -9,6 +9,9 @@ namespace {
 // A lease covers a queue of less than this in each direction, and so does the evidence of a whole path.
 constexpr Duration kToleratedQueueingDelay = std::chrono::milliseconds(250);
 
+// A power loss closes no connection. The owner notices after the probe interval and the response timeout.
+constexpr Duration kMaxDeadSessionTime = std::chrono::seconds(5 + 48);
+
 template <typename Key>
 bool has_time_since(const std::map<Key, UnixTime>& times, const Key& key, UnixTime since) {
   const auto time = times.find(key);
@@ -17,6 +20,15 @@ bool has_time_since(const std::map<Key, UnixTime>& times, const Key& key, UnixTi
 
 void update_fault_end(UnixTime& end, bool is_faulty, UnixTime now) {
   end = is_faulty ? kEndOfTime : std::min(end, now);
+}
+
+// Returns the word after "replica ", or an empty string.
+std::string parse_replica_name(std::string_view message) {
+  constexpr std::string_view kPrefix = "replica ";
+  const std::size_t prefix_index = message.find(kPrefix);
+  message.remove_prefix(prefix_index == std::string_view::npos ? message.size()
+                                                               : prefix_index + kPrefix.size());
+  return std::string(message.substr(0, message.find_first_of(" ,:")));
 }
 
 }  // namespace
@@ -30,24 +42,32 @@ Exemptions::Exemptions(const NetworkMirror& mirror, const CheckerOptions& option
 
 void Exemptions::record_action(const WorkloadAction& action) {
   std::visit(Overloaded{
-                 [&](const PauseRouterAction& /*pause*/) { record_replication_fault(); },
                  [&](const KillRouterAction& kill) {
-                   record_replication_fault();
                    replication_[kill.router].is_ready = false;
                    for (auto& [owner, replication] : replication_) {
                      replication.caught_up_replicas.erase(kill.router);
                    }
                  },
                  [&](const ResumeRouterAction& resume) { process_start_times_[resume.router] = now_; },
-                 [&](const StartRouterAction& start) { process_start_times_[start.router] = now_; },
+                 [&](const StartRouterAction& start) {
+                   process_start_times_[start.router] = now_;
+                   restart_times_[start.router] = now_;
+                   if (start.disk != DiskChoice::kKept) {
+                     lost_disks_.insert(start.router);
+                   }
+                 },
                  [](const auto& /*other*/) {},
              },
              action);
 }
 
 void Exemptions::record_disk_health(const std::string& router, bool is_healthy) {
-  record_replication_fault();
   update_fault_end(disk_fault_ends_[router], !is_healthy, now_);
+}
+
+void Exemptions::record_disk_damage(const std::string& router) {
+  damaged_disks_.insert(router);
+  lost_disks_.insert(router);
 }
 
 void Exemptions::record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow) {
@@ -61,7 +81,6 @@ void Exemptions::record_link_impairment(const std::string& link, Duration queuei
 }
 
 void Exemptions::record_management_partition(const std::set<std::string>& side) {
-  record_replication_fault();
   for (const TopologyRouter& owner : mirror_.get_graph().get_topology().routers) {
     for (const TopologyRouter& replica : mirror_.get_graph().get_topology().routers) {
       update_fault_end(partition_ends_[{.owner = owner.name, .replica = replica.name}],
@@ -76,7 +95,6 @@ void Exemptions::record_reconfiguration(const RouterSettings& settings) {
     times_without_feedback_[settings.name] = now_;
   }
   if (settings.replicas != options_.get_settings(settings.name).replicas) {
-    record_replication_fault();
     replication_.erase(settings.name);
     owners_with_new_replicas_.insert(settings.name);
   }
@@ -107,7 +125,7 @@ void Exemptions::record_replicas(const StatusView& status) {
 }
 
 // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
-bool Exemptions::may_raise_alarm(const AlarmEvent& alarm) const {
+bool Exemptions::may_raise_alarm(const std::string& router, const AlarmEvent& alarm) const {
   if (alarm.code == "link_too_slow") {
     return has_had_impaired_links(now_);
   }
@@ -115,10 +133,39 @@ bool Exemptions::may_raise_alarm(const AlarmEvent& alarm) const {
   if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
     return true;
   }
-  static const std::set<std::string> replication_alarms = {
-      "log_catch_up_blocked", "log_copy_corrupt",     "log_copy_repaired", "log_generation_ended",
-      "replica_unavailable",  "replica_unresponsive", "storage_failed"};
-  return replication_alarms.contains(alarm.code) && has_had_replication_faults_;
+  const std::string replica = parse_replica_name(alarm.message);
+  return replica.empty() ? may_raise_disk_alarm(router, alarm.code)
+                         : may_raise_session_alarm({router, replica}, alarm.code);
+}
+
+bool Exemptions::may_raise_disk_alarm(const std::string& router, const std::string& code) const {
+  const UnixTime since = now_ - options_.recovery_time;
+  const bool is_starting = has_time_since(process_start_times_, router, since);
+  if (code == "storage_failed") {
+    return has_time_since(disk_fault_ends_, router, since);
+  }
+  if (code == "log_copy_corrupt") {
+    return is_starting && damaged_disks_.contains(router);
+  }
+  if (code == "log_generation_ended") {
+    return is_starting && options_.get_settings(router).generation > 0;
+  }
+  // Catch-up lasts for as long as replicas are away. A crash alone can leave the own copy behind them.
+  return restart_times_.contains(router) &&
+         (code == "log_copy_repaired" || (code == "log_catch_up_blocked" && lost_disks_.contains(router)));
+}
+
+bool Exemptions::may_raise_session_alarm(const SessionId& session, const std::string& code) const {
+  const UnixTime since = now_ - options_.recovery_time;
+  if (code == "replica_unavailable") {
+    return has_time_since(disk_fault_ends_, session.replica, since);
+  }
+  const bool was_interrupted = has_had_outage(session.owner, since) ||
+                               has_had_outage(session.replica, since) ||
+                               has_time_since(partition_ends_, session, since) ||
+                               has_time_since(restart_times_, session.replica, since - kMaxDeadSessionTime);
+  return was_interrupted && (code == "replica_unresponsive" ||
+                             (code == "log_copy_repaired" && lost_disks_.contains(session.replica)));
 }
 
 // No send window can foresee that a rate which it has measured drops. The next connection must last.

@@ -25,8 +25,8 @@ class Exemptions {
   void record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow);
   // An empty `side` ends the partition.
   void record_management_partition(const std::set<std::string>& side);
-  // A fault of a process, of a disk or of the management network.
-  void record_replication_fault() { has_had_replication_faults_ = true; }
+  // Rows on the disk of a stopped router have been changed.
+  void record_disk_damage(const std::string& router);
   // Call it before the router has applied `settings`.
   void record_reconfiguration(const RouterSettings& settings);
   // Ends the exemptions of the link changes that have been reverted.
@@ -45,9 +45,7 @@ class Exemptions {
   [[nodiscard]] bool has_restricted_links() const {
     return has_changed_groups_ || has_lowered_capacities_ || !removed_links_.empty();
   }
-  // Whether a replica may be unresponsive. Replica sessions use no link, so a cut does not explain that.
-  [[nodiscard]] bool has_had_replication_faults() const { return has_had_replication_faults_; }
-  [[nodiscard]] bool may_raise_alarm(const AlarmEvent& alarm) const;
+  [[nodiscard]] bool may_raise_alarm(const std::string& router, const AlarmEvent& alarm) const;
   // Whether a fault since `sent` explains that a write to `owner` has an unknown outcome: one of the owner's
   // process or disk, or enough at its replicas to leave no quorum.
   [[nodiscard]] bool may_fail_write(const std::string& owner, UnixTime sent) const;
@@ -75,6 +73,8 @@ class Exemptions {
 
   // Returns the worst of what has recently applied to the link.
   [[nodiscard]] Impairment get_impairment(const std::string& link) const;
+  [[nodiscard]] bool may_raise_disk_alarm(const std::string& router, const std::string& code) const;
+  [[nodiscard]] bool may_raise_session_alarm(const SessionId& session, const std::string& code) const;
   [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;
   void record_link_changes(const RouterSettings& settings);
 
@@ -86,7 +86,9 @@ class Exemptions {
   std::map<std::string, std::vector<Impairment>> impairments_;  // By link, oldest first.
   bool has_changed_groups_ = false;
   bool has_lowered_capacities_ = false;
-  bool has_had_replication_faults_ = false;
+  std::map<std::string, UnixTime> restart_times_;
+  std::set<std::string> lost_disks_;  // The routers that have started on an empty, old or damaged disk.
+  std::set<std::string> damaged_disks_;
 
   // The end of the latest fault of each router or session, or kEndOfTime while it lasts.
   std::map<std::string, UnixTime> disk_fault_ends_;

@@ -48,6 +48,35 @@ TEST_F(ExemptionsTest, ReadyOwnerMayLackItsQuorumOnlyWithoutAMajority) {
   EXPECT_TRUE(exemptions.may_lack_quorum("a"));
 }
 
+TEST_F(ExemptionsTest, OutageExplainsOnlyTheAlarmsOfItsOwnSessionsAndNotForGood) {
+  const AlarmEvent unresponsive{"replica_unresponsive", "closed the session with replica b: 1 requests"};
+  apply_action(PauseRouterAction{"c"});
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", unresponsive));
+  apply_action(KillRouterAction{"b"});
+  apply_action(StartRouterAction{"b"});
+  EXPECT_TRUE(exemptions.may_raise_alarm("a", unresponsive));
+  for (const char* code :
+       {"storage_failed", "log_copy_corrupt", "log_catch_up_blocked", "log_generation_ended"}) {
+    EXPECT_FALSE(exemptions.may_raise_alarm("b", {code})) << code;
+    EXPECT_FALSE(exemptions.may_raise_alarm("c", {code})) << code;
+  }
+  advance_time(60s);
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", unresponsive));
+}
+
+TEST_F(ExemptionsTest, AlarmsOfADiskNeedAFaultOfThatDisk) {
+  const AlarmEvent refill{"log_copy_repaired", "refilling replica b, whose copy fell"};
+  apply_action(KillRouterAction{"b"});
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", refill));
+  apply_action(StartRouterAction{"b", DiskChoice::kEmpty});
+  EXPECT_TRUE(exemptions.may_raise_alarm("a", refill));
+
+  exemptions.record_disk_health("c", false);
+  EXPECT_TRUE(exemptions.may_raise_alarm("c", {"storage_failed"}));
+  EXPECT_TRUE(exemptions.may_raise_alarm("a", {"replica_unavailable", "replica c: storage failure"}));
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", {"replica_unavailable", "replica b: storage failure"}));
+}
+
 TEST_F(ExemptionsTest, RestartedOwnerNeedsACaughtUpMajorityOrAllReplicas) {
   record_ready_owner();
   apply_action(KillRouterAction{"a"});
@@ -90,10 +119,11 @@ TEST_F(ExemptionsTest, SlowLinkExcusesOnlyTheAdjacencyThatMeasuredAHigherRate) {
 }
 
 TEST_F(ExemptionsTest, CutExcusesNoUnresponsiveReplica) {
+  const AlarmEvent alarm{"replica_unresponsive", "closed the session with replica a: 1 requests"};
   apply_action(CutAction{.target = {.name = topology.links.front().name}});
-  EXPECT_FALSE(exemptions.has_had_replication_faults());
+  EXPECT_FALSE(exemptions.may_raise_alarm("d", alarm));
   apply_action(PauseRouterAction{"a"});
-  EXPECT_TRUE(exemptions.has_had_replication_faults());
+  EXPECT_TRUE(exemptions.may_raise_alarm("d", alarm));
 }
 
 TEST_F(ExemptionsTest, WriteMayFailOnlyWhileAMajorityOfItsReplicasIsFaulty) {
