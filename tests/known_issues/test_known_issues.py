@@ -37,7 +37,6 @@ DETERMINISTIC_BUGS = {
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
     "rollback_to_old_release_drops_down_tunnels": [OLD_POMONA],
-    "topology_alert_fires_while_routers_agree": ["prometheus"],
     "unused_expired_chain_certificate_fails_reload": ["openssl"],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],
 }
