@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Returns the latency of a request for a tunnel over the link ab.
-Duration measure_setup(LinkConditions conditions) {
+Duration measure_setup(const LinkConditions& conditions) {
   const Topology topology = make_diamond_topology();
   Simulator simulator(topology, make_router_settings(topology));
   run_for(simulator, 5s);
