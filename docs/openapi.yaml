@@ -623,6 +623,10 @@ components:
         - type: object
           required: [tail_end, bandwidth_mbps]
           properties:
+            restore:
+              description: Permits drained links as a last resort, as in a restore. A preview ignores the path.
+              allOf:
+                - $ref: "#/components/schemas/Restore"
             partner:
               description: Assumed to be saved first, as the tunnel that diverse_from names.
               allOf:

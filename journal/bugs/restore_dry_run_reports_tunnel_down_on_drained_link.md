@@ -1,7 +1,7 @@
 # restore_dry_run_reports_tunnel_down_on_drained_link
-Status: open; no fix was tried yet
-- **Found by:** the tester `planner` (a model), on `85f90f3`.
-- **Trigger:** a backup's tunnel whose only path has a drained link; the drain is in force.
-- **Symptom:** the dry run lists it as "SAVED BUT DOWN"; the real restore brings it up.
-- **Cause:** src/cli/tunnel/change_requests.cc `PreviewFactory::make_request` previews a restore as a plain request, which may not use a drained link, and has no old path.
-- **Test:** `tests/known_issues/scripts/restore_dry_run_reports_tunnel_down_on_drained_link.py`, expected to fail.
+Status: fixed
+- **Found by:** the tester `planner`, a model.
+- **Symptom:** The dry run of a restore listed a tunnel as down that the restore brought up.
+- **Cause:** It previewed a plain request, which may not use a drained link.
+- **Fix:** A preview takes the optional field `restore`, and then searches as a restore does. A router that refuses the field gets a plain preview.
+- **Test:** `test_dry_run_of_a_restore_may_use_drained_links_too` in `tests/lab/test_backups.py`.

@@ -97,3 +97,15 @@ def test_export_does_not_wait_for_the_callers_lock_on_the_directory(ring, tmp_pa
     fcntl.flock(descriptor, fcntl.LOCK_EX)
     ring.run("export", tmp_path / "backup", timeout_s=30)
     os.close(descriptor)
+
+
+def test_dry_run_of_a_restore_may_use_drained_links_too(ring, tmp_path):
+    ring.add_tunnel("r0", "direct", "r1", 1, max_hops=1)
+    ring.add_tunnel("r0", "diverse", "r1", 1, diverse_from="direct")
+    ring.run("drain", "link", "r0_r1")
+    ring.run("export", tmp_path / "backup")
+    for name in ("diverse", "direct"):
+        ring.run("tunnel", "delete", f"r0/{name}")
+    for options in (["--dry-run"], []):
+        result = ring.run_json("apply", tmp_path / "backup", *options)
+        assert (result["created"], result["down"]) == (2, 0)

@@ -16,8 +16,9 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
   return request;
 }
 
-PreviewFactory::PreviewFactory(const ChangePlan& plan, const NetworkState& network)
-    : plan_(plan), network_(network) {
+PreviewFactory::PreviewFactory(const ChangePlan& plan, const NetworkState& network,
+                               const ChangeOptions& options)
+    : plan_(plan), network_(network), options_(options) {
   for (const std::vector<Submission>& wave : plan.waves) {
     for (const Submission& submission : wave) {
       const TunnelRequest& tunnel = plan.rows[submission.row_index].request;
@@ -29,6 +30,7 @@ PreviewFactory::PreviewFactory(const ChangePlan& plan, const NetworkState& netwo
 PreviewTunnel PreviewFactory::make_request(const Submission& submission) const {
   const TunnelRequest& tunnel = plan_.rows[submission.row_index].request;
   PreviewTunnel request{tunnel.name, remove_retired_exclusions(tunnel.spec)};
+  request.restore = make_write_request(plan_, submission, options_).restore;
   const TunnelName partner{tunnel.head_end, tunnel.spec.constraints.diverse_from};
   if (const auto submitted = submitted_specs_.find(partner); submitted != submitted_specs_.end()) {
     request.partner = remove_retired_exclusions(*submitted->second);

@@ -13,7 +13,7 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
 // Makes the requests of a dry run, in which no earlier row has been saved.
 class PreviewFactory {
  public:
-  PreviewFactory(const ChangePlan& plan, const NetworkState& network);
+  PreviewFactory(const ChangePlan& plan, const NetworkState& network, const ChangeOptions& options);
 
   [[nodiscard]] PreviewTunnel make_request(const Submission& submission) const;
 
@@ -22,6 +22,7 @@ class PreviewFactory {
 
   const ChangePlan& plan_;
   const NetworkState& network_;
+  const ChangeOptions& options_;
   std::map<TunnelName, const TunnelSpec*> submitted_specs_;
 };
 

@@ -35,7 +35,7 @@ class ChangeSubmitter {
         plan_(plan),
         network_(network),
         options_(options),
-        previews_(plan, network),
+        previews_(plan, network, options),
         is_dry_run_(is_dry_run),
         unanswered_(unanswered),
         total_count_(is_dry_run ? 0 : plan.confirmations.size() + plan.deletions.size()) {
@@ -75,6 +75,7 @@ class ChangeSubmitter {
                                       : make_write_request(plan_, submission, options_)});
     }
     complete_requests(requests);
+    repeat_unsupported_previews(requests);
     for (std::size_t index = 0; index < requests.size(); ++index) {
       accept_saved_values(submissions[index], requests[index]);
       record_reply(submissions[index], requests[index]);
@@ -100,6 +101,20 @@ class ChangeSubmitter {
     } else if (!saved && request.has_unknown_attempt && is_outcome_unknown(saved.error().code)) {
       request.reply = tl::unexpected(saved.error());
     }
+  }
+
+  // During a rolling upgrade, a router may not know the field `restore` of a preview.
+  void repeat_unsupported_previews(std::vector<Request>& requests) {
+    std::vector<Request*> repeats;
+    for (Request& request : requests) {
+      auto* preview = std::get_if<PreviewTunnel>(&request.command);
+      if (preview != nullptr && preview->restore && !request.reply &&
+          request.reply.error().code == ErrorCode::kInvalidRequest) {
+        preview->restore.reset();
+        repeats.push_back(&request);
+      }
+    }
+    send_requests(repeats);
   }
 
   // Undoes the first write of each row whose second write was refused.

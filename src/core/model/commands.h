@@ -44,6 +44,7 @@ struct PreviewTunnel {
   std::string name;
   TunnelSpec spec;
   std::optional<TunnelSpec> partner;  // Assumed to be saved first, as the tunnel that diverse_from names.
+  std::optional<RestoreOptions> restore;
 };
 
 // Sends a probe through the label tables of a tunnel.

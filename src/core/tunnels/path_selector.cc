@@ -271,6 +271,7 @@ Selection PathSelector::select_paired_path(const Tunnel& tunnel, const Setup& se
   add_diversity(own_query, tunnel, partner.id);
   TunnelQuery partner_query(network_, partner, partner_demand);
   add_diversity(partner_query, partner, tunnel.id);
+  own_query.get().allows_drained = partner_query.get().allows_drained = setup.allows_drained;
   // The partner may preempt in its own request, and not in its move.
   PathQuery first_query = partner_query.get();
   first_query.level = AdmissionLevel::kPreempt;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/tunnels/request_preferences.h"
 #include "core/tunnels/saved_tunnel.h"
 
 namespace pomona {
@@ -158,13 +159,8 @@ void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
       .cause = ChangeCause::kRequest,
       .demand = operation.demand,
       .preempt_from = operation.has_pending_partner ? kNever : start + get_max_ted_lag(settings_.timers),
-      .deadline = start + get_refusal_delay(settings_.timers),
-      .allows_drained = operation.restore.has_value()};
-  if (operation.restore && !operation.restore->path.empty()) {
-    std::ranges::transform(operation.restore->path, std::back_inserter(goal.suggested_route), make_link_id);
-  } else {
-    goal.keeps_path = tunnel.keeps_path(*operation.demand);
-  }
+      .deadline = start + get_refusal_delay(settings_.timers)};
+  set_request_preferences(goal, &tunnel, operation.restore);
   operation.phase = Phase::kSignaling;
   engine_.start_setup(tunnel, std::move(goal));
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include "core/tunnels/request_preferences.h"
+
 namespace pomona {
 
 TunnelPreviewer::TunnelPreviewer(Context& context, const RouterSettings& settings, const TeDatabase& network,
@@ -46,8 +48,10 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
                  .demand = make_demand(table_.get_own_id(), std::move(command.spec)),
                  .preempt_from = now,
                  .deadline = now + settings_.timers.request_timeout};
-  const Tunnel* saved = table_.find_saved(preview.name);
-  goal.keeps_path = saved != nullptr && saved->keeps_path(*goal.demand);
+  if (command.restore) {
+    command.restore->path.clear();  // Only signaling shows whether a suggested route has the bandwidth.
+  }
+  set_request_preferences(goal, table_.find_saved(preview.name), command.restore);
   preview.setup = Setup{std::move(goal)};
   preview.setup.cursor = make_first_cursor(preview.setup);
   previews_.push_back(std::move(preview));

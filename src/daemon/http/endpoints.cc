@@ -162,8 +162,9 @@ void delete_tunnel(const Call& call) {
 }
 
 void preview_tunnel(const Call& call) {
-  auto [spec, partner] = call.get_body<PreviewBody>();
-  call.submit_command(PreviewTunnel{call.get_name(kNameSegment), std::move(spec), std::move(partner)});
+  auto [spec, partner, restore] = call.get_body<PreviewBody>();
+  call.submit_command(
+      PreviewTunnel{call.get_name(kNameSegment), std::move(spec), std::move(partner), std::move(restore)});
 }
 
 void trace_tunnel(const Call& call) {

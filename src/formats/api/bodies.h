@@ -20,6 +20,7 @@ struct TunnelBody {
 struct PreviewBody {
   TunnelSpec spec;
   std::optional<TunnelSpec> partner;
+  std::optional<RestoreOptions> restore;
 };
 
 // PUT /v1/links/NAME/load

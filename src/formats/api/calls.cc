@@ -82,7 +82,7 @@ CommandCall make_call(const DeleteTunnel& deletion) {
 
 CommandCall make_call(const PreviewTunnel& preview) {
   return {{"POST", make_tunnel_target(preview.name, "/preview"),
-           format_sparse_object(PreviewBody{preview.spec, preview.partner})},
+           format_sparse_object(PreviewBody{preview.spec, preview.partner, preview.restore})},
           decode_result<PathPreview>};
 }
 

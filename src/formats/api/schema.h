@@ -48,6 +48,7 @@ void visit_fields(auto& fields, Is<TunnelBody> auto& body) {
 void visit_fields(auto& fields, Is<PreviewBody> auto& body) {
   visit_spec_fields(fields, body.spec);
   fields.add_if_set("partner", body.partner);
+  fields.add_if_set("restore", body.restore);
   fields.refuse_unknown_fields();
 }
 
