@@ -185,7 +185,8 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
   trace_.write_event(router, event);
   if (const auto* tunnel = std::get_if<TunnelEvent>(&event);
       tunnel != nullptr && tunnel->state == TunnelState::kUp &&
-      !checker_.get_requests().get_diverse_pairs().empty()) {
+      !checker_.get_requests().get_diverse_pairs().empty() &&
+      std::exchange(last_listing_times_[router], simulator_.get_time()) != simulator_.get_time()) {
     submit_listing(router);
   }
   process_item(verify::RouterEvent{graph_.find_router(router).value(), event});

@@ -70,6 +70,7 @@ class CheckedSimulator {
   std::size_t collected_count_ = 0;  // Of the violations in `log_`.
   std::vector<Violation> violations_;
 
+  std::map<std::string, UnixTime> last_listing_times_;  // The events of one slice share a listing.
   std::uint64_t last_call_number_ = 0;
   std::size_t open_call_count_ = 0;
 };

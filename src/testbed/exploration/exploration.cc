@@ -2,6 +2,7 @@
 
 #include "formats/placement/router_settings.h"
 #include "testbed/exploration/fault_injector.h"
+#include "testbed/exploration/flooding_procedures.h"
 #include "testbed/exploration/random_network.h"
 #include "testbed/exploration/reconfigurer.h"
 #include "testbed/exploration/replica_procedures.h"
@@ -46,6 +47,9 @@ class Exploration {
     }
     if (network_.get_violations().empty() && random_.draw_chance(0.15)) {
       check_replica_mistake(network_, random_);
+    } else if (network_.get_violations().empty() && random_.draw_chance(0.05)) {
+      random_.draw_element(std::array{check_link_full_of_evidence, check_shared_bottleneck,
+                                      check_removal_of_down_links})(network_, random_);
     }
   }
 
@@ -132,7 +136,7 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
   const Topology topology = generate_topology(random, large_dimension);
   RouterSettings defaults = generate_router_defaults(random);
   defaults.network_id = "explored";
-  const SimulatorOptions options = generate_simulator_options(random, topology.routers.size());
+  const SimulatorOptions options = generate_simulator_options(random);
   CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
   Exploration(network, random, large_dimension).run_rounds();
   return network.get_violations();

@@ -33,18 +33,13 @@ void add_link(Topology& topology, std::size_t a, std::size_t b, const LinkProfil
   topology.links.push_back(std::move(link));
 }
 
-// Machines are up to three times slower than the calibrated one. With more than kMaxRoutersPerCore, their
-// late wake-ups along a long path exceed what P3's evidence allows for, and a working tunnel reads
-// `unconfirmed`.
-std::optional<CpuModel> draw_cpu_model(Random& random, std::size_t router_count) {
-  constexpr std::size_t kMaxRoutersPerCore = 30;
+// Machines are up to three times slower than the calibrated one.
+std::optional<CpuModel> draw_cpu_model(Random& random) {
   if (random.draw_chance(0.4)) {
     return std::nullopt;
   }
   CpuModel model{.machine_count = random.draw_integer<std::size_t>(1, 3),
                  .core_count = random.draw_integer<std::size_t>(1, 4)};
-  model.core_count =
-      std::max(model.core_count, 1 + router_count / (model.machine_count * kMaxRoutersPerCore));
   for (CpuModel::Cost* cost :
        {&model.wakeup_cost, &model.frame_cost, &model.byte_cost, &model.work_unit_cost}) {
     *cost *= random.draw_integer(1, 3);
@@ -121,11 +116,11 @@ RouterSettings generate_router_defaults(Random& random) {
   return defaults;
 }
 
-SimulatorOptions generate_simulator_options(Random& random, std::size_t router_count) {
+SimulatorOptions generate_simulator_options(Random& random) {
   return {.seed = random.draw_bits(),
           .wakeup_latency = random.draw_log_duration(10us, 3ms),
           .slice_time = random.draw_log_duration(5us, 1ms),
-          .cpu_model = draw_cpu_model(random, router_count),
+          .cpu_model = draw_cpu_model(random),
           .sync_latency = random.draw_log_duration(100us, 50ms),
           .management_delay = random.draw_log_duration(20us, 20ms),
           .max_wall_clock_offset = random.draw_element(std::array<Duration, 3>{0s, 1s, 24h}),

@@ -26,7 +26,7 @@ Topology generate_topology(Random& random, LargeDimension large_dimension);
 // Returns the timers and policies that all routers of the network share.
 RouterSettings generate_router_defaults(Random& random);
 
-SimulatorOptions generate_simulator_options(Random& random, std::size_t router_count);
+SimulatorOptions generate_simulator_options(Random& random);
 
 // Returns each of `names` with the given probability.
 template <typename Names>
