@@ -112,8 +112,8 @@ groups:
       - alert: PomonaTopologyDisagreement
         expr: >
           count by (job) (count_values by (job) ("digest", pomona_topology_digest)) > 1
-          and count by (job) (changes(pomona_topology_digest[1m]) == 0 and pomona_topology_digest
-                              unless time() - pomona_start_timestamp_seconds < 60)
+          and count by (job) (pomona_topology_digest unless (changes(pomona_topology_digest[1m]) > 0
+                                                             and changes(pomona_topology_digest[1m] offset 1m) > 0))
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -285,7 +285,7 @@ void CatchUp::choose_epoch() {
 // that it may have acknowledged before its restart.
 void CatchUp::send_state_to_new_sessions() {
   for (ReplicaSession& session : sessions_) {
-    if (!is_changing_replica_set_ && !session.has_sent_state(epoch_) && is_writable(session) &&
+    if (!is_quorum_waived_ && !session.has_sent_state(epoch_) && is_writable(session) &&
         !has_higher_promise(session)) {
       session.send_state(make_state_header(), own_copy_.get_written_entries());
     }
@@ -304,8 +304,9 @@ void CatchUp::finish_store_round() {
     own_copy_.commit_updates(own_copy_.get_header().position.index);
     phase_ = Phase::kEstablished;
     is_ready_ = true;
-    is_quorum_waived_ = false;
-    if (is_changing_replica_set_) {
+    // On a minority alone, a recovery's epoch would outrank the later epochs of the others. So the replicas
+    // receive its state only once a majority has promised.
+    if (std::exchange(is_quorum_waived_, false) && !sessions_.empty()) {
       restart_rounds();
     }
   }

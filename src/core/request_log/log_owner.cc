@@ -426,14 +426,15 @@ void LogOwner::select_sessions(const std::vector<std::string>& replicas) {
 }
 
 // If a majority of another set is still caught up, the change to the configured one is pending. That set
-// then serves as it did before the start.
+// then serves as it did before the start. A minority of the configured set may be former members.
 std::vector<std::string> LogOwner::choose_catch_up_replicas() const {
   std::map<std::vector<std::string>, std::size_t> caught_up_counts;
   for (const std::string& replica : configured_replicas_) {
     const ReplicaSession& session = *find_session(replica);
     if (catch_up_.is_writable(session) && session.find_status()->is_caught_up) {
       const std::vector<std::string>& replicas = session.find_status()->header.replicas;
-      if (++caught_up_counts[replicas] == get_majority_count(replicas.size())) {
+      if (++caught_up_counts[replicas] ==
+          get_majority_count(std::max(replicas.size(), configured_replicas_.size()))) {
         return replicas;
       }
     }

@@ -56,9 +56,11 @@ void HostMonitor::watch_host(const std::stop_token& stop, ApiClient& client,
       // The earliest possible time of a death makes the deadlines that follow from it strict.
       last_change = is_alive ? std::max(previous_probe - kStartMargin, last_change + 1us) : previous_probe;
       const std::scoped_lock lock(mutex_);
+      // A host that returns may have been replaced, with its disks.
       for (const std::string& router : routers) {
-        faults_.push_back(
-            {last_change, is_alive ? WorkloadAction(StartRouterAction{router}) : KillRouterAction{router}});
+        faults_.push_back({last_change, is_alive
+                                            ? WorkloadAction(StartRouterAction{router, DiskChoice::kEmpty})
+                                            : KillRouterAction{router}});
       }
     }
     previous_probe = probe;

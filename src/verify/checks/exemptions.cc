@@ -22,12 +22,11 @@ void update_fault_end(UnixTime& end, bool is_faulty, UnixTime now) {
   end = is_faulty ? kEndOfTime : std::min(end, now);
 }
 
-// Returns the word after "replica ", or an empty string.
-std::string parse_replica_name(std::string_view message) {
-  constexpr std::string_view kPrefix = "replica ";
-  const std::size_t prefix_index = message.find(kPrefix);
+// Returns the word after `prefix`, or an empty string.
+std::string parse_name_after(std::string_view prefix, std::string_view message) {
+  const std::size_t prefix_index = message.find(prefix);
   message.remove_prefix(prefix_index == std::string_view::npos ? message.size()
-                                                               : prefix_index + kPrefix.size());
+                                                               : prefix_index + prefix.size());
   return std::string(message.substr(0, message.find_first_of(" ,:")));
 }
 
@@ -127,13 +126,13 @@ void Exemptions::record_replicas(const StatusView& status) {
 // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
 bool Exemptions::may_raise_alarm(const std::string& router, const AlarmEvent& alarm) const {
   if (alarm.code == "link_too_slow") {
-    return has_had_impaired_links(now_);
+    return was_impaired(parse_name_after("link ", alarm.message), now_);
   }
   // These follow from adjacency losses, each of which needs its own cause, and from the workload's loads.
   if (alarm.code == "link_unstable" || alarm.code == "load_expired") {
     return true;
   }
-  const std::string replica = parse_replica_name(alarm.message);
+  const std::string replica = parse_name_after("replica ", alarm.message);
   return replica.empty() ? may_raise_disk_alarm(router, alarm.code)
                          : may_raise_session_alarm({router, replica}, alarm.code);
 }
@@ -185,9 +184,14 @@ bool Exemptions::may_lack_evidence(const Path& path) const {
 }
 
 bool Exemptions::has_had_impaired_links(UnixTime since) const {
-  return std::ranges::any_of(impairments_, [&](const auto& entry) {
-    return !entry.second.empty() && entry.second.back().end >= since - options_.recovery_time;
-  });
+  return std::ranges::any_of(impairments_,
+                             [&](const auto& entry) { return was_impaired(entry.first, since); });
+}
+
+bool Exemptions::was_impaired(const std::string& link, UnixTime since) const {
+  const auto impairments = impairments_.find(link);
+  return impairments != impairments_.end() && !impairments->second.empty() &&
+         impairments->second.back().end >= since - options_.recovery_time;
 }
 
 Exemptions::Impairment Exemptions::get_impairment(const std::string& link) const {

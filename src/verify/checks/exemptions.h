@@ -75,6 +75,7 @@ class Exemptions {
   [[nodiscard]] Impairment get_impairment(const std::string& link) const;
   [[nodiscard]] bool may_raise_disk_alarm(const std::string& router, const std::string& code) const;
   [[nodiscard]] bool may_raise_session_alarm(const SessionId& session, const std::string& code) const;
+  [[nodiscard]] bool was_impaired(const std::string& link, UnixTime since) const;
   [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;
   void record_link_changes(const RouterSettings& settings);
 

@@ -64,6 +64,22 @@ TEST_F(RecoveryTest, OutranksAnEpochFromAClockThatWasAhead) {
   expect_committed_keys({"added"});
 }
 
+TEST_F(RecoveryTest, OutranksNoLaterWriteIfItReachedOnlyAMinority) {
+  get_node("b").is_paused = get_node("c").is_paused = true;
+  restart_and_settle(kOwner);
+  recover_owner();
+  stop_node("a");
+  get_node("b").is_paused = get_node("c").is_paused = false;
+  get_node(kOwner).wall_time = UnixTime(std::chrono::minutes(1));
+  restart_node_on_disk(kOwner, {});
+  run_until_idle();
+  commit_entry("later");
+  restart_and_settle("a");
+  EXPECT_EQ(get_write_error(), "");
+  restart_and_settle(kOwner);
+  expect_committed_keys({"later"});
+}
+
 TEST_F(RecoveryTest, ReusesNoIndexFromAClockThatWasAhead) {
   commit_with_clock_ahead("t1");
   const StoredState snapshot = get_node(kOwner).disk;

@@ -205,6 +205,17 @@ TEST_F(RequestLogTest, AcceptedReplacementOfTheOnlyReplicaSurvivesARestart) {
   expect_committed_keys({"t1"});
 }
 
+TEST_F(RequestLogTest, FormerOnlyReplicaIsNoQuorumWhenItIsAddedAgain) {
+  for (const Names& replicas : {Names{"a", "b"}, Names{"a"}, Names{"d"}}) {
+    EXPECT_EQ(change_replicas(replicas), "");
+  }
+  commit_entry("t1");
+  edit_configuration({"a", "d"});
+  restart_node_on_disk(kOwner, {});
+  run_until_idle();
+  expect_committed_keys({"t1"});
+}
+
 TEST_F(RequestLogTest, MissingReplicasArePutBackOneAtATime) {
   commit_entry("t1");
   edit_configuration({"a", "d", "e"});

@@ -77,6 +77,12 @@ TEST_F(ExemptionsTest, AlarmsOfADiskNeedAFaultOfThatDisk) {
   EXPECT_FALSE(exemptions.may_raise_alarm("a", {"replica_unavailable", "replica b: storage failure"}));
 }
 
+TEST_F(ExemptionsTest, ImpairedLinkExplainsOnlyItsOwnAlarm) {
+  exemptions.record_link_impairment("a_b", {}, /*is_slow=*/true);
+  EXPECT_TRUE(exemptions.may_raise_alarm("a", {"link_too_slow", "the evidence on link a_b fills it"}));
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", {"link_too_slow", "the evidence on link a_c fills it"}));
+}
+
 TEST_F(ExemptionsTest, RestartedOwnerNeedsACaughtUpMajorityOrAllReplicas) {
   record_ready_owner();
   apply_action(KillRouterAction{"a"});
