@@ -179,6 +179,26 @@ TEST_F(UnsavedPartner, ThatIsRefusedCausesNoPreemption) {
   EXPECT_EQ(get_down_count("b/bulk") + get_down_count("c/bulk"), 0);
 }
 
+TEST_F(UnsavedPartner, GetsItsPathBeforeTheTunnelThatNamesIt) {
+  const PendingReply primary =
+      submit_put("a/primary", {.tail_end = "b", .bandwidth_mbps = 1, .constraints = {.max_hops = 1}});
+
+  add_tunnel("a/backup", {.tail_end = "b", .bandwidth_mbps = 2, .constraints = {.diverse_from = "primary"}});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(primary)), "ok");
+}
+
+TEST_F(UnsavedPartner, TunnelThatWaitsForItReservesNothing) {
+  fill_network();
+  submit_put("a/primary", {.tail_end = "d", .bandwidth_mbps = 100});
+  submit_put("a/backup",
+             {.tail_end = "b", .bandwidth_mbps = 900, .constraints = {.diverse_from = "primary"}});
+
+  run_for(1s);
+
+  EXPECT_EQ(get_link("ab").reserved_mbps, 0);
+}
+
 TEST_F(UnsavedPartner, ThatPreemptsLetsTheOtherPreemptToo) {
   fill_network();
 

@@ -53,6 +53,25 @@ TEST_F(LargeHeadEnd, ReportsAllLostTunnelsDownBeforeItHasTornThemDown) {
   EXPECT_EQ(count_down_events(), 6000);
 }
 
+TEST_F(LargeHeadEnd, ReleasesTheReservationsOfALostLinkInSeveralSlices) {
+  start_with_tunnels(10'000, {.explicit_hops = {{"c"}}});
+  std::ptrdiff_t max_release_count = 0;
+  get_network().set_output_hook([&](const std::string& router, Output& output) {
+    const auto is_release = [](const Event& event) { return std::holds_alternative<LedgerEvent>(event); };
+    if (router == "a") {
+      max_release_count = std::max(max_release_count, std::ranges::count_if(output.events, is_release));
+    }
+  });
+
+  cut_link("ac");
+  run_for(1s);
+
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+  EXPECT_LT(max_release_count, 10'000);
+  EXPECT_EQ(get_link("ac").reserved_mbps, 0);
+  EXPECT_EQ(get_status("a").down_tunnel_count, 10'000);
+}
+
 TEST_F(LargeHeadEnd, FreedBandwidthWakesNoTunnelThatAConstraintBlocks) {
   start_with_tunnels(500, {.exclude_srlgs = {"direct"}});
   cut_link("ac");

@@ -195,5 +195,24 @@ TEST_F(DrainOrders, AllowForADistantHeadEnd) {
   expect_that_high_leaves();
 }
 
+TEST_F(DrainOrders, DoNotStartAgainForATunnelThatAlreadyWaits) {
+  std::vector<ScenarioLink> links = make_diamond();
+  for (int index = 0; index < 10; ++index) {
+    links.push_back({"de" + std::to_string(index)});
+  }
+  start_network(links);
+  add_tunnel("a/low", {.tail_end = "d", .bandwidth_mbps = 1});
+  add_tunnel("e/high", {.tail_end = "d", .bandwidth_mbps = 1, .priority = 0});
+  set_drain({DrainKind::kRouter, "e"}, true);
+
+  set_drain({DrainKind::kLink, "bd"}, true);
+  for (int index = 0; index < 9; ++index) {
+    run_for(100ms);
+    set_drain({DrainKind::kLink, "de" + std::to_string(index)}, true);
+  }
+
+  EXPECT_THAT(get_path("a/low"), ElementsAre("ac", "cd"));
+}
+
 }  // namespace
 }  // namespace pomona

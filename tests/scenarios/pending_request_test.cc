@@ -22,7 +22,6 @@ class PendingRequest : public Scenario {
     submit_command("a", PatchTunnel{.name = "t", .patch = {.bandwidth_mbps = bandwidth_mbps}});
   }
 
-  // The second refusal comes after 4 s.
   void submit_refused_resizes() {
     submit_resize(500);
     submit_resize(500);

@@ -126,6 +126,9 @@ TEST_F(LateRecords, TransitRouterWithoutItsLogIsNotReportedAsDrained) {
   ASSERT_TRUE(get_status("a").is_ready);
 
   EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 1})), "not_ready");
+  EXPECT_EQ(
+      get_outcome(put_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 1, .constraints = {.max_hops = 1}})),
+      "refused: max_hops");
 
   for (const ReplicaView& replica : replicas) {
     apply_action(StartRouterAction{replica.name});

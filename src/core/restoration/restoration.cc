@@ -44,6 +44,7 @@ Duration Restoration::get_withdrawal_delay() const {
 }
 
 void Restoration::run_due_work() {
+  signaling_.release_lost_hops();
   take_changes();
   for (const wire::AbandonedLsps& list : planning_.take_abandoned_lsps()) {
     for (const wire::AbandonedLsps::Lsp& lsp : list.lsps()) {
@@ -64,8 +65,8 @@ void Restoration::run_due_work() {
 }
 
 TimePoint Restoration::get_next_deadline() const {
-  if (signaling_.has_repair_changes() || planning_.has_abandoned_lsps() || !unplanned_hops_.empty() ||
-      !expired_lsps_.empty()) {
+  if (signaling_.has_repair_changes() || signaling_.has_lost_hops() || planning_.has_abandoned_lsps() ||
+      !unplanned_hops_.empty() || !expired_lsps_.empty()) {
     return context_.now.monotonic;
   }
   return std::min({detached_hops_.empty()

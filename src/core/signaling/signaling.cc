@@ -48,6 +48,9 @@ void Signaling::set_drains(bool is_router_drained, std::set<LinkId> drained_link
 }
 
 void Signaling::handle_adjacency_up(LinkId link) {
+  if (std::ranges::count(lost_hops_, link, &std::pair<LinkId, LspId>::first) > 0) {
+    release_lost_hops(lost_hops_.size());
+  }
   evidence_.set_timing(link, {});
   outboxes_.try_emplace(link, link);
 }
@@ -56,8 +59,17 @@ void Signaling::handle_adjacency_down(LinkId link) {
   if (!outboxes_.contains(link)) {
     return;
   }
+  std::size_t established_count = 0;
   for (Hop& hop : hops_.get_slots()) {
-    if (hop.out_link == link) {
+    if (hop.out_link == link && hop.phase == HopPhase::kEstablished && hop.in_link != kLostLink &&
+        ++established_count > kMaxLostHopsPerSlice) {
+      if (is_repairable(hop)) {
+        repairs_.broken_lsps.push_back(hop.path.lsp);
+      }
+      evidence_.unbind_hop(hop.in_label, link, hop.out_label);
+      hop.out_link = kLostLink;
+      lost_hops_.emplace_back(link, hop.path.lsp);
+    } else if (hop.out_link == link) {
       is_repairable(hop) ? break_hop(hop) : fail_hop(hop);
     } else if (hop.in_link == link) {
       is_repairable(hop) ? detach_hop(hop, {.lost_link = link}) : tear_down_hop(hop);
@@ -67,6 +79,18 @@ void Signaling::handle_adjacency_down(LinkId link) {
   evidence_.remove_link(link);
   claim_lists_.erase(link);
   resume_waiting_hops();
+}
+
+void Signaling::release_lost_hops(std::size_t max_count) {
+  for (std::size_t count = 0; count < max_count && !lost_hops_.empty(); ++count) {
+    const auto [link, lsp] = lost_hops_.front();
+    lost_hops_.pop_front();
+    ledger_.release(link, lsp);
+    if (Hop* hop = find_broken_hop(lsp);
+        hop != nullptr && (hop->path.is_head_end_routed || !settings_.restoration.repairs_segments())) {
+      fail_hop(*hop);
+    }
+  }
 }
 
 void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {

@@ -88,6 +88,9 @@ class Signaling {
 
   void handle_adjacency_up(LinkId link);
   void handle_adjacency_down(LinkId link);
+  // Continues the release of the hops of a lost link that had too many for one slice.
+  void release_lost_hops(std::size_t max_count = kMaxLostHopsPerSlice);
+  [[nodiscard]] bool has_lost_hops() const { return !lost_hops_.empty(); }
   // Requires an adjacency on `link`, and a batch that find_batch_error accepted.
   void handle_batch(LinkId link, const wire::SignalingBatch& batch);
 
@@ -102,6 +105,8 @@ class Signaling {
   void fill_status(StatusView& status) const;
 
  private:
+  static constexpr std::size_t kMaxLostHopsPerSlice = 4096;
+
   void handle_path(PathMessage path, LinkId in_link);
   void handle_message(ResvMessage resv, LinkId link);
   void handle_message(VictimListMessage list, LinkId link);
@@ -185,6 +190,8 @@ class Signaling {
   std::vector<LspId> due_claims_;  // Deferred claims on whose link something has been released.
   absl::flat_hash_map<LinkId, ClaimListBuffer> claim_lists_;
   RepairChanges repairs_;
+  std::deque<std::pair<LinkId, LspId>>
+      lost_hops_;  // The ledger of a link without an adjacency still has them.
   std::vector<MoveDecline> move_declines_;
   std::vector<LinkId> refusing_links_;
   std::vector<LinkId> closing_links_;

@@ -8,6 +8,9 @@
 namespace pomona {
 
 void Signaling::request_move(LinkId link, TunnelId tunnel, MoveCause cause) {
+  if (!outboxes_.contains(link)) {
+    return;  // Its reservations are being released.
+  }
   const NoticeKind kind = kMoveNoticeKinds.at(static_cast<std::size_t>(cause));
   for (const LspId lsp : ledger_.get_link(link).get_lsps(tunnel)) {
     send_notice(*hops_.find(lsp), {lsp, kind, link, {}});

@@ -42,7 +42,7 @@ TimePoint DrainOrder::get_start_time(Priority priority) {
       compute_start_times(edges);
     }
   }
-  return next_check_time_ == kNever ? start_times_[priority] : next_check_time_;
+  return next_check_time_ == kNever ? start_times_[priority] : drain_time_ + kMaxDrainDelay;
 }
 
 std::vector<EdgeIndex> DrainOrder::list_drained_edges() const {
@@ -91,9 +91,12 @@ void DrainOrder::compute_start_times(std::span<const EdgeIndex> drained_edges) {
       add_priorities(report->unreserved_mbps);
     }
   }
+  // The last move also needs its record, its Path, its Resv and its teardown.
+  const Duration diameter = estimate_diameter();
+  const Duration max_interval =
+      (kMaxDrainDelay - 4 * diameter) / std::max<Duration::rep>(std::ranges::count(is_reserved, true), 1);
   const Duration interval =
-      std::min(kMinDrainPriorityInterval + 2 * estimate_diameter(),
-               kMaxDrainDelay / std::max<Duration::rep>(std::ranges::count(is_reserved, true), 1));
+      std::clamp(max_interval, kMinDrainPriorityInterval, kMinDrainPriorityInterval + 2 * diameter);
   start_times_.front() = drain_time_;
   for (Priority priority = 0; priority < kLowestPriority; ++priority) {
     start_times_[priority + 1] = start_times_[priority] + (is_reserved[priority] ? interval : Duration{});

@@ -13,8 +13,10 @@ class DrainOrder {
   DrainOrder(const Context& context, TeDatabase& network) : context_(context), network_(network) {}
 
   void handle_new_drain();
-  // While the owners of the drained links are being asked, returns the time at which to call again.
+  // While the owners of the drained links are being asked, returns an upper bound. The caller then asks again
+  // at get_next_check_time().
   [[nodiscard]] TimePoint get_start_time(Priority priority);
+  [[nodiscard]] TimePoint get_next_check_time() const { return next_check_time_; }
 
  private:
   [[nodiscard]] std::vector<EdgeIndex> list_drained_edges() const;

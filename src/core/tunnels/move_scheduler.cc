@@ -176,11 +176,18 @@ void MoveScheduler::fill_status(StatusView& status) const {
 }
 
 void MoveScheduler::start_drain_move(Tunnel& tunnel) {
-  if (const TimePoint start_time =
-          std::max(drain_order_.get_start_time(tunnel.saved->spec.priority), tunnel.earliest_drain_move);
-      context_.now.monotonic < start_time) {
-    deferred_reviews_.emplace(start_time, tunnel.id);
+  const TimePoint now = context_.now.monotonic;
+  if (now < tunnel.earliest_drain_move) {
+    deferred_reviews_.emplace(tunnel.earliest_drain_move, tunnel.id);
+    return;
+  }
+  tunnel.latest_drain_move =
+      std::min(tunnel.latest_drain_move, drain_order_.get_start_time(tunnel.saved->spec.priority));
+  if (now < tunnel.latest_drain_move) {
+    deferred_reviews_.emplace(std::min(tunnel.latest_drain_move, drain_order_.get_next_check_time()),
+                              tunnel.id);
   } else {
+    tunnel.latest_drain_move = kNever;
     start_move(tunnel, ChangeCause::kDrain);
   }
 }
@@ -202,6 +209,10 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     return std::ranges::count(tunnel.active->edges, request.edge) == 0 ||
            std::ranges::count(tunnel.active->route, request.link) == 0;
   });
+  const bool is_on_drain = network_.count_drained(tunnel.active->edges) > 0;
+  if (!is_on_drain) {
+    tunnel.latest_drain_move = kNever;
+  }
   const bool needs_replacement = get_replacement_time(tunnel) <= context_.now.monotonic;
   if (needs_replacement && are_replacements_suspended_) {
     deferred_reviews_.emplace(context_.now.monotonic + settings_.timers.hold_time, tunnel.id);
@@ -215,8 +226,7 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     }
   } else if (!tunnel.move_requests.empty()) {
     start_requested_move(tunnel);
-  } else if (network_.count_drained(tunnel.active->edges) > 0 &&
-             !drain_blocked_tunnels_.contains(tunnel.id)) {
+  } else if (is_on_drain && !drain_blocked_tunnels_.contains(tunnel.id)) {
     start_drain_move(tunnel);
   } else if (tunnel.reoptimization_time <= context_.now.monotonic) {
     start_reoptimization(tunnel);

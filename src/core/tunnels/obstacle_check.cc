@@ -4,9 +4,11 @@
 #include "core/paths/obstacles.h"
 
 namespace pomona {
+namespace {
 
-std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& network, const PathQuery& query,
-                                                  Consequence consequence, TimePoint since) {
+// With `accepts_unknown_drains`, a router that may be drained confirms its links like any other.
+std::vector<EdgeIndex> check_obstacles(TeDatabase& network, const PathQuery& query, Consequence consequence,
+                                       TimePoint since, bool accepts_unknown_drains) {
   const BandwidthView& view = network.get_bandwidth();
   const Graph& graph = network.get_graph();
   const LedgerQueries& queries = network.get_ledger_queries();
@@ -16,7 +18,8 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& network, const Pat
 
   const auto has_confirmed_topology = [&](EdgeIndex edge) {
     const LedgerReport* report = queries.find_report(edge, since);
-    return report != nullptr && report->topology_digest == queries.compute_topology_digest(edge);
+    return report != nullptr && (report->topology_digest == queries.compute_topology_digest(edge) ||
+                                 (accepts_unknown_drains && report->topology_digest == kUnknownDrainsDigest));
   };
   const auto has_confirmed_shortage = [&](EdgeIndex edge) {
     const LedgerReport* report = queries.find_report(edge, since);
@@ -40,6 +43,25 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& network, const Pat
         is_refusal && rejection == ReasonCode::kDrained && !has_confirmed_topology(reverse)) {
       edges.push_back(reverse);
     }
+  }
+  return edges;
+}
+
+}  // namespace
+
+std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& network, const PathQuery& query,
+                                                  Consequence consequence, TimePoint since) {
+  std::vector<EdgeIndex> edges = check_obstacles(network, query, consequence, since, false);
+  const auto has_unknown_drains = [&](EdgeIndex edge) {
+    const LedgerReport* report = network.get_ledger_queries().find_report(edge, since);
+    return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
+  };
+  // Unknown drains do not matter to a query that has no path even without drains.
+  PathQuery undrained = query;
+  undrained.allows_drained = true;
+  if (std::ranges::any_of(edges, has_unknown_drains) &&
+      !network.get_finder().find_path(network.get_bandwidth(), undrained)) {
+    return check_obstacles(network, undrained, consequence, since, true);
   }
   return edges;
 }

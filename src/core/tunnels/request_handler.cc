@@ -61,7 +61,9 @@ RequestHandler::RequestHandler(Context& context, const RouterSettings& settings,
 
 void RequestHandler::submit_write(RequestId request, TunnelWrite write) {
   const TunnelId id = table_.make_id(get_name(write));
-  start_timeout(queues_[id].emplace_back(Operation{.request = request, .write = std::move(write)}), id);
+  start_timeout(queues_[id].emplace_back(Operation{
+                    .request = request, .write = std::move(write), .waiting_since = context_.now.monotonic}),
+                id);
   start_queued_operations(id);
 }
 
@@ -104,7 +106,6 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
   if (auto* put = std::get_if<PutTunnel>(&operation.write)) {
     if (saved == nullptr && is_room_undecided()) {
       operation.phase = Phase::kAwaitingRoom;
-      operation.waiting_since = std::min(operation.waiting_since, context_.now.monotonic);
       room_waiters_.insert(operation.number);
       return std::nullopt;
     }
@@ -141,25 +142,26 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
   }
 
   operation.needs_lsp = true;
-  if (Operation* creation = find_partner_creation(operation.demand->spec, saved);
-      creation != nullptr && !operation.restore && creation->phase != Phase::kSaving && !creation->revision) {
-    operation.has_pending_partner = true;
-    creation->dependent_numbers.push_back(operation.number);
-  }
   creation_count_ += saved == nullptr ? 1 : 0;
-  start_setup(operation, table_.find_or_insert(name));
+  Tunnel& tunnel = table_.find_or_insert(name);
+  if (Operation* creation = find_partner_creation(operation.demand->spec, saved);
+      creation != nullptr && !operation.restore) {
+    // An LSP of this tunnel could block the partner, and would be in vain if that is refused.
+    operation.phase = Phase::kAwaitingPartner;
+    creation->dependent_numbers.push_back(operation.number);
+  } else {
+    start_setup(operation, tunnel);
+  }
   return std::nullopt;
 }
 
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
-  const TimePoint start = std::min(operation.waiting_since, context_.now.monotonic);
-  operation.waiting_since = operation.has_pending_partner ? start : kNever;
-  SetupGoal goal{
-      .purpose = SetupPurpose::kRequest,
-      .cause = ChangeCause::kRequest,
-      .demand = operation.demand,
-      .preempt_from = operation.has_pending_partner ? kNever : start + get_max_ted_lag(settings_.timers),
-      .deadline = start + get_refusal_delay(settings_.timers)};
+  const TimePoint start = std::min(std::exchange(operation.waiting_since, kNever), context_.now.monotonic);
+  SetupGoal goal{.purpose = SetupPurpose::kRequest,
+                 .cause = ChangeCause::kRequest,
+                 .demand = operation.demand,
+                 .preempt_from = start + get_max_ted_lag(settings_.timers),
+                 .deadline = start + get_refusal_delay(settings_.timers)};
   set_request_preferences(goal, &tunnel, operation.restore);
   operation.phase = Phase::kSignaling;
   engine_.start_setup(tunnel, std::move(goal));
@@ -200,14 +202,7 @@ RequestHandler::Operation* RequestHandler::find_partner_creation(const TunnelSpe
   return &queue->second.front();
 }
 
-void RequestHandler::notify_dependents(Operation& operation, const std::optional<CommandError>& error,
-                                       Duration max_write_delay) {
-  for (const std::uint64_t number : std::exchange(operation.dependent_numbers, {})) {
-    partner_verdicts_.push_back({number, error, max_write_delay});
-  }
-}
-
-void RequestHandler::handle_partner_verdict(PartnerVerdict verdict) {
+void RequestHandler::handle_partner_verdict(const PartnerVerdict& verdict) {
   const auto timeout = timeouts_.find(verdict.dependent_number);
   if (timeout == timeouts_.end()) {
     return;
@@ -215,21 +210,17 @@ void RequestHandler::handle_partner_verdict(PartnerVerdict verdict) {
   const TunnelId id = timeout->second.tunnel;
   Tunnel& tunnel = *table_.find(id);
   Operation& operation = queues_.at(id).front();
-  operation.has_pending_partner = false;
-  if (verdict.error) {
-    // After any other error, a repeat of both writes may succeed.
-    const bool is_refused = verdict.error->code == ErrorCode::kRefused ||
-                            verdict.error->code == ErrorCode::kInvalidRequest ||
-                            verdict.error->code == ErrorCode::kLimitExceeded;
-    abandon_change(id, tl::unexpected(is_refused ? table_.make_partner_error(operation.demand->spec)
-                                                 : std::move(*verdict.error)));
-  } else if (operation.phase == Phase::kSignaling) {
-    engine_.allow_preemption(
-        tunnel, std::exchange(operation.waiting_since, kNever) + get_max_ted_lag(settings_.timers));
-  } else if (tunnel.uncommitted) {
-    save_signaled_request(id, verdict.max_write_delay);
-  } else {
+  const TunnelSpec& spec = operation.demand->spec;
+  if (!verdict.error) {
     start_setup(operation, tunnel);
+  } else if (const ErrorCode code = verdict.error->code; code == ErrorCode::kRefused ||
+                                                         code == ErrorCode::kInvalidRequest ||
+                                                         code == ErrorCode::kLimitExceeded) {
+    abandon_change(id, tl::unexpected(table_.make_partner_error(spec)));
+  } else {  // This write has not started, and a repeat of both may succeed.
+    abandon_change(id, make_error(ErrorCode::kNotReady,
+                                  fmt::format("diverse_from \"{}\" is not saved yet: {}",
+                                              spec.constraints.diverse_from, verdict.error->message)));
   }
 }
 
@@ -256,10 +247,6 @@ void RequestHandler::finish_setup(SetupResult result) {
   if (result.lsp) {
     tunnel.uncommitted = std::make_unique<Lsp>(std::move(*result.lsp));
     operation.trace = result.trace;
-  }
-  if (operation.has_pending_partner) {
-    operation.phase = Phase::kAwaitingPartner;
-    return;
   }
   if (!tunnel.uncommitted && !operation.restore) {
     if (operation.revision) {
@@ -331,7 +318,6 @@ void RequestHandler::fail_committed_change(TunnelId id, Reason reason) {
 
 void RequestHandler::save_request(Operation& operation, const Tunnel& tunnel, Duration max_write_delay) {
   operation.phase = Phase::kSaving;
-  notify_dependents(operation, std::nullopt, max_write_delay);
   if (!operation.demand) {
     path_hints_.append_hint(tunnel.name, {}, max_write_delay);
   } else if (const Lsp* lsp =
@@ -455,8 +441,8 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
 void RequestHandler::send_reply(Operation& operation, Reply reply) {
   timeouts_.erase(operation.number);
   victim_waiters_.erase(operation.number);
-  if (!reply) {
-    notify_dependents(operation, reply.error());
+  for (const std::uint64_t number : std::exchange(operation.dependent_numbers, {})) {
+    partner_verdicts_.push_back({number, reply ? std::nullopt : std::optional(reply.error())});
   }
   if (const std::optional<RequestId> request = std::exchange(operation.request, std::nullopt)) {
     context_.send_reply(*request, std::move(reply));
@@ -478,9 +464,9 @@ void RequestHandler::finish_writes() {
       commits_.pop_front();
       finish_commit(commit);
     } else if (!partner_verdicts_.empty()) {
-      PartnerVerdict verdict = std::move(partner_verdicts_.front());
+      const PartnerVerdict verdict = std::move(partner_verdicts_.front());
       partner_verdicts_.pop_front();
-      handle_partner_verdict(std::move(verdict));
+      handle_partner_verdict(verdict);
     } else if (has_due_room_waiter()) {
       const TunnelId id = timeouts_.at(room_waiters_.extract(room_waiters_.begin()).value()).tunnel;
       queues_.at(id).front().phase = Phase::kQueued;

@@ -54,11 +54,9 @@ class RequestHandler {
     Phase phase = Phase::kQueued;
     std::shared_ptr<const Demand> demand;  // Null for a deletion.
     std::optional<RestoreOptions> restore;
-    TimePoint waiting_since = kNever;  // A wait for other requests counts toward the wait for a path.
+    TimePoint waiting_since = kNever;  // Its first setup counts the wait for a path from its arrival.
     bool needs_lsp = false;
-    // Its diverse_from names a new tunnel that may yet be refused. Until then it neither preempts nor ends.
-    bool has_pending_partner = false;
-    std::vector<std::uint64_t> dependent_numbers;  // Of the operations whose pending partner this one adds.
+    std::vector<std::uint64_t> dependent_numbers;  // Of the operations that wait for the tunnel that it adds.
     std::optional<std::uint64_t> revision;         // Once the log has committed it.
     std::optional<Reason> failure;                 // Why the last setup found no path.
     SetupTrace trace;
@@ -77,8 +75,7 @@ class RequestHandler {
 
   struct PartnerVerdict {
     std::uint64_t dependent_number;
-    std::optional<CommandError> error;  // Of the partner. Without one, the partner is in the log.
-    Duration max_write_delay;
+    std::optional<CommandError> error;  // Of the partner. Without one, the partner is saved.
   };
 
   void start_queued_operations(TunnelId id);
@@ -89,9 +86,7 @@ class RequestHandler {
                                                                  const TunnelSpec& spec, bool is_restore);
   // Returns the operation that adds the tunnel in the diverse_from of `spec`, or nullptr.
   [[nodiscard]] Operation* find_partner_creation(const TunnelSpec& spec, const Tunnel* existing);
-  void handle_partner_verdict(PartnerVerdict verdict);
-  void notify_dependents(Operation& operation, const std::optional<CommandError>& error,
-                         Duration max_write_delay = {});
+  void handle_partner_verdict(const PartnerVerdict& verdict);
   // Saves the request of an operation whose setup has ended, if the log accepts writes.
   void save_signaled_request(TunnelId id, Duration max_write_delay);
   // Whether max_tunnels is reached with tunnels that may yet be refused.

@@ -88,14 +88,6 @@ void SetupEngine::cancel_setup(Tunnel& tunnel, SetupPurpose purpose) {
   }
 }
 
-void SetupEngine::allow_preemption(Tunnel& tunnel, TimePoint preempt_from) {
-  Setup& setup = get_setup(tunnel, LspRole::kChange);
-  setup.preempt_from = preempt_from;
-  if (!setup.lsp) {
-    set_phase(tunnel, setup, SetupPhase::kQueued);
-  }
-}
-
 SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
   const std::unique_ptr<Setup> setup = std::move(get_slot(tunnel, purpose));
   unschedule_setup(make_key(tunnel, *setup), *setup);

@@ -34,9 +34,6 @@ class SetupEngine {
   // Ends the setup in the slot of `purpose`, if there is one, and tears down its LSP.
   void cancel_setup(Tunnel& tunnel, SetupPurpose purpose);
 
-  // For a request that has started without `preempt_from`.
-  void allow_preemption(Tunnel& tunnel, TimePoint preempt_from);
-
   // These concern the LSP of a setup: `role` is kReroute or kChange.
   [[nodiscard]] std::optional<SetupResult> handle_resv(Tunnel& tunnel, LspRole role, ResvMessage resv);
   void handle_path_error(Tunnel& tunnel, LspRole role, const PathErrMessage& error);

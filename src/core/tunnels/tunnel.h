@@ -238,6 +238,7 @@ struct Tunnel {
   DecayingPenalty congestion_move_penalty;
   TimePoint reoptimization_time = kNever;  // From then on it is due to look for a shorter path.
   TimePoint earliest_drain_move = TimePoint::min();
+  TimePoint latest_drain_move = kNever;  // While it waits for its turn, which no later drain postpones.
 
   // A cache for partners that try to move this tunnel, of which there may be thousands.
   std::unique_ptr<PartnerRisks> partner_risks;

@@ -19,8 +19,8 @@ TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const
     : context_(context), settings_(settings), network_(network), own_id_(make_router_id(settings.name)) {}
 
 Tunnel* TunnelTable::find(TunnelId id) {
-  const auto match = tunnels_.find(id);
-  return match == tunnels_.end() ? nullptr : &match->second;
+  const auto match = tunnels_by_id_.find(id);
+  return match == tunnels_by_id_.end() ? nullptr : match->second;
 }
 
 const Tunnel* TunnelTable::find_saved(std::string_view name) const {
@@ -71,6 +71,7 @@ Tunnel& TunnelTable::find_or_insert(const std::string& name) {
     entry->second.id = id;
     entry->second.name = name;
     entry->second.creation_time = context_.now.monotonic;
+    tunnels_by_id_.emplace(id, &entry->second);
     tunnels_by_name_.emplace(entry->second.name, &entry->second);
   }
   return entry->second;
@@ -78,6 +79,7 @@ Tunnel& TunnelTable::find_or_insert(const std::string& name) {
 
 void TunnelTable::erase(TunnelId id) {
   if (const auto node = tunnels_.extract(id)) {
+    tunnels_by_id_.erase(id);
     tunnels_by_name_.erase(node.mapped().name);
   }
   remove_named_partners(id);

@@ -1,6 +1,8 @@
 // The tunnels of one head-end, and everything that clients learn about them: views, histories and events.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <set>
 
@@ -68,6 +70,7 @@ class TunnelTable {
   const TeDatabase& network_;
   const RouterId own_id_;
   std::map<TunnelId, Tunnel> tunnels_;
+  absl::flat_hash_map<TunnelId, Tunnel*> tunnels_by_id_;  // The loss of a link may look up all in one slice.
   std::map<std::string_view, const Tunnel*> tunnels_by_name_;
   // Each diverse_from of a present demand, by the tunnel that has it, and by the one that it names. The
   // latter need not exist, because a new tunnel of that name must be diverse again.
