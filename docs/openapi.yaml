@@ -833,6 +833,10 @@ components:
         has_unadvertised_changes: {type: boolean, description: An own record waits for its pacing timer.}
         configuration_error: {type: string, description: Why the last reload failed. Empty if the router runs its file.}
         api_certificate_expiry_unix_us: {$ref: "#/components/schemas/UnixTime"}
+        secret_counts:
+          type: object
+          description: How many values of network_key, admin_token and read_only_token the router accepts.
+          additionalProperties: {type: integer}
         has_pending_work: {type: boolean, description: "A request, a setup or a scheduled move is unfinished."}
         has_pending_moves: {type: boolean, description: The part of that work that moves tunnels which are up.}
         replicas:

@@ -215,3 +215,17 @@ def test_moved_router_gets_the_certificate_of_its_new_host(network):
     path.write_text(path.read_text().replace("api-r0", "company"))
     assert "company.crt" in network.generate(make_ring(), moved_routers=["r0"]).stderr
     assert read_only_config(network, "r0")["api"]["certificate_file"] == "secrets/api-new-r0.crt"
+
+
+@pytest.mark.parametrize("difference", ["secrets/network.key", "secrets/admin.token", "the link r0_r1"])
+def test_gate_names_a_router_that_has_not_reloaded(network, difference):
+    network.deploy(make_ring())
+    if difference.startswith("secrets/"):
+        with open(network.directory / difference, "a") as secret_file:
+            secret_file.write("a-second-value-of-the-secret\n")
+    network.generate(make_ring() if difference.startswith("secrets/") else make_ring(metric=20))
+    network.roll_out("r1", "r2", "r3")
+    [violation] = network.run_json("check", "--redundant", expected_status=1)["violations"]
+    assert "r0 does not run" in violation["message"] and difference in violation["message"]
+    network.roll_out("r0")
+    network.wait_for_redundancy()

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/common/router_query.h"
+#include "cli/network/generated_file_audit.h"
 #include "cli/network/router_reports.h"
 #include "formats/placement/replica_placement.h"
 
@@ -42,6 +43,25 @@ std::optional<std::string> find_redundancy_error(const StatusView& status, const
   return std::nullopt;
 }
 
+std::vector<verify::Violation> audit_rollout(Application& application, const DeploymentPlan& plan,
+                                             const std::map<std::string, StatusView>& statuses,
+                                             const RouterErrors& unanswered) {
+  std::vector<verify::Violation> violations;
+  for (const auto& [router, status] : statuses) {
+    if (const auto error = find_redundancy_error(status, plan, application.get_inventory().routers.size())) {
+      violations.push_back({"redundancy", fmt::format("{} {}", router, *error)});
+    }
+  }
+  for (const auto& [router, error] : unanswered) {
+    violations.push_back(
+        {"redundancy", fmt::format("the copies of {} are unknown: {}", router, error.message)});
+  }
+  for (std::string& message : list_outdated_routers(application, plan, statuses)) {
+    violations.push_back({"configuration", std::move(message)});
+  }
+  return violations;
+}
+
 }  // namespace
 
 DeploymentAudit audit_deployment(Application& application, const std::vector<std::string>& skipped_routers,
@@ -51,22 +71,14 @@ DeploymentAudit audit_deployment(Application& application, const std::vector<std
   const DeploymentPlan plan =
       directory ? require_value(read_plan(*directory / "plan.json")) : DeploymentPlan();
   std::vector<std::string> routers = select_routers(application);
-  const std::size_t router_count = routers.size();
   std::erase_if(routers,
                 [&](const std::string& router) { return std::ranges::count(skipped_routers, router) > 0; });
   while (true) {
     DeploymentAudit audit;
     RouterErrors unanswered;
     const auto statuses = query_routers(application, routers, make_status_call(), unanswered);
-    for (const auto& [router, status] : statuses) {
-      if (const auto error =
-              requires_redundancy ? find_redundancy_error(status, plan, router_count) : std::nullopt) {
-        audit.violations.push_back({"redundancy", fmt::format("{} {}", router, *error)});
-      }
-    }
-    for (const auto& [router, error] : requires_redundancy ? unanswered : RouterErrors()) {
-      audit.violations.push_back(
-          {"redundancy", fmt::format("the copies of {} are unknown: {}", router, error.message)});
+    if (requires_redundancy) {
+      audit.violations = audit_rollout(application, plan, statuses, unanswered);
     }
     if (!audit.violations.empty() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kRedundancyPollInterval);

@@ -68,6 +68,9 @@ StatusView Daemon::get_status() {
   StatusView status = host_.run_query(std::mem_fn(&Router::get_status));
   status.configuration_error = configuration_error_;
   status.api_certificate_expiry = certificate_expiry_;
+  status.secret_counts = Counters{{"network_key", configuration_.secrets.network_keys.size()},
+                                  {"admin_token", configuration_.secrets.admin_tokens.size()},
+                                  {"read_only_token", configuration_.secrets.read_only_tokens.size()}};
   const TransportCounters& transport = transport_.get_counters();
   status.counters.insert({{"wakeups", loop_.get_wakeup_count()},
                           {"slices", host_.get_slice_count()},

@@ -181,8 +181,18 @@ void EventPlayer::issue_action(const WorkloadAction& action) {
   const bool changes_cuts =
       std::holds_alternative<CutAction>(action) || std::holds_alternative<RepairAction>(action);
   const bool is_process_action = get_action_router(action).has_value();
-  testbed_.apply_action(action, [this, changes_cuts, is_process_action,
+  std::optional<verify::LateActions::Handle> timed_action;
+  if ((changes_cuts || is_process_action) && !testbed_.get_properties().is_simulated) {
+    const auto at =
+        std::chrono::floor<std::chrono::milliseconds>(testbed_.get_time() - observer_.get_origin());
+    timed_action = observer_.get_log().begin_action(testbed_.get_time(),
+                                                    format_workload_event({.at = at, .action = action}));
+  }
+  testbed_.apply_action(action, [this, timed_action, changes_cuts, is_process_action,
                                  sent = testbed_.get_time()](const tl::expected<void, std::string>& result) {
+    if (timed_action) {
+      observer_.get_log().finish_action(*timed_action, testbed_.get_time());
+    }
     const Duration duration = testbed_.get_time() - sent;
     max_cut_time_ = std::max(max_cut_time_, changes_cuts ? duration : Duration());
     max_process_action_time_ = std::max(max_process_action_time_, is_process_action ? duration : Duration());

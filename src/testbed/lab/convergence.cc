@@ -6,6 +6,7 @@
 #include "testbed/lab/lab_error.h"
 #include "testbed/lab/shutdown.h"
 #include "testbed/lab/startup.h"
+#include "testbed/lab/topology_agreement.h"
 
 namespace pomona {
 namespace {
@@ -101,13 +102,21 @@ class ConvergenceCheck {
 
   std::optional<std::string> find_obstacle_among(const std::vector<std::string>& routers) {
     const auto statuses = client_->call_routers(routers, make_status_call());
-    std::map<std::size_t, std::size_t> first_indices;  // By component.
+    std::map<std::size_t, std::size_t> first_indices;                        // By component.
+    std::map<std::size_t, std::vector<const StatusView*>> earlier_statuses;  // By component.
     for (std::size_t index = 0; index < routers.size(); ++index) {
       const Component& component = components_.at(routers[index]);
       const std::size_t first = first_indices.emplace(component.id, index).first->second;
       auto obstacle = statuses[index] ? find_router_obstacle(*statuses[index], *statuses[first], component)
                                       : statuses[index].error().message;
-      if (obstacle) {
+      if (!obstacle) {
+        if (const auto other = find_disagreeing_router(*statuses[index], earlier_statuses[component.id],
+                                                       component.router_count)) {
+          suspects_ = {*other, routers[index]};
+          return fmt::format("{}: its topology differs from that of {}", routers[index], *other);
+        }
+        earlier_statuses[component.id].push_back(&*statuses[index]);
+      } else {
         obstacle = fmt::format("{}: {}", routers[index], *obstacle);
         suspects_ = {routers[first], routers[index]};
         return obstacle;

@@ -22,7 +22,7 @@ void start_routers(const LabDirectory& directory, const RouterConfigs& configs,
 
 // Waits until the local routers are ready, their links are up, and their databases are complete and equal.
 // A network that clients already write to has no equal bandwidth records, and may have faults. There it
-// compares only the topology, and after 10 s requires only that the routers are ready.
+// compares only the topology, and after 10 s no longer requires every link to be up.
 // Throws, with the cause, after `timeout`, on an interrupt, and if a router exits.
 void wait_for_convergence(const Lab& lab, Duration timeout);
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "core/model/units.h"
+#include "verify/checks/late_actions.h"
 
 namespace pomona::verify {
 
@@ -52,9 +52,27 @@ class ViolationLog {
                      std::source_location check = std::source_location::current()) {
     const std::scoped_lock lock(mutex_);
     ++total_count_;
+    if (const auto late_action = time ? late_actions_.find_action(*time) : std::nullopt;
+        late_action && (promise == kUpMeansUp || promise == kOneMap || promise == kLiveness)) {
+      message = "the run is invalid, and a check of " + std::string(promise) +
+                " has no verdict: the lab was late in applying " + *late_action;
+      promise = kAppliedEvents;
+      check = std::source_location::current();
+    }
     if (++counts_[{check.file_name(), check.line()}] <= limit_per_kind_) {
       violations_.push_back({std::string(promise), std::move(message), time});
     }
+  }
+
+  // Deadlines start when a fault is issued. So a router is not blamed for one that ends around a late fault.
+  LateActions::Handle begin_action(UnixTime time, std::string description) {
+    const std::scoped_lock lock(mutex_);
+    return late_actions_.begin_action(time, std::move(description));
+  }
+
+  void finish_action(LateActions::Handle action, UnixTime time) {
+    const std::scoped_lock lock(mutex_);
+    late_actions_.finish_action(action, time);
   }
 
   [[nodiscard]] std::vector<Violation> get_violations() const {
@@ -73,6 +91,7 @@ class ViolationLog {
   std::vector<Violation> violations_;
   std::map<std::pair<std::string_view, std::size_t>, std::size_t> counts_;  // By file and line.
   std::size_t total_count_ = 0;
+  LateActions late_actions_;
 };
 
 }  // namespace pomona::verify

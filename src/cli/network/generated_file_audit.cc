@@ -1,0 +1,85 @@
+#include "cli/network/generated_file_audit.h"
+
+#include <fmt/core.h>
+
+#include "cli/common/router_query.h"
+#include "formats/config/secrets.h"
+#include "formats/deployment/host_directories.h"
+
+namespace pomona {
+namespace {
+
+std::optional<std::string> find_outdated_link(const RouterConfig& config,
+                                              const std::vector<LinkView>& links) {
+  const auto get_attributes = [](const auto& link) {
+    return std::tuple(link.neighbor, link.capacity_mbps, link.reservable_mbps, link.metric, link.delay,
+                      std::set(link.srlgs.begin(), link.srlgs.end()),
+                      std::set(link.admin_groups.begin(), link.admin_groups.end()));
+  };
+  for (const LinkSettings& expected : config.settings.links) {
+    const auto link = std::ranges::find(links, expected.name, &LinkView::name);
+    if (link == links.end() || get_attributes(*link) != get_attributes(expected)) {
+      return expected.name;
+    }
+  }
+  const auto removed =
+      std::ranges::find_if(links, [&](const LinkView& link) { return !config.links.contains(link.name); });
+  return removed == links.end() ? std::nullopt : std::optional(removed->name);
+}
+
+// An absolute path names a file on the router's host, which cannot be compared.
+std::optional<std::string> find_outdated_secret(const RouterConfig& config,
+                                                const std::filesystem::path& directory,
+                                                const Counters& counts) {
+  for (const auto& [name, file] : {std::pair("network_key", config.network_key_file),
+                                   std::pair("admin_token", config.api.admin_token_file),
+                                   std::pair("read_only_token", config.api.read_only_token_file)}) {
+    if (file.is_relative() && !file.empty() && counts.contains(name)) {
+      if (const auto values = read_secret_file(directory / file);
+          values && values->size() != counts.at(name)) {
+        return file.string();
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<std::string> list_outdated_routers(Application& application, const DeploymentPlan& plan,
+                                               const std::map<std::string, StatusView>& statuses) {
+  const std::filesystem::path root = application.find_deployment_directory().value_or("");
+  std::vector<std::string> routers;
+  for (const auto& [router, status] : statuses) {
+    if (status.configuration_error.empty() && plan.routers.contains(router) &&
+        exists(get_generated_config_file(root, plan, router))) {
+      routers.push_back(router);
+    }
+  }
+  std::vector<std::string> messages;
+  RouterErrors unanswered;
+  for (const auto& [router, links] :
+       query_routers(application, routers, make_links_call(false), unanswered)) {
+    const std::filesystem::path file = get_generated_config_file(root, plan, router);
+    const auto add_message = [&, &name = router](const std::string& difference) {
+      messages.push_back(
+          fmt::format("{} does not run {}: {} differs; install the file, and reload the router", name,
+                      file.string(), difference));
+    };
+    const auto config = read_router_config(file, RelativePaths::kKeep);
+    if (!config) {
+      messages.push_back(config.error());
+    } else if (const auto link = find_outdated_link(*config, links)) {
+      add_message("the link " + *link);
+    } else if (const auto secret = find_outdated_secret(
+                   *config, file.parent_path(), statuses.at(router).secret_counts.value_or(Counters()))) {
+      add_message(*secret);
+    }
+  }
+  for (const auto& [router, error] : unanswered) {
+    messages.push_back(fmt::format("the links of {} are unknown: {}", router, error.message));
+  }
+  return messages;
+}
+
+}  // namespace pomona

@@ -1,0 +1,32 @@
+#include "verify/checks/late_actions.h"
+
+#include "verify/checks/history.h"
+
+namespace pomona::verify {
+namespace {
+
+constexpr Duration kMaxActionDuration = std::chrono::milliseconds(500);
+
+}  // namespace
+
+LateActions::Handle LateActions::begin_action(UnixTime time, std::string description) {
+  return actions_.insert(actions_.end(), {std::move(description), time});
+}
+
+void LateActions::finish_action(Handle action, UnixTime time) {
+  action->applied = time;
+  if (time - action->issued <= kMaxActionDuration) {
+    actions_.erase(action);
+  }
+}
+
+std::optional<std::string> LateActions::find_action(UnixTime time) const {
+  for (const Action& action : actions_) {
+    if (action.issued + kMaxActionDuration <= time && time - kRerouteDeadline <= action.applied) {
+      return action.description;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pomona::verify
