@@ -408,8 +408,17 @@ class RandomTrial : public ChangePredictions {
 
 class RandomPredictions : public testing::TestWithParam<int> {};
 
+constexpr std::array kTrials{&RandomTrial::run_cut, &RandomTrial::run_drain, &RandomTrial::run_change};
+
+// tests/known_issues runs it, and expects it to fail.
+TEST_P(RandomPredictions, DISABLED_AnswersForKnownSeedsAreRight) {
+  for (const unsigned seed : {1747U, 2035U, 3911U, 5110U, 5126U, 5556U, 6355U, 6378U, 7971U, 8463U}) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    std::invoke(kTrials.at(GetParam()), RandomTrial(seed));
+  }
+}
+
 TEST_P(RandomPredictions, DefiniteAnswersAreRightAndFrequent) {
-  constexpr std::array kTrials{&RandomTrial::run_cut, &RandomTrial::run_drain, &RandomTrial::run_change};
   constexpr unsigned kSeedCount = 150;
   constexpr std::array kMinDefiniteCounts{kSeedCount / 5, kSeedCount / 2, kSeedCount / 2};
   unsigned definite_count = 0;
