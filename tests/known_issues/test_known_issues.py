@@ -30,15 +30,12 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 DETERMINISTIC_BUGS = {
     "replicas_keep_retired_routers_copy",
     "rollback_to_old_release_drops_down_tunnels",
-    "unstarted_router_needs_data_loss_consent",
-    "unused_expired_chain_certificate_fails_reload",
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
     "commit_index_sync_delays_next_write": ["cc"],
     "old_transit_router_truncates_victim_list": [OLD_POMONAD],
     "rollback_to_old_release_drops_down_tunnels": [OLD_POMONA],
-    "unused_expired_chain_certificate_fails_reload": ["openssl"],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],
 }
 

@@ -166,6 +166,7 @@ def test_regeneration_keeps_settings_and_edits(network):
     (["--data-root", "/srv/pomona"], "--accept-data-loss"),
     (["--set", "timers.hold_time=600"], "timers.hold_time: unknown key"),
     (["--set", "timers.hold_time_ms=20"], "hold_time is 20 ms"),
+    (["--set", "tls_group=P256"], 'OpenSSL has no group "P256"'),
     (["--set", "log_level"], "expected KEY=VALUE"),
 ])
 def test_refused_regeneration_changes_no_file(network, arguments, message):

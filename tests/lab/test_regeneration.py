@@ -5,7 +5,7 @@ import pytest
 
 from deployed_network import make_sites
 from lab_harness import make_link, make_ring, make_topology, run_pomona
-from test_deployment import issue_certificate
+from test_deployment import issue_certificate, run_openssl
 
 WITH_SPUR = make_topology([*make_ring(5)["links"], make_link("r0", "r5")])
 
@@ -229,3 +229,32 @@ def test_gate_names_a_router_that_has_not_reloaded(network, difference):
     assert "r0 does not run" in violation["message"] and difference in violation["message"]
     network.roll_out("r0")
     network.wait_for_redundancy()
+
+
+@pytest.mark.parametrize("is_root_trusted", [True, False])
+def test_expired_chain_certificate_is_left_out_only_if_clients_do_not_need_it(network, is_root_trusted):
+    network.generate(make_ring())
+    secrets = network.directory / "secrets"
+    issue_certificate(secrets, "r0", "127.0.0.1", days=10)
+    run_openssl(secrets, "req -x509 -newkey ed25519 -nodes -subj /CN=old -keyout old.key -out old.pem")
+    run_openssl(secrets, "x509 -in ca.crt -CA old.pem -CAkey old.key -days -1 -out cross.pem")
+    leaf = (secrets / "api-r0.crt").read_text()
+    bundle = leaf + (secrets / "cross.pem").read_text()
+    (secrets / "api-r0.crt").write_text(bundle)
+    with open(secrets / "trusted.pem", "a") as trusted_file:
+        trusted_file.write((secrets / ("ca.crt" if is_root_trusted else "old.pem")).read_text())
+    if is_root_trusted:
+        network.deploy(make_ring())
+        assert (network.directory / "hosts/r0/secrets/api-r0.crt").read_text().strip() == leaf.strip()
+    else:
+        assert "number 2 of the chain" in network.generate(make_ring(), expected_status=2).stderr
+    assert (secrets / "api-r0.crt").read_text() == bundle
+
+
+@pytest.mark.parametrize("mistyped_host", [("r7", 88, "r7"), ("r7", 8, "r77")], ids=["address", "name"])
+def test_correcting_one_of_several_new_routers_needs_no_consent(network, mistyped_host):
+    network.deploy(make_ring())
+    hosts = [(f"r{index}", index + 1, f"r{index}") for index in range(8)]
+    for rows in ([*hosts[:7], mistyped_host], hosts):
+        links = [*make_ring()["links"], *(make_link("r0", router) for _, _, router in rows[4:])]
+        generate_with_hosts(network, make_topology(links), rows)

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cli/common/output.h"
+#include "formats/config/tls_group.h"
 
 namespace pomona {
 
@@ -37,7 +38,10 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
       options.settings[assignment.substr(0, separator)] = assignment.substr(separator + 1);
     }
     RouterConfig config;
-    if (const auto result = apply_overrides(config, options.settings); !result) {
+    if (const auto result = apply_overrides(config, options.settings).and_then([&] {
+          return validate_tls_group(config.tls_group);
+        });
+        !result) {
       throw CLI::ValidationError("--set", result.error());
     }
   };

@@ -7,6 +7,8 @@
 
 #include <span>
 
+#include "formats/config/tls_group.h"
+
 namespace pomona {
 namespace {
 
@@ -36,10 +38,8 @@ tl::expected<TlsContext, std::string> TlsContext::create(const std::string& grou
       SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") != 1) {
     return tl::unexpected(fmt::format("cannot set up TLS 1.3: {}", take_tls_error()));
   }
-  if (SSL_CTX_set1_groups_list(handle, group.c_str()) != 1) {
-    ERR_clear_error();
-    return tl::unexpected(
-        fmt::format("tls_group: OpenSSL has no group \"{}\"; use X25519, P-256 or P-384", group));
+  if (const auto result = set_tls_group(handle, group); !result) {
+    return tl::unexpected(result.error());
   }
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);

@@ -1,5 +1,6 @@
 #include "formats/deployment/certificate.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
@@ -65,6 +66,25 @@ std::string get_text(const Owner<BIO>& buffer) {
   return {bytes, static_cast<std::size_t>(size)};
 }
 
+bool is_trusted_chain(const std::vector<std::string>& chain, const std::string& trusted_pem) {
+  const Owner<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
+  for (const std::string& pem : split_certificates(trusted_pem)) {
+    X509_STORE_add_cert(store.get(), parse_certificate(pem).get());
+  }
+  const Owner<STACK_OF(X509)> certificates(
+      sk_X509_new_null(), [](STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); });
+  for (const std::string& pem : chain) {
+    if (const Owner<X509> certificate = parse_certificate(pem)) {
+      X509_add_cert(certificates.get(), certificate.get(), X509_ADD_FLAG_UP_REF);
+    }
+  }
+  const Owner<X509_STORE_CTX> context(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  const bool is_trusted = X509_STORE_CTX_init(context.get(), store.get(), nullptr, certificates.get()) == 1 &&
+                          X509_STORE_CTX_verify(context.get()) == 1;
+  ERR_clear_error();
+  return is_trusted;
+}
+
 }  // namespace
 
 tl::expected<Certificate, std::string> generate_certificate(const Host& host) {
@@ -123,6 +143,19 @@ std::optional<std::string> find_generated_host(const std::string& certificate_pe
     return std::nullopt;
   }
   return name.data();
+}
+
+std::string remove_unused_invalid_certificates(const std::string& chain_pem, const std::string& trusted_pem) {
+  const std::vector<std::string> chain = split_certificates(chain_pem);
+  std::string remainder = chain_pem;
+  for (std::size_t index = 1; index < chain.size(); ++index) {
+    if (const auto validity = parse_certificate_validity(chain[index]);
+        validity && find_validity_error(*validity) && chain[index] != chain.front()) {
+      absl::StrReplaceAll({{chain[index], ""}}, &remainder);
+    }
+  }
+  return remainder != chain_pem && is_trusted_chain(split_certificates(remainder), trusted_pem) ? remainder
+                                                                                                : chain_pem;
 }
 
 std::vector<std::string> split_certificates(const std::string& pem) {

@@ -24,6 +24,10 @@ bool is_matching_key(const std::string& certificate_pem, const std::string& priv
 // certificate of another origin.
 std::optional<std::string> find_generated_host(const std::string& certificate_pem);
 
+// Returns `chain_pem` without the certificates after the first that are not valid now, if the remainder leads
+// to a root in `trusted_pem`. Otherwise returns `chain_pem`.
+std::string remove_unused_invalid_certificates(const std::string& chain_pem, const std::string& trusted_pem);
+
 // Returns the certificates of a PEM file, each as its exact text without the last line feed.
 std::vector<std::string> split_certificates(const std::string& pem);
 

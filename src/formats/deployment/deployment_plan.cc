@@ -101,6 +101,19 @@ std::vector<std::size_t> find_routers(const TopologyIndex& index, const std::vec
   return routers;
 }
 
+// Returns the new routers that should not be each other's replicas. Until they start, they cannot be told
+// from routers that were lost with all copies of a write. The list is empty if they outnumber the others,
+// which would then store too many copies.
+std::vector<std::size_t> list_avoided_new_routers(const DeploymentPlan& plan, const Topology& topology) {
+  std::vector<std::size_t> routers;
+  for (std::size_t router = 0; router < topology.routers.size(); ++router) {
+    if (plan.routers.at(topology.routers[router].name).replicas.empty()) {
+      routers.push_back(router);
+    }
+  }
+  return 2 * routers.size() <= topology.routers.size() ? routers : std::vector<std::size_t>();
+}
+
 void update_replicas(DeploymentPlan& plan, const Topology& topology,
                      const std::vector<std::size_t>& host_indices, const std::set<std::string>& moved_routers,
                      const std::set<std::string>& silent_routers, std::size_t max_replacement_count) {
@@ -111,6 +124,7 @@ void update_replicas(DeploymentPlan& plan, const Topology& topology,
   std::vector<std::string> dead_routers;
   std::ranges::set_difference(silent_routers, moved_routers, std::back_inserter(dead_routers));
   const std::vector<std::size_t> dead_indices = find_routers(index, dead_routers);
+  const std::vector<std::size_t> new_routers = list_avoided_new_routers(plan, topology);
   std::vector<ExistingReplicas> existing;
   for (std::size_t owner = 0; owner < topology.routers.size(); ++owner) {
     RouterPlacement& placement = plan.routers.at(topology.routers[owner].name);
@@ -120,6 +134,9 @@ void update_replicas(DeploymentPlan& plan, const Topology& topology,
     set.replicas = find_routers(index, placement.replicas);
     set.excluded_routers = find_routers(index, placement.replaced_replicas);
     std::ranges::copy(dead_indices, std::back_inserter(set.excluded_routers));
+    if (placement.replicas.empty()) {
+      set.avoided_routers = new_routers;
+    }
     // A replica that has moved has an empty disk, so replacing it discards no further copy.
     const std::size_t moved_count =
         set.replicas.size() - std::ranges::stable_partition(set.replicas, has_moved).size();

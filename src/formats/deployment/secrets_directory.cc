@@ -27,12 +27,20 @@ fs::path get_private_key_file(const fs::path& directory, const std::string& host
   return directory / ("api-" + host + ".key");
 }
 
+// Returns the chain that a host serves. An authority's bundle can hold an expired cross-signature.
+tl::expected<std::string, std::string> read_served_chain(const fs::path& file) {
+  return read_file(file).map([&](const std::string& pem) {
+    return remove_unused_invalid_certificates(
+        pem, read_file(file.parent_path() / kTrustedCertificatesFile).value_or(""));
+  });
+}
+
 // Returns the PEM text of `file`, or an empty one if the host needs a new self-signed certificate.
 tl::expected<std::string, std::string> read_valid_certificate(const fs::path& file, const Host& host) {
   if (std::error_code ignored; !exists(file, ignored)) {
     return "";
   }
-  auto existing = read_file(file);
+  auto existing = read_served_chain(file);
   const auto error = existing ? find_certificate_error(*existing, host) : std::nullopt;
   if (!error) {
     return existing;
@@ -220,7 +228,11 @@ Status copy_host_secrets(const fs::path& directory, const fs::path& target_direc
   }
   Status status = create_directory_tree(target_directory);
   for (const fs::path& file : files) {
-    status = status.and_then([&] { return read_file(directory / file); })
+    status = status
+                 .and_then([&] {
+                   return file == get_certificate_file({}, host) ? read_served_chain(directory / file)
+                                                                 : read_file(directory / file);
+                 })
                  .and_then([&](const std::string& content) {
                    return write_file(target_directory / file, content, FileAccess::kOwnerOnly);
                  });

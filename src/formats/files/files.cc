@@ -9,6 +9,7 @@
 #include <memory>
 #include <random>
 #include <system_error>
+#include <tuple>
 
 namespace pomona {
 namespace {
@@ -85,7 +86,9 @@ tl::expected<void, std::string> write_file(const std::filesystem::path& path, st
                                            FileAccess access, FileDurability durability) {
   const bool needs_sync = durability == FileDurability::kSynced;
   const bool is_compressed = path.extension() == ".gz";
-  if (struct stat status{}; lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
+  struct stat status{};
+  const bool is_replacement = lstat(path.c_str(), &status) == 0;
+  if (is_replacement && !S_ISREG(status.st_mode)) {
     const int descriptor = open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC);
     if (descriptor < 0 || !write_and_close(descriptor, content, is_compressed)) {
       return make_file_error(path, describe_errno());
@@ -98,6 +101,11 @@ tl::expected<void, std::string> write_file(const std::filesystem::path& path, st
                               access == FileAccess::kShared ? 0644 : 0600);
   if (descriptor < 0) {
     return make_file_error(path, describe_errno());
+  }
+  if (is_replacement && access == FileAccess::kShared) {
+    // Only root can keep another user's ownership.
+    std::ignore = fchown(descriptor, status.st_uid, status.st_gid);
+    fchmod(descriptor, status.st_mode & ACCESSPERMS);
   }
   if (!write_and_close(descriptor, content, is_compressed) || (needs_sync && !sync_path(temporary_path)) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {

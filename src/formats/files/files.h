@@ -37,7 +37,7 @@ enum class FileDurability : std::uint8_t {
 
 // Replaces `path` atomically: a reader sees the old content or the new one, also after a power loss. The
 // content is compressed if `path` ends in ".gz". A symbolic link, a device or a pipe is written through, not
-// replaced.
+// replaced. With kShared, an existing file keeps its mode and its owner.
 tl::expected<void, std::string> write_file(const std::filesystem::path& path, std::string_view content,
                                            FileAccess access = FileAccess::kShared,
                                            FileDurability durability = FileDurability::kSynced);

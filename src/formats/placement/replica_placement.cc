@@ -9,10 +9,11 @@ namespace pomona {
 namespace {
 
 // Each cost exceeds every possible sum of the smaller ones.
-constexpr int kOwnerPairCost = 1;
-constexpr int kReplicaPairCost = 10;
-constexpr int kThirdCopyCost = 100;
-constexpr int kExcludedRouterCost = 1000;
+constexpr int kAvoidedRouterCost = 1;
+constexpr int kOwnerPairCost = 10;
+constexpr int kReplicaPairCost = 100;
+constexpr int kThirdCopyCost = 1000;
+constexpr int kExcludedRouterCost = 10'000;
 
 // `get_domain(0)` is the domain of the owner, and the following indices are those of its replicas.
 int compute_sharing_cost(std::size_t replica_count, const auto& get_domain) {
@@ -108,7 +109,8 @@ class ReplicaPlacer {
       }
       trial[index] = router;
       const bool is_excluded = std::ranges::count(set.excluded_routers, router) > 0;
-      const int cost = compute_cost(owner, trial) + (is_excluded ? kExcludedRouterCost : 0);
+      const int cost = compute_cost(owner, trial) + (is_excluded ? kExcludedRouterCost : 0) +
+                       (std::ranges::binary_search(set.avoided_routers, router) ? kAvoidedRouterCost : 0);
       best = std::ranges::min(best, Choice{cost, index, router}, {}, &Choice::cost);
       if (best.cost == min_cost) {
         break;

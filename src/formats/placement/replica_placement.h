@@ -23,6 +23,7 @@ struct ExistingReplicas {
   std::size_t max_replacement_count = 0;
   std::vector<std::size_t> excluded_routers;      // Chosen only if no other router is left.
   std::size_t replaceable_count = kReplicaCount;  // Only so many of the first replicas may be replaced.
+  std::vector<std::size_t> avoided_routers;       // Sorted. Chosen only if that spreads the copies better.
 };
 
 using ReplicaSets = std::vector<std::vector<std::size_t>>;  // Router indices, by the index of the owner.

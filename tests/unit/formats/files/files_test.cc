@@ -64,6 +64,14 @@ TEST_F(Files, ReplacesAFileWithAnOwnerOnlyOneAndLeavesNoOther) {
   EXPECT_EQ(std::distance(fs::directory_iterator(directory.get_path()), {}), 1);
 }
 
+TEST_F(Files, ReplacementKeepsTheModeOfASharedFile) {
+  const fs::perms mode = fs::perms::owner_read | fs::perms::owner_write | fs::perms::group_write;
+  ASSERT_TRUE(write_file(plain_path, "old content"));
+  permissions(plain_path, mode);
+  ASSERT_TRUE(write_file(plain_path, "new"));
+  EXPECT_EQ(status(plain_path).permissions(), mode);
+}
+
 TEST_F(Files, WritesThroughASymbolicLink) {
   const fs::path link_path = directory.get_path() / "link";
   ASSERT_TRUE(write_file(plain_path, "old content"));
