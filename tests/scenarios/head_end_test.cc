@@ -8,14 +8,18 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
 
-class UncommittedWrite : public Scenario {
+// The parameter is the time before the stall. At zero, the disk is still writing the last commit index.
+class UncommittedWrite : public Scenario, public testing::WithParamInterface<Duration> {
  protected:
   void SetUp() override {
     start_network({{.name = "ab"}, {.name = "bc"}, {.name = "cd"}, {.name = "ea"}});
     add_tunnel("a/saved", {.tail_end = "c", .bandwidth_mbps = 600});
-    run_for(10ms);  // The disk is idle once it has the commit index.
+    run_for(GetParam());
     get_network().set_disk_health("a", DiskHealth::kStalled);
   }
+
+  // A stall that began before the write has lasted for the request timeout when the write expires.
+  static std::string get_expected_error() { return GetParam() == 0ms ? "storage_failure" : "timeout"; }
 
   void end_stall() {
     get_network().set_disk_health("a", DiskHealth::kHealthy);
@@ -23,9 +27,11 @@ class UncommittedWrite : public Scenario {
   }
 };
 
-TEST_F(UncommittedWrite, HoldsNothingAfterItsAnswerAndIsSignaledOnceItCommits) {
+INSTANTIATE_TEST_SUITE_P(Stalls, UncommittedWrite, testing::Values(0ms, 10ms));
+
+TEST_P(UncommittedWrite, HoldsNothingAfterItsAnswerAndIsSignaledOnceItCommits) {
   ASSERT_EQ(get_outcome(put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 800, .priority = 0})),
-            "timeout");
+            get_expected_error());
   run_for(2s);
   EXPECT_TRUE(get_tunnel("a/saved").is_up);
   EXPECT_EQ(get_link("bc").reserved_mbps, 600);
@@ -34,8 +40,8 @@ TEST_F(UncommittedWrite, HoldsNothingAfterItsAnswerAndIsSignaledOnceItCommits) {
   EXPECT_TRUE(get_tunnel("a/high").is_up);
 }
 
-TEST_F(UncommittedWrite, ResizeKeepsTheOldLspUntilTheNewOneIsUp) {
-  ASSERT_EQ(get_outcome(resize_tunnel("a/saved", 900)), "timeout");
+TEST_P(UncommittedWrite, ResizeKeepsTheOldLspUntilTheNewOneIsUp) {
+  ASSERT_EQ(get_outcome(resize_tunnel("a/saved", 900)), get_expected_error());
   run_for(1s);
   EXPECT_EQ(get_link("bc").reserved_mbps, 600);
 
@@ -44,8 +50,8 @@ TEST_F(UncommittedWrite, ResizeKeepsTheOldLspUntilTheNewOneIsUp) {
   EXPECT_EQ(get_down_count("a/saved"), 0);
 }
 
-TEST_F(UncommittedWrite, ResizeThatNoLongerFitsIsRevertedForGood) {
-  ASSERT_EQ(get_outcome(resize_tunnel("a/saved", 900)), "timeout");
+TEST_P(UncommittedWrite, ResizeThatNoLongerFitsIsRevertedForGood) {
+  ASSERT_EQ(get_outcome(resize_tunnel("a/saved", 900)), get_expected_error());
   add_tunnel("b/rival", {.tail_end = "c", .bandwidth_mbps = 400});
 
   end_stall();

@@ -62,6 +62,28 @@ TEST_P(StaleDatabase, ClaimOfAnotherRequestRefusesNoneThatFitsBesideIt) {
   EXPECT_EQ(get_outcome(wait_for_reply(first)), "ok");
 }
 
+TEST_P(StaleDatabase, RequestIsNotRefusedWhilePausesDelayTheRecordThatFreesItsPath) {
+  start_network({{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {.name = "fg", .delay = 10ms}, {"gh"}});
+  add_tunnel("g/full", {.tail_end = "h", .bandwidth_mbps = 1000});
+  wait_for_phase();
+  const std::uint64_t stale_digest = get_status("a").database_digest;
+  ASSERT_EQ(get_outcome(delete_tunnel("g/full")), "ok");
+  while (get_status("g").database_digest == stale_digest) {
+    run_for(1ms);
+  }
+
+  // The record of g waits at each router in turn, for longer than two pacing intervals in total.
+  const PendingReply reply = submit_put("a/t", {.tail_end = "h", .bandwidth_mbps = 1000});
+  for (const char* router : {"f", "e", "d", "c", "b"}) {
+    apply_action(PauseRouterAction{router});
+    run_for(450ms);
+    EXPECT_EQ(get_status("a").database_digest, stale_digest);
+    apply_action(ResumeRouterAction{router});
+  }
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, StaleDatabase, testing::Values(0ms, 250ms, 500ms, 750ms));
 
 using LateRecords = Scenario;

@@ -24,11 +24,12 @@ class StoredFormatTest : public StorageFixture {
 
   // The fixture's replica does not run, so the router starts from its own disk.
   static void recover_router(Router& router) {
+    constexpr Duration kReplicaConnectTimeout = std::chrono::milliseconds(3400);
     router.begin_slice({});
     router.submit_command(RequestId{1}, RecoverRequestLog{});
     for (int slice = 0; slice < 4; ++slice) {
       const Output output = router.finish_slice();
-      router.begin_slice({.monotonic = TimePoint() + std::chrono::seconds(4)});
+      router.begin_slice({.monotonic = TimePoint() + kReplicaConnectTimeout});
       for (const StorageWrite& write : output.storage_writes) {
         router.handle_storage_synced(write.sequence);
       }

@@ -186,7 +186,8 @@ void EventPlayer::issue_action(const WorkloadAction& action) {
     const auto at =
         std::chrono::floor<std::chrono::milliseconds>(testbed_.get_time() - observer_.get_origin());
     timed_action = observer_.get_log().begin_action(testbed_.get_time(),
-                                                    format_workload_event({.at = at, .action = action}));
+                                                    format_workload_event({.at = at, .action = action}),
+                                                    find_fault_links(action, topology_index_));
   }
   testbed_.apply_action(action, [this, timed_action, changes_cuts, is_process_action,
                                  sent = testbed_.get_time()](const tl::expected<void, std::string>& result) {

@@ -55,6 +55,7 @@ class EventPlayer {
 
   Testbed& testbed_;
   const Workload& workload_;
+  TopologyIndex topology_index_{workload_.topology};
   const DriverOptions& options_;
   Observer& observer_;
   RequestClient& client_;

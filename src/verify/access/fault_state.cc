@@ -118,6 +118,17 @@ std::size_t FaultState::get_end_index(std::size_t link_index, std::string_view r
   return topology_->links[link_index].a == router ? 0 : 1;
 }
 
+std::vector<std::size_t> find_fault_links(const WorkloadAction& action, const TopologyIndex& index) {
+  if (const auto* cut = std::get_if<CutAction>(&action)) {
+    return index.get_target_links(cut->target);
+  }
+  if (const auto* repair = std::get_if<RepairAction>(&action)) {
+    return index.get_target_links(repair->target);
+  }
+  const auto links = index.get_router_links(get_action_router(action).value_or(""));
+  return {links.begin(), links.end()};
+}
+
 std::vector<std::size_t> find_drain_links(const Drain& drain, const TopologyIndex& index) {
   if (drain.kind == DrainKind::kRouter) {
     const auto links = index.get_router_links(drain.name);

@@ -59,6 +59,9 @@ class FaultState {
   std::vector<ProcessState> processes_;
 };
 
+// Returns the links whose liveness `action` can change.
+std::vector<std::size_t> find_fault_links(const WorkloadAction& action, const TopologyIndex& index);
+
 std::vector<std::size_t> find_drain_links(const Drain& drain, const TopologyIndex& index);
 
 // Returns the routers that own a link which `drain` names, in ascending order. Each needs the SetDrain

@@ -38,7 +38,11 @@ struct ReservationKey {
   auto operator<=>(const ReservationKey&) const = default;
 };
 
-using LeakMessages = std::map<ReservationKey, std::string>;
+struct Leak {
+  std::string head_end;
+  std::string message;
+};
+using LeakMessages = std::map<ReservationKey, Leak>;
 
 // P1, P3, constraints, leaks, and P2's demand that a tunnel is down only with a reason and without a path.
 // Also returns the leaks that it logs.

@@ -180,7 +180,8 @@ class TunnelAudit {
             reservation.bandwidth_mbps, reservation.tunnel.head_end, reservation.tunnel.name);
         log_.add_violation(kNoLeaks, message);
         leaks_[{graph_.get_router_name(graph_.get_direction(direction).from),
-                make_link_id(graph_.get_link(direction).name), get_id(reservation.tunnel)}] = message;
+                make_link_id(graph_.get_link(direction).name), get_id(reservation.tunnel)}] = {
+            reservation.tunnel.head_end, message};
       }
     }
   }

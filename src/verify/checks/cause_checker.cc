@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "verify/checks/path_search.h"
+
 namespace pomona::verify {
 namespace {
 
@@ -34,8 +36,8 @@ void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply) {
   // saved, but cannot be acknowledged without another one.
   if (reply.error != ErrorCode::kNotReady && !call.is_queued && period.last_down_time < call.sent &&
       last_overload_time_ < call.sent && !exemptions_.may_fail_write(head_end, call.sent) &&
-      !exemptions_.has_lacked_feedback(head_end, call.sent) &&
-      !exemptions_.has_had_impaired_links(call.sent) && !may_lose_new_path(call.tunnel, kLowestPriority)) {
+      !exemptions_.has_lacked_feedback(head_end, call.sent) && !has_met_impaired_link(call) &&
+      !may_lack_confirmation(call, reply) && !may_lose_new_path(call.tunnel, kLowestPriority)) {
     log_.add_violation(
         kSavedRequests,
         fmt::format("no fault explains the error {} of a write of {}", get_enum_name(*reply.error),
@@ -104,7 +106,8 @@ void CauseChecker::handle_adjacency_event(UnixTime time, DirectionIndex directio
                    const std::string loss =
                        fmt::format("{}: {}", graph_.format_direction(direction), event.message);
                    adjacency_losses_.push_back({time, loss});
-                   log_.add_violation(kLiveness, "no fault explains the loss of " + loss, time);
+                   log_.add_timing_violation(kLiveness, "no fault explains the loss of " + loss, time,
+                                             get_link_index(direction));
                  }});
 }
 
@@ -166,23 +169,49 @@ bool CauseChecker::may_lose_path(UnixTime time, const MirroredTunnel& tunnel, Ch
 }
 
 // No event reports the path of an uncommitted write, but it lies within the write's reserved directions.
+std::set<DirectionIndex> CauseChecker::list_write_directions(TunnelId tunnel) const {
+  std::set<DirectionIndex> directions = write_periods_.at(tunnel).changed_directions;
+  for (DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
+    if (mirror_.get_reservation(direction, tunnel) > 0) {
+      directions.insert(direction);
+    }
+  }
+  return directions;
+}
+
 bool CauseChecker::may_lose_new_path(TunnelId tunnel, Priority priority) const {
-  const auto found = write_periods_.find(tunnel);
-  if (found == write_periods_.end()) {
+  const auto period = write_periods_.find(tunnel);
+  return period != write_periods_.end() &&
+         std::ranges::any_of(list_write_directions(tunnel), [&](DirectionIndex direction) {
+           const UnixTime start = period->second.start;
+           const auto claim = last_claim_times_.find(direction);
+           return (priority > 0 && claim != last_claim_times_.end() && claim->second >= start) ||
+                  may_have_failed(direction, start);
+         });
+}
+
+bool CauseChecker::has_met_impaired_link(const OpenCall& call) const {
+  return std::ranges::any_of(list_write_directions(call.tunnel), [&](DirectionIndex direction) {
+    return exemptions_.was_impaired(graph_.get_link(direction).name, call.sent);
+  });
+}
+
+// Whether `reply` names a link whose owner a fault may have kept from confirming a refusal. No event reports
+// the route of that query.
+bool CauseChecker::may_lack_confirmation(const OpenCall& call, const ClientReply& reply) const {
+  const std::vector<TopologyLink>& links = graph_.get_topology().links;
+  const auto link =
+      std::ranges::find(links, parse_name_after("the owner of link ", reply.reason), &TopologyLink::name);
+  if (link == links.end()) {
     return false;
   }
-  const WritePeriod& period = found->second;
-  for (DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
-    if (!period.changed_directions.contains(direction) && mirror_.get_reservation(direction, tunnel) == 0) {
-      continue;
-    }
-    const auto claim = last_claim_times_.find(direction);
-    if ((priority > 0 && claim != last_claim_times_.end() && claim->second >= period.start) ||
-        may_have_failed(direction, period.start)) {
-      return true;
-    }
-  }
-  return false;
+  const std::vector<std::int64_t> distances = compute_distances(
+      graph_, {&write_periods_.at(call.tunnel).head_end, 1}, Weight::kMetric,
+      [&](DirectionIndex direction) { return mirror_.get_usable_since(direction) <= call.sent; });
+  const auto is_cut_off = [&](const std::string& router) {
+    return distances[graph_.find_router(router).value()] == kUnreachable;
+  };
+  return exemptions_.has_had_impaired_links(call.sent) || (is_cut_off(link->a) && is_cut_off(link->b));
 }
 
 // Whether a head-end may learn at `since` or later that `direction` has failed.

@@ -58,6 +58,9 @@ class CauseChecker {
   void require_cause(Suspicion suspicion);
   [[nodiscard]] bool may_lose_path(UnixTime time, const MirroredTunnel& tunnel, ChangeCause cause) const;
   [[nodiscard]] bool may_lose_new_path(TunnelId tunnel, Priority priority) const;
+  [[nodiscard]] std::set<DirectionIndex> list_write_directions(TunnelId tunnel) const;
+  [[nodiscard]] bool has_met_impaired_link(const OpenCall& call) const;
+  [[nodiscard]] bool may_lack_confirmation(const OpenCall& call, const ClientReply& reply) const;
   [[nodiscard]] bool may_have_failed(DirectionIndex direction, UnixTime since) const;
 
   const NetworkMirror& mirror_;

@@ -1,5 +1,7 @@
 #include "verify/checks/exemptions.h"
 
+#include <ranges>
+
 #include "core/model/overloaded.h"
 #include "verify/checks/history.h"
 
@@ -22,15 +24,14 @@ void update_fault_end(UnixTime& end, bool is_faulty, UnixTime now) {
   end = is_faulty ? kEndOfTime : std::min(end, now);
 }
 
-// Returns the word after `prefix`, or an empty string.
+}  // namespace
+
 std::string parse_name_after(std::string_view prefix, std::string_view message) {
   const std::size_t prefix_index = message.find(prefix);
   message.remove_prefix(prefix_index == std::string_view::npos ? message.size()
                                                                : prefix_index + prefix.size());
   return std::string(message.substr(0, message.find_first_of(" ,:")));
 }
-
-}  // namespace
 
 Exemptions::Exemptions(const NetworkMirror& mirror, const CheckerOptions& options)
     : mirror_(mirror), options_(options) {
@@ -47,17 +48,52 @@ void Exemptions::record_action(const WorkloadAction& action) {
                      replication.caught_up_replicas.erase(kill.router);
                    }
                  },
-                 [&](const ResumeRouterAction& resume) { process_start_times_[resume.router] = now_; },
-                 [&](const StartRouterAction& start) {
-                   process_start_times_[start.router] = now_;
-                   restart_times_[start.router] = now_;
-                   if (start.disk != DiskChoice::kKept) {
-                     lost_disks_.insert(start.router);
-                   }
-                 },
+                 [&](const ResumeRouterAction& resume) { record_resumption(resume.router); },
+                 [&](const StartRouterAction& start) { record_start(start); },
                  [](const auto& /*other*/) {},
              },
              action);
+}
+
+void Exemptions::record_start(const StartRouterAction& start) {
+  process_start_times_[start.router] = restart_times_[start.router] = now_;
+  if (start.disk != DiskChoice::kKept) {
+    lost_disks_.insert(start.router);
+  }
+  if (start.disk == DiskChoice::kSnapshot) {
+    stored_generations_.erase(start.router);
+  }
+  // A crash alone can leave the own copy behind its replicas.
+  std::set<std::string>& codes = start_alarm_codes_[start.router] = {"log_copy_repaired"};
+  if (start.disk != DiskChoice::kEmpty &&
+      stored_generations_[start.router] < options_.get_settings(start.router).generation) {
+    codes.insert("log_generation_ended");
+  }
+}
+
+void Exemptions::record_resumption(const std::string& router) {
+  process_start_times_[router] = now_;
+  const MirroredRouter& process = mirror_.get_router(mirror_.get_graph().find_router(router).value());
+  if (process.state == ProcessState::kPaused) {
+    pauses_.push_back({router, process.state_changed, now_});
+  }
+}
+
+// The report of a failed write waits while the router of the disk, or `reporter`, is paused.
+bool Exemptions::may_report_disk_fault(const std::string& reporter, const std::string& disk) const {
+  UnixTime since = now_ - options_.recovery_time;
+  for (const Pause& pause : std::views::reverse(pauses_)) {
+    if (pause.end >= since && (pause.router == reporter || pause.router == disk)) {
+      since = std::min(since, pause.start - options_.recovery_time);
+    }
+  }
+  return has_time_since(disk_fault_ends_, disk, since);
+}
+
+void Exemptions::record_alarm(const std::string& router, const AlarmEvent& alarm) {
+  if (parse_name_after("replica ", alarm.message).empty()) {
+    start_alarm_codes_[router].erase(alarm.code);
+  }
 }
 
 void Exemptions::record_disk_health(const std::string& router, bool is_healthy) {
@@ -66,6 +102,7 @@ void Exemptions::record_disk_health(const std::string& router, bool is_healthy) 
 
 void Exemptions::record_disk_damage(const std::string& router) {
   damaged_disks_.insert(router);
+  stored_generations_.erase(router);
   lost_disks_.insert(router);
 }
 
@@ -112,6 +149,8 @@ void Exemptions::record_replicas(const StatusView& status) {
   if (!status.is_ready) {
     return;
   }
+  start_alarm_codes_.erase(status.name);
+  stored_generations_[status.name] = options_.get_settings(status.name).generation;
   if (std::ranges::all_of(status.replicas, &ReplicaView::is_caught_up)) {
     owners_with_new_replicas_.erase(status.name);
   }
@@ -141,23 +180,22 @@ bool Exemptions::may_raise_disk_alarm(const std::string& router, const std::stri
   const UnixTime since = now_ - options_.recovery_time;
   const bool is_starting = has_time_since(process_start_times_, router, since);
   if (code == "storage_failed") {
-    return has_time_since(disk_fault_ends_, router, since);
+    return may_report_disk_fault(router, router);
   }
   if (code == "log_copy_corrupt") {
     return is_starting && damaged_disks_.contains(router);
   }
-  if (code == "log_generation_ended") {
-    return is_starting && options_.get_settings(router).generation > 0;
-  }
-  // Catch-up lasts for as long as replicas are away. A crash alone can leave the own copy behind them.
-  return restart_times_.contains(router) &&
-         (code == "log_copy_repaired" || (code == "log_catch_up_blocked" && lost_disks_.contains(router)));
+  // Catch-up lasts for as long as replicas are away.
+  const auto codes = start_alarm_codes_.find(router);
+  return codes != start_alarm_codes_.end() &&
+         ((codes->second.contains(code) && (is_starting || code == "log_copy_repaired")) ||
+          (code == "log_catch_up_blocked" && lost_disks_.contains(router)));
 }
 
 bool Exemptions::may_raise_session_alarm(const SessionId& session, const std::string& code) const {
   const UnixTime since = now_ - options_.recovery_time;
   if (code == "replica_unavailable") {
-    return has_time_since(disk_fault_ends_, session.replica, since);
+    return may_report_disk_fault(session.owner, session.replica);
   }
   const bool was_interrupted = has_had_outage(session.owner, since) ||
                                has_had_outage(session.replica, since) ||
@@ -209,12 +247,10 @@ Exemptions::Impairment Exemptions::get_impairment(const std::string& link) const
 
 // A ready owner needs a majority of its replicas. One that has restarted needs a majority that has caught up,
 // or else all of them.
-bool Exemptions::may_lack_quorum(const std::string& owner, UnixTime since) const {
+bool Exemptions::may_lack_quorum(const std::string& owner) const {
   const std::vector<std::string>& replicas = options_.get_settings(owner).replicas;
-  const auto running_count =
-      static_cast<std::size_t>(std::ranges::count_if(replicas, [&](const std::string& name) {
-        return mirror_.is_running(name) && !has_time_since(process_start_times_, name, since);
-      }));
+  const auto running_count = static_cast<std::size_t>(
+      std::ranges::count_if(replicas, [&](const std::string& name) { return mirror_.is_running(name); }));
   std::size_t usable_count = 0;
   if (const auto known = replication_.find(owner); known != replication_.end()) {
     usable_count = known->second.is_ready ? running_count : known->second.caught_up_replicas.size();

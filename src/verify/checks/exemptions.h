@@ -11,6 +11,9 @@
 
 namespace pomona::verify {
 
+// Returns the word after `prefix`, or an empty string.
+std::string parse_name_after(std::string_view prefix, std::string_view message);
+
 class Exemptions {
  public:
   // Both arguments must outlive this object.
@@ -20,6 +23,8 @@ class Exemptions {
   void set_time(UnixTime time) { now_ = time; }
 
   void record_action(const WorkloadAction& action);
+  // Call it after may_raise_alarm.
+  void record_alarm(const std::string& router, const AlarmEvent& alarm);
   void record_disk_health(const std::string& router, bool is_healthy);
   // A queue in both directions of the link, or a low bit rate. Zero and false end it.
   void record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow);
@@ -39,6 +44,7 @@ class Exemptions {
   [[nodiscard]] bool may_lack_evidence(const Path& path) const;
   // Whether any link has been impaired since `time`, which may delay setups and records without a bound.
   [[nodiscard]] bool has_had_impaired_links(UnixTime since) const;
+  [[nodiscard]] bool was_impaired(const std::string& link, UnixTime since) const;
   // The checker judges constraints by the SRLGs and administrative groups of the topology.
   [[nodiscard]] bool has_changed_groups() const { return has_changed_groups_; }
   // Whether a link may admit less than the topology says.
@@ -52,8 +58,7 @@ class Exemptions {
   // Whether `router` has at some time since `sent` used the timed retries that replace feedback.
   [[nodiscard]] bool has_lacked_feedback(const std::string& router, UnixTime sent) const;
   // Whether `owner` may lack its read or write quorum in a quiet network.
-  // A replica that was started or resumed after `since` counts as absent.
-  [[nodiscard]] bool may_lack_quorum(const std::string& owner, UnixTime since = UnixTime::max()) const;
+  [[nodiscard]] bool may_lack_quorum(const std::string& owner) const;
   // Whether `owner` may still wait for a member of its new replica set.
   [[nodiscard]] bool may_use_old_replicas(const std::string& owner) const;
 
@@ -71,12 +76,20 @@ class Exemptions {
     UnixTime end = kEndOfTime;
   };
 
+  struct Pause {
+    std::string router;
+    UnixTime start;
+    UnixTime end;
+  };
+
+  [[nodiscard]] bool may_report_disk_fault(const std::string& reporter, const std::string& disk) const;
   // Returns the worst of what has recently applied to the link.
   [[nodiscard]] Impairment get_impairment(const std::string& link) const;
   [[nodiscard]] bool may_raise_disk_alarm(const std::string& router, const std::string& code) const;
   [[nodiscard]] bool may_raise_session_alarm(const SessionId& session, const std::string& code) const;
-  [[nodiscard]] bool was_impaired(const std::string& link, UnixTime since) const;
   [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;
+  void record_start(const StartRouterAction& start);
+  void record_resumption(const std::string& router);
   void record_link_changes(const RouterSettings& settings);
 
   const NetworkMirror& mirror_;
@@ -90,6 +103,11 @@ class Exemptions {
   std::map<std::string, UnixTime> restart_times_;
   std::set<std::string> lost_disks_;  // The routers that have started on an empty, old or damaged disk.
   std::set<std::string> damaged_disks_;
+  std::vector<Pause> pauses_;  // In the order of their ends.
+  // By router: the alarms that its start explains, once each, until it is seen ready.
+  std::map<std::string, std::set<std::string>> start_alarm_codes_;
+  // By router: the generation that its own copy is known to have.
+  std::map<std::string, std::uint64_t> stored_generations_;
 
   // The end of the latest fault of each router or session, or kEndOfTime while it lasts.
   std::map<std::string, UnixTime> disk_fault_ends_;

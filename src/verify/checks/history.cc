@@ -18,6 +18,9 @@ std::optional<ClientCall> make_client_call(std::uint64_t number, RouterIndex hea
 }
 
 ClientReply make_client_reply(std::uint64_t number, const Reply& reply) {
+  if (!reply && reply.error().code == ErrorCode::kTimeout) {
+    return {.number = number, .error = ErrorCode::kTimeout, .reason = reply.error().message};
+  }
   if (!reply) {
     const std::optional<Reason>& reason = reply.error().reason;
     return {.number = number, .error = reply.error().code, .reason = reason ? reason->message : ""};

@@ -37,7 +37,7 @@ struct ClientCall {
 struct ClientReply {
   std::uint64_t number = 0;
   std::optional<ErrorCode> error;
-  std::string reason;  // For kRefused.
+  std::string reason;  // For kRefused. For kTimeout, the message.
   bool is_created = false;
   std::shared_ptr<const TunnelSpec> spec;  // Of the tunnel in an acknowledgment.
   Duration client_delay{};                 // The part of the latency that the client itself provably caused.

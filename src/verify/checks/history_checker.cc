@@ -110,6 +110,7 @@ void HistoryChecker::handle_router_event(UnixTime time, const RouterEvent& entry
                  [&](const AlarmEvent& event) {
                    ++findings_.alarm_counts[event.code];
                    causes_.handle_alarm(time, entry.router, event);
+                   exemptions_.record_alarm(graph_.get_router_name(entry.router), event);
                  },
                  [](const CongestionEvent& /*derived from the ledgers instead*/) {},
              },
@@ -251,8 +252,7 @@ void HistoryChecker::handle_reply(UnixTime time, const ClientReply& reply) {
   const std::vector<Finding>& refusals = requests_.get_needless_refusals();
   const std::size_t refusal_count = refusals.size();
   requests_.handle_reply(time, reply);
-  if (refusals.size() > refusal_count && !exemptions_.has_restricted_links() &&
-      !exemptions_.has_had_impaired_links(time - options_.timers.request_timeout)) {
+  if (refusals.size() > refusal_count && !exemptions_.has_restricted_links()) {
     log_.add_violation(kSavedRequests, "a path had room throughout for " + refusals.back().message, time);
   }
   causes_.handle_reply(time, reply);
@@ -314,12 +314,13 @@ void HistoryChecker::check_digests(UnixTime time, const DigestSweep& sweep) {
     }
     if (digests.size() > 1) {
       const UnixTime last_change = is_quiet ? last_input_ : last_topology_input_;
-      log_.add_violation(kOneMap,
-                         fmt::format("the partition of {} has {} {} digests, {} ms after the last change",
-                                     graph_.get_router_name(partition.front()), digests.size(),
-                                     is_quiet ? "database" : "topology",
-                                     (sweep.started - last_change) / std::chrono::milliseconds(1)),
-                         time);
+      log_.add_timing_violation(
+          kOneMap,
+          fmt::format("the partition of {} has {} {} digests, {} ms after the last change",
+                      graph_.get_router_name(partition.front()), digests.size(),
+                      is_quiet ? "database" : "topology",
+                      (sweep.started - last_change) / std::chrono::milliseconds(1)),
+          time, std::nullopt);
     }
   }
 }

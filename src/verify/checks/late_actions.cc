@@ -1,5 +1,7 @@
 #include "verify/checks/late_actions.h"
 
+#include <algorithm>
+
 #include "verify/checks/history.h"
 
 namespace pomona::verify {
@@ -9,8 +11,9 @@ constexpr Duration kMaxActionDuration = std::chrono::milliseconds(500);
 
 }  // namespace
 
-LateActions::Handle LateActions::begin_action(UnixTime time, std::string description) {
-  return actions_.insert(actions_.end(), {std::move(description), time});
+LateActions::Handle LateActions::begin_action(UnixTime time, std::string description,
+                                              std::vector<std::size_t> link_indices) {
+  return actions_.insert(actions_.end(), {std::move(description), std::move(link_indices), time});
 }
 
 void LateActions::finish_action(Handle action, UnixTime time) {
@@ -20,9 +23,11 @@ void LateActions::finish_action(Handle action, UnixTime time) {
   }
 }
 
-std::optional<std::string> LateActions::find_action(UnixTime time) const {
+std::optional<std::string> LateActions::find_action(UnixTime time,
+                                                    std::optional<std::size_t> link_index) const {
   for (const Action& action : actions_) {
-    if (action.issued + kMaxActionDuration <= time && time - kRerouteDeadline <= action.applied) {
+    if (action.issued + kMaxActionDuration <= time && time - kRerouteDeadline <= action.applied &&
+        (!link_index || std::ranges::count(action.link_indices, *link_index) > 0)) {
       return action.description;
     }
   }

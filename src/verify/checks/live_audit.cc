@@ -129,19 +129,31 @@ class LiveAuditor {
     return audit;
   }
 
-  // A client that keeps adding and deleting one tunnel has a setup in flight in every audit. The ledger's
-  // events tell those reservations apart.
+  // A client that keeps adding and deleting one tunnel has a setup in flight in every audit. A suspect is
+  // dismissed only if the events show both its release and a committed write that used the link.
   void dismiss_released_leaks(const LeakMessages& leaks) {
     std::set<std::string> routers;
     std::set<std::string> messages;
     for (const Suspect& suspect : suspects_) {
       messages.insert(suspect.finding.message);
     }
-    for (const auto& [key, message] : leaks) {
-      if (messages.contains(message)) {
-        routers.insert(key.router);
+    for (const auto& [key, leak] : leaks) {
+      if (messages.contains(leak.message)) {
+        routers.insert({key.router, leak.head_end});
       }
     }
+    fetch_new_events(routers);
+    for (const auto& [key, leak] : leaks) {
+      if (released_reservations_.contains(key) && written_hops_.erase({key.tunnel, key.link}) > 0) {
+        released_reservations_.erase(key);
+        messages.erase(leak.message);
+      }
+    }
+    std::erase_if(suspects_,
+                  [&](const Suspect& suspect) { return !messages.contains(suspect.finding.message); });
+  }
+
+  void fetch_new_events(const std::set<std::string>& routers) {
     std::size_t pending_count = routers.size();
     for (const std::string& router : routers) {
       std::uint64_t& last_number = last_event_numbers_.try_emplace(router, UINT64_MAX).first->second;
@@ -150,17 +162,25 @@ class LiveAuditor {
         const EventPage page = std::move(result).value_or(EventPage{.last_number = last_number});
         last_number = page.last_number;
         for (const RecordedEvent& recorded : page.events) {
-          const auto* change = std::get_if<LedgerEvent>(&recorded.event);
-          if (change != nullptr && change->bandwidth_mbps == 0 &&
-              leaks.contains({router, change->link, change->tunnel})) {
-            messages.erase(leaks.at({router, change->link, change->tunnel}));
-          }
+          record_event(router, recorded.event);
         }
       });
     }
     run_until_done(access_, [&] { return pending_count == 0; });
-    std::erase_if(suspects_,
-                  [&](const Suspect& suspect) { return !messages.contains(suspect.finding.message); });
+  }
+
+  void record_event(const std::string& router, const Event& event) {
+    if (const auto* change = std::get_if<LedgerEvent>(&event);
+        change != nullptr && change->bandwidth_mbps == 0) {
+      released_reservations_.insert({router, change->link, change->tunnel});
+    }
+    if (const auto* tunnel = std::get_if<TunnelEvent>(&event); tunnel != nullptr &&
+                                                               tunnel->state == pomona::TunnelState::kUp &&
+                                                               tunnel->cause == ChangeCause::kRequest) {
+      for (const std::string& link : tunnel->path) {
+        written_hops_.emplace(make_tunnel_id(make_router_id(router), tunnel->name), make_link_id(link));
+      }
+    }
   }
 
   // Each finding of `unsettled` becomes a suspect. Writes keep causing those of `suspected`, so they do only
@@ -304,6 +324,8 @@ class LiveAuditor {
   std::vector<Suspect> suspects_;
   bool admits_suspects_ = true;
   std::map<std::string, std::uint64_t> last_event_numbers_;  // By router.
+  std::set<ReservationKey> released_reservations_;
+  std::set<std::pair<TunnelId, LinkId>> written_hops_;
   absl::flat_hash_map<TunnelId, TunnelState> recent_moves_;
   std::set<std::string> matched_routers_;
   std::map<std::string, std::size_t> mismatch_counts_;

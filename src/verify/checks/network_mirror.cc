@@ -137,14 +137,17 @@ LinkUsage NetworkMirror::get_usage() const {
   return usage;
 }
 
+UnixTime NetworkMirror::get_usable_since(DirectionIndex direction) const {
+  const MirroredLink& link = links_[get_link_index(direction)];
+  return std::max({link.is_live ? link.live_changed : kEndOfTime, directions_[direction].adjacency_up_since,
+                   directions_[get_reverse_direction(direction)].adjacency_up_since,
+                   routers_[graph_.get_direction(direction).from].links_exact_after});
+}
+
 bool NetworkMirror::has_had_capacity(DirectionIndex direction, UnixTime start, Mbps bandwidth_mbps) const {
   const MirroredDirection& state = directions_[direction];
   const LinkIndex link = get_link_index(direction);
-  const UnixTime usable_since =
-      std::max({links_[link].is_live ? links_[link].live_changed : kEndOfTime, state.adjacency_up_since,
-                directions_[get_reverse_direction(direction)].adjacency_up_since,
-                routers_[graph_.get_direction(direction).from].links_exact_after});
-  if (usable_since > start ||
+  if (get_usable_since(direction) > start ||
       std::ranges::any_of(drain_ends_[link], [&](const auto& drain) { return drain.second >= start; })) {
     return false;
   }

@@ -82,6 +82,8 @@ class NetworkMirror {
   [[nodiscard]] Mbps get_total_load() const { return total_load_mbps_; }
   [[nodiscard]] LinkUsage get_usage() const;
 
+  // Returns since when the direction has been live, up at both ends and observed, or kEndOfTime.
+  [[nodiscard]] UnixTime get_usable_since(DirectionIndex direction) const;
   // Returns whether the direction has been up, undrained and observed without interruption since `start`,
   // always with `bandwidth_mbps` free. Totals are remembered for kPeakRetention.
   [[nodiscard]] bool has_had_capacity(DirectionIndex direction, UnixTime start, Mbps bandwidth_mbps) const;

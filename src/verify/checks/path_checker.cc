@@ -100,11 +100,11 @@ void PathChecker::report_defect(UnixTime time, TunnelId id, DirectionIndex direc
       link.is_live
           ? fmt::format("reserves {} Mbit/s for it", mirror_.get_reservation(direction, id))
           : fmt::format("failed {} ms ago", (time - link.live_changed) / std::chrono::milliseconds(1));
-  log_.add_violation(kUpMeansUp,
-                     fmt::format("{} is reported up with {} Mbit/s, but {} {}",
-                                 graph.format_tunnel(tunnel.head_end, tunnel.name), tunnel.bandwidth_mbps,
-                                 graph.format_direction(direction), defect),
-                     time);
+  log_.add_timing_violation(kUpMeansUp,
+                            fmt::format("{} is reported up with {} Mbit/s, but {} {}",
+                                        graph.format_tunnel(tunnel.head_end, tunnel.name),
+                                        tunnel.bandwidth_mbps, graph.format_direction(direction), defect),
+                            time, get_link_index(direction));
 }
 
 }  // namespace pomona::verify

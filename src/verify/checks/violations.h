@@ -52,24 +52,34 @@ class ViolationLog {
                      std::source_location check = std::source_location::current()) {
     const std::scoped_lock lock(mutex_);
     ++total_count_;
-    if (const auto late_action = time ? late_actions_.find_action(*time) : std::nullopt;
-        late_action && (promise == kUpMeansUp || promise == kOneMap || promise == kLiveness)) {
-      message = "the run is invalid, and a check of " + std::string(promise) +
-                " has no verdict: the lab was late in applying " + *late_action;
-      promise = kAppliedEvents;
-      check = std::source_location::current();
-    }
     if (++counts_[{check.file_name(), check.line()}] <= limit_per_kind_) {
       violations_.push_back({std::string(promise), std::move(message), time});
     }
   }
 
-  // Deadlines start when a fault is issued. So a router is not blamed for one that ends around a late fault.
-  LateActions::Handle begin_action(UnixTime time, std::string description) {
-    const std::scoped_lock lock(mutex_);
-    return late_actions_.begin_action(time, std::move(description));
+  // For a check that dates the faults of `link_index`, or of all links, from their issue. If the lab has
+  // applied one of those late, the violation is the testbed's.
+  void add_timing_violation(std::string_view promise, std::string message, UnixTime time,
+                            std::optional<std::size_t> link_index,
+                            std::source_location check = std::source_location::current()) {
+    std::unique_lock lock(mutex_);
+    const std::optional<std::string> late_action = late_actions_.find_action(time, link_index);
+    lock.unlock();
+    if (late_action) {
+      add_violation(kAppliedEvents,
+                    "the run is invalid: the lab was late in applying " + *late_action +
+                        ", so this check of " + std::string(promise) + " has no verdict: " + message,
+                    time);
+    } else {
+      add_violation(promise, std::move(message), time, check);
+    }
   }
 
+  LateActions::Handle begin_action(UnixTime time, std::string description,
+                                   std::vector<std::size_t> link_indices) {
+    const std::scoped_lock lock(mutex_);
+    return late_actions_.begin_action(time, std::move(description), std::move(link_indices));
+  }
   void finish_action(LateActions::Handle action, UnixTime time) {
     const std::scoped_lock lock(mutex_);
     late_actions_.finish_action(action, time);

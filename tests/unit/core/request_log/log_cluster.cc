@@ -235,8 +235,12 @@ void LogCluster::recover_owner() {
   get_owner().recover_accepting_data_loss();
   finish_slice(kOwner);
   run_until_idle();
-  if (!get_owner().is_ready()) {
-    run_for(std::chrono::seconds(4));
+  // Only a replica that does not answer may delay a recovery, and only by the documented timeout.
+  const auto is_connected = [this](const std::string& name) {
+    return get_connection(name).is_owner_end_open;
+  };
+  if (!get_owner().is_ready() && !std::ranges::all_of(make_settings(kOwner).replicas, is_connected)) {
+    run_for(std::chrono::milliseconds(3400));
   }
 }
 

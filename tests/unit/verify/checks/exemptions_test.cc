@@ -77,6 +77,44 @@ TEST_F(ExemptionsTest, AlarmsOfADiskNeedAFaultOfThatDisk) {
   EXPECT_FALSE(exemptions.may_raise_alarm("a", {"replica_unavailable", "replica b: storage failure"}));
 }
 
+TEST_F(ExemptionsTest, RestartExplainsOneRepairOfTheOwnCopyUntilTheRouterIsReady) {
+  const AlarmEvent repair{"log_copy_repaired", "replaced the own copy"};
+  apply_action(StartRouterAction{"a"});
+  EXPECT_TRUE(exemptions.may_raise_alarm("a", repair));
+  exemptions.record_alarm("a", repair);
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", repair));
+  apply_action(StartRouterAction{"a"});
+  record_ready_owner();
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", repair));
+}
+
+TEST_F(ExemptionsTest, OnlyADiskOfAnEarlierGenerationExplainsItsEnd) {
+  RouterSettings settings = simulator.get_settings("a");
+  ++settings.generation;
+  options.get_settings = [&](const std::string& /*router*/) -> const RouterSettings& { return settings; };
+  const auto is_explained_after_start = [&](DiskChoice disk) {
+    apply_action(StartRouterAction{"a", disk});
+    return exemptions.may_raise_alarm("a", {"log_generation_ended"});
+  };
+  EXPECT_FALSE(is_explained_after_start(DiskChoice::kEmpty));
+  EXPECT_TRUE(is_explained_after_start(DiskChoice::kKept));
+  record_ready_owner();
+  EXPECT_FALSE(is_explained_after_start(DiskChoice::kKept));
+  EXPECT_TRUE(is_explained_after_start(DiskChoice::kSnapshot));
+}
+
+TEST_F(ExemptionsTest, PauseDelaysOnlyTheAlarmOfADiskFaultDuringIt) {
+  for (const bool has_disk_fault : {true, false}) {
+    apply_action(PauseRouterAction{"a"});
+    exemptions.record_disk_health("a", !has_disk_fault);
+    exemptions.record_disk_health("a", true);
+    advance_time(10s);
+    apply_action(ResumeRouterAction{"a"});
+    EXPECT_EQ(exemptions.may_raise_alarm("a", {"storage_failed"}), has_disk_fault);
+    advance_time(10s);
+  }
+}
+
 TEST_F(ExemptionsTest, ImpairedLinkExplainsOnlyItsOwnAlarm) {
   exemptions.record_link_impairment("a_b", {}, /*is_slow=*/true);
   EXPECT_TRUE(exemptions.may_raise_alarm("a", {"link_too_slow", "the evidence on link a_b fills it"}));

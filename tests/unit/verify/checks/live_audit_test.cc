@@ -46,7 +46,7 @@ class SlowAccess final : public RouterAccess {
   }
   void fetch_events(const std::string& router, std::uint64_t after_number,
                     QueryHandler<EventPage> handler) override {
-    simulator_.fetch_events(router, after_number, handler);
+    simulator_.fetch_events(router, after_number, delay_answer(router, handler));
   }
 
  private:
@@ -61,7 +61,8 @@ class SlowAccess final : public RouterAccess {
   }
 
   Simulator& simulator_;
-  std::tuple<Edit<StatusView>, Edit<std::vector<LinkView>>, Edit<std::vector<TunnelView>>, Edit<DatabaseView>>
+  std::tuple<Edit<StatusView>, Edit<std::vector<LinkView>>, Edit<std::vector<TunnelView>>, Edit<DatabaseView>,
+             Edit<EventPage>>
       edits_;
 };
 
@@ -151,6 +152,15 @@ TEST_F(LiveAuditTest, DoesNotPassALeakWhileTheTopologyKeepsChanging) {
 TEST_F(LiveAuditTest, FindsALeak) {
   hide_still_tunnel();
   EXPECT_THAT(run_check(), ElementsAre(is_violation("leak", "r0/still"), is_violation("leak", "r0/still")));
+}
+
+TEST_F(LiveAuditTest, FindsALeakThatIsReleasedAndReservedAgainWithoutAWrite) {
+  hide_still_tunnel();
+  access.set_edit<EventPage>([](const std::string& /*router*/, EventPage& page) {
+    page.events.push_back(
+        {.event = LedgerEvent{make_link_id("l0"), make_tunnel_id(make_router_id("r0"), "still")}});
+  });
+  EXPECT_THAT(run_check(), testing::Contains(is_violation("leak", "l0 from r0")));
 }
 
 TEST_F(LiveAuditTest, FindsOneStaleRecordAtAnyRouter) {
