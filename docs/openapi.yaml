@@ -837,6 +837,9 @@ components:
           type: object
           description: How many values of network_key, admin_token and read_only_token the router accepts.
           additionalProperties: {type: integer}
+        settings_digest:
+          type: string
+          description: Of network_id, tls_group, flooding, and the timers, limits and restoration switches that the router runs.
         has_pending_work: {type: boolean, description: "A request, a setup or a scheduled move is unfinished."}
         has_pending_moves: {type: boolean, description: The part of that work that moves tunnels which are up.}
         replicas:

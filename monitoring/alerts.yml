@@ -77,12 +77,12 @@ groups:
           summary: "Loads of {{ $labels.instance }} have expired and count as 0"
 
       # The repair of a router's own copy precedes its first scrape, so the counter starts above 0. After a restart, an
-      # unchanged value is a new repair.
+      # unchanged value is a new repair. last_over_time bridges failed scrapes.
       - alert: PomonaLogCopyRepaired
         expr: >
           pomona_log_repaired_copies_total > 0
-          unless (pomona_log_repaired_copies_total == pomona_log_repaired_copies_total offset 15m
-                  unless pomona_start_timestamp_seconds != pomona_start_timestamp_seconds offset 15m)
+          unless (pomona_log_repaired_copies_total == last_over_time(pomona_log_repaired_copies_total[6h] offset 15m)
+                  unless pomona_start_timestamp_seconds != last_over_time(pomona_start_timestamp_seconds[6h] offset 15m))
         labels: {severity: warning}
         annotations:
           summary: "A copy of the saved requests of {{ $labels.instance }} was lost or damaged, and is refilled"

@@ -258,3 +258,16 @@ def test_correcting_one_of_several_new_routers_needs_no_consent(network, mistype
     for rows in ([*hosts[:7], mistyped_host], hosts):
         links = [*make_ring()["links"], *(make_link("r0", router) for _, _, router in rows[4:])]
         generate_with_hosts(network, make_topology(links), rows)
+
+
+@pytest.mark.parametrize("setting, difference", [
+    ("log_level=info", "secrets/api-r0.crt"), ("tls_group=P-256", "tls_group"),
+    ("timers.hold_time_ms=900", "[timers]"), ("limits.max_tunnels=7", "[limits]")])
+def test_gate_compares_the_certificate_and_the_settings(network, setting, difference):
+    network.deploy(make_ring())
+    if difference.endswith(".crt"):
+        secrets = network.directory / "secrets"
+        issue_certificate(secrets, "r0", "127.0.0.1", days=10)
+    network.generate(make_ring(), "--set", setting)
+    output = network.run("check", "--redundant", expected_status=1).stdout
+    assert "r0 does not run" in output and difference in output

@@ -105,6 +105,14 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: "A copy of the saved requests of r1 was lost or damaged, and is refilled"}
 
+  - name: failed scrapes do not report an earlier repair again
+    interval: 1m
+    input_series:
+      - {series: 'pomona_log_repaired_copies_total{instance="r1"}', values: 1x19 stale _x9 1x20}
+      - {series: 'pomona_start_timestamp_seconds{instance="r1"}', values: 0x19 stale _x9 0x20}
+    alert_rule_test:
+      - {alertname: PomonaLogCopyRepaired, eval_time: 40m, exp_alerts: []}
+
   - name: a copy that is repaired at two starts is reported both times
     interval: 1m
     input_series:

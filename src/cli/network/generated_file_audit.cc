@@ -3,8 +3,11 @@
 #include <fmt/core.h>
 
 #include "cli/common/router_query.h"
+#include "formats/config/certificate_validity.h"
 #include "formats/config/secrets.h"
+#include "formats/config/settings_digest.h"
 #include "formats/deployment/host_directories.h"
+#include "formats/files/files.h"
 
 namespace pomona {
 namespace {
@@ -30,7 +33,8 @@ std::optional<std::string> find_outdated_link(const RouterConfig& config,
 // An absolute path names a file on the router's host, which cannot be compared.
 std::optional<std::string> find_outdated_secret(const RouterConfig& config,
                                                 const std::filesystem::path& directory,
-                                                const Counters& counts) {
+                                                const StatusView& status) {
+  const Counters counts = status.secret_counts.value_or(Counters());
   for (const auto& [name, file] : {std::pair("network_key", config.network_key_file),
                                    std::pair("admin_token", config.api.admin_token_file),
                                    std::pair("read_only_token", config.api.read_only_token_file)}) {
@@ -39,6 +43,13 @@ std::optional<std::string> find_outdated_secret(const RouterConfig& config,
           values && values->size() != counts.at(name)) {
         return file.string();
       }
+    }
+  }
+  if (const std::filesystem::path& file = config.api.certificate_file; file.is_relative() && !file.empty()) {
+    // A router without a digest reports the expiry of only the first certificate of a chain.
+    if (const auto validity = parse_file(directory / file, parse_certificate_validity);
+        validity && status.settings_digest && validity->end != status.api_certificate_expiry) {
+      return file.string();
     }
   }
   return std::nullopt;
@@ -71,9 +82,11 @@ std::vector<std::string> list_outdated_routers(Application& application, const D
       messages.push_back(config.error());
     } else if (const auto link = find_outdated_link(*config, links)) {
       add_message("the link " + *link);
-    } else if (const auto secret = find_outdated_secret(
-                   *config, file.parent_path(), statuses.at(router).secret_counts.value_or(Counters()))) {
+    } else if (const auto secret = find_outdated_secret(*config, file.parent_path(), statuses.at(router))) {
       add_message(*secret);
+    } else if (const auto& digest = statuses.at(router).settings_digest;
+               digest && *digest != compute_settings_digest(*config)) {
+      add_message("network_id, tls_group, flooding, or a key of [timers], [limits] or [restoration]");
     }
   }
   for (const auto& [router, error] : unanswered) {

@@ -5,6 +5,7 @@
 #include "core/model/link_state_timing.h"
 #include "daemon/transport/sockets.h"
 #include "formats/config/secrets.h"
+#include "formats/config/settings_digest.h"
 #include "formats/files/files.h"
 
 namespace pomona {
@@ -78,7 +79,9 @@ tl::expected<Configuration, std::string> make_configuration(RouterConfig config,
   }
   HttpSettings http = make_http_settings(config, api_address, secrets);
   TransportSettings transport = make_transport_settings(config, std::move(*tls));
-  return Configuration{std::move(config), std::move(transport), std::move(http), std::move(secrets)};
+  std::string digest = compute_settings_digest(config);
+  return Configuration{std::move(config), std::move(transport), std::move(http), std::move(secrets),
+                       std::move(digest)};
 }
 
 // Reads the files that `config` names. `file` is its own. Without `api_address`, it resolves api.listen.

@@ -15,6 +15,7 @@ struct Configuration {
   TransportSettings transport;
   HttpSettings http;
   Secrets secrets;
+  std::string settings_digest;
   std::optional<CertificateValidity> certificate;  // Of the API.
   std::string file_error;                          // Why this is not the content of the file. Empty if it is.
   std::optional<FileRefusal> refusal;              // The stored one, if there is a file_error.

@@ -1,0 +1,19 @@
+#include "formats/config/settings_digest.h"
+
+#include "formats/config/secrets.h"
+
+namespace pomona {
+
+std::string compute_settings_digest(const RouterConfig& config) {
+  constexpr std::size_t kDigitCount = 16;
+  RouterConfig covered{.tls_group = config.tls_group, .limits = config.limits};
+  covered.settings.network_id = config.settings.network_id;
+  covered.settings.flooding = config.settings.flooding;
+  covered.settings.timers = config.settings.timers;
+  covered.settings.max_tunnels = config.settings.max_tunnels;
+  covered.settings.restoration = config.settings.restoration;
+  const std::string hash = hash_token(format_router_config(covered));
+  return hash.substr(hash.size() - kDigitCount);
+}
+
+}  // namespace pomona
