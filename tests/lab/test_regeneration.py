@@ -271,3 +271,13 @@ def test_gate_compares_the_certificate_and_the_settings(network, setting, differ
     network.generate(make_ring(), "--set", setting)
     output = network.run("check", "--redundant", expected_status=1).stdout
     assert "r0 does not run" in output and difference in output
+
+
+def test_edited_key_path_is_kept_until_the_router_gets_another_certificate(network):
+    network.generate(make_ring())
+    path = network.get_generated_path("r0")
+    path.write_text(path.read_text().replace("secrets/api-r0.key", "/etc/ssl/private/pomona.key"))
+    network.generate(make_ring())
+    assert read_only_config(network, "r0")["api"]["private_key_file"] == "/etc/ssl/private/pomona.key"
+    assert "pomona.key" in network.generate(make_ring(), moved_routers=["r0"]).stderr
+    assert read_only_config(network, "r0")["api"]["private_key_file"] == "secrets/api-new-r0.key"

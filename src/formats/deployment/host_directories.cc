@@ -22,6 +22,8 @@ RouterConfig merge_planned_values(RouterConfig existing, RouterConfig planned) {
   existing.api.listen = planned.api.listen;
   if (existing.api.certificate_file.empty()) {
     existing.api.certificate_file = planned.api.certificate_file;
+  }
+  if (existing.api.private_key_file.empty()) {
     existing.api.private_key_file = planned.api.private_key_file;
   }
   return replace_links(std::move(existing), std::move(planned));
@@ -56,6 +58,10 @@ tl::expected<GeneratedConfigs, std::string> read_generated_configs(const std::fi
       }
       if (is_host_certificate_file(config->api.certificate_file.lexically_relative(kHostSecretsDirectory),
                                    root / "secrets", previous)) {
+        if (config->api.private_key_file == config->api.certificate_file.replace_extension(".key") ||
+            !uses_api_tls(plan)) {
+          config->api.private_key_file.clear();
+        }
         config->api.certificate_file.clear();
       }
       configs.emplace(router, std::move(*config));
@@ -98,8 +104,16 @@ std::vector<std::string> reset_moved_certificates(const std::filesystem::path& r
   for (auto& [router, config] : configs) {
     const std::string address = get_api_endpoint(plan, router).host;
     std::filesystem::path& file = config.api.certificate_file;
-    if (file.empty() || file.is_absolute() || !previous.routers.contains(router) ||
-        get_api_endpoint(previous, router).host == address) {
+    std::filesystem::path& key_file = config.api.private_key_file;
+    if (!previous.routers.contains(router) || get_api_endpoint(previous, router).host == address) {
+      continue;
+    }
+    if (file.empty() && !key_file.empty()) {
+      messages.push_back(fmt::format("{} moves, and gets the key of its host's certificate instead of {}",
+                                     router, key_file.string()));
+      key_file.clear();
+    }
+    if (file.empty() || file.is_absolute()) {
       continue;
     }
     const auto pem = read_file(get_generated_config_file(root, plan, router).parent_path() / file);
@@ -108,6 +122,7 @@ std::vector<std::string> reset_moved_certificates(const std::filesystem::path& r
       messages.push_back(fmt::format("{} moves, and gets its host's certificate instead of {}: {}", router,
                                      file.string(), *error));
       file.clear();
+      key_file.clear();
     }
   }
   return messages;
