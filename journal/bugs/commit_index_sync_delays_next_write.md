@@ -1,7 +1,8 @@
 # commit_index_sync_delays_next_write
-Status: open; no fix was tried yet
-- **Found by:** the tester `replicas` (a model), on `c8c9d28`.
-- **Trigger:** each sync of the owner's disk takes 100 ms, and one client writes in sequence.
-- **Symptom:** a median of 204 to 209 ms a write. 85f90f3: 105 to 109 ms. Not measured on a fast disk.
-- **Cause:** src/core/request_log/log_owner.cc run_timers() calls write_commit_index() at once after each commit, and the next append queues behind that sync. A short delay would let the next append carry the index.
-- **Test:** `tests/known_issues/scripts/commit_index_sync_delays_next_write.py`, expected to fail.
+Status: fixed
+- **Found by:** the tester `replicas`, a model.
+- **Symptom:** With syncs of 100 ms, sequential writes took 205 ms each.
+- **Cause:** The fix of `no_preemption_without_quorum` wrote the commit index at once, so the next append waited for that sync.
+- **Fix:** The index waits for the next append for as long as the last sync took, at most 1 s. The median is 106 ms. Cost: a crash within two
+  syncs of a commit, not one, leaves the last batch unknown until catch-up. A write between one and two syncs after a commit still waits for the rest of the second.
+- **Test:** `SequentialWritesTakeOneSyncEach` in tests/unit/core/request_log/commit_index_test.cc.

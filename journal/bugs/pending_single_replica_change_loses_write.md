@@ -1,11 +1,11 @@
 # pending_single_replica_change_loses_write
-Status: open
+Status: fixed
 - **Found by:** the tester `history`, a model.
-- **Symptom:** A router's only replica is replaced by a paused router, and the owner then loses its disk. It starts empty, although the old
-  replica has every write.
-- **Cause:** The file names only the new replica, and two empty copies are a first start.
-- **Fix:** None is possible at the router. Its inputs equal those of a new router, which must become ready without links, and the old
-  replica never has the owner's address. Refusing the reload or pausing writes does not help: the edited file is what the next start reads,
-  and the record of a refusal is on the lost disk. The replaced replica and the own disk are two lost disks, and one replica covers one. The
-  manual gives the safe order: add the new replica, then remove the old one.
-- **Test:** None.
+- **Symptom:** A router's only replica was replaced by a paused router, and the owner then lost its disk. It started empty, although the old
+  replica had every write.
+- **Cause:** The file names only the new replica, and two empty copies were a first start.
+- **Fix:** A log's only replica says so in its topology record (an optional field). A start without any state then stays not ready, and names
+  it. A first argument that no fix exists had overlooked flooding. Cost: a first start waits for the records of all routers, for at most 3.4 s.
+  Two cases remain in which the replaced replica is a second lost disk: no record of it reaches the owner in that time, or the own disk is
+  rolled back to a time within the pending change, which equals the plain restart of `single_replica_change_blocks_restart`.
+- **Test:** tests/scenarios/single_replica_test.cc.

@@ -8,10 +8,6 @@
 namespace pomona {
 namespace {
 
-// Added to the clock's milliseconds in a recovery. It is 557 years, so the epoch exceeds those that a wrong
-// clock has left on unread replicas, and stays below 2^53.
-constexpr std::uint64_t kRecoveryEpochOffset = std::uint64_t{1} << 44U;
-
 constexpr Duration kFetchComparisonInterval = std::chrono::milliseconds(500);
 constexpr std::size_t kRaceChunkCount = 8;
 
@@ -44,7 +40,10 @@ CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_
       sessions_(sessions),
       network_id_(settings.network_id),
       generation_(settings.generation),
-      connect_timeout_(std::chrono::seconds(1) + 3 * settings.timers.hold_time) {}
+      connect_timeout_(std::chrono::seconds(1) + 3 * settings.timers.hold_time),
+      is_topology_loaded_(settings.links.empty() || settings.replicas.empty()) {
+  restart_connect_timeout();
+}
 
 void CatchUp::advance_rounds() {
   // A boot that ended in round 1 can leave a promise on a minority, which would refuse this epoch forever.
@@ -109,7 +108,8 @@ void CatchUp::restart_rounds() {
 
 // The copy of another generation counts as empty.
 ReadCopies CatchUp::read_copies() const {
-  ReadCopies copies{.own = own_copy_.get_stored_header()};
+  ReadCopies copies{.own = own_copy_.get_stored_header(),
+                    .advertised_replicas = {advertised_replicas_.begin(), advertised_replicas_.end()}};
   for (const ReplicaSession& session : sessions_) {
     if (const ReplicaStatus* status = session.find_status()) {
       const bool is_own_generation = status->header.generation == generation_;
@@ -195,6 +195,9 @@ void CatchUp::run_promise_round() {
     if (previous != obstacle_) {
       context_.raise_alarm("log_catch_up_blocked", *obstacle_);
     }
+    return;
+  }
+  if (is_waiting_for_topology()) {
     return;
   }
   choose_epoch();
@@ -298,18 +301,33 @@ void CatchUp::finish_store_round() {
   };
   if (phase_ == Phase::kStoring && count_sessions(sessions_, has_stored) >= get_write_quorum()) {
     report_own_repair();
-    own_copy_.write_state(make_state_header());
+    if (is_quorum_waived_ && !sessions_.empty()) {
+      write_recovered_state();
+    } else {
+      own_copy_.write_state(make_state_header());
+    }
     phase_ = Phase::kWritingOwnCopy;
   } else if (phase_ == Phase::kWritingOwnCopy && own_copy_.is_synced()) {
     own_copy_.commit_updates(own_copy_.get_header().position.index);
     phase_ = Phase::kEstablished;
     is_ready_ = true;
-    // On a minority alone, a recovery's epoch would outrank the later epochs of the others. So the replicas
-    // receive its state only once a majority has promised.
     if (std::exchange(is_quorum_waived_, false) && !sessions_.empty()) {
       restart_rounds();
     }
   }
+}
+
+// On any disk, an epoch that no majority has promised would outrank the later epochs of the others. So a
+// recovered state keeps its position and its replica set until the ready owner has repeated both rounds.
+void CatchUp::write_recovered_state() {
+  LogHeader header = own_copy_.get_header();
+  if (!header.has_state()) {
+    header = make_state_header();
+    header.position.epoch = 1;
+  }
+  header.promised_epoch = epoch_;
+  own_copy_.write_state(std::move(header));
+  own_copy_.record_accepted_replicas(get_replica_set(sessions_));
 }
 
 void CatchUp::report_own_repair() {
@@ -417,6 +435,9 @@ std::string CatchUp::describe_wait() const {
     return fmt::format("fetching the saved requests from replica {}", source->get_name());
   }
   const bool is_reading = phase_ == Phase::kPromising && !has_read_quorum();
+  if (!is_reading && is_waiting_for_topology()) {
+    return "waiting for the topology records of the other routers";
+  }
   std::vector<std::string> awaited_names;
   for (const ReplicaSession& session : sessions_) {
     const bool has_written =

@@ -29,11 +29,21 @@ class CatchUp {
   void handle_replica_set_restored();
   void set_network_id(std::string network_id) { network_id_ = std::move(network_id); }
   void waive_quorum();  // Requires !is_ready().
+  // The topology record of `router` says that it is the only replica of this log.
+  void add_advertised_replica(const std::string& router) { advertised_replicas_.insert(router); }
+  void handle_topology_loaded() { is_topology_loaded_ = true; }
 
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Whether appends may be written and committed.
   [[nodiscard]] bool is_established() const { return phase_ == Phase::kEstablished; }
   [[nodiscard]] bool is_writing_own_copy() const { return phase_ == Phase::kWritingOwnCopy; }
+  // Whether a running router may not have been reached yet. Requires !is_ready().
+  [[nodiscard]] bool is_connecting() const {
+    return connect_deadline_ != kNever && context_.now.monotonic < connect_deadline_;
+  }
+  [[nodiscard]] bool is_waiting_for_topology() const {
+    return !is_topology_loaded_ && !own_copy_.get_header().has_state() && is_connecting();
+  }
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
   // The configured one, or else that of the log's state.
@@ -52,7 +62,7 @@ class CatchUp {
   // Whether the own copy holds a state, or a majority of the replicas has answered without one.
   [[nodiscard]] bool has_any_copy() const;
   [[nodiscard]] bool is_fetching() const { return find_fetching_session() != nullptr; }
-  // The latest replica set that any copy names, or else the present one.
+  // The latest replica set that any copy names, or else the advertised one, or else the present one.
   [[nodiscard]] std::vector<std::string> find_stored_replica_set() const;
   [[nodiscard]] bool has_repaired_own_copy() const { return has_repaired_own_copy_; }
   // Says what an unfinished round waits for.
@@ -73,6 +83,7 @@ class CatchUp {
   void choose_epoch();
   void send_state_to_new_sessions();
   void finish_store_round();
+  void write_recovered_state();
   void report_own_repair();
 
   [[nodiscard]] const ReplicaSession* find_fetching_session() const;
@@ -91,12 +102,13 @@ class CatchUp {
   std::uint64_t last_store_epoch_ = 0;   // The latest epoch under which this process has sent its state.
   std::optional<std::string> obstacle_;  // Why round 1 does not continue although it has its read quorum.
   Duration connect_timeout_;             // Covers a failing connection attempt, and the next ones.
-  TimePoint connect_deadline_ =
-      kNever;  // Until then a recovery waits for the replicas that are not connected.
+  TimePoint connect_deadline_ = kNever;  // Of the start, or of a recovery. kNever once it has passed.
   TimePoint comparison_time_ =
       kNever;                  // Of the next compare_fetch_sources(). kNever unless a fetch has begun.
   std::string staged_source_;  // The replica that has sent the staged state.
   std::set<std::string> compared_sources_;  // The replicas that have been asked for the best state.
+  std::set<std::string> advertised_replicas_;
+  bool is_topology_loaded_;
   bool is_ready_ = false;
   bool is_quorum_waived_ = false;
   bool is_changing_replica_set_ = false;

@@ -196,7 +196,7 @@ void LogOwner::run_timers() {
   if (write_deadline_ <= context_.now.monotonic) {
     write_appends();
   }
-  own_copy_.write_commit_index();
+  own_copy_.write_due_commit_index();
 }
 
 void LogOwner::write_appends() {
@@ -215,7 +215,8 @@ void LogOwner::write_appends() {
 }
 
 TimePoint LogOwner::get_next_deadline() const {
-  TimePoint deadline = catch_up_.is_established() ? write_deadline_ : catch_up_.get_next_deadline();
+  TimePoint deadline = std::min(catch_up_.is_established() ? write_deadline_ : catch_up_.get_next_deadline(),
+                                own_copy_.get_commit_index_deadline());
   for (const ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
     for (const ReplicaSession& session : *sessions) {
       deadline = std::min(deadline, session.get_next_deadline());
@@ -266,14 +267,31 @@ std::vector<std::string> LogOwner::get_replica_names() const {
   return names;
 }
 
-std::string LogOwner::make_replica_set_notice() const {
+std::uint64_t LogOwner::get_replica_set_epoch() const {
+  return catch_up_.is_ready() ? own_copy_.get_header().replica_set_epoch : 0;
+}
+
+void LogOwner::fill_notice(wire::ReplicaSetNotice& notice) const {
+  if (get_replica_set_epoch() == 0) {
+    return;
+  }
   const LogHeader& header = own_copy_.get_header();
-  wire::ReplicaSetNotice notice;
   notice.set_network_id(header.network_id);
   notice.set_generation(header.generation);
   notice.set_epoch(header.replica_set_epoch);
   notice.mutable_replicas()->Assign(header.replicas.begin(), header.replicas.end());
-  return notice.SerializeAsString();
+}
+
+void LogOwner::handle_replica_set_notice(const std::string& router, std::string_view bytes) {
+  wire::ReplicaSetNotice notice;
+  if (catch_up_.is_ready() || !parse_frame(bytes, notice)) {
+    return;
+  }
+  for (const wire::SingleReplicaLog& log : notice.hosted_logs()) {
+    if (log.owner() == name_ && log.generation() == catch_up_.get_generation()) {
+      catch_up_.add_advertised_replica(router);
+    }
+  }
 }
 
 std::optional<CommandError> LogOwner::find_reconfigure_error(const RouterSettings& settings) const {
@@ -303,9 +321,30 @@ std::optional<CommandError> LogOwner::find_reconfigure_error(const RouterSetting
   return std::nullopt;
 }
 
+// The own disk may name an outdated replica set, so a removal waits until a replica has named its set.
+std::vector<std::string> LogOwner::list_awaited_replicas(const std::vector<std::string>& replicas) const {
+  std::vector<std::string> awaited;
+  for (const std::string& name : configured_replicas_) {
+    const ReplicaStatus* status = find_session(name)->find_status();
+    if (status != nullptr && !status->header.replicas.empty()) {
+      return {};
+    }
+    if (status == nullptr && std::ranges::count(replicas, name) > 0) {
+      awaited.push_back(name);
+    }
+  }
+  return list_removed_replicas(configured_replicas_, replicas).empty() ? std::vector<std::string>() : awaited;
+}
+
 std::optional<std::string> LogOwner::find_unsafe_change(const std::vector<std::string>& replicas) const {
   // Any other copy may be an old one, which no router can tell.
   if (!catch_up_.is_ready()) {
+    if (const auto awaited = list_awaited_replicas(replicas); !awaited.empty()) {
+      return fmt::format(
+          "it has not caught up, and {} may hold the only copies of saved requests; start {}, or first run "
+          "`pomona router recover --accept-data-loss`",
+          fmt::join(list_removed_replicas(configured_replicas_, replicas), ", "), fmt::join(awaited, " or "));
+    }
     const auto unread = list_removed_replicas(catch_up_.find_stored_replica_set(), replicas);
     if (unread.empty()) {
       return std::nullopt;
@@ -426,20 +465,31 @@ void LogOwner::select_sessions(const std::vector<std::string>& replicas) {
 }
 
 // If a majority of another set is still caught up, the change to the configured one is pending. That set
-// then serves as it did before the start. A minority of the configured set may be former members.
+// then serves as it did before the start. But they may also be former members that have missed their removal,
+// which only the other configured replicas can show.
 std::vector<std::string> LogOwner::choose_catch_up_replicas() const {
   std::map<std::vector<std::string>, std::size_t> caught_up_counts;
+  std::vector<std::string> latest_replicas = configured_replicas_;
+  std::uint64_t latest_epoch = 0;
   for (const std::string& replica : configured_replicas_) {
     const ReplicaSession& session = *find_session(replica);
-    if (catch_up_.is_writable(session) && session.find_status()->is_caught_up) {
-      const std::vector<std::string>& replicas = session.find_status()->header.replicas;
-      if (++caught_up_counts[replicas] ==
-          get_majority_count(std::max(replicas.size(), configured_replicas_.size()))) {
-        return replicas;
-      }
+    const ReplicaStatus* status = session.find_status();
+    if (status == nullptr && catch_up_.is_connecting()) {
+      return configured_replicas_;
     }
+    if (status == nullptr || status->header.generation != catch_up_.get_generation()) {
+      continue;
+    }
+    const LogHeader& header = status->header;
+    if (const auto epoch = std::max(header.position.epoch, header.replica_set_epoch); epoch > latest_epoch) {
+      latest_epoch = epoch;
+      latest_replicas = header.replicas;
+    }
+    caught_up_counts[header.replicas] += catch_up_.is_writable(session) && status->is_caught_up ? 1 : 0;
   }
-  return configured_replicas_;
+  const std::size_t quorum =
+      get_majority_count(std::max(latest_replicas.size(), configured_replicas_.size()));
+  return caught_up_counts[latest_replicas] >= quorum ? latest_replicas : configured_replicas_;
 }
 
 bool LogOwner::probe_configured_replicas() {

@@ -38,7 +38,10 @@ class LogOwner {
   void fill_status(StatusView& status) const;
 
   [[nodiscard]] std::vector<std::string> get_replica_names() const;
-  [[nodiscard]] std::string make_replica_set_notice() const;
+  [[nodiscard]] std::uint64_t get_replica_set_epoch() const;
+  void fill_notice(wire::ReplicaSetNotice& notice) const;
+  void handle_replica_set_notice(const std::string& router, std::string_view bytes);
+  void handle_topology_loaded() { catch_up_.handle_topology_loaded(); }
   [[nodiscard]] std::optional<CommandError> find_reconfigure_error(const RouterSettings& settings) const;
   void reconfigure(const RouterSettings& settings);
   void waive_quorum();
@@ -58,6 +61,8 @@ class LogOwner {
   [[nodiscard]] std::vector<std::string> choose_catch_up_replicas() const;
   // Returns whether each configured replica is writable, and has answered a probe since all of them were.
   bool probe_configured_replicas();
+  [[nodiscard]] std::vector<std::string> list_awaited_replicas(
+      const std::vector<std::string>& replicas) const;
   [[nodiscard]] std::optional<std::string> find_unsafe_change(const std::vector<std::string>& replicas) const;
 
   Context& context_;

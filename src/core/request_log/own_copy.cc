@@ -7,7 +7,9 @@
 namespace pomona {
 
 OwnCopy::OwnCopy(Context& context, const RouterSettings& settings, const StoredState& stored_state)
-    : storage_(context, settings.name, settings.name), copy_(storage_.load_copy(stored_state)) {
+    : context_(context),
+      storage_(context, settings.name, settings.name),
+      copy_(storage_.load_copy(stored_state)) {
   if (copy_.header.position != LogPosition() && copy_.header.generation < settings.generation) {
     context.raise_alarm("log_generation_ended",
                         fmt::format("erased {} saved requests of the retired generation {} of router {}",
@@ -86,21 +88,23 @@ void OwnCopy::write_updates(std::vector<LogUpdate> updates) {
   }
 }
 
-void OwnCopy::write_commit_index() {
-  if (!is_commit_index_written_) {
+void OwnCopy::write_due_commit_index() {
+  if (commit_index_deadline_ <= context_.now.monotonic) {
     storage_.write_changes(copy_.header);
     track_last_write();
   }
 }
 
 void OwnCopy::track_last_write() {
-  is_commit_index_written_ = true;
-  unsynced_writes_.push_back({storage_.get_last_sequence(), get_stored_header().position.index});
+  commit_index_deadline_ = kNever;
+  unsynced_writes_.push_back(
+      {storage_.get_last_sequence(), get_stored_header().position.index, context_.now.monotonic});
 }
 
 void OwnCopy::handle_storage_synced(std::uint64_t sequence) {
   while (!unsynced_writes_.empty() && unsynced_writes_.front().sequence <= sequence) {
     synced_index_ = unsynced_writes_.front().index;
+    last_sync_duration_ = context_.now.monotonic - unsynced_writes_.front().start_time;
     unsynced_writes_.pop_front();
   }
 }
@@ -108,7 +112,10 @@ void OwnCopy::handle_storage_synced(std::uint64_t sequence) {
 void OwnCopy::commit_updates(std::uint64_t last_index) {
   commit_index_ = std::max(commit_index_, last_index);
   if (std::exchange(copy_.header.commit_index, commit_index_) != commit_index_) {
-    is_commit_index_written_ = false;
+    // An append would wait for the sync of the commit index. One that follows within that time carries it.
+    constexpr Duration kMaxDelay = std::chrono::seconds(1);
+    commit_index_deadline_ =
+        std::min(commit_index_deadline_, context_.now.monotonic + std::min(last_sync_duration_, kMaxDelay));
   }
   while (!uncommitted_updates_.empty() && uncommitted_updates_.front().index <= commit_index_) {
     apply_update(copy_.entries, std::move(uncommitted_updates_.front()));

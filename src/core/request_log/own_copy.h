@@ -41,17 +41,20 @@ class OwnCopy {
   void write_updates(std::vector<LogUpdate> updates);
   void handle_storage_synced(std::uint64_t sequence);
   void commit_updates(std::uint64_t last_index);
-  // Writes the header, unless a write has already included the present commit index.
-  void write_commit_index();
+  // Writes the header, if no other write has included the commit index by its deadline.
+  void write_due_commit_index();
+  [[nodiscard]] TimePoint get_commit_index_deadline() const { return commit_index_deadline_; }
 
  private:
   struct UnsyncedWrite {
     std::uint64_t sequence = 0;
     std::uint64_t index = 0;
+    TimePoint start_time;
   };
 
   void track_last_write();
 
+  const Context& context_;
   CopyStorage storage_;
   LogCopy copy_;
   std::optional<ReceivedState> staged_;  // What the disk holds instead of the staged state.
@@ -60,7 +63,8 @@ class OwnCopy {
   std::deque<UnsyncedWrite> unsynced_writes_;
   std::uint64_t synced_index_ = 0;
   std::uint64_t commit_index_ = 0;
-  bool is_commit_index_written_ = true;
+  Duration last_sync_duration_{};
+  TimePoint commit_index_deadline_ = kNever;
 };
 
 }  // namespace pomona

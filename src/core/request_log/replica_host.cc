@@ -18,6 +18,10 @@ Decoded<void> check_epoch(std::uint64_t epoch, const LogHeader& header) {
   return {};
 }
 
+bool has_single_replica(const LogHeader& header) {
+  return header.has_state() && header.replicas.size() == 1;
+}
+
 }  // namespace
 
 ReplicaHost::ReplicaHost(Context& context, const RouterSettings& settings, const StoredState& stored_state)
@@ -26,6 +30,7 @@ ReplicaHost::ReplicaHost(Context& context, const RouterSettings& settings, const
     if (owner != name_) {
       HostedCopy& hosted = find_or_add_copy(owner);
       hosted.copy = hosted.storage.load_copy(stored_state);
+      notice_version_ += has_single_replica(hosted.copy.header) ? 1 : 0;
     }
   }
 }
@@ -154,7 +159,7 @@ Decoded<void> ReplicaHost::handle_promise(const Request& request, std::uint64_t 
   });
 }
 
-Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogChunk& chunk) const {
+Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogChunk& chunk) {
   Connection& connection = request.connection;
   HostedCopy& hosted = request.hosted;
   connection.has_state = false;
@@ -173,6 +178,7 @@ Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogC
     return tl::unexpected(fmt::format("a state belongs to network {}", state.header.network_id));
   }
   return check_epoch(state.header.position.epoch, hosted.copy.header).map([&] {
+    notice_version_ += has_single_replica(hosted.copy.header) || has_single_replica(state.header) ? 1 : 0;
     hosted.copy.header = std::move(state.header);
     hosted.storage.write_changes(hosted.copy.header, state.changes);
     apply_changes(hosted.copy.entries, std::move(state.changes));
@@ -295,10 +301,21 @@ void ReplicaHost::handle_replica_set_notice(const std::string& owner, std::strin
       !decode_header(encode_header(successor))) {
     return;
   }
+  notice_version_ += has_single_replica(header) ? 1 : 0;
   hosted->second.storage.erase_entries(hosted->second.copy, successor);
   hosted->second.is_caught_up = false;
   if (connections_.erase(owner) > 0) {
     context_.output.session_closes.push_back({owner, name_});
+  }
+}
+
+void ReplicaHost::fill_notice(wire::ReplicaSetNotice& notice) const {
+  for (const auto& [owner, hosted] : copies_) {
+    if (has_single_replica(hosted.copy.header)) {
+      wire::SingleReplicaLog& log = *notice.add_hosted_logs();
+      log.set_owner(owner);
+      log.set_generation(hosted.copy.header.generation);
+    }
   }
 }
 

@@ -20,6 +20,10 @@ class ReplicaHost {
   Decoded<void> handle_frame(const std::string& owner, std::string_view bytes);
   // If `owner` has removed this replica, replaces its copy by a header that names the new replica set.
   void handle_replica_set_notice(const std::string& owner, std::string_view bytes);
+  // Adds the logs of which this router is the only replica. Their owners may not know that any more.
+  void fill_notice(wire::ReplicaSetNotice& notice) const;
+  // Changes whenever the result of fill_notice() does.
+  [[nodiscard]] std::uint64_t get_notice_version() const { return notice_version_; }
   void handle_storage_synced(std::uint64_t sequence);
   void handle_storage_failed();
 
@@ -64,7 +68,7 @@ class ReplicaHost {
   Decoded<void> handle_hello(const Request& request, const wire::LogHello& hello);
   void refuse_hello(const Request& request, wire::LogRefusal::Cause cause, const std::string& message);
   static Decoded<void> handle_promise(const Request& request, std::uint64_t epoch);
-  Decoded<void> handle_state(const Request& request, const wire::LogChunk& chunk) const;
+  Decoded<void> handle_state(const Request& request, const wire::LogChunk& chunk);
   static Decoded<void> handle_append(const Request& request, const wire::LogAppend& append);
   Decoded<void> handle_fetch(const Request& request, const wire::LogFetch& fetch);
 
@@ -80,6 +84,7 @@ class ReplicaHost {
   std::map<std::string, HostedCopy> copies_;       // By owner.
   std::map<std::string, Connection> connections_;  // By owner.
   std::uint64_t synced_sequence_ = 0;
+  std::uint64_t notice_version_ = 0;
   bool is_storage_failing_ = false;
 };
 

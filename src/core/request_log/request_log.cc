@@ -154,15 +154,27 @@ std::vector<std::string> RequestLog::get_replica_names() const {
 }
 
 std::string RequestLog::make_replica_set_notice() const {
-  return get_replica_set_epoch() == 0 ? "" : owner_->make_replica_set_notice();
+  wire::ReplicaSetNotice notice;
+  owner_->fill_notice(notice);
+  replica_host_->fill_notice(notice);
+  return notice.SerializeAsString();
 }
 
-std::uint64_t RequestLog::get_replica_set_epoch() const {
-  return is_ready() ? owner_->get_copy().get_header().replica_set_epoch : 0;
+NoticeVersion RequestLog::get_notice_version() const {
+  return {owner_->get_replica_set_epoch(), replica_host_->get_notice_version()};
 }
 
-void RequestLog::handle_replica_set_notice(const std::string& owner, std::string_view notice) {
-  replica_host_->handle_replica_set_notice(owner, notice);
+void RequestLog::handle_replica_set_notice(const std::string& router, std::string_view notice) {
+  owner_->handle_replica_set_notice(router, notice);
+  replica_host_->handle_replica_set_notice(router, notice);
+}
+
+bool RequestLog::is_waiting_for_topology() const {
+  return owner_->get_catch_up().is_waiting_for_topology();
+}
+
+void RequestLog::handle_topology_loaded() {
+  owner_->handle_topology_loaded();
 }
 
 void RequestLog::flush() {

@@ -17,6 +17,8 @@ class ReplicaHost;
 
 inline constexpr Duration kHintDelay = std::chrono::seconds(1);
 
+using NoticeVersion = std::pair<std::uint64_t, std::uint64_t>;
+
 class RequestLog {
  public:
   // Requires that find_directory_conflict(settings, stored_state) is nullopt.
@@ -67,11 +69,15 @@ class RequestLog {
   void handle_storage_failed(std::string_view message);
   [[nodiscard]] std::vector<std::string> get_replica_names() const;
 
-  // What the topology record must tell removed replicas, which no session reaches. Empty if there are none.
+  // What the topology record must tell removed replicas, and owners that no longer name their only replica.
+  // No session reaches them. Empty if there are none.
   [[nodiscard]] std::string make_replica_set_notice() const;
   // Changes whenever make_replica_set_notice() needs to be advertised again.
-  [[nodiscard]] std::uint64_t get_replica_set_epoch() const;
-  void handle_replica_set_notice(const std::string& owner, std::string_view notice);
+  [[nodiscard]] NoticeVersion get_notice_version() const;
+  void handle_replica_set_notice(const std::string& router, std::string_view notice);
+  // A start that finds no copy waits for handle_topology_loaded(), which follows the notices of all routers.
+  [[nodiscard]] bool is_waiting_for_topology() const;
+  void handle_topology_loaded();
 
   // Call once at the end of each slice, after the last append. It handles expired timers, and turns the
   // due appends into one storage write and one frame per replica. It never advances is_ready() or

@@ -27,6 +27,13 @@ std::ptrdiff_t count_equal_copies(const ReadCopies& copies, const LogHeader& hea
                                [&](const NamedHeader& copy) { return is_same_state(*copy.header, header); });
 }
 
+std::string describe_source(const ReadCopies& copies, const LogHeader& selected) {
+  const std::vector<NamedHeader> headers = list_headers(copies);
+  const auto source = std::ranges::find_if(
+      headers, [&](const NamedHeader& copy) { return is_same_state(*copy.header, selected); });
+  return source != headers.end() ? source->description : "the fetched state";
+}
+
 // Returns the copy that names the latest replica set. A removed replica has no state, but names its
 // successors.
 const LogHeader& find_latest_membership(const ReadCopies& copies, const LogHeader& selected) {
@@ -61,6 +68,28 @@ std::optional<std::string> find_content_conflict(const ReadCopies& copies, const
   return std::nullopt;
 }
 
+// A log that was rebuilt, or restored from snapshots, cannot know that the epochs of its predecessor had the
+// offset of a recovery. Its indexes follow the clock, so they show its later writes.
+std::optional<std::string> find_outdated_recovery(const ReadCopies& copies, const LogHeader& selected) {
+  std::size_t same_epoch_count = 0;
+  std::size_t later_count = 0;
+  bool has_later_commit = false;
+  for (const auto& [description, header] : list_headers(copies)) {
+    if (header->position.epoch == selected.position.epoch) {
+      ++same_epoch_count;
+    } else if (header->has_state() && header->position.index > selected.position.index) {
+      // On one copy alone, the later entries may be those of an interrupted write.
+      has_later_commit = ++later_count > 1 || header->commit_index > selected.position.index;
+    }
+  }
+  if (selected.position.epoch < kRecoveryEpochOffset || !has_later_commit || later_count < same_epoch_count) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "{} descends from a recovery, but other copies have later writes, so its disk may be old",
+      describe_source(copies, selected));
+}
+
 // The own copy is written last, so it cannot be the only one that has adopted a network_id.
 std::optional<std::string> find_foreign_own_copy(const ReadCopies& copies) {
   Provenance highest = Provenance::kNoState;
@@ -91,17 +120,14 @@ std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const 
   const bool is_own_epoch_ahead = std::ranges::all_of(copies.replicas, [&](const auto& copy) {
     return copy.second.position.epoch < copies.own.position.epoch;
   });
-  const std::vector<NamedHeader> headers = list_headers(copies);
-  const auto source = std::ranges::find_if(
-      headers, [&](const NamedHeader& copy) { return is_same_state(*copy.header, selected); });
-  for (const auto& [description, header] : headers) {
+  for (const auto& [description, header] : list_headers(copies)) {
     const bool is_own = header == &copies.own;
     const bool is_other_log = header->origin_epoch != 0 ? header->origin_epoch != selected.origin_epoch
                                                         : !is_own && is_own_epoch_ahead;
     if (header->has_state() && is_other_log && (is_own || is_stored_on_majority(copies, *header))) {
       return fmt::format(
           "{} does not continue the log of {}, so one of the two data directories is that of another network",
-          source != headers.end() ? source->description : "the fetched state", description);
+          describe_source(copies, selected), description);
     }
   }
   return std::nullopt;
@@ -110,9 +136,10 @@ std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const 
 // A committed entry is on the own disk and on a majority of the replica set of its state.
 std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogHeader& selected,
                                             const std::vector<std::string>& replicas) {
-  const std::vector<std::string> removed = list_removed_replicas(selected.replicas, replicas);
+  const auto& stored_replicas = selected.has_state() ? selected.replicas : copies.advertised_replicas;
+  const std::vector<std::string> removed = list_removed_replicas(stored_replicas, replicas);
   std::vector<std::string> empty;
-  for (const std::string& name : selected.replicas) {
+  for (const std::string& name : stored_replicas) {
     const auto copy = copies.replicas.find(name);
     if (!copies.own.has_state() && copy != copies.replicas.end() && !copy->second.has_state()) {
       empty.push_back(name);
@@ -123,8 +150,8 @@ std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogH
   // The owner held every committed entry when it accepted the removal.
   const bool is_removal_accepted = copies.own.has_state() && copies.own.replicas == selected.replicas &&
                                    !replicas.empty() && copies.own.accepted_replicas == replicas;
-  if (selected.replicas.empty() || may_be_first_state || is_removal_accepted ||
-      removed.size() + empty.size() < get_majority_count(selected.replicas.size())) {
+  if (stored_replicas.empty() || may_be_first_state || is_removal_accepted ||
+      removed.size() + empty.size() < get_majority_count(stored_replicas.size())) {
     return std::nullopt;
   }
   if (removed.empty()) {
@@ -174,7 +201,10 @@ const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present
 
 const std::vector<std::string>* find_latest_replica_set(const ReadCopies& copies, const LogHeader& selected) {
   const LogHeader& latest = find_latest_membership(copies, selected);
-  return latest.has_state() || latest.replica_set_epoch != 0 ? &latest.replicas : nullptr;
+  if (latest.has_state() || latest.replica_set_epoch != 0) {
+    return &latest.replicas;
+  }
+  return copies.advertised_replicas.empty() ? nullptr : &copies.advertised_replicas;
 }
 
 std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const LogHeader& selected,
@@ -192,6 +222,9 @@ std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const Lo
     return risk;
   }
   if (auto risk = find_origin_conflict(copies, selected)) {
+    return risk;
+  }
+  if (auto risk = find_outdated_recovery(copies, selected)) {
     return risk;
   }
   return find_lost_quorum(copies, selected, replicas);

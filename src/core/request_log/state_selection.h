@@ -5,10 +5,15 @@
 
 namespace pomona {
 
+// Added to the clock's milliseconds in a recovery. It is 557 years, so the epoch exceeds those that a wrong
+// clock has left on unread replicas, and stays below 2^53.
+inline constexpr std::uint64_t kRecoveryEpochOffset = std::uint64_t{1} << 44U;
+
 // The headers of one generation of a log.
 struct ReadCopies {
   LogHeader own;
-  std::map<std::string, LogHeader> replicas;  // Those that have answered, by name.
+  std::map<std::string, LogHeader> replicas;     // Those that have answered, by name.
+  std::vector<std::string> advertised_replicas;  // Those whose topology records say that they have a copy.
 };
 
 // How much of its origin a copy proves. A log's provenance only grows, so a copy that is ahead of one with a

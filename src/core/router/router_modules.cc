@@ -20,6 +20,15 @@ LocalLinkSource make_link_source(const Ledger& ledger) {
   };
 }
 
+// Returns whether every router that a record names as a neighbor has a record too.
+bool has_all_records(const Graph& graph) {
+  return std::ranges::all_of(graph.get_nodes(), [&](const Node& node) {
+    return std::ranges::none_of(node.out_edges, [&](EdgeIndex edge) {
+      return graph.get_node(graph.get_edge(edge).to).out_edges.empty();
+    });
+  });
+}
+
 }  // namespace
 
 Router::Modules::Modules(RouterSettings initial_settings, const StoredState& stored_state, std::uint64_t seed,
@@ -121,8 +130,7 @@ void Router::Modules::propagate_log_changes() {
   if (!has_adopted_log) {
     follow_catch_up();
   }
-  if (std::exchange(advertised_replica_set_epoch, log.get_replica_set_epoch()) !=
-      log.get_replica_set_epoch()) {
+  if (std::exchange(advertised_notice_version, log.get_notice_version()) != log.get_notice_version()) {
     link_state.set_replica_set_notice(log.make_replica_set_notice());
   }
   head_end.handle_messages();
@@ -187,6 +195,9 @@ void Router::Modules::run_timers() {
   propagate_changes();
   for (const auto& [owner, notice] : link_state.take_replica_set_notices()) {
     log.handle_replica_set_notice(owner, notice);
+  }
+  if (log.is_waiting_for_topology() && has_all_records(link_state.get_graph())) {
+    log.handle_topology_loaded();
   }
   drains.update_former_neighbors(link_state.get_generations());
   log.flush();

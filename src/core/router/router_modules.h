@@ -78,7 +78,7 @@ struct Router::Modules {
   // Of the states that catch-up has passed to `head_end` and to `drains`.
   std::optional<std::uint64_t> tunnels_digest;
   std::optional<std::uint64_t> drains_digest;
-  std::uint64_t advertised_replica_set_epoch = 0;
+  NoticeVersion advertised_notice_version;
 };
 
 }  // namespace pomona

@@ -242,7 +242,13 @@ class Store::Implementation {
     // Only a database of an earlier release has free pages. Its rewrite needs disk space, so it is tried
     // once.
     if (is_mostly_unused(total_bytes, used_bytes) && !std::exchange(has_tried_vacuum_, true)) {
-      connection_.execute_script(fmt::format("{}; PRAGMA temp_store = MEMORY; VACUUM", kEnableAutoVacuum));
+      try {
+        connection_.execute_script(fmt::format("{}; PRAGMA temp_store = MEMORY; VACUUM", kEnableAutoVacuum));
+      } catch (const SqliteError&) {
+        // The unfinished rewrite in the WAL may hold all the space that was free.
+        connection_.execute_script("PRAGMA wal_checkpoint(TRUNCATE)");
+        return;
+      }
     }
     if (is_mostly_unused(fs::file_size(database_path_), used_bytes)) {
       connection_.execute_script("PRAGMA wal_checkpoint(RESTART)");

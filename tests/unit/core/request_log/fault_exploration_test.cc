@@ -389,6 +389,108 @@ std::uint64_t run_two_process_schedule(std::uint64_t seed) {
   return committed_entries.size();
 }
 
+// Whole operator procedures in a random order, while replicas are cut off and miss their removal.
+class ProcedureExploration {
+ public:
+  explicit ProcedureExploration(std::uint64_t seed) : random_(seed) { cluster_.run_until_idle(); }
+
+  // Returns how many entries it has committed.
+  std::uint64_t run_procedures() {
+    constexpr int kProcedureCount = 30;
+    for (int step = 0; step < kProcedureCount && !testing::Test::HasFailure(); ++step) {
+      if (const std::uint64_t choice = random_() % 16; choice < 4) {
+        cut_off_router(draw_router());
+      } else if (choice < 6) {
+        reconnect_routers();
+      } else if (choice < 14) {
+        change_replicas();
+      } else if (choice < 15) {
+        recover_without_quorum();
+      } else {
+        restart_on_any_disk(cluster_.load_stored_copy(kOwner).header.replicas);
+      }
+      cluster_.run_until_idle();
+      commit_entry(std::to_string(step));
+    }
+    restart_with_former_replicas();
+    return committed_entries_.size();
+  }
+
+ private:
+  const std::string& draw_router() { return LogCluster::get_node_names()[1 + random_() % 5]; }
+
+  void cut_off_router(const std::string& name) {
+    cluster_.drop_connection(name);
+    cluster_.get_node(name).is_paused = true;
+  }
+
+  void reconnect_routers() {
+    for (const std::string& name : LogCluster::get_node_names()) {
+      cluster_.get_node(name).is_paused = false;
+    }
+  }
+
+  // Prefers to replace a replica that is cut off.
+  void change_replicas() {
+    Names replicas = cluster_.get_replicas();
+    std::ranges::shuffle(replicas, random_);
+    *std::ranges::max_element(replicas, {}, [&](const std::string& name) {
+      return cluster_.get_node(name).is_paused;
+    }) = draw_router();
+    cluster_.reconfigure_owner(replicas);
+  }
+
+  void commit_entry(const std::string& key) {
+    if (!cluster_.get_owner().find_write_error()) {
+      cluster_.append_entry(key, "value");
+      cluster_.run_until_idle();
+      committed_entries_.emplace(key, cluster_.get_owner().get_entries().at(key));
+    }
+  }
+
+  void recover_without_quorum() {
+    const Names replicas = cluster_.load_stored_copy(kOwner).header.replicas;
+    for (const std::string& name : LogCluster::get_node_names()) {
+      cut_off_router(name);
+    }
+    cluster_.restart_node(kOwner);
+    cluster_.recover_owner();
+    restart_on_any_disk(replicas);
+  }
+
+  // Keeps the present disk for later starts.
+  void restart_on_any_disk(const Names& replicas) {
+    kept_disks_.push_back(cluster_.get_node(kOwner).disk);
+    cluster_.edit_configuration(replicas);
+    cluster_.restart_node_on_disk(kOwner, kept_disks_[random_() % kept_disks_.size()]);
+    reconnect_routers();
+    cluster_.run_until_idle();
+    if (cluster_.get_owner().is_ready()) {
+      EXPECT_EQ(cluster_.get_owner().get_entries(), committed_entries_);
+    }
+  }
+
+  // The configuration keeps only one replica that has every entry.
+  void restart_with_former_replicas() {
+    std::set<std::string> replicas = {std::ranges::max(
+        cluster_.load_stored_copy(kOwner).header.replicas, {},
+        [&](const std::string& name) { return cluster_.load_stored_copy(name).header.position; })};
+    while (replicas.size() < 3) {
+      replicas.insert(draw_router());
+    }
+    restart_on_any_disk({replicas.begin(), replicas.end()});
+  }
+
+  std::mt19937_64 random_;
+  LogCluster cluster_;
+  std::vector<StoredState> kept_disks_ = {StoredState()};
+  LogEntries committed_entries_;
+};
+
+TEST(RequestLogExplorationTest, RecoveriesReplicaChangesAndKeptDisksUndoNoCommittedEntry) {
+  explore_seeds([](std::uint64_t seed) { return ProcedureExploration(seed).run_procedures(); });
+}
+
 TEST(RequestLogExplorationTest, NoCommittedEntryIsEverUndone) {
   explore_seeds(std::bind_front(run_fault_schedule, FaultSet::kBasic));
 }

@@ -80,6 +80,46 @@ TEST_F(RecoveryTest, OutranksNoLaterWriteIfItReachedOnlyAMinority) {
   expect_committed_keys({"later"});
 }
 
+TEST_F(RecoveryTest, OutranksNoLaterWriteIfItReachedOnlyTheOwnDisk) {
+  commit_entry("t1");
+  stop_replicas();
+  restart_and_settle(kOwner);
+  recover_owner();
+  const StoredState recovered_disk = get_node(kOwner).disk;
+  restart_node_on_disk(kOwner, {});
+  for (const std::string& replica : get_replicas()) {
+    restart_and_settle(replica);
+  }
+  commit_entry("t2");
+  restart_node_on_disk(kOwner, recovered_disk);
+  run_until_idle();
+  expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(RecoveryTest, ReturningDiskOverwritesNoLogThatWasRestoredFromSnapshots) {
+  commit_entry("t1");
+  std::map<std::string, StoredState> snapshots;
+  for (const std::string& name : get_node_names()) {
+    snapshots[name] = get_node(name).disk;
+  }
+  restart_node(kOwner);
+  recover_owner();
+  const StoredState recovered_disk = get_node(kOwner).disk;
+  get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+  for (const auto& [name, snapshot] : snapshots) {
+    restart_node_on_disk(name, snapshot);
+  }
+  run_until_idle();
+  commit_entry("t2");
+
+  restart_node_on_disk(kOwner, recovered_disk);
+  run_until_idle();
+  EXPECT_THAT(get_write_error(), testing::HasSubstr("the own copy descends from a recovery"));
+  restart_node_on_disk(kOwner, {});
+  run_until_idle();
+  expect_committed_keys({"t1", "t2"});
+}
+
 TEST_F(RecoveryTest, ReusesNoIndexFromAClockThatWasAhead) {
   commit_with_clock_ahead("t1");
   const StoredState snapshot = get_node(kOwner).disk;

@@ -165,7 +165,7 @@ TEST_F(RequestLogTest, PendingChangeStaysPendingAcrossARestart) {
   EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
   for (const StoredState& disk : {get_node(kOwner).disk, StoredState()}) {
     restart_node_on_disk(kOwner, disk);
-    run_until_idle();
+    run_for(std::chrono::seconds(4));
     ASSERT_EQ(get_write_error(), "");
     EXPECT_EQ(get_owner().get_replica_names(), get_replicas());
     commit_entry("t2");
@@ -214,6 +214,49 @@ TEST_F(RequestLogTest, FormerOnlyReplicaIsNoQuorumWhenItIsAddedAgain) {
   restart_node_on_disk(kOwner, {});
   run_until_idle();
   expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, FormerMajorityIsNoQuorumBesideASlowerSuccessor) {
+  for (const char* name : {"a", "b"}) {
+    drop_connection(name);
+    get_node(name).is_paused = true;
+  }
+  run_until_idle();
+  EXPECT_EQ(change_replicas({"d", "b", "c"}), "");
+  EXPECT_EQ(change_replicas({"d", "e", "c"}), "");
+  commit_entry("t1");
+
+  get_node("a").is_paused = get_node("b").is_paused = false;
+  get_node("d").is_paused = true;
+  edit_configuration({"a", "b", "d"});
+  restart_node_on_disk(kOwner, {});
+  run_for(std::chrono::seconds(2));
+  get_node("d").is_paused = false;
+  run_for(std::chrono::seconds(4));
+  EXPECT_THAT(get_write_error(), HasSubstr("the configuration lacks replicas c, e"));
+  EXPECT_EQ(change_replicas({"d", "e", "c"}), "");
+  expect_committed_keys({"t1"});
+}
+
+// The start cannot tell this from a return of "a" after "d" has replaced it.
+TEST_F(RequestLogTest, PendingSecondReplicaCanBeWithdrawnAfterARestart) {
+  commit_entry("t1");
+  stop_node("d");
+  for (const Names& replicas : {Names{"a", "b"}, Names{"a"}, Names{"a", "d"}}) {
+    EXPECT_EQ(change_replicas(replicas), "");
+  }
+  restart_node(kOwner);
+  run_for(std::chrono::seconds(4));
+  EXPECT_THAT(get_write_error(), HasSubstr("waiting for replicas d"));
+  EXPECT_EQ(change_replicas({"a"}), "");
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, OldOwnDiskAlonePermitsNoRemoval) {
+  const StoredState snapshot = get_node(kOwner).disk;
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  restart_node_on_disk(kOwner, snapshot);
+  EXPECT_THAT(change_replicas({"a", "b", "c"}), HasSubstr("d may hold the only copies"));
 }
 
 TEST_F(RequestLogTest, MissingReplicasArePutBackOneAtATime) {

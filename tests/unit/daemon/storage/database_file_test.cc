@@ -55,6 +55,7 @@ TEST_F(DatabaseFileTest, RewriteThatLacksSpaceLosesNothing) {
   const FileSizeLimit limit(65'536);
   store.release_free_space();
   EXPECT_GT(file_size(database_path), kSmallFileBytes);
+  EXPECT_EQ(file_size(get_wal_path(database_path)), 0U);
   EXPECT_TRUE(store.load_state() == kept_state);
   EXPECT_TRUE(commit_mutations(store, {{"table", "key", "value"}}));
 }
