@@ -155,7 +155,8 @@ void ReplicaSession::report_changes() {
     return;
   }
   const LogPosition position = status->header.position;
-  if (position < acknowledged_position_) {
+  // A replica that is added again may erase its copy late, on the notice of its earlier removal.
+  if (position < acknowledged_position_ && status->header.replica_set_epoch <= acknowledged_position_.epoch) {
     ++repair_count_;
     context_->raise_alarm(
         "log_copy_repaired",

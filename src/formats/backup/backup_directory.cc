@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <csignal>
 
@@ -46,6 +47,22 @@ Status move_file(const fs::path& source, const fs::path& destination) {
   });
 }
 
+// Every user who may replace the backup must be able to lock it. Only NFS needs write access for that.
+FileDescriptor open_lock_file(const fs::path& path, bool is_writer) {
+  if (is_writer) {
+    constexpr mode_t kMode = 0664;
+    if (FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, kMode));
+        file.is_open()) {
+      ::fchmod(file.get(), kMode);
+      return file;
+    }
+    if (FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC)); file.is_open()) {
+      return file;
+    }
+  }
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
 }  // namespace
 
 BackupDirectory::BackupDirectory(fs::path root, FileDescriptor lock)
@@ -55,11 +72,11 @@ tl::expected<BackupDirectory, std::string> BackupDirectory::open_with_lock(const
                                                                            int operation) {
   // A lock on the directory itself would wait for a parent process such as `flock DIR pomona export DIR`.
   const bool is_writer = operation == LOCK_EX;
-  FileDescriptor lock(
-      ::open((root / kLockFileName).c_str(), (is_writer ? O_RDWR | O_CREAT : O_RDONLY) | O_CLOEXEC, 0666));
+  const fs::path path = root / kLockFileName;
+  FileDescriptor lock = open_lock_file(path, is_writer);
   // A copy may lack the file and be read-only. Its checksums still show a concurrent change.
   if (lock.is_open() ? ::flock(lock.get(), operation) != 0 : is_writer) {
-    return tl::unexpected(fmt::format("{}: {}", root.string(), format_system_error()));
+    return tl::unexpected(fmt::format("{}: {}", path.string(), format_system_error()));
   }
   return BackupDirectory(root, std::move(lock));
 }

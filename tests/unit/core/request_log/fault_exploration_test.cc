@@ -132,12 +132,16 @@ class FaultExploration {
     return (is_empty(kOwner) ? 1 : 0) + std::ranges::count_if(cluster_.get_replicas(), is_empty);
   }
 
+  [[nodiscard]] bool may_lose_disk(const std::string& name) const {
+    return lost_disks_.contains(name) || lost_disks_.size() < max_lost_disk_count_;
+  }
+
   // Marks the disk of `name` as lost, unless that would exceed the documented limit.
   bool try_mark_lost(const std::string& name) {
     if (name != kOwner && std::ranges::count(cluster_.get_replicas(), name) == 0) {
       return true;
     }
-    if (!lost_disks_.contains(name) && lost_disks_.size() == max_lost_disk_count_) {
+    if (!may_lose_disk(name)) {
       return false;
     }
     lost_disks_.insert(name);
@@ -187,7 +191,8 @@ class FaultExploration {
   void revert_replacement() {
     Names replicas = cluster_.get_replicas();
     std::ranges::replace(replicas, successor_name_, replaced_name_);
-    if (has_unfinished_replacement_ && cluster_.is_running(kOwner) && !cluster_.reconfigure_owner(replicas)) {
+    if (has_unfinished_replacement_ && cluster_.is_running(kOwner) && may_lose_disk(successor_name_) &&
+        !cluster_.reconfigure_owner(replicas)) {
       lost_disks_.erase(successor_name_);
       lost_disks_.insert(replaced_name_);
       std::swap(successor_name_, replaced_name_);

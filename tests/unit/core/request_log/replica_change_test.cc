@@ -259,6 +259,16 @@ TEST_F(RequestLogTest, OldOwnDiskAlonePermitsNoRemoval) {
   EXPECT_THAT(change_replicas({"a", "b", "c"}), HasSubstr("d may hold the only copies"));
 }
 
+TEST_F(RequestLogTest, LateNoticeAtAReturningReplicaRaisesNoAlarm) {
+  commit_entry("t1");
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  get_node("a").is_paused = true;
+  EXPECT_EQ(change_replicas({"a", "b", "c"}), "");
+  deliver_replica_set_notice("c");
+  run_until_idle();
+  EXPECT_THAT(list_alarm_codes(kOwner), testing::IsEmpty());
+}
+
 TEST_F(RequestLogTest, MissingReplicasArePutBackOneAtATime) {
   commit_entry("t1");
   edit_configuration({"a", "d", "e"});

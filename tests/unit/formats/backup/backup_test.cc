@@ -1,6 +1,7 @@
 #include "formats/backup/backup.h"
 
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -59,6 +60,23 @@ TEST(Backup, AFailedWriteKeepsThePreviousBackup) {
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error(), HasSubstr("File too large"));
   EXPECT_EQ(read_backup_requests(directory.get_path()).value().drains, backup.drains);
+}
+
+TEST(Backup, NeedsNoWriteAccessToTheLockFile) {
+  namespace fs = std::filesystem;
+  const TemporaryDirectory directory;
+  const Backup backup{.topology = make_diamond_topology()};
+  ASSERT_TRUE(write_backup(backup, directory.get_path()));
+  permissions(directory.get_path(), fs::perms::all);
+  permissions(directory.get_path() / ".pomona-lock", fs::perms::owner_write, fs::perm_options::remove);
+  // Root gives up its access to all files, including the parent directories. Other users keep their ID.
+  const fs::path previous_directory = fs::current_path();
+  fs::current_path(directory.get_path());
+  const auto previous_user = static_cast<uid_t>(::setfsuid(65'534));
+  const auto status = write_backup(backup, ".");
+  ::setfsuid(previous_user);
+  fs::current_path(previous_directory);
+  EXPECT_TRUE(status) << status.error();
 }
 
 Backup make_backup_with_tunnels() {
