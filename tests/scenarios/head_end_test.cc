@@ -8,7 +8,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
 
-// The parameter is the time before the stall. At zero, the disk is still writing the last commit index.
+// The parameter is the time before the stall. At zero, the disk has yet to write the last commit index.
 class UncommittedWrite : public Scenario, public testing::WithParamInterface<Duration> {
  protected:
   void SetUp() override {
@@ -16,6 +16,7 @@ class UncommittedWrite : public Scenario, public testing::WithParamInterface<Dur
     add_tunnel("a/saved", {.tail_end = "c", .bandwidth_mbps = 600});
     run_for(GetParam());
     get_network().set_disk_health("a", DiskHealth::kStalled);
+    run_for(1ms);  // The write of a commit index begins one sync later.
   }
 
   // A stall that began before the write has lasted for the request timeout when the write expires.

@@ -34,6 +34,7 @@ class CatchUp {
   void handle_topology_loaded() { is_topology_loaded_ = true; }
 
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] bool is_quorum_waived() const { return is_quorum_waived_; }
   // Whether appends may be written and committed.
   [[nodiscard]] bool is_established() const { return phase_ == Phase::kEstablished; }
   [[nodiscard]] bool is_writing_own_copy() const { return phase_ == Phase::kWritingOwnCopy; }

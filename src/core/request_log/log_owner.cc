@@ -474,7 +474,7 @@ std::vector<std::string> LogOwner::choose_catch_up_replicas() const {
   for (const std::string& replica : configured_replicas_) {
     const ReplicaSession& session = *find_session(replica);
     const ReplicaStatus* status = session.find_status();
-    if (status == nullptr && catch_up_.is_connecting()) {
+    if (catch_up_.is_quorum_waived() || (status == nullptr && catch_up_.is_connecting())) {
       return configured_replicas_;
     }
     if (status == nullptr || status->header.generation != catch_up_.get_generation()) {
