@@ -172,6 +172,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       write_first_request();
       return;
     }
+    std::ignore = client_.update_tls_context();
     send_delay_ += measure_input_delay();
     step_start_time_ = Clock::now();
     connection_->stream.connect_tls(*client_.tls_context_, destination_.url.host,
@@ -304,21 +305,32 @@ Decoded<std::shared_ptr<HttpClient>> HttpClient::create(asio::io_context& io, co
     }
     client->destinations_[router.name] = {router.name, *url};
     if (url->uses_tls && !client->tls_context_) {
-      client->tls_context_ = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
-    }
-  }
-  if (const auto& tls = client->tls_context_) {
-    SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
-    // A system may prefer P-384, whose key exchange takes 25 times as long.
-    SSL_CTX_set1_groups_list(tls->native_handle(), "X25519:P-256:P-384:P-521");
-    const std::string& file = inventory.ca_file;
-    if (error_code error;
-        file.empty() ? tls->set_default_verify_paths(error) : tls->load_verify_file(file, error)) {
-      return tl::unexpected(
-          fmt::format("cannot load the trusted certificates {}: {}", file, error.message()));
+      client->ca_file_ = inventory.ca_file;
+      if (const error_code error = client->update_tls_context()) {
+        return tl::unexpected(
+            fmt::format("cannot load the trusted certificates {}: {}", inventory.ca_file, error.message()));
+      }
     }
   }
   return client;
+}
+
+error_code HttpClient::update_tls_context() {
+  std::error_code ignored;
+  const auto write_time =
+      is_regular_file(ca_file_, ignored) ? last_write_time(ca_file_, ignored) : ca_write_time_;
+  if (std::exchange(ca_write_time_, write_time) == write_time && tls_context_) {
+    return {};
+  }
+  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
+  // A system may prefer P-384, whose key exchange takes 25 times as long.
+  SSL_CTX_set1_groups_list(tls->native_handle(), "X25519:P-256:P-384:P-521");
+  error_code error;
+  if (!(ca_file_.empty() ? tls->set_default_verify_paths(error) : tls->load_verify_file(ca_file_, error))) {
+    tls_context_ = std::move(tls);
+  }
+  return error;
 }
 
 HttpClient::HttpClient(asio::io_context& io, std::string token, const ClientOptions& options)

@@ -5,6 +5,7 @@
 #include "http/stream/socket_stream.h"
 
 #include <deque>
+#include <filesystem>
 #include <map>
 #include <random>
 #include <set>
@@ -52,6 +53,8 @@ class HttpClient : public std::enable_shared_from_this<HttpClient> {
     std::chrono::steady_clock::time_point last_response_time;
   };
 
+  // Loads ca_file_ if it has changed. After an error the previous context stays.
+  boost::system::error_code update_tls_context();
   static void start_waiting_exchanges(Destination& destination);
   std::shared_ptr<Connection> acquire_connection(Destination& destination);
   // `connection` is null if it cannot carry another request.
@@ -62,6 +65,8 @@ class HttpClient : public std::enable_shared_from_this<HttpClient> {
   HostResolver resolver_{io_};
   std::string token_;
   ClientOptions options_;
+  std::filesystem::path ca_file_;
+  std::filesystem::file_time_type ca_write_time_;
   std::shared_ptr<boost::asio::ssl::context> tls_context_;
   std::map<std::string, Destination, std::less<>> destinations_;
   std::set<std::shared_ptr<Exchange>> exchanges_;

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lab_harness import POMONA, POMONAD, Lab, make_ring, run_pomona, wait_until, write_workload
+from lab_harness import (POMONA, POMONAD, Lab, make_link, make_ring, make_topology, run_pomona, wait_until,
+                         write_workload)
 from write_recorder import write_continuously
 
 HOSTS = ["h0", "h1", "h2", "h3"]
@@ -55,6 +56,14 @@ def test_each_host_runs_its_share_and_reaches_every_router(shares):
     assert "runs on the host h2" in lab.run("lab", "kill", "r4", expected_status=1).stderr
     lab.run("lab", "down")
     assert [len(share.list_process_ids()) for share in shares.values()] == [0, 2, 2, 2]
+
+
+def test_hosts_agree_on_the_plan_while_a_router_is_killed(shares):
+    topology = make_topology([*TOPOLOGY["links"], *(make_link("r0", f"n{index}") for index in range(4))])
+    shares["h1"].run("lab", "kill", "r2")
+    for lab in shares.values():
+        lab.run("lab", "apply", lab.write_topology(topology), "--force")
+    assert len({(lab.directory / "plan.json").read_text() for lab in shares.values()}) == 1
 
 
 def test_run_expects_the_loss_and_the_replacement_of_a_host(shares, tmp_path):

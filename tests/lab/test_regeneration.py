@@ -1,10 +1,11 @@
 """Repeated runs of `config generate`: consent is counted against what runs, and no edit is lost."""
+import subprocess
 import tomllib
 
 import pytest
 
 from deployed_network import make_sites
-from lab_harness import make_link, make_ring, make_topology, run_pomona
+from lab_harness import POMONA, make_link, make_ring, make_topology, run_pomona, wait_until
 from test_deployment import issue_certificate, run_openssl
 
 WITH_SPUR = make_topology([*make_ring(5)["links"], make_link("r0", "r5")])
@@ -231,16 +232,22 @@ def test_gate_names_a_router_that_has_not_reloaded(network, difference):
     network.wait_for_redundancy()
 
 
+def issue_cross_signed_chain(secrets, day_count):
+    """Give r0 a bundle that ends with ca.crt, cross-signed by old.pem. Return its leaf and the bundle."""
+    issue_certificate(secrets, "r0", "127.0.0.1", days=10)
+    run_openssl(secrets, "req -x509 -newkey ed25519 -nodes -subj /CN=old -keyout old.key -out old.pem")
+    run_openssl(secrets, f"x509 -in ca.crt -CA old.pem -CAkey old.key -days {day_count} -out cross.pem")
+    leaf = (secrets / "api-r0.crt").read_text()
+    bundle = leaf + (secrets / "cross.pem").read_text()
+    (secrets / "api-r0.crt").write_text(bundle)
+    return leaf, bundle
+
+
 @pytest.mark.parametrize("is_root_trusted", [True, False])
 def test_expired_chain_certificate_is_left_out_only_if_clients_do_not_need_it(network, is_root_trusted):
     network.generate(make_ring())
     secrets = network.directory / "secrets"
-    issue_certificate(secrets, "r0", "127.0.0.1", days=10)
-    run_openssl(secrets, "req -x509 -newkey ed25519 -nodes -subj /CN=old -keyout old.key -out old.pem")
-    run_openssl(secrets, "x509 -in ca.crt -CA old.pem -CAkey old.key -days -1 -out cross.pem")
-    leaf = (secrets / "api-r0.crt").read_text()
-    bundle = leaf + (secrets / "cross.pem").read_text()
-    (secrets / "api-r0.crt").write_text(bundle)
+    leaf, bundle = issue_cross_signed_chain(secrets, day_count=-1)
     with open(secrets / "trusted.pem", "a") as trusted_file:
         trusted_file.write((secrets / ("ca.crt" if is_root_trusted else "old.pem")).read_text())
     if is_root_trusted:
@@ -281,3 +288,44 @@ def test_edited_key_path_is_kept_until_the_router_gets_another_certificate(netwo
     assert read_only_config(network, "r0")["api"]["private_key_file"] == "/etc/ssl/private/pomona.key"
     assert "pomona.key" in network.generate(make_ring(), moved_routers=["r0"]).stderr
     assert read_only_config(network, "r0")["api"]["private_key_file"] == "secrets/api-new-r0.key"
+
+
+def test_repeated_host_rename_uses_the_renamed_certificate(network):
+    network.generate(make_ring())
+    hosts = [(f"h{index}", index + 1, "") for index in range(4)]
+    inventory_path = network.directory / "inventory.json"
+    inventory_path.unlink()
+    inventory_path.mkdir()
+    generate_with_hosts(network, make_ring(), hosts, expected_status=1)
+    generate_with_hosts(network, make_ring(), hosts, expected_status=1)
+    inventory_path.rmdir()
+    generate_with_hosts(network, make_ring(), hosts)
+    assert read_only_config(network, "r0")["api"]["certificate_file"] == "secrets/api-h0.crt"
+
+
+def test_cross_signature_does_not_hide_a_root_that_is_trusted_later(network):
+    network.generate(make_ring())
+    secrets = network.directory / "secrets"
+    issue_cross_signed_chain(secrets, day_count=10)
+    network.generate(make_ring())
+    with open(secrets / "trusted.pem", "a") as trusted_file:
+        trusted_file.write((secrets / "ca.crt").read_text())
+    network.deploy(make_ring())
+
+
+def test_follower_trusts_a_rotated_certificate(network):
+    network.deploy(make_ring())
+    output_path = network.root / "follower.log"
+    command = [POMONA, "--inventory", network.directory / "inventory.json", "events", "r0", "--follow",
+               "--after", "0"]
+    with open(output_path, "w") as output, subprocess.Popen(command, stdout=output, stderr=output) as process:
+        try:
+            wait_until(lambda: "adjacency" in output_path.read_text())
+            network.stop_routers("r0")
+            (network.directory / "secrets/api-r0.crt").unlink()
+            network.generate(make_ring())
+            network.install("r0")
+            network.start_routers("r0")
+            wait_until(lambda: "following r0 again" in output_path.read_text())
+        finally:
+            process.kill()

@@ -135,7 +135,7 @@ class EventFollower {
     if (!error.message.starts_with(router_ + ' ')) {
       error.message = fmt::format("{}: {}", router_, error.message);
     }
-    if (!error_ || error_->code != error.code) {
+    if (!error_ || error_->message != error.message) {
       print_error_line(escape_for_terminal("pomona: " + error.message));
     }
     refusal_count_ = is_outcome_unknown(error.code) ? 0 : refusal_count_ + 1;

@@ -1,8 +1,11 @@
 #include "formats/config/refused_reload.h"
 
+#include <fcntl.h>
+
 #include <sstream>
 
 #include "formats/config/toml_document.h"
+#include "formats/files/file_descriptor.h"
 #include "formats/files/files.h"
 
 namespace pomona {
@@ -40,12 +43,26 @@ tl::expected<void, std::string> remove_record(const std::filesystem::path& file)
   return convert_file_error(file, error);
 }
 
-tl::expected<void, std::string> write_record(const std::filesystem::path& file, std::string_view cause,
-                                             const RouterConfig& accepted, std::string_view refused) {
+std::string format_record(std::string_view cause, const RouterConfig& accepted, std::string_view refused) {
   std::ostringstream text;
   text << toml::table{{"cause", cause}, {"accepted", format_router_config(accepted)}, {"refused", refused}}
        << '\n';
-  return write_file(file, text.str(), FileAccess::kOwnerOnly, FileDurability::kCached);
+  return text.str();
+}
+
+// Reuses the blocks of `file`, so that it also works on a full disk. A new file has room for growth.
+tl::expected<void, std::string> overwrite_record(const std::filesystem::path& file, std::string text) {
+  std::error_code error;
+  const std::uintmax_t size = file_size(file, error);
+  text.resize(!error && size >= text.size() ? size : 2 * text.size(), '\n');
+  const FileDescriptor descriptor(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  errno = descriptor.is_open() ? ENOSPC : errno;  // A short write sets no cause.
+  if (!descriptor.is_open() || write(descriptor.get(), text.data(), text.size()) != std::ssize(text)) {
+    error.assign(errno, std::generic_category());
+    std::ignore = remove_record(file);
+    return convert_file_error(file, error);
+  }
+  return {};
 }
 
 }  // namespace
@@ -57,11 +74,16 @@ tl::expected<void, std::string> store_refused_reload(const std::filesystem::path
   tl::expected<void, std::string> result;
   if (refusal) {
     std::ignore = activate_spare_record(data_directory);
-    result = write_record(file, refusal->cause, accepted,
-                          refusal->refused ? format_router_config(*refusal->refused) : "");
+    result = write_file(file,
+                        format_record(refusal->cause, accepted,
+                                      refusal->refused ? format_router_config(*refusal->refused) : ""),
+                        FileAccess::kOwnerOnly, FileDurability::kCached);
   } else {
-    result =
-        remove_record(data_directory / kSpareRecordFileName).and_then([&] { return remove_record(file); });
+    // Without a spare, the record is the activated one, whose blocks a full disk would not give again.
+    if (std::error_code ignored; !exists(data_directory / kSpareRecordFileName, ignored)) {
+      rename(file, data_directory / kSpareRecordFileName, ignored);
+    }
+    result = remove_record(file);
   }
   return result.and_then([&] { return store_spare_record(data_directory, accepted); });
 }
@@ -75,9 +97,10 @@ tl::expected<void, std::string> sync_refused_reload(const std::filesystem::path&
 
 tl::expected<void, std::string> store_spare_record(const std::filesystem::path& data_directory,
                                                    const RouterConfig& accepted) {
-  return write_record(data_directory / kSpareRecordFileName,
-                      "the router did not accept the last reload before it stopped; reload it again",
-                      accepted, kAnyFile);
+  return overwrite_record(
+      data_directory / kSpareRecordFileName,
+      format_record("the router did not accept the last reload before it stopped; reload it again", accepted,
+                    kAnyFile));
 }
 
 tl::expected<void, std::string> activate_spare_record(const std::filesystem::path& data_directory) {

@@ -128,6 +128,11 @@ bool is_matching_key(const std::string& certificate_pem, const std::string& priv
   return is_matching;
 }
 
+bool is_self_signed(const std::string& certificate_pem) {
+  const Owner<X509> certificate = parse_certificate(certificate_pem);
+  return certificate && X509_self_signed(certificate.get(), 0) == 1;
+}
+
 std::optional<std::string> find_generated_host(const std::string& certificate_pem) {
   const auto validity = parse_certificate_validity(certificate_pem);
   // The two ends of the period come from two readings of the clock.

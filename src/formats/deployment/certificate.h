@@ -20,6 +20,8 @@ std::optional<std::string> find_certificate_error(const std::string& certificate
 // Returns whether `private_key_pem` is unencrypted, and is the key of `certificate_pem`.
 bool is_matching_key(const std::string& certificate_pem, const std::string& private_key_pem);
 
+bool is_self_signed(const std::string& certificate_pem);
+
 // Returns the name of the host for which generate_certificate made `certificate_pem`, or nullopt for a
 // certificate of another origin.
 std::optional<std::string> find_generated_host(const std::string& certificate_pem);

@@ -94,7 +94,7 @@ bool is_certificate_in_use(const std::string& certificate, const DeploymentPlan&
   });
 }
 
-// Adds the certificates of the hosts to the trusted ones. Of the others it removes only generated ones.
+// Adds the hosts' self-signed certificates to the trusted ones. Of the others it removes only generated ones.
 Status update_certificates(const fs::path& directory, const DeploymentPlan& plan, bool keeps_replaced) {
   const fs::path trusted_file = directory / kTrustedCertificatesFile;
   std::error_code ignored;
@@ -110,7 +110,8 @@ Status update_certificates(const fs::path& directory, const DeploymentPlan& plan
     }
     for (const std::string& certificate : split_certificates(*pem)) {
       current_certificates.insert(certificate);
-      if (trusted_pem->find(certificate) == std::string::npos) {
+      // OpenSSL would prefer a trusted cross-signature to the root of the same name.
+      if (is_self_signed(certificate) && trusted_pem->find(certificate) == std::string::npos) {
         *trusted_pem +=
             (trusted_pem->empty() || trusted_pem->ends_with('\n') ? "" : "\n") + certificate + '\n';
       }
@@ -246,7 +247,8 @@ Status copy_host_secrets(const fs::path& directory, const fs::path& target_direc
 bool is_host_certificate_file(const fs::path& file, const fs::path& directory, const DeploymentPlan& plan) {
   return std::ranges::any_of(plan.hosts,
                              [&](const Host& host) { return file == get_certificate_file({}, host.name); }) ||
-         (file.string().starts_with("api-") && exists(directory / file));
+         (file.string().starts_with("api-") &&
+          (exists(directory / file) || exists(directory / file += ".renamed")));
 }
 
 void set_secret_paths(RouterConfig& config, const fs::path& directory, const DeploymentPlan& plan) {

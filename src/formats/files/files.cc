@@ -44,6 +44,16 @@ bool sync_path(const std::filesystem::path& path) {
   return close(descriptor) == 0 && is_synced;
 }
 
+// Only root can keep another user as the owner. That user then needs the access that a new file gives.
+void copy_permissions(const struct stat& source, int descriptor) {
+  std::ignore = fchown(descriptor, static_cast<uid_t>(-1), source.st_gid);
+  struct stat created{};
+  if (fchown(descriptor, source.st_uid, static_cast<gid_t>(-1)) != 0) {
+    fstat(descriptor, &created);
+  }
+  fchmod(descriptor, (source.st_mode | created.st_mode) & ACCESSPERMS);
+}
+
 }  // namespace
 
 tl::expected<std::string, std::string> read_file(const std::filesystem::path& path) {
@@ -103,9 +113,7 @@ tl::expected<void, std::string> write_file(const std::filesystem::path& path, st
     return make_file_error(path, describe_errno());
   }
   if (is_replacement && access == FileAccess::kShared) {
-    // Only root can keep another user's ownership.
-    std::ignore = fchown(descriptor, status.st_uid, status.st_gid);
-    fchmod(descriptor, status.st_mode & ACCESSPERMS);
+    copy_permissions(status, descriptor);
   }
   if (!write_and_close(descriptor, content, is_compressed) || (needs_sync && !sync_path(temporary_path)) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {

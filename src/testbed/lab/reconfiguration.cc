@@ -34,9 +34,11 @@ Lab make_next_lab(const Lab& lab, Topology topology) {
       std::ranges::count(routers, ProcessState::kDead, get_state) == std::ssize(routers)) {
     throw LabError("the lab is down; start it with `lab up`");
   }
+  // Each host computes the plan for itself, so with several it must not depend on local processes.
   std::set<std::string> silent_routers(routers.begin(), routers.end());
-  std::erase_if(silent_routers,
-                [&](const std::string& router) { return get_state(router) == ProcessState::kRunning; });
+  std::erase_if(silent_routers, [&](const std::string& router) {
+    return lab.plan.hosts.size() > 1 || get_state(router) == ProcessState::kRunning;
+  });
   Lab next = lab;
   next.topology = std::move(topology);
   // A replacement that only spreads the copies better can wait until every router runs.

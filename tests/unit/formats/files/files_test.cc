@@ -1,6 +1,7 @@
 #include "formats/files/files.h"
 
 #include <gmock/gmock.h>
+#include <grp.h>
 #include <sys/stat.h>
 
 #include "tests/support/temporary_directory.h"
@@ -70,6 +71,24 @@ TEST_F(Files, ReplacementKeepsTheModeOfASharedFile) {
   permissions(plain_path, mode);
   ASSERT_TRUE(write_file(plain_path, "new"));
   EXPECT_EQ(status(plain_path).permissions(), mode);
+}
+
+TEST_F(Files, ReplacementByAGroupMemberKeepsTheGroup) {
+  constexpr uid_t kMemberId = 65533;
+  constexpr gid_t kGroupId = 65534;
+  ASSERT_TRUE(write_file(plain_path, "old content"));
+  if (chown(plain_path.c_str(), 0, kGroupId) != 0) {
+    GTEST_SKIP() << "changing the owner needs root";
+  }
+  permissions(directory.get_path(), fs::perms::all);
+  const auto replace_as_member = [&] {
+    return chdir(directory.get_path().c_str()) == 0 && setgroups(1, &kGroupId) == 0 &&
+           setuid(kMemberId) == 0 && write_file(plain_path.filename(), "new");
+  };
+  EXPECT_EXIT(_exit(replace_as_member() ? 0 : 1), testing::ExitedWithCode(0), "");
+  struct stat replaced{};
+  ASSERT_EQ(stat(plain_path.c_str(), &replaced), 0);
+  EXPECT_EQ(replaced.st_gid, kGroupId);
 }
 
 TEST_F(Files, WritesThroughASymbolicLink) {
