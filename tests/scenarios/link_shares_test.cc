@@ -91,11 +91,92 @@ TEST_F(LinkShares, CutOfALargeConduitKeepsASlowAdjacencyDownstream) {
   EXPECT_EQ(get_loss_count("c"), 1);
 }
 
+// The parameter is the number of other links, which could share a bottleneck with the slow ones.
+class LongSlowLinks : public LinkShares, public testing::WithParamInterface<int> {
+ protected:
+  // Returns the spec of a tunnel over a line of `link_count` links that starts at a.
+  TunnelSpec start_line(std::size_t link_count, Duration delay, std::int64_t rate_kbps) {
+    const std::string routers = "abcde";
+    std::vector<ScenarioLink> links{{"ax"}};
+    for (int index = 0; index < GetParam(); ++index) {
+      links.push_back({fmt::format("xy{}", index)});
+    }
+    for (std::size_t index = 0; index < link_count; ++index) {
+      links.push_back({.name = routers.substr(index, 2), .capacity_mbps = 100'000, .delay = delay});
+    }
+    start_network(links);
+    for (const ScenarioLink& link : std::span(links).last(link_count)) {
+      reconnect_link(link.name, {.rate_kbps = rate_kbps});
+    }
+    run_for(20s);
+    return {.tail_end = routers.substr(link_count, 1), .bandwidth_mbps = 1};
+  }
+
+  // The final check traces all tunnels at once, which needs fast links.
+  void TearDown() override {
+    for (const TopologyLink& link : get_network().get_topology().links) {
+      get_simulator().set_link_conditions(link.name, {});
+    }
+    run_for(40s);
+    LinkShares::TearDown();
+  }
+
+  std::ptrdiff_t count_batch_failures(std::size_t tunnel_count, const TunnelSpec& spec) {
+    std::vector<PendingReply> replies(tunnel_count);
+    for (std::size_t index = 0; index < tunnel_count; ++index) {
+      replies[index] = submit_put(fmt::format("a/customer-{:05}", index), spec);
+    }
+    run_for(10s);
+    return std::ranges::count_if(replies, [](const PendingReply& reply) { return !reply->value(); });
+  }
+};
+
+TEST_P(LongSlowLinks, IdleLinkCarriesABatchInTime) {
+  EXPECT_EQ(count_batch_failures(7000, start_line(1, 200ms, 10'000)), 0);
+}
+
+TEST_P(LongSlowLinks, BatchLeavesOtherTunnelsConfirmed) {
+  const TunnelSpec spec = start_line(4, 150ms, 2000);
+  add_tunnel("a/existing", spec);
+  run_for(13s);
+
+  EXPECT_EQ(count_batch_failures(1000, spec), 0);
+  EXPECT_EQ(get_down_count("a/existing"), 0);
+}
+
+// The ages take a sixth of the rate, which is more than one window in each round trip.
+TEST_P(LongSlowLinks, EvidenceLeavesRoomForSetups) {
+  const TunnelSpec spec = start_line(1, 200ms, 2000);
+  add_tunnels("a", 2000, spec);
+  run_for(20s);
+
+  EXPECT_EQ(get_status("b").counters.at("overdue_age_lists"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(OtherLinks, LongSlowLinks, testing::Values(0, 60));
+
+TEST_F(LinkShares, PreemptionOnTheLongestPathIsAnsweredInTime) {
+  std::vector<ScenarioLink> links{{"ef"}};
+  for (const char* name : {"ab", "bc", "cd", "de"}) {
+    links.push_back({.name = name, .capacity_mbps = 10'000, .delay = 180ms});
+  }
+  start_network(links);
+  add_tunnel("a/victim", {.tail_end = "f", .bandwidth_mbps = 900});
+  run_for(3s);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/video", {.tail_end = "f", .bandwidth_mbps = 900, .priority = 0})),
+            "ok");
+}
+
 struct BottleneckCase {
   std::int64_t rate_kbps = 0;
   std::size_t tunnel_count = 0;
   Duration delay{};
 };
+
+std::string make_shared_link_name(std::size_t index) {
+  return fmt::format("{}{}{}", "abc"[index % 3], "xyz"[index / 3 % 3], index);
+}
 
 class SharedBottleneck : public LinkShares, public testing::WithParamInterface<BottleneckCase> {};
 
@@ -106,7 +187,7 @@ TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
   std::vector<ScenarioLink> links;
   links.reserve(kLinkCount);
   for (std::size_t index = 0; index < kLinkCount; ++index) {
-    links.push_back({.name = fmt::format("{}{}{}", "abc"[index % 3], "xyz"[index / 3 % 3], index),
+    links.push_back({.name = make_shared_link_name(index),
                      .capacity_mbps = static_cast<Mbps>(15 * tunnel_count / kLinkCount),
                      .metric = 100,
                      .delay = delay});
@@ -130,6 +211,26 @@ TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
 
   EXPECT_EQ(count_losses(), kLinkCount + 1);
   EXPECT_EQ(get_status("a").down_tunnel_count, 0);
+}
+
+TEST_F(LinkShares, LinksOfABottleneckConnectTogetherWithoutALoss) {
+  constexpr std::size_t kLinkCount = 45;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const bool is_long = seed % 2 == 0;
+    std::vector<ScenarioLink> links(kLinkCount);
+    for (std::size_t index = 0; index < kLinkCount; ++index) {
+      links[index] = {.name = make_shared_link_name(index), .delay = is_long ? 195ms : 1ms};
+    }
+    start_network(links, {}, {.seed = seed});
+    const LinkConditions conditions{.rate_kbps = is_long ? 3000 : 1000,
+                                    .bottleneck = std::make_shared<Bottleneck>()};
+    for (const ScenarioLink& link : links) {
+      reconnect_link(link.name, conditions);
+    }
+    run_for(20s);
+
+    EXPECT_EQ(get_loss_count("a") + get_loss_count("b") + get_loss_count("c"), kLinkCount) << "seed " << seed;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, SharedBottleneck,

@@ -53,6 +53,7 @@ TEST_F(SlowLink, LinkThatCannotCarryItsAgesKeepsItsAdjacencyAndRaisesAnAlarm) {
   get_network().set_event_listener([](const std::string& /*router*/, const Event& /*event*/) {});
   EXPECT_THAT(alarm_codes, testing::Contains("link_too_slow"));
   EXPECT_GT(get_status("b").counters.at("overdue_age_lists"), 0);
+  run_for(75s);
   EXPECT_EQ(get_status("b").counters.at("adjacency_losses"), 1);
   get_simulator().set_link_conditions("ab", {});
   run_for(15s);

@@ -46,7 +46,7 @@ void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
 
 void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id) {
   connection_ = Connection{.lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}),
-                           .pacer = FramePacer(2 * delay_),
+                           .pacer = FramePacer(2 * delay_, nonce),
                            .nonce = nonce,
                            .boot_id = boot_id};
 }
@@ -59,7 +59,8 @@ void Adjacency::close_connection(TimePoint now) {
 }
 
 tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, TimePoint now,
-                                                        TimePoint arrival_time) {
+                                                        TimePoint arrival_time,
+                                                        std::ptrdiff_t network_link_count) {
   Connection& connection = *connection_;
   if (frame.has_hello() == connection.peer_nonce.has_value()) {
     return tl::unexpected<std::string>(frame.has_hello() ? "the peer sent a second hello"
@@ -80,8 +81,8 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
       !result) {
     return result;
   }
-  if (auto result = connection.pacer.handle_frame(frame, std::min(now, arrival_time), timers,
-                                                  lease_grace_ > Duration{});
+  if (auto result = connection.pacer.handle_frame(frame, std::min(now, arrival_time),
+                                                  {timers, network_link_count, lease_grace_ > Duration{}});
       !result) {
     return result;
   }

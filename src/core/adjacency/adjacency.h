@@ -32,7 +32,8 @@ class Adjacency {
   // Adds the parts that the frame's fragments complete. After an error the caller closes the connection.
   // `arrival_time` is that of a frame that waited.
   tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now,
-                                               TimePoint arrival_time = kNever);
+                                               TimePoint arrival_time = kNever,
+                                               std::ptrdiff_t network_link_count = 1);
   // Returns true, at most once a minute, if a process that another had replaced answers again. A hello alone
   // may be a late one of a process that has ended.
   bool detect_duplicate_neighbor(const wire::Frame& frame, TimePoint now);

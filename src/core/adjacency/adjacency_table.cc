@@ -63,13 +63,16 @@ void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause, 
   }
 }
 
-bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time) {
+bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time,
+                                  std::ptrdiff_t network_link_count) {
   Adjacency* adjacency = find_adjacency(link);
   if (adjacency == nullptr || !adjacency->is_connected()) {
     return false;
   }
   const bool was_up = adjacency->is_up();
-  if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic, arrival_time); !result) {
+  if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic, arrival_time,
+                                                  std::max(network_link_count, std::ssize(links_)));
+      !result) {
     const bool is_incompatible = frame.has_hello() && find_version_error(frame.hello());
     handle_protocol_error(link, result.error(), is_incompatible ? "incompatible_version" : "protocol_error");
     return false;

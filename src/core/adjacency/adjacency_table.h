@@ -20,7 +20,8 @@ class AdjacencyTable {
   void handle_closed(LinkId link, std::string_view cause);
   void handle_protocol_error(LinkId link, std::string_view cause, std::string alarm_code = "protocol_error");
   // Returns whether the adjacency is up after `frame`.
-  bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time);
+  bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time,
+                    std::ptrdiff_t network_link_count);
 
   void expire_leases();
   // Returns whether a keepalive tick has passed.

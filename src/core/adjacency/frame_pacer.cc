@@ -14,14 +14,15 @@ std::ptrdiff_t measure_bytes(const google::protobuf::MessageLite& message) {
 }  // namespace
 
 tl::expected<void, std::string> FramePacer::handle_frame(wire::Frame& frame, TimePoint now,
-                                                         const Timers& timers, bool is_running_late) {
+                                                         const WindowConditions& conditions) {
   const wire::Lease& lease = frame.lease();
   ++received_frame_count_;
   is_ack_due_ |= lease.requests_ack();
   window_.handle_acknowledgment(
-      lease.received_frame_count(),
-      Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())), now, timers,
-      is_running_late);
+      {lease.received_frame_count(),
+       Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())),
+       Duration(std::min<std::uint64_t>(lease.timestamp_us(), Duration::max().count() / 2))},
+      now, conditions);
   may_fragment_signaling_ |= frame.hello().accepts_signaling_fragments();
   if (frame.has_signaling_fragment()) {
     return signaling_stream_.fragments.handle_fragment(frame.signaling_fragment(), frame);

@@ -14,11 +14,12 @@ inline std::ptrdiff_t measure_age_bytes(const wire::Frame& frame) {
 
 class FramePacer {
  public:
-  explicit FramePacer(Duration declared_round_trip) : window_(declared_round_trip) {}
+  explicit FramePacer(Duration declared_round_trip, std::uint64_t nonce = 0)
+      : window_(declared_round_trip, nonce) {}
 
   // Call it for every received frame. It adds the parts that the frame's fragments complete.
-  tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now, const Timers& timers,
-                                               bool is_running_late);
+  tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now,
+                                               const WindowConditions& conditions);
 
   [[nodiscard]] SendBudgets get_budgets() const;
   [[nodiscard]] std::ptrdiff_t get_window_bytes() const { return window_.get_size_bytes(); }

@@ -14,12 +14,19 @@ constexpr std::ptrdiff_t kUnqueuedInitialBytes = 1280;
 // A shaper lets a short burst pass at any speed, so a measurement vouches for only this multiple of its size.
 constexpr std::ptrdiff_t kMaxGrowthFactor = 4;
 constexpr std::ptrdiff_t kSlowGrowthDivisor = 8;
+constexpr Duration kMaxByteTime{125};       // At 64 kbit/s, the lowest supported rate.
 constexpr int kNegligibleDelayDivisor = 8;  // Of the target delay.
 // An idle window is what the link delivers in this time, so a bottleneck can take those of 200 links at once.
 constexpr Duration kIdleDeliveryTime = std::chrono::milliseconds(2);
 // 32 Mbit/s, which deliver the signaling of 20,000 tunnels within a lease.
 constexpr std::ptrdiff_t kMinFastIdleBytes = 8000;
 constexpr Duration kUsageHalfLife = std::chrono::seconds(1);
+// A lease survives the delay of five windows. The links of a small network keep two of them among themselves.
+constexpr std::ptrdiff_t kSharedWindowCount = 2;
+// A queue is assumed to drain at this fraction of the measured rate, which may have fallen since.
+constexpr int kDrainRateDivisor = 4;
+// A series of probes takes three round trips, and those of a bottleneck's links must rarely overlap.
+constexpr int kProbeJitterRoundTrips = 20;
 
 }  // namespace
 
@@ -28,13 +35,14 @@ TimePoint SendWindow::get_probe_time() const {
 }
 
 std::ptrdiff_t SendWindow::get_probe_bytes() const {
-  return std::min(size_bytes_ - flight_bytes_, kBurstBytes / (kMaxGrowthFactor - 1));
+  return std::min(size_bytes_ - queued_bytes_, kBurstBytes / (kMaxGrowthFactor - 1));
 }
 
 bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
                               bool is_probe) {
   byte_count += kFrameOverheadBytes;
   flight_bytes_ += byte_count;
+  queued_bytes_ += byte_count;
   age_flight_bytes_ += age_bytes;
   unrequested_bytes_ += byte_count;
   is_probing_ |= is_probe;
@@ -50,31 +58,38 @@ bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_byte
     unrequested_bytes_ = 0;
     ++open_request_count_;
   }
-  frames_.push_back({now, byte_count, age_bytes, flight_bytes_, requests_ack});
+  frames_.push_back({now, byte_count, age_bytes, queued_bytes_, requests_ack});
   return requests_ack;
 }
 
-void SendWindow::handle_acknowledgment(std::uint64_t frame_count, Duration ack_delay, TimePoint now,
-                                       const Timers& timers, bool is_running_late) {
+void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, TimePoint now,
+                                       const WindowConditions& conditions) {
+  const auto& [timers, network_link_count, is_running_late] = conditions;
+  const auto& [frame_count, ack_delay, peer_timestamp] = acknowledgment;
   if (frame_count <= acknowledged_frame_count_ || frame_count - acknowledged_frame_count_ > frames_.size()) {
     return;
   }
   const std::span frames = std::span(frames_).first(frame_count - acknowledged_frame_count_);
+  const std::size_t request_count = std::ranges::count_if(frames, &SentFrame::requests_ack);
   const Duration round_trip = std::max(Duration{}, now - frames.back().time - ack_delay);
-  const Duration old_base_round_trip =
-      std::exchange(base_round_trip_, std::min(base_round_trip_, round_trip));
+  // Any acknowledgment that was not requested may have waited for a keepalive tick before it was read.
+  record_round_trip(round_trip, request_count > 0);
+  const Duration queueing_delay = round_trip - base_round_trip_;
+  const Duration forward_delay =
+      measure_forward_delay(queueing_delay, now.time_since_epoch() - peer_timestamp);
   const Duration target_delay = get_target_queueing_delay(timers, base_round_trip_);
   const std::ptrdiff_t old_size_bytes = size_bytes_;
 
+  // While round trips vary, even the least one may have met a queue.
+  const Duration hidden_delay =
+      std::clamp(base_round_trip_ - declared_round_trip_, Duration{}, round_trip_spread_);
   // Each run of frames up to the last one has been delivered within its time, which proves a rate. Waiting
   // for a core can only hide a rate, so the best proof counts.
   std::ptrdiff_t delivered_bytes = 0;
-  std::size_t request_count = 0;
   for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
     delivered_bytes += frame->byte_count;
     age_flight_bytes_ -= frame->age_bytes;
-    request_count += frame->requests_ack ? 1 : 0;
-    const Duration delivery_time = round_trip - base_round_trip_ + (frames.back().time - frame->time);
+    const Duration delivery_time = queueing_delay + hidden_delay + (frames.back().time - frame->time);
     size_bytes_ = std::clamp<std::ptrdiff_t>(
         delivered_bytes * target_delay / std::max(delivery_time, target_delay / kMaxGrowthFactor),
         size_bytes_, kMaxBytes);
@@ -83,31 +98,30 @@ void SendWindow::handle_acknowledgment(std::uint64_t frame_count, Duration ack_d
   }
   if (acknowledged_frame_count_ == 0) {
     choose_first_window(round_trip - declared_round_trip_, target_delay, now, timers);
-  } else if (old_base_round_trip - round_trip > target_delay / kNegligibleDelayDivisor &&
-             round_trip - declared_round_trip_ > target_delay / kNegligibleDelayDivisor) {
-    // Every earlier frame has met a queue, and this one may have too, so it proves no rate.
-    size_bytes_ = old_size_bytes;
-    idle_size_bytes_ = kInitialBytes;
   }
-  // Any other acknowledgment may have waited for a keepalive tick before it was read.
-  if (request_count > 0 && round_trip - base_round_trip_ > 2 * target_delay) {
-    shrink_window(frames.back(), round_trip, target_delay);
+  if (request_count > 0 && queueing_delay > 2 * target_delay) {
+    // Otherwise most of the queue is in the opposite direction, and the peer's window shrinks.
+    if (forward_delay > target_delay) {
+      shrink_window(frames.back(), round_trip, target_delay);
+    }
     probe_time_ = std::max(probe_time_, now + timers.hold_time);
   } else if (request_count > 0 && !is_probing_) {
     // The queue of the opposite direction hides this one's rate, and would keep a small window small.
-    size_bytes_ = std::max(
-        size_bytes_, std::min(old_size_bytes + delivered_bytes / kSlowGrowthDivisor, kUnqueuedInitialBytes));
+    size_bytes_ = std::max(size_bytes_, std::min({old_size_bytes + delivered_bytes / kSlowGrowthDivisor,
+                                                  kUnqueuedInitialBytes, 3 * target_delay / kMaxByteTime}));
   }
   if (request_count > 0 && is_probing_) {
-    const bool has_queued =
-        !is_running_late && round_trip - base_round_trip_ > target_delay / kMaxGrowthFactor;
+    const bool has_queued = !is_running_late && queueing_delay > target_delay / kMaxGrowthFactor;
     schedule_probe(!has_queued && 4 * size_bytes_ >= 5 * old_size_bytes && size_bytes_ < kBurstBytes, now,
                    timers);
   }
+  measured_size_bytes_ = std::max(measured_size_bytes_, size_bytes_);
   // As in TCP's slow start, and its validation of the congestion window (RFC 7661).
   if (!is_probing_ && !is_fast() && !is_running_late) {
     size_bytes_ = std::min(
         {size_bytes_, old_size_bytes + delivered_bytes, std::max(idle_size_bytes_, 2 * used_bytes_)});
+    size_bytes_ = std::clamp(kSharedWindowCount * measured_size_bytes_ / network_link_count, size_bytes_,
+                             measured_size_bytes_);
   }
   open_request_count_ -= request_count;
   flight_bytes_ -= delivered_bytes;
@@ -115,10 +129,38 @@ void SendWindow::handle_acknowledgment(std::uint64_t frame_count, Duration ack_d
   unrequested_bytes_ = std::min(unrequested_bytes_, flight_bytes_);
   acknowledged_frame_count_ = frame_count;
   frames_.erase(frames_.begin(), frames_.begin() + std::ssize(frames));
+  update_queued_bytes(now, target_delay);
+}
+
+void SendWindow::record_round_trip(Duration round_trip, bool is_exact) {
+  if (acknowledged_frame_count_ > 0) {
+    round_trip_spread_ = std::max({round_trip_spread_ * 7 / 8, base_round_trip_ - round_trip,
+                                   is_exact ? round_trip - base_round_trip_ : Duration{}});
+  }
+  base_round_trip_ = std::min(base_round_trip_, round_trip);
+}
+
+// No direction queues for longer than both together, which corrects the drift between the clocks.
+Duration SendWindow::measure_forward_delay(Duration queueing_delay, Duration return_time) {
+  base_return_time_ = std::clamp(base_return_time_, return_time - queueing_delay, return_time);
+  return queueing_delay - (return_time - base_return_time_);
+}
+
+// On a long link, most bytes in flight have passed the bottleneck, and delay no lease.
+void SendWindow::update_queued_bytes(TimePoint now, Duration target_delay) {
+  queued_bytes_ = 0;
+  std::ptrdiff_t later_bytes = flight_bytes_;
+  for (const SentFrame& frame : frames_) {
+    const Duration drain_time =
+        std::clamp(now - frame.time, Duration{}, std::min(base_round_trip_, declared_round_trip_));
+    queued_bytes_ = std::max<std::ptrdiff_t>(
+        queued_bytes_, later_bytes - size_bytes_ * drain_time / (kDrainRateDivisor * target_delay));
+    later_bytes -= frame.byte_count;
+  }
 }
 
 std::ptrdiff_t SendWindow::get_free_bytes(std::ptrdiff_t limit_bytes) const {
-  const std::ptrdiff_t free_bytes = limit_bytes - flight_bytes_;
+  const std::ptrdiff_t free_bytes = limit_bytes - queued_bytes_;
   return free_bytes < std::min(limit_bytes / 4, kMinFreeBytes) ? 0 : free_bytes;
 }
 
@@ -136,25 +178,28 @@ void SendWindow::choose_first_window(Duration queueing_delay, Duration target_de
 void SendWindow::shrink_window(const SentFrame& frame, Duration round_trip, Duration target_delay) {
   // The smallest window cannot cause this delay, so the path has become longer. A quicker frame corrects
   // that.
-  if (size_bytes_ == kMinBytes && frame.flight_bytes <= 2 * kInitialBytes) {
+  if (size_bytes_ == kMinBytes && frame.queued_bytes <= 2 * kInitialBytes) {
     base_round_trip_ = round_trip - target_delay;
   }
-  size_bytes_ = std::clamp(frame.flight_bytes / 2, kMinBytes, size_bytes_);
+  size_bytes_ = std::clamp(frame.queued_bytes / 2, kMinBytes, size_bytes_);
+  measured_size_bytes_ = 0;
   idle_size_bytes_ = kInitialBytes;
 }
 
 void SendWindow::schedule_probe(bool is_immediate, TimePoint now, const Timers& timers) {
   is_probing_ = is_immediate;
   if (!is_immediate) {
+    const Duration jitter(nonce_ % (timers.hold_time + kProbeJitterRoundTrips * base_round_trip_).count());
     probe_interval_ =
-        is_fast() ? timers.hold_time : std::clamp(2 * probe_interval_, timers.hold_time, kMaxProbeInterval);
+        is_fast() ? timers.hold_time
+                  : std::min(std::max(2 * probe_interval_, timers.hold_time + jitter), kMaxProbeInterval);
     probe_time_ = now + probe_interval_;
   }
 }
 
 void SendWindow::record_usage(TimePoint now) {
-  if (flight_bytes_ >= used_bytes_ || now >= used_at_ + kUsageHalfLife) {
-    used_bytes_ = std::max(flight_bytes_, used_bytes_ / 2);
+  if (queued_bytes_ >= used_bytes_ || now >= used_at_ + kUsageHalfLife) {
+    used_bytes_ = std::max(queued_bytes_, used_bytes_ / 2);
     used_at_ = now;
   }
 }

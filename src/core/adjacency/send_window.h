@@ -1,10 +1,11 @@
-// Bounds the bytes in flight on one connection, so that a router's own data never ends its lease.
+// Bounds the bytes queued on one connection, so that a router's own data never ends its lease.
 //
 // Leases travel in the same stream as all payload, so they wait for whatever was sent before them. The window
 // is what the link has been measured to deliver within a fifth of the lease's slack. It starts small, and
 // padded frames measure a link that has no payload, so a burst finds the window of a fast link open and that
 // of a slow link narrow. Slow links may share their bottleneck, and each would measure all of it. So their
-// windows close while they are unused, and a burst opens them gradually. See journal/send-window.md.
+// windows close to their share while they are unused, and a burst opens them gradually. See
+// journal/send-window.md.
 #pragma once
 
 #include <algorithm>
@@ -14,17 +15,31 @@
 
 namespace pomona {
 
+struct WindowConditions {
+  Timers timers;
+  std::ptrdiff_t network_link_count = 1;  // At most this many links share a bottleneck.
+  bool is_running_late = false;           // A delay may then be a wait for a core, which makes no link slow.
+};
+
+struct Acknowledgment {
+  std::uint64_t frame_count = 0;  // Received by the peer so far.
+  Duration delay{};               // From the arrival of the last of them until `timestamp`.
+  Duration timestamp{};           // When the acknowledgment left, on the peer's clock.
+};
+
 class SendWindow {
  public:
   static constexpr std::ptrdiff_t kMinBytes = 256;
   static constexpr std::ptrdiff_t kInitialBytes = 512;
   static constexpr std::ptrdiff_t kBurstBytes = 72 << 10;  // Probes stop at this size.
   static constexpr std::ptrdiff_t kMaxBytes = 256 << 10;
-  // Records and plans stop at this many bytes in flight, not counting ages. That leaves room for signaling,
+  // Records and plans stop at this many queued bytes, not counting ages. That leaves room for signaling,
   // and bounds the receiver's work ahead of the next lease.
   static constexpr std::ptrdiff_t kMaxBulkBytes = 64 << 10;
 
-  explicit SendWindow(Duration declared_round_trip) : declared_round_trip_(declared_round_trip) {}
+  // `nonce` is random, and keeps the probes of different links apart.
+  SendWindow(Duration declared_round_trip, std::uint64_t nonce)
+      : nonce_(nonce), declared_round_trip_(declared_round_trip) {}
 
   // These return 0 instead of a remainder that is not worth a frame. An acknowledgment is then on its way.
   [[nodiscard]] std::ptrdiff_t get_free_bytes() const { return get_free_bytes(size_bytes_); }
@@ -33,7 +48,7 @@ class SendWindow {
   }
   // The ages of a keepalive go before all other payload, since an LSP without them is signaled again.
   [[nodiscard]] std::ptrdiff_t get_free_age_bytes() const {
-    return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - flight_bytes_, 0, size_bytes_);
+    return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - queued_bytes_, 0, size_bytes_);
   }
   [[nodiscard]] std::ptrdiff_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] std::int64_t get_sent_bytes() const { return acknowledged_bytes_ + flight_bytes_; }
@@ -45,17 +60,15 @@ class SendWindow {
 
   // Call it for every frame. Returns whether the peer must acknowledge the frame at once.
   bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe);
-  // The peer has received `frame_count` frames, the last one `ack_delay` before it sent this acknowledgment.
-  // If `is_running_late`, a delay may be a wait for a core, which makes no link slow.
-  void handle_acknowledgment(std::uint64_t frame_count, Duration ack_delay, TimePoint now,
-                             const Timers& timers, bool is_running_late);
+  void handle_acknowledgment(const Acknowledgment& acknowledgment, TimePoint now,
+                             const WindowConditions& conditions);
 
  private:
   struct SentFrame {
     TimePoint time;
     std::ptrdiff_t byte_count = 0;
     std::ptrdiff_t age_bytes = 0;     // The part of `byte_count` that is evidence.
-    std::ptrdiff_t flight_bytes = 0;  // In flight when it left, itself included.
+    std::ptrdiff_t queued_bytes = 0;  // `queued_bytes_` when it left, itself included.
     bool requests_ack = false;
   };
 
@@ -64,6 +77,10 @@ class SendWindow {
                            const Timers& timers);
   void shrink_window(const SentFrame& frame, Duration round_trip, Duration target_delay);
   void schedule_probe(bool is_immediate, TimePoint now, const Timers& timers);
+  void record_round_trip(Duration round_trip, bool is_exact);
+  // Returns this direction's part of `queueing_delay`. `return_time` includes the offset between the clocks.
+  Duration measure_forward_delay(Duration queueing_delay, Duration return_time);
+  void update_queued_bytes(TimePoint now, Duration target_delay);
   void record_usage(TimePoint now);
   [[nodiscard]] bool is_fast() const;
 
@@ -72,13 +89,18 @@ class SendWindow {
   std::int64_t acknowledged_bytes_ = 0;
   std::ptrdiff_t size_bytes_ = kInitialBytes;
   std::ptrdiff_t flight_bytes_ = 0;
+  std::ptrdiff_t queued_bytes_ = 0;  // The part of `flight_bytes_` that may not have passed the bottleneck.
+  std::ptrdiff_t measured_size_bytes_ = 0;  // The largest `size_bytes_` since shrink_window.
   std::ptrdiff_t age_flight_bytes_ = 0;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
+  std::uint64_t nonce_;
   Duration declared_round_trip_;
   Duration base_round_trip_ = Duration::max();
+  Duration base_return_time_ = Duration::max();
+  Duration round_trip_spread_{};  // The recent peak of the distance from `base_round_trip_`.
   std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.
-  std::ptrdiff_t used_bytes_ = 0;                   // The recent peak of `flight_bytes_`, without probes.
+  std::ptrdiff_t used_bytes_ = 0;                   // The recent peak of `queued_bytes_`, without probes.
   TimePoint used_at_;
   bool is_probing_ = true;
   TimePoint probe_time_;

@@ -170,7 +170,8 @@ void LinkState::close_link(LinkId link, std::string_view cause) {
 }
 
 bool LinkState::handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time) {
-  const bool is_up = modules_->adjacencies.handle_frame(link, frame, arrival_time);
+  const std::ptrdiff_t network_link_count = std::ssize(modules_->database.get_graph().get_edges()) / 2;
+  const bool is_up = modules_->adjacencies.handle_frame(link, frame, arrival_time, network_link_count);
   modules_->apply_adjacency_changes();
   if (!is_up) {
     return false;

@@ -134,7 +134,12 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
   link.is_list_partial = ages.size() < link.labels.size();
   if (link.is_list_partial) {
     const Duration interval = kMaxListingTime * std::ssize(ages) / std::ssize(link.labels);
-    link.tick_time = now + std::max<Duration>(interval, kMaxRetryInterval);
+    // A long path has less time to spare, so the next part is also due once any age has reached its limit.
+    link.tick_time = now + interval;
+    for (const Label label : link.labels) {
+      schedule_tick(entries_[label], link, now);
+    }
+    link.tick_time = std::max(link.tick_time, now + kMaxRetryInterval);
   }
   return ages;
 }

@@ -35,7 +35,7 @@ struct MergeState {
 struct PreemptionState {
   std::size_t upstream_victim_count = 0;  // The rest of path.victims are this hop's own.
   absl::btree_set<TunnelId> downstream_victims;
-  std::vector<TunnelName> first_victims;  // Of its first VictimList.
+  std::vector<TunnelName> first_victims;  // Those that a Resv has room for.
   std::uint32_t listed_victim_count = 0;
   std::optional<ResvMessage> held_resv;
 };

@@ -22,6 +22,19 @@ std::size_t measure_name_bytes(std::span<const TunnelName> names) {
   return byte_count;
 }
 
+// Behind a router that drops VictimLists, only the Resv can name the victims.
+void append_resv_victims(const PathMessage& path, std::span<const TunnelName> names,
+                         std::vector<TunnelName>& resv_victims) {
+  constexpr std::size_t kMaxResvVictimCount = 2048;
+  for (const TunnelName& name : names) {
+    if (path.forwards_victim_lists ? measure_name_bytes(resv_victims) >= kMaxVictimBytes
+                                   : resv_victims.size() >= kMaxResvVictimCount) {
+      return;
+    }
+    resv_victims.push_back(name);
+  }
+}
+
 }  // namespace
 
 void Signaling::record_claim(Hop& hop) {
@@ -96,9 +109,7 @@ void Signaling::notify_victims(Hop& hop, std::size_t first_index) {
   PreemptionState& preemption = *hop.preemption;
   std::vector<TunnelName> names;
   const auto send_list = [&](bool is_complete) {
-    if (preemption.listed_victim_count == 0) {
-      preemption.first_victims = names;
-    }
+    append_resv_victims(hop.path, names, preemption.first_victims);
     preemption.listed_victim_count += static_cast<std::uint32_t>(names.size());
     send_upstream(hop.in_link, VictimListMessage{hop.path.lsp, std::exchange(names, {}), is_complete});
   };
@@ -138,11 +149,7 @@ void Signaling::finish_claim(Hop& hop) {
   const std::unique_ptr<PreemptionState> preemption = std::move(hop.preemption);
   ResvMessage& resv = *preemption->held_resv;
   resv.victim_count += preemption->listed_victim_count;
-  for (TunnelName& victim : preemption->first_victims) {
-    if (measure_name_bytes(resv.victims) < kMaxVictimBytes) {
-      resv.victims.push_back(std::move(victim));
-    }
-  }
+  append_resv_victims(hop.path, preemption->first_victims, resv.victims);
   confirm_hop(hop, std::move(resv));
 }
 

@@ -359,8 +359,10 @@ SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setu
 }
 
 // Before catch-up, a loaded tunnel may never have been committed. Such a tunnel preempts nothing.
+// A request searches before `preempt_from`, to learn how early it must query the owners.
 bool PathSelector::may_preempt(const Tunnel& tunnel, const Setup& setup) const {
-  return setup.demand->spec.priority < kLowestPriority && setup.preempt_from <= context_.now.monotonic &&
+  return setup.demand->spec.priority < kLowestPriority &&
+         (setup.purpose == SetupPurpose::kRequest || setup.preempt_from <= context_.now.monotonic) &&
          (table_.is_publishing() || tunnel.revision <= table_.get_loaded_commit_index());
 }
 

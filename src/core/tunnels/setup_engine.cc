@@ -404,7 +404,9 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
       static_cast<std::uint32_t>(network_.get_finder().get_search_count() - search_count);
 
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
-    if (path->partner_move && path->partner_move->goes_first) {
+    if (path->admission == ReserveMode::kPreempt && context_.now.monotonic < setup.preempt_from) {
+      prepare_preemption(tunnel, setup, 2 * network_.measure_path(path->edges).delay);
+    } else if (path->partner_move && path->partner_move->goes_first) {
       displace_partner(tunnel, setup, *path);
     } else if (path->admission != ReserveMode::kPreempt ||
                !await_owners(tunnel, setup, Consequence::kOutage)) {
@@ -537,6 +539,14 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   return false;
 }
 
+void SetupEngine::prepare_preemption(Tunnel& tunnel, Setup& setup, Duration round_trip) {
+  if (const TimePoint query_time = setup.preempt_from - round_trip; context_.now.monotonic < query_time) {
+    block_setup(tunnel, setup, query_time);
+  } else if (!await_owners(tunnel, setup, Consequence::kOutage)) {
+    set_phase(tunnel, setup, SetupPhase::kBlocked, setup.preempt_from);
+  }
+}
+
 bool SetupEngine::await_owners(Tunnel& tunnel, Setup& setup, Consequence consequence) {
   const TimePoint now = context_.now.monotonic;
   const bool is_refusal = consequence == Consequence::kRefusal;
@@ -595,7 +605,7 @@ void SetupEngine::wake_answered_setups() {
   }
 }
 
-void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
+void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time) {
   const TimePoint now = context_.now.monotonic;
   remove_unblocked_request(setup);
   setup.was_blocked = true;
@@ -619,7 +629,7 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup) {
   // An improvement between two steps of the selection may not have been seen, and wakes nobody again.
   const bool is_outdated = setup.first_step_version != improvement_count_;
   set_phase(tunnel, setup, SetupPhase::kBlocked,
-            std::min({setup.deadline, setup.explain_at, will_preempt ? setup.preempt_from : kNever,
+            std::min({wake_time, setup.deadline, setup.explain_at, will_preempt ? setup.preempt_from : kNever,
                       is_outdated ? now + kMaxBackoff : kNever}));
 }
 

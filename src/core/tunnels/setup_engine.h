@@ -112,6 +112,8 @@ class SetupEngine {
   [[nodiscard]] SetupKey select_next_setup();
   // Returns whether it has blocked `setup` in favor of the last paths of other tunnels.
   [[nodiscard]] bool postpone_search(Tunnel& tunnel, Setup& setup);
+  // Queries the owners one `round_trip` before `preempt_from`, so that their replies arrive by then.
+  void prepare_preemption(Tunnel& tunnel, Setup& setup, Duration round_trip);
   // Returns whether `setup` must first wait for the owners of the links that are in its way.
   [[nodiscard]] bool await_owners(Tunnel& tunnel, Setup& setup, Consequence consequence);
   // Returns false once the owners have had their time to reply.
@@ -133,7 +135,7 @@ class SetupEngine {
   [[nodiscard]] std::optional<SetupResult> run_search_step(Tunnel& tunnel, SetupPurpose purpose);
   [[nodiscard]] std::optional<SetupResult> handle_explanation(Tunnel& tunnel, Setup& setup, Reason reason);
   void send_path(Tunnel& tunnel, Setup& setup, SelectedPath path);
-  void block_setup(Tunnel& tunnel, Setup& setup);
+  void block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time = kNever);
   void retry_setup(Tunnel& tunnel, Setup& setup);
   void handle_timer(Tunnel& tunnel, Setup& setup);
   void release_lsp(Tunnel& tunnel, Setup& setup);

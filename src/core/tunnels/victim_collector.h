@@ -13,11 +13,8 @@ class VictimCollector {
     add_names(list.lsp, list.victims, -std::ssize(list.victims));
   }
   void add_victims(const ResvMessage& resv) {
+    resv_names_ = resv.victims;
     add_names(resv.lsp, {}, resv.victim_count);
-    // Otherwise its names are among the pending ones.
-    if (count_pending_names() == 0) {
-      add_names(resv.lsp, resv.victims, 0);
-    }
   }
 
   [[nodiscard]] bool has_victims() const { return !names_.empty() || count_pending_names() > 0; }
@@ -31,9 +28,14 @@ class VictimCollector {
   void add_names(LspId lsp, std::span<const TunnelName> names, std::int64_t pending_change) {
     names_.insert(names.begin(), names.end());
     pending_count_ = (std::exchange(lsp_, lsp) == lsp ? pending_count_ : 0) + pending_change;
+    if (pending_count_ <= 0) {
+      names_.insert(resv_names_.begin(), resv_names_.end());
+      resv_names_.clear();
+    }
   }
 
   absl::btree_set<TunnelName> names_;
+  std::vector<TunnelName> resv_names_;  // Not listed while they may be among the pending names.
   LspId lsp_;
   std::int64_t pending_count_ = 0;  // Negative until the Resv has arrived.
 };

@@ -15,7 +15,7 @@ class FramePacerTest : public testing::Test {
   void exchange_hellos(bool accepts_signaling_fragments) {
     wire::Frame hello;
     hello.mutable_hello()->set_accepts_signaling_fragments(accepts_signaling_fragments);
-    ASSERT_TRUE(sender.handle_frame(hello, now, {}, false));
+    ASSERT_TRUE(sender.handle_frame(hello, now, {}));
     deliver_frame({}, false);
   }
 
@@ -25,10 +25,11 @@ class FramePacerTest : public testing::Test {
     sender.finish_frame(frame, now, is_up);
     max_frame_bytes = std::max(max_frame_bytes, frame.ByteSizeLong());
     now += Duration(8ms) * static_cast<int>(frame.ByteSizeLong() + 80) / kbit_per_s;
-    EXPECT_TRUE(receiver.handle_frame(frame, now, {}, false));
+    EXPECT_TRUE(receiver.handle_frame(frame, now, {}));
     wire::Frame acknowledgment;
+    acknowledgment.mutable_lease()->set_timestamp_us(now.time_since_epoch().count());
     receiver.finish_frame(acknowledgment, now, false);
-    EXPECT_TRUE(sender.handle_frame(acknowledgment, now, {}, false));
+    EXPECT_TRUE(sender.handle_frame(acknowledgment, now, {}));
     return frame;
   }
 

@@ -32,8 +32,8 @@ TEST(SendWindowTest, SlowIdleLinkIsFoundWithoutPayloadAndRecovers) {
   TestNetwork network(TestTopology::make_line(2));
   network.set_link_rate(get_test_link(0), 512);
   network.run_for(1min);
-  EXPECT_GT(get_signaling_budget(network), 0);
-  EXPECT_LT(get_signaling_budget(network), 1500);
+  EXPECT_GT(get_signaling_budget(network), 4000);
+  EXPECT_LT(get_signaling_budget(network), 10'000);
 
   network.set_link_rate(get_test_link(0), 0);
   network.run_for(31s);

@@ -37,6 +37,16 @@ class EvidenceTableTest : public testing::Test {
   EvidenceTable table;
 };
 
+TEST_F(EvidenceTableTest, PartialListContinuesOnceAnAgeReachesItsLimit) {
+  for (Label label = 100; label < 200; ++label) {
+    table.confirm_tail_end(label, {250ms, 60ms});
+    table.start_listing(label, kInLink, kStart);
+  }
+  ASSERT_EQ(table.list_ages(kInLink, 99, kStart).size(), 99);
+  EXPECT_TRUE(table.is_pacing_list(kInLink, kStart + 249ms));
+  EXPECT_THAT(table.take_due_links(kStart + 250ms), ElementsAre(kInLink));
+}
+
 TEST_F(EvidenceTableTest, EvidenceCountsFromTheEchoAndNotFromTheArrival) {
   ASSERT_TRUE(table.start_watching(kLabel, kStart));
   receive_age(kStart + 1s, 300);
