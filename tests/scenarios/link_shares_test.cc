@@ -71,6 +71,21 @@ TEST_F(LinkShares, ResvWithManyVictimsKeepsASlowAdjacency) {
   EXPECT_EQ(get_down_count("a/premium"), 0);
 }
 
+TEST_F(LinkShares, LedgerQueryOvertakesAnInventory) {
+  start_network({{.name = "ab1", .capacity_mbps = 5},
+                 {.name = "ab2", .capacity_mbps = 100'000, .metric = 11, .srlgs = {"conduit"}},
+                 {"bc"}});
+  reconnect_link("ab1", {.rate_kbps = 64});
+  run_for(5s);
+  add_tunnels("a", 3000, {.tail_end = "b", .bandwidth_mbps = 10});
+  add_tunnels("b", 3000, {.tail_end = "a", .bandwidth_mbps = 10});
+  add_tunnel("a/filler", {.tail_end = "c", .bandwidth_mbps = 600});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/excess", {.tail_end = "c", .bandwidth_mbps = 600})),
+            "refused: insufficient_bandwidth");
+  get_simulator().set_link_conditions("ab1", {});
+}
+
 TEST_F(LinkShares, CutOfALargeConduitKeepsASlowAdjacencyDownstream) {
   constexpr std::size_t kLinkCount = 250;
   std::vector<ScenarioLink> links{{"bc"}, {.name = "ac", .metric = 1000}};

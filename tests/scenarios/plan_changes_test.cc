@@ -83,6 +83,16 @@ TEST_P(PlanChanges, ALastResortIsFollowedUntilThereIsABetterRoute) {
   EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
 }
 
+TEST_P(PlanChanges, ALastResortEndsWhenAnotherRouteIsFreed) {
+  start_planned_network(1);
+  add_tunnel("c/filler", {.tail_end = "z", .bandwidth_mbps = 900});
+  set_load("bz", 900);
+  wait_for_convergence();
+  ASSERT_EQ(get_outcome(delete_tunnel("c/filler")), "ok");
+  wait_for_convergence();
+  EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
+}
+
 TEST_F(Scenario, ASearchWidensItsWindowToAvoidCongestion) {
   start_network(
       {{"ba"}, {"bc"}, {"cd"}, {"de"}, {"ez"}, {.name = "ez2", .metric = 20}, {.name = "az", .metric = 100}});

@@ -8,12 +8,12 @@ namespace {
 class RepairEvidence : public Scenario, public testing::WithParamInterface<int> {
  protected:
   // Routers a to u in a line, and `spare`.
-  void start_chain(const ScenarioLink& spare) {
+  void start_chain(const ScenarioLink& spare, std::uint64_t seed = 1) {
     std::vector<ScenarioLink> links{spare};
     for (char router = 'a'; router < 'u'; ++router) {
       links.push_back({.name = {router, static_cast<char>(router + 1)}, .delay = 3ms});
     }
-    start_network(links);
+    start_network(links, {}, {.seed = seed});
   }
 
   void add_undeclared_delay(const std::string& link, Duration delay) {
@@ -24,15 +24,23 @@ class RepairEvidence : public Scenario, public testing::WithParamInterface<int> 
   // Returns the events of a tunnel over the whole chain that follow a cut of `link`.
   std::vector<TunnelEvent> record_cut(const std::string& link, CutMode mode = CutMode::kSignal) {
     add_tunnel("a/video", {.tail_end = "u", .bandwidth_mbps = 5});
+    const std::ptrdiff_t earlier_count = std::ssize(get_events("a/video"));
     run_for(5s + GetParam() * 37ms);
     cut_link(link, mode);
     run_for(10s);
     std::vector<TunnelEvent> events = get_events("a/video");
-    events.erase(events.begin());
+    events.erase(events.begin(), events.begin() + earlier_count);
     return events;
   }
 
   static auto has_cause(ChangeCause cause) { return testing::Field(&TunnelEvent::cause, cause); }
+  static void expect_one_repair(const std::vector<TunnelEvent>& events) {
+    const auto is_repair = has_cause(ChangeCause::kRestoration);
+    ASSERT_THAT(events,
+                testing::AnyOf(testing::ElementsAre(is_repair),
+                               testing::ElementsAre(has_cause(ChangeCause::kUnconfirmed), is_repair)));
+    EXPECT_EQ(events.back().setup.attempt_count, 0);
+  }
   static auto is_never_unconfirmed() {
     return testing::Not(testing::Contains(has_cause(ChangeCause::kUnconfirmed)));
   }
@@ -44,6 +52,14 @@ TEST_P(RepairEvidence, StaysFreshWithUndeclaredDelayBeforeTheBypass) {
   add_undeclared_delay("bc", 100ms);
 
   EXPECT_THAT(record_cut("tu"), is_never_unconfirmed());
+}
+
+// The old route's evidence may expire first, since the repair itself takes 200 ms.
+TEST_P(RepairEvidence, StaysFreshAfterALongBypass) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    start_chain({.name = "bc2", .metric = 20, .delay = 190ms}, seed);
+    expect_one_repair(record_cut("bc"));
+  }
 }
 
 TEST_P(RepairEvidence, RecoversFromUndeclaredDelayOnTheBypass) {
@@ -60,12 +76,7 @@ TEST_P(RepairEvidence, RecoversFromUndeclaredDelayOnTheBypass) {
 TEST_P(RepairEvidence, ExpiresOnlyBeforeTheRepairOfASilentCut) {
   start_chain({.name = "ab2", .metric = 20});
 
-  const std::vector<TunnelEvent> events = record_cut("ab", CutMode::kSilent);
-
-  const auto is_repair = has_cause(ChangeCause::kRestoration);
-  ASSERT_THAT(events, testing::AnyOf(testing::ElementsAre(is_repair),
-                                     testing::ElementsAre(has_cause(ChangeCause::kUnconfirmed), is_repair)));
-  EXPECT_EQ(events.back().setup.attempt_count, 0);
+  expect_one_repair(record_cut("ab", CutMode::kSilent));
 }
 
 INSTANTIATE_TEST_SUITE_P(CutTimes, RepairEvidence, testing::Range(0, 6));

@@ -7,12 +7,36 @@ namespace {
 
 class DrainOfDeadRouter : public Scenario {
  protected:
-  // Drains router b while it is dead, removes its links, and adds them again with b at `generation`.
-  void return_router_with_generation(std::uint64_t generation, DiskChoice disk) {
+  void SetUp() override {
     start_network(make_diamond());
     apply_action(KillRouterAction{"b"});
+  }
+
+  void start_router_b(std::uint64_t generation, DiskChoice disk) {
+    RouterSettings settings = get_simulator().get_settings("b");
+    settings.generation = generation;
+    get_simulator().edit_settings(settings);
+    apply_action(StartRouterAction{"b", disk});
+    run_for(10s);
+  }
+
+  // No record of b survives this.
+  void restart_other_routers() {
+    run_for(RouterSettings{}.timers.record_max_age);
+    for (const std::string router : {"a", "c", "d"}) {
+      restart_router(router);
+      run_for(3s);
+    }
+  }
+
+  // Drains router b while it is dead, removes its links, and adds them again with b at `generation`.
+  void return_router_with_generation(std::uint64_t generation, DiskChoice disk) {
     for (const std::string neighbor : {"a", "d"}) {
       ASSERT_EQ(get_outcome(run_command(neighbor, SetDrain{{DrainKind::kRouter, "b"}, true})), "ok");
+    }
+    run_for(1s);
+    restart_other_routers();
+    for (const std::string neighbor : {"a", "d"}) {
       const RouterSettings settings = get_simulator().get_settings(neighbor);
       RouterSettings reduced_settings = settings;
       std::erase_if(reduced_settings.links, [](const LinkSettings& link) { return link.neighbor == "b"; });
@@ -22,11 +46,7 @@ class DrainOfDeadRouter : public Scenario {
       run_for(3s);
       ASSERT_EQ(get_outcome(run_command(neighbor, Reconfigure{settings})), "ok");
     }
-    RouterSettings settings = get_simulator().get_settings("b");
-    settings.generation = generation;
-    get_simulator().edit_settings(settings);
-    apply_action(StartRouterAction{"b", disk});
-    run_for(10s);
+    start_router_b(generation, disk);
   }
 
   std::string request_transit() {
@@ -38,6 +58,16 @@ class DrainOfDeadRouter : public Scenario {
 
 TEST_F(DrainOfDeadRouter, OutlastsTheRemovalOfItsLinks) {
   return_router_with_generation(0, DiskChoice::kKept);
+
+  EXPECT_EQ(request_transit(), "refused: drained");
+}
+
+TEST_F(DrainOfDeadRouter, StaysIfNoNeighborKnewItsGeneration) {
+  start_router_b(1, DiskChoice::kEmpty);
+  apply_action(KillRouterAction{"b"});
+  restart_other_routers();
+
+  return_router_with_generation(1, DiskChoice::kKept);
 
   EXPECT_EQ(request_transit(), "refused: drained");
 }

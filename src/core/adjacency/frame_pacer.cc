@@ -11,6 +11,23 @@ std::ptrdiff_t measure_bytes(const google::protobuf::MessageLite& message) {
   return static_cast<std::ptrdiff_t>(message.ByteSizeLong());
 }
 
+// These count as signaling. A frame that has one has no other plan messages.
+bool has_urgent_plan_messages(const wire::Frame& frame) {
+  return !frame.plan_messages().empty() && frame.plan_messages(0).is_urgent();
+}
+
+bool has_bulk_plan_messages(const wire::Frame& frame) {
+  return !frame.plan_messages().empty() && !has_urgent_plan_messages(frame);
+}
+
+std::ptrdiff_t measure_signaling_bytes(const wire::Frame& frame) {
+  std::ptrdiff_t byte_count = frame.has_signaling() ? measure_bytes(frame.signaling()) : 0;
+  for (const wire::PlanMessage& message : frame.plan_messages()) {
+    byte_count += message.is_urgent() ? measure_bytes(message) : 0;
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 tl::expected<void, std::string> FramePacer::handle_frame(wire::Frame& frame, TimePoint now,
@@ -92,7 +109,7 @@ void FramePacer::remove_oversized_parts(wire::Frame& frame) {
     frame.clear_flooding();
     flooding_stream_.fragments.start_part(part);
   }
-  if (!frame.plan_messages().empty() &&
+  if (has_bulk_plan_messages(frame) &&
       measure_bytes(frame) >
           std::max(get_free_bytes(plan_stream_), window_.get_free_bytes() / 2) + SendWindow::kMinBytes) {
     wire::Frame part;
@@ -103,8 +120,8 @@ void FramePacer::remove_oversized_parts(wire::Frame& frame) {
 
 void FramePacer::remove_oversized_signaling(wire::Frame& frame) {
   // The sender's count of bytes omits each message's tag and length, which add up to an eighth.
-  if (!frame.has_signaling() || !may_fragment_signaling_ ||
-      measure_bytes(frame.signaling()) <= get_free_bytes(signaling_stream_) * 9 / 8 + SendWindow::kMinBytes) {
+  if (!may_fragment_signaling_ ||
+      measure_signaling_bytes(frame) <= get_free_bytes(signaling_stream_) * 9 / 8 + SendWindow::kMinBytes) {
     return;
   }
   fragmented_labels_.clear();
@@ -117,6 +134,9 @@ void FramePacer::remove_oversized_signaling(wire::Frame& frame) {
   part.mutable_lease()->set_echo_timestamp_us(frame.lease().echo_timestamp_us());
   part.mutable_signaling()->Swap(frame.mutable_signaling());
   frame.clear_signaling();
+  if (has_urgent_plan_messages(frame)) {
+    part.mutable_plan_messages()->Swap(frame.mutable_plan_messages());
+  }
   signaling_stream_.fragments.start_part(part);
 }
 
@@ -149,13 +169,14 @@ void FramePacer::add_fragment(wire::Frame& frame) {
 
 void FramePacer::record_payload(const wire::Frame& frame) {
   const std::int64_t end_offset = window_.get_sent_bytes();
-  if (frame.has_signaling() || frame.has_signaling_fragment() || !frame.failures().empty()) {
+  if (frame.has_signaling() || frame.has_signaling_fragment() || !frame.failures().empty() ||
+      has_urgent_plan_messages(frame)) {
     signaling_stream_.end_offset = end_offset;
   }
   if (frame.flooding().has_topology() || frame.flooding().has_bandwidth() || frame.has_flooding_fragment()) {
     flooding_stream_.end_offset = end_offset;
   }
-  if (!frame.plan_messages().empty() || frame.has_plan_fragment()) {
+  if (has_bulk_plan_messages(frame) || frame.has_plan_fragment()) {
     plan_stream_.end_offset = end_offset;
   }
 }

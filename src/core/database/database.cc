@@ -279,7 +279,10 @@ void Database::set_topology(Origin& origin, const TopologyContent& content) {
   if (!content.replica_set_notice.empty()) {
     replica_set_notices_[content.router] = content.replica_set_notice;
   }
-  if (content.generation > 0) {
+  const auto leads_here = [this](EdgeIndex edge) {
+    return graph_.get_node(graph_.get_edge(edge).to).id == get_own_router();
+  };
+  if (content.generation > 0 || std::ranges::any_of(graph_.get_node(origin.node).out_edges, leads_here)) {
     generations_[content.router] = content.generation;
   }
   set_advertised_drains(origin.node, content.drains);

@@ -69,7 +69,7 @@ class Database {
     return std::exchange(replica_set_notices_, {});
   }
 
-  // By router, where it is not 0. An entry outlasts its router's records.
+  // By router, for neighbors and where it is not 0. An entry outlasts its router's records.
   [[nodiscard]] const std::map<std::string, std::uint64_t>& get_generations() const { return generations_; }
 
   // Spreads the work that the functions below would otherwise do at once.

@@ -13,6 +13,8 @@ namespace pomona {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "drain/";
+constexpr std::string_view kLinkedPrefix =
+    "linked,";  // Of a neighbor's generation, until its last link is removed.
 
 std::string make_key(const Drain& drain) {
   return fmt::format("{}{}/{}", kKeyPrefix, get_enum_name(drain.kind), drain.name);
@@ -111,7 +113,7 @@ std::size_t DrainTable::count_advertised_drains(std::set<Drain> added_drains) co
 void DrainTable::load_drains() {
   drains_.clear();
   link_identities_.clear();
-  max_drained_generations_.clear();
+  drained_neighbors_.clear();
   const LogEntries& entries = log_.get_entries();
   for (auto entry = entries.lower_bound(kKeyPrefix);
        entry != entries.end() && entry->first.starts_with(kKeyPrefix); ++entry) {
@@ -120,8 +122,12 @@ void DrainTable::load_drains() {
         link_identities_.emplace(drain->name, absl::StrSplit(entry->second.value, ','));
       } else if (drain->kind == DrainKind::kRouter && drain->name != settings_.name) {
         std::uint64_t generation = 0;
-        max_drained_generations_[drain->name] =
-            absl::SimpleAtoi(entry->second.value, &generation) ? std::optional(generation) : std::nullopt;
+        const std::string& value = entry->second.value;
+        const bool is_linked = value.starts_with(kLinkedPrefix);
+        drained_neighbors_[drain->name] =
+            absl::SimpleAtoi(value.substr(is_linked ? kLinkedPrefix.size() : 0), &generation)
+                ? DrainedNeighbor{generation, !is_linked}
+                : DrainedNeighbor{};
       }
       drains_.insert(std::move(*drain));
     }
@@ -167,23 +173,23 @@ TimePoint DrainTable::get_next_deadline() const {
 }
 
 void DrainTable::update_former_neighbors(const std::map<std::string, std::uint64_t>& generations) {
-  if (max_drained_generations_.empty() || !pending_commands_.empty() || log_.find_write_error()) {
+  if (drained_neighbors_.empty() || !pending_commands_.empty() || log_.find_write_error()) {
     return;
   }
-  for (const auto& [router, max_generation] : max_drained_generations_) {
+  for (const auto& [router, saved] : drained_neighbors_) {
     const Drain drain{DrainKind::kRouter, router};
     const auto append_value = [&](const std::optional<std::string>& value) {
       pending_commands_.push_back(
           {log_.append(make_key(drain), value), {}, kNever, {drain, value.has_value()}});
     };
-    if (!max_generation && !concerns_router(drain, settings_)) {
-      std::uint64_t generation = 0;
-      for (const auto& entry : generations) {
-        generation = std::max(generation, entry.second);
-      }
-      append_value(std::to_string(generation));
-    } else if (max_generation && generations.contains(router) && generations.at(router) > *max_generation) {
-      append_value(std::nullopt);
+    const auto generation =
+        std::max(saved.generation,
+                 generations.contains(router) ? std::optional(generations.at(router)) : std::nullopt);
+    if (generation && !saved.was_unlinked && !concerns_router(drain, settings_)) {
+      append_value(std::to_string(*generation));
+    } else if (generation != saved.generation) {
+      append_value(saved.was_unlinked ? std::nullopt
+                                      : std::optional(fmt::format("{}{}", kLinkedPrefix, *generation)));
     }
   }
 }

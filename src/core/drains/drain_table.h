@@ -29,8 +29,8 @@ class DrainTable {
   bool finish_commands();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
-  // Once no link leads to a drained neighbor, saves the highest generation known with its drain. Clears the
-  // drain when a router of that name has a higher one, since that is a new router.
+  // Saves the generation of a drained neighbor with its drain. After the removal of its last link, a higher
+  // generation is a new router, and clears the drain. A drain without a known generation stays.
   void update_former_neighbors(const std::map<std::string, std::uint64_t>& generations);
 
   // Replaces the adopted drains by those that concern this router, and for which `is_advertised` holds.
@@ -51,6 +51,12 @@ class DrainTable {
     SetDrain command;
   };
 
+  // What update_former_neighbors has saved.
+  struct DrainedNeighbor {
+    std::optional<std::uint64_t> generation;
+    bool was_unlinked = false;
+  };
+
   // Whether the topology record lists `drain` once it is saved.
   [[nodiscard]] bool needs_advertising(const Drain& drain) const;
   // Counts those that are saved or wait for their commit, and `added_drains`.
@@ -68,8 +74,7 @@ class DrainTable {
   std::set<Drain> adopted_drains_;
   // For each drained link: its neighbor, and then the other links to that neighbor when the drain was saved.
   std::map<std::string, std::vector<std::string>> link_identities_;
-  // For each drained router but this one: the generation that update_former_neighbors has saved.
-  std::map<std::string, std::optional<std::uint64_t>> max_drained_generations_;
+  std::map<std::string, DrainedNeighbor> drained_neighbors_;
   std::deque<PendingCommand> pending_commands_;
 };
 

@@ -1,6 +1,7 @@
 #include "core/restoration/plan_computation.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/restoration/compact_route.h"
 #include "core/restoration/plan_table.h"
@@ -36,6 +37,23 @@ std::vector<std::pair<EdgeIndex, Mbps>> list_relief_thresholds(const Graph& grap
     }
   }
   return thresholds_mbps;
+}
+
+// For each edge, the preferred bandwidth with which one more tunnel that has a last resort would fit on it.
+void append_release_thresholds(const Graph& graph, const std::set<Mbps>& last_resort_sizes_mbps,
+                               PlanResult& result) {
+  std::vector<Mbps> added_mbps(graph.get_edges().size());
+  for (const EdgeAssumption& assumption : result.assumptions) {
+    added_mbps[assumption.edge] = assumption.added_mbps;
+  }
+  for (EdgeIndex index = 0; index < added_mbps.size(); ++index) {
+    const Edge& edge = graph.get_edge(index);
+    const auto size_mbps =
+        last_resort_sizes_mbps.upper_bound(get_preferred_mbps(graph, edge) - added_mbps[index]);
+    if (edge.is_usable && size_mbps != last_resort_sizes_mbps.end()) {
+      result.relief_thresholds_mbps.emplace_back(index, added_mbps[index] + *size_mbps);
+    }
+  }
 }
 
 void encode_entry(const TeDatabase& network, const PlannedTunnel& tunnel, std::uint32_t route_hash,
@@ -138,15 +156,18 @@ void PlanComputation::summarize_placement() {
   is_placed_ = true;
   result_.assumptions = placement_->list_assumptions();
   result_.entries.reserve(placement_->get_tunnels().size());
+  std::set<Mbps> last_resort_sizes_mbps;
   for (const PlannedTunnel& tunnel : placement_->get_tunnels()) {
     result_.total_mbps += tunnel.bandwidth_mbps;
     result_.largest_mbps = std::max(result_.largest_mbps, tunnel.bandwidth_mbps);
     result_.has_unplaced_tunnels |= tunnel.is_unplaced();
+    if (tunnel.penalties.is_drained || tunnel.penalties.is_congested) {
+      last_resort_sizes_mbps.insert(tunnel.bandwidth_mbps);
+    }
   }
-  if (std::ranges::any_of(placement_->get_tunnels(), [](const PlannedTunnel& tunnel) {
-        return tunnel.penalties.is_drained || tunnel.penalties.is_congested;
-      })) {
+  if (!last_resort_sizes_mbps.empty()) {
     result_.relief_thresholds_mbps = list_relief_thresholds(network_.get_graph());
+    append_release_thresholds(network_.get_graph(), last_resort_sizes_mbps, result_);
   }
 }
 

@@ -31,8 +31,8 @@ struct PlanResult {
   Mbps total_mbps = 0;
   Mbps largest_mbps = 0;
   bool has_unplaced_tunnels = false;
-  // If a tunnel has a last resort: for each drained or loaded edge, the preferred bandwidth with which it may
-  // offer a better route.
+  // If a tunnel has a last resort: for each drained, loaded or full edge, the preferred bandwidth with which
+  // it may offer a better route.
   std::vector<std::pair<EdgeIndex, Mbps>> relief_thresholds_mbps;
 };
 

@@ -71,11 +71,19 @@ TimePoint PlanForwarder::get_send_time(LinkId link) const {
   return outbox->second.is_urgent ? context_.now.monotonic : next_send_times_.at(link);
 }
 
+bool PlanForwarder::is_next_message_urgent(LinkId link) const {
+  const auto outbox = outboxes_.find(link);
+  return outbox != outboxes_.end() && outbox->second.messages.front().is_urgent();
+}
+
 void PlanForwarder::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   Outbox& outbox = outboxes_.at(link);
   std::size_t byte_count = 0;
   auto message = outbox.messages.begin();
-  for (; message != outbox.messages.end() && byte_count < std::min(max_bytes, kFrameBudgetBytes); ++message) {
+  const bool is_urgent = message->is_urgent();
+  for (; message != outbox.messages.end() && message->is_urgent() == is_urgent &&
+         byte_count < std::min(max_bytes, kFrameBudgetBytes);
+       ++message) {
     byte_count += message->ByteSizeLong();
     *frame.add_plan_messages() = std::move(*message);
   }

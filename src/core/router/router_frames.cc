@@ -46,6 +46,10 @@ std::size_t get_remaining_bytes(std::ptrdiff_t budget_bytes, std::ptrdiff_t shar
                   budget_bytes - static_cast<std::ptrdiff_t>(frame.ByteSizeLong()));
 }
 
+std::ptrdiff_t get_plan_budget(const SendBudgets& budgets, const PlanForwarder& forwarder, LinkId link) {
+  return forwarder.is_next_message_urgent(link) ? budgets.signaling_bytes : budgets.plan_bytes;
+}
+
 }  // namespace
 
 void Router::Modules::preview_frame(LinkId link, std::string_view bytes, TimePoint now) {
@@ -132,7 +136,10 @@ TimePoint Router::Modules::get_payload_time(LinkId link) const {
     return context.now.monotonic;
   }
   const TimePoint time = planning.get_forwarder().get_send_time(link);
-  return time != kNever && link_state.get_send_budgets(link).plan_bytes > 0 ? time : kNever;
+  return time != kNever &&
+                 get_plan_budget(link_state.get_send_budgets(link), planning.get_forwarder(), link) > 0
+             ? time
+             : kNever;
 }
 
 void Router::Modules::send_frames() {
@@ -161,8 +168,9 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
   ScratchFrame frame;
   const SendBudgets budgets = link_state.get_send_budgets(link);
   const bool has_signaling = has_payload && budgets.signaling_bytes > 0 && signaling.has_messages_for(link);
-  const bool has_plans = has_payload && budgets.plan_bytes > 0 &&
-                         planning.get_forwarder().get_send_time(link) <= context.now.monotonic;
+  const std::ptrdiff_t plan_bytes = get_plan_budget(budgets, planning.get_forwarder(), link);
+  const bool has_plans =
+      has_payload && plan_bytes > 0 && planning.get_forwarder().get_send_time(link) <= context.now.monotonic;
   // Ages in every frame cost far less than the early keepalives that they save.
   if (link_state.is_keepalive_due(link) || !context.lag.is_running_on_time()) {
     fill_ages(link, *frame, budgets.age_bytes);
@@ -184,7 +192,7 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
   }
   if (has_plans) {
     planning.get_forwarder().fill_frame(link, *frame,
-                                        get_remaining_bytes(budgets.plan_bytes, budgets.share_bytes, *frame));
+                                        get_remaining_bytes(plan_bytes, budgets.share_bytes, *frame));
   }
   const bool may_wait = !link_state.finish_frame(link, *frame) && is_lease_only;
   context.output.link_frames.push_back(

@@ -37,15 +37,37 @@ void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
 
 void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
                                 const AgeLimit& downstream_limit) {
-  links_.at(out_link).labels_by_out_label[out_label] = label;
-  renew_hop(label, out_link, age_ms, downstream_limit);
-}
-
-void EvidenceTable::renew_hop(Label label, LinkId out_link, std::uint32_t age_ms,
-                              const AgeLimit& downstream_limit) {
-  const LinkEntries& link = links_.at(out_link);
+  LinkEntries& link = links_.at(out_link);
+  link.labels_by_out_label[out_label] = label;
+  const Entry old_entry = label < entries_.size() ? entries_[label] : Entry{};
   set_entry(label, compute_confirmation_time(link.timing, age_ms),
             downstream_limit.extend(link.timing.round_trip));
+  if (old_entry.list_index != kNotListed) {
+    old_route_evidence_.try_emplace(label, old_entry.confirmed_at);
+    entries_[label].list_index = old_entry.list_index;
+    entries_[label].is_expired = old_entry.is_expired;
+  }
+}
+
+// Evidence that met the old limits may barely survive a long bypass. Newer evidence follows it.
+bool EvidenceTable::take_repair(Label label, TimePoint now) {
+  const auto old_evidence = old_route_evidence_.find(label);
+  const TimePoint confirmed_at = entries_[label].confirmed_at;
+  if (old_evidence == old_route_evidence_.end() || confirmed_at + kMaxEvidenceAge <= now ||
+      confirmed_at < std::min(old_evidence->second, now - kTargetEvidenceAge)) {
+    return false;
+  }
+  old_route_evidence_.erase(old_evidence);
+  return start_watching(label, now);
+}
+
+std::vector<Label> EvidenceTable::take_repairs(TimePoint now) {
+  std::vector<Label> labels;
+  if (!old_route_evidence_.empty()) {
+    std::ranges::copy_if(watched_labels_, std::back_inserter(labels),
+                         [&](Label label) { return take_repair(label, now); });
+  }
+  return labels;
 }
 
 void EvidenceTable::set_limit(Label label, const AgeLimit& limit) {
@@ -83,6 +105,7 @@ void EvidenceTable::stop_listing(Label label, LinkId in_link) {
     labels.pop_back();
     --listed_count_;
     entries_[label].list_index = kNotListed;
+    old_route_evidence_.erase(label);
   }
 }
 
@@ -170,7 +193,7 @@ void EvidenceTable::handle_ages(LinkId out_link, std::span<const std::uint32_t> 
     Entry& entry = entries_[match->second];
     entry.confirmed_at =
         std::max(entry.confirmed_at, compute_confirmation_time(link.timing, age & kUnconfirmedAgeMs));
-    if (entry.is_expired) {
+    if (entry.is_expired || (!old_route_evidence_.empty() && old_route_evidence_.contains(match->second))) {
       change_time_ = TimePoint::min();
     }
   }
@@ -220,7 +243,10 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
   change_time_ = kNever;
   for (const Label label : watched_labels_) {
     Entry& entry = entries_[label];
-    const TimePoint expiry = entry.confirmed_at + kMaxEvidenceAge;
+    const auto old_evidence = old_route_evidence_.find(label);
+    const TimePoint expiry =
+        (old_evidence == old_route_evidence_.end() ? entry.confirmed_at : old_evidence->second) +
+        kMaxEvidenceAge;
     if (std::exchange(entry.is_expired, expiry <= now) != (expiry <= now)) {
       changes.push_back({label, expiry > now});
     }

@@ -29,10 +29,12 @@ class EvidenceTable {
 
   void confirm_tail_end(Label label, const AgeLimit& limit);
   // A Resv with `out_label` and `age_ms` has arrived on `out_link`. `downstream_limit` is that of its sender.
+  // For a RepairResv, a listed hop requires stop_listing. A watched one stays confirmed by the evidence for
+  // its old route until take_repair.
   void confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
                    const AgeLimit& downstream_limit);
-  // The route downstream has changed, so the evidence is that of a RepairResv. Requires stop_listing.
-  void renew_hop(Label label, LinkId out_link, std::uint32_t age_ms, const AgeLimit& downstream_limit);
+  // Returns true once, when the evidence for the new route of a watched hop is recent enough to report it.
+  bool take_repair(Label label, TimePoint now);
   void set_limit(Label label, const AgeLimit& limit);
   // Like set_limit, for a hop that may be listed on `in_link`. A lower limit can make a keepalive due at
   // once.
@@ -76,6 +78,8 @@ class EvidenceTable {
     Label label = 0;
     bool is_confirmed = false;
   };
+  // Returns the hops for which take_repair succeeds. Call it before take_changes.
+  [[nodiscard]] std::vector<Label> take_repairs(TimePoint now);
   // Returns the watched hops whose evidence has expired or returned since the last call.
   [[nodiscard]] std::vector<Change> take_changes(TimePoint now);
   // When take_changes next has a result, at the earliest.
@@ -121,6 +125,8 @@ class EvidenceTable {
   std::vector<Entry> entries_;  // By label.
   absl::flat_hash_map<LinkId, LinkEntries> links_;
   std::vector<Label> watched_labels_;
+  // The watched hops whose repair is not reported yet, with the `confirmed_at` of their old route.
+  absl::flat_hash_map<Label, TimePoint> old_route_evidence_;
   std::size_t listed_count_ = 0;
   Duration limit_reduction_{};
   TimePoint change_time_ = kNever;

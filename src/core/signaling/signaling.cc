@@ -146,6 +146,9 @@ void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t
 }
 
 void Signaling::report_evidence_changes() {
+  for (const Label label : evidence_.take_repairs(context_.now.monotonic)) {
+    report_repair(*hops_.find_by_label(label));
+  }
   for (const auto [label, is_confirmed] : evidence_.take_changes(context_.now.monotonic)) {
     head_end_messages_.emplace_back(EvidenceMessage{hops_.find_by_label(label)->path.lsp, is_confirmed});
   }

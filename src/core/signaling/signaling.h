@@ -125,6 +125,9 @@ class Signaling {
   void refuse_repair(const wire::RepairResv& resv, LinkId link, ReasonCode reason,
                      LinkId refusing_link = kNoLink);
   void send_repair_resv(Hop& hop);
+  void report_repair(const Hop& hop);
+  // Takes the evidence of `resv`, which has arrived on the out_link of `hop`.
+  void renew_evidence(const Hop& hop, const wire::RepairResv& resv);
   void send_route_update(const Hop& hop);
   void correct_age_limits(const Hop& hop, const AgeLimit& next_limit);
   void send_limit_update(const Hop& hop);

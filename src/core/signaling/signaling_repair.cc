@@ -135,14 +135,24 @@ void Signaling::splice_hop(Hop& hop, SpliceMessage splice) {
 // The hop is not listed until its RepairResv has left, so no evidence for the new route confirms the old one.
 void Signaling::send_repair_resv(Hop& hop) {
   if (hop.in_link == kNoLink) {
-    if (evidence_.start_watching(hop.in_label, context_.now.monotonic)) {
-      head_end_messages_.emplace_back(RepairedMessage{hop.path.lsp, hop.path.explicit_route, hop.is_planned});
-    } else {
-      head_end_messages_.emplace_back(RepairedMessage{hop.path.lsp});
+    if (evidence_.take_repair(hop.in_label, context_.now.monotonic)) {
+      report_repair(hop);
     }
   } else if (hop.in_link != kLostLink && !std::exchange(hop.has_queued_repair, true)) {
     outboxes_.at(hop.in_link).add_repair_resv(hop);
   }
+}
+
+void Signaling::report_repair(const Hop& hop) {
+  head_end_messages_.emplace_back(RepairedMessage{hop.path.lsp, hop.path.explicit_route, hop.is_planned});
+}
+
+void Signaling::renew_evidence(const Hop& hop, const wire::RepairResv& resv) {
+  if (hop.in_link != kNoLink) {
+    evidence_.stop_listing(hop.in_label, hop.in_link);
+  }
+  evidence_.confirm_hop(hop.in_label, hop.out_link, resv.label(), resv.age_ms(), decode_age_limit(resv));
+  correct_age_limits(hop, decode_age_limit(resv));
 }
 
 void Signaling::handle_repair_resv(const wire::RepairResv& resv, LinkId link) {
@@ -167,9 +177,7 @@ void Signaling::handle_repair_resv(const wire::RepairResv& resv, LinkId link) {
   for (const std::uint64_t id : resv.downstream_route()) {
     route.push_back(LinkId{id});
   }
-  evidence_.stop_listing(hop->in_label, hop->in_link);
-  evidence_.renew_hop(hop->in_label, link, resv.age_ms(), decode_age_limit(resv));
-  correct_age_limits(*hop, decode_age_limit(resv));
+  renew_evidence(*hop, resv);
   // A RepairResv that is still queued for a bypass carries the new route too.
   if (!hop->has_queued_repair) {
     hop->branch_index = static_cast<std::uint8_t>(hop->path.hop_index);
@@ -226,9 +234,7 @@ void Signaling::join_bypass(const wire::RepairResv& resv, LinkId link) {
     hop->branch_index = static_cast<std::uint8_t>(hop->path.hop_index);
     hop->is_planned = resv.is_planned();
   }
-  evidence_.stop_listing(hop->in_label, hop->in_link);
-  evidence_.confirm_hop(hop->in_label, link, resv.label(), resv.age_ms(), decode_age_limit(resv));
-  correct_age_limits(*hop, decode_age_limit(resv));
+  renew_evidence(*hop, resv);
   send_repair_resv(*hop);
 }
 
