@@ -71,6 +71,10 @@ ExitStatus show_status(Application& application, const std::string& router) {
   for (const auto& [name, status] :
        query_routers(application, select_routers(application), make_status_call(), unanswered)) {
     routers.push_back(encode_json(status));
+    if (!status.is_ready) {  // The totals may lack its tunnels and drains.
+      unanswered.emplace(name,
+                         CommandError{ErrorCode::kNotReady, "it is not ready: " + status.not_ready_reason});
+    }
     totals["ready_router_count"] += status.is_ready ? 1 : 0;
     totals["down_link_count"] += status.link_count - status.up_link_count;
     totals["up_tunnel_count"] += status.up_tunnel_count;

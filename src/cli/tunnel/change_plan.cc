@@ -18,7 +18,7 @@ struct Change {
   Priority priority = kLowestPriority;  // The highest of the tunnel and of all that wait for it.
   std::size_t depth = 0;                // The length of the chain of tunnels that it waits for.
   Mbps bandwidth_mbps = 0;
-  std::optional<std::size_t> prerequisite;  // The change that creates its partner.
+  std::optional<std::size_t> prerequisite;  // The change of the tunnel that it newly names as its partner.
 };
 
 // Sets each depth, and breaks each cycle by adding one change.
@@ -119,9 +119,7 @@ class ChangePlanner {
     const TunnelName name{request.head_end, request.name};
     listed_names_.insert(name);
     const TunnelView* saved = find_saved(request);
-    if (saved == nullptr) {
-      creations_.emplace(name, changes_.size());
-    } else {
+    if (saved != nullptr) {
       request = keep_absent_fields(std::move(request), columns_, saved->spec);
       if (saved->spec == request.spec) {
         plan_.confirmations.push_back({.row_index = index, .expected_revision = saved->revision});
@@ -131,6 +129,7 @@ class ChangePlanner {
         add_problem(rows_[index], "with the saved values of the absent columns, " + *error);
       }
     }
+    change_indexes_.emplace(name, changes_.size());
     changes_.push_back({.submission = {.row_index = index,
                                        .expected_revision = saved != nullptr ? saved->revision : kNoRevision},
                         .stage = choose_stage(request, saved),
@@ -208,11 +207,17 @@ class ChangePlanner {
     const TunnelRow& row = rows_[change.submission.row_index];
     const TunnelName partner{row.request.head_end, row.request.spec.constraints.diverse_from};
     const TunnelView* saved = find_saved(row.request);
-    if (const auto creation = creations_.find(partner); creation != creations_.end()) {
-      change.prerequisite = creation->second;
+    const bool is_saved = saved != nullptr && saved->spec.constraints.diverse_from == partner.name;
+    if (const auto index = change_indexes_.find(partner); index != change_indexes_.end()) {
+      Change& partner_change = changes_[index->second];
+      if (is_saved && network_.tunnels.contains(partner)) {
+        change.priority = partner_change.priority = std::min(change.priority, partner_change.priority);
+        plan_.changed_pairs.emplace_back(partner_change.submission.row_index, change.submission.row_index);
+      } else {
+        change.prerequisite = index->second;
+      }
       return;
     }
-    const bool is_saved = saved != nullptr && saved->spec.constraints.diverse_from == partner.name;
     if (!partner.name.empty() && !is_saved && !is_kept(partner) &&
         !network_.unread_head_ends.contains(partner.head_end)) {
       add_problem(row, fmt::format("diverse_from names \"{}\", which is not a tunnel of {}", partner.name,
@@ -231,7 +236,7 @@ class ChangePlanner {
   const NetworkState& network_;
   const ChangeOptions& options_;
   std::set<TunnelName> listed_names_;
-  std::map<TunnelName, std::size_t> creations_;  // The index of the change that creates each new tunnel.
+  std::map<TunnelName, std::size_t> change_indexes_;
   std::vector<Change> changes_;
   std::vector<std::string> errors_;
   ChangePlan plan_;

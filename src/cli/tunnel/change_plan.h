@@ -42,16 +42,19 @@ struct ChangePlan {
   std::vector<Submission> confirmations;
   // A wave starts when the one before it has been answered.
   std::vector<std::vector<Submission>> waves;
+  // The rows of each saved diverse pair that both change: of the named tunnel, and of the one that names it.
+  // Either may fit only after the other has changed, so they share a wave.
+  std::vector<std::pair<std::size_t, std::size_t>> changed_pairs;
   std::vector<std::string> warnings;
 };
 
 // A wave is small enough for a head-end to answer within its request timeout.
 inline constexpr std::size_t kMaxWaveSize = 2000;
 
-// Orders the rows that differ from `network`: by priority, then largest first. The target of a diverse_from
-// goes before the tunnel that names it, whatever its priority. Tunnels with a path go before all others:
-// their paths fit together, and a search could take the bandwidth of one. Only the changes that release
-// bandwidth go earlier. The error lists the invalid rows.
+// Orders the rows that differ from `network`: by priority, then largest first. The target of a new
+// diverse_from goes before the tunnel that names it, whatever its priority. Tunnels with a path go before all
+// others: their paths fit together, and a search could take the bandwidth of one. Only the changes that
+// release bandwidth go earlier. The error lists the invalid rows.
 tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,
                                                    const NetworkState& network, const ChangeOptions& options);
 

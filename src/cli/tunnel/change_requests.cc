@@ -40,6 +40,14 @@ PreviewTunnel PreviewFactory::make_request(const Submission& submission) const {
   return request;
 }
 
+PreviewTunnel PreviewFactory::make_reversed_request(const Submission& submission) const {
+  PreviewTunnel request = make_request(submission);
+  std::swap(request.spec, request.partner.value());
+  request.spec.constraints.diverse_from =
+      std::exchange(request.name, std::exchange(request.partner->constraints.diverse_from, ""));
+  return request;
+}
+
 // The plan allows such a name only where the write does, in a restore or a saved tunnel. It excludes no link.
 TunnelSpec PreviewFactory::remove_retired_exclusions(TunnelSpec spec) const {
   std::erase_if(spec.constraints.exclude_srlgs,

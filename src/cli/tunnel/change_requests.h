@@ -16,6 +16,8 @@ class PreviewFactory {
   PreviewFactory(const ChangePlan& plan, const NetworkState& network, const ChangeOptions& options);
 
   [[nodiscard]] PreviewTunnel make_request(const Submission& submission) const;
+  // Tries the tunnel that the row names in diverse_from first, and the row as its partner.
+  [[nodiscard]] PreviewTunnel make_reversed_request(const Submission& submission) const;
 
  private:
   [[nodiscard]] TunnelSpec remove_retired_exclusions(TunnelSpec spec) const;

@@ -65,6 +65,9 @@ class ChangeSubmitter {
       if (results_.row_errors.contains(submission.row_index)) {
         continue;  // The first write of this row has failed.
       }
+      if (is_dry_run_ && !needs_path(plan_.rows[submission.row_index].request)) {
+        continue;
+      }
       if (const auto revision = provisional_revisions_.find(submission.row_index);
           revision != provisional_revisions_.end()) {
         submission.expected_revision = revision->second;
@@ -84,9 +87,45 @@ class ChangeSubmitter {
     report_progress(wave.size());
   }
 
+  // A preview must also be diverse from the partner's present path. So it refuses a row that fits only after
+  // its partner's row, which passes if the partner can go first and the two fit together.
+  void preview_changed_pairs() {
+    std::vector<Request> requests;
+    std::vector<std::size_t> row_indexes;
+    for (const auto& [named_index, naming_index] : plan_.changed_pairs) {
+      if (is_refused(named_index) && !results_.row_errors.contains(naming_index)) {
+        results_.row_errors.erase(named_index);
+      } else if (is_refused(naming_index) && !results_.row_errors.contains(named_index)) {
+        requests.push_back(
+            {plan_.rows[naming_index].request.head_end, previews_.make_reversed_request({naming_index})});
+        row_indexes.push_back(naming_index);
+      }
+    }
+    complete_requests(requests);
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      if (requests[index].reply) {
+        results_.row_errors.erase(row_indexes[index]);
+      }
+    }
+  }
+
   ChangeResults take_results() { return std::move(results_); }
 
  private:
+  [[nodiscard]] bool needs_path(TunnelRequest request) const {
+    const auto saved = network_.tunnels.find({request.head_end, request.name});
+    if (saved == network_.tunnels.end()) {
+      return true;
+    }
+    request.spec.description = saved->second.spec.description;
+    return request.spec != saved->second.spec;
+  }
+
+  [[nodiscard]] bool is_refused(std::size_t row_index) const {
+    const auto error = results_.row_errors.find(row_index);
+    return error != results_.row_errors.end() && error->second.code == ErrorCode::kRefused;
+  }
+
   // A conditional write fails if an attempt whose outcome was unknown, or another client, has saved the same
   // values. Another client's tunnel must not count as provisional, since it would be changed or deleted.
   void accept_saved_values(const Submission& submission, Request& request) {
@@ -256,6 +295,9 @@ ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const Ne
   }
   for (const auto& wave : plan.waves) {
     submitter.submit_wave(wave);
+  }
+  if (is_dry_run) {
+    submitter.preview_changed_pairs();
   }
   return submitter.take_results();
 }

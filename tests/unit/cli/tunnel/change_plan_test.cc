@@ -48,6 +48,14 @@ TEST(ChangePlan, PutsAPartnerFirstWhateverItsPriority) {
               ElementsAre("r", "q", "p", "s"));
 }
 
+TEST(ChangePlan, PutsAChangedTunnelBeforeItsNewPartner) {
+  EXPECT_THAT(plan_waves("p,a,b,1,0,q\nq,a,b,2,7\n", "q,a,b,1,7\n"), ElementsAre("q", "p"));
+}
+
+TEST(ChangePlan, ChangesASavedPairInOneWave) {
+  EXPECT_THAT(plan_waves("p,a,b,2,0\nq,a,b,2,7,p\n", "p,a,b,1,0\nq,a,b,1,7,p\n"), ElementsAre("pq"));
+}
+
 TEST(ChangePlan, BreaksACycleOfPartners) {
   EXPECT_THAT(plan_waves("p,a,b,1,7,q\nq,a,b,1,0,p\n"), ElementsAre("p*", "q", "p"));
 }

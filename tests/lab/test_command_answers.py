@@ -1,0 +1,50 @@
+"""A dry run agrees with the real run, and an exit status with the answer."""
+import pytest
+
+from lab_harness import make_ring, wait_until
+
+
+@pytest.fixture
+def ring(create_lab):
+    """The tunnel r0/main runs to r2 over r3."""
+    topology = make_ring(metric=10)
+    topology["links"][1]["metric"] = 20
+    lab = create_lab(topology)
+    lab.add_tunnel("r0", "main", "r2", 1000)
+    return lab
+
+
+def apply_after_dry_run(lab, rows):
+    path = lab.directory.with_name("tunnels.csv")
+    path.write_text("name,head_end,tail_end,bandwidth,priority,max_hops,diverse_from\n" + rows)
+    lab.run("apply", path, "--dry-run")
+    lab.run("apply", path)
+
+
+def test_apply_changes_a_tunnel_before_its_new_partner(ring):
+    apply_after_dry_run(ring, "main,r0,r1,1G,7,1,\nbackup,r0,r1,1G,0,,main\n")
+
+
+@pytest.mark.parametrize("tail_end", ["r1", "r3"])
+def test_apply_moves_a_pair_whichever_tunnel_must_go_first(ring, tail_end):
+    ring.add_tunnel("r0", "backup", "r2", 1000, diverse_from="main")
+    apply_after_dry_run(ring, f"main,r0,{tail_end},1G,0,,\nbackup,r0,{tail_end},1G,7,,main\n")
+
+
+def test_the_description_of_a_down_tunnel_needs_no_path(ring, tmp_path):
+    for link in ("r1_r2", "r2_r3"):
+        ring.run("lab", "cut", link)
+    wait_until(lambda: ring.fetch("r0", "status")["reachable_router_count"] == 3)
+    path = tmp_path / "descriptions.csv"
+    path.write_text("name,head_end,tail_end,bandwidth,description\nmain,r0,r2,1G,ticket 7\n")
+    ring.run("apply", path, "--dry-run")
+    ring.run("apply", path)
+
+
+def test_status_fails_while_a_router_is_not_ready(ring):
+    for router in ("r2", "r3"):
+        ring.run("lab", "kill", router)
+    wait_until(lambda: not ring.is_ready("r0"))
+    status = ring.run_json("status", expected_status=1)
+    assert status["unanswered"][0]["error"]["code"] == "not_ready"
+    assert len(status["routers"]) == 2
