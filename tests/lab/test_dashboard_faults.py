@@ -45,6 +45,14 @@ def test_a_search_follows_the_tunnels(lab, page):
     page.wait_for_text("#details", "Nothing matches")
 
 
+def test_a_search_for_down_tunnels_checks_its_router(lab, page):
+    lab.add_tunnel("r0", "video", "r1", 1000, max_hops=1)
+    lab.run("lab", "cut", "river")
+    for query, text in (("state:down r9", "There is no router r9"), ("state:down R0", "r0/video")):
+        search_for(page, query)
+        page.wait_for_text("#details", text)
+
+
 def test_a_router_without_quorum_keeps_its_tunnels(lab, page):
     lab.add_tunnel("r0", "video", "r1", 1000)
     for router in ("r2", "r3"):

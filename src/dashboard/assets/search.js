@@ -42,7 +42,9 @@ export async function loadMatches(query, { network, topology }, signal) {
   const links = [...network.links.keys()].filter(isMatch);
   const [keyword, headEnd] = query.split(/\s+/);
   const isDownQuery = keyword.toLowerCase() === DOWN_QUERY;
-  const headEnds = [...network.routers.values()].filter(({ name }) => !isDownQuery || !headEnd || name === headEnd);
+  const isHeadEnd = ({ name }) =>
+    name === headEnd || (!network.routers.has(headEnd) && name.toLowerCase() === headEnd.toLowerCase());
+  const headEnds = [...network.routers.values()].filter((router) => !isDownQuery || !headEnd || isHeadEnd(router));
   const hasCandidates = ({ status, tunnelCount }) =>
     status && (!status.ready || (isDownQuery ? status.down_tunnel_count : tunnelCount) > 0);
   const result = await fetchTunnels(headEnds.filter(hasCandidates).map((router) => router.name), signal);
@@ -60,7 +62,7 @@ export async function loadMatches(query, { network, topology }, signal) {
     ...createSection("Matching tunnels", tunnels, createTunnelCells, MAX_MATCH_COUNT),
   ];
   if (elements.length === 0) {
-    elements.push(createElement("p", {}, "Nothing matches."));
+    elements.push(createElement("p", {}, headEnds.length > 0 ? "Nothing matches." : `There is no router ${headEnd}.`));
   }
   elements.push(createElement("p", { className: "muted" }, `As of ${new Date().toLocaleTimeString()}`));
   elements.push(...createList("Without the tunnels of these routers", "router", unreadNames));

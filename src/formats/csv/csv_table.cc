@@ -9,6 +9,7 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "formats/csv/csv_records.h"
 
@@ -205,6 +206,11 @@ class TableBuilder {
           fmt::format("the row has {} cells and the header {}; quote a cell that contains the separator",
                       fields.size(), header_.size()));
     }
+    for (std::size_t field = 0; field < fields.size(); ++field) {
+      if (header_[field].empty() && !fields[field].empty() && untitled_fields_.insert(field).second) {
+        table_.ignored_columns.push_back(fmt::format("(number {}, without a title)", field + 1));
+      }
+    }
     CsvRow& row = table_.rows.emplace_back(CsvRow{row_number, select_cells(fields)});
     for (std::size_t column = 0; column < columns_.size(); ++column) {
       std::string& cell = row.cells[column];
@@ -227,6 +233,7 @@ class TableBuilder {
   CsvRow widest_title_;
   std::vector<std::string> header_;
   std::vector<std::optional<std::size_t>> field_indices_;  // By column.
+  std::set<std::size_t> untitled_fields_;                  // Those that have a value in some row.
   CsvTable table_;
 };
 

@@ -58,8 +58,8 @@ std::optional<double> find_unit_scale(Dimension dimension, const std::string& un
       {{Dimension::kTime, "us"}, 1},        {{Dimension::kTime, "µs"}, 1},
       {{Dimension::kTime, "ms"}, 1e3},      {{Dimension::kTime, "s"}, 1e6},
       {{Dimension::kLength, "km"}, 1}};
-  // "B" would mean bytes. "E" is for Ethernet, as in 100GE.
-  static const std::regex bit_suffix("(bit/s|b/s|bps|bit|b?E|b)$");
+  // "B" would mean bytes. "E" is for Ethernet, as in 100GE or 10 GigE.
+  static const std::regex bit_suffix("(bit/s|b/s|bps|bit|b?E|igE|b)$");
   const std::string prefix =
       dimension == Dimension::kBandwidth ? std::regex_replace(unit, bit_suffix, "") : unit;
   const auto scale = scales.find({dimension, absl::AsciiStrToLower(prefix)});

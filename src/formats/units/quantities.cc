@@ -50,7 +50,7 @@ std::optional<char> choose_decimal_mark(const std::smatch& match, double scale, 
 tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text, const NumberFormat& format) {
   // "B" would mean bytes, so the unit's "b" is case-sensitive.
   static const std::regex pattern(
-      R"(\s*(-?[\d.,]+(?:[eE]\+?\d+)?)\s*(?:([MGTmgt])(?:b?E|b|bit|bps|b/s|bit/s)?)?\s*)");
+      R"(\s*(-?[\d.,]+(?:[eE]\+?\d+)?)\s*(?:([MGTmgt])(?:b?E|igE|b|bit|bps|b/s|bit/s)?)?\s*)");
   const std::string input = join_digit_groups(text);
   std::smatch match;
   if (text.size() > kMaxQuantityLength || !std::regex_match(input, match, pattern)) {

@@ -49,6 +49,11 @@ TEST(CsvTable, ListsTheColumnsThatItIgnores) {
   EXPECT_THAT(parse_table("name,head_end,ntoe\nt1,a,x\n").value().ignored_columns, ElementsAre("ntoe"));
 }
 
+TEST(CsvTable, ListsAnUntitledColumnThatHasValues) {
+  EXPECT_THAT(parse_table("name,,,head_end\nt1,,x,a\nt2,,y,a\n").value().ignored_columns,
+              ElementsAre("(number 3, without a title)"));
+}
+
 TEST(CsvTable, NamesTheRowAndTheCauseOfAnError) {
   for (const auto& [text, expected_error] : std::initializer_list<std::pair<const char*, const char*>>{
            {"", "no header row with the columns name, head_end"},

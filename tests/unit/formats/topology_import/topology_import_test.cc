@@ -231,6 +231,10 @@ TEST(TopologyImport, RefusesALabelThatIsNotMeantAsANewName) {
   EXPECT_THAT(get_error("from,to,srlg\nx,y,#REF!\n"), HasSubstr("row 2: \"#REF!\" is an error value"));
 }
 
+TEST(TopologyImport, ReadsGigabitEthernetAsACapacity) {
+  EXPECT_EQ(import_text("from,to,speed\nx,y,10 GigE\n").topology.links.at(0).capacity_mbps, 10'000);
+}
+
 TEST(TopologyImport, ReadsAPlaceholderAsAMissingValue) {
   const ImportedNetwork network = import_text("from,to,srlg,capacity\nx,y,TBD,N/A\ny,z,TBD,100GE\n");
   EXPECT_THAT(network.topology.links, testing::Each(Field(&TopologyLink::srlgs, IsEmpty())));
