@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
+#include "core/paths/diverse_pair.h"
 #include "core/paths/path_check.h"
-#include "core/paths/path_finder.h"
-#include "prediction/cut_prediction.h"
-#include "prediction/model_query.h"
-#include "prediction/setup_orders.h"
+#include "formats/workload/topology_index.h"
+#include "prediction/random_schedule.h"
 
 namespace pomona {
 namespace {
+
+constexpr const char* kRemovedSuffix = " removed";
 
 using LinkViews = std::map<std::string, std::vector<LinkView>>;  // By router.
 
@@ -22,260 +23,305 @@ const LinkView* find_link_view(const LinkViews& links, const std::string& router
   return view == views->second.end() ? nullptr : &*view;
 }
 
-// Returns the links as the routers would report them.
-LinkViews predict_links(const ReportedNetwork& current, const Topology& topology,
-                        const std::set<std::string>& silent_routers) {
+// Both list the same links of each router. One that is yet to come, or has gone, is down. A link that goes
+// has a name that no topology can have.
+struct LinkChange {
+  LinkViews before;
+  LinkViews after;
+
+  void add_removed_link(const std::string& router, LinkView link) {
+    link.name += kRemovedSuffix;
+    link.reserved_mbps = 0;
+    if (find_link_view(before, router, link.name) == nullptr) {
+      before[router].push_back(link);
+      after[router].emplace_back(link).is_up = false;
+    }
+  }
+};
+
+LinkView make_link_view(const LinkSettings& settings) {
+  return {.name = settings.name,
+          .neighbor = settings.neighbor,
+          .capacity_mbps = settings.capacity_mbps,
+          .reservable_mbps = settings.reservable_mbps,
+          .srlgs = settings.srlgs,
+          .admin_groups = settings.admin_groups,
+          .metric = settings.metric,
+          .delay = settings.delay};
+}
+
+LinkChange predict_links(const ReportedNetwork& current, const Topology& topology,
+                         const std::set<std::string>& silent_routers) {
   std::set<std::string> used_links;  // They are up, even if an end does not answer.
   for (const TunnelView& tunnel : current.tunnels) {
     used_links.insert(tunnel.path.begin(), tunnel.path.end());
   }
-  LinkViews links;
-  for (const TopologyRouter& router : topology.routers) {
-    links.try_emplace(router.name);
-  }
+  LinkChange change;
   for (const TopologyLink& link : topology.links) {
     for (const std::string& router : {link.a, link.b}) {
-      const LinkSettings settings = make_link_settings(link, router);
-      LinkView& view = links[router].emplace_back(
-          LinkView{.name = link.name,
-                   .neighbor = settings.neighbor,
-                   .is_up = !silent_routers.contains(router) || used_links.contains(link.name),
-                   .capacity_mbps = settings.capacity_mbps,
-                   .reservable_mbps = settings.reservable_mbps,
-                   .srlgs = settings.srlgs,
-                   .admin_groups = settings.admin_groups,
-                   .metric = settings.metric,
-                   .delay = settings.delay});
-      if (const LinkView* existing = find_link_view(current.links, router, link.name)) {
-        view.is_up = existing->is_up;
-        view.load_mbps = existing->load_mbps;
-        view.is_drained = existing->is_drained && existing->srlgs == view.srlgs;
+      LinkView& after = change.after[router].emplace_back(make_link_view(make_link_settings(link, router)));
+      after.is_up = !silent_routers.contains(router) || used_links.contains(link.name);
+      const LinkView* existing = find_link_view(current.links, router, link.name);
+      if (existing == nullptr || existing->neighbor != after.neighbor) {
+        change.before[router].emplace_back(after).is_up &= silent_routers.contains(router);
+        continue;
+      }
+      change.before[router].emplace_back(*existing).reserved_mbps = 0;
+      after.is_up = existing->is_up;
+      after.load_mbps = existing->load_mbps;
+      after.is_drained = existing->is_drained && existing->srlgs == after.srlgs;
+    }
+  }
+  for (const auto& [router, links] : current.links) {
+    for (const LinkView& link : links) {
+      if (const LinkView* after = find_link_view(change.after, router, link.name);
+          after == nullptr || after->neighbor != link.neighbor) {
+        change.add_removed_link(router, link);
       }
     }
   }
-  return links;
+  return change;
 }
 
-// Returns whether a link is new, or has another metric or capacity. The head-ends then reoptimize their
-// tunnels.
-bool has_changed_link(const LinkViews& before, const LinkViews& after) {
-  return std::ranges::any_of(after, [&](const auto& entry) {
-    return std::ranges::any_of(entry.second, [&](const LinkView& link) {
-      const LinkView* existing = find_link_view(before, entry.first, link.name);
-      return existing == nullptr || existing->metric != link.metric ||
-             existing->reservable_mbps != link.reservable_mbps;
-    });
-  });
-}
-
-// A tunnel keeps its whole path until it has moved. So each of its links that `links` lacks is added as down,
-// under a name that no topology can have.
-void add_removed_links(TunnelView& tunnel, const LinkViews& current, LinkViews& links) {
+// Renames the removed links in the tunnel's path, and adds those that no router has reported.
+void add_removed_links(TunnelView& tunnel, const LinkViews& current, LinkChange& change) {
   std::string router = tunnel.head_end;
   for (std::string& name : tunnel.path) {
     const LinkView* before = find_link_view(current, router, name);
-    const LinkView* after = find_link_view(links, router, name);
+    const LinkView* after = find_link_view(change.after, router, name);
     if (after != nullptr && (before == nullptr || before->neighbor == after->neighbor)) {
       router = after->neighbor;
       continue;
     }
     // The far end is unknown if `router` did not answer.
     const std::string neighbor = before != nullptr ? before->neighbor : name + " end";
-    name += " removed";
-    if (find_link_view(links, router, name) == nullptr) {
-      links[router].push_back({.name = name, .neighbor = neighbor, .metric = 1});
-      links[neighbor].push_back({.name = name, .neighbor = router, .metric = 1});
-    }
+    change.add_removed_link(router, {.name = name, .neighbor = neighbor, .metric = 1});
+    change.add_removed_link(neighbor, {.name = name, .neighbor = router, .metric = 1});
+    name += kRemovedSuffix;
     router = neighbor;
   }
 }
 
-// When the tunnels that are down try to return.
-enum class RestorationTime : std::uint8_t { kAfterMoves, kBeforeMoves, kAfterReoptimization };
+// One step of a rollout: the links that some routers get.
+using ReloadStep = std::vector<std::pair<std::string, std::span<const LinkView>>>;
+
+// The links of a router that changes, at each step of its reload.
+struct RouterReload {
+  std::string router;
+  std::vector<LinkView> before;
+  std::vector<LinkView> extended;  // For Rollout::kAdditionsFirst.
+  std::vector<LinkView> closing;   // While tunnels leave its lowered and removed links.
+  std::vector<LinkView> after;
+};
+
+std::vector<RouterReload> list_reloads(const LinkChange& change, Rollout rollout) {
+  const auto get_attributes = [](const LinkView& link) {
+    return std::tie(link.is_up, link.capacity_mbps, link.reservable_mbps, link.metric, link.delay, link.srlgs,
+                    link.admin_groups);
+  };
+  std::vector<RouterReload> reloads;
+  for (const auto& [router, after] : change.after) {
+    if (std::ranges::equal(change.before.at(router), after, {}, get_attributes, get_attributes)) {
+      continue;
+    }
+    RouterReload& reload = reloads.emplace_back(
+        RouterReload{.router = router, .before = change.before.at(router), .after = after});
+    for (std::size_t index = 0; index < after.size(); ++index) {
+      LinkView link = reload.before[index];
+      // A link with another neighbor cannot exist beside the one that has its name.
+      if (rollout == Rollout::kAdditionsFirst &&
+          find_link_view(change.before, router, link.name + kRemovedSuffix) == nullptr) {
+        link.is_up |= after[index].is_up;
+        link.capacity_mbps = std::max(link.capacity_mbps, after[index].capacity_mbps);
+        link.reservable_mbps = std::max(link.reservable_mbps, after[index].reservable_mbps);
+      }
+      reload.extended.push_back(link);
+      link.is_up &= after[index].is_up;
+      link.reservable_mbps = std::min(link.reservable_mbps, after[index].reservable_mbps);
+      reload.closing.push_back(link);
+    }
+  }
+  return reloads;
+}
 
 class ChangePredictor {
  public:
-  // With `first_router`, no other router has lowered a capacity yet.
-  explicit ChangePredictor(NetworkModel model, NodeIndex first_router = kNoNode)
-      : model_(std::move(model)), first_router_(first_router) {}
+  // Optional moves are reoptimizations and moves off congested links, which each changed link starts.
+  ChangePredictor(const NetworkModel& model, std::span<const RouterReload> reloads, bool has_optional_moves)
+      : head_ends_(model), reloads_(reloads), has_optional_moves_(has_optional_moves) {}
 
-  // Returns the routers that ask tunnels to move.
-  [[nodiscard]] std::set<NodeIndex> list_link_owners() const {
-    std::set<NodeIndex> owners;
-    for (EdgeIndex edge = 0; edge < model_.get_graph().get_edges().size(); ++edge) {
-      if (is_overbooked(edge) && !model_.get_tunnels_on(edge).empty()) {
-        owners.insert(model_.get_graph().get_edge(edge).from);
+  // Returns the tunnels that go down in each run. Some of its routers reload only after the others' moves.
+  std::set<std::set<TunnelIndex>> list_outcomes() && {
+    std::set<std::set<TunnelIndex>> outcomes;
+    while (head_ends_.start_random_run()) {
+      std::array<ReloadStep, 5> steps;
+      for (const RouterReload& reload : reloads_) {
+        model_.set_links(reload.router, reload.before);
+        const std::size_t step_index = head_ends_.draw_fraction() < 0.5 ? 1 : 3;
+        steps[0].emplace_back(reload.router, reload.extended);
+        steps[step_index].emplace_back(reload.router, reload.closing);
+        steps[step_index + 1].emplace_back(reload.router, reload.after);
       }
+      std::ranges::for_each(steps, std::bind_front(&ChangePredictor::run_step, this));
+      failing_.insert(head_ends_.get_victims().begin(), head_ends_.get_victims().end());
+      std::erase_if(failing_, [this](TunnelIndex index) { return !model_.get_tunnels()[index].view->is_up; });
+      outcomes.insert(std::exchange(failing_, {}));
     }
-    return owners;
-  }
-
-  // Returns the tunnels that may be asked to move, in the order in which a link's owner asks them.
-  [[nodiscard]] SetupOrder list_moves() const {
-    SetupOrder order;
-    for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
-      if (breaks_constraint(index) || exceeds_capacity(index)) {
-        order.push_back(index);
-      }
-    }
-    model_.sort_for_setup(order);
-    std::ranges::reverse(order);
-    return order;
-  }
-
-  // Returns the tunnels that go down.
-  std::set<TunnelIndex> run_prediction(const SetupOrder& order, RestorationTime time) && {
-    if (time == RestorationTime::kBeforeMoves) {
-      restore_tunnels();
-    }
-    // A head-end makes one attempt for a broken constraint, whereas a link's owner asks again.
-    for (const TunnelIndex index : order) {
-      if (breaks_constraint(index) && !move_tunnel(index)) {
-        take_down(index);
-      } else if (exceeds_capacity(index)) {
-        move_tunnel(index);
-      }
-    }
-    while (std::ranges::count_if(order, [this](TunnelIndex index) {
-             return exceeds_capacity(index) && move_tunnel(index);
-           }) > 0) {
-    }
-    for (const TunnelIndex index : order) {
-      if (exceeds_capacity(index)) {
-        take_down(index);
-      }
-    }
-    if (time == RestorationTime::kAfterReoptimization) {
-      reoptimize_tunnels();
-    }
-    restore_tunnels();
-    std::erase_if(failing_, [this](TunnelIndex index) { return !model_.get_tunnels()[index].view->is_up; });
-    return std::move(failing_);
+    return outcomes;
   }
 
  private:
-  [[nodiscard]] bool is_overbooked(EdgeIndex index) const {
-    const Edge& edge = model_.get_graph().get_edge(index);
-    return (!edge.is_usable || edge.free_mbps < 0) &&
-           (first_router_ == kNoNode || first_router_ == edge.from);
+  void run_step(const ReloadStep& step) {
+    std::set<TunnelIndex> affected;
+    bool has_trigger = false;
+    for (const auto& [router, links] : step) {
+      has_trigger |= model_.set_links(router, links).has_external_trigger();
+      for (const EdgeIndex edge : graph_.get_node(graph_.find_node(make_router_id(router))).out_edges) {
+        add_affected_tunnels(edge, affected);
+        add_affected_tunnels(graph_.get_edge(edge).reverse, affected);
+      }
+    }
+    RandomSchedule schedule(head_ends_);
+    const double optional_move_probability =
+        has_trigger && has_optional_moves_ ? 0.3 + head_ends_.draw_fraction() : 0;
+    if (optional_move_probability > 0) {
+      for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
+        schedule.schedule_review(index);
+      }
+    } else {
+      std::ranges::for_each(affected, [&](TunnelIndex index) { schedule.schedule_review(index); });
+    }
+    const auto review = std::bind_front(&ChangePredictor::review_tunnel, this, optional_move_probability);
+    schedule.run_until_stable(review);
+    if (take_down_excess()) {
+      schedule.run_until_stable(review);
+    }
   }
 
-  [[nodiscard]] bool exceeds_capacity(TunnelIndex index) const {
-    return std::ranges::any_of(model_.get_tunnels()[index].edges,
-                               [this](EdgeIndex edge) { return is_overbooked(edge); });
+  void add_affected_tunnels(EdgeIndex edge, std::set<TunnelIndex>& affected) const {
+    for (const TunnelIndex index :
+         edge == kNoEdge ? std::span<const TunnelIndex>() : model_.get_tunnels_on(edge)) {
+      affected.insert(index);
+      affected.insert(model_.get_tunnels()[index].partners.begin(),
+                      model_.get_tunnels()[index].partners.end());
+    }
   }
 
-  // A head-end reviews only tunnels with constraints, so of a diverse pair only the one that names the other.
+  bool review_tunnel(double optional_move_probability, TunnelIndex index) {
+    if (breaks_constraint(index)) {
+      // A head-end makes one attempt for a broken constraint, whereas a link's owner asks again.
+      if (!head_ends_.move_tunnel(index, ChangeCause::kConstraintViolation)) {
+        take_down(index);
+      }
+      return true;
+    }
+    if (const std::vector<EdgeIndex> edges = list_overbooked_edges(index); !edges.empty()) {
+      return head_ends_.move_tunnel(index, ChangeCause::kCapacityChange, edges);
+    }
+    // An optional move may fail on a stale database, and may get another attempt.
+    return head_ends_.draw_fraction() >= optional_move_probability || relieve_congestion(index) ||
+           head_ends_.move_tunnel(index, ChangeCause::kReoptimization) || head_ends_.draw_fraction() < 0.5;
+  }
+
+  [[nodiscard]] bool is_overbooked(EdgeIndex edge) const {
+    return !graph_.get_edge(edge).is_usable || graph_.get_edge(edge).free_mbps < 0;
+  }
+
+  [[nodiscard]] std::vector<EdgeIndex> list_overbooked_edges(TunnelIndex index) const {
+    std::vector<EdgeIndex> edges;
+    std::ranges::copy_if(model_.get_tunnels()[index].edges, std::back_inserter(edges),
+                         std::bind_front(&ChangePredictor::is_overbooked, this));
+    return edges;
+  }
+
+  // Of a diverse pair, only the tunnel that names the other breaks its constraint.
   [[nodiscard]] bool breaks_constraint(TunnelIndex index) const {
     const ModelTunnel& tunnel = model_.get_tunnels()[index];
-    if (!tunnel.constraints || tunnel.edges.empty()) {
-      return false;
+    Risks risks;
+    for (const TunnelIndex partner : tunnel.partners) {
+      if (model_.get_tunnels()[partner].view->name == tunnel.view->spec.constraints.diverse_from) {
+        risks = collect_risks(graph_, model_.get_tunnels()[partner].edges);
+      }
     }
     ModelQuery query(model_, index);
     query.get().level = AdmissionLevel::kIgnoreBandwidth;
-    return check_path(view_, query.get(), tunnel.edges).has_value();
+    query.get().diverse_links = risks.links;
+    query.get().diverse_srlgs = risks.srlgs;
+    const std::optional<ReasonCode> reason = check_path(head_ends_.get_view(), query.get(), tunnel.edges);
+    return reason && reason != ReasonCode::kLinkDown;
   }
 
-  bool move_tunnel(TunnelIndex index) {
-    std::vector<EdgeIndex> edges_to_leave = model_.get_tunnels()[index].edges;
-    std::erase_if(edges_to_leave, [this](EdgeIndex edge) { return !is_overbooked(edge); });
-    ModelQuery query(model_, index);
-    query.get().excluded_edges = edges_to_leave;
-    query.get().allows_drained = edges_to_leave.empty();
-    query.get().allows_credited_drained = true;
-    const std::optional<Path> path = finder_.find_path(view_, query.get());
-    if (path) {
-      model_.set_path(index, path->edges);
+  bool relieve_congestion(TunnelIndex index) {
+    for (const EdgeIndex edge_index : model_.get_tunnels()[index].edges) {
+      const Edge& edge = graph_.get_edge(edge_index);
+      if (edge.free_mbps + edge.congestion_offset_mbps < 0 &&
+          head_ends_.move_tunnel(index, ChangeCause::kCongestion, {&edge_index, 1})) {
+        return true;
+      }
     }
-    return path.has_value();
+    return false;
   }
 
-  void reoptimize_tunnels() {
-    for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
-      std::uint64_t metric = 0;
-      for (const EdgeIndex edge : model_.get_tunnels()[index].edges) {
-        metric += model_.get_graph().get_edge(edge).metric;
-      }
-      ModelQuery query(model_, index);
-      query.get().level = AdmissionLevel::kUncongested;
-      query.get().allows_drained = false;
-      if (const std::optional<Path> path = finder_.find_path(view_, query.get());
-          path && path->metric < metric) {
-        model_.set_path(index, path->edges);
+  // Names the lowest priorities for a reload that its router refuses. Returns whether there are any.
+  bool take_down_excess() {
+    std::vector<TunnelIndex> indexes;
+    for (EdgeIndex edge = 0; edge < graph_.get_edges().size(); ++edge) {
+      if (is_overbooked(edge)) {
+        std::ranges::copy(model_.get_tunnels_on(edge), std::back_inserter(indexes));
       }
     }
+    model_.sort_for_setup(indexes);
+    std::ranges::reverse(indexes);
+    for (const TunnelIndex index : indexes) {
+      if (!list_overbooked_edges(index).empty()) {
+        take_down(index);
+      }
+    }
+    return !indexes.empty();
   }
 
   void take_down(TunnelIndex index) {
-    model_.set_path(index, {});
+    head_ends_.set_path(index, {});
     failing_.insert(index);
   }
 
-  void restore_tunnels() {
-    const CutPrediction prediction = predict_cut(model_, {});
-    failing_.insert(prediction.victims.begin(), prediction.victims.end());
-    for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
-      if (const auto& edges = prediction.outcome.get_tunnels()[index].edges;
-          edges != model_.get_tunnels()[index].edges) {
-        model_.set_path(index, edges);
-      }
-    }
-  }
-
-  NetworkModel model_;
-  NodeIndex first_router_;
-  BandwidthView view_{model_.get_graph()};
-  PathFinder finder_{model_.get_graph(), RouterId{}};
+  HeadEndModel head_ends_;
+  NetworkModel& model_ = head_ends_.get_model();
+  const Graph& graph_ = model_.get_graph();
+  std::span<const RouterReload> reloads_;
+  bool has_optional_moves_;
   std::set<TunnelIndex> failing_;
 };
 
-// The result is empty only if no order of the moves and the reloads that it tries takes a tunnel down.
-std::set<TunnelIndex> find_failing_tunnels(const NetworkModel& model, bool reoptimizes) {
-  const SetupOrder moves = ChangePredictor(model).list_moves();
-  std::vector<SetupOrder> orders = list_setup_orders(moves);
-  std::ranges::partition(orders, [&](const SetupOrder& order) { return order == moves; });
-  std::vector times{RestorationTime::kAfterMoves};
-  if (std::ranges::any_of(model.get_tunnels(),
-                          [](const ModelTunnel& tunnel) { return tunnel.edges.empty(); })) {
-    times.push_back(RestorationTime::kBeforeMoves);
-    if (reoptimizes) {
-      times.push_back(RestorationTime::kAfterReoptimization);
-    }
-  }
-  for (const RestorationTime time : times) {
-    for (const SetupOrder& order : orders) {
-      if (auto failing = ChangePredictor(model).run_prediction(order, time); !failing.empty()) {
-        return failing;
-      }
-    }
-  }
-  for (const NodeIndex owner : ChangePredictor(model).list_link_owners()) {
-    if (auto failing = ChangePredictor(model, owner).run_prediction(moves, RestorationTime::kAfterMoves);
-        !failing.empty()) {
-      return failing;
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
-ChangePrediction predict_change(const ReportedNetwork& current, const Topology& topology,
+ChangePrediction predict_change(const ReportedNetwork& current, const Topology& topology, Rollout rollout,
                                 const std::set<std::string>& silent_routers) {
-  const LinkViews links = predict_links(current, topology, silent_routers);
-  ReportedNetwork next{.links = links, .drains = current.drains};
+  LinkChange change = predict_links(current, topology, silent_routers);
+  const TopologyIndex topology_index(topology);
+  ReportedNetwork initial{.drains = current.drains};
   ChangePrediction prediction;
   for (const TunnelView& tunnel : current.tunnels) {
-    if (!links.contains(tunnel.head_end)) {
+    if (!topology_index.find_router(tunnel.head_end)) {
       prediction.deleted_tunnels.push_back({tunnel.head_end, tunnel.name});
     } else {
-      add_removed_links(next.tunnels.emplace_back(tunnel), current.links, next.links);
+      add_removed_links(initial.tunnels.emplace_back(tunnel), current.links, change);
     }
   }
-  const NetworkModel model(next);
-  for (const TunnelIndex index : find_failing_tunnels(model, has_changed_link(current.links, links))) {
+  initial.links = change.before;
+  const NetworkModel model(initial);
+  const std::vector<RouterReload> reloads = list_reloads(change, rollout);
+  // In a large network, the optional moves take so much effort that they allow only a few runs.
+  auto outcomes = ChangePredictor(model, reloads, /*has_optional_moves=*/false).list_outcomes();
+  outcomes.merge(ChangePredictor(model, reloads, /*has_optional_moves=*/true).list_outcomes());
+  std::set<TunnelIndex> failing;
+  for (const std::set<TunnelIndex>& outcome : outcomes) {
+    failing.insert(outcome.begin(), outcome.end());
+  }
+  for (const TunnelIndex index : failing) {
     prediction.failing_tunnels.push_back(model.get_tunnels()[index].get_name());
   }
+  prediction.has_race = outcomes.size() > 1;
   return prediction;
 }
 

@@ -9,7 +9,7 @@ namespace pomona {
 struct CutPrediction {
   NetworkModel outcome;
   std::vector<TunnelIndex> affected;  // Up on a link of the cut.
-  std::set<TunnelIndex> victims;      // Preempted, whether or not they return.
+  std::set<TunnelIndex> victims;      // Up before the cut and then preempted, whether or not they return.
   std::vector<TunnelIndex> down;      // Up before the cut and down after it, in the order of their setups.
   // Several setups compete for bandwidth, and their timing may decide which succeed.
   bool has_race = false;

@@ -4,9 +4,7 @@
 
 #include <algorithm>
 
-#include "core/paths/path_finder.h"
-#include "prediction/model_query.h"
-#include "prediction/setup_orders.h"
+#include "prediction/random_schedule.h"
 
 namespace pomona {
 namespace {
@@ -45,15 +43,10 @@ std::string describe_blockers(std::span<const TunnelName> tunnels) {
 
 class DrainPredictor {
  public:
-  explicit DrainPredictor(const NetworkModel& model) : initial_(model), model_(model) {}
+  explicit DrainPredictor(const NetworkModel& model) : head_ends_(model) {}
 
   DrainPrediction run_prediction(const std::set<std::string>& links) {
-    std::vector<TunnelIndex> indexes;
-    for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
-      if (!list_drained_edges(model_.get_tunnels()[index].edges).empty()) {
-        indexes.push_back(index);
-      }
-    }
+    std::vector<TunnelIndex> indexes = head_ends_.get_draining_tunnels();
     // Head-ends do not coordinate their moves, so each takes its turn within a priority.
     model_.sort_for_setup(indexes);
     std::ranges::stable_sort(indexes, {}, [this](TunnelIndex index) {
@@ -61,104 +54,52 @@ class DrainPredictor {
       return std::pair(tunnel.view->spec.priority, graph_.get_node(tunnel.head_end).id);
     });
     DrainPrediction prediction;
-    const std::set<TunnelIndex> staying = move_tunnels(indexes, links);
+    // A move frees bandwidth and risks that an earlier tunnel may have needed.
+    while (std::ranges::count_if(indexes, [this](TunnelIndex index) { return move_tunnel(index); }) > 0) {
+    }
+    const std::set<TunnelIndex> staying = list_staying_tunnels(links);
     for (const TunnelIndex index : staying) {
       const ModelTunnel& tunnel = model_.get_tunnels()[index];
       const DrainObstacle& obstacle = prediction.staying_tunnels[tunnel.get_name()] = find_obstacle(index);
       prediction.has_race |= obstacle.reason.code == ReasonCode::kInsufficientBandwidth &&
                              moved_priorities_.contains(tunnel.view->spec.priority);
     }
-    const auto changes_outcome = [&](SetupOrder order) {
-      std::ranges::stable_sort(
-          order, {}, [this](TunnelIndex index) { return model_.get_tunnels()[index].view->spec.priority; });
-      return DrainPredictor(initial_).move_tunnels(order, links) != staying;
-    };
-    prediction.has_race =
-        prediction.has_race || std::ranges::any_of(list_setup_orders(indexes), changes_outcome);
-    if (!prediction.has_race && has_equal_cost_paths(initial_, indexes)) {
-      prediction.has_race = has_contention(model_, indexes) ||
-                            (indexes.size() <= kMaxPermutedSetupCount && may_fill_new_link(indexes));
-    } else if (!prediction.has_race && indexes.size() > kMaxPermutedSetupCount) {
-      prediction.has_race = has_contention(model_, indexes);
-    }
-    std::erase_if(indexes, [this](TunnelIndex index) {
-      return model_.get_tunnels()[index].edges == initial_.get_tunnels()[index].edges;
-    });
-    prediction.has_race = prediction.has_race || frees_path_for_down_tunnel(indexes);
+    prediction.has_race = prediction.has_race || depends_on_timing(links, staying);
     return prediction;
   }
 
  private:
-  // Returns whether one of `moves` has taken a link that could not hold them all.
-  [[nodiscard]] bool may_fill_new_link(const SetupOrder& moves) const {
-    Mbps total_mbps = 0;
-    for (const TunnelIndex index : moves) {
-      total_mbps += model_.get_tunnels()[index].view->spec.bandwidth_mbps;
-    }
-    return std::ranges::any_of(moves, [&](TunnelIndex index) {
-      return std::ranges::any_of(model_.get_tunnels()[index].edges, [&](EdgeIndex edge) {
-        return std::ranges::count(initial_.get_tunnels()[index].edges, edge) == 0 &&
-               initial_.get_graph().get_edge(edge).free_mbps < total_mbps;
-      });
-    });
-  }
-
-  // Such a tunnel competes with the later moves, and may even return on the drained element.
-  [[nodiscard]] bool frees_path_for_down_tunnel(const SetupOrder& moves) const {
-    NetworkModel released = initial_;
-    for (const TunnelIndex index : moves) {
-      released.set_path(index, {});
-    }
-    const BandwidthView view(released.get_graph());
-    PathFinder finder(released.get_graph(), RouterId{});
-    for (TunnelIndex index = 0; index < released.get_tunnels().size(); ++index) {
-      if (initial_.get_tunnels()[index].edges.empty()) {
-        ModelQuery query(released, index);
-        query.get().level = AdmissionLevel::kPreempt;
-        if (finder.find_path(view, query.get())) {
-          return true;
-        }
+  // A tunnel that is down competes for what the moves free, and may even return on the drained element.
+  bool depends_on_timing(const std::set<std::string>& links, const std::set<TunnelIndex>& staying) {
+    while (head_ends_.start_random_run()) {
+      RandomSchedule(head_ends_).run_until_stable([](TunnelIndex /*index*/) { return true; });
+      if (list_staying_tunnels(links) != staying || !head_ends_.get_victims().empty()) {
+        return true;
       }
     }
-    return false;
+    return head_ends_.has_too_few_runs();
   }
 
-  // Returns the tunnels that stay on one of `links`.
-  std::set<TunnelIndex> move_tunnels(const SetupOrder& order, const std::set<std::string>& links) {
-    // A move frees bandwidth and risks that an earlier tunnel may have needed.
-    while (std::ranges::count_if(order, [this](TunnelIndex index) { return move_tunnel(index); }) > 0) {
-    }
+  [[nodiscard]] std::set<TunnelIndex> list_staying_tunnels(const std::set<std::string>& links) const {
     std::set<TunnelIndex> staying;
-    std::ranges::copy_if(order, std::inserter(staying, staying.end()), [&](TunnelIndex index) {
-      return std::ranges::any_of(list_drained_edges(model_.get_tunnels()[index].edges), [&](EdgeIndex edge) {
-        return links.contains(std::string(graph_.get_link_name(edge)));
-      });
-    });
-    return staying;
-  }
-
-  // Lists an edge once if it is drained, and once if it enters a drained transit router.
-  [[nodiscard]] EdgeList list_drained_edges(std::span<const EdgeIndex> edges) const {
-    EdgeList drained;
-    for (const EdgeIndex index : edges) {
-      const Edge& edge = graph_.get_edge(index);
-      const bool enters_drain = index != edges.back() && graph_.get_node(edge.to).is_drained;
-      drained.insert(drained.end(), (edge.is_drained ? 1U : 0U) + (enters_drain ? 1U : 0U), index);
+    for (EdgeIndex edge = 0; edge < graph_.get_edges().size(); ++edge) {
+      if (links.contains(std::string(graph_.get_link_name(edge)))) {
+        std::ranges::copy_if(
+            model_.get_tunnels_on(edge), std::inserter(staying, staying.end()), [&](TunnelIndex index) {
+              return std::ranges::count(model_.list_drained_edges(model_.get_tunnels()[index].edges), edge) >
+                     0;
+            });
+      }
     }
-    return drained;
+    return staying;
   }
 
   // Returns whether the tunnel found a path with fewer drained elements.
   bool move_tunnel(TunnelIndex index) {
-    const ModelTunnel& tunnel = model_.get_tunnels()[index];
-    const std::size_t drained_count = list_drained_edges(tunnel.edges).size();
-    std::optional<Path> path =
-        drained_count == 0 ? std::nullopt : finder_.find_path(view_, ModelQuery(model_, index).get());
-    if (!path || list_drained_edges(path->edges).size() >= drained_count) {
+    if (!head_ends_.is_on_drain(index) || !head_ends_.move_tunnel(index, ChangeCause::kDrain)) {
       return false;
     }
-    model_.set_path(index, path->edges);
-    moved_priorities_.insert(tunnel.view->spec.priority);
+    moved_priorities_.insert(model_.get_tunnels()[index].view->spec.priority);
     return true;
   }
 
@@ -201,11 +142,11 @@ class DrainPredictor {
     return obstacle;
   }
 
-  const NetworkModel& initial_;
-  NetworkModel model_;
+  HeadEndModel head_ends_;
+  const NetworkModel& model_ = head_ends_.get_model();
   const Graph& graph_ = model_.get_graph();
-  BandwidthView view_{graph_};
-  PathFinder finder_{graph_, RouterId{}};
+  const BandwidthView& view_ = head_ends_.get_view();
+  PathFinder& finder_ = head_ends_.get_finder();
   std::set<Priority> moved_priorities_;  // Moves of different priorities do not race.
 };
 

@@ -7,9 +7,6 @@ namespace pomona {
 ModelQuery::ModelQuery(const NetworkModel& model, TunnelIndex index,
                        std::optional<TunnelIndex> ignored_partner) {
   const ModelTunnel& tunnel = model.get_tunnels()[index];
-  for (const EdgeIndex edge : tunnel.edges) {
-    credits_.push_back({edge, tunnel.view->spec.bandwidth_mbps});
-  }
   EdgeList partner_edges;
   for (const TunnelIndex partner : tunnel.partners) {
     if (const auto& edges = model.get_tunnels()[partner].edges; partner != ignored_partner) {
@@ -22,11 +19,19 @@ ModelQuery::ModelQuery(const NetworkModel& model, TunnelIndex index,
             .bandwidth_mbps = tunnel.view->spec.bandwidth_mbps,
             .priority = tunnel.view->spec.priority,
             .constraints = tunnel.constraints.get(),
-            .credits = credits_,
             .diverse_links = risks_.links,
             .diverse_srlgs = risks_.srlgs,
             .honors_avoided = true,
             .allows_drained = true};
+  add_credits(tunnel);
+}
+
+void ModelQuery::add_credits(const ModelTunnel& tunnel) {
+  for (const EdgeIndex edge : tunnel.edges) {
+    credits_.push_back(
+        {edge, tunnel.view->spec.bandwidth_mbps, tunnel.view->spec.priority, edge == tunnel.edges.back()});
+  }
+  query_.credits = credits_;
 }
 
 }  // namespace pomona

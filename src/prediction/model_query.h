@@ -15,6 +15,7 @@ class ModelQuery {
   ModelQuery& operator=(const ModelQuery&) = delete;
 
   [[nodiscard]] PathQuery& get() { return query_; }
+  void add_credits(const ModelTunnel& tunnel);
 
  private:
   PathQuery query_;

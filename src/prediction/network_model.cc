@@ -26,8 +26,10 @@ AdvertisedLink advertise_link(const LinkView& link, const std::set<Drain>& drain
 
 }  // namespace
 
-NetworkModel::NetworkModel(const ReportedNetwork& state) {
-  add_routers(state);
+NetworkModel::NetworkModel(const ReportedNetwork& state) : drains_(&state.drains) {
+  for (const auto& [router, links] : state.links) {
+    set_links(router, links);
+  }
   edge_tunnels_.resize(graph_.get_edges().size());
   for (const TunnelView& view : state.tunnels) {
     add_tunnel(view);
@@ -37,13 +39,23 @@ NetworkModel::NetworkModel(const ReportedNetwork& state) {
     for (const LinkView& link : links) {
       const EdgeIndex edge =
           graph_.find_edge(graph_.find_node(make_router_id(router)), make_link_id(link.name));
-      set_bandwidth(edge, 0, std::max<Mbps>(link.reserved_mbps - get_reserved_mbps(edge), 0), link.load_mbps);
+      add_reservation(edge, 0, std::max<Mbps>(link.reserved_mbps - get_reserved_mbps(edge), 0));
     }
   }
 }
 
 Mbps NetworkModel::get_reserved_mbps(EdgeIndex edge) const {
   return graph_.get_details(edge).reservable_mbps - graph_.get_edge(edge).free_mbps;
+}
+
+std::vector<EdgeIndex> NetworkModel::list_drained_edges(std::span<const EdgeIndex> edges) const {
+  std::vector<EdgeIndex> drained;
+  for (const EdgeIndex index : edges) {
+    const Edge& edge = graph_.get_edge(index);
+    const bool enters_drain = index != edges.back() && graph_.get_node(edge.to).is_drained;
+    drained.insert(drained.end(), (edge.is_drained ? 1U : 0U) + (enters_drain ? 1U : 0U), index);
+  }
+  return drained;
 }
 
 void NetworkModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges) {
@@ -68,7 +80,7 @@ std::optional<std::vector<TunnelIndex>> NetworkModel::find_victims(TunnelIndex i
   const auto add_victims = [&](EdgeIndex edge, const ReserveRequest& request,
                                std::vector<TunnelId>& victims) {
     Mbps missing_mbps = spec.bandwidth_mbps - graph_.get_edge(edge).free_mbps;
-    if (missing_mbps <= 0) {
+    if (missing_mbps <= 0 || std::ranges::count(tunnels_[index].edges, edge) > 0) {
       return true;
     }
     VictimCandidates candidates;
@@ -76,13 +88,9 @@ std::optional<std::vector<TunnelIndex>> NetworkModel::find_victims(TunnelIndex i
     for (const TunnelIndex other : edge_tunnels_[edge]) {
       const TunnelSpec& other_spec = tunnels_[other].view->spec;
       const TunnelShare share{tunnels_[other].id, other_spec.bandwidth_mbps, other_spec.priority};
-      if (other == index) {
-        missing_mbps -= share.bandwidth_mbps;
-      } else {
-        candidates.add(share);
-        shares[share.tunnel] = share;
-        indexes[share.tunnel] = other;
-      }
+      candidates.add(share);
+      shares[share.tunnel] = share;
+      indexes[share.tunnel] = other;
     }
     const VictimSelection selection =
         candidates.select_for_request(request, missing_mbps, [&](TunnelId tunnel) { return shares[tunnel]; });
@@ -121,34 +129,54 @@ void NetworkModel::sort_for_setup(std::vector<TunnelIndex>& indexes) const {
   });
 }
 
-void NetworkModel::add_routers(const ReportedNetwork& state) {
-  for (const auto& [router, links] : state.links) {
-    std::vector<AdvertisedLink> advertised;
-    advertised.reserve(links.size());
-    for (const LinkView& link : links) {
-      advertised.push_back(advertise_link(link, state.drains));
+GraphChanges NetworkModel::set_links(const std::string& router, std::span<const LinkView> links) {
+  std::vector<AdvertisedLink> advertised;
+  std::vector<LinkBandwidth> bandwidths;
+  const NodeIndex old_node = graph_.find_node(make_router_id(router));
+  for (const LinkView& link : links) {
+    advertised.push_back(advertise_link(link, *drains_));
+    const EdgeIndex edge = graph_.find_edge(old_node, make_link_id(link.name));
+    const EdgeDetails before = edge == kNoEdge ? EdgeDetails{} : graph_.get_details(edge);
+    LinkBandwidth& bandwidth = bandwidths.emplace_back(LinkBandwidth{.load_mbps = link.load_mbps});
+    for (Priority level = 0; level < kPriorityCount; ++level) {
+      bandwidth.unreserved_mbps[level] =
+          link.reservable_mbps - before.reservable_mbps + before.unreserved_mbps[level];
     }
-    graph_.set_router(router, advertised, state.drains.contains({DrainKind::kRouter, router}));
   }
-  graph_.take_changes();
+  const NodeIndex node =
+      graph_.set_router(router, advertised, drains_->contains({DrainKind::kRouter, router}));
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    graph_.set_bandwidth(graph_.get_node(node).out_edges[index], bandwidths[index]);
+  }
+  return graph_.take_changes();
+}
+
+std::vector<EdgeIndex> NetworkModel::resolve_path(RouterId head_end,
+                                                  std::span<const std::string> links) const {
+  std::vector<EdgeIndex> edges;
+  NodeIndex node = graph_.find_node(head_end);
+  for (const std::string& link : links) {
+    edges.push_back(graph_.find_edge(node, make_link_id(link)));
+    if (edges.back() == kNoEdge) {
+      return {};
+    }
+    node = graph_.get_edge(edges.back()).to;
+  }
+  return edges;
 }
 
 // A tunnel through a router that did not answer is left out.
 void NetworkModel::add_tunnel(const TunnelView& view) {
   const RouterId head_end = make_router_id(view.head_end);
-  std::vector<EdgeIndex> edges;
-  NodeIndex node = graph_.find_node(head_end);
-  for (const std::string& link : view.path) {
-    edges.push_back(graph_.find_edge(node, make_link_id(link)));
-    if (edges.back() == kNoEdge) {
-      return;
-    }
-    node = graph_.get_edge(edges.back()).to;
+  const std::vector<EdgeIndex> edges = resolve_path(head_end, view.path);
+  if (edges.size() != view.path.size()) {
+    return;
   }
   tunnels_.push_back({.view = &view,
                       .id = make_tunnel_id(head_end, view.name),
                       .head_end = graph_.find_node(head_end),
-                      .tail_end = graph_.find_node(make_router_id(view.spec.tail_end))});
+                      .tail_end = graph_.find_node(make_router_id(view.spec.tail_end)),
+                      .last_edges = resolve_path(head_end, view.last_path)});
   if (view.spec.constraints != Constraints{}) {
     tunnels_.back().constraints =
         std::make_shared<ResolvedConstraints>(resolve_constraints(view.spec.constraints));

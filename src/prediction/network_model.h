@@ -28,8 +28,12 @@ struct ModelTunnel {
   std::shared_ptr<const ResolvedConstraints> constraints;
   std::vector<TunnelIndex> partners;  // Diversity binds both tunnels.
   std::vector<EdgeIndex> edges;       // Empty while down.
+  std::vector<EdgeIndex> last_edges;  // Of a tunnel that was reported down.
 
   [[nodiscard]] TunnelName get_name() const { return {view->head_end, view->name}; }
+  [[nodiscard]] bool is_head_end_routed() const {
+    return !partners.empty() || !view->spec.constraints.explicit_hops.empty();
+  }
 };
 
 class NetworkModel {
@@ -45,7 +49,12 @@ class NetworkModel {
     return edge_tunnels_[edge];
   }
   [[nodiscard]] Mbps get_reserved_mbps(EdgeIndex edge) const;
+  // Lists an edge of a path once if it is drained, and once if it enters a drained transit router.
+  [[nodiscard]] std::vector<EdgeIndex> list_drained_edges(std::span<const EdgeIndex> edges) const;
 
+  // Applies a reload, and keeps the reservations. `links` must name the same links and neighbors as before.
+  GraphChanges set_links(const std::string& router, std::span<const LinkView> links);
+  void add_reservation(EdgeIndex edge, Priority priority, Mbps delta_mbps);
   // Moves the tunnel's reservations to `edges`, which may be empty.
   void set_path(TunnelIndex index, std::span<const EdgeIndex> edges);
   // The tunnels that the ledgers along `edges` would preempt for this one, or nullopt if one would refuse it.
@@ -55,12 +64,14 @@ class NetworkModel {
   void sort_for_setup(std::vector<TunnelIndex>& indexes) const;
 
  private:
-  void add_routers(const ReportedNetwork& state);
+  // The result is empty if the graph lacks one of `links`.
+  [[nodiscard]] std::vector<EdgeIndex> resolve_path(RouterId head_end,
+                                                    std::span<const std::string> links) const;
   void add_tunnel(const TunnelView& view);
   void link_partners();
-  void add_reservation(EdgeIndex edge, Priority priority, Mbps delta_mbps);
   void set_bandwidth(EdgeIndex edge, Priority priority, Mbps delta_mbps, Mbps load_mbps);
 
+  const std::set<Drain>* drains_;
   Graph graph_;
   std::vector<ModelTunnel> tunnels_;
   std::vector<std::vector<TunnelIndex>> edge_tunnels_;

@@ -113,6 +113,15 @@ TEST_F(Predictions, CutHonorsConstraintsAndDiversity) {
   EXPECT_THAT(check_cut("ad"), ElementsAre("first", "bounded"));
 }
 
+TEST_F(Predictions, CutMovesNoPartnerOntoADrainedLink) {
+  start_network({{"ad"}, {.name = "ad2", .metric = 20}, {.name = "ad3", .metric = 30, .delay = 5ms}});
+  add_tunnel("a/main", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.max_delay = 2ms}});
+  add_tunnel("a/backup", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "main"}});
+  set_drain({DrainKind::kLink, "ad3"}, true);
+
+  EXPECT_THAT(check_cut("ad"), ElementsAre("main"));
+}
+
 TEST_F(Predictions, CutUnderShortageIsMarkedAsARace) {
   start_network({{.name = "ad", .capacity_mbps = 2000}, {.name = "ad2", .metric = 20}});
   add_tunnel("a/first", {.tail_end = "d", .bandwidth_mbps = 600});
@@ -239,52 +248,95 @@ TEST_P(RacePredictions, AllClearIsExactOnlyIfEveryOrderFits) {
 
 INSTANTIATE_TEST_SUITE_P(Capacities, RacePredictions, testing::Values(400, 700));
 
+// A cut, a drain or a change, and what the routers made of it.
+struct Observation {
+  ReportedNetwork before;          // With the new drain.
+  std::set<std::string> links;     // Of the cut or the drain.
+  Topology topology;               // After the change.
+  std::set<std::string> tunnels;   // Left down by the cut, left on the drain, or taken down by the change.
+  std::set<std::string> victims;   // Preempted after the cut.
+  std::set<std::string> blockers;  // Named by a refused reload.
+};
+
+std::set<std::string> predict_failing_tunnels(const Observation& change) {
+  std::set<std::string> names;
+  for (const TunnelName& tunnel :
+       predict_change(change.before, change.topology, Rollout::kRouterByRouter).failing_tunnels) {
+    names.insert(tunnel.name);
+  }
+  return names;
+}
+
 class ChangePredictions : public Predictions {
  protected:
-  struct Outcome {
-    std::set<std::string> predicted;
-    std::set<std::string> actual;  // Reported down, or named by a refused reload.
-  };
-
-  // Applies `edit` to the link at `index`.
-  Outcome change_link(std::size_t index, const std::function<void(TopologyLink&)>& edit) {
-    run_for(10s);
-    const ReportedNetwork state = read_state();
-    Topology topology = get_network().get_topology();
-    TopologyLink& link = topology.links.at(index);
-    edit(link);
-    Outcome outcome;
-    for (const TunnelName& tunnel : predict_change(state, topology).failing_tunnels) {
-      outcome.predicted.insert(tunnel.name);
+  // Runs `action`, and returns the tunnels that were up and that it takes down, with `cause` if that is
+  // given.
+  std::set<std::string> record_outages(const std::function<void()>& action,
+                                       std::optional<ChangeCause> cause = {}) {
+    std::map<std::string, std::size_t> event_counts;
+    for (const TunnelView& tunnel : read_state().tunnels) {
+      if (const std::string name = tunnel.head_end + "/" + tunnel.name; tunnel.is_up) {
+        event_counts[name] = get_events(name).size();
+      }
     }
-    std::map<std::string, std::size_t> down_counts;
-    for (const TunnelView& tunnel : state.tunnels) {
-      down_counts[tunnel.name] = get_down_count(tunnel.head_end + "/" + tunnel.name);
-    }
-    for (const std::string& router : {link.a, link.b}) {
-      RouterSettings settings = get_simulator().get_settings(router);
-      *std::ranges::find(settings.links, link.name, &LinkSettings::name) = make_link_settings(link, router);
-      if (const Reply reply = run_command(router, Reconfigure{std::move(settings)}); !reply) {
-        for (const TunnelName& tunnel : reply.error().blocking_tunnels) {
-          outcome.actual.insert(tunnel.name);
+    action();
+    std::set<std::string> names;
+    for (const auto& [name, event_count] : event_counts) {
+      const std::vector<TunnelEvent> events = get_events(name);
+      for (const TunnelEvent& event : std::span(events).subspan(event_count)) {
+        if (event.state == TunnelState::kDown && event.cause == cause.value_or(event.cause)) {
+          names.insert(event.name);
         }
       }
     }
-    run_for(10s);
-    for (const TunnelView& tunnel : state.tunnels) {
-      if (tunnel.is_up && get_down_count(tunnel.head_end + "/" + tunnel.name) > down_counts[tunnel.name]) {
-        outcome.actual.insert(tunnel.name);
-      }
-    }
-    return outcome;
+    return names;
   }
 
-  // Expects a right prediction, and returns it.
+  // Gives `link` to both of its ends, or removes it there. Returns the tunnels that a refusal names.
+  std::set<std::string> reload_link(const TopologyLink& link, bool is_removed = false) {
+    std::set<std::string> blockers;
+    for (const std::string& router : {link.a, link.b}) {
+      RouterSettings settings = get_simulator().get_settings(router);
+      const auto existing = std::ranges::find(settings.links, link.name, &LinkSettings::name);
+      if (is_removed) {
+        settings.links.erase(existing);
+      } else if (existing == settings.links.end()) {
+        settings.links.push_back(make_link_settings(link, router));
+      } else {
+        *existing = make_link_settings(link, router);
+      }
+      if (const Reply reply = run_command(router, Reconfigure{std::move(settings)}); !reply) {
+        for (const TunnelName& tunnel : reply.error().blocking_tunnels) {
+          blockers.insert(tunnel.name);
+        }
+      }
+    }
+    return blockers;
+  }
+
+  Observation observe_change(Topology topology, std::size_t link_index, bool is_removed = false) {
+    run_for(10s);
+    Observation change{.before = read_state()};
+    change.tunnels = record_outages([&] {
+      change.blockers = reload_link(topology.links.at(link_index), is_removed);
+      run_for(10s);
+    });
+    if (is_removed) {
+      topology.links.erase(topology.links.begin() + static_cast<std::ptrdiff_t>(link_index));
+    }
+    change.topology = std::move(topology);
+    return change;
+  }
+
+  // Applies `edit` to the link at `index`. Expects a right prediction, and returns it.
   std::set<std::string> check_change(std::size_t index, const std::function<void(TopologyLink&)>& edit) {
-    const Outcome outcome = change_link(index, edit);
-    EXPECT_EQ(outcome.predicted, outcome.actual);
-    change_link(index, [](TopologyLink& /*link*/) {});  // The checkers know only the initial topology.
-    return outcome.predicted;
+    Topology topology = get_network().get_topology();
+    edit(topology.links.at(index));
+    const Observation change = observe_change(topology, index);
+    EXPECT_EQ(predict_failing_tunnels(change), change.tunnels);
+    EXPECT_THAT(change.blockers, IsEmpty());
+    observe_change(get_network().get_topology(), index);  // The checkers know only the initial topology.
+    return change.tunnels;
   }
 };
 
@@ -323,110 +375,312 @@ TEST_F(ChangePredictions, NameTheTunnelOfAPairThatHasTheConstraint) {
   EXPECT_THAT(check_change(1, [](TopologyLink& link) { link.srlgs = {"bridge"}; }), ElementsAre("backup"));
 }
 
-// A network with loads, diverse pairs and four priorities. An earlier cut has left some tunnels down. Each
-// trial compares one prediction with what then happens, and returns whether the prediction made a definite
-// claim.
+TEST_F(ChangePredictions, NameATunnelWithoutConstraintsWhosePathGetsTooLong) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("a/video", {.tail_end = "c", .bandwidth_mbps = 100});
+  Topology topology = get_network().get_topology();
+  topology.links[0].delay = topology.links[1].delay = 500ms;
+
+  EXPECT_THAT(predict_failing_tunnels({.before = read_state(), .topology = topology}), ElementsAre("video"));
+}
+
+TEST_F(ChangePredictions, NameATunnelThatIsDownBetweenTwoReloads) {
+  std::vector<ScenarioLink> links = make_diamond();
+  links[3].srlgs = {"bridge"};
+  start_network(links);
+  add_tunnel("a/video",
+             {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"bridge"}}});
+  Topology topology = get_network().get_topology();
+  std::swap(topology.links[1].srlgs, topology.links[3].srlgs);
+
+  const ChangePrediction prediction = predict_change(read_state(), topology, Rollout::kRouterByRouter);
+
+  EXPECT_THAT(prediction.failing_tunnels, ElementsAre(TunnelName{"a", "video"}));
+  EXPECT_TRUE(prediction.has_race);
+}
+
+TEST_F(ChangePredictions, PassTheReplacementOfTheOnlyLinkIfTheNewOneComesFirst) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("a/video", {.tail_end = "c", .bandwidth_mbps = 100});
+  Topology topology = get_network().get_topology();
+  topology.links[0].name = "ab2";
+
+  EXPECT_THAT(predict_change(read_state(), topology, Rollout::kAdditionsFirst).failing_tunnels, IsEmpty());
+  EXPECT_THAT(predict_change(read_state(), topology, Rollout::kRouterByRouter).failing_tunnels,
+              ElementsAre(TunnelName{"a", "video"}));
+}
+
+// A network with loads, diverse pairs and four priorities. An earlier cut has left some tunnels down.
+// Below this seed it has six routers, and each trial concerns the link ab. From it on, the size, the SRLGs,
+// the constraints, an earlier drain and the kind of each cut, drain and change vary too.
+constexpr unsigned kFirstVariedSeed = 1'000'000;
+
 class RandomTrial : public ChangePredictions {
  public:
-  explicit RandomTrial(unsigned seed) : random_(seed) {
-    std::vector<ScenarioLink> links;
-    for (const std::string name : {"ab", "bc", "cd", "de", "ef", "af", "ad", "be", "cf", "ce"}) {
-      links.push_back({.name = name,
-                       .metric = seed % 3 == 0 ? 10 : 10 + draw_number(90),
-                       .delay = 1ms * (1 + draw_number(10))});
-      if (seed % 2 == 0) {
-        links.back().srlgs = {"duct-" + name};
-      }
-    }
+  explicit RandomTrial(unsigned seed) : seed_(seed), random_(seed) {
+    const std::vector<ScenarioLink> links = draw_links();
     start_network(links);
-    for (unsigned index = 0; index < 4 + (seed % 17); ++index) {
-      const std::string routers = "abcdefabcde";
-      const std::size_t head_end = draw_number(6);
-      const std::string name = "t" + std::to_string(index);
-      TunnelSpec spec{.tail_end = routers.substr(head_end + 1 + draw_number(5), 1),
-                      .bandwidth_mbps = 100 + draw_number(500),
-                      .priority = static_cast<Priority>(4 + draw_number(4))};
-      if (put_tunnel(routers.substr(head_end, 1) + "/" + name, spec) && draw_number(4) == 0) {
-        spec.constraints.diverse_from = name;
-        std::ignore = put_tunnel(routers.substr(head_end, 1) + "/" + name + "-backup", spec);
+    topology_ = get_network().get_topology();
+    if (draw_variation(6)) {
+      absent_link_index_ = links.size() - 2;
+      reload_link(topology_.links[*absent_link_index_], /*is_removed=*/true);
+    }
+    add_tunnels();
+    for (std::size_t index = 0; index < links.size(); ++index) {
+      if (index != absent_link_index_) {
+        set_load(links[index].name, draw_number(4) == 0 ? draw_number(900) : 0);
       }
     }
-    for (const ScenarioLink& link : links) {
-      set_load(link.name, draw_number(4) == 0 ? draw_number(900) : 0);
+    cut_link(links.back().name);
+    if (draw_variation(5)) {
+      drains_ = {{DrainKind::kLink, links[2].name}};
+      set_drain(*drains_.begin(), true);
     }
-    cut_link("ce");
     wait_for_convergence();
     run_for(10s);
-    state_ = read_state();
   }
 
-  bool run_cut() {
-    const CutPrediction prediction = predict_cut(NetworkModel(state_), {"ab"});
-    cut_link("ab");
-    wait_for_convergence();
-    for (const ModelTunnel& tunnel : prediction.outcome.get_tunnels()) {
-      const bool is_up = get_tunnel(tunnel.view->head_end + "/" + tunnel.view->name).is_up;
-      EXPECT_TRUE(prediction.has_race || !tunnel.view->is_up || is_up != tunnel.edges.empty())
-          << tunnel.view->name;
-    }
-    return !prediction.has_race && !prediction.affected.empty();
-  }
-
-  bool run_drain() {
-    state_.drains = {{DrainKind::kLink, "ab"}};
-    const DrainPrediction prediction = predict_drain(NetworkModel(state_), {"ab"});
-    set_drain({DrainKind::kLink, "ab"}, true);
-    wait_for_convergence();
-    const auto uses_link = [](const TunnelView& tunnel) { return std::ranges::count(tunnel.path, "ab") > 0; };
-    for (const TunnelView& tunnel : read_state().tunnels) {
-      EXPECT_TRUE(prediction.has_race ||
-                  prediction.staying_tunnels.contains({tunnel.head_end, tunnel.name}) == uses_link(tunnel))
-          << tunnel.name;
-    }
-    return !prediction.has_race && std::ranges::any_of(state_.tunnels, uses_link);
-  }
-
-  bool run_change() {
-    const Outcome outcome = change_link(0, [&](TopologyLink& link) {
-      if (!link.srlgs.empty() && draw_number(2) == 0) {
-        link.srlgs = {"duct-ad", "duct-be"};
-      } else {
-        link.reservable_mbps = link.capacity_mbps = 1 + draw_number(1500);
+  Observation run_cut() {
+    const bool is_srlg = !get_first_link().srlgs.empty() && draw_variation(2);
+    const CutTarget target{is_srlg ? CutTargetKind::kSrlg : CutTargetKind::kLink,
+                           is_srlg ? get_first_link().srlgs.back() : "ab"};
+    Observation cut{.before = read_state(), .links = list_links(target.name)};
+    cut.before.drains = drains_;
+    cut.victims = record_outages(
+        [&] {
+          apply_action(CutAction{target, draw_variation(3) ? CutMode::kSilent : CutMode::kSignal});
+          run_for(10s);
+        },
+        ChangeCause::kPreemption);
+    for (const TunnelView& tunnel : cut.before.tunnels) {
+      if (tunnel.is_up && !get_tunnel(tunnel.head_end + "/" + tunnel.name).is_up) {
+        cut.tunnels.insert(tunnel.name);
       }
-    });
-    EXPECT_TRUE(!outcome.predicted.empty() || outcome.actual.empty()) << *outcome.actual.begin();
-    return outcome.predicted.empty();
+    }
+    return cut;
+  }
+
+  Observation run_drain() {
+    Drain target{DrainKind::kLink, "ab"};
+    if (draw_variation(3)) {
+      target = {DrainKind::kRouter, "a"};
+    } else if (!get_first_link().srlgs.empty() && draw_variation(2)) {
+      target = {DrainKind::kSrlg, get_first_link().srlgs.back()};
+    }
+    Observation drain{.before = read_state(), .links = list_links(target.name)};
+    drain.before.drains = drains_;
+    drain.before.drains.insert(target);
+    set_drain(target, true);
+    run_for(10s);
+    for (const TunnelView& tunnel : read_state().tunnels) {
+      if (std::ranges::find_first_of(tunnel.path, drain.links) != tunnel.path.end()) {
+        drain.tunnels.insert(tunnel.name);
+      }
+    }
+    return drain;
+  }
+
+  Observation run_change() {
+    const bool is_removed = !absent_link_index_ && draw_variation(6);
+    if (!absent_link_index_ && !is_removed) {
+      edit_link(topology_.links.front());
+    }
+    Observation change = observe_change(topology_, absent_link_index_.value_or(0), is_removed);
+    change.before.drains = drains_;
+    return change;
   }
 
  private:
   void TestBody() override {}
   std::uint32_t draw_number(std::uint32_t count) { return static_cast<std::uint32_t>(random_() % count); }
+  // Returns true for one of `count` varied seeds.
+  bool draw_variation(std::uint32_t count) { return seed_ >= kFirstVariedSeed && draw_number(count) == 0; }
+  [[nodiscard]] const TopologyLink& get_first_link() const { return topology_.links.front(); }
+  [[nodiscard]] std::string get_router_name(std::uint32_t index) const {
+    return {static_cast<char>('a' + (index % router_count_))};
+  }
 
+  std::vector<ScenarioLink> draw_links() {
+    std::vector<std::string> names{"ab", "bc", "cd", "de", "ef", "af", "ad", "be", "cf", "ce"};
+    if (draw_variation(1)) {
+      router_count_ = 4 + draw_number(5);
+      names.resize(router_count_ + 3 + draw_number(router_count_));
+      for (std::uint32_t index = 0; index < names.size(); ++index) {
+        const std::uint32_t distance = index < router_count_ ? 1 : 1 + draw_number(router_count_ - 1);
+        names[index] = get_router_name(index) + get_router_name(index + distance) +
+                       (index < router_count_ ? "" : std::to_string(index));
+      }
+    }
+    std::vector<ScenarioLink> links;
+    for (const std::string& name : names) {
+      ScenarioLink& link =
+          links.emplace_back(ScenarioLink{.name = name,
+                                          .capacity_mbps = draw_variation(3) ? 2000 : 1000,
+                                          .metric = seed_ % 3 == 0 ? 10 : 10 + draw_number(90),
+                                          .delay = 1ms * (1 + draw_number(10))});
+      if (seed_ % 2 == 0) {
+        link.srlgs = {"duct-" + name};
+      }
+      if (draw_variation(2)) {
+        link.srlgs.push_back("shared-" + std::to_string(draw_number(4)));
+      }
+      if (draw_variation(5)) {
+        link.admin_groups = {"leased"};
+      }
+    }
+    return links;
+  }
+
+  Constraints draw_constraints(std::uint32_t head_end) {
+    if (draw_variation(10)) {
+      return {.max_delay = 1ms * (8 + draw_number(20))};
+    }
+    if (draw_variation(10)) {
+      return {.max_hops = 2 + draw_number(2)};
+    }
+    if (draw_variation(10)) {
+      return {.exclude_admin_groups = {"leased"}};
+    }
+    if (draw_variation(15)) {
+      return {.explicit_hops = {{get_router_name(head_end + 1 + draw_number(router_count_ - 1))}}};
+    }
+    return draw_variation(15) ? Constraints{.exclude_srlgs = {"shared-0"}} : Constraints{};
+  }
+
+  void add_tunnels() {
+    for (unsigned index = 0; index < 4 + (seed_ % 17); ++index) {
+      const std::uint32_t head_end = draw_number(router_count_);
+      const std::string name = "t" + std::to_string(index);
+      TunnelSpec spec{.tail_end = get_router_name(head_end + 1 + draw_number(router_count_ - 1)),
+                      .bandwidth_mbps = 100 + draw_number(500),
+                      .priority = static_cast<Priority>(4 + draw_number(4)),
+                      .constraints = draw_constraints(head_end)};
+      if (put_tunnel(get_router_name(head_end) + "/" + name, spec) && draw_number(4) == 0) {
+        if (draw_variation(2)) {
+          spec.bandwidth_mbps = 100 + draw_number(500);
+          spec.priority = static_cast<Priority>(4 + draw_number(4));
+        }
+        spec.constraints = {.diverse_from = name};
+        std::ignore = put_tunnel(get_router_name(head_end) + "/" + name + "-backup", spec);
+      }
+    }
+  }
+
+  // `element` is the name of a link, a router or an SRLG.
+  [[nodiscard]] std::set<std::string> list_links(const std::string& element) const {
+    std::set<std::string> links;
+    for (const TopologyLink& link : topology_.links) {
+      if (link.name == element || link.a == element || link.b == element ||
+          std::ranges::count(link.srlgs, element) > 0) {
+        links.insert(link.name);
+      }
+    }
+    return links;
+  }
+
+  void edit_link(TopologyLink& link) {
+    if (draw_variation(6)) {
+      link.metric = 1 + draw_number(200);
+    } else if (draw_variation(5)) {
+      link.admin_groups.resize(1 - link.admin_groups.size(), "leased");
+    } else if (draw_variation(5)) {
+      link.delay = 1ms * (1 + draw_number(20));
+    } else if (draw_variation(3)) {
+      link.srlgs = {"shared-" + std::to_string(draw_number(4))};
+    } else if (!link.srlgs.empty() && draw_number(2) == 0) {
+      link.srlgs = {"duct-ad", "duct-be"};
+    } else {
+      link.reservable_mbps = link.capacity_mbps = 1 + draw_number(1500);
+    }
+  }
+
+  unsigned seed_;
   std::mt19937 random_;
-  ReportedNetwork state_;
+  std::uint32_t router_count_ = 6;
+  Topology topology_;
+  std::optional<std::size_t> absent_link_index_;  // The routers lack it until the change adds it.
+  std::set<Drain> drains_;
 };
 
-class RandomPredictions : public testing::TestWithParam<int> {};
+std::set<std::string> list_tunnel_names(const NetworkModel& model, const auto& indexes) {
+  std::set<std::string> names;
+  for (const TunnelIndex index : indexes) {
+    names.insert(model.get_tunnels()[index].view->name);
+  }
+  return names;
+}
 
-constexpr std::array kTrials{&RandomTrial::run_cut, &RandomTrial::run_drain, &RandomTrial::run_change};
+// Each of these compares a prediction with what happened, and returns whether it made a definite claim.
+bool compare_cut(const Observation& cut) {
+  const CutPrediction prediction = predict_cut(NetworkModel(cut.before), cut.links);
+  if (!prediction.has_race) {
+    EXPECT_EQ(list_tunnel_names(prediction.outcome, prediction.down), cut.tunnels);
+    EXPECT_EQ(list_tunnel_names(prediction.outcome, prediction.victims), cut.victims);
+  }
+  return !prediction.has_race && !prediction.affected.empty();
+}
 
-// tests/known_issues runs it, and expects it to fail.
-TEST_P(RandomPredictions, DISABLED_AnswersForKnownSeedsAreRight) {
-  for (const unsigned seed : {1747U, 2035U, 3911U, 5110U, 5126U, 5556U, 6355U, 6378U, 7971U, 8463U}) {
-    SCOPED_TRACE("seed " + std::to_string(seed));
-    std::invoke(kTrials.at(GetParam()), RandomTrial(seed));
+bool compare_drain(const Observation& drain) {
+  const DrainPrediction prediction = predict_drain(NetworkModel(drain.before), drain.links);
+  bool has_moves = false;
+  for (const TunnelView& tunnel : drain.before.tunnels) {
+    if (!drain.before.drains.contains({DrainKind::kRouter, tunnel.head_end}) &&
+        !drain.before.drains.contains({DrainKind::kRouter, tunnel.spec.tail_end})) {
+      const bool stays = prediction.staying_tunnels.contains({tunnel.head_end, tunnel.name});
+      EXPECT_TRUE(prediction.has_race || stays == drain.tunnels.contains(tunnel.name)) << tunnel.name;
+      has_moves |= std::ranges::find_first_of(tunnel.path, drain.links) != tunnel.path.end();
+    }
+  }
+  return !prediction.has_race && has_moves;
+}
+
+bool compare_change(const Observation& change) {
+  const std::set<std::string> predicted = predict_failing_tunnels(change);
+  if (change.blockers.empty()) {
+    EXPECT_THAT(change.tunnels, testing::IsSubsetOf(predicted));
+  } else {  // A refusal names every tunnel of the link, also those that would fit.
+    EXPECT_THAT(predicted,
+                testing::Contains(testing::AnyOfArray(change.blockers.begin(), change.blockers.end())));
+  }
+  return predicted.empty();
+}
+
+bool run_trial(int kind, unsigned seed) {
+  SCOPED_TRACE("seed " + std::to_string(seed));
+  RandomTrial trial(seed);
+  if (kind == 0) {
+    return compare_cut(trial.run_cut());
+  }
+  return kind == 1 ? compare_drain(trial.run_drain()) : compare_change(trial.run_change());
+}
+
+class RandomPredictions : public testing::TestWithParam<int> {
+ protected:
+  static void check_seeds(unsigned first_seed) {
+    constexpr unsigned kSeedCount = 150;
+    constexpr std::array kMinDefiniteCounts{kSeedCount / 5, kSeedCount / 2, kSeedCount / 2};
+    unsigned definite_count = 0;
+    for (unsigned seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
+      definite_count += run_trial(GetParam(), seed) ? 1 : 0;
+    }
+    EXPECT_GE(definite_count, kMinDefiniteCounts.at(GetParam()));
+  }
+};
+
+TEST_P(RandomPredictions, AnswersForKnownSeedsAreRight) {
+  for (const unsigned seed :
+       {35U, 704U, 1747U, 2035U, 3911U, 5110U, 5126U, 5556U, 6355U, 6378U, 7971U, 8463U, 1'000'997U,
+        1'001'091U, 1'011'090U, 1'015'765U, 1'021'627U, 1'021'658U, 1'024'562U}) {
+    run_trial(GetParam(), seed);
   }
 }
 
 TEST_P(RandomPredictions, DefiniteAnswersAreRightAndFrequent) {
-  constexpr unsigned kSeedCount = 150;
-  constexpr std::array kMinDefiniteCounts{kSeedCount / 5, kSeedCount / 2, kSeedCount / 2};
-  unsigned definite_count = 0;
-  for (unsigned seed = 0; seed < kSeedCount; ++seed) {
-    SCOPED_TRACE("seed " + std::to_string(seed));
-    definite_count += std::invoke(kTrials.at(GetParam()), RandomTrial(seed)) ? 1 : 0;
-  }
-  EXPECT_GE(definite_count, kMinDefiniteCounts.at(GetParam()));
+  check_seeds(0);
+}
+
+TEST_P(RandomPredictions, DefiniteAnswersForVariedNetworksAreRightAndFrequent) {
+  check_seeds(kFirstVariedSeed);
 }
 
 INSTANTIATE_TEST_SUITE_P(CutDrainAndChange, RandomPredictions, testing::Range(0, 3));

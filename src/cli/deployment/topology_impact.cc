@@ -41,7 +41,14 @@ TopologyImpact predict_topology_impact(Application& application, const Topology&
   std::set<std::string> silent_routers;
   std::ranges::transform(unanswered, std::inserter(silent_routers, silent_routers.end()),
                          &RouterErrors::value_type::first);
-  ChangePrediction prediction = predict_change(current, topology, silent_routers);
+  const Rollout rollout =
+      application.get_options().lab_directory.empty() ? Rollout::kRouterByRouter : Rollout::kAdditionsFirst;
+  ChangePrediction prediction = predict_change(current, topology, rollout, silent_routers);
+  if (prediction.has_race) {
+    print_error_line(
+        "pomona: the order of the reloads and of the moves decides which of the listed tunnels go down; "
+        "it may help to roll out first what adds a path or lifts a restriction");
+  }
   return {std::move(prediction.failing_tunnels), std::move(prediction.deleted_tunnels),
           std::move(unanswered)};
 }

@@ -1,0 +1,7 @@
+# exact_plan_misses_bandwidth_of_moving_partner
+Status: fixed
+- **Found by:** the tester `planner`, a model.
+- **Symptom:** An `exact` plan listed a diverse tunnel as down that its head-end restored.
+- **Cause:** The model lacked the head-end's search in which the partner moves first.
+- **Fix:** `HeadEndModel::move_partner` has each stage of the head-end.
+- **Test:** `RandomPredictions.AnswersForKnownSeedsAreRight` (5126, 6378) in tests/scenarios/predictions_test.cc.

@@ -1,0 +1,271 @@
+#include "prediction/head_end_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/paths/diverse_pair.h"
+#include "core/paths/path_check.h"
+#include "core/placement/bypass.h"
+
+namespace pomona {
+namespace {
+
+// Another path is the best one without some random edges of the previous choices.
+constexpr std::uint32_t kMaxExclusionCount = 5;
+constexpr std::uint32_t kMinRandomRunCount = 4;
+constexpr std::uint32_t kMinContendedRunCount = 100;
+// The number of runs grows with the square of the number of tunnels that have changed in any of them.
+constexpr std::uint32_t kRandomRunsPerTunnelPair = 40;
+constexpr std::size_t kMaxRandomRunCount = 1000;
+constexpr std::uint64_t kEffortPerDraw = 20;  // Accounts for the work outside of searches.
+
+std::tuple<bool, bool, bool, std::uint64_t> get_path_cost(const Path& path) {
+  return {path.needs_preemption, path.is_drained, path.is_congested, path.metric};
+}
+
+}  // namespace
+
+HeadEndModel::HeadEndModel(const NetworkModel& initial, std::span<const EdgeIndex> failed_edges)
+    : initial_(initial), model_(initial) {
+  for (const EdgeIndex edge : failed_edges) {
+    view_.set_avoided(edge, true);
+    stale_view_.set_avoided(edge, true);
+  }
+  for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
+    if (model_.get_tunnels()[index].edges.empty()) {
+      down_tunnels_.insert(index);
+    } else if (is_on_drain(index)) {
+      draining_tunnels_.push_back(index);
+    }
+  }
+}
+
+std::vector<TunnelIndex> HeadEndModel::list_down_tunnels() const {
+  std::vector<TunnelIndex> indexes(down_tunnels_.begin(), down_tunnels_.end());
+  model_.sort_for_setup(indexes);
+  return indexes;
+}
+
+bool HeadEndModel::is_on_drain(TunnelIndex index) const {
+  return !model_.list_drained_edges(model_.get_tunnels()[index].edges).empty();
+}
+
+bool HeadEndModel::start_random_run(std::uint64_t max_effort) {
+  blocked_tunnels_.clear();
+  for (const TunnelIndex index : changed_tunnels_) {
+    set_path(index, initial_.get_tunnels()[index].edges);
+  }
+  involved_tunnels_.merge(std::exchange(changed_tunnels_, {}));
+  path_changes_.clear();
+  victims_.clear();
+  deviation_probability_ = 0.7 * draw_fraction();
+  const std::size_t tunnel_count = involved_tunnels_.size() + 1;
+  const std::size_t max_run_count =
+      std::min(kRandomRunsPerTunnelPair * tunnel_count * tunnel_count, kMaxRandomRunCount);
+  const std::uint64_t effort =
+      finder_.get_effort() + stale_finder_.get_effort() + (kEffortPerDraw * draw_count_);
+  ++random_run_count_;
+  return random_run_count_ <= kMinRandomRunCount ||
+         (random_run_count_ <= max_run_count &&
+          effort < (has_contention_ ? kMaxPredictionEffort : max_effort));
+}
+
+bool HeadEndModel::has_too_few_runs() const {
+  return has_contention_ && random_run_count_ < kMinContendedRunCount;
+}
+
+double HeadEndModel::draw_fraction() {
+  ++draw_count_;
+  return std::ldexp(random_(), -32);
+}
+
+void HeadEndModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges) {
+  path_changes_.push_back({index, model_.get_tunnels()[index].edges});
+  changed_tunnels_.insert(index);
+  if (edges.empty()) {
+    down_tunnels_.insert(index);
+  } else {
+    down_tunnels_.erase(index);
+    has_contention_ |= blocked_tunnels_.contains(index);
+  }
+  model_.set_path(index, edges);
+}
+
+bool HeadEndModel::signal_path(TunnelIndex index, std::span<const EdgeIndex> edges, bool may_preempt) {
+  const auto victims = model_.find_victims(index, edges);
+  if (!victims || (!victims->empty() && !may_preempt)) {
+    return false;
+  }
+  for (const TunnelIndex victim : *victims) {
+    set_path(victim, {});
+    if (!initial_.get_tunnels()[victim].edges.empty()) {
+      victims_.insert(victim);
+    }
+  }
+  set_path(index, edges);
+  return true;
+}
+
+bool HeadEndModel::repair_tunnel(TunnelIndex index) {
+  const std::vector<EdgeIndex>& edges = model_.get_tunnels()[index].edges;
+  const LostRange lost = find_lost_range(view_, {}, edges);
+  ModelQuery query(model_, index);
+  Exclusions exclusions;
+  std::optional<Bypass> bypass = find_bypass(finder_, view_, query.get(), edges, lost, {});
+  for (std::uint32_t count = draw_exclusion_count(); bypass && count > 0; --count) {
+    exclude_random_edge(bypass->edges, exclusions, query.get());
+    if (std::optional<Bypass> other = find_bypass(finder_, view_, query.get(), edges, lost, {})) {
+      bypass = std::move(other);
+    } else {
+      exclusions.pop_back();
+    }
+  }
+  return bypass && signal_path(index, bypass->apply(edges));
+}
+
+bool HeadEndModel::restore_tunnel(TunnelIndex index) {
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  if (!tunnel.last_edges.empty() && !draw_deviation()) {
+    ModelQuery query(model_, index);
+    query.get().allows_drained = false;
+    if (!check_path(view_, query.get(), tunnel.last_edges)) {
+      return signal_path(index, tunnel.last_edges);
+    }
+  }
+  // Before it preempts, a head-end asks the owners about its own path, but not about a move of its partner.
+  const bool is_stale = !tunnel.partners.empty() && draw_deviation();
+  return set_up_path(index, AdmissionLevel::kUnreservedOnly, !is_stale) ||
+         (tunnel.view->spec.priority < kLowestPriority && set_up_path(index, AdmissionLevel::kPreempt)) ||
+         (is_stale && set_up_path(index, AdmissionLevel::kUnreservedOnly));
+}
+
+bool HeadEndModel::move_tunnel(TunnelIndex index, ChangeCause cause,
+                               std::span<const EdgeIndex> edges_to_leave) {
+  if (cause == ChangeCause::kConstraintViolation) {
+    return set_up_path(index, AdmissionLevel::kUnreservedOnly);
+  }
+  const std::vector<EdgeIndex>& edges = model_.get_tunnels()[index].edges;
+  ModelQuery model_query(model_, index);
+  PathQuery& query = model_query.get();
+  query.excluded_edges = edges_to_leave;
+  query.allows_drained = cause == ChangeCause::kDrain;
+  query.allows_credited_drained = true;
+  query.leaves_congested_links = cause == ChangeCause::kCongestion;
+  if (cause == ChangeCause::kCongestion || cause == ChangeCause::kReoptimization) {
+    query.level = AdmissionLevel::kUncongested;
+  }
+  if (cause == ChangeCause::kReoptimization) {
+    query.max_metric = describe_path(view_, query, edges).metric - 1;
+  }
+  const std::optional<Path> path = choose_path(index, query);
+  return path &&
+         (cause != ChangeCause::kDrain ||
+          model_.list_drained_edges(path->edges).size() < model_.list_drained_edges(edges).size()) &&
+         signal_path(index, path->edges);
+}
+
+bool HeadEndModel::draw_deviation() {
+  return draw_fraction() < deviation_probability_;
+}
+
+std::uint32_t HeadEndModel::draw_exclusion_count() {
+  return draw_deviation() ? 1 + (random_() % kMaxExclusionCount) : 0;
+}
+
+void HeadEndModel::exclude_random_edge(std::span<const EdgeIndex> edges, Exclusions& exclusions,
+                                       PathQuery& query) {
+  exclusions.push_back(edges[random_() % edges.size()]);
+  query.excluded_edges = exclusions;
+}
+
+std::optional<Path> HeadEndModel::choose_path(TunnelIndex index, PathQuery query, bool allows_detour) {
+  std::optional<Path> path = finder_.find_path(view_, query);
+  if (!path && query.level != AdmissionLevel::kUncongested) {
+    blocked_tunnels_.insert(index);
+  }
+  // A stale database may lack room for this path, or show a better one that the ledgers then admit too.
+  if (path && draw_deviation()) {
+    allows_detour = allows_detour || check_path(stale_view_, query, path->edges) ||
+                    get_path_cost(describe_path(stale_view_, query, path->edges)) > get_path_cost(*path);
+    if (const std::optional<Path> stale_path = stale_finder_.find_path(stale_view_, query);
+        stale_path && !check_path(view_, query, stale_path->edges)) {
+      path = describe_path(view_, query, stale_path->edges);
+    }
+  }
+  Exclusions exclusions(query.excluded_edges.begin(), query.excluded_edges.end());
+  for (std::uint32_t count = draw_exclusion_count(); path && count > 0; --count) {
+    exclude_random_edge(path->edges, exclusions, query);
+    std::optional<Path> other = finder_.find_path(view_, query);
+    if (other && (allows_detour ? other->is_drained <= path->is_drained
+                                : get_path_cost(*other) <= get_path_cost(*path))) {
+      path = std::move(other);
+    } else {
+      exclusions.pop_back();
+    }
+  }
+  return path;
+}
+
+bool HeadEndModel::set_up_path(TunnelIndex index, AdmissionLevel level, bool may_move_partner) {
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  const bool may_preempt = level == AdmissionLevel::kPreempt;
+  ModelQuery query(model_, index);
+  query.get().level = level;
+  const std::optional<Path> path =
+      choose_path(index, query.get(), !may_preempt && tunnel.edges.empty() && !tunnel.is_head_end_routed());
+  if (!path) {
+    return may_move_partner && move_partner(index, level, /*allows_drained=*/true);
+  }
+  return (path->is_drained && may_move_partner && !may_preempt &&
+          move_partner(index, level, /*allows_drained=*/false)) ||
+         signal_path(index, path->edges, may_preempt);
+}
+
+bool HeadEndModel::move_partner(TunnelIndex index, AdmissionLevel level, bool allows_drained) {
+  for (const TunnelIndex partner_index : model_.get_tunnels()[index].partners) {
+    const ModelTunnel& partner = model_.get_tunnels()[partner_index];
+    if (partner.edges.empty()) {
+      continue;
+    }
+    ModelQuery own_query(model_, index, partner_index);
+    own_query.get().level = level;
+    own_query.get().allows_drained = allows_drained;
+    ModelQuery partner_query(model_, partner_index);
+    partner_query.get().allows_drained = false;
+    partner_query.get().allows_credited_drained = true;
+    const bool may_preempt = level == AdmissionLevel::kPreempt;
+    if (const auto pair = choose_pair(own_query.get(), partner_query.get());
+        pair && signal_path(index, pair->first.edges, may_preempt)) {
+      signal_path(partner_index, pair->second.edges);
+      return true;
+    }
+    own_query.add_credits(partner);  // The partner may move first, which frees its bandwidth.
+    if (const auto pair = choose_pair(own_query.get(), partner_query.get());
+        pair && signal_path(partner_index, pair->second.edges) &&
+        signal_path(index, pair->first.edges, may_preempt)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The search for a pair returns the first solution, which ties decide, and not the best one.
+std::optional<std::pair<Path, Path>> HeadEndModel::choose_pair(PathQuery first, PathQuery second) {
+  auto pair = find_diverse_pair(finder_, view_, first, second);
+  std::array<Exclusions, 2> exclusions;
+  while (pair && draw_deviation()) {
+    if (random_() % 2 == 0) {
+      exclude_random_edge(pair->first.edges, exclusions[0], first);
+    } else {
+      exclude_random_edge(pair->second.edges, exclusions[1], second);
+    }
+    auto other = find_diverse_pair(finder_, view_, first, second);
+    if (!other) {
+      break;
+    }
+    pair = std::move(other);
+  }
+  return pair;
+}
+
+}  // namespace pomona

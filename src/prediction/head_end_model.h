@@ -1,0 +1,83 @@
+// Applies the head-ends' path selection (core/tunnels/path_selector.cc) to a NetworkModel. The nominal run
+// takes each best path. A random run also makes the other choices that ties, stale databases and old plans
+// allow.
+#pragma once
+
+#include <random>
+
+#include "core/paths/path_finder.h"
+#include "prediction/model_query.h"
+
+namespace pomona {
+
+// About a second of searches. See kMaxSearchEffort for the unit.
+inline constexpr std::uint64_t kMaxPredictionEffort = 100'000'000;
+
+class HeadEndModel {
+ public:
+  struct PathChange {
+    TunnelIndex index = 0;
+    std::vector<EdgeIndex> old_edges;
+  };
+
+  // `initial` must outlive this object. No new path uses `failed_edges`.
+  explicit HeadEndModel(const NetworkModel& initial, std::span<const EdgeIndex> failed_edges = {});
+
+  [[nodiscard]] NetworkModel& get_model() { return model_; }
+  [[nodiscard]] const BandwidthView& get_view() const { return view_; }
+  [[nodiscard]] PathFinder& get_finder() { return finder_; }
+  [[nodiscard]] const std::set<TunnelIndex>& get_victims() const { return victims_; }
+  [[nodiscard]] std::size_t get_changed_tunnel_count() const { return changed_tunnels_.size(); }
+  [[nodiscard]] std::vector<TunnelIndex> list_down_tunnels() const;  // In the order of their setups.
+  // The tunnels whose initial path uses a drained element.
+  [[nodiscard]] const std::vector<TunnelIndex>& get_draining_tunnels() const { return draining_tunnels_; }
+  [[nodiscard]] bool is_on_drain(TunnelIndex index) const;
+  std::vector<PathChange> take_path_changes() { return std::exchange(path_changes_, {}); }
+
+  // Returns every tunnel to its initial path, and returns whether another run is due. `max_effort` applies
+  // until a setup has had to wait, to preempt or to move a partner. The runs depend only on the model.
+  bool start_random_run(std::uint64_t max_effort = kMaxPredictionEffort);
+  // Returns whether there was such a setup, and the effort has allowed too few runs to rule out a race.
+  [[nodiscard]] bool has_too_few_runs() const;
+  double draw_fraction();  // From 0 to 1.
+
+  void set_path(TunnelIndex index, std::span<const EdgeIndex> edges);
+  // Each of these returns whether the tunnel has a new path.
+  bool signal_path(TunnelIndex index, std::span<const EdgeIndex> edges, bool may_preempt = false);
+  bool repair_tunnel(TunnelIndex index);
+  bool restore_tunnel(TunnelIndex index);
+  bool move_tunnel(TunnelIndex index, ChangeCause cause, std::span<const EdgeIndex> edges_to_leave = {});
+
+ private:
+  using Exclusions = std::vector<EdgeIndex>;
+
+  bool draw_deviation();
+  std::uint32_t draw_exclusion_count();
+  void exclude_random_edge(std::span<const EdgeIndex> edges, Exclusions& exclusions, PathQuery& query);
+  std::optional<Path> choose_path(TunnelIndex index, PathQuery query, bool allows_detour = false);
+  bool set_up_path(TunnelIndex index, AdmissionLevel level, bool may_move_partner = true);
+  bool move_partner(TunnelIndex index, AdmissionLevel level, bool allows_drained);
+  std::optional<std::pair<Path, Path>> choose_pair(PathQuery first, PathQuery second);
+
+  const NetworkModel& initial_;
+  NetworkModel model_;
+  BandwidthView view_{model_.get_graph()};
+  PathFinder finder_{model_.get_graph(), RouterId{}};
+  BandwidthView stale_view_{initial_.get_graph()};
+  PathFinder stale_finder_{initial_.get_graph(), RouterId{}};
+  std::set<TunnelIndex> victims_;
+  std::set<TunnelIndex> changed_tunnels_;   // In this run.
+  std::set<TunnelIndex> involved_tunnels_;  // Changed in an earlier run.
+  std::vector<TunnelIndex> draining_tunnels_;
+  std::set<TunnelIndex> down_tunnels_;
+  std::set<TunnelIndex> blocked_tunnels_;  // One of their searches has failed in this run.
+  bool has_contention_ = false;            // In some run, a blocked tunnel got a path.
+  std::vector<PathChange> path_changes_;
+
+  std::uint32_t random_run_count_ = 0;
+  std::uint64_t draw_count_ = 0;
+  std::mt19937 random_{random_run_count_};
+  double deviation_probability_ = 0;
+};
+
+}  // namespace pomona
