@@ -483,7 +483,7 @@ paths:
       operationId: recoverRequestLog
       summary: Become ready without the replica quorum, from the newest state within reach
       description: Acknowledged requests that only the missing replicas hold are lost.
-      requestBody:
+      requestBody: &dataLossConsent
         required: true
         content:
           application/json:
@@ -495,6 +495,18 @@ paths:
                 accept_data_loss: {const: true}
       responses:
         "204": {description: "The recovery has started, or the router was ready."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/logs/{name}/erase:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      operationId: eraseLogCopy
+      summary: Erase this replica's copy of a retired router's saved requests
+      requestBody: *dataLossConsent
+      responses:
+        "204": {description: The router holds none of them.}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
 
   /metrics:

@@ -1,9 +1,9 @@
 # replicas_keep_retired_routers_copy
-Status: open
+Status: fixed
 - **Found by:** the tester `leads`, a model.
 - **Symptom:** The replicas of a removed router keep its saved requests on disk and in memory.
 - **Cause:** Only the owner's notice erases a copy, and a removed router sends none.
-- **Fix:** Not attempted. A replica cannot tell a retired owner from a dead one, so no timeout is safe. Nor is erasing at the removal:
-  `config generate` reinstates a router that was left out by mistake. It needs an explicit order to each replica, with the owner's
-  generation.
-- **Test:** None.
+- **Fix:** `router erase-log --accept-data-loss` orders every router to erase its copy, and so does `lab apply --accept-data-loss`. Nothing is
+  erased without consent, since a replica cannot tell a retired owner from a dead one, and `config generate` reinstates a router that was left
+  out by mistake. A connected owner's copy is refused, and the remaining header keeps a returning owner from starting empty.
+- **Test:** tests/lab/test_retired_log.py and tests/unit/core/request_log/copy_erasure_test.cc.

@@ -259,7 +259,43 @@ ExitStatus recover_request_log(Application& application, const std::string& rout
   return ExitStatus::kDone;
 }
 
+ExitStatus erase_request_log(Application& application, const std::string& router) {
+  const std::vector<std::string> routers = select_routers(application);
+  if (std::ranges::count(routers, router) > 0) {
+    throw CliError(ExitStatus::kUsage, fmt::format("{} is still in the inventory; retire it first", router));
+  }
+  const RouterErrors errors = erase_log_copies(application, router, routers);
+  const std::size_t router_count = routers.size() - errors.size();
+  return print_answers(application, {{"routers", router_count}}, errors, [&](const Json& /*document*/) {
+    print_line(fmt::format("Routers that hold no saved request of {}: {}", router, router_count));
+  });
+}
+
+// Adds a command that runs `action` on one router, and needs consent to `loss`.
+void add_lossy_command(Application& application, CLI::App& group, const std::string& name,
+                       const std::string& description, const std::string& loss,
+                       ExitStatus (*action)(Application&, const std::string&)) {
+  const auto router = std::make_shared<std::string>();
+  const auto accepts_data_loss = std::make_shared<bool>(false);
+  CLI::App& command = application.add_command(group, name, description, [=, &application] {
+    if (!*accepts_data_loss) {
+      throw CliError(ExitStatus::kUsage, loss + "; confirm with --accept-data-loss");
+    }
+    return action(application, *router);
+  });
+  command.add_option("ROUTER", *router, "The router that owns the saved requests")->required();
+  command.add_flag("--accept-data-loss", *accepts_data_loss,
+                   "Confirm that acknowledged requests may be lost");
+}
+
 }  // namespace
+
+RouterErrors erase_log_copies(Application& application, const std::string& owner,
+                              const std::vector<std::string>& replicas) {
+  RouterErrors errors;
+  query_routers(application, replicas, make_command_call(EraseLogCopy{owner}), errors);
+  return errors;
+}
 
 void add_replica_commands(Application& application) {
   CLI::App& group = application.add_group("router", "Inspect and maintain routers");
@@ -278,21 +314,12 @@ void add_replica_commands(Application& application) {
   replace.add_option("--address", options->address, "The listen address of NEW (default: as in the plan)")
       ->type_name("HOST:PORT");
 
-  const auto router = std::make_shared<std::string>();
-  const auto accepts_data_loss = std::make_shared<bool>(false);
-  CLI::App& recover = application.add_command(
-      group, "recover", "Start a router's saved requests without their replica quorum",
-      [&application, router, accepts_data_loss] {
-        if (!*accepts_data_loss) {
-          throw CliError(ExitStatus::kUsage,
-                         "recovery loses the requests that only unreachable replicas hold; confirm with "
-                         "--accept-data-loss");
-        }
-        return recover_request_log(application, *router);
-      });
-  recover.add_option("ROUTER", *router, "The router that is waiting for its replicas")->required();
-  recover.add_flag("--accept-data-loss", *accepts_data_loss,
-                   "Confirm that acknowledged requests may be lost");
+  add_lossy_command(application, group, "recover",
+                    "Start a router's saved requests without their replica quorum",
+                    "recovery loses the requests that only unreachable replicas hold", recover_request_log);
+  add_lossy_command(application, group, "erase-log",
+                    "Erase a retired router's saved requests from its replicas",
+                    "the replicas may hold the last copies of these requests", erase_request_log);
 }
 
 }  // namespace pomona

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/common/output.h"
+#include "cli/deployment/deployment_commands.h"
 #include "cli/deployment/topology_impact.h"
 #include "cli/testbed/command_groups.h"
 #include "cli/testbed/lab_launch.h"
@@ -74,6 +75,19 @@ void require_consent_for_unread_routers(const Lab& lab, const Topology& topology
   }
 }
 
+void erase_removed_logs(Application& application, const DeploymentPlan& plan,
+                        const std::vector<std::string>& removed_routers) {
+  for (const std::string& router : removed_routers) {
+    std::vector<std::string> replicas = plan.routers.at(router).replicas;
+    std::erase_if(replicas,
+                  [&](const std::string& name) { return std::ranges::count(removed_routers, name) > 0; });
+    for (const auto& [replica, error] : erase_log_copies(application, router, replicas)) {
+      print_error_line(fmt::format("pomona: {} keeps the saved requests of {} until `router erase-log`: {}",
+                                   replica, router, error.message));
+    }
+  }
+}
+
 ExitStatus run_apply(Application& application, const LifecycleOptions& options) {
   Topology topology = require_value(read_topology(options.topology_path));
   const FileDescriptor lock = lock_existing_lab(application);
@@ -89,6 +103,9 @@ ExitStatus run_apply(Application& application, const LifecycleOptions& options) 
   const ReconfigurationResult result =
       reconfigure_lab(lab, std::move(topology), options.is_forced || options.accepts_data_loss);
   if (result.refusals.empty()) {
+    if (options.accepts_data_loss) {
+      erase_removed_logs(application, lab.plan, result.removed_routers);
+    }
     return print_result(application,
                         {{"added", result.added_routers.size()},
                          {"changed", result.changed_routers.size()},

@@ -80,8 +80,14 @@ struct Reconfigure {
 // Makes a router ready without its replica quorum, from the newest state that it can reach.
 struct RecoverRequestLog {};
 
-using Command = std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel,
-                             ReoptimizeTunnels, SetLoads, SetDrain, Reconfigure, RecoverRequestLog>;
+// Erases a replica's copy of the request log of a retired router.
+struct EraseLogCopy {
+  std::string owner;
+};
+
+using Command =
+    std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel, ReoptimizeTunnels,
+                 SetLoads, SetDrain, Reconfigure, RecoverRequestLog, EraseLogCopy>;
 
 struct Done {};
 

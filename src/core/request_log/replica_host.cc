@@ -319,9 +319,43 @@ void ReplicaHost::fill_notice(wire::ReplicaSetNotice& notice) const {
   }
 }
 
+void ReplicaHost::erase_copy(RequestId request, const std::string& owner) {
+  if (owner == name_ || connections_.contains(owner)) {
+    context_.send_reply(request,
+                        make_error(ErrorCode::kRefused, fmt::format("{} still runs; stop it first", owner)));
+    return;
+  }
+  erasures_[request] = 0;
+  if (const auto entry = copies_.find(owner); entry != copies_.end()) {
+    HostedCopy& hosted = entry->second;
+    // The copy then reads as damaged, so an owner that returns on an empty disk does not start empty.
+    LogHeader header = hosted.copy.header;
+    notice_version_ += has_single_replica(header) ? 1 : 0;
+    header.position.epoch = header.digest = 0;
+    hosted.storage.erase_entries(hosted.copy, std::move(header));
+    hosted.is_caught_up = false;
+    erasures_[request] = hosted.storage.get_last_sequence();
+  }
+  finish_erasures();
+}
+
+void ReplicaHost::finish_erasures() {
+  for (const auto& [request, sequence] : std::exchange(erasures_, {})) {
+    if (sequence <= synced_sequence_) {
+      context_.send_reply(request, Done{});
+    } else if (is_storage_failing_) {
+      context_.send_reply(
+          request, make_error(ErrorCode::kStorageFailure, fmt::format("{} cannot write to its disk", name_)));
+    } else {
+      erasures_.emplace(request, sequence);
+    }
+  }
+}
+
 void ReplicaHost::handle_storage_synced(std::uint64_t sequence) {
   synced_sequence_ = sequence;
   set_storage_failing(false);
+  finish_erasures();
   for (auto& [owner, connection] : connections_) {
     send_durable_responses(owner, connection);
   }
@@ -329,6 +363,7 @@ void ReplicaHost::handle_storage_synced(std::uint64_t sequence) {
 
 void ReplicaHost::handle_storage_failed() {
   set_storage_failing(true);
+  finish_erasures();
 }
 
 // Storage health is constant for the lifetime of a connection: owners learn of a change by reconnecting.

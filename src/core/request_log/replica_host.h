@@ -24,6 +24,7 @@ class ReplicaHost {
   void fill_notice(wire::ReplicaSetNotice& notice) const;
   // Changes whenever the result of fill_notice() does.
   [[nodiscard]] std::uint64_t get_notice_version() const { return notice_version_; }
+  void erase_copy(RequestId request, const std::string& owner);
   void handle_storage_synced(std::uint64_t sequence);
   void handle_storage_failed();
 
@@ -76,6 +77,7 @@ class ReplicaHost {
   void send_durable_responses(const std::string& owner, Connection& connection);
   // Returns the size of the frame.
   std::size_t send_frame(const std::string& owner, const wire::ReplicaFrame& frame);
+  void finish_erasures();
   void set_storage_failing(bool is_failing);
 
   Context& context_;
@@ -83,6 +85,7 @@ class ReplicaHost {
   std::string network_id_;
   std::map<std::string, HostedCopy> copies_;       // By owner.
   std::map<std::string, Connection> connections_;  // By owner.
+  std::map<RequestId, std::uint64_t> erasures_;    // The storage sequence that each waits for.
   std::uint64_t synced_sequence_ = 0;
   std::uint64_t notice_version_ = 0;
   bool is_storage_failing_ = false;

@@ -205,6 +205,10 @@ void RequestLog::reconfigure(const RouterSettings& settings) {
   owner_->reconfigure(settings);
 }
 
+void RequestLog::erase_hosted_copy(RequestId request, const std::string& owner) {
+  replica_host_->erase_copy(request, owner);
+}
+
 void RequestLog::recover_accepting_data_loss() {
   owner_->waive_quorum();
 }

@@ -97,6 +97,8 @@ class RequestLog {
   // Catches up from the newest state among the own disk and the connected replicas, without a quorum, which
   // may undo committed entries. is_ready() follows within a few slices. Does nothing if already ready.
   void recover_accepting_data_loss();
+  // Erases this replica's copy of the log of `owner`, unless that is connected. Replies once it is durable.
+  void erase_hosted_copy(RequestId request, const std::string& owner);
 
  private:
   [[nodiscard]] bool is_owned(const SessionId& session) const;

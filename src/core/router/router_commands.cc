@@ -15,9 +15,9 @@ std::optional<CommandError> Router::Modules::find_read_error() const {
 }
 
 void Router::Modules::execute_command(RequestId request, Command command) {
-  const bool needs_log = !std::holds_alternative<SetLoads>(command) &&
-                         !std::holds_alternative<Reconfigure>(command) &&
-                         !std::holds_alternative<RecoverRequestLog>(command);
+  const bool needs_log =
+      !std::holds_alternative<SetLoads>(command) && !std::holds_alternative<Reconfigure>(command) &&
+      !std::holds_alternative<RecoverRequestLog>(command) && !std::holds_alternative<EraseLogCopy>(command);
   if (auto error = find_read_error(); error && needs_log) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
@@ -39,6 +39,7 @@ void Router::Modules::execute_command(RequestId request, Command command) {
                        request, drain, pending_reconfiguration ? pending_reconfiguration->second : settings);
                  },
                  [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
+                 [&](EraseLogCopy& erasure) { log.erase_hosted_copy(request, erasure.owner); },
                  [&](RecoverRequestLog&) {
                    log.recover_accepting_data_loss();
                    propagate_log_changes();

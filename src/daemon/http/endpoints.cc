@@ -224,10 +224,19 @@ void reload_configuration(const Call& call) {
   call.services.backend.reload_configuration(call.make_reply_handler());
 }
 
-void recover_request_log(const Call& call) {
+void require_data_loss_consent(const Call& call) {
   if (!call.get_body<RecoverBody>().accept_data_loss) {
-    throw InvalidRequest("accept_data_loss must be true: recovery can lose acknowledged requests");
+    throw InvalidRequest("accept_data_loss must be true: this call can lose acknowledged requests");
   }
+}
+
+void erase_log_copy(const Call& call) {
+  require_data_loss_consent(call);
+  call.submit_command(EraseLogCopy{call.get_name(kNameSegment)});
+}
+
+void recover_request_log(const Call& call) {
+  require_data_loss_consent(call);
   call.submit_command(RecoverRequestLog{});
 }
 
@@ -276,6 +285,7 @@ constexpr auto kEndpoints = std::to_array<Endpoint>({
      {"after", "boot_id", "kind", "follow", "batch_ms"}},
     {"POST", {"v1", "reload"}, Access::kAdmin, reload_configuration},
     {"POST", {"v1", "recover"}, Access::kAdmin, recover_request_log},
+    {"POST", {"v1", "logs", "*", "erase"}, Access::kAdmin, erase_log_copy},
     {"GET", {"metrics"}, Access::kReadOnly, get_metrics},
 });
 

@@ -117,6 +117,12 @@ CommandCall make_call(const RecoverRequestLog& /*command*/) {
   return {{"POST", "/v1/recover", format_as_json(RecoverBody{.accept_data_loss = true})}, decode_done};
 }
 
+CommandCall make_call(const EraseLogCopy& command) {
+  return {{"POST", fmt::format("/v1/logs/{}/erase", encode_percent(command.owner)),
+           format_as_json(RecoverBody{.accept_data_loss = true})},
+          decode_done};
+}
+
 std::string make_events_target(const EventQuery& query) {
   std::string target = fmt::format("/v1/events?after={}", query.after);
   if (query.boot_id) {

@@ -1,0 +1,38 @@
+"""The erasure of a retired router's saved requests from its replicas."""
+import contextlib
+import sqlite3
+
+from lab_harness import make_ring
+
+CONSENT = "--accept-data-loss"
+
+
+def count_stored_rows(lab, router, owner):
+    with contextlib.closing(sqlite3.connect(lab.get_config_path(router).parent / "data/state.db")) as database:
+        query = "SELECT count(*) FROM rows WHERE table_name = ?"
+        return database.execute(query, [f"log/{owner}".encode()]).fetchone()[0]
+
+
+def test_replicas_erase_the_log_of_a_retired_router(create_lab):
+    lab = create_lab(make_ring(5))
+    lab.add_tunnel("r4", "t", "r0", 100)
+    lab.run("check", "--wait", "--redundant")
+    dead_replica, *other_replicas = [replica["name"] for replica in lab.fetch("r4", "status")["replicas"]]
+    lab.run("lab", "kill", dead_replica)
+    result = lab.run("lab", "apply", lab.write_topology(make_ring(4)), CONSENT)
+    assert f"{dead_replica} keeps the saved requests of r4" in result.stderr
+    for replica in other_replicas:
+        lab.run("lab", "kill", replica)
+        assert count_stored_rows(lab, replica, "r4") == 0
+    assert count_stored_rows(lab, dead_replica, "r4") > 0
+
+    lab.run("lab", "start", dead_replica)
+    assert CONSENT in lab.run("router", "erase-log", "r4", expected_status=2).stderr
+    assert other_replicas[0] in lab.run("router", "erase-log", "r4", CONSENT, expected_status=1).stderr
+    lab.run("lab", "kill", dead_replica)
+    assert count_stored_rows(lab, dead_replica, "r4") == 0
+
+
+def test_log_of_a_router_in_the_inventory_is_kept(ring):
+    ring.run("lab", "kill", "r0")
+    assert "retire it first" in ring.run("router", "erase-log", "r0", CONSENT, expected_status=2).stderr
