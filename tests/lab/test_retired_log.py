@@ -2,7 +2,7 @@
 import contextlib
 import sqlite3
 
-from lab_harness import make_ring
+from lab_harness import make_ring, wait_until
 
 CONSENT = "--accept-data-loss"
 
@@ -17,20 +17,22 @@ def test_replicas_erase_the_log_of_a_retired_router(create_lab):
     lab = create_lab(make_ring(5))
     lab.add_tunnel("r4", "t", "r0", 100)
     lab.run("check", "--wait", "--redundant")
-    dead_replica, *other_replicas = [replica["name"] for replica in lab.fetch("r4", "status")["replicas"]]
-    lab.run("lab", "kill", dead_replica)
-    result = lab.run("lab", "apply", lab.write_topology(make_ring(4)), CONSENT)
-    assert f"{dead_replica} keeps the saved requests of r4" in result.stderr
-    for replica in other_replicas:
+    replicas = [replica["name"] for replica in lab.fetch("r4", "status")["replicas"]]
+    lab.run("lab", "snapshot", replicas[0])
+    lab.run("lab", "apply", lab.write_topology(make_ring(4)), CONSENT)
+    for replica in replicas:
         lab.run("lab", "kill", replica)
         assert count_stored_rows(lab, replica, "r4") == 0
-    assert count_stored_rows(lab, dead_replica, "r4") > 0
 
-    lab.run("lab", "start", dead_replica)
+    lab.run("lab", "start", replicas[0], "--disk", "snapshot")
     assert CONSENT in lab.run("router", "erase-log", "r4", expected_status=2).stderr
-    assert other_replicas[0] in lab.run("router", "erase-log", "r4", CONSENT, expected_status=1).stderr
-    lab.run("lab", "kill", dead_replica)
-    assert count_stored_rows(lab, dead_replica, "r4") == 0
+    lab.run("lab", "kill", replicas[0])
+    assert count_stored_rows(lab, replicas[0], "r4") > 0
+    lab.run("lab", "start", replicas[0])
+    wait_until(lambda: lab.run("status", replicas[0], expected_status=None).stdout)
+    assert replicas[1] in lab.run("router", "erase-log", "r4", CONSENT, expected_status=1).stderr
+    lab.run("lab", "kill", replicas[0])
+    assert count_stored_rows(lab, replicas[0], "r4") == 0
 
 
 def test_log_of_a_router_in_the_inventory_is_kept(ring):

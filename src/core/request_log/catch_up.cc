@@ -327,7 +327,6 @@ void CatchUp::write_recovered_state() {
   }
   header.promised_epoch = epoch_;
   own_copy_.write_state(std::move(header));
-  own_copy_.record_accepted_replicas(get_replica_set(sessions_));
 }
 
 void CatchUp::report_own_repair() {

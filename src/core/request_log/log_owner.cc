@@ -193,6 +193,10 @@ void LogOwner::run_timers() {
   }
   switch_replica_set();
   catch_up_.advance_rounds();
+  // The set that is being stored may no longer be the configured one.
+  if (catch_up_.is_writing_own_copy()) {
+    own_copy_.record_accepted_replicas(configured_replicas_);
+  }
   if (write_deadline_ <= context_.now.monotonic) {
     write_appends();
   }
@@ -294,7 +298,8 @@ void LogOwner::handle_replica_set_notice(const std::string& router, std::string_
   }
 }
 
-std::optional<CommandError> LogOwner::find_reconfigure_error(const RouterSettings& settings) const {
+std::optional<CommandError> LogOwner::find_reconfigure_error(
+    const RouterSettings& settings, const std::optional<std::string>& storage_error) const {
   const std::vector<std::string>& replicas = settings.replicas;
   const std::set<std::string> distinct_replicas(replicas.begin(), replicas.end());
   if (distinct_replicas.size() != replicas.size() || distinct_replicas.contains(name_) ||
@@ -314,7 +319,8 @@ std::optional<CommandError> LogOwner::find_reconfigure_error(const RouterSetting
   if (std::ranges::is_permutation(replicas, configured_replicas_)) {
     return std::nullopt;
   }
-  if (const auto cause = find_unsafe_change(replicas)) {
+  const bool cannot_record = storage_error && own_copy_.needs_acceptance_record(replicas);
+  if (const auto cause = cannot_record ? storage_error : find_unsafe_change(replicas)) {
     return CommandError{ErrorCode::kRefused,
                         fmt::format("cannot change the replicas of {}: {}", name_, *cause)};
   }

@@ -42,7 +42,8 @@ class LogOwner {
   void fill_notice(wire::ReplicaSetNotice& notice) const;
   void handle_replica_set_notice(const std::string& router, std::string_view bytes);
   void handle_topology_loaded() { catch_up_.handle_topology_loaded(); }
-  [[nodiscard]] std::optional<CommandError> find_reconfigure_error(const RouterSettings& settings) const;
+  [[nodiscard]] std::optional<CommandError> find_reconfigure_error(
+      const RouterSettings& settings, const std::optional<std::string>& storage_error) const;
   void reconfigure(const RouterSettings& settings);
   void waive_quorum();
 

@@ -55,10 +55,15 @@ void OwnCopy::write_promise(std::uint64_t epoch) {
   track_last_write();
 }
 
+bool OwnCopy::needs_acceptance_record(const std::vector<std::string>& replicas) const {
+  const std::vector<std::string>& stored = copy_.header.replicas;
+  return list_removed_replicas(stored, replicas).size() >= get_majority_count(stored.size());
+}
+
 void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
   LogHeader& header = copy_.header;
   std::ranges::sort(replicas);
-  if (list_removed_replicas(header.replicas, replicas).size() < get_majority_count(header.replicas.size())) {
+  if (!needs_acceptance_record(replicas)) {
     replicas.clear();
   }
   if (std::exchange(header.accepted_replicas, replicas) != replicas) {

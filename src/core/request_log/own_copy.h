@@ -33,6 +33,8 @@ class OwnCopy {
   void discard_staged_state();
 
   void write_promise(std::uint64_t epoch);
+  // Whether `replicas` lacks a majority of the stored set.
+  [[nodiscard]] bool needs_acceptance_record(const std::vector<std::string>& replicas) const;
   // Records that the ready owner has accepted the set `replicas`, if a start needs to know that.
   void record_accepted_replicas(std::vector<std::string> replicas);
   // Writes `header` with the present content, including a staged state.

@@ -196,7 +196,7 @@ void RequestLog::fill_status(StatusView& status) const {
 }
 
 std::optional<CommandError> RequestLog::find_reconfigure_error(const RouterSettings& settings) const {
-  return owner_->find_reconfigure_error(settings);
+  return owner_->find_reconfigure_error(settings, storage_monitor_.get_error());
 }
 
 void RequestLog::reconfigure(const RouterSettings& settings) {

@@ -320,9 +320,9 @@ void check_options(const Endpoint& endpoint, const Call& call) {
 
 // Like check_options, for the body. An empty object has no field to ignore.
 void check_unread_body(const Endpoint& endpoint, const Call& call) {
-  static constexpr std::array kBodyReaders{put_tunnel,    patch_tunnel,   preview_tunnel,
-                                           submit_batch,  set_load,       set_loads,
-                                           set_emulation, set_emulations, recover_request_log};
+  static constexpr std::array kBodyReaders{
+      put_tunnel, patch_tunnel,  preview_tunnel, submit_batch,        set_load,
+      set_loads,  set_emulation, set_emulations, recover_request_log, erase_log_copy};
   if (std::ranges::count(kBodyReaders, endpoint.handle_call) == 0 &&
       !absl::StripAsciiWhitespace(call.request.body).empty() && !(call.document && call.document->empty())) {
     throw InvalidRequest(fmt::format("this call takes no body, so its fields would be ignored{}",

@@ -205,6 +205,35 @@ TEST_F(RequestLogTest, AcceptedReplacementOfTheOnlyReplicaSurvivesARestart) {
   expect_committed_keys({"t1"});
 }
 
+TEST_F(RequestLogTest, SecondReplacementOfTheOnlyReplicaSurvivesARestart) {
+  commit_entry("t1");
+  EXPECT_EQ(change_replicas({"a", "b"}), "");
+  EXPECT_EQ(change_replicas({"a"}), "");
+  stop_node("e");
+  ASSERT_FALSE(reconfigure_owner({"d"}));
+  exchange_hello("d");
+  for (int round = 0; round < 10 && !load_stored_copy("d").header.has_state(); ++round) {
+    deliver_to_owner("d");
+    sync_oldest_write(kOwner);
+    deliver_to_replica("d");
+    sync_oldest_write("d");
+  }
+  EXPECT_EQ(change_replicas({"e"}), "");
+  restart_node(kOwner);
+  restart_and_settle("e");
+  expect_committed_keys({"t1"});
+}
+
+TEST_F(RequestLogTest, FailingDiskRefusesAChangeThatItMustRecord) {
+  EXPECT_EQ(change_replicas({"a", "b"}), "");
+  EXPECT_EQ(change_replicas({"a"}), "");
+  get_node(kOwner).is_disk_failing = true;
+  append_entry("t1", "value");
+  run_until_idle();
+  EXPECT_THAT(change_replicas({"d"}), HasSubstr("disk is full"));
+  EXPECT_EQ(change_replicas({"a", "d"}), "");
+}
+
 TEST_F(RequestLogTest, FormerOnlyReplicaIsNoQuorumWhenItIsAddedAgain) {
   for (const Names& replicas : {Names{"a", "b"}, Names{"a"}, Names{"d"}}) {
     EXPECT_EQ(change_replicas(replicas), "");
