@@ -8,7 +8,8 @@ CONSENT = "--accept-data-loss"
 
 
 def count_stored_rows(lab, router, owner):
-    with contextlib.closing(sqlite3.connect(lab.get_config_path(router).parent / "data/state.db")) as database:
+    path = lab.get_config_path(router).parent / "data/state.db"
+    with contextlib.closing(sqlite3.connect(path)) as database:
         query = "SELECT count(*) FROM rows WHERE table_name = ?"
         return database.execute(query, [f"log/{owner}".encode()]).fetchone()[0]
 
