@@ -59,7 +59,7 @@ std::pair<std::string, Value> query_one_router(Application& application, const s
     }
     error = std::move(result.error());
     routers.erase(routers.begin());
-    if (error.code == ErrorCode::kUnavailable) {
+    if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kOverloaded) {
       prefer_responsive_router(application, routers);
     }
   }

@@ -128,13 +128,14 @@ enum class ErrorCode : std::uint8_t {
   kNotReady,
   kTimeout,
   kStorageFailure,
+  kOverloaded,   // Produced by the API: the router has shed the call.
   kUnavailable,  // Produced by clients: the router did not answer.
 };
 
 constexpr auto get_enum_names(ErrorCode /*tag*/) {
   return std::to_array<std::string_view>({"invalid_request", "not_found", "revision_mismatch", "refused",
                                           "limit_exceeded", "not_ready", "timeout", "storage_failure",
-                                          "unavailable"});
+                                          "overloaded", "unavailable"});
 }
 
 constexpr bool is_outcome_unknown(ErrorCode code) {

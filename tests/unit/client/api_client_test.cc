@@ -234,7 +234,7 @@ TEST_F(Client, ReportsTheOverloadIfItsTimeoutAllowsNoRepeat) {
   start({.timeout = std::chrono::seconds(1)});
   server->set_load_shedding(true);
   const CommandError error = submit_command(DeleteTunnel{"t"}).error();
-  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_EQ(error.code, ErrorCode::kOverloaded);
   EXPECT_THAT(error.message, HasSubstr("CPU time"));
 }
 
