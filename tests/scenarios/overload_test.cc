@@ -11,22 +11,66 @@ class OverloadTest : public Scenario {
   std::uint64_t count_adjacency_losses(const std::string& router) {
     return get_status(router).counters.at("adjacency_losses");
   }
+
+  // Lets the routers a and b run in turn, for 2 ms each, with `pause` after each turn. Each cycle adds
+  // `pause_increment` to it.
+  void alternate_routers(int cycle_count, Duration pause, Duration pause_increment = {}) {
+    for (int cycle = 0; cycle < cycle_count; ++cycle) {
+      for (const std::string router : {"a", "b"}) {
+        apply_action(ResumeRouterAction{router});
+        run_for(2ms);
+        apply_action(PauseRouterAction{router});
+        run_for(pause + cycle * pause_increment);
+      }
+    }
+    apply_action(ResumeRouterAction{"a"});
+    apply_action(ResumeRouterAction{"b"});
+  }
+
+  static constexpr int kRouterCount = 26;
+
+  static std::string get_name(int index) { return {static_cast<char>('a' + (index % kRouterCount))}; }
+
+  // Starts kRouterCount routers on one core, with four links between neighbors.
+  void start_ring(const CpuModel& cpu_model) {
+    std::vector<ScenarioLink> links;
+    for (int index = 0; index < kRouterCount; ++index) {
+      for (const char* suffix : {"1", "2", "3", "4"}) {
+        links.push_back({.name = get_name(index) + get_name(index + 1) + suffix});
+      }
+    }
+    start_network(links, {}, {.cpu_model = cpu_model});
+  }
 };
 
 // Each slice ends later than the lease that the slice before it had renewed.
 TEST_F(OverloadTest, RoutersThatRunTwiceASecondKeepTheirAdjacency) {
   start_network({{"ab"}});
-  for (int cycle = 0; cycle < 20; ++cycle) {
-    for (const std::string router : {"a", "b"}) {
-      apply_action(ResumeRouterAction{router});
-      run_for(2ms);
-      apply_action(PauseRouterAction{router});
-      run_for(250ms);
-    }
-  }
-  apply_action(ResumeRouterAction{"a"});
-  apply_action(ResumeRouterAction{"b"});
+  alternate_routers(20, 250ms);
   EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
+}
+
+// An echo then takes longer than two hold times.
+TEST_F(OverloadTest, RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency) {
+  start_network({{"ab"}});
+  alternate_routers(16, 250ms, 50ms);
+  run_for(5s);
+  EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
+}
+
+TEST_F(OverloadTest, PlanningWaitsOutAGapInASustainedOverload) {
+  start_network({{.name = "ab", .srlgs = {"conduit"}}, {.name = "ab2", .metric = 20}});
+  const auto count_plans = [this] {
+    return get_status("a").counters.at("plans_computed") + get_status("b").counters.at("plans_computed");
+  };
+  alternate_routers(50, 250ms);
+  const std::uint64_t initial_count = count_plans();
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
+  // The lag decays within 10 s.
+  run_for(15s);
+  EXPECT_EQ(count_plans(), initial_count);
+  run_for(10s);
+  EXPECT_GT(count_plans(), initial_count);
 }
 
 TEST_F(OverloadTest, RouterThatRunsLateExtendsItsLeasesUntilItRunsOnTime) {
@@ -53,19 +97,7 @@ TEST_F(OverloadTest, RouterThatRunsLateExtendsItsLeasesUntilItRunsOnTime) {
 
 // The keepalives of 26 routers take over a third of one slow core, and a burst on long paths saturates it.
 TEST_F(OverloadTest, BurstOnASaturatedCoreDefersRecordsAndLosesNothing) {
-  constexpr int kRouterCount = 26;
-  const auto get_name = [](int index) {
-    return std::string(1, static_cast<char>('a' + index % kRouterCount));
-  };
-  std::vector<ScenarioLink> links;
-  for (int index = 0; index < kRouterCount; ++index) {
-    for (const char* suffix : {"1", "2", "3", "4"}) {
-      links.push_back({.name = get_name(index) + get_name(index + 1) + suffix});
-    }
-  }
-  start_network(
-      links, {},
-      {.cpu_model = CpuModel{.wakeup_cost = CpuModel::Cost(300), .frame_cost = CpuModel::Cost(150)}});
+  start_ring({.wakeup_cost = CpuModel::Cost(300), .frame_cost = CpuModel::Cost(150)});
   std::map<std::string, PendingReply> replies;
   for (int index = 0; index < 10 * kRouterCount; ++index) {
     const std::string tunnel = fmt::format("{}/t{}", get_name(index), index);
@@ -85,6 +117,24 @@ TEST_F(OverloadTest, BurstOnASaturatedCoreDefersRecordsAndLosesNothing) {
   }
   // Without the deferral, each router originates over 10.
   EXPECT_LT(record_count, 9 * kRouterCount);
+}
+
+// The keepalives take two thirds of the core, as those of 600 routers do on 4 cores.
+TEST_F(OverloadTest, WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed) {
+  start_ring({.wakeup_cost = CpuModel::Cost(2500), .frame_cost = CpuModel::Cost(150)});
+  std::vector<std::string> tunnels;
+  for (int wave = 0; wave < 10; ++wave) {
+    for (int index = 0; index < 4 * kRouterCount; ++index) {
+      tunnels.push_back(fmt::format("{}/t{}", get_name(index), tunnels.size()));
+      submit_put(tunnels.back(),
+                 {.tail_end = get_name(index + 11 + (index / kRouterCount)), .bandwidth_mbps = 5});
+    }
+    run_for(3s);
+  }
+  run_for(10s);
+  for (const std::string& tunnel : tunnels) {
+    ASSERT_EQ(get_down_count(tunnel), 0) << tunnel;
+  }
 }
 
 TEST_F(OverloadTest, OverdueEvidenceAddsNoKeepalivesUntilThereIsNewerEvidence) {

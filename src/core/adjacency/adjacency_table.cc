@@ -123,13 +123,19 @@ Duration AdjacencyTable::update_lease_grace() {
   // A router that has used more CPU time waits that many times longer for a core.
   constexpr int kGracePerLag = 32;
   constexpr Duration kToleratedLag = std::chrono::milliseconds(5);
+  constexpr int kGracePerLostTime = 8;
+  constexpr Duration kMaxLostTime = std::chrono::milliseconds(375);
   const Duration excess_lag = context_.now.monotonic - next_tick_ - kToleratedLag;
   tick_lag_ = tick_lag_ * 7 / 8;
+  lost_tick_time_ /= 2;
   // One stall does not count.
   if (std::exchange(was_tick_late_, excess_lag > Duration{})) {
     tick_lag_ = std::max(tick_lag_, std::min(excess_lag, 2 * hold_time_ / kGracePerLag));
+    lost_tick_time_ = std::min(lost_tick_time_ + excess_lag, kMaxLostTime);
   }
-  return std::min(hold_time_, std::max(kGracePerLag * tick_lag_, context_.lag.get_timeout_grace()));
+  // The first term outlasts the lag, for the next burst. The second applies only while ticks keep slipping.
+  return std::min(hold_time_, std::max(kGracePerLag * tick_lag_, context_.lag.get_timeout_grace())) +
+         kGracePerLostTime * lost_tick_time_;
 }
 
 TimePoint AdjacencyTable::get_next_deadline() const {

@@ -48,7 +48,8 @@ class AdjacencyTable {
   std::uint64_t boot_id_ = 0;  // The nonce of this process's first connection.
   Duration keepalive_interval_{};
   Duration hold_time_{};
-  Duration tick_lag_{};  // The decaying peak of how late the ticks have run.
+  Duration tick_lag_{};        // The decaying peak of how late the ticks have run.
+  Duration lost_tick_time_{};  // The sum of those delays, which halves with each tick.
   bool was_tick_late_ = false;
   std::vector<Adjacency> adjacencies_;  // In the order of the settings.
   std::vector<LinkId> links_;           // The same order. Searching these touches one cache line.

@@ -18,8 +18,12 @@ class LagEstimator {
     // One stall does not count.
     const Duration lag = std::min(now - due_time, 2 * kMaxWakeupDelay);
     const Duration sample = std::min(lag, std::exchange(last_lag_, lag));
-    const Duration weight = std::min(now - std::exchange(last_sample_time_, now), kAveragingTime / 4);
-    average_lag_ += (sample - average_lag_) * weight.count() / kAveragingTime.count();
+    const Duration elapsed = std::min(now - std::exchange(last_sample_time_, now), kDecayTime / 4);
+    const Duration averaging_time = sample > average_lag_ ? kRiseTime : kDecayTime;
+    const Duration weight = std::min(elapsed, averaging_time / 4);
+    average_lag_ += (sample - average_lag_) * weight.count() / averaging_time.count();
+    overload_time_ = std::clamp(overload_time_ + (is_running_on_time() ? -elapsed : elapsed), Duration{},
+                                2 * kSustainedOverloadTime);
   }
 
   [[nodiscard]] Duration get_lag() const { return average_lag_; }
@@ -34,15 +38,24 @@ class LagEstimator {
   }
   // Whether the machine has cores to spare.
   [[nodiscard]] bool is_running_on_time() const { return average_lag_ <= kToleratedLag; }
+  // Whether it has them for longer than a gap in a sustained overload.
+  [[nodiscard]] bool has_spare_capacity() const {
+    return is_running_on_time() && overload_time_ < kSustainedOverloadTime;
+  }
   // Whether the machine is saturated.
   [[nodiscard]] bool is_running_late() const { return average_lag_ > 3 * kToleratedLag; }
 
  private:
   static constexpr Duration kToleratedLag = std::chrono::milliseconds(2);
-  // Far longer than a restoration on a machine with cores to spare, so that none starts the batching.
-  static constexpr Duration kAveragingTime = std::chrono::seconds(2);
+  // Longer than a restoration on a machine with cores to spare, so that none starts the batching, and short
+  // enough that a burst starts it before evidence expires.
+  static constexpr Duration kRiseTime = std::chrono::milliseconds(250);
+  // The batching itself lowers the lag, while the load may go on.
+  static constexpr Duration kDecayTime = std::chrono::seconds(2);
+  static constexpr Duration kSustainedOverloadTime = std::chrono::seconds(10);
   static constexpr int kBatchingDelayPerLag = 32;
-  static constexpr Duration kMaxBatchingDelay = std::chrono::milliseconds(100);
+  // The default keepalive_interval: all payload then joins the keepalives, and adds no wake-up or frame.
+  static constexpr Duration kMaxBatchingDelay = std::chrono::milliseconds(200);
   static constexpr int kGracePerLag = 1000;
   static constexpr Duration kMaxGrace = std::chrono::seconds(3);
 
@@ -50,6 +63,7 @@ class LagEstimator {
 
   Duration average_lag_{};
   Duration last_lag_{};
+  Duration overload_time_{};  // Counts up while the lag exceeds kToleratedLag, and down otherwise.
   TimePoint last_sample_time_;
 };
 

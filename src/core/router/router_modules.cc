@@ -166,21 +166,22 @@ void Router::Modules::run_deferrable_work() {
   head_end.handle_messages();
   run_congestion_control();
   // Some steps of a plan take over 10 ms, for which a router on a saturated machine would lose its leases.
-  if (context.lag.is_running_on_time()) {
+  if (context.lag.has_spare_capacity()) {
     planning.run_due_work();
   }
 }
 
 // Runs after the frames of a slice, whose ages may renew evidence, and before each report of a tunnel.
-void Router::Modules::report_evidence() {
-  if (signaling.get_evidence().get_change_time() <= context.now.monotonic) {
+// A check that is due within `lookahead` runs now, which usually saves its wake-up.
+void Router::Modules::report_evidence(Duration lookahead) {
+  if (signaling.get_evidence().get_change_time() <= context.now.monotonic + lookahead) {
     begin_input().signaling.report_evidence_changes();
     head_end.handle_messages();
   }
 }
 
 void Router::Modules::run_timers() {
-  report_evidence();
+  report_evidence(context.lag.get_batching_delay());
   restoration.run_due_work();
   propagate_log_changes();
   link_state.run_timers();
@@ -201,7 +202,7 @@ void Router::Modules::run_timers() {
   }
   drains.update_former_neighbors(link_state.get_generations());
   log.flush();
-  signaling.get_evidence().set_lag(context.lag.get_lag());
+  signaling.get_evidence().set_lag(context.lag.get_lag(), context.lag.get_batching_delay());
   for (const LinkId link : signaling.get_evidence().take_due_links(context.now.monotonic)) {
     link_state.request_keepalive(link);
   }
@@ -221,7 +222,7 @@ void Router::Modules::update_deadline() {
       std::min({read_deadline, restoration.get_next_deadline(), link_state.get_next_deadline(),
                 log.get_next_deadline(), drains.get_next_deadline(), disk_fallback_time,
                 network.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
-  if (context.lag.is_running_on_time()) {
+  if (context.lag.has_spare_capacity()) {
     next_deadline = std::min(next_deadline, planning.get_next_deadline());
   }
   if (signaling.has_unnotified_victims()) {
@@ -230,9 +231,11 @@ void Router::Modules::update_deadline() {
   for (const LinkLedger& link : ledger.get_links()) {
     next_deadline = std::min(next_deadline, get_payload_time(link.get_id()));
   }
-  // Work that remains goes on at once. Every other timer joins the inputs, unless liveness depends on it.
+  // Every timer joins the inputs, unless liveness depends on it. Work that remains waits half as long:
+  // routers that stay runnable lengthen the run queue, in which every keepalive waits.
   const TimePoint now = context.now.monotonic;
-  batching_end = next_deadline <= now ? now : std::min(now + context.lag.get_batching_delay(), read_deadline);
+  const Duration delay = context.lag.get_batching_delay() / (next_deadline <= now ? 2 : 1);
+  batching_end = std::clamp(read_deadline, now, now + delay);
   next_deadline = std::max(next_deadline, batching_end);
 }
 

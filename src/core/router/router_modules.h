@@ -28,7 +28,7 @@ struct Router::Modules {
   void apply_drains();
   void run_congestion_control();
   void run_deferrable_work();
-  void report_evidence();
+  void report_evidence(Duration lookahead = {});
   // What each slice does after its inputs.
   void run_timers();
   void update_deadline();

@@ -15,8 +15,8 @@ constexpr milliseconds kMaxRetryInterval{20};
 
 // The longest waits of the routers on a path are about this many times the average one.
 constexpr int kLimitReductionPerLag = 100;
-// A larger one causes so many early keepalives that they add to the lag.
-constexpr Duration kMaxLimitReduction = milliseconds(100);
+// About the longest wait for a core at the start of a burst.
+constexpr Duration kMaxLimitReduction = milliseconds(300);
 
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
@@ -27,7 +27,8 @@ TimePoint compute_confirmation_time(const LinkTiming& timing, std::uint32_t age_
 
 }  // namespace
 
-void EvidenceTable::set_lag(Duration lag) {
+void EvidenceTable::set_lag(Duration lag, Duration batching_delay) {
+  batching_delay_ = batching_delay;
   limit_reduction_ = std::min(kLimitReductionPerLag * lag, kMaxLimitReduction);
 }
 
@@ -237,7 +238,7 @@ void EvidenceTable::record_postponement(LinkId in_link, TimePoint now) {
 
 std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
   std::vector<Change> changes;
-  if (now < change_time_) {
+  if (now + batching_delay_ < change_time_) {
     return changes;
   }
   change_time_ = kNever;
@@ -284,9 +285,16 @@ void EvidenceTable::schedule_tick(const Entry& entry, LinkEntries& link, TimePoi
     return;
   }
   const TimePoint due_time = get_due_time(entry);
-  const Duration retry_interval =
-      std::min(kMaxRetryInterval, milliseconds(entry.hop_allowance_ms) - 2 * kAgeMargin);
-  link.tick_time = std::min(link.tick_time, std::max(due_time, now + retry_interval));
+  const milliseconds allowance(entry.hop_allowance_ms);
+  const Duration retry_interval = std::min(kMaxRetryInterval, allowance - 2 * kAgeMargin);
+  Duration delay = std::max(due_time - now, retry_interval);
+  // A wake-up for each link would add to the lag. Rounding up holds evidence for half a step on average,
+  // which is within the allowance, and limit_reduction_ covers the variation along a path.
+  if (const Duration step = std::min<Duration>(batching_delay_, 2 * allowance - kMaxRetryInterval);
+      step > kMaxRetryInterval) {
+    delay = (delay + step - Duration(1)) / step * step;
+  }
+  link.tick_time = std::min(link.tick_time, now + delay);
 }
 
 // The age counts back from the arrival of the frame that the outgoing one echoes. The neighbor subtracts it

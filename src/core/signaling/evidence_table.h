@@ -23,8 +23,9 @@ class EvidenceTable {
   void set_timing(LinkId link, const LinkTiming& timing) { links_[link].timing = timing; }
   // These require a set_timing for `link`.
   [[nodiscard]] Duration get_round_trip(LinkId link) const { return links_.at(link).timing.round_trip; }
-  // A router that waits `lag` for a core lowers its age limits, since its keepalives leave late.
-  void set_lag(Duration lag);
+  // A router that waits `lag` for a core lowers its age limits, since its keepalives leave late. With a
+  // `batching_delay`, its early keepalives share wake-ups.
+  void set_lag(Duration lag, Duration batching_delay = {});
   void remove_link(LinkId link) { links_.erase(link); }
 
   void confirm_tail_end(Label label, const AgeLimit& limit);
@@ -129,6 +130,7 @@ class EvidenceTable {
   absl::flat_hash_map<Label, TimePoint> old_route_evidence_;
   std::size_t listed_count_ = 0;
   Duration limit_reduction_{};
+  Duration batching_delay_{};
   TimePoint change_time_ = kNever;
   std::uint64_t overdue_list_count_ = 0;
 };

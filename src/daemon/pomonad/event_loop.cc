@@ -1,7 +1,5 @@
 #include "daemon/pomonad/event_loop.h"
 
-#include <sched.h>
-
 #include <thread>
 #include <utility>  // Asio 1.74 needs it first.
 
@@ -16,6 +14,8 @@ namespace {
 using AsioReactor = boost::asio::detail::epoll_reactor;
 
 constexpr Duration kApiBudget = std::chrono::microseconds(250);
+// Just long enough for a context switch. Linux may charge sched_yield for the whole kernel time slice.
+constexpr Duration kYieldTime = std::chrono::microseconds(20);
 // Keeps the conversion of kNever to a timeout from overflowing.
 constexpr Duration kMaxWaitTime = std::chrono::hours(1);
 
@@ -46,7 +46,7 @@ EventLoop::~EventLoop() = default;
 void EventLoop::wait_until(TimePoint deadline, TimePoint batching_end) {
   const TimePoint now = read_monotonic_clock();
   if (has_exhausted_api_budget_ || deadline <= now) {
-    sched_yield();
+    std::this_thread::sleep_for(kYieldTime);
     record_lag(now);
   } else if (!may_have_api_handlers_ && now < batching_end) {
     std::this_thread::sleep_for(batching_end - now);

@@ -50,7 +50,7 @@ void request_short_time_slice() {
   } attributes{};
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
       attributes.policy == SCHED_OTHER) {
-    attributes.runtime_ns = 250'000;
+    attributes.runtime_ns = 2'000'000;
     syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
 }

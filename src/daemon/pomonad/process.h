@@ -28,9 +28,10 @@ class SignalReceiver {
   FileDescriptor descriptor_;
 };
 
-// Asks for a kernel time slice as long as a slice of the router's work. Linux 6.12 or later honors it, and
-// may charge a thread that yields for its whole time slice: 3 ms by default. Call it before any thread
-// starts.
+// Asks for a kernel time slice of 2 ms, which Linux 6.12 or later honors. A slice of the router's work fits
+// in it with its frames, so the router waits for a core before the slice, where it measures its lag, and not
+// within it. It is below the usual default of 3 ms, so a router preempts other programs. Call it before any
+// thread starts.
 void request_short_time_slice();
 
 // Removes the timer slack of the calling thread.
