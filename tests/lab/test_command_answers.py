@@ -14,11 +14,11 @@ def ring(create_lab):
     return lab
 
 
-def apply_after_dry_run(lab, rows):
+def apply_after_dry_run(lab, rows, *options, expected_status=0):
     path = lab.directory.with_name("tunnels.csv")
     path.write_text("name,head_end,tail_end,bandwidth,priority,max_hops,diverse_from\n" + rows)
-    lab.run("apply", path, "--dry-run")
-    lab.run("apply", path)
+    lab.run("apply", path, "--dry-run", *options, expected_status=expected_status)
+    lab.run("apply", path, *options, expected_status=expected_status)
 
 
 def test_apply_changes_a_tunnel_before_its_new_partner(ring):
@@ -29,6 +29,17 @@ def test_apply_changes_a_tunnel_before_its_new_partner(ring):
 def test_apply_moves_a_pair_whichever_tunnel_must_go_first(ring, tail_end):
     ring.add_tunnel("r0", "backup", "r2", 1000, diverse_from="main")
     apply_after_dry_run(ring, f"main,r0,{tail_end},1G,0,,\nbackup,r0,{tail_end},1G,7,,main\n")
+
+
+def test_a_dry_run_counts_what_deletions_and_decreases_free(ring):
+    def make_pair(name, bandwidth):
+        return f"{name},r0,r2,{bandwidth},7,,\n{name}-backup,r0,r2,{bandwidth},7,,{name}\n"
+
+    apply_after_dry_run(ring, make_pair("old", "8G"), "--prune")
+    apply_after_dry_run(ring, make_pair("new", "8G"), "--prune")
+    apply_after_dry_run(ring, make_pair("new", "4G") + "bulk,r0,r1,6G,7,1,\n")
+    apply_after_dry_run(ring, make_pair("new", "3G") + "bulk,r0,r1,7G,7,1,\n")
+    apply_after_dry_run(ring, make_pair("new", "2G") + "bulk,r0,r1,9G,7,1,\n", expected_status=1)
 
 
 def test_the_description_of_a_down_tunnel_needs_no_path(ring, tmp_path):

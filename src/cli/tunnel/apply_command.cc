@@ -9,6 +9,7 @@
 #include "cli/tunnel/change_report.h"
 #include "cli/tunnel/change_submitter.h"
 #include "cli/tunnel/drain_changes.h"
+#include "cli/tunnel/freed_bandwidth.h"
 #include "formats/backup/backup.h"
 #include "formats/files/files.h"
 #include "formats/topology_import/names.h"
@@ -209,9 +210,11 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
     cleared_drain_count =
         submit_drain_changes(application, drains.removals, /*is_drained=*/false, unanswered);
   }
-  const ChangeResults results = submit_changes(application.get_client(), plan, network, options.changes,
-                                               options.is_dry_run, unanswered);
-  if (!options.is_dry_run) {
+  ChangeResults results = submit_changes(application.get_client(), plan, network, options.changes,
+                                         options.is_dry_run, unanswered);
+  if (options.is_dry_run) {
+    admit_rows_on_freed_bandwidth(application, plan, options.changes, results);
+  } else {
     saved_drain_count = submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
   }
   write_refused_rows(options.refused_path, input.tunnels, results);

@@ -89,6 +89,8 @@ class ChangePlanner {
       check_names(rows_[change.submission.row_index]);
       if (change.stage == ChangeStage::kSearch) {
         link_partner(change);
+      } else if (change.stage == ChangeStage::kDecrease) {
+        plan_.decreases.push_back(change.submission.row_index);
       }
     }
     for (const SkippedTunnelRow& row : skipped_rows_) {
@@ -243,6 +245,17 @@ class ChangePlanner {
 };
 
 }  // namespace
+
+std::map<TunnelName, const TunnelSpec*> index_submitted_specs(const ChangePlan& plan) {
+  std::map<TunnelName, const TunnelSpec*> specs;
+  for (const std::vector<Submission>& wave : plan.waves) {
+    for (const Submission& submission : wave) {
+      const TunnelRequest& request = plan.rows[submission.row_index].request;
+      specs[{request.head_end, request.name}] = &request.spec;
+    }
+  }
+  return specs;
+}
 
 tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,
                                                    const NetworkState& network,

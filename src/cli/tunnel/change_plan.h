@@ -40,6 +40,7 @@ struct ChangePlan {
   std::vector<TunnelName> deletions;  // Sorted.
   // The rows that equal their saved tunnels. A read hides a pending write, but a repeated write waits for it.
   std::vector<Submission> confirmations;
+  std::vector<std::size_t> decreases;  // The rows that release bandwidth on their present paths.
   // A wave starts when the one before it has been answered.
   std::vector<std::vector<Submission>> waves;
   // The rows of each saved diverse pair that both change: of the named tunnel, and of the one that names it.
@@ -47,6 +48,9 @@ struct ChangePlan {
   std::vector<std::pair<std::size_t, std::size_t>> changed_pairs;
   std::vector<std::string> warnings;
 };
+
+// Returns the values of the rows in `plan.waves`.
+std::map<TunnelName, const TunnelSpec*> index_submitted_specs(const ChangePlan& plan);
 
 // A wave is small enough for a head-end to answer within its request timeout.
 inline constexpr std::size_t kMaxWaveSize = 2000;

@@ -18,14 +18,7 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
 
 PreviewFactory::PreviewFactory(const ChangePlan& plan, const NetworkState& network,
                                const ChangeOptions& options)
-    : plan_(plan), network_(network), options_(options) {
-  for (const std::vector<Submission>& wave : plan.waves) {
-    for (const Submission& submission : wave) {
-      const TunnelRequest& tunnel = plan.rows[submission.row_index].request;
-      submitted_specs_.emplace(TunnelName{tunnel.head_end, tunnel.name}, &tunnel.spec);
-    }
-  }
-}
+    : plan_(plan), network_(network), options_(options), submitted_specs_(index_submitted_specs(plan)) {}
 
 PreviewTunnel PreviewFactory::make_request(const Submission& submission) const {
   const TunnelRequest& tunnel = plan_.rows[submission.row_index].request;

@@ -38,6 +38,10 @@ void merge_reverse_edge(SourceLink& link, SourceLink reverse, Assumptions& assum
   if (reverse.values != link.values || reverse.admin_groups != link.admin_groups) {
     link.b_to_a = {reverse.values, std::move(reverse.admin_groups)};
   }
+  if (!std::ranges::is_permutation(link.srlgs, reverse.srlgs)) {
+    assumptions.add_case("Directions with different SRLGs become one link with the SRLGs of both",
+                         fmt::format("{} and {}", link.location, reverse.location));
+  }
   for (std::string& srlg : reverse.srlgs) {
     if (std::ranges::count(link.srlgs, srlg) == 0) {
       link.srlgs.push_back(std::move(srlg));

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <regex>
 #include <set>
 
 #include "core/model/identifiers.h"
@@ -141,6 +142,9 @@ std::optional<std::string> SpellingChecker::add_label(const std::string& label) 
     return fmt::format("the {} \"{:.80}\" has no letter or digit", kind_, label);
   }
   key.erase(key.find_last_not_of('.') + 1);
+  // A spreadsheet or a script may have written 17 as 017 or 17.0.
+  static const std::regex whole_number(R"(^0*(\d+)(\.0+)?$)");
+  key = std::regex_replace(key, whole_number, "$1");
   const std::string& earlier = labels_.emplace(std::move(key), label).first->second;
   if (earlier == label) {
     return std::nullopt;

@@ -225,6 +225,17 @@ TEST(TopologyImport, RefusesTwoSpellingsOfAnSrlg) {
               HasSubstr("row 3: \"i80-West\" and the earlier \"I80-west\" may be one SRLG or two"));
 }
 
+TEST(TopologyImport, RefusesTwoSpellingsOfANumber) {
+  EXPECT_THAT(get_error("from,to,srlg\nx,y,17\ny,z,17.0\n"), HasSubstr("may be one SRLG or two"));
+  EXPECT_THAT(get_error("from,to,srlg\nx,y,017\ny,z,17\n"), HasSubstr("may be one SRLG or two"));
+  EXPECT_EQ(import_text("from,to,srlg\nw,x,17.1\nx,y,17.10\ny,z,170\n").topology.links.size(), 3);
+}
+
+TEST(TopologyImport, ListsDirectionsWhoseSrlgsDiffer) {
+  EXPECT_THAT(import_text("name,from,to,srlg\np0,x,y,c1\np0,y,x,c2\n", {.is_directed = true}).assumptions,
+              testing::Contains(HasSubstr("Directions with different SRLGs")));
+}
+
 TEST(TopologyImport, RefusesALabelThatIsNotMeantAsANewName) {
   EXPECT_THAT(get_error("from,to\nx,y\ny.,z\n"), HasSubstr("may be one router or two"));
   EXPECT_THAT(get_error("from,to\nx,?\n"), HasSubstr("row 2: the router \"?\" has no letter or digit"));
