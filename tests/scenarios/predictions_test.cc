@@ -464,7 +464,7 @@ class RandomTrial : public ChangePredictions {
     Drain target{DrainKind::kLink, "ab"};
     if (draw_variation(3)) {
       target = {DrainKind::kRouter, "a"};
-    } else if (!get_first_link().srlgs.empty() && draw_variation(2)) {
+    } else if (!absent_link_index_ && !get_first_link().srlgs.empty() && draw_variation(2)) {
       target = {DrainKind::kSrlg, get_first_link().srlgs.back()};
     }
     Observation drain{.before = read_state(), .links = list_links(target.name)};
