@@ -155,6 +155,11 @@ std::vector<std::uint32_t> EvidenceTable::list_ages(LinkId in_link, std::size_t 
     const Label label = link.labels[link.next_list_index];
     age = label << kAgeBitCount | take_age_ms(entries_[label], link, now);
   }
+  // A list that keeps growing although less than half of it fits the window is about to fill the link.
+  if (std::exchange(link.list_size, link.labels.size()) < link.labels.size() &&
+      2 * ages.size() < link.labels.size()) {
+    record_postponement(in_link, now);
+  }
   link.is_list_partial = ages.size() < link.labels.size();
   if (link.is_list_partial) {
     const Duration interval = kMaxListingTime * std::ssize(ages) / std::ssize(link.labels);

@@ -72,7 +72,7 @@ class EvidenceTable {
   [[nodiscard]] std::vector<LinkId> take_due_links(TimePoint now);
   // When take_due_links next has a result, at the earliest.
   [[nodiscard]] TimePoint get_tick_time() const;
-  // A keepalive that is due on `in_link` waits for its send window.
+  // A keepalive that is due on `in_link`, or most of its list, waits for the send window.
   void record_postponement(LinkId in_link, TimePoint now);
 
   struct Change {
@@ -103,6 +103,7 @@ class EvidenceTable {
     std::vector<Label> labels;  // The listed hops that enter by this link.
     std::size_t next_list_index = 0;
     std::size_t unlisted_count = 0;  // Of the pass over `labels` that began at `pass_start`.
+    std::size_t list_size = 0;       // Of `labels`, at the last keepalive.
     bool is_list_partial = false;    // The last keepalive had no room for every age.
     TimePoint pass_start;
     TimePoint listed_at;

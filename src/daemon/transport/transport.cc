@@ -144,8 +144,10 @@ void Transport::flush_frames() {
 }
 
 void Transport::close_stream(const StreamId& stream) {
+  if (Connection* connection = find_announced_connection(stream)) {
+    close_connection(*connection, "");
+  }
   if (!events_.has_connected_event(stream)) {
-    close_connections(stream, "");
     events_.discard_events(stream);
   }
 }

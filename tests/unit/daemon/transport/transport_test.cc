@@ -347,6 +347,22 @@ TEST_F(TransportPair, KeepsOneDirectionSilentAfterARepair) {
   EXPECT_THAT(b.events, ElementsAre("closed: the peer opened a new connection", "connected"));
 }
 
+TEST_F(TransportPair, ClosingTheOldConnectionSparesANewHandshake) {
+  connect_hosts();
+  a.transport->set_emulation_state(link, EmulationState::kSilent);
+  a.transport->close_stream(link);
+  a.transport->set_emulation_state(link, EmulationState::kUp);
+  const std::uint64_t sent_byte_count = b.transport->get_counters().bytes_sent;
+  ASSERT_TRUE(run_until([&] { return b.transport->get_counters().bytes_sent > sent_byte_count; }));
+  ASSERT_THAT(b.events, IsEmpty());
+
+  b.transport->close_stream(link);
+
+  ASSERT_TRUE(run_until([&] { return !b.events.empty(); }));
+  EXPECT_THAT(a.events, ElementsAre("connected"));
+  EXPECT_THAT(b.events, ElementsAre("connected"));
+}
+
 TEST_F(TransportPair, ReportsAStalledPeerWithoutBlocking) {
   connect_hosts();
   b.is_stalled = true;
