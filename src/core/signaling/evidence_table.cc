@@ -293,9 +293,8 @@ void EvidenceTable::schedule_tick(const Entry& entry, LinkEntries& link, TimePoi
   const milliseconds allowance(entry.hop_allowance_ms);
   const Duration retry_interval = std::min(kMaxRetryInterval, allowance - 2 * kAgeMargin);
   Duration delay = std::max(due_time - now, retry_interval);
-  // A wake-up for each link would add to the lag. Rounding up holds evidence for half a step on average,
-  // which is within the allowance, and limit_reduction_ covers the variation along a path.
-  if (const Duration step = std::min<Duration>(batching_delay_, 2 * allowance - kMaxRetryInterval);
+  // A wake-up for each link would add to the lag. The step leaves a part of the allowance for the wake-up.
+  if (const Duration step = std::min<Duration>(batching_delay_, allowance * 5 / 6);
       step > kMaxRetryInterval) {
     delay = (delay + step - Duration(1)) / step * step;
   }
