@@ -2,6 +2,43 @@
 Status: open
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
-- **Cause:** Not established. [overload.md](../overload.md) has the profile.
-- **Fix:** None was tried yet. It needs a machine that runs nothing else.
-- **Test:** `tests/known_issues/scripts/overload_collapses_network.py`, expected to fail.
+- **Cause:** Five things fed the overload.
+  1. The kernel time slice of 250 µs was shorter than a slice with its frames. Routers were preempted within a slice, where the lag does not see the wait: those waits had a median of 10.5 ms, against 1.8 ms at a wake-up. A long slice waited once for each 250 µs, and outlasted the leases.
+  2. The longest batching delay, 100 ms, still added a wake-up and a frame on each link to every tick. It took seconds to build up, and routers with remaining work never left the run queue.
+  3. Each link woke its router for its own early keepalives, and did so more often as the lag grew. On 3 cores a network without requests ran 10,000 slices a second for 3,000 ticks.
+  4. Planning resumed in every gap of the load, so each cut met a saturated machine.
+  5. A lease grew by one hold time at most. Beyond that, each lost adjacency flooded records to 600 routers, which lost more.
+- **Fix:** A time slice of 2 ms, with a sleep of 20 µs in place of `sched_yield`. The lag rises within 250 ms, the batching reaches a whole keepalive interval, and remaining work waits too. Early keepalives share wake-ups, with limits lower by up to 300 ms. Planning waits out gaps of up to 10 s. Leases grow while ticks slip. The client also took 503 `overloaded` for silence, which the checker reported; it now has its own error code.
+  Cost, under overload only: a hop or an API call waits up to 200 ms, the median restoration on 4 cores takes 1.2 to 1.9 s and has no plan, and a silent cut is restored up to 3 s later. P3's 2 s are unchanged.
+- **Test:** `WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed`, `RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency` and `PlanningWaitsOutAGapInASustainedOverload` in `tests/scenarios/overload_test.cc`. The simulator never preempts, so no test covers cause 1.
+
+## Attempts
+
+`pomona-600` and its driver on 4 cores, while builds and tests kept other cores busy. Most runs had a second such lab beside them. The routers' CPU time for one run varied
+from 355 to 457 s, so only large differences count. Each figure is one run; "over" marks one that was stopped before its report. Rows add up, unless they begin with "instead".
+
+| Change | Violations | Adjacencies lost without a fault |
+| --- | --- | --- |
+| None | Over 28,696; over 2,066 | 4; at least 1 |
+| The lag rises in 500 ms, remaining work and planning wait, checks of overdue evidence back off | 3,222 | 0 |
+| A time slice of 1.5 ms | 222 | 0 |
+| 3 ms, and a sleep for the yield; the same with age limits lower by 300 ms | 16; 13 | 0; 0 |
+| Instead, only a time slice of 2 ms and the sleep | Over 41, and the initial load took 70 s, against 35 | Not counted |
+| All of the above with 2 ms | 342 | 0 |
+| Batching up to 200 ms, and a rise in 250 ms | 0 | 0 |
+| No back-off, which would compound along a path. Four variants | 929; 19; 0; **a collapse** | 0; 0; 0; hundreds |
+| Leases grow while ticks slip | Over 2,650 | None in a sample of 40 routers |
+| Instead, the same on 3 cores | Over 65,513; all tunnels were up again 35 s after the burst | Some, in the burst |
+| Early keepalives in steps of 100 ms | Over 6,176; 3,686; over 3,430 | 0 in the run with a report |
+| **In steps of 50 ms** | Over 6,048, with up to 9% of steal time; none until the burst; 12 | 0 in the run with a report |
+| Instead, without steps, beside the first and third of those | Over 5,532; over 2 | 8, when one router stalled for 2 s; not counted |
+
+Up to the eighth row, most runs also let a sample of the lag count up to 4 times the one before it. That showed no clear gain, and was dropped.
+
+## The flags of P3
+
+`lab run` dates a cut from its issue, but on 4 cores the routers confirm it 0.2 to 1.7 s later, and evidence expires 1.9 s after the cut itself. In a lab whose run had just had such flags,
+a separate client started a burst of 3,000 requests, cut a conduit silently, and read affected tunnels 2.00 to 2.45 s after the cut's confirmation. Of 1,288 reads for three conduits,
+all were answered, and none showed a tunnel up on a cut link.
+
+No run with a report listed a leak, or an up tunnel without a reservation. The audits that did had read a network that was still flapping, one router after the other.
