@@ -84,7 +84,42 @@ TEST_P(StaleDatabase, RequestIsNotRefusedWhilePausesDelayTheRecordThatFreesItsPa
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
 }
 
+TEST_P(StaleDatabase, PreviewTakesFreedBandwidthInsteadOfRefusing) {
+  free_one_of_two_detours();
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 600}})),
+            "ok");
+}
+
+TEST_P(StaleDatabase, PreviewTakesFreedBandwidthInsteadOfPreempting) {
+  free_one_of_two_detours();
+
+  const Reply reply =
+      run_command("a", PreviewTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 600, .priority = 1}});
+
+  EXPECT_THAT(std::get<PathPreview>(reply.value()).path, ElementsAre("ab", "bd"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, StaleDatabase, testing::Values(0ms, 250ms, 500ms, 750ms));
+
+using TimeoutOfARefusal = Scenario;
+
+TEST_F(TimeoutOfARefusal, NamesTheOwnerThatDoesNotReply) {
+  start_network({{"az"}, {.name = "ab", .capacity_mbps = 2000}, {"bz"}, {.name = "xa", .delay = 150ms}},
+                {.timers = {.request_timeout = 2100ms}});
+  add_tunnel("x/victim", {.tail_end = "z", .bandwidth_mbps = 1000});
+  add_tunnel("b/full", {.tail_end = "z", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(400ms);
+  // Its claim leaves the room on "az" undecided.
+  submit_put("a/claimant", {.tail_end = "z", .bandwidth_mbps = 100, .priority = 0});
+  run_for(1550ms);
+  apply_action(PauseRouterAction{"b"});
+
+  EXPECT_THAT(wait_for_reply(reply).error().message, testing::HasSubstr("the owner of link bz"));
+  apply_action(ResumeRouterAction{"b"});
+}
 
 using LateRecords = Scenario;
 
@@ -108,6 +143,46 @@ TEST_F(LateRecords, OfALoweredDelayRefuseNothing) {
   ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.delay = 1ms; })), "ok");
 
   add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 1, .constraints = {.max_delay = 50ms}});
+}
+
+TEST_F(LateRecords, OfSteadyRequestsVoidNoConfirmedShortage) {
+  const std::string owners = "bcde";
+  std::vector<ScenarioLink> links;
+  for (const char owner : owners) {
+    links.insert(links.end(),
+                 {{.name = {'a', owner}, .capacity_mbps = 5000, .delay = 30ms + 17ms * (owner - 'b')},
+                  {.name = {owner, 'z'}}});
+  }
+  start_network(links);
+  int tunnel_count = 0;
+  const auto submit_over_each_owner = [&](Mbps bandwidth_mbps) {
+    for (const char owner : owners) {
+      submit_put(
+          "a/t" + std::to_string(++tunnel_count),
+          {.tail_end = "z", .bandwidth_mbps = bandwidth_mbps, .constraints = {.explicit_hops = {{{owner}}}}});
+    }
+    run_for(30ms);
+  };
+  submit_over_each_owner(600);
+
+  const PendingReply reply = submit_put("a/excess", {.tail_end = "z", .bandwidth_mbps = 800});
+  while (!*reply) {
+    submit_over_each_owner(1);
+  }
+
+  EXPECT_EQ(get_outcome(**reply), "refused: insufficient_bandwidth");
+}
+
+TEST_F(LateRecords, OfANewGroupMakeNoRequestInvalid) {
+  start_network({{.name = "ab", .delay = 40ms}, {"bc"}});
+  const TunnelSpec spec{.tail_end = "b", .bandwidth_mbps = 1, .constraints = {.exclude_srlgs = {"new"}}};
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.srlgs = {"new"}; })), "ok");
+
+  const PendingReply preview = submit_command("a", PreviewTunnel{"previewed", spec});
+  add_tunnel("a/t", spec);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
 }
 
 // The flooding tree lacks one link of the ring, whose ends get each other's records after 1.6 s.

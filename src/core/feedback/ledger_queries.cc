@@ -56,6 +56,11 @@ bool LedgerQueries::is_awaiting_report(EdgeIndex edge, TimePoint request_time) c
          context_.now.monotonic < request_time + kQueryResendInterval;
 }
 
+bool LedgerQueries::is_unanswered(EdgeIndex edge) const {
+  const auto entry = edges_.find(make_key(edge));
+  return entry != edges_.end() && entry->second.unanswered_since != kNever;
+}
+
 const LedgerReport* LedgerQueries::find_report(EdgeIndex edge, TimePoint since) const {
   const auto entry = edges_.find(make_key(edge));
   return entry != edges_.end() && entry->second.report.query_time >= since ? &entry->second.report : nullptr;

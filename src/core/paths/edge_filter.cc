@@ -9,6 +9,20 @@ bool intersects(std::span<const GroupId> first, std::span<const GroupId> second)
 
 }  // namespace
 
+std::vector<EdgeIndex> list_other_drained_edges(const Graph& graph, std::span<const EdgeIndex> path) {
+  const auto get_far_end = [&](EdgeIndex edge) { return graph.get_edge(edge).to; };
+  std::vector<EdgeIndex> edges;
+  for (EdgeIndex index = 0; index < graph.get_edges().size(); ++index) {
+    const Edge& edge = graph.get_edge(index);
+    if (edge.is_usable &&
+        ((edge.is_drained && std::ranges::count(path, index) == 0) ||
+         (graph.get_node(edge.to).is_drained && std::ranges::count(path, edge.to, get_far_end) == 0))) {
+      edges.push_back(index);
+    }
+  }
+  return edges;
+}
+
 bool RiskSet::covers_edge(const Graph& graph, EdgeIndex edge) const {
   return (!links_.empty() && contains(graph.get_details(edge).link)) ||
          (!srlgs_.empty() &&
@@ -39,7 +53,7 @@ EdgeFilter::EdgeFilter(const BandwidthView& view, const PathQuery& query)
 
 Mbps EdgeFilter::get_available_mbps(EdgeIndex index) const {
   const Credit credit = merge_credits(index);
-  Mbps residual_mbps = view_.get_free_mbps(index);
+  Mbps residual_mbps = get_free_mbps(index);
   switch (query_.level) {
     case AdmissionLevel::kUncongested:
       residual_mbps += std::min(graph_.get_edge(index).congestion_offset_mbps, 0);

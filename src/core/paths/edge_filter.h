@@ -30,6 +30,9 @@ inline bool is_drained(const Graph& graph, const Edge& edge, NodeIndex destinati
   return edge.is_drained || enters_drained_transit(graph, edge, destination);
 }
 
+// Returns the edges that would put a tunnel on `path` onto a drained link or router that it is not on yet.
+std::vector<EdgeIndex> list_other_drained_edges(const Graph& graph, std::span<const EdgeIndex> path);
+
 // Links and SRLGs. The partners of one tunnel may have thousands.
 class RiskSet {
  public:
@@ -86,13 +89,17 @@ class EdgeFilter {
   [[nodiscard]] std::optional<ReasonCode> find_restriction(EdgeIndex index) const;
 
  private:
+  [[nodiscard]] Mbps get_free_mbps(EdgeIndex index) const {
+    return view_.get_free_mbps(index) + (query_.ignores_pending ? view_.get_pending_mbps(index) : 0);
+  }
+
   [[nodiscard]] EdgeVerdict assess_bandwidth(EdgeIndex index, const Credit& credit) const {
     if (query_.level >= AdmissionLevel::kEmptyNetwork) {
       return get_available_mbps(index) < query_.bandwidth_mbps ? EdgeVerdict{ReasonCode::kExceedsCapacity}
                                                                : EdgeVerdict{};
     }
     const Mbps growth_mbps = query_.bandwidth_mbps - credit.bandwidth_mbps;
-    const Mbps free_mbps = view_.get_free_mbps(index);
+    const Mbps free_mbps = get_free_mbps(index);
     const Mbps offset_mbps = graph_.get_edge(index).congestion_offset_mbps;
     if (growth_mbps <= 0) {
       return {.is_congested = query_.leaves_congested_links && free_mbps + offset_mbps < 0};

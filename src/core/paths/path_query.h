@@ -56,6 +56,7 @@ struct PathQuery {
   const ResolvedConstraints* constraints = nullptr;
 
   std::span<const Credit> credits;  // Of several credits for one edge, the largest counts.
+  bool ignores_pending = false;     // Does not subtract the view's pending bandwidth.
   std::span<const EdgeIndex> excluded_edges;
   std::span<const NodeIndex> excluded_nodes;  // The path enters none of them, so the source may be listed.
   // The links and SRLGs of the tunnel that this one is diverse from.

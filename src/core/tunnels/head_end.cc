@@ -81,7 +81,8 @@ void HeadEnd::run_due_work() {
     for (WorkShare share(context_.budget); engine_.has_due_step() && share.take_step();) {
       finish_setup(engine_.run_next_step());
     }
-    for (WorkShare share(context_.budget); previewer_.has_pending_work() && share.take_step();) {
+    for (WorkShare share(context_.budget);
+         previewer_.get_next_deadline() <= context_.now.monotonic && share.take_step();) {
       previewer_.run_next_step();
     }
   }
@@ -96,9 +97,8 @@ TimePoint HeadEnd::get_next_deadline() const {
   if (loader_.has_due_step() || lifecycle_.has_lost_tunnels()) {
     return context_.now.monotonic;
   }
-  const TimePoint search_time = previewer_.has_pending_work()
-                                    ? context_.now.monotonic
-                                    : std::min(engine_.get_next_deadline(), moves_.get_next_deadline());
+  const TimePoint search_time =
+      std::min({previewer_.get_next_deadline(), engine_.get_next_deadline(), moves_.get_next_deadline()});
   return std::min({std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline(),
                    repair_deadlines_.empty() ? kNever : repair_deadlines_.begin()->first,
                    requests_.get_next_deadline(), path_hints_.get_next_deadline(),

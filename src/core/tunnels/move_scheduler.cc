@@ -68,8 +68,10 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
     schedule_reoptimization();
   }
   if (!changes.gained_edges.empty() && unvisited_count_ > 0) {
-    const TimePoint end = get_postponement_end(first_trigger_time_, context_.now.monotonic);
-    next_pass_step_ = next_pass_step_ < end ? end + context_.draw_jitter(kPassJitter) : next_pass_step_;
+    postponement_end_ = get_postponement_end(first_trigger_time_, context_.now.monotonic);
+    if (next_pass_step_ < postponement_end_) {
+      next_pass_step_ = postponement_end_ + context_.draw_jitter(kPassJitter);
+    }
   }
   has_ted_improved_ |= is_trigger || changes.has_bandwidth_increase;
 }
@@ -196,7 +198,8 @@ TimePoint MoveScheduler::get_drain_retry_time() const {
   if (drain_blocked_tunnels_.empty()) {
     return kNever;
   }
-  return last_drain_retry_ + (has_ted_improved_ ? kMinDrainRetryInterval : kMaxDrainRetryInterval);
+  return std::max(last_drain_retry_ + (has_ted_improved_ ? kMinDrainRetryInterval : kMaxDrainRetryInterval),
+                  postponement_end_ + kMinDrainRetryInterval);
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {
@@ -337,8 +340,10 @@ void MoveScheduler::start_reoptimization(Tunnel& tunnel) {
   if (deadline < now || !tunnel.is_up() || !selector_.has_shorter_path(tunnel)) {
     return;
   }
-  // The TED may still count what was released before the trigger, such as the tunnel's own former path.
-  if (const TimePoint time = last_trigger_time_ + get_max_ted_lag(settings_.timers); now < time) {
+  // The TED may still count what was released before the pass, such as the tunnel's own former path.
+  if (const TimePoint time =
+          std::max(last_trigger_time_, postponement_end_) + get_max_ted_lag(settings_.timers);
+      now < time) {
     tunnel.reoptimization_time = time;
     deferred_reviews_.emplace(time, tunnel.id);
   }

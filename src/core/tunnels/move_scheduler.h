@@ -73,6 +73,7 @@ class MoveScheduler {
   TunnelId last_visited_{};
   TimePoint first_trigger_time_;  // Of the pass.
   TimePoint last_trigger_time_;
+  TimePoint postponement_end_;  // Until then, down tunnels have the first claim on links that have returned.
   TimePoint next_pass_step_;
   TimePoint penalty_retry_time_ = kNever;  // The next pass for the tunnels that a penalty held back.
 };

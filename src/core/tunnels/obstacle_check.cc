@@ -1,5 +1,7 @@
 #include "core/tunnels/obstacle_check.h"
 
+#include <fmt/core.h>
+
 #include "core/paths/edge_filter.h"
 #include "core/paths/obstacles.h"
 
@@ -23,11 +25,16 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& network, const PathQuery& que
   };
   const auto has_confirmed_shortage = [&](EdgeIndex edge) {
     const LedgerReport* report = queries.find_report(edge, since);
+    if (report == nullptr) {
+      return false;
+    }
     // Other feedback may have replaced the report in the view.
-    return report != nullptr &&
-           report->unreserved_mbps[priority] <=
-               view.get_unreserved_mbps(edge, priority) + view.get_pending_mbps(edge) &&
-           (!is_refusal || filter.get_available_mbps(edge) + report->claimed_mbps < query.bandwidth_mbps);
+    const Mbps surplus_mbps =
+        std::max<Mbps>(report->unreserved_mbps[priority] - view.get_unreserved_mbps(edge, priority) -
+                           view.get_pending_mbps(edge),
+                       0);
+    return filter.get_available_mbps(edge) + surplus_mbps + (is_refusal ? report->claimed_mbps : 0) <
+           query.bandwidth_mbps;
   };
 
   std::vector<EdgeIndex> edges;
@@ -75,6 +82,41 @@ std::vector<EdgeIndex> list_unconfirmed_room(TeDatabase& network, std::span<cons
     return report == nullptr || report->unreserved_mbps.back() < view.get_free_mbps(edge);
   });
   return edges;
+}
+
+void request_owner_reports(TeDatabase& network, Setup& setup, TimePoint now) {
+  for (const EdgeIndex edge : setup.unconfirmed_edges) {
+    network.get_ledger_queries().request_report(edge, setup.confirmation_start);
+  }
+  setup.last_query_time = now;
+}
+
+bool is_awaiting_reports(const TeDatabase& network, const Setup& setup) {
+  return std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
+    return network.get_ledger_queries().is_awaiting_report(edge, setup.last_query_time);
+  });
+}
+
+CommandError make_confirmation_error(const TeDatabase& network, std::span<const EdgeIndex> edges,
+                                     TimePoint since) {
+  const Graph& graph = network.get_graph();
+  for (const EdgeIndex edge : edges) {
+    if (const LedgerReport* report = network.get_ledger_queries().find_report(edge, since);
+        report != nullptr && report->topology_digest == kUnknownDrainsDigest) {
+      return CommandError{
+          ErrorCode::kNotReady,
+          fmt::format("the path needs router {}, which has no copy of its request log and may be drained",
+                      graph.get_router_name(graph.get_edge(edge).from))};
+    }
+  }
+  // An owner that has not replied is the likelier cause.
+  const EdgeIndex named_edge = std::ranges::min(
+      edges, {}, [&](EdgeIndex edge) { return !network.get_ledger_queries().is_unanswered(edge); });
+  return CommandError{
+      ErrorCode::kTimeout,
+      fmt::format("request timed out: no path is known, but router {}, the owner of {}, has not confirmed "
+                  "that it has no room",
+                  graph.get_router_name(graph.get_edge(named_edge).from), network.describe_link(named_edge))};
 }
 
 }  // namespace pomona

@@ -2,8 +2,13 @@
 #pragma once
 
 #include "core/feedback/te_database.h"
+#include "core/model/commands.h"
+#include "core/tunnels/tunnel.h"
 
 namespace pomona {
+
+// Without replies, a setup then acts on the TED. Only a refusal waits on, until its request times out.
+inline constexpr Duration kConfirmationTimeout = std::chrono::seconds(1);
 
 // What a setup is about to do because a search has failed.
 enum class Consequence : std::uint8_t {
@@ -19,5 +24,13 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& network, const Pat
 // Returns the edges of `path` whose owners have not confirmed the free bandwidth that the TED shows.
 std::vector<EdgeIndex> list_unconfirmed_room(TeDatabase& network, std::span<const EdgeIndex> path,
                                              TimePoint since);
+
+// These concern setup.unconfirmed_edges.
+void request_owner_reports(TeDatabase& network, Setup& setup, TimePoint now);
+bool is_awaiting_reports(const TeDatabase& network, const Setup& setup);
+
+// The answer to a request whose refusal the owners of `edges` have not confirmed in time.
+CommandError make_confirmation_error(const TeDatabase& network, std::span<const EdgeIndex> edges,
+                                     TimePoint since);
 
 }  // namespace pomona

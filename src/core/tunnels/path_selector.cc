@@ -67,6 +67,7 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
     return select_partner_move(tunnel, setup, query);
   }
   query.get().level = AdmissionLevel::kPreempt;
+  query.get().ignores_pending &= setup.purpose == SetupPurpose::kRequest;  // A restoration can wait for them.
   if (std::optional<Path> path = search_path(setup, query.get())) {
     return make_selected(tunnel, setup, std::move(path->edges), ReserveMode::kPreempt);
   }
@@ -189,6 +190,7 @@ Selection PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup
   add_diversity(query, tunnel);
   query.get().level = AdmissionLevel::kPreempt;
   query.get().allows_drained = setup.allows_drained;
+  query.get().ignores_pending = setup.ignores_pending;
   ExplanationStep step =
       run_explanation_step(network_.get_finder(), network_.get_bandwidth(), query.get(), setup.cursor.index);
   if (step.reason) {
@@ -226,7 +228,9 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
   PathQuery& fields = query.get();
   query.exclude_edges(setup.refusing_edges);
   fields.allows_drained = setup.allows_drained;
-  if (setup.purpose != SetupPurpose::kMove) {
+  fields.ignores_pending = setup.ignores_pending;
+  // Only a move for a constraint displaces a partner, and the rest does not apply to it.
+  if (setup.purpose != SetupPurpose::kMove || setup.displacement) {
     for (const Credit& credit : tunnel.released.get_credits(context_.now.monotonic)) {
       // A credit would admit the tunnel to a drained element that it has left.
       const Edge& edge = network_.get_graph().get_edge(credit.edge);
@@ -243,6 +247,10 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
     if (std::ranges::count(setup.links_to_leave, active.route[index]) > 0) {
       query.exclude_edges(std::span(active.edges).subspan(index, 1));
     }
+  }
+  // The operator may already have been told that another drained element carries no tunnel.
+  if (setup.cause == ChangeCause::kDrain) {
+    query.exclude_edges(list_other_drained_edges(network_.get_graph(), active.edges));
   }
   if (is_optional(setup)) {
     fields.level = AdmissionLevel::kUncongested;
@@ -322,12 +330,15 @@ Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& s
                              partner_query.get());
   };
   auto pair = find_pair();
+  // A victim could take the partner's new route, so the partner also moves before a preemption.
+  const bool goes_first = !pair || preempts;
   // A request can undo only one such move. Any other setup waits until the TED shows the last one.
-  const bool goes_first =
-      !pair && (!setup.displacement ||
-                (setup.purpose != SetupPurpose::kRequest &&
-                 setup.displacement->time + get_refusal_delay(settings_.timers) <= context_.now.monotonic));
-  if (goes_first) {
+  if (goes_first && setup.displacement &&
+      (setup.purpose == SetupPurpose::kRequest ||
+       context_.now.monotonic < setup.displacement->time + get_refusal_delay(settings_.timers))) {
+    return next_partner;
+  }
+  if (!pair) {
     for (const EdgeIndex edge : partner.active->edges) {
       own_query.add_credit({edge, partner.saved->spec.bandwidth_mbps, partner.saved->spec.priority});
     }

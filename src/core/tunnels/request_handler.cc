@@ -103,6 +103,12 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
   if (auto error = find_revision_error(operation.write, saved)) {
     return tl::unexpected(std::move(*error));
   }
+  if (const TimePoint time = operation.waiting_since + get_max_ted_lag(settings_.timers);
+      context_.now.monotonic < time && must_await_group(operation.write, saved)) {
+    operation.phase = Phase::kAwaitingGroup;
+    group_waiters_.emplace(operation.number, time);
+    return std::nullopt;
+  }
   if (auto* put = std::get_if<PutTunnel>(&operation.write)) {
     if (saved == nullptr && is_room_undecided()) {
       operation.phase = Phase::kAwaitingRoom;
@@ -120,6 +126,22 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
   }
   save_request(operation, *saved);
   return std::nullopt;
+}
+
+// A write also waits behind its unsaved partner, so the two keep their order.
+bool RequestHandler::must_await_group(const TunnelWrite& write, const Tunnel* saved) {
+  const auto must_wait = [&](const TunnelSpec& spec) {
+    const auto queue = table_.find_partner_error(spec, saved)
+                           ? queues_.find(table_.make_id(spec.constraints.diverse_from))
+                           : queues_.end();
+    return groups_.find_exclusion_error(spec.constraints, saved) ||
+           (queue != queues_.end() && queue->second.front().phase == Phase::kAwaitingGroup);
+  };
+  if (const auto* patch = std::get_if<PatchTunnel>(&write)) {
+    return must_wait(apply_patch(saved->saved->spec, patch->patch));
+  }
+  const auto* put = std::get_if<PutTunnel>(&write);
+  return put != nullptr && !put->restore && must_wait(put->spec);
 }
 
 std::optional<Reply> RequestHandler::start_change(Operation& operation, const std::string& name,
@@ -195,7 +217,7 @@ RequestHandler::Operation* RequestHandler::find_partner_creation(const TunnelSpe
                          ? queues_.find(table_.make_id(spec.constraints.diverse_from))
                          : queues_.end();
   // A new tunnel has got its room in the order of arrival, so a partner that waits for room is a later entry.
-  if (queue == queues_.end() ||
+  if (queue == queues_.end() || queue->second.front().phase == Phase::kAwaitingGroup ||
       (existing == nullptr && queue->second.front().phase == Phase::kAwaitingRoom)) {
     return nullptr;
   }
@@ -218,9 +240,11 @@ void RequestHandler::handle_partner_verdict(const PartnerVerdict& verdict) {
                                                          code == ErrorCode::kLimitExceeded) {
     abandon_change(id, tl::unexpected(table_.make_partner_error(spec)));
   } else {  // This write has not started, and a repeat of both may succeed.
-    abandon_change(id, make_error(ErrorCode::kNotReady,
-                                  fmt::format("diverse_from \"{}\" is not saved yet: {}",
-                                              spec.constraints.diverse_from, verdict.error->message)));
+    abandon_change(
+        id,
+        make_error(ErrorCode::kNotReady,
+                   fmt::format("diverse_from \"{}\" is not saved yet, because its own write failed with: {}",
+                               spec.constraints.diverse_from, verdict.error->message)));
   }
 }
 
@@ -383,22 +407,7 @@ std::optional<CommandError> RequestHandler::find_confirmation_error(const Tunnel
   if (!tunnel.change || tunnel.change->lsp || tunnel.change->unconfirmed_edges.empty()) {
     return std::nullopt;
   }
-  const Graph& graph = network_.get_graph();
-  const std::vector<EdgeIndex>& edges = tunnel.change->unconfirmed_edges;
-  for (const EdgeIndex edge : edges) {
-    if (const LedgerReport* report = network_.get_ledger_queries().find_report(edge, tunnel.change->started);
-        report != nullptr && report->topology_digest == kUnknownDrainsDigest) {
-      return CommandError{
-          ErrorCode::kNotReady,
-          fmt::format("the path needs router {}, which has no copy of its request log and may be drained",
-                      graph.get_router_name(graph.get_edge(edge).from))};
-    }
-  }
-  return CommandError{
-      ErrorCode::kTimeout,
-      fmt::format(
-          "request timed out: no path is known, but the owner of {} has not confirmed that it has no room",
-          network_.describe_link(edges.front()))};
+  return make_confirmation_error(network_, tunnel.change->unconfirmed_edges, tunnel.change->started);
 }
 
 void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
@@ -418,6 +427,9 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
     case Phase::kAwaitingRoom:
       room_waiters_.erase(number);
       finish_operation(id, make_timeout("requests that may reach max_tunnels have not finished"));
+      break;
+    case Phase::kAwaitingGroup:
+      finish_operation(id, make_timeout("no record has a group that it excludes"));
       break;
     case Phase::kSignaling:
     case Phase::kAwaitingPartner:
@@ -441,6 +453,7 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
 void RequestHandler::send_reply(Operation& operation, Reply reply) {
   timeouts_.erase(operation.number);
   victim_waiters_.erase(operation.number);
+  group_waiters_.erase(operation.number);
   for (const std::uint64_t number : std::exchange(operation.dependent_numbers, {})) {
     partner_verdicts_.push_back({number, reply ? std::nullopt : std::optional(reply.error())});
   }
@@ -468,9 +481,9 @@ void RequestHandler::finish_writes() {
       partner_verdicts_.pop_front();
       handle_partner_verdict(verdict);
     } else if (has_due_room_waiter()) {
-      const TunnelId id = timeouts_.at(room_waiters_.extract(room_waiters_.begin()).value()).tunnel;
-      queues_.at(id).front().phase = Phase::kQueued;
-      start_queued_operations(id);
+      restart_operation(room_waiters_.extract(room_waiters_.begin()).value());
+    } else if (get_group_deadline() <= context_.now.monotonic) {
+      restart_operation(group_waiters_.extract(group_waiters_.begin()).key());
     } else if (!victim_waiters_.empty() &&
                get_victim_deadline(*victim_waiters_.begin()) <= context_.now.monotonic) {
       save_signaled_request(timeouts_.at(victim_waiters_.extract(victim_waiters_.begin()).value()).tunnel,
@@ -481,6 +494,12 @@ void RequestHandler::finish_writes() {
   }
 }
 
+void RequestHandler::restart_operation(std::uint64_t number) {
+  const TunnelId id = timeouts_.at(number).tunnel;
+  queues_.at(id).front().phase = Phase::kQueued;
+  start_queued_operations(id);
+}
+
 bool RequestHandler::has_finished_commit() const {
   return !commits_.empty() && commits_.front().index <= log_.get_commit_index();
 }
@@ -489,8 +508,8 @@ TimePoint RequestHandler::get_next_deadline() const {
   if (has_finished_commit() || !partner_verdicts_.empty() || has_due_room_waiter()) {
     return context_.now.monotonic;
   }
-  return std::min(timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline,
-                  victim_waiters_.empty() ? kNever : get_victim_deadline(*victim_waiters_.begin()));
+  return std::min({get_group_deadline(), timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline,
+                   victim_waiters_.empty() ? kNever : get_victim_deadline(*victim_waiters_.begin())});
 }
 
 }  // namespace pomona

@@ -40,6 +40,7 @@ class RequestHandler {
  private:
   enum class Phase : std::uint8_t {
     kQueued,
+    kAwaitingGroup,  // The record that has a new group may still be on its way.
     kAwaitingRoom,
     kSignaling,
     kAwaitingPartner,
@@ -79,6 +80,11 @@ class RequestHandler {
   };
 
   void start_queued_operations(TunnelId id);
+  void restart_operation(std::uint64_t number);
+  [[nodiscard]] bool must_await_group(const TunnelWrite& write, const Tunnel* saved);
+  [[nodiscard]] TimePoint get_group_deadline() const {
+    return group_waiters_.empty() ? kNever : group_waiters_.begin()->second;
+  }
   // These return the reply if the operation ends at once.
   std::optional<Reply> start_operation(Operation& operation);
   std::optional<Reply> start_change(Operation& operation, const std::string& name, TunnelSpec spec);
@@ -123,6 +129,8 @@ class RequestHandler {
   std::size_t creation_count_ = 0;          // Of the tunnels in the table that are not saved yet.
   std::set<std::uint64_t> room_waiters_;    // The numbers of the operations in phase kAwaitingRoom.
   std::set<std::uint64_t> victim_waiters_;  // The same for kAwaitingVictims.
+  std::map<std::uint64_t, TimePoint>
+      group_waiters_;  // The same for kAwaitingGroup, with the end of the wait.
   std::uint64_t last_operation_number_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "core/tunnels/setup_engine.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "core/paths/edge_filter.h"
 #include "core/paths/failure_explanation.h"
@@ -21,10 +22,9 @@ constexpr std::size_t kMaxOrderedRetrySteps = 256;
 constexpr Duration kClaimTimeout = std::chrono::seconds(2);  // For each link with victims.
 constexpr Duration kSetupTimeout = std::chrono::seconds(6);
 constexpr Duration kPartnerMoveTimeout = std::chrono::seconds(2);
+constexpr Duration kPostponementCheckInterval = milliseconds(100);
 // Setups that need the same report within this time share one query.
 constexpr Duration kQuerySharingTime = milliseconds(100);
-// Without replies, a setup then acts on the TED. Only a refusal waits on, until its request times out.
-constexpr Duration kConfirmationTimeout = std::chrono::seconds(1);
 // A link that has refused a Path for another reason than its bandwidth gets this many further attempts.
 constexpr std::uint32_t kMaxRefusalConfirmations = 3;
 
@@ -91,6 +91,10 @@ void SetupEngine::cancel_setup(Tunnel& tunnel, SetupPurpose purpose) {
 SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
   const std::unique_ptr<Setup> setup = std::move(get_slot(tunnel, purpose));
   unschedule_setup(make_key(tunnel, *setup), *setup);
+  set_postponed_since(*setup, kNever);
+  if (setup->cause == ChangeCause::kDiversity) {
+    record_partner_move(tunnel, setup->lsp.has_value());
+  }
   if (setup->cause == ChangeCause::kDiversity || tunnel.has_waiting_partner) {
     wake_partners(tunnel);
   }
@@ -188,8 +192,31 @@ void SetupEngine::displace_partner(Tunnel& tunnel, Setup& setup, const SelectedP
   set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
 }
 
+void SetupEngine::record_partner_move(const Tunnel& partner, bool has_moved) {
+  for (Tunnel* tunnel : table_.find_partners(partner.id)) {
+    for (Setup* setup : {tunnel->reroute.setup_.get(), tunnel->change.setup_.get()}) {
+      if (setup == nullptr || !setup->displacement || setup->displacement->move.partner != partner.id ||
+          setup->displacement->release_time != kNever) {
+        continue;
+      }
+      if (has_moved) {
+        setup->displacement->release_time =
+            context_.now.monotonic + network_.measure_path(partner.active->edges).delay + kMaxWakeupDelay;
+        continue;
+      }
+      tunnel->released.clear();
+      if (setup->purpose == SetupPurpose::kRequest) {  // It has nothing to undo, and may try another route.
+        setup->displacement.reset();
+        ++setup->partner_move_count;
+      }
+    }
+  }
+}
+
 Tunnel* SetupEngine::find_displaced_partner(const Setup& setup) {
-  Tunnel* partner = setup.displacement ? table_.find(setup.displacement->move.partner) : nullptr;
+  Tunnel* partner = setup.displacement && setup.displacement->release_time != kNever
+                        ? table_.find(setup.displacement->move.partner)
+                        : nullptr;
   return partner != nullptr && partner->active && partner->active->route == setup.displacement->move.route
              ? partner
              : nullptr;
@@ -208,6 +235,11 @@ bool SetupEngine::move_partner_back(Setup& setup) {
 void SetupEngine::handle_path_error(Tunnel& tunnel, LspRole role, const PathErrMessage& error) {
   Setup& setup = get_setup(tunnel, role);
   const EdgeIndex edge = network_.record_path_error(setup.lsp->edges, error);
+  // The Path may have overtaken the teardown of a displaced partner.
+  if (find_displaced_partner(setup) != nullptr && setup.last_attempt < setup.displacement->release_time) {
+    retry_setup(tunnel, setup);
+    return;
+  }
   const bool is_explained_by_feedback =
       error.reason == ReasonCode::kLinkDown ||
       (!error.samples.empty() && error.samples.front() < setup.demand->spec.bandwidth_mbps &&
@@ -306,12 +338,48 @@ bool SetupEngine::postpone_search(Tunnel& tunnel, Setup& setup) {
   if (end <= now) {
     return false;
   }
-  setup.postponed_since = since;
+  set_postponed_since(setup, since);
   setup.was_blocked = true;
   // A link that has returned since the look at the last path wakes nobody again.
   const bool is_outdated = make_first_cursor(setup).stage == SearchStage::kSuggestion &&
                            setup.first_step_version != improvement_count_;
   set_phase(tunnel, setup, SetupPhase::kBlocked, is_outdated ? std::min(end, now + kMaxBackoff) : end);
+  return true;
+}
+
+void SetupEngine::set_postponed_since(Setup& setup, TimePoint time) {
+  const TunnelSpec& spec = setup.demand->spec;
+  postponed_mbps_[spec.priority] -= setup.postponed_since == kNever ? 0 : spec.bandwidth_mbps;
+  postponed_mbps_[spec.priority] += time == kNever ? 0 : spec.bandwidth_mbps;
+  setup.postponed_since = time;
+}
+
+// A request does not wait for a lower priority, which it would then preempt.
+bool SetupEngine::await_restorations(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
+  const bool is_request = setup.purpose == SetupPurpose::kRequest;
+  const TimePoint now = context_.now.monotonic;
+  const TimePoint start = is_request ? setup.deadline - get_refusal_delay(settings_.timers) : setup.started;
+  const TunnelSpec& spec = setup.demand->spec;
+  const auto outranking = std::span(postponed_mbps_).first(is_request ? spec.priority + 1 : kPriorityCount);
+  const Mbps postponed_mbps = std::reduce(outranking.begin(), outranking.end());
+  const auto takes_needed_room = [&](EdgeIndex edge) {
+    const bool is_own = tunnel.active && std::ranges::count(tunnel.active->edges, edge) > 0;
+    const Mbps growth_mbps = spec.bandwidth_mbps - (is_own ? tunnel.active->demand->spec.bandwidth_mbps : 0);
+    return growth_mbps > 0 && network_.get_bandwidth().get_free_mbps(edge) - growth_mbps < postponed_mbps;
+  };
+  const bool can_wait = is_request || setup.cause == ChangeCause::kCongestion ||
+                        setup.cause == ChangeCause::kDrain || setup.cause == ChangeCause::kReoptimization;
+  if (!can_wait || postponed_mbps == 0 || now >= start + kMaxPostponement ||
+      std::ranges::none_of(path.edges, takes_needed_room)) {
+    return false;
+  }
+  remove_unblocked_request(setup);
+  setup.was_blocked = true;
+  setup.confirmation_start = kNever;
+  if (setup.cause == ChangeCause::kCongestion) {  // The owner may not ask again.
+    setup.deadline += kPostponementCheckInterval;
+  }
+  set_phase(tunnel, setup, SetupPhase::kBackingOff, now + kPostponementCheckInterval);
   return true;
 }
 
@@ -404,6 +472,9 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
       static_cast<std::uint32_t>(network_.get_finder().get_search_count() - search_count);
 
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
+    if (await_restorations(tunnel, setup, *path)) {
+      return std::nullopt;
+    }
     if (path->admission == ReserveMode::kPreempt && context_.now.monotonic < setup.preempt_from) {
       prepare_preemption(tunnel, setup, 2 * network_.measure_path(path->edges).delay);
     } else if (path->partner_move && path->partner_move->goes_first) {
@@ -481,6 +552,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
         setup.pending_edges, [&](EdgeIndex edge) { return std::ranges::count(own.edges, edge) > 0; });
     setup.pending_edges.erase(shared_edges.begin(), shared_edges.end());
   });
+  pending_edge_count_ += setup.pending_edges.size();
   network_.add_pending(setup.pending_edges, demand.spec.bandwidth_mbps);
 
   const Duration round_trip = 2 * network_.measure_path(path.edges).delay;
@@ -561,7 +633,14 @@ bool SetupEngine::await_owners(Tunnel& tunnel, Setup& setup, Consequence consequ
     }
     setup.unconfirmed_edges = selector_.list_unconfirmed_edges(tunnel, setup, consequence);
   }
-  return request_reports(tunnel, setup);
+  if (request_reports(tunnel, setup)) {
+    return true;
+  }
+  if (pending_edge_count_ == 0 || std::exchange(setup.ignores_pending, true)) {
+    return false;
+  }
+  set_phase(tunnel, setup, SetupPhase::kQueued);
+  return true;
 }
 
 bool SetupEngine::begin_confirmation(Setup& setup) const {
@@ -577,18 +656,9 @@ bool SetupEngine::request_reports(Tunnel& tunnel, Setup& setup) {
   if (setup.unconfirmed_edges.empty()) {
     return false;
   }
-  for (const EdgeIndex edge : setup.unconfirmed_edges) {
-    network_.get_ledger_queries().request_report(edge, setup.confirmation_start);
-  }
-  setup.last_query_time = now;
+  request_owner_reports(network_, setup, now);
   set_phase(tunnel, setup, SetupPhase::kAwaitingOwners, now + LedgerQueries::kMinQueryInterval);
   return true;
-}
-
-bool SetupEngine::is_awaiting_reports(const Setup& setup) const {
-  return std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
-    return network_.get_ledger_queries().is_awaiting_report(edge, setup.last_query_time);
-  });
 }
 
 // The timers of any further setups wake those.
@@ -599,7 +669,7 @@ void SetupEngine::wake_answered_setups() {
   context_.budget.charge(keys.size());
   for (const SetupKey& key : keys) {
     Tunnel& tunnel = *table_.find(key.tunnel);
-    if (Setup& setup = *get_slot(tunnel, key.purpose); !is_awaiting_reports(setup)) {
+    if (Setup& setup = *get_slot(tunnel, key.purpose); !is_awaiting_reports(network_, setup)) {
       set_phase(tunnel, setup, SetupPhase::kQueued);
     }
   }
@@ -609,7 +679,8 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time)
   const TimePoint now = context_.now.monotonic;
   remove_unblocked_request(setup);
   setup.was_blocked = true;
-  setup.postponed_since = kNever;
+  set_postponed_since(setup, kNever);
+  setup.ignores_pending = false;
   setup.confirmation_start = kNever;
   setup.consecutive_failure_count = 0;
   setup.partner_move_count = 0;
@@ -626,11 +697,14 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time)
     return;
   }
   const bool will_preempt = setup.preempt_from > now && setup.demand->spec.priority < kLowestPriority;
+  const TimePoint next_displacement_time =
+      setup.displacement ? setup.displacement->time + get_refusal_delay(settings_.timers) : kNever;
   // An improvement between two steps of the selection may not have been seen, and wakes nobody again.
   const bool is_outdated = setup.first_step_version != improvement_count_;
   set_phase(tunnel, setup, SetupPhase::kBlocked,
             std::min({wake_time, setup.deadline, setup.explain_at, will_preempt ? setup.preempt_from : kNever,
-                      is_outdated ? now + kMaxBackoff : kNever}));
+                      is_outdated ? now + kMaxBackoff : kNever,
+                      next_displacement_time > now ? next_displacement_time : kNever}));
 }
 
 void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
@@ -660,7 +734,7 @@ void SetupEngine::handle_timer(Tunnel& tunnel, Setup& setup) {
     ++timeout_count_;
     setup.has_timed_out = true;
     retry_setup(tunnel, setup);
-  } else if (setup.phase == SetupPhase::kAwaitingOwners && is_awaiting_reports(setup)) {
+  } else if (setup.phase == SetupPhase::kAwaitingOwners && is_awaiting_reports(network_, setup)) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingOwners,
               context_.now.monotonic + LedgerQueries::kMinQueryInterval);
   } else {
@@ -679,6 +753,7 @@ void SetupEngine::release_lsp(Tunnel& tunnel, Setup& setup) {
 
 void SetupEngine::clear_pending(Setup& setup) {
   network_.add_pending(setup.pending_edges, -setup.demand->spec.bandwidth_mbps);
+  pending_edge_count_ -= setup.pending_edges.size();
   setup.pending_edges.clear();
   handle_bandwidth_improved();
 }
@@ -735,8 +810,8 @@ void SetupEngine::wake_blocked_setups() {
     const NodeIndex tail_end = graph.find_node(setup.demand->tail_end);
     const bool may_gain =
         round.ignores_bandwidth || (round.is_bandwidth_improved && !setup.needs_topology_change);
-    // The filter knows nothing of a tunnel's credit for its own reservations.
-    if (may_gain && (round.ignores_bandwidth || tunnel.active
+    // The filter knows nothing of a tunnel's credit for its own reservations, or for those of a partner.
+    if (may_gain && (round.ignores_bandwidth || tunnel.active || table_.has_partner(tunnel.id, *setup.demand)
                          ? is_reachable(tail_end)
                          : filter.may_fit(tail_end, setup.demand->spec.bandwidth_mbps, key.priority))) {
       set_phase(tunnel, setup, SetupPhase::kQueued);

@@ -112,6 +112,9 @@ class SetupEngine {
   [[nodiscard]] SetupKey select_next_setup();
   // Returns whether it has blocked `setup` in favor of the last paths of other tunnels.
   [[nodiscard]] bool postpone_search(Tunnel& tunnel, Setup& setup);
+  void set_postponed_since(Setup& setup, TimePoint time);
+  // Returns whether `setup` must wait, because `path` may take the room of a postponed restoration.
+  [[nodiscard]] bool await_restorations(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
   // Queries the owners one `round_trip` before `preempt_from`, so that their replies arrive by then.
   void prepare_preemption(Tunnel& tunnel, Setup& setup, Duration round_trip);
   // Returns whether `setup` must first wait for the owners of the links that are in its way.
@@ -121,12 +124,13 @@ class SetupEngine {
   // Asks for the reports on setup.unconfirmed_edges. Returns whether there are any.
   bool request_reports(Tunnel& tunnel, Setup& setup);
   void displace_partner(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
+  // Tells the setup that has displaced `partner` the result. `partner` still has its old LSP.
+  void record_partner_move(const Tunnel& partner, bool has_moved);
   // Returns the partner that is still on the route to which `setup` has displaced it, or nullptr.
   [[nodiscard]] Tunnel* find_displaced_partner(const Setup& setup);
   // For a request that fails. Returns whether the move has started.
   bool move_partner_back(Setup& setup);
   void start_partner_move(Tunnel& partner, Route route);
-  [[nodiscard]] bool is_awaiting_reports(const Setup& setup) const;
   void wake_answered_setups();
   [[nodiscard]] bool has_new_replies() const {
     return !awaiting_.empty() && ledger_reply_count_ != network_.get_ledger_reply_count();
@@ -166,6 +170,8 @@ class SetupEngine {
   bool is_topology_changed_ = false;
   bool has_lost_links_ = false;
   TimePoint last_link_return_time_ = TimePoint::min();
+  std::array<Mbps, kPriorityCount> postponed_mbps_{};  // Of the setups with `postponed_since`, by priority.
+  std::size_t pending_edge_count_ = 0;                 // Of all setups.
   std::size_t retry_step_count_ = 0;  // Of all search steps since `retry_queue_` was last empty.
   std::optional<SetupKey> next_retry_key_;
   std::uint64_t improvement_count_ = 0;

@@ -92,7 +92,7 @@ struct SearchCursor {
 struct PartnerMove {
   TunnelId partner{};
   Route route;
-  bool goes_first = false;  // The path needs bandwidth that `partner` releases.
+  bool goes_first = false;  // The path preempts, or needs bandwidth that `partner` releases.
 };
 
 // A partner has moved out of the way of a setup that had no LSP yet.
@@ -100,6 +100,8 @@ struct Displacement {
   PartnerMove move;
   Route old_route;  // Empty once the partner has been sent back.
   TimePoint time;
+  // By then the partner's teardown has reached every hop. kNever unless the move has succeeded.
+  TimePoint release_time = kNever;
 };
 
 // The attempts to signal one new LSP.
@@ -125,6 +127,7 @@ struct Setup : SetupGoal {
   TimePoint last_query_time;
   std::vector<EdgeIndex> unconfirmed_edges;
   std::uint32_t refusal_confirmation_count = 0;
+  bool ignores_pending = false;  // The replies may already count the head-end's unanswered Paths.
 
   // The current attempt.
   std::optional<Lsp> lsp;
@@ -198,12 +201,13 @@ inline Duration get_refusal_delay(const Timers& timers) {
   return 2 * timers.bandwidth_pacing_interval;
 }
 
+inline constexpr Duration kMaxPostponement = std::chrono::seconds(3);
+
 // The links of a conduit, and routers that start together, return one by one. A search in between would take
 // bandwidth from last paths that are about to return, also from those of other head-ends. So it waits for a
 // quiet time, which exceeds the 1 s after which a starting router without a quorum signals its tunnels.
 inline TimePoint get_postponement_end(TimePoint postponed_since, TimePoint last_link_return_time) {
   constexpr Duration kQuietTime = std::chrono::milliseconds(1250);
-  constexpr Duration kMaxPostponement = std::chrono::seconds(3);
   return std::min(last_link_return_time + kQuietTime, postponed_since + kMaxPostponement);
 }
 

@@ -6,7 +6,13 @@
 
 namespace pomona {
 
-TunnelPreviewer::TunnelPreviewer(Context& context, const RouterSettings& settings, const TeDatabase& network,
+namespace {
+
+constexpr Duration kReportCheckInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+TunnelPreviewer::TunnelPreviewer(Context& context, const RouterSettings& settings, TeDatabase& network,
                                  const TunnelTable& table, GroupCatalog& groups, const PathSelector& selector)
     : context_(context),
       settings_(settings),
@@ -23,10 +29,6 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
   const bool adds_partner =
       command.partner && table_.find_saved(command.spec.constraints.diverse_from) == nullptr;
   if (auto error = table_.find_insertion_error(command.name, adds_partner ? 1 : 0)) {
-    context_.send_reply(request, tl::unexpected(std::move(*error)));
-    return;
-  }
-  if (auto error = groups_.find_exclusion_error(command.spec.constraints, table_.find_saved(command.name))) {
     context_.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
@@ -54,21 +56,51 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
   set_request_preferences(goal, table_.find_saved(preview.name), command.restore);
   preview.setup = Setup{std::move(goal)};
   preview.setup.cursor = make_first_cursor(preview.setup);
-  previews_.push_back(std::move(preview));
+  preview.setup.started = preview.setup.confirmation_start = now;
+  previews_.emplace(now, std::move(preview));
 }
 
 void TunnelPreviewer::run_next_step() {
-  if (std::optional<Reply> reply = advance_preview(previews_.front())) {
-    context_.send_reply(previews_.front().request, std::move(*reply));
-    previews_.pop_front();
+  Preview& preview = previews_.begin()->second;
+  if (std::optional<Reply> reply = advance_preview(preview)) {
+    context_.send_reply(preview.request, std::move(*reply));
+    previews_.erase(previews_.begin());
+  } else if (const TimePoint time = preview.setup.search_from; time > context_.now.monotonic) {
+    auto node = previews_.extract(previews_.begin());
+    node.key() = time;
+    previews_.insert(std::move(node));
   }
 }
 
+bool TunnelPreviewer::query_owners(Preview& preview, const Selection& selection) {
+  Setup& setup = preview.setup;
+  const TimePoint now = context_.now.monotonic;
+  const auto* path = std::get_if<SelectedPath>(&selection);
+  const bool is_refusal = std::holds_alternative<NoPath>(selection);
+  if (!is_refusal && (path == nullptr || path->admission != ReserveMode::kPreempt)) {
+    return false;
+  }
+  if (now >= setup.started + kConfirmationTimeout && (!is_refusal || setup.allows_drained)) {
+    return false;
+  }
+  const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
+  setup.unconfirmed_edges = selector_.list_unconfirmed_edges(
+      *choose_saved(unsaved), setup, is_refusal ? Consequence::kRefusal : Consequence::kOutage);
+  if (setup.unconfirmed_edges.empty()) {
+    return false;
+  }
+  request_owner_reports(network_, setup, now);
+  setup.search_from = now + kReportCheckInterval;
+  setup.cursor = make_first_cursor(setup);
+  return true;
+}
+
+const Tunnel* TunnelPreviewer::choose_saved(const Tunnel& unsaved) const {
+  const Tunnel* saved = table_.find_saved(unsaved.name);
+  return saved != nullptr ? saved : &unsaved;
+}
+
 Selection TunnelPreviewer::select_path(const Preview& preview) const {
-  const auto choose_saved = [this](const Tunnel& unsaved) {
-    const Tunnel* saved = table_.find_saved(unsaved.name);
-    return saved != nullptr ? saved : &unsaved;
-  };
   const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
   Selection selection = selector_.select_path(*choose_saved(unsaved), preview.setup);
   if (!preview.partner_demand || !std::holds_alternative<SelectedPath>(selection)) {
@@ -79,14 +111,33 @@ Selection TunnelPreviewer::select_path(const Preview& preview) const {
                                       *preview.partner_demand);
 }
 
-std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) const {
-  if (preview.setup.deadline <= context_.now.monotonic) {
+std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
+  Setup& setup = preview.setup;
+  if (setup.deadline <= context_.now.monotonic) {
+    if (!setup.unconfirmed_edges.empty()) {
+      return tl::unexpected(make_confirmation_error(network_, setup.unconfirmed_edges, setup.started));
+    }
     return make_error(
         ErrorCode::kTimeout,
         fmt::format("preview timed out after {}: the head-end is busy with other searches",
                     duration_cast<std::chrono::milliseconds>(settings_.timers.request_timeout)));
   }
+  if (auto error =
+          groups_.find_exclusion_error(setup.demand->spec.constraints, table_.find_saved(preview.name))) {
+    // The record that has a new group may still be on its way.
+    setup.search_from = std::min(setup.started + get_max_ted_lag(settings_.timers), setup.deadline);
+    return context_.now.monotonic < setup.search_from
+               ? std::nullopt
+               : std::optional<Reply>(tl::unexpected(std::move(*error)));
+  }
+  if (is_awaiting_reports(network_, setup)) {
+    setup.search_from = context_.now.monotonic + kReportCheckInterval;
+    return std::nullopt;
+  }
   const Selection selection = select_path(preview);
+  if (query_owners(preview, selection)) {
+    return std::nullopt;
+  }
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {
     const PathCost cost = network_.measure_path(path->edges);
     return PathPreview{network_.get_link_names(path->edges), cost.metric, cost.delay,

@@ -1,7 +1,7 @@
 // Answers previews in the order of arrival, with the selection steps that a request would take.
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "core/tunnels/group_catalog.h"
 #include "core/tunnels/path_selector.h"
@@ -10,12 +10,14 @@ namespace pomona {
 
 class TunnelPreviewer {
  public:
-  TunnelPreviewer(Context& context, const RouterSettings& settings, const TeDatabase& network,
+  TunnelPreviewer(Context& context, const RouterSettings& settings, TeDatabase& network,
                   const TunnelTable& table, GroupCatalog& groups, const PathSelector& selector);
 
   void submit_preview(RequestId request, PreviewTunnel command);
-  [[nodiscard]] bool has_pending_work() const { return !previews_.empty(); }
-  // Runs one bounded search. Requires has_pending_work().
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return previews_.empty() ? kNever : previews_.begin()->first;
+  }
+  // Runs one bounded search. Requires that the deadline has come.
   void run_next_step();
 
  private:
@@ -30,15 +32,18 @@ class TunnelPreviewer {
 
   [[nodiscard]] Selection select_path(const Preview& preview) const;
   // Returns the reply once there is one.
-  [[nodiscard]] std::optional<Reply> advance_preview(Preview& preview) const;
+  [[nodiscard]] std::optional<Reply> advance_preview(Preview& preview);
+  // Returns whether the owners of the links in the way must first confirm a refusal or a preemption.
+  [[nodiscard]] bool query_owners(Preview& preview, const Selection& selection);
+  [[nodiscard]] const Tunnel* choose_saved(const Tunnel& unsaved) const;
 
   Context& context_;
   const RouterSettings& settings_;
-  const TeDatabase& network_;
+  TeDatabase& network_;
   const TunnelTable& table_;
   GroupCatalog& groups_;
   const PathSelector& selector_;
-  std::deque<Preview> previews_;
+  std::multimap<TimePoint, Preview> previews_;  // By the time from which their next step is due.
 };
 
 }  // namespace pomona

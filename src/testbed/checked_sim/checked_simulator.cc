@@ -22,7 +22,8 @@ CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<R
       graph_(topology),
       checker_(graph_,
                {.timers = settings.front().timers,
-                .get_settings = std::bind_front(&Simulator::get_settings, &simulator_)},
+                .get_settings = std::bind_front(&Simulator::get_settings, &simulator_),
+                .transport_time = std::chrono::milliseconds(150)},
                log_) {
   simulator_.set_observer(
       {.on_event = [this](const std::string& router,

@@ -32,6 +32,7 @@ verify::CheckerOptions make_checker_options(const TestbedProperties& properties,
   if (!properties.is_simulated) {
     options.resume_delay = milliseconds(500);
     options.recovery_time = milliseconds(5000);
+    options.has_exact_event_order = false;
     options.keeps_call_order = false;
   }
   return options;

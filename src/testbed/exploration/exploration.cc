@@ -8,6 +8,7 @@
 #include "testbed/exploration/replica_procedures.h"
 #include "testbed/exploration/request_generator.h"
 #include "testbed/exploration/setup_race.h"
+#include "testbed/exploration/tunnel_procedures.h"
 
 namespace pomona {
 namespace {
@@ -50,6 +51,8 @@ class Exploration {
     } else if (network_.get_violations().empty() && random_.draw_chance(0.05)) {
       random_.draw_element(std::array{check_link_full_of_evidence, check_shared_bottleneck,
                                       check_removal_of_down_links})(network_, random_);
+    } else if (network_.get_violations().empty()) {
+      run_tunnel_procedure(network_, reconfigurer_, random_);
     }
   }
 

@@ -27,10 +27,10 @@ class Reconfigurer {
   [[nodiscard]] bool has_changed_links() const { return has_changed_links_; }
   void clear_drains();
 
- private:
   void submit_settings(RouterSettings settings);
   void submit_drain(const Drain& drain, bool is_drained);
 
+ private:
   CheckedSimulator& network_;
   LossBudget& loss_budget_;
   Random& random_;

@@ -196,22 +196,17 @@ bool CauseChecker::has_met_impaired_link(const OpenCall& call) const {
   });
 }
 
-// Whether `reply` names a link whose owner a fault may have kept from confirming a refusal. No event reports
+// Whether `reply` names an owner that a fault may have kept from confirming a refusal. No event reports
 // the route of that query.
 bool CauseChecker::may_lack_confirmation(const OpenCall& call, const ClientReply& reply) const {
-  const std::vector<TopologyLink>& links = graph_.get_topology().links;
-  const auto link =
-      std::ranges::find(links, parse_name_after("the owner of link ", reply.reason), &TopologyLink::name);
-  if (link == links.end()) {
+  const auto owner = graph_.find_router(parse_name_after("no path is known, but router ", reply.reason));
+  if (!owner) {
     return false;
   }
   const std::vector<std::int64_t> distances = compute_distances(
       graph_, {&write_periods_.at(call.tunnel).head_end, 1}, Weight::kMetric,
       [&](DirectionIndex direction) { return mirror_.get_usable_since(direction) <= call.sent; });
-  const auto is_cut_off = [&](const std::string& router) {
-    return distances[graph_.find_router(router).value()] == kUnreachable;
-  };
-  return exemptions_.has_had_impaired_links(call.sent) || (is_cut_off(link->a) && is_cut_off(link->b));
+  return exemptions_.has_had_impaired_links(call.sent) || distances[*owner] == kUnreachable;
 }
 
 // Whether a head-end may learn at `since` or later that `direction` has failed.

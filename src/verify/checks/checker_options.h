@@ -20,10 +20,13 @@ struct CheckerOptions {
   Duration timestamp_tolerance{};
   // How long a router may take to run again after its resumption.
   Duration resume_delay = std::chrono::milliseconds(150);
+  // Allowed beyond Timers::request_timeout for the transport of a call and its reply.
+  Duration transport_time = std::chrono::seconds(2);
   // After a fault ends, the process listens, a failed transaction is retried and a session is reconnected
   // within this time.
   Duration recovery_time = std::chrono::seconds(2);
-  bool keeps_call_order = true;  // A router handles calls in the order in which they were sent.
+  bool has_exact_event_order = true;  // Also between different routers.
+  bool keeps_call_order = true;       // A router handles calls in the order in which they were sent.
   // Link settings may differ from the graph's. Limits then come from the events, and constraints are left to
   // the audit.
   bool allows_reconfiguration = false;

@@ -128,6 +128,7 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
     return;
   }
   causes_.handle_tunnel_event(time, router, event);
+  check_preemption(time, router, event);
   findings_.outage_count += mirror_.is_outage(id, event) ? 1 : 0;
   MirroredTunnel tunnel{event.name, router, event.bandwidth_mbps, event.priority, event.cause, time};
   if (event.state == TunnelState::kUp) {
@@ -151,6 +152,22 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
   }
   mirror_.set_tunnel(id, std::move(tunnel));
   paths_.check_tunnel(time, id);
+}
+
+// The order of reservations at different routers decides, so this needs exact timestamps.
+void HistoryChecker::check_preemption(UnixTime time, RouterIndex router, const TunnelEvent& event) {
+  if (event.cause != ChangeCause::kPreemption || !event.preemptor || exemptions_.has_restricted_links() ||
+      !options_.has_exact_event_order) {
+    return;
+  }
+  const auto head_end = graph_.find_router(event.preemptor->head_end);
+  if (head_end && requests_.has_had_free_path(time, *head_end, event.preemptor->name)) {
+    log_.add_violation(kLiveness,
+                       fmt::format("{} preempted {} although a path had room throughout",
+                                   graph_.format_tunnel(*head_end, event.preemptor->name),
+                                   graph_.format_tunnel(router, event.name)),
+                       time);
+  }
 }
 
 void HistoryChecker::check_constraints(UnixTime time, TunnelId id, const MirroredTunnel& tunnel) {

@@ -56,6 +56,7 @@ class HistoryChecker {
   void handle_actions(UnixTime time, const InjectedActions& entry);
   void handle_snapshot(UnixTime time, const TunnelsSnapshot& snapshot);
   void check_constraints(UnixTime time, TunnelId id, const MirroredTunnel& tunnel);
+  void check_preemption(UnixTime time, RouterIndex router, const TunnelEvent& event);
   void handle_reply(UnixTime time, const ClientReply& reply);
   void apply_drain(UnixTime time, const SetDrain& command);
   void check_diversity(UnixTime time, TunnelId id, const std::string& partner_name);

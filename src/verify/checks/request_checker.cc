@@ -10,9 +10,6 @@
 namespace pomona::verify {
 namespace {
 
-// Allowed beyond Timers::request_timeout for the transport of a call and its reply.
-constexpr Duration kReplyAllowance = std::chrono::seconds(2);
-
 // Lists the fields of `spec` that differ from those of `other`, with their names in the API.
 std::string format_differing_fields(const TunnelSpec& spec, const TunnelSpec& other) {
   const Json fields = encode_json(spec);
@@ -238,7 +235,7 @@ void RequestChecker::check_verdict_time(UnixTime time, const PendingCall& pendin
   }
   const bool is_unanswered = reply.error == ErrorCode::kUnavailable;
   const Duration latency = time - pending.sent - reply.client_delay;
-  if (latency > options_.timers.request_timeout + kReplyAllowance ||
+  if (latency > options_.timers.request_timeout + options_.transport_time ||
       (is_unanswered && pending.sent - head_end.state_changed > kStartAllowance)) {
     log_.add_violation(
         kSavedRequests,
@@ -313,17 +310,47 @@ bool RequestChecker::has_fit_throughout(const PendingCall& pending) const {
   const ClientCall& call = pending.call;
   const TunnelId id = graph.get_tunnel_id(call.head_end, call.name);
   const auto specs = call.spec ? std::vector{call.spec.get()} : get_possible_specs(call.head_end, id);
-  if (specs.size() != 1 || options_.allows_reconfiguration ||
-      std::ranges::any_of(diverse_pairs_,
-                          [&](const auto& pair) { return pair.first == id || pair.second == id; })) {
+  if (specs.size() != 1) {
     return false;
   }
   const TunnelSpec spec = call.patch ? apply_patch(*specs.front(), *call.patch) : *specs.front();
-  const auto tail_end = graph.find_router(spec.tail_end);
-  return tail_end && !has_loose_hops(spec.constraints) &&
-         find_path(graph, call.head_end, *tail_end, spec.constraints, [&](DirectionIndex direction) {
-           return mirror_.has_had_capacity(direction, pending.sent, spec.bandwidth_mbps);
+  return has_path(call.head_end, id, spec, [&](DirectionIndex direction) {
+    return mirror_.has_had_capacity(direction, pending.sent, spec.bandwidth_mbps);
+  });
+}
+
+bool RequestChecker::has_had_free_path(UnixTime time, RouterIndex head_end, const std::string& name) const {
+  const TunnelId id = mirror_.get_graph().get_tunnel_id(head_end, name);
+  const MirroredTunnel* tunnel = mirror_.find_tunnel(id);
+  UnixTime start = kEndOfTime;
+  if (tunnel != nullptr && tunnel->path.empty()) {
+    // A snapshot dates the change by the router's own clock.
+    start = tunnel->cause == ChangeCause::kStart ? UnixTime() : tunnel->changed;
+  }
+  for (const auto& [number, pending] : pending_calls_) {
+    if (pending.call.head_end == head_end && pending.call.name == name) {
+      start = std::min(start, pending.sent);
+    }
+  }
+  start = std::max(start, time - NetworkMirror::kPeakRetention);
+  const auto specs = get_possible_specs(head_end, id);
+  return start != kEndOfTime && !specs.empty() && std::ranges::all_of(specs, [&](const TunnelSpec* spec) {
+           return has_path(head_end, id, *spec, [&](DirectionIndex direction) {
+             // A restoration does not wait for the record of a link that has just returned.
+             return mirror_.get_usable_since(direction) <= start - kRerouteDeadline &&
+                    mirror_.has_had_capacity(direction, start, spec->bandwidth_mbps);
+           });
          });
+}
+
+// Returns false in the cases that the reference search does not decide.
+bool RequestChecker::has_path(RouterIndex head_end, TunnelId id, const TunnelSpec& spec,
+                              DirectionFilter is_usable) const {
+  const auto tail_end = mirror_.get_graph().find_router(spec.tail_end);
+  return tail_end && !options_.allows_reconfiguration && !has_loose_hops(spec.constraints) &&
+         std::ranges::none_of(diverse_pairs_,
+                              [&](const auto& pair) { return pair.first == id || pair.second == id; }) &&
+         find_path(mirror_.get_graph(), head_end, *tail_end, spec.constraints, is_usable);
 }
 
 std::string RequestChecker::format_call(const ClientCall& call) const {

@@ -36,6 +36,8 @@ class RequestChecker {
     return diverse_pairs_;
   }
 
+  // Returns whether one path has had room for the tunnel ever since it needed a new one.
+  [[nodiscard]] bool has_had_free_path(UnixTime time, RouterIndex head_end, const std::string& name) const;
   // Describes the refused requests for which one path had room throughout their wait.
   [[nodiscard]] const std::vector<Finding>& get_needless_refusals() const { return needless_refusals_; }
 
@@ -86,6 +88,8 @@ class RequestChecker {
                      const ClientReply& reply);
   void check_snapshot(const PendingSnapshot& pending);
   [[nodiscard]] bool has_fit_throughout(const PendingCall& pending) const;
+  [[nodiscard]] bool has_path(RouterIndex head_end, TunnelId id, const TunnelSpec& spec,
+                              DirectionFilter is_usable) const;
   [[nodiscard]] std::string format_call(const ClientCall& call) const;
 
   const NetworkMirror& mirror_;
