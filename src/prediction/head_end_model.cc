@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/paths/diverse_pair.h"
+#include "core/paths/edge_filter.h"
 #include "core/paths/path_check.h"
 #include "core/placement/bypass.h"
 
@@ -147,7 +148,10 @@ bool HeadEndModel::move_tunnel(TunnelIndex index, ChangeCause cause,
   const std::vector<EdgeIndex>& edges = model_.get_tunnels()[index].edges;
   ModelQuery model_query(model_, index);
   PathQuery& query = model_query.get();
-  query.excluded_edges = edges_to_leave;
+  const std::vector<EdgeIndex> excluded_edges =
+      cause == ChangeCause::kDrain ? list_other_drained_edges(view_.get_graph(), edges)
+                                   : std::vector(edges_to_leave.begin(), edges_to_leave.end());
+  query.excluded_edges = excluded_edges;
   query.allows_drained = cause == ChangeCause::kDrain;
   query.allows_credited_drained = true;
   query.leaves_congested_links = cause == ChangeCause::kCongestion;
@@ -235,8 +239,11 @@ bool HeadEndModel::move_partner(TunnelIndex index, AdmissionLevel level, bool al
     partner_query.get().allows_credited_drained = true;
     const bool may_preempt = level == AdmissionLevel::kPreempt;
     if (const auto pair = choose_pair(own_query.get(), partner_query.get());
-        pair && signal_path(index, pair->first.edges, may_preempt)) {
-      signal_path(partner_index, pair->second.edges);
+        pair && (!may_preempt || signal_path(partner_index, pair->second.edges)) &&
+        signal_path(index, pair->first.edges, may_preempt)) {
+      if (!may_preempt) {
+        signal_path(partner_index, pair->second.edges);
+      }
       return true;
     }
     own_query.add_credits(partner);  // The partner may move first, which frees its bandwidth.

@@ -191,6 +191,62 @@ TEST_F(Scenario, WaitForAnUnknownGroupBlocksNoPairThatNamesEachOther) {
   ASSERT_EQ(get_outcome(reconfigure_link("bd", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
 }
 
+TEST_F(Scenario, QueuedWriteOvertakesNoneThatWaitsForMaxTunnels) {
+  start_network({{"ab"}}, {.max_tunnels = 1});
+  const TunnelSpec spec{.tail_end = "b", .bandwidth_mbps = 1};
+  submit_put("a/t", {.tail_end = "b", .bandwidth_mbps = 1, .constraints = {.max_delay = 1us}});
+  const PendingReply earlier = submit_put("a/earlier", spec);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "limit_exceeded");
+  EXPECT_EQ(get_outcome(wait_for_reply(earlier)), "ok");
+}
+
+TEST_F(Scenario, QueuedDecreaseWaitsForARunningMove) {
+  start_network({{.name = "ab", .delay = 150ms}, {.name = "ab2", .metric = 20, .delay = 150ms}});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 400, .priority = 0});
+  wait_for_convergence();
+  submit_put("a/t", {.tail_end = "b", .bandwidth_mbps = 500, .constraints = {.max_delay = 1us}});
+  const PendingReply decrease = submit_put("a/t", {.tail_end = "b", .bandwidth_mbps = 200, .priority = 0});
+  run_for(1850ms);
+
+  set_drain({DrainKind::kLink, "ab"}, true);
+
+  EXPECT_THAT(get_tunnel_result(wait_for_reply(decrease)).tunnel.path, ElementsAre("ab2"));
+}
+
+TEST_F(Scenario, SteadyPreemptionsDelayNoRefusal) {
+  start_network({{"ab"}, {.name = "xb", .delay = 60ms}, {"bz"}});
+  TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 10};
+  for (int index = 0; index < 100; ++index) {
+    add_tunnel("x/t" + std::to_string(index), spec);
+  }
+
+  const PendingReply reply = submit_put("a/excess", spec);
+  spec.priority = 0;
+  for (int index = 0; !*reply; ++index) {
+    submit_put("b/t" + std::to_string(index), spec);
+    run_for(60ms);
+  }
+
+  EXPECT_EQ(get_outcome(**reply), "refused: insufficient_bandwidth");
+}
+
+TEST_F(Scenario, FailedDrainMoveLetsNoLowerPriorityGoFirst) {
+  start_network({{.name = "ab", .capacity_mbps = 5000, .delay = 20ms},
+                 {.name = "bz", .capacity_mbps = 5000},
+                 {.name = "bz2", .capacity_mbps = 600, .metric = 20}});
+  add_tunnel("b/first", {.tail_end = "z", .bandwidth_mbps = 500, .priority = 0});
+  add_tunnel("a/high", {.tail_end = "z", .bandwidth_mbps = 80, .priority = 1});
+  add_tunnel("b/low", {.tail_end = "z", .bandwidth_mbps = 80});
+  add_tunnel("a/large", {.tail_end = "z", .bandwidth_mbps = 550, .priority = 1});
+  wait_for_convergence();
+
+  set_drain({DrainKind::kLink, "bz"}, true);
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("a/high"), ElementsAre("ab", "bz2"));
+}
+
 TEST_F(Scenario, DrainMoveEntersNoOtherDrainedLink) {
   start_network(
       {{.name = "ab", .srlgs = {"duct"}}, {.name = "bd", .srlgs = {"duct"}}, {.name = "ad", .metric = 50}});

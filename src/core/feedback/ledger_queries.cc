@@ -98,7 +98,9 @@ void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
     for (const Mbps unreserved_mbps : ledger->get_unreserved()) {
       link.add_unreserved_mbps(static_cast<std::uint32_t>(unreserved_mbps));
     }
-    link.set_claimed_mbps(static_cast<std::uint32_t>(ledger->get_claimed_mbps()));
+    for (const Mbps gain_mbps : ledger->compute_claim_gains()) {
+      link.add_claimed_mbps(static_cast<std::uint32_t>(gain_mbps));
+    }
     link.set_topology_digest(are_drains_known_ ? compute_topology_digest(edge) : kUnknownDrainsDigest);
   }
   sender_(RouterId{query.sender()}, payload);
@@ -112,16 +114,16 @@ std::vector<EdgeIndex> LedgerQueries::handle_reply(const wire::LedgerReply& repl
     const auto entry = edges_.find({owner, LinkId{link.link()}});
     const EdgeIndex edge = graph_.find_edge(graph_.find_node(owner), LinkId{link.link()});
     if (entry == edges_.end() || edge == kNoEdge || link.unreserved_mbps_size() != kPriorityCount ||
-        query_time > entry->second.query_time || query_time <= entry->second.report.query_time) {
+        link.claimed_mbps_size() != kPriorityCount || query_time > entry->second.query_time ||
+        query_time <= entry->second.report.query_time) {
       continue;
     }
     entry->second.unanswered_since = kNever;
     LedgerReport& report = entry->second.report;
-    report = {.query_time = query_time,
-              .claimed_mbps = link.claimed_mbps(),
-              .topology_digest = link.topology_digest()};
+    report = {.query_time = query_time, .topology_digest = link.topology_digest()};
     std::ranges::transform(link.unreserved_mbps(), report.unreserved_mbps.begin(),
                            [](Mbps unreserved_mbps) { return std::min(unreserved_mbps, kMaxMbps); });
+    std::ranges::copy(link.claimed_mbps(), report.claimed_mbps.begin());
     edges.push_back(edge);
   }
   return edges;

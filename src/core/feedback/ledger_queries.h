@@ -24,7 +24,8 @@ inline constexpr std::uint64_t kUnknownDrainsDigest = 0;
 struct LedgerReport {
   TimePoint query_time = TimePoint::min();  // The report is newer than this.
   std::array<Mbps, kPriorityCount> unreserved_mbps{};
-  Mbps claimed_mbps = 0;  // The most that the end of all preemptions in progress could make available.
+  std::array<Mbps, kPriorityCount>
+      claimed_mbps{};  // The most that the end of all preemptions in progress could make available.
   std::uint64_t topology_digest = 0;
 };
 

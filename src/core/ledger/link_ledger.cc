@@ -125,6 +125,19 @@ Mbps LinkLedger::get_claimed_mbps() const {
   return claimed_mbps;
 }
 
+std::array<Mbps, kPriorityCount> LinkLedger::compute_claim_gains() const {
+  std::array<Mbps, kPriorityCount> gains_mbps{};
+  for (const auto& [claimant, claim] : claims_) {
+    const Mbps held_mbps = claim.covered_mbps + claim.get_shortfall_mbps();
+    for (Priority priority = 0; priority < kPriorityCount; ++priority) {
+      const Mbps success_mbps = held_mbps - (claim.lsp.priority > priority ? 0 : claim.lsp.bandwidth_mbps);
+      const Mbps failure_mbps = priority == kLowestPriority ? claim.get_shortfall_mbps() : held_mbps;
+      gains_mbps[priority] += claim.is_final ? success_mbps : std::max(success_mbps, failure_mbps);
+    }
+  }
+  return gains_mbps;
+}
+
 Mbps LinkLedger::get_excess_mbps() const {
   const Mbps threshold_mbps = compute_congestion_threshold(capacity_mbps_, reservable_mbps_);
   return std::max<Mbps>(load_mbps_ + reserved_mbps_ - threshold_mbps, 0);

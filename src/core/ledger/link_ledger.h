@@ -54,6 +54,8 @@ class LinkLedger {
   [[nodiscard]] Mbps compute_missing_mbps(const ReserveRequest& request) const;
   // What claims and their victims hold, which is neither free nor preemptible.
   [[nodiscard]] Mbps get_claimed_mbps() const;
+  // The most that the end of all claims can add to get_unreserved(). A final claim is taken to succeed.
+  [[nodiscard]] std::array<Mbps, kPriorityCount> compute_claim_gains() const;
   // Load plus reservations above the congestion threshold, or 0.
   [[nodiscard]] Mbps get_excess_mbps() const;
 

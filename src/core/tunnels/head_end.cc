@@ -124,6 +124,9 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
     return;
   }
   const TunnelId id = result->tunnel;
+  if (result->goal.cause == ChangeCause::kDrain && result->trace.attempt_count > (result->lsp ? 1U : 0U)) {
+    moves_.retry_unsignaled_drain_moves();
+  }
   if (result->goal.purpose == SetupPurpose::kRequest) {
     requests_.finish_setup(std::move(*result));
   } else if (result->lsp) {

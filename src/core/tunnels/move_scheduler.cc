@@ -127,10 +127,21 @@ void MoveScheduler::handle_move_failed(Tunnel& tunnel, SetupResult result) {
   lifecycle_.mark_settled(tunnel.id);
   if (cause == ChangeCause::kDrain) {
     drain_blocked_tunnels_.insert(tunnel.id);
+    if (result.trace.attempt_count == 0) {
+      unsignaled_drain_moves_.insert(tunnel.id);
+    }
   } else if (links.size() > 1) {  // It cannot leave them all, so it tries the first alone.
     start_move(tunnel, cause, {links.front()});
   } else if (links.size() == 1) {
     decline_move(tunnel, links.front());
+  }
+}
+
+void MoveScheduler::retry_unsignaled_drain_moves() {
+  for (const TunnelId id : std::exchange(unsignaled_drain_moves_, {})) {
+    if (drain_blocked_tunnels_.erase(id) > 0) {
+      due_reviews_.insert(id);
+    }
   }
 }
 
@@ -141,6 +152,7 @@ void MoveScheduler::run_due_work() {
   } else if (get_drain_retry_time() <= now) {
     has_ted_improved_ = false;
     last_drain_retry_ = now;
+    unsignaled_drain_moves_.clear();
     due_reviews_.merge(std::exchange(drain_blocked_tunnels_, {}));
   }
   while (!deferred_reviews_.empty() && deferred_reviews_.begin()->first <= now) {

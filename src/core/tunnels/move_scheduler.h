@@ -25,6 +25,8 @@ class MoveScheduler {
   void suspend_replacements(bool is_suspended) { are_replacements_suspended_ = is_suspended; }
 
   void handle_move_failed(Tunnel& tunnel, SetupResult result);
+  // For when an attempt that may have been in their way has failed. They must precede the next priority.
+  void retry_unsignaled_drain_moves();
 
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -63,6 +65,7 @@ class MoveScheduler {
 
   DrainOrder drain_order_;
   std::set<TunnelId> drain_blocked_tunnels_;   // They found no way off a drained element.
+  std::set<TunnelId> unsignaled_drain_moves_;  // Those of them that sent no Path.
   std::map<LinkId, TimePoint> closing_links_;  // They are being removed, as far as is known until that time.
   bool are_replacements_suspended_ = false;
   bool has_ted_improved_ = false;

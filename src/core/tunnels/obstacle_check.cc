@@ -33,7 +33,8 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& network, const PathQuery& que
         std::max<Mbps>(report->unreserved_mbps[priority] - view.get_unreserved_mbps(edge, priority) -
                            view.get_pending_mbps(edge),
                        0);
-    return filter.get_available_mbps(edge) + surplus_mbps + (is_refusal ? report->claimed_mbps : 0) <
+    return filter.get_available_mbps(edge) + surplus_mbps +
+               (is_refusal ? report->claimed_mbps[priority] : 0) <
            query.bandwidth_mbps;
   };
 

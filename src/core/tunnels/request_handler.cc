@@ -110,7 +110,8 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
     return std::nullopt;
   }
   if (auto* put = std::get_if<PutTunnel>(&operation.write)) {
-    if (saved == nullptr && is_room_undecided()) {
+    const bool has_earlier_waiter = !room_waiters_.empty() && *room_waiters_.begin() < operation.number;
+    if (saved == nullptr && (is_room_undecided() || has_earlier_waiter)) {
       operation.phase = Phase::kAwaitingRoom;
       room_waiters_.insert(operation.number);
       return std::nullopt;

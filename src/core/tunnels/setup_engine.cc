@@ -369,7 +369,7 @@ bool SetupEngine::await_restorations(Tunnel& tunnel, Setup& setup, const Selecte
   };
   const bool can_wait = is_request || setup.cause == ChangeCause::kCongestion ||
                         setup.cause == ChangeCause::kDrain || setup.cause == ChangeCause::kReoptimization;
-  if (!can_wait || postponed_mbps == 0 || now >= start + kMaxPostponement ||
+  if (!can_wait || setup.displacement || postponed_mbps == 0 || now >= start + kMaxPostponement ||
       std::ranges::none_of(path.edges, takes_needed_room)) {
     return false;
   }
@@ -446,8 +446,10 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   if (setup.lsp) {  // It was awaiting its partner.
     return check_diversity(tunnel, setup) ? std::optional(finish_setup(tunnel, purpose)) : std::nullopt;
   }
-  if (purpose == SetupPurpose::kRequest && tunnel.is_moving() && context_.now.monotonic < setup.deadline) {
-    set_phase(tunnel, setup, SetupPhase::kAwaitingMove, setup.deadline);
+  // A queued write may start after its deadline.
+  if (const TimePoint end = std::max(setup.deadline, setup.started + kMoveTimeout);
+      purpose == SetupPurpose::kRequest && tunnel.is_moving() && context_.now.monotonic < end) {
+    set_phase(tunnel, setup, SetupPhase::kAwaitingMove, end);
     return std::nullopt;
   }
   if (const Tunnel* partner = setup.displacement ? table_.find(setup.displacement->move.partner) : nullptr;
@@ -472,17 +474,7 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
       static_cast<std::uint32_t>(network_.get_finder().get_search_count() - search_count);
 
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
-    if (await_restorations(tunnel, setup, *path)) {
-      return std::nullopt;
-    }
-    if (path->admission == ReserveMode::kPreempt && context_.now.monotonic < setup.preempt_from) {
-      prepare_preemption(tunnel, setup, 2 * network_.measure_path(path->edges).delay);
-    } else if (path->partner_move && path->partner_move->goes_first) {
-      displace_partner(tunnel, setup, *path);
-    } else if (path->admission != ReserveMode::kPreempt ||
-               !await_owners(tunnel, setup, Consequence::kOutage)) {
-      send_path(tunnel, setup, std::move(*path));
-    }
+    handle_selected_path(tunnel, setup, std::move(*path));
   } else if (const auto* cursor = std::get_if<SearchCursor>(&selection)) {
     get_queue(setup).erase(make_key(tunnel, setup));
     setup.cursor = *cursor;
@@ -493,6 +485,19 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     return finish_setup(tunnel, purpose);
   }
   return std::nullopt;
+}
+
+void SetupEngine::handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
+  if (await_restorations(tunnel, setup, path)) {
+    return;
+  }
+  if (path.admission == ReserveMode::kPreempt && context_.now.monotonic < setup.preempt_from) {
+    prepare_preemption(tunnel, setup, 2 * network_.measure_path(path.edges).delay);
+  } else if (path.partner_move && path.partner_move->goes_first) {
+    displace_partner(tunnel, setup, path);
+  } else if (path.admission != ReserveMode::kPreempt || !await_owners(tunnel, setup, Consequence::kOutage)) {
+    send_path(tunnel, setup, std::move(path));
+  }
 }
 
 std::optional<SetupResult> SetupEngine::handle_explanation(Tunnel& tunnel, Setup& setup, Reason reason) {

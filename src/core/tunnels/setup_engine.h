@@ -138,6 +138,7 @@ class SetupEngine {
   [[nodiscard]] Duration get_attempt_timeout(const Setup& setup, const SelectedPath& path);
   [[nodiscard]] std::optional<SetupResult> run_search_step(Tunnel& tunnel, SetupPurpose purpose);
   [[nodiscard]] std::optional<SetupResult> handle_explanation(Tunnel& tunnel, Setup& setup, Reason reason);
+  void handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPath path);
   void send_path(Tunnel& tunnel, Setup& setup, SelectedPath path);
   void block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time = kNever);
   void retry_setup(Tunnel& tunnel, Setup& setup);
