@@ -31,6 +31,20 @@ def test_apply_moves_a_pair_whichever_tunnel_must_go_first(ring, tail_end):
     apply_after_dry_run(ring, f"main,r0,{tail_end},1G,0,,\nbackup,r0,{tail_end},1G,7,,main\n")
 
 
+def test_a_refused_cycle_of_saved_tunnels_deletes_neither(ring):
+    for name in ("first", "second"):
+        ring.add_tunnel("r0", name, "r1", 1000, max_hops=1)
+    apply_after_dry_run(ring, "first,r0,r1,1G,7,1,second\nsecond,r0,r1,1G,7,1,first\n", expected_status=1)
+    assert len(ring.fetch("r0", "tunnels")["tunnels"]) == 3
+
+
+def test_the_description_of_a_partner_makes_no_room(ring, tmp_path):
+    ring.add_tunnel("r0", "backup", "r2", 1000, diverse_from="main")
+    path = tmp_path / "descriptions.csv"
+    path.write_text("name,head_end,tail_end,bandwidth,description\nmain,r0,r2,50G,\nbackup,r0,r2,1G,ticket\n")
+    ring.run("apply", path, "--dry-run", expected_status=1)
+
+
 def test_a_dry_run_counts_what_deletions_and_decreases_free(ring):
     def make_pair(name, bandwidth):
         return f"{name},r0,r2,{bandwidth},7,,\n{name}-backup,r0,r2,{bandwidth},7,,{name}\n"

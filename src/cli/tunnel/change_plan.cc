@@ -215,7 +215,9 @@ class ChangePlanner {
       if (is_saved && network_.tunnels.contains(partner)) {
         change.priority = partner_change.priority = std::min(change.priority, partner_change.priority);
         plan_.changed_pairs.emplace_back(partner_change.submission.row_index, change.submission.row_index);
-      } else {
+      } else if (!network_.tunnels.contains(partner) ||
+                 rows_[partner_change.submission.row_index].request.spec.constraints.diverse_from.empty()) {
+        // A cycle must have only new tunnels, since a refusal deletes the one that was written first.
         change.prerequisite = index->second;
       }
       return;

@@ -93,9 +93,9 @@ class ChangeSubmitter {
     std::vector<Request> requests;
     std::vector<std::size_t> row_indexes;
     for (const auto& [named_index, naming_index] : plan_.changed_pairs) {
-      if (is_refused(named_index) && !results_.row_errors.contains(naming_index)) {
+      if (is_refused(named_index) && takes_new_path(naming_index)) {
         results_.row_errors.erase(named_index);
-      } else if (is_refused(naming_index) && !results_.row_errors.contains(named_index)) {
+      } else if (is_refused(naming_index) && takes_new_path(named_index)) {
         requests.push_back(
             {plan_.rows[naming_index].request.head_end, previews_.make_reversed_request({naming_index})});
         row_indexes.push_back(naming_index);
@@ -119,6 +119,14 @@ class ChangeSubmitter {
     }
     request.spec.description = saved->second.spec.description;
     return request.spec != saved->second.spec;
+  }
+
+  // For the row of a saved tunnel.
+  [[nodiscard]] bool takes_new_path(std::size_t row_index) const {
+    const TunnelRequest& request = plan_.rows[row_index].request;
+    const TunnelSpec& saved = network_.tunnels.at({request.head_end, request.name}).spec;
+    return !results_.row_errors.contains(row_index) &&
+           (request.spec.tail_end != saved.tail_end || request.spec.constraints != saved.constraints);
   }
 
   [[nodiscard]] bool is_refused(std::size_t row_index) const {
