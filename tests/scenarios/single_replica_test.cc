@@ -1,4 +1,4 @@
-// The replacement of a router's only replica.
+// The replacement of a replica of a router that has only one or two.
 #include "scenario.h"
 
 namespace pomona {
@@ -6,27 +6,33 @@ namespace {
 
 class SingleReplica : public Scenario {
  protected:
-  // b has acknowledged a tunnel, but the configuration names only e, which is dead. Then a is killed.
   void SetUp() override {
     start_network({{"ac"}, {"cd"}, {"db"}, {"be"}});
     ASSERT_THAT(get_simulator().get_settings("a").replicas, testing::UnorderedElementsAre("b", "c", "d"));
     set_replicas({"b", "c"});
-    set_replicas({"b"});
-    apply_action(KillRouterAction{"e"});
-    set_replicas({"e"});
-    add_tunnel("a/video", {.tail_end = "c", .bandwidth_mbps = 10});
-    apply_action(KillRouterAction{"a"});
-    apply_action(StartRouterAction{"e"});
-    run_for(1s);
   }
 
-  void expect_start_to_need_old_replica() {
+  // Makes `changes` while e is dead. The last one stays pending, so b acknowledges a tunnel. Then a is
+  // killed.
+  void write_during_change(const std::vector<std::vector<std::string>>& changes) {
+    apply_action(KillRouterAction{"e"});
+    run_for(1s);
+    for (const std::vector<std::string>& replicas : changes) {
+      set_replicas(replicas);
+    }
+    add_tunnel("a/video", {.tail_end = "c", .bandwidth_mbps = 10});
+    apply_action(KillRouterAction{"a"});
+  }
+
+  void expect_start_to_need_old_replica(const std::vector<std::string>& old_replicas = {"b"}) {
+    apply_action(StartRouterAction{"e"});
+    run_for(1s);
     apply_action(StartRouterAction{"a", DiskChoice::kEmpty});
     run_for(1s);
     repair_link("cd");
     run_for(4s);
     EXPECT_THAT(get_status("a").not_ready_reason, testing::HasSubstr("the configuration lacks replicas b,"));
-    set_replicas({"b"});
+    set_replicas(old_replicas);
     EXPECT_TRUE(find_tunnel("a/video"));
   }
 
@@ -39,10 +45,27 @@ class SingleReplica : public Scenario {
 };
 
 TEST_F(SingleReplica, EmptyDiskDuringAPendingReplacementIsNoFirstStart) {
+  write_during_change({{"b"}, {"e"}});
+  expect_start_to_need_old_replica();
+}
+
+TEST_F(SingleReplica, SecondReplicaAdvertisesItsCopyToo) {
+  write_during_change({{"c", "e", "d"}});
+  restart_router("c", DiskChoice::kEmpty);
+  restart_router("d", DiskChoice::kEmpty);
+  expect_start_to_need_old_replica({"b", "c", "d"});
+}
+
+TEST_F(SingleReplica, OutdatedCopyOfAFormerReplicaHidesNoLaterOne) {
+  set_replicas({"b"});
+  set_replicas({"e"});
+  cut_link("be");
+  write_during_change({{"b"}, {"e"}});
   expect_start_to_need_old_replica();
 }
 
 TEST_F(SingleReplica, StartWaitsForTheRecordOfARestartedOldReplica) {
+  write_during_change({{"b"}, {"e"}});
   for (const char* router : {"b", "c", "d"}) {
     restart_router(router);
   }

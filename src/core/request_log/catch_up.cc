@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kFetchComparisonInterval = std::chrono::milliseconds(500);
 constexpr std::size_t kRaceChunkCount = 8;
+constexpr Duration kMaxClockSkew = std::chrono::hours(1);
 
 template <typename Predicate>
 std::size_t count_sessions(const ReplicaSessions& sessions, Predicate predicate) {
@@ -87,6 +88,13 @@ TimePoint CatchUp::get_next_deadline() const {
   return phase_ == Phase::kPromising && !is_ready_ ? std::min(connect_deadline_, comparison_time_) : kNever;
 }
 
+// The state of a single replica may be that of a former one.
+bool CatchUp::is_waiting_for_topology() const {
+  const LogHeader& header = own_copy_.get_header();
+  return !is_ready_ && !is_topology_loaded_ && is_connecting() && header.replicas.size() <= 1 &&
+         (!own_copy_.get_stored_header().has_state() || header.replica_set_epoch != 0);
+}
+
 void CatchUp::restart_connect_timeout() {
   connect_deadline_ = context_.now.monotonic + connect_timeout_ + context_.lag.get_timeout_grace();
 }
@@ -108,8 +116,7 @@ void CatchUp::restart_rounds() {
 
 // The copy of another generation counts as empty.
 ReadCopies CatchUp::read_copies() const {
-  ReadCopies copies{.own = own_copy_.get_stored_header(),
-                    .advertised_replicas = {advertised_replicas_.begin(), advertised_replicas_.end()}};
+  ReadCopies copies{.own = own_copy_.get_stored_header(), .advertised_replicas = advertised_replicas_};
   for (const ReplicaSession& session : sessions_) {
     if (const ReplicaStatus* status = session.find_status()) {
       const bool is_own_generation = status->header.generation == generation_;
@@ -210,6 +217,7 @@ void CatchUp::run_promise_round() {
       count_sessions(sessions_, std::bind_front(&CatchUp::has_promised, this)) >= get_write_quorum()) {
     is_changing_replica_set_ = false;
     last_store_epoch_ = epoch_;
+    recovery_index_ = kMaxLogCounter;
     phase_ = Phase::kStoring;
   }
 }
@@ -327,6 +335,10 @@ void CatchUp::write_recovered_state() {
   }
   header.promised_epoch = epoch_;
   own_copy_.write_state(std::move(header));
+  recovery_index_ = std::max(get_clock_index(context_.now.wall), own_copy_.get_header().position.index);
+  for (const auto& [name, copy] : read_copies().replicas) {
+    recovery_index_ = std::max(recovery_index_, copy.position.index);
+  }
 }
 
 void CatchUp::report_own_repair() {
@@ -357,8 +369,8 @@ bool CatchUp::has_any_copy() const {
 
 std::vector<std::string> CatchUp::find_stored_replica_set() const {
   const ReadCopies copies = read_copies();
-  const auto* replicas = find_latest_replica_set(copies, select_state(copies, own_copy_.get_header()));
-  return replicas != nullptr ? *replicas : get_replica_set(sessions_);
+  return find_latest_replica_set(copies, select_state(copies, own_copy_.get_header()))
+      .value_or(get_replica_set(sessions_));
 }
 
 const ReplicaSession* CatchUp::find_fetching_session() const {
@@ -375,8 +387,11 @@ bool CatchUp::is_superseded(const ReplicaSession& session) const {
     return false;
   }
   const LogHeader& header = session.find_status()->header;
+  // An index far ahead of the clock says nothing about the time of its write.
+  const bool follows_recovery = header.position.index > recovery_index_ &&
+                                header.position.index <= get_clock_index(context_.now.wall + kMaxClockSkew);
   const bool is_newer = header.has_state()
-                            ? header.position.epoch > last_store_epoch_ &&
+                            ? (header.position.epoch > last_store_epoch_ || follows_recovery) &&
                                   get_provenance(header) >= get_provenance(own_copy_.get_header())
                             : header.replica_set_epoch > last_store_epoch_;
   return header.generation > generation_ || (is_ready_ && header.generation == generation_ && is_newer);

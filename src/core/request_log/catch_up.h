@@ -29,8 +29,10 @@ class CatchUp {
   void handle_replica_set_restored();
   void set_network_id(std::string network_id) { network_id_ = std::move(network_id); }
   void waive_quorum();  // Requires !is_ready().
-  // The topology record of `router` says that it is the only replica of this log.
-  void add_advertised_replica(const std::string& router) { advertised_replicas_.insert(router); }
+  // The topology record of `router` says that it holds a copy of this log.
+  void add_advertised_replica(const std::string& router, std::uint64_t replica_set_epoch) {
+    advertised_replicas_[router] = replica_set_epoch;
+  }
   void handle_topology_loaded() { is_topology_loaded_ = true; }
 
   [[nodiscard]] bool is_ready() const { return is_ready_; }
@@ -42,9 +44,7 @@ class CatchUp {
   [[nodiscard]] bool is_connecting() const {
     return connect_deadline_ != kNever && context_.now.monotonic < connect_deadline_;
   }
-  [[nodiscard]] bool is_waiting_for_topology() const {
-    return !is_topology_loaded_ && !own_copy_.get_header().has_state() && is_connecting();
-  }
+  [[nodiscard]] bool is_waiting_for_topology() const;
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_; }
   // The configured one, or else that of the log's state.
@@ -108,7 +108,9 @@ class CatchUp {
       kNever;                  // Of the next compare_fetch_sources(). kNever unless a fetch has begun.
   std::string staged_source_;  // The replica that has sent the staged state.
   std::set<std::string> compared_sources_;  // The replicas that have been asked for the best state.
-  std::set<std::string> advertised_replicas_;
+  std::map<std::string, std::uint64_t> advertised_replicas_;
+  // From a recovery until a majority has promised: any higher index was written after it.
+  std::uint64_t recovery_index_ = kMaxLogCounter;
   bool is_topology_loaded_;
   bool is_ready_ = false;
   bool is_quorum_waived_ = false;

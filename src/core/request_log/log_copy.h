@@ -1,9 +1,11 @@
 // One copy of a request log, as its owner or a replica holds it in memory.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
+#include "core/model/units.h"
 #include "core/request_log/log_entry.h"
 
 namespace pomona {
@@ -92,6 +94,11 @@ class LogView {
   const LogEntries& entries_;
   const LogChanges* changes_;
 };
+
+// Returns the index above which a start at `wall_time` appends.
+inline std::uint64_t get_clock_index(UnixTime wall_time) {
+  return static_cast<std::uint64_t>(std::max<Duration::rep>(wall_time.time_since_epoch().count(), 0));
+}
 
 // Returns how many of `replica_count` replicas are a majority, which is 0 if there are none.
 constexpr std::size_t get_majority_count(std::size_t replica_count) {

@@ -38,8 +38,7 @@ std::uint64_t LogOwner::append_entry(std::string key, std::optional<std::string>
   // so the wall clock exceeds them. An index that is ahead of the clock is a plain counter, whose forgotten
   // values follow it closely. The gap is random, because two starts may continue the same old copy.
   if (last_append_index_ == 0) {
-    const auto wall_us =
-        static_cast<std::uint64_t>(std::max<Duration::rep>(context_.now.wall.time_since_epoch().count(), 0));
+    const std::uint64_t wall_us = get_clock_index(context_.now.wall);
     const std::uint64_t stored_index = own_copy_.get_header().position.index;
     last_append_index_ =
         stored_index <= wall_us ? wall_us : stored_index + kMinIndexGap + context_.random() % kMinIndexGap;
@@ -291,9 +290,9 @@ void LogOwner::handle_replica_set_notice(const std::string& router, std::string_
   if (catch_up_.is_ready() || !parse_frame(bytes, notice)) {
     return;
   }
-  for (const wire::SingleReplicaLog& log : notice.hosted_logs()) {
+  for (const wire::HostedLog& log : notice.hosted_logs()) {
     if (log.owner() == name_ && log.generation() == catch_up_.get_generation()) {
-      catch_up_.add_advertised_replica(router);
+      catch_up_.add_advertised_replica(router, log.replica_set_epoch());
     }
   }
 }

@@ -18,8 +18,9 @@ Decoded<void> check_epoch(std::uint64_t epoch, const LogHeader& header) {
   return {};
 }
 
-bool has_single_replica(const LogHeader& header) {
-  return header.has_state() && header.replicas.size() == 1;
+// A configuration that keeps two of three replicas names enough copies without this.
+bool is_advertised(const LogHeader& header) {
+  return header.has_state() && (header.replicas.size() <= 2 || !header.accepted_replicas.empty());
 }
 
 }  // namespace
@@ -30,7 +31,7 @@ ReplicaHost::ReplicaHost(Context& context, const RouterSettings& settings, const
     if (owner != name_) {
       HostedCopy& hosted = find_or_add_copy(owner);
       hosted.copy = hosted.storage.load_copy(stored_state);
-      notice_version_ += has_single_replica(hosted.copy.header) ? 1 : 0;
+      notice_version_ += is_advertised(hosted.copy.header) ? 1 : 0;
     }
   }
 }
@@ -178,7 +179,7 @@ Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogC
     return tl::unexpected(fmt::format("a state belongs to network {}", state.header.network_id));
   }
   return check_epoch(state.header.position.epoch, hosted.copy.header).map([&] {
-    notice_version_ += has_single_replica(hosted.copy.header) || has_single_replica(state.header) ? 1 : 0;
+    notice_version_ += is_advertised(hosted.copy.header) || is_advertised(state.header) ? 1 : 0;
     hosted.copy.header = std::move(state.header);
     hosted.storage.write_changes(hosted.copy.header, state.changes);
     apply_changes(hosted.copy.entries, std::move(state.changes));
@@ -301,7 +302,7 @@ void ReplicaHost::handle_replica_set_notice(const std::string& owner, std::strin
       !decode_header(encode_header(successor))) {
     return;
   }
-  notice_version_ += has_single_replica(header) ? 1 : 0;
+  notice_version_ += is_advertised(header) ? 1 : 0;
   hosted->second.storage.erase_entries(hosted->second.copy, successor);
   hosted->second.is_caught_up = false;
   if (connections_.erase(owner) > 0) {
@@ -311,10 +312,11 @@ void ReplicaHost::handle_replica_set_notice(const std::string& owner, std::strin
 
 void ReplicaHost::fill_notice(wire::ReplicaSetNotice& notice) const {
   for (const auto& [owner, hosted] : copies_) {
-    if (has_single_replica(hosted.copy.header)) {
-      wire::SingleReplicaLog& log = *notice.add_hosted_logs();
+    if (is_advertised(hosted.copy.header)) {
+      wire::HostedLog& log = *notice.add_hosted_logs();
       log.set_owner(owner);
       log.set_generation(hosted.copy.header.generation);
+      log.set_replica_set_epoch(hosted.copy.header.replica_set_epoch);
     }
   }
 }
@@ -330,7 +332,7 @@ void ReplicaHost::erase_copy(RequestId request, const std::string& owner) {
     HostedCopy& hosted = entry->second;
     // The copy then reads as damaged, so an owner that returns on an empty disk does not start empty.
     LogHeader header = hosted.copy.header;
-    notice_version_ += has_single_replica(header) ? 1 : 0;
+    notice_version_ += is_advertised(header) ? 1 : 0;
     header.position.epoch = header.digest = 0;
     hosted.storage.erase_entries(hosted.copy, std::move(header));
     hosted.is_caught_up = false;

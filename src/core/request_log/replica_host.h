@@ -20,7 +20,7 @@ class ReplicaHost {
   Decoded<void> handle_frame(const std::string& owner, std::string_view bytes);
   // If `owner` has removed this replica, replaces its copy by a header that names the new replica set.
   void handle_replica_set_notice(const std::string& owner, std::string_view bytes);
-  // Adds the logs of which this router is the only replica. Their owners may not know that any more.
+  // Adds the logs whose owners may depend on this replica although their configurations no longer name it.
   void fill_notice(wire::ReplicaSetNotice& notice) const;
   // Changes whenever the result of fill_notice() does.
   [[nodiscard]] std::uint64_t get_notice_version() const { return notice_version_; }

@@ -69,7 +69,7 @@ class RequestLog {
   void handle_storage_failed(std::string_view message);
   [[nodiscard]] std::vector<std::string> get_replica_names() const;
 
-  // What the topology record must tell removed replicas, and owners that no longer name their only replica.
+  // What the topology record must tell removed replicas, and owners that no longer name a needed replica.
   // No session reaches them. Empty if there are none.
   [[nodiscard]] std::string make_replica_set_notice() const;
   // Changes whenever make_replica_set_notice() needs to be advertised again.

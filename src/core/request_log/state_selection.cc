@@ -70,7 +70,7 @@ std::optional<std::string> find_content_conflict(const ReadCopies& copies, const
 
 // A log that was rebuilt, or restored from snapshots, cannot know that the epochs of its predecessor had the
 // offset of a recovery. Its indexes follow the clock, so they show its later writes.
-std::optional<std::string> find_outdated_recovery(const ReadCopies& copies, const LogHeader& selected) {
+bool is_outdated_recovery(const ReadCopies& copies, const LogHeader& selected) {
   std::size_t same_epoch_count = 0;
   std::size_t later_count = 0;
   bool has_later_commit = false;
@@ -82,12 +82,20 @@ std::optional<std::string> find_outdated_recovery(const ReadCopies& copies, cons
       has_later_commit = ++later_count > 1 || header->commit_index > selected.position.index;
     }
   }
-  if (selected.position.epoch < kRecoveryEpochOffset || !has_later_commit || later_count < same_epoch_count) {
-    return std::nullopt;
+  return selected.position.epoch >= kRecoveryEpochOffset && has_later_commit &&
+         later_count >= same_epoch_count;
+}
+
+// Copies that a recovery abandoned after a clock error look the same, so the choice needs consent.
+std::optional<std::string> find_outdated_recovery(const ReadCopies& copies, const LogHeader& selected) {
+  for (const auto& [description, header] : list_headers(copies)) {
+    if (header->position > selected.position && is_outdated_recovery(copies, *header)) {
+      return fmt::format(
+          "{} descends from a recovery, but other copies have later writes, so its disk may be old",
+          description);
+    }
   }
-  return fmt::format(
-      "{} descends from a recovery, but other copies have later writes, so its disk may be old",
-      describe_source(copies, selected));
+  return std::nullopt;
 }
 
 // The own copy is written last, so it cannot be the only one that has adopted a network_id.
@@ -133,13 +141,32 @@ std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const 
   return std::nullopt;
 }
 
+// Returns the routers that advertise a copy of a later replica set than that of `selected`.
+std::vector<std::string> list_later_replicas(const ReadCopies& copies, const LogHeader& selected) {
+  std::vector<std::string> names;
+  for (const auto& [name, replica_set_epoch] : copies.advertised_replicas) {
+    if (!selected.has_state() || replica_set_epoch > selected.position.epoch) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+std::string describe_missing_replicas(const std::vector<std::string>& names) {
+  return fmt::format("the configuration lacks replicas {}, which may hold the only copies of saved requests",
+                     fmt::join(names, ", "));
+}
+
 // A committed entry is on the own disk and on a majority of the replica set of its state.
 std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogHeader& selected,
                                             const std::vector<std::string>& replicas) {
-  const auto& stored_replicas = selected.has_state() ? selected.replicas : copies.advertised_replicas;
-  const std::vector<std::string> removed = list_removed_replicas(stored_replicas, replicas);
+  if (const auto unread = list_removed_replicas(list_later_replicas(copies, selected), replicas);
+      !unread.empty()) {
+    return describe_missing_replicas(unread);
+  }
+  const std::vector<std::string> removed = list_removed_replicas(selected.replicas, replicas);
   std::vector<std::string> empty;
-  for (const std::string& name : stored_replicas) {
+  for (const std::string& name : selected.replicas) {
     const auto copy = copies.replicas.find(name);
     if (!copies.own.has_state() && copy != copies.replicas.end() && !copy->second.has_state()) {
       empty.push_back(name);
@@ -150,16 +177,15 @@ std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogH
   // The owner held every committed entry when it accepted the removal.
   const bool is_removal_accepted = copies.own.has_state() && copies.own.replicas == selected.replicas &&
                                    !replicas.empty() && copies.own.accepted_replicas == replicas;
-  if (stored_replicas.empty() || may_be_first_state || is_removal_accepted ||
-      removed.size() + empty.size() < get_majority_count(stored_replicas.size())) {
+  if (selected.replicas.empty() || may_be_first_state || is_removal_accepted ||
+      removed.size() + empty.size() < get_majority_count(selected.replicas.size())) {
     return std::nullopt;
   }
   if (removed.empty()) {
     return fmt::format("the own copy and those on {} are empty or damaged, so the others may be outdated",
                        fmt::join(empty, ", "));
   }
-  return fmt::format("the configuration lacks replicas {}, which may hold the only copies of saved requests",
-                     fmt::join(removed, ", "));
+  return describe_missing_replicas(removed);
 }
 
 }  // namespace
@@ -188,7 +214,8 @@ std::vector<std::string> list_removed_replicas(const std::vector<std::string>& o
 
 const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present) {
   const auto compute_rank = [&](const LogHeader& header) {
-    return std::tuple(get_provenance(header), header.position, count_equal_copies(copies, header));
+    return std::tuple(get_provenance(header), !is_outdated_recovery(copies, header), header.position,
+                      count_equal_copies(copies, header));
   };
   const LogHeader* best = &present;
   for (const auto& [description, header] : list_headers(copies)) {
@@ -199,12 +226,13 @@ const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present
   return *best;
 }
 
-const std::vector<std::string>* find_latest_replica_set(const ReadCopies& copies, const LogHeader& selected) {
+std::optional<std::vector<std::string>> find_latest_replica_set(const ReadCopies& copies,
+                                                                const LogHeader& selected) {
   const LogHeader& latest = find_latest_membership(copies, selected);
-  if (latest.has_state() || latest.replica_set_epoch != 0) {
-    return &latest.replicas;
+  if (auto advertised = list_later_replicas(copies, selected); &latest == &selected && !advertised.empty()) {
+    return advertised;
   }
-  return copies.advertised_replicas.empty() ? nullptr : &copies.advertised_replicas;
+  return latest.has_state() || latest.replica_set_epoch != 0 ? std::optional(latest.replicas) : std::nullopt;
 }
 
 std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const LogHeader& selected,
@@ -218,13 +246,13 @@ std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const Lo
   if (auto risk = network_id.empty() ? find_foreign_own_copy(copies) : std::nullopt) {
     return risk;
   }
+  if (auto risk = find_outdated_recovery(copies, selected)) {
+    return risk;
+  }
   if (auto risk = find_content_conflict(copies, selected)) {
     return risk;
   }
   if (auto risk = find_origin_conflict(copies, selected)) {
-    return risk;
-  }
-  if (auto risk = find_outdated_recovery(copies, selected)) {
     return risk;
   }
   return find_lost_quorum(copies, selected, replicas);

@@ -12,8 +12,9 @@ inline constexpr std::uint64_t kRecoveryEpochOffset = std::uint64_t{1} << 44U;
 // The headers of one generation of a log.
 struct ReadCopies {
   LogHeader own;
-  std::map<std::string, LogHeader> replicas;     // Those that have answered, by name.
-  std::vector<std::string> advertised_replicas;  // Those whose topology records say that they have a copy.
+  std::map<std::string, LogHeader> replicas;  // Those that have answered, by name.
+  // The routers whose topology records say that they have a copy, with its replica_set_epoch.
+  std::map<std::string, std::uint64_t> advertised_replicas;
 };
 
 // How much of its origin a copy proves. A log's provenance only grows, so a copy that is ahead of one with a
@@ -30,11 +31,13 @@ std::vector<std::string> list_removed_replicas(const std::vector<std::string>& o
                                                const std::vector<std::string>& new_replicas);
 
 // Returns the best of `copies` and `present`: by provenance, then by position, then by the number of copies
-// with that content. It prefers `present` to an equal one.
+// with that content. It prefers `present` to an equal one. A recovered state ranks low if other copies have
+// later writes.
 const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present);
 
-// Returns the latest replica set that `copies` or `selected` name, or nullptr.
-const std::vector<std::string>* find_latest_replica_set(const ReadCopies& copies, const LogHeader& selected);
+// Returns the latest replica set that `copies` or `selected` name, or nullopt.
+std::optional<std::vector<std::string>> find_latest_replica_set(const ReadCopies& copies,
+                                                                const LogHeader& selected);
 
 // Returns why adopting `selected` could undo a committed entry although `copies` are a read quorum of
 // `replicas`, or nullopt. `network_id` is the configured one.

@@ -115,9 +115,25 @@ TEST_F(RecoveryTest, ReturningDiskOverwritesNoLogThatWasRestoredFromSnapshots) {
   restart_node_on_disk(kOwner, recovered_disk);
   run_until_idle();
   EXPECT_THAT(get_write_error(), testing::HasSubstr("the own copy descends from a recovery"));
-  restart_node_on_disk(kOwner, {});
-  run_until_idle();
+  recover_owner();
   expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(RecoveryTest, IsSupersededByWritesThatFollowIt) {
+  stop_replicas();
+  restart_node(kOwner);
+  recover_owner();
+  LogNode other_process{.wall_time = UnixTime(std::chrono::minutes(1))};
+  swap_owner_process(other_process);
+  for (const std::string& name : get_node_names()) {
+    restart_and_settle(name);
+  }
+  commit_entry("t1");
+  swap_owner_process(other_process);
+  run_until_idle();
+  EXPECT_THAT(get_write_error(), testing::HasSubstr("is superseded"));
+  restart_and_settle(kOwner);
+  expect_committed_keys({"t1"});
 }
 
 TEST_F(RecoveryTest, ReusesNoIndexFromAClockThatWasAhead) {
