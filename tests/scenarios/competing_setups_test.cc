@@ -247,6 +247,47 @@ TEST_F(Scenario, FailedDrainMoveLetsNoLowerPriorityGoFirst) {
   EXPECT_THAT(get_path("a/high"), ElementsAre("ab", "bz2"));
 }
 
+TEST_F(Scenario, PreemptingBatchSpreadsOverParallelLinks) {
+  constexpr int kLinkCount = 8;
+  std::vector<ScenarioLink> links{{.name = "ab", .capacity_mbps = 20'000, .delay = 80ms}};
+  for (int index = 0; index < kLinkCount; ++index) {
+    links.push_back({"bz" + std::to_string(index)});
+  }
+  start_network(links);
+
+  for (const Priority priority : {kLowestPriority, Priority{0}}) {
+    for (int index = 0; index < kLinkCount; ++index) {
+      submit_put("a/t" + std::to_string((priority * kLinkCount) + index),
+                 {.tail_end = "z", .bandwidth_mbps = 1000, .priority = priority});
+    }
+    wait_for_convergence();
+  }
+
+  for (int index = 0; index < kLinkCount; ++index) {
+    EXPECT_EQ(get_events("a/t" + std::to_string(index)).at(0).setup.attempt_count, 1);
+  }
+}
+
+TEST_F(Scenario, UndrainLetsNoLowerPriorityLeaveADrainFirst) {
+  start_network({{.name = "ab", .capacity_mbps = 5000},
+                 {"bc"},
+                 {"zy"},
+                 {.name = "bz", .capacity_mbps = 5000},
+                 {.name = "bz2", .metric = 20}});
+  add_tunnel("a/high", {.tail_end = "z", .bandwidth_mbps = 800, .priority = 0});
+  add_tunnel("b/low", {.tail_end = "z", .bandwidth_mbps = 800});
+  add_tunnel("a/victim", {.tail_end = "c", .bandwidth_mbps = 1000});
+  add_tunnel("b/urgent", {.tail_end = "c", .bandwidth_mbps = 1000, .priority = 0});
+  set_drain({DrainKind::kLink, "zy"}, true);
+  wait_for_convergence();
+
+  set_drain({DrainKind::kLink, "zy"}, false);
+  set_drain({DrainKind::kLink, "bz"}, true);
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("a/high"), ElementsAre("ab", "bz2"));
+}
+
 TEST_F(Scenario, DrainMoveEntersNoOtherDrainedLink) {
   start_network(
       {{.name = "ab", .srlgs = {"duct"}}, {.name = "bd", .srlgs = {"duct"}}, {.name = "ad", .metric = 50}});

@@ -67,8 +67,14 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
     return select_partner_move(tunnel, setup, query);
   }
   query.get().level = AdmissionLevel::kPreempt;
-  query.get().ignores_pending &= setup.purpose == SetupPurpose::kRequest;  // A restoration can wait for them.
-  if (std::optional<Path> path = search_path(setup, query.get())) {
+  // The estimate spreads concurrent setups over the links. A restoration can wait until it has ended.
+  query.get().ignores_pending = false;
+  std::optional<Path> path = search_path(setup, query.get());
+  if (!path && setup.ignores_pending && setup.purpose == SetupPurpose::kRequest) {
+    query.get().ignores_pending = true;
+    path = search_path(setup, query.get());
+  }
+  if (path) {
     return make_selected(tunnel, setup, std::move(path->edges), ReserveMode::kPreempt);
   }
   return SearchCursor{may_move_partner(setup, query.get()) ? SearchStage::kPreemptionWithPartnerMove

@@ -354,7 +354,7 @@ void SetupEngine::set_postponed_since(Setup& setup, TimePoint time) {
   setup.postponed_since = time;
 }
 
-// A request does not wait for a lower priority, which it would then preempt.
+// A request does not wait for a lower priority, which it would then preempt. A drain move keeps its turn.
 bool SetupEngine::await_restorations(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
   const bool is_request = setup.purpose == SetupPurpose::kRequest;
   const TimePoint now = context_.now.monotonic;
@@ -367,8 +367,8 @@ bool SetupEngine::await_restorations(Tunnel& tunnel, Setup& setup, const Selecte
     const Mbps growth_mbps = spec.bandwidth_mbps - (is_own ? tunnel.active->demand->spec.bandwidth_mbps : 0);
     return growth_mbps > 0 && network_.get_bandwidth().get_free_mbps(edge) - growth_mbps < postponed_mbps;
   };
-  const bool can_wait = is_request || setup.cause == ChangeCause::kCongestion ||
-                        setup.cause == ChangeCause::kDrain || setup.cause == ChangeCause::kReoptimization;
+  const bool can_wait =
+      is_request || setup.cause == ChangeCause::kCongestion || setup.cause == ChangeCause::kReoptimization;
   if (!can_wait || setup.displacement || postponed_mbps == 0 || now >= start + kMaxPostponement ||
       std::ranges::none_of(path.edges, takes_needed_room)) {
     return false;
