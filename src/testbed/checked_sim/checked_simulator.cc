@@ -23,7 +23,8 @@ CheckedSimulator::CheckedSimulator(const Topology& topology, const std::vector<R
       checker_(graph_,
                {.timers = settings.front().timers,
                 .get_settings = std::bind_front(&Simulator::get_settings, &simulator_),
-                .transport_time = std::chrono::milliseconds(150)},
+                .transport_time = options.cpu_model ? verify::CheckerOptions{}.transport_time
+                                                    : std::chrono::milliseconds(150)},
                log_) {
   simulator_.set_observer(
       {.on_event = [this](const std::string& router,
