@@ -845,6 +845,7 @@ components:
         has_unadvertised_changes: {type: boolean, description: An own record waits for its pacing timer.}
         configuration_error: {type: string, description: Why the last reload failed. Empty if the router runs its file.}
         api_certificate_expiry_unix_us: {$ref: "#/components/schemas/UnixTime"}
+        api_certificate_digest: {type: string, description: Identifies the certificate chain that the API serves.}
         secret_counts:
           type: object
           description: How many values of network_key, admin_token and read_only_token the router accepts.

@@ -3,5 +3,5 @@ Status: fixed
 - **Found by:** the tester `upgrades`, a model.
 - **Symptom:** The gate passed although a host had missed the reload of its new certificate, and pruning then cut its API off.
 - **Cause:** It compared only links and the numbers of secrets.
-- **Fix:** It also compares the certificate's expiry, and the new `settings_digest` of the status.
+- **Fix:** It also compares the new `api_certificate_digest` and `settings_digest` of the status.
 - **Test:** `test_gate_compares_the_certificate_and_the_settings` in tests/lab/test_regeneration.py.

@@ -329,3 +329,18 @@ def test_follower_trusts_a_rotated_certificate(network):
             wait_until(lambda: "following r0 again" in output_path.read_text())
         finally:
             process.kill()
+
+
+def test_gate_compares_certificates_that_expire_together(network):
+    network.generate(make_ring())
+    secrets = network.directory / "secrets"
+    leaf, bundle = issue_cross_signed_chain(secrets, day_count=5)
+    with open(secrets / "trusted.pem", "a") as trusted_file:
+        trusted_file.write((secrets / "ca.crt").read_text())
+    network.deploy(make_ring())
+    issue_certificate(secrets, "r0", "127.0.0.1", days=10)
+    (secrets / "api-r0.crt").write_text(bundle.replace(leaf, (secrets / "api-r0.crt").read_text()))
+    network.generate(make_ring())
+    assert "secrets/api-r0.crt differs" in network.run("check", "--redundant", expected_status=1).stdout
+    network.roll_out("r0")
+    network.wait_for_redundancy()

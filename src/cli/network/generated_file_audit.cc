@@ -46,9 +46,8 @@ std::optional<std::string> find_outdated_secret(const RouterConfig& config,
     }
   }
   if (const std::filesystem::path& file = config.api.certificate_file; file.is_relative() && !file.empty()) {
-    // A router without a digest reports the expiry of only the first certificate of a chain.
     if (const auto validity = parse_file(directory / file, parse_certificate_validity);
-        validity && status.settings_digest && validity->end != status.api_certificate_expiry) {
+        validity && status.api_certificate_digest && validity->digest != status.api_certificate_digest) {
       return file.string();
     }
   }

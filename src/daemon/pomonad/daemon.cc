@@ -170,8 +170,7 @@ Reply Daemon::apply_host_configuration(const Configuration& configuration) {
 }
 
 void Daemon::record_certificate(const Configuration& configuration) {
-  certificate_expiry_ =
-      configuration.certificate ? std::optional(configuration.certificate->end) : std::nullopt;
+  served_certificate_ = configuration.certificate;
   if (const auto error = find_certificate_error(configuration)) {
     log_.write_entry(LogLevel::kError, "certificate_invalid", *error);
   }

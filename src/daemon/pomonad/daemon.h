@@ -72,7 +72,7 @@ class Daemon : private ApiBackend {
   bool is_stopping_ = false;
   std::string configuration_error_;
   std::optional<FileRefusal> refusal_;  // Since the last accepted file.
-  std::optional<UnixTime> certificate_expiry_;
+  std::optional<CertificateValidity> served_certificate_;
   // One reload runs at a time. Requests that arrive meanwhile share the next one, which reads the file again.
   std::vector<ReplyHandler> running_reload_handlers_;
   std::vector<ReplyHandler> waiting_reload_handlers_;

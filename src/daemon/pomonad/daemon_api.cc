@@ -67,7 +67,10 @@ std::vector<RouteView> Daemon::get_routes() {
 StatusView Daemon::get_status() {
   StatusView status = host_.run_query(std::mem_fn(&Router::get_status));
   status.configuration_error = configuration_error_;
-  status.api_certificate_expiry = certificate_expiry_;
+  if (served_certificate_) {
+    status.api_certificate_expiry = served_certificate_->end;
+    status.api_certificate_digest = served_certificate_->digest;
+  }
   status.secret_counts = Counters{{"network_key", configuration_.secrets.network_keys.size()},
                                   {"admin_token", configuration_.secrets.admin_tokens.size()},
                                   {"read_only_token", configuration_.secrets.read_only_tokens.size()}};

@@ -304,6 +304,7 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add("drains", status.drains);
   fields.add_optional("configuration_error", status.configuration_error);
   fields.add_if_set("api_certificate_expiry_unix_us", status.api_certificate_expiry);
+  fields.add_if_set("api_certificate_digest", status.api_certificate_digest);
   fields.add_if_set("secret_counts", status.secret_counts);
   fields.add_if_set("settings_digest", status.settings_digest);
   fields.add("counters", status.counters);

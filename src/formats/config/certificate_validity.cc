@@ -5,7 +5,10 @@
 #include <openssl/pem.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
+
+#include "formats/config/settings_digest.h"
 
 namespace pomona {
 namespace {
@@ -29,11 +32,14 @@ tl::expected<CertificateValidity, std::string> parse_certificate_validity(const 
   std::size_t index = 0;
   while (const std::unique_ptr<X509, void (*)(X509*)> certificate{
       PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free}) {
-    const auto [start, end, first_expiring_index] =
+    const auto [start, end, first_expiring_index, digest] =
         validity.value_or(CertificateValidity{UnixTime::min(), UnixTime::max()});
     const UnixTime own_end = convert_certificate_time(X509_get0_notAfter(certificate.get()));
+    std::array<unsigned char, SHA256_DIGEST_LENGTH> fingerprint{};
+    X509_digest(certificate.get(), EVP_sha256(), fingerprint.data(), nullptr);
     validity = {std::max(start, convert_certificate_time(X509_get0_notBefore(certificate.get()))),
-                std::min(end, own_end), own_end < end ? index : first_expiring_index};
+                std::min(end, own_end), own_end < end ? index : first_expiring_index,
+                compute_text_digest(digest + std::string(fingerprint.begin(), fingerprint.end()))};
     ++index;
   }
   ERR_clear_error();

@@ -13,6 +13,7 @@ struct CertificateValidity {
   UnixTime start;
   UnixTime end;
   std::size_t first_expiring_index = 0;  // In the chain.
+  std::string digest;                    // Identifies the certificates.
 };
 
 // Returns the period in which every certificate of the chain `pem` is valid.

@@ -4,16 +4,20 @@
 
 namespace pomona {
 
-std::string compute_settings_digest(const RouterConfig& config) {
+std::string compute_text_digest(std::string_view text) {
   constexpr std::size_t kDigitCount = 16;
+  const std::string hash = hash_token(text);
+  return hash.substr(hash.size() - kDigitCount);
+}
+
+std::string compute_settings_digest(const RouterConfig& config) {
   RouterConfig covered{.tls_group = config.tls_group, .limits = config.limits};
   covered.settings.network_id = config.settings.network_id;
   covered.settings.flooding = config.settings.flooding;
   covered.settings.timers = config.settings.timers;
   covered.settings.max_tunnels = config.settings.max_tunnels;
   covered.settings.restoration = config.settings.restoration;
-  const std::string hash = hash_token(format_router_config(covered));
-  return hash.substr(hash.size() - kDigitCount);
+  return compute_text_digest(format_router_config(covered));
 }
 
 }  // namespace pomona

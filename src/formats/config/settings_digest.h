@@ -5,6 +5,9 @@
 
 namespace pomona {
 
+// Returns 16 hexadecimal digits.
+std::string compute_text_digest(std::string_view text);
+
 // Covers network_id, tls_group, flooding, and the tables [timers], [limits] and [restoration].
 std::string compute_settings_digest(const RouterConfig& config);
 
