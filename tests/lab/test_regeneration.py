@@ -1,4 +1,7 @@
 """Repeated runs of `config generate`: consent is counted against what runs, and no edit is lost."""
+import json
+import os
+import shutil
 import subprocess
 import tomllib
 
@@ -344,3 +347,19 @@ def test_gate_compares_certificates_that_expire_together(network):
     assert "secrets/api-r0.crt differs" in network.run("check", "--redundant", expected_status=1).stdout
     network.roll_out("r0")
     network.wait_for_redundancy()
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_runs_count_together_only_once_a_file_may_be_installed(network, is_copied):
+    topology = make_sites(15, 4)
+    hosts = [(f"h{index}", index + 1, "") for index in range(6)]
+    generate_with_hosts(network, topology, hosts)
+    if is_copied:
+        shutil.copytree(network.directory / "hosts/h5", network.root / "installed")
+    generate_with_hosts(network, topology, hosts[:5])
+    if not is_copied and os.statvfs(network.directory).f_flag & os.ST_NOATIME:
+        pytest.skip("the file system does not record reads")
+    generate_with_hosts(network, topology, hosts[:4], expected_status=2 if is_copied else 0)
+    routers = json.loads((network.directory / "plan.json").read_text())["routers"]
+    for name, router in routers.items():
+        assert len({routers[holder]["host"] for holder in [name, *router["replicas"]]}) == 4
