@@ -49,6 +49,7 @@ def test_other_addresses_under_the_same_host_names_need_consent(network, first_n
 
 def test_runs_count_together_while_no_router_answers(network):
     network.generate(make_ring())
+    network.install("r0")
     network.generate(make_ring(), moved_routers=["r0", "r1"])
     result = network.generate(make_ring(), moved_routers=["r0", "r1", "r2"], expected_status=2)
     assert "r0, r1, r2 store the saved requests" in result.stderr
