@@ -387,8 +387,9 @@ bool CatchUp::is_superseded(const ReplicaSession& session) const {
     return false;
   }
   const LogHeader& header = session.find_status()->header;
-  // An index far ahead of the clock says nothing about the time of its write.
-  const bool follows_recovery = header.position.index > recovery_index_ &&
+  // A successor has a later epoch. An index far ahead of the clock says nothing about the time of its write.
+  const bool follows_recovery = header.position.epoch > own_copy_.get_header().position.epoch &&
+                                header.position.index > recovery_index_ &&
                                 header.position.index <= get_clock_index(context_.now.wall + kMaxClockSkew);
   const bool is_newer = header.has_state()
                             ? (header.position.epoch > last_store_epoch_ || follows_recovery) &&

@@ -136,6 +136,20 @@ TEST_F(RecoveryTest, IsSupersededByWritesThatFollowIt) {
   expect_committed_keys({"t1"});
 }
 
+TEST_F(RecoveryTest, IsNotSupersededByAbandonedWritesOfItsEpoch) {
+  get_node(kOwner).wall_time = UnixTime(std::chrono::seconds(1));
+  restart_and_settle(kOwner);
+  const StoredState snapshot = get_node(kOwner).disk;
+  commit_entry("abandoned");
+  stop_replicas();
+  get_node(kOwner).wall_time = {};
+  restart_node_on_disk(kOwner, snapshot);
+  recover_owner();
+  restart_node("a");
+  restart_and_settle("b");
+  EXPECT_EQ(get_write_error(), "");
+}
+
 TEST_F(RecoveryTest, ReusesNoIndexFromAClockThatWasAhead) {
   commit_with_clock_ahead("t1");
   const StoredState snapshot = get_node(kOwner).disk;

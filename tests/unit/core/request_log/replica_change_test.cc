@@ -165,7 +165,7 @@ TEST_F(RequestLogTest, PendingChangeStaysPendingAcrossARestart) {
   EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
   for (const StoredState& disk : {get_node(kOwner).disk, StoredState()}) {
     restart_node_on_disk(kOwner, disk);
-    run_for(std::chrono::seconds(4));
+    run_for(std::chrono::milliseconds(3400));
     ASSERT_EQ(get_write_error(), "");
     EXPECT_EQ(get_owner().get_replica_names(), get_replicas());
     commit_entry("t2");
