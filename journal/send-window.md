@@ -34,4 +34,4 @@ Exploration later found two cases in which keepalives escaped these rules:
 | 8000472 | Overdue evidence caused a tick every 3 ms, and every tick sent a keepalive whatever the window. On 64 kbit/s they queued until the lease expired | A full window admits one keepalive for each interval |
 | 8000799 | A socket that was briefly unwritable got keepalives without ages, twice in a row on a path of 13 hops. A working tunnel was reported `unconfirmed` | Only the window bounds the ages |
 
-Not covered: a shaper whose burst allowance passes the probes, and is far larger than what its rate delivers in a lease.
+Not covered: a token bucket passes the probes, so a probe or a burst that empties it can cost an adjacency.

@@ -110,7 +110,7 @@ TEST_F(LinkShares, CutOfALargeConduitKeepsASlowAdjacencyDownstream) {
 class LongSlowLinks : public LinkShares, public testing::WithParamInterface<int> {
  protected:
   // Returns the spec of a tunnel over a line of `link_count` links that starts at a.
-  TunnelSpec start_line(std::size_t link_count, Duration delay, std::int64_t rate_kbps) {
+  TunnelSpec start_line(std::size_t link_count, Duration delay, const LinkConditions& conditions) {
     const std::string routers = "abcde";
     std::vector<ScenarioLink> links{{"ax"}};
     for (int index = 0; index < GetParam(); ++index) {
@@ -121,7 +121,7 @@ class LongSlowLinks : public LinkShares, public testing::WithParamInterface<int>
     }
     start_network(links);
     for (const ScenarioLink& link : std::span(links).last(link_count)) {
-      reconnect_link(link.name, {.rate_kbps = rate_kbps});
+      reconnect_link(link.name, conditions);
     }
     run_for(20s);
     return {.tail_end = routers.substr(link_count, 1), .bandwidth_mbps = 1};
@@ -147,11 +147,35 @@ class LongSlowLinks : public LinkShares, public testing::WithParamInterface<int>
 };
 
 TEST_P(LongSlowLinks, IdleLinkCarriesABatchInTime) {
-  EXPECT_EQ(count_batch_failures(7000, start_line(1, 200ms, 10'000)), 0);
+  EXPECT_EQ(count_batch_failures(7000, start_line(1, 200ms, {.rate_kbps = 10'000})), 0);
+}
+
+TEST_P(LongSlowLinks, LinkWithUndeclaredDelayCarriesABatchInTime) {
+  EXPECT_EQ(count_batch_failures(5000, start_line(1, 0ms, {.queueing_delay = 200ms, .rate_kbps = 10'000})),
+            0);
+}
+
+TEST_P(LongSlowLinks, TokenBucketKeepsItsAdjacencyUnderBatchesFromBothEnds) {
+  const TunnelSpec spec = start_line(1, 50ms, {.rate_kbps = 1000, .burst_bytes = 32'000});
+  for (int index = 0; index < 2000; ++index) {
+    submit_put(fmt::format("b/t{}", index), {.tail_end = "a", .bandwidth_mbps = 1});
+  }
+
+  EXPECT_EQ(count_batch_failures(2000, spec), 0);
+  EXPECT_EQ(get_loss_count("b"), 1);
+}
+
+// The probes of each end may cost one adjacency.
+TEST_P(LongSlowLinks, IdleLinkBehindATokenBucketStopsFlapping) {
+  allow_violations("no fault explains the loss of ab");
+  start_line(1, 1ms, {.rate_kbps = 64, .burst_bytes = 4096});
+  run_for(2min);
+
+  EXPECT_LE(get_loss_count("b"), 3);
 }
 
 TEST_P(LongSlowLinks, BatchLeavesOtherTunnelsConfirmed) {
-  const TunnelSpec spec = start_line(4, 150ms, 2000);
+  const TunnelSpec spec = start_line(4, 150ms, {.rate_kbps = 2000});
   add_tunnel("a/existing", spec);
   run_for(13s);
 
@@ -161,7 +185,7 @@ TEST_P(LongSlowLinks, BatchLeavesOtherTunnelsConfirmed) {
 
 // The ages take a sixth of the rate, which is more than one window in each round trip.
 TEST_P(LongSlowLinks, EvidenceLeavesRoomForSetups) {
-  const TunnelSpec spec = start_line(1, 200ms, 2000);
+  const TunnelSpec spec = start_line(1, 200ms, {.rate_kbps = 2000});
   add_tunnels("a", 2000, spec);
   run_for(20s);
 
@@ -245,6 +269,7 @@ TEST_F(LinkShares, LinksOfABottleneckConnectTogetherWithoutALoss) {
     run_for(20s);
 
     EXPECT_EQ(get_loss_count("a") + get_loss_count("b") + get_loss_count("c"), kLinkCount) << "seed " << seed;
+    TearDown();
   }
 }
 

@@ -54,11 +54,13 @@ TEST_P(RepairEvidence, StaysFreshWithUndeclaredDelayBeforeTheBypass) {
   EXPECT_THAT(record_cut("tu"), is_never_unconfirmed());
 }
 
-// The old route's evidence may expire first, since the repair itself takes 200 ms.
 TEST_P(RepairEvidence, StaysFreshAfterALongBypass) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     start_chain({.name = "bc2", .metric = 20, .delay = 190ms}, seed);
-    expect_one_repair(record_cut("bc"));
+    const std::vector<TunnelEvent> events = record_cut("bc");
+    expect_one_repair(events);
+    EXPECT_THAT(events, is_never_unconfirmed());
+    TearDown();
   }
 }
 

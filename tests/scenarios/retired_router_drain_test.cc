@@ -5,7 +5,8 @@
 namespace pomona {
 namespace {
 
-class DrainOfDeadRouter : public Scenario {
+// The parameter is whether the other routers restart between the drain and the removal of the links.
+class DrainOfDeadRouter : public Scenario, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     start_network(make_diamond());
@@ -34,8 +35,9 @@ class DrainOfDeadRouter : public Scenario {
     for (const std::string neighbor : {"a", "d"}) {
       ASSERT_EQ(get_outcome(run_command(neighbor, SetDrain{{DrainKind::kRouter, "b"}, true})), "ok");
     }
-    run_for(1s);
-    restart_other_routers();
+    if (GetParam()) {
+      restart_other_routers();
+    }
     for (const std::string neighbor : {"a", "d"}) {
       const RouterSettings settings = get_simulator().get_settings(neighbor);
       RouterSettings reduced_settings = settings;
@@ -56,13 +58,13 @@ class DrainOfDeadRouter : public Scenario {
   }
 };
 
-TEST_F(DrainOfDeadRouter, OutlastsTheRemovalOfItsLinks) {
+TEST_P(DrainOfDeadRouter, OutlastsTheRemovalOfItsLinks) {
   return_router_with_generation(0, DiskChoice::kKept);
 
   EXPECT_EQ(request_transit(), "refused: drained");
 }
 
-TEST_F(DrainOfDeadRouter, StaysIfNoNeighborKnewItsGeneration) {
+TEST_P(DrainOfDeadRouter, StaysIfNoNeighborKnewItsGeneration) {
   start_router_b(1, DiskChoice::kEmpty);
   apply_action(KillRouterAction{"b"});
   restart_other_routers();
@@ -72,7 +74,7 @@ TEST_F(DrainOfDeadRouter, StaysIfNoNeighborKnewItsGeneration) {
   EXPECT_EQ(request_transit(), "refused: drained");
 }
 
-TEST_F(DrainOfDeadRouter, EndsWhenANewRouterTakesItsName) {
+TEST_P(DrainOfDeadRouter, EndsWhenANewRouterTakesItsName) {
   return_router_with_generation(1, DiskChoice::kEmpty);
 
   EXPECT_EQ(request_transit(), "ok");
@@ -81,6 +83,8 @@ TEST_F(DrainOfDeadRouter, EndsWhenANewRouterTakesItsName) {
     run_command(neighbor, SetDrain{{DrainKind::kRouter, "b"}, false});  // Tells the checkers.
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Restarts, DrainOfDeadRouter, testing::Bool());
 
 }  // namespace
 }  // namespace pomona

@@ -8,7 +8,9 @@ class SlowLink : public Scenario, public testing::WithParamInterface<std::int64_
 
 TEST_P(SlowLink, BurstOfRestorationsKeepsTheAdjacency) {
   constexpr std::size_t kTunnelCount = 1000;
-  allow_violations("link_too_slow");  // Their ages take two thirds of 64 kbit/s.
+  if (GetParam() == 64) {
+    allow_violations("link_too_slow");  // Their ages take two thirds of 64 kbit/s.
+  }
   start_network({{"ab"}, {"bc"}, {.name = "ac", .srlgs = {"duct"}}});
   cut_link("bc");
   get_simulator().set_link_conditions("bc", {.rate_kbps = GetParam()});

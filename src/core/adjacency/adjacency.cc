@@ -9,6 +9,8 @@
 namespace pomona {
 namespace {
 
+constexpr Duration kProbeSuspensionTime = std::chrono::minutes(1);
+
 // A name from the wire reaches the log only if it is valid.
 std::string_view get_printable_name(std::string_view name) {
   return is_valid_name(name) ? name : "(invalid name)";
@@ -49,11 +51,18 @@ void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_
                            .pacer = FramePacer(2 * delay_, nonce),
                            .nonce = nonce,
                            .boot_id = boot_id};
+  // A token bucket passes the first probes at once, and the next one would end this adjacency too.
+  if (now < probe_lost_at_ + kProbeSuspensionTime) {
+    connection_->pacer.get_window().disable_probes();
+  }
 }
 
 void Adjacency::close_connection(TimePoint now) {
   if (is_up()) {
     damper_.record_loss(now);
+    if (connection_->pacer.get_window().has_overdue_probe(now, get_negotiated_timers())) {
+      probe_lost_at_ = now;
+    }
   }
   connection_.reset();
 }
@@ -185,7 +194,7 @@ bool Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
   // Ages alone can keep a socket full. Other payload then joins them, within the window.
   if (!connection.is_writable) {
     connection.blocked_age_bytes += measure_age_bytes(frame);
-    connection.is_writable = connection.blocked_age_bytes >= connection.pacer.get_window_bytes();
+    connection.is_writable = connection.blocked_age_bytes >= connection.pacer.get_window().get_size_bytes();
   }
   return is_urgent;
 }

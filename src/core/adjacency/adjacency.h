@@ -109,7 +109,8 @@ class Adjacency {
   Timers timers_;
   Duration delay_;
   Duration lease_grace_{};
-  std::vector<std::uint64_t> peer_boot_ids_;  // Of the last few processes of the neighbor, oldest first.
+  TimePoint probe_lost_at_ = TimePoint::min();  // When an adjacency last ended behind a probe.
+  std::vector<std::uint64_t> peer_boot_ids_;    // Of the last few processes of the neighbor, oldest first.
   TimePoint next_duplicate_report_at_ = TimePoint::min();
   std::string router_;
   std::string link_name_;

@@ -22,7 +22,7 @@ class FramePacer {
                                                const WindowConditions& conditions);
 
   [[nodiscard]] SendBudgets get_budgets() const;
-  [[nodiscard]] std::ptrdiff_t get_window_bytes() const { return window_.get_size_bytes(); }
+  [[nodiscard]] SendWindow& get_window() { return window_; }
 
   // When an acknowledgment, a fragment or a probe needs a frame, or kNever.
   [[nodiscard]] TimePoint get_send_time(bool may_add_payload) const;

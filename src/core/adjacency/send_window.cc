@@ -27,15 +27,21 @@ constexpr std::ptrdiff_t kSharedWindowCount = 2;
 constexpr int kDrainRateDivisor = 4;
 // A series of probes takes three round trips, and those of a bottleneck's links must rarely overlap.
 constexpr int kProbeJitterRoundTrips = 20;
+constexpr std::uint64_t kMinSpreadFrameCount = 16;  // Fewer round trips may be equal by chance.
 
 }  // namespace
 
 TimePoint SendWindow::get_probe_time() const {
-  return size_bytes_ < kBurstBytes && open_request_count_ == 0 ? probe_time_ : kNever;
+  return may_probe_ && size_bytes_ < kBurstBytes && open_request_count_ == 0 ? probe_time_ : kNever;
 }
 
 std::ptrdiff_t SendWindow::get_probe_bytes() const {
   return std::min(size_bytes_ - queued_bytes_, kBurstBytes / (kMaxGrowthFactor - 1));
+}
+
+bool SendWindow::has_overdue_probe(TimePoint now, const Timers& timers) const {
+  const auto probe = std::ranges::find_if(frames_, &SentFrame::is_probe);
+  return probe != frames_.end() && now - probe->time > timers.hold_time / 2;
 }
 
 bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
@@ -58,7 +64,7 @@ bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_byte
     unrequested_bytes_ = 0;
     ++open_request_count_;
   }
-  frames_.push_back({now, byte_count, age_bytes, queued_bytes_, requests_ack});
+  frames_.push_back({now, byte_count, age_bytes, queued_bytes_, flight_bytes_, requests_ack, is_probe});
   return requests_ack;
 }
 
@@ -80,9 +86,7 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
   const Duration target_delay = get_target_queueing_delay(timers, base_round_trip_);
   const std::ptrdiff_t old_size_bytes = size_bytes_;
 
-  // While round trips vary, even the least one may have met a queue.
-  const Duration hidden_delay =
-      std::clamp(base_round_trip_ - declared_round_trip_, Duration{}, round_trip_spread_);
+  const Duration hidden_delay = get_hidden_delay();
   // Each run of frames up to the last one has been delivered within its time, which proves a rate. Waiting
   // for a core can only hide a rate, so the best proof counts.
   std::ptrdiff_t delivered_bytes = 0;
@@ -90,9 +94,12 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
     delivered_bytes += frame->byte_count;
     age_flight_bytes_ -= frame->age_bytes;
     const Duration delivery_time = queueing_delay + hidden_delay + (frames.back().time - frame->time);
-    size_bytes_ = std::clamp<std::ptrdiff_t>(
-        delivered_bytes * target_delay / std::max(delivery_time, target_delay / kMaxGrowthFactor),
-        size_bytes_, kMaxBytes);
+    const std::ptrdiff_t proven_bytes =
+        delivered_bytes * target_delay / std::max(delivery_time, target_delay / kMaxGrowthFactor);
+    // Payload keeps a token bucket empty, so it exceeds the measured size more carefully than a probe.
+    const std::ptrdiff_t limit_bytes =
+        is_probing_ ? kMaxBytes : std::max(measured_size_bytes_, 2 * delivered_bytes);
+    size_bytes_ = std::clamp(std::min(proven_bytes, limit_bytes), size_bytes_, kMaxBytes);
     idle_size_bytes_ = std::max<std::ptrdiff_t>(
         idle_size_bytes_, delivered_bytes * kIdleDeliveryTime / std::max(delivery_time, kIdleDeliveryTime));
   }
@@ -100,8 +107,8 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
     choose_first_window(round_trip - declared_round_trip_, target_delay, now, timers);
   }
   if (request_count > 0 && queueing_delay > 2 * target_delay) {
-    // Otherwise most of the queue is in the opposite direction, and the peer's window shrinks.
-    if (forward_delay > target_delay) {
+    // A queue in the opposite direction must not starve a small window.
+    if (forward_delay > target_delay || size_bytes_ > 2 * kUnqueuedInitialBytes) {
       shrink_window(frames.back(), round_trip, target_delay);
     }
     probe_time_ = std::max(probe_time_, now + timers.hold_time);
@@ -128,8 +135,14 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
   acknowledged_bytes_ += delivered_bytes;
   unrequested_bytes_ = std::min(unrequested_bytes_, flight_bytes_);
   acknowledged_frame_count_ = frame_count;
+  // A token bucket inflates the measured rate, so the bytes in flight exceed the measured size only
+  // gradually.
+  const bool may_exceed = measured_size_bytes_ < kMaxBulkBytes && queueing_delay <= target_delay;
+  const std::ptrdiff_t max_drained_bytes = measured_size_bytes_ - size_bytes_ +
+                                           base_round_trip_ / kMaxByteTime / 2 +
+                                           (may_exceed ? frames.back().flight_bytes / 2 : 0);
   frames_.erase(frames_.begin(), frames_.begin() + std::ssize(frames));
-  update_queued_bytes(now, target_delay);
+  update_queued_bytes(now, target_delay, max_drained_bytes);
 }
 
 void SendWindow::record_round_trip(Duration round_trip, bool is_exact) {
@@ -137,7 +150,16 @@ void SendWindow::record_round_trip(Duration round_trip, bool is_exact) {
     round_trip_spread_ = std::max({round_trip_spread_ * 7 / 8, base_round_trip_ - round_trip,
                                    is_exact ? round_trip - base_round_trip_ : Duration{}});
   }
+  if (acknowledged_frame_count_ >= kMinSpreadFrameCount) {
+    least_spread_ = std::min(least_spread_, round_trip_spread_);
+  }
   base_round_trip_ = std::min(base_round_trip_, round_trip);
+}
+
+// Until round trips have been steady once, even the least one may have met a queue.
+Duration SendWindow::get_hidden_delay() const {
+  return std::clamp(base_round_trip_ - declared_round_trip_, Duration{},
+                    std::min(round_trip_spread_, least_spread_));
 }
 
 // No direction queues for longer than both together, which corrects the drift between the clocks.
@@ -147,12 +169,12 @@ Duration SendWindow::measure_forward_delay(Duration queueing_delay, Duration ret
 }
 
 // On a long link, most bytes in flight have passed the bottleneck, and delay no lease.
-void SendWindow::update_queued_bytes(TimePoint now, Duration target_delay) {
-  queued_bytes_ = 0;
+void SendWindow::update_queued_bytes(TimePoint now, Duration target_delay, std::ptrdiff_t max_drained_bytes) {
+  queued_bytes_ = std::max<std::ptrdiff_t>(0, flight_bytes_ - max_drained_bytes);
   std::ptrdiff_t later_bytes = flight_bytes_;
   for (const SentFrame& frame : frames_) {
     const Duration drain_time =
-        std::clamp(now - frame.time, Duration{}, std::min(base_round_trip_, declared_round_trip_));
+        std::clamp(now - frame.time, Duration{}, base_round_trip_ - get_hidden_delay());
     queued_bytes_ = std::max<std::ptrdiff_t>(
         queued_bytes_, later_bytes - size_bytes_ * drain_time / (kDrainRateDivisor * target_delay));
     later_bytes -= frame.byte_count;

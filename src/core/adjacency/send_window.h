@@ -57,6 +57,9 @@ class SendWindow {
   // When a frame should be padded to get_probe_bytes, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const;
   [[nodiscard]] std::ptrdiff_t get_probe_bytes() const;
+  [[nodiscard]] bool has_overdue_probe(TimePoint now, const Timers& timers) const;
+  // Only payload then opens the window.
+  void disable_probes() { may_probe_ = is_probing_ = false; }
 
   // Call it for every frame. Returns whether the peer must acknowledge the frame at once.
   bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe);
@@ -69,7 +72,9 @@ class SendWindow {
     std::ptrdiff_t byte_count = 0;
     std::ptrdiff_t age_bytes = 0;     // The part of `byte_count` that is evidence.
     std::ptrdiff_t queued_bytes = 0;  // `queued_bytes_` when it left, itself included.
+    std::ptrdiff_t flight_bytes = 0;  // The same for `flight_bytes_`.
     bool requests_ack = false;
+    bool is_probe = false;
   };
 
   [[nodiscard]] std::ptrdiff_t get_free_bytes(std::ptrdiff_t limit_bytes) const;
@@ -80,8 +85,9 @@ class SendWindow {
   void record_round_trip(Duration round_trip, bool is_exact);
   // Returns this direction's part of `queueing_delay`. `return_time` includes the offset between the clocks.
   Duration measure_forward_delay(Duration queueing_delay, Duration return_time);
-  void update_queued_bytes(TimePoint now, Duration target_delay);
+  void update_queued_bytes(TimePoint now, Duration target_delay, std::ptrdiff_t max_drained_bytes);
   void record_usage(TimePoint now);
+  [[nodiscard]] Duration get_hidden_delay() const;
   [[nodiscard]] bool is_fast() const;
 
   std::vector<SentFrame> frames_;  // Not acknowledged yet, oldest first.
@@ -98,10 +104,12 @@ class SendWindow {
   Duration declared_round_trip_;
   Duration base_round_trip_ = Duration::max();
   Duration base_return_time_ = Duration::max();
-  Duration round_trip_spread_{};  // The recent peak of the distance from `base_round_trip_`.
+  Duration round_trip_spread_{};             // The recent peak of the distance from `base_round_trip_`.
+  Duration least_spread_ = Duration::max();  // Of `round_trip_spread_`.
   std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.
   std::ptrdiff_t used_bytes_ = 0;                   // The recent peak of `queued_bytes_`, without probes.
   TimePoint used_at_;
+  bool may_probe_ = true;
   bool is_probing_ = true;
   TimePoint probe_time_;
   Duration probe_interval_{};

@@ -255,17 +255,15 @@ void Channel::schedule_keepalive_probes(const Connection& connection, std::size_
 void Channel::send_segment(const Connection& connection, std::size_t sender_index, TimePoint time,
                            std::optional<std::string> bytes) {
   Direction& direction = (*connection)[sender_index];
-  direction.serialized_until = std::max(direction.serialized_until, time);
   if (conditions_.rate_kbps > 0) {
     const std::int64_t bit_count = 8 * (kHeaderBytes + (bytes ? std::ssize(*bytes) : 0));
     TimePoint& idle_time =
         conditions_.bottleneck ? conditions_.bottleneck->at(sender_index) : direction.serialized_until;
-    idle_time =
-        std::max(idle_time, direction.serialized_until) + Duration(1ms) * bit_count / conditions_.rate_kbps;
-    direction.serialized_until = idle_time;
+    const Duration burst_time = Duration(1ms) * 8 * conditions_.burst_bytes / conditions_.rate_kbps;
+    idle_time = std::max(idle_time, time - burst_time) + Duration(1ms) * bit_count / conditions_.rate_kbps;
+    time = std::max(time, idle_time);
   }
-  direction.queued_until =
-      std::max(direction.queued_until, direction.serialized_until + conditions_.queueing_delay);
+  direction.queued_until = std::max(direction.queued_until, time + conditions_.queueing_delay);
   if (bytes) {
     direction.line.push_bytes(direction.queued_until, std::move(*bytes));
   } else {

@@ -17,7 +17,8 @@ using Bottleneck = std::array<TimePoint, 2>;
 // What a link's transport network does to both its directions, beyond their propagation delay.
 struct LinkConditions {
   Duration queueing_delay{};
-  std::int64_t rate_kbps = 0;  // 0: unlimited.
+  std::int64_t rate_kbps = 0;    // 0: unlimited.
+  std::int64_t burst_bytes = 0;  // The size of a token bucket, which an idle link passes at once.
   // Links with the same one share `rate_kbps`.
   std::shared_ptr<Bottleneck> bottleneck;
 };

@@ -41,6 +41,14 @@ TEST(SendWindowTest, SlowIdleLinkIsFoundWithoutPayloadAndRecovers) {
   EXPECT_EQ(network.sum_counter("adjacency_losses"), 0);
 }
 
+TEST(SendWindowTest, SlowIdleLinkAmongManyClosesItsWindow) {
+  TestNetwork network(TestTopology::make_line(20));
+  network.set_link_rate(get_test_link(0), 512);
+  network.run_for(1min);
+  EXPECT_GT(get_signaling_budget(network), 0);
+  EXPECT_LT(get_signaling_budget(network), 1500);
+}
+
 TEST(SendWindowTest, DatabaseExchangeAt64KbitKeepsTheAdjacency) {
   // Two meshes of 100 routers exchange their databases at once, in both directions of the slow link.
   constexpr int kMeshSize = 100;
