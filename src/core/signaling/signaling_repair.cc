@@ -106,6 +106,9 @@ void Signaling::splice_hop(Hop& hop, SpliceMessage splice) {
     }
     ++hop.merge->attempt_count;
     evidence_.stop_listing(hop.in_label, hop.in_link);
+    hop.in_link = splice.route[splice.merge_index - 1];
+    hop.path.explicit_route = std::move(splice.route);
+    hop.path.hop_index = splice.merge_index;
     const Duration old_age_limit = evidence_.get_limit(hop.in_label).age;
     evidence_.set_limit(hop.in_label, splice.age_limit);
     // The RouteUpdate suffices if the evidence meets the new limit until then.
@@ -114,9 +117,6 @@ void Signaling::splice_hop(Hop& hop, SpliceMessage splice) {
         !evidence_.has_evidence_since(hop.in_label, context_.now.monotonic + 2 * kMaxWakeupDelay - max_age)) {
       send_limit_update(hop);
     }
-    hop.in_link = splice.route[splice.merge_index - 1];
-    hop.path.explicit_route = std::move(splice.route);
-    hop.path.hop_index = splice.merge_index;
     hop.branch_index = static_cast<std::uint8_t>(splice.branch_index);
     hop.is_planned = splice.is_planned;
     hop.lost_link = splice.lost_link;
