@@ -210,11 +210,23 @@ std::optional<Path> HeadEndModel::choose_path(TunnelIndex index, PathQuery query
   return path;
 }
 
+// For a moment, a head-end counts the links of a lost path as its tunnel's own, and so as uncongested.
+void HeadEndModel::credit_released_path(TunnelIndex index, ModelQuery& query) {
+  if (model_.get_tunnels()[index].edges.empty() && !draw_deviation()) {
+    ModelTunnel released = initial_.get_tunnels()[index];
+    std::erase_if(released.edges, [&](EdgeIndex edge) {
+      return view_.get_free_mbps(edge) < released.view->spec.bandwidth_mbps;
+    });
+    query.add_credits(released);
+  }
+}
+
 bool HeadEndModel::set_up_path(TunnelIndex index, AdmissionLevel level, bool may_move_partner) {
   const ModelTunnel& tunnel = model_.get_tunnels()[index];
   const bool may_preempt = level == AdmissionLevel::kPreempt;
   ModelQuery query(model_, index);
   query.get().level = level;
+  credit_released_path(index, query);
   const std::optional<Path> path =
       choose_path(index, query.get(), !may_preempt && tunnel.edges.empty() && !tunnel.is_head_end_routed());
   if (!path) {
@@ -233,6 +245,7 @@ bool HeadEndModel::move_partner(TunnelIndex index, AdmissionLevel level, bool al
     }
     ModelQuery own_query(model_, index, partner_index);
     own_query.get().level = level;
+    credit_released_path(index, own_query);
     own_query.get().allows_drained = allows_drained;
     ModelQuery partner_query(model_, partner_index);
     partner_query.get().allows_drained = false;

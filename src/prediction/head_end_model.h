@@ -55,6 +55,7 @@ class HeadEndModel {
   std::uint32_t draw_exclusion_count();
   void exclude_random_edge(std::span<const EdgeIndex> edges, Exclusions& exclusions, PathQuery& query);
   std::optional<Path> choose_path(TunnelIndex index, PathQuery query, bool allows_detour = false);
+  void credit_released_path(TunnelIndex index, ModelQuery& query);
   bool set_up_path(TunnelIndex index, AdmissionLevel level, bool may_move_partner = true);
   bool move_partner(TunnelIndex index, AdmissionLevel level, bool allows_drained);
   std::optional<std::pair<Path, Path>> choose_pair(PathQuery first, PathQuery second);
