@@ -56,6 +56,16 @@ def test_a_dry_run_counts_what_deletions_and_decreases_free(ring):
     apply_after_dry_run(ring, make_pair("new", "2G") + "bulk,r0,r1,9G,7,1,\n", expected_status=1)
 
 
+def test_a_dry_run_leaves_freed_bandwidth_to_a_down_tunnel(ring, tmp_path):
+    for name in ("old", "waiting"):
+        ring.add_tunnel("r0", name, "r1", 8000)
+    ring.run("lab", "cut", "r1_r2")
+    wait_until(lambda: ring.fetch("r0", "tunnels/waiting")["state"] == "down")
+    path = tmp_path / "renamed.csv"
+    path.write_text("name,head_end,tail_end,bandwidth\nnew,r0,r1,8G\nwaiting,r0,r1,8G\n")
+    ring.run("apply", path, "--dry-run", "--prune", expected_status=1)
+
+
 def test_the_description_of_a_down_tunnel_needs_no_path(ring, tmp_path):
     for link in ("r1_r2", "r2_r3"):
         ring.run("lab", "cut", link)

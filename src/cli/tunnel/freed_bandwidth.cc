@@ -51,6 +51,24 @@ class RowModel {
     }
   }
 
+  // The saved tunnels that are down take the freed bandwidth before any row.
+  void restore_down_tunnels() {
+    std::vector<TunnelIndex> down;
+    for (const auto& [name, index] : indexes_) {
+      const ModelTunnel& tunnel = model_.get_tunnels()[index];
+      if (tunnel.edges.empty() && tunnel.view->revision != kNoRevision &&
+          !std::ranges::binary_search(plan_.deletions, name)) {
+        down.push_back(index);
+      }
+    }
+    model_.sort_for_setup(down);
+    for (const TunnelIndex index : down) {
+      ModelQuery query(model_, index);
+      query.get().level = AdmissionLevel::kPreempt;
+      model_.set_path(index, finder_.find_path(view_, query.get()).value_or(Path()).edges);
+    }
+  }
+
   bool has_path(std::size_t row_index) {
     const TunnelRequest& request = plan_.rows[row_index].request;
     const TunnelIndex index = indexes_.at({request.head_end, request.name});
@@ -111,6 +129,7 @@ void admit_rows_on_freed_bandwidth(Application& application, const ChangePlan& p
   // A refusal that the model does not explain stands too.
   std::erase_if(row_indexes, std::bind_front(&RowModel::has_path, &model));
   model.free_bandwidth();
+  model.restore_down_tunnels();
   for (const std::size_t row_index : row_indexes) {
     if (model.has_path(row_index)) {
       results.row_errors.erase(row_index);
