@@ -189,9 +189,23 @@ class DatabaseAudit {
     if (const std::uint32_t metric = graph_.get_direction(direction).metric; entry.metric != metric) {
       return fmt::format("metric {}, expected {}", entry.metric, metric);
     }
-    if (const bool is_drained = links_.find_view(direction)->is_drained ||
-                                links_.find_view(get_reverse_direction(direction))->is_drained;
-        entry.is_drained != is_drained) {
+    const LinkView& link = *links_.find_view(direction);
+    const LinkView& reverse = *links_.find_view(get_reverse_direction(direction));
+    if (entry.delay != link.delay) {
+      return fmt::format("delay_us {}, expected {}", entry.delay.count(), link.delay.count());
+    }
+    if (!std::ranges::is_permutation(entry.admin_groups, link.admin_groups)) {
+      return fmt::format("admin_groups [{}], expected [{}]", fmt::join(entry.admin_groups, ", "),
+                         fmt::join(link.admin_groups, ", "));
+    }
+    if (entry.srlgs != link.srlgs || entry.srlgs != reverse.srlgs) {
+      std::set<std::string> srlgs(link.srlgs.begin(), link.srlgs.end());
+      srlgs.insert(reverse.srlgs.begin(), reverse.srlgs.end());
+      if (std::set(entry.srlgs.begin(), entry.srlgs.end()) != srlgs) {
+        return fmt::format("srlgs [{}], expected [{}]", fmt::join(entry.srlgs, ", "), fmt::join(srlgs, ", "));
+      }
+    }
+    if (const bool is_drained = link.is_drained || reverse.is_drained; entry.is_drained != is_drained) {
       return fmt::format("is_drained {}, expected {}", entry.is_drained, is_drained);
     }
     return is_exact_ ? find_bandwidth_error(direction, entry) : std::nullopt;

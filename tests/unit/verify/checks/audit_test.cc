@@ -105,6 +105,16 @@ TEST_F(AuditTest, DownTunnelNeedsAReasonAndNoFeasiblePath) {
               ElementsAre(is_violation("P2", "without a reason"), is_violation("P2", "a path has 950")));
 }
 
+TEST_F(AuditTest, FindsAWrongSrlgGroupOrDelayInADatabase) {
+  DatabaseLinkView& entry = snapshot[1].database->links.front();
+  entry.srlgs.emplace_back("other");
+  EXPECT_THAT(run_audit(), ElementsAre(is_violation("P4", "srlgs")));
+  entry.admin_groups.emplace_back("other");
+  EXPECT_THAT(run_audit(), ElementsAre(is_violation("P4", "admin_groups")));
+  entry.delay += 1ms;
+  EXPECT_THAT(run_audit(), ElementsAre(is_violation("P4", "delay_us")));
+}
+
 TEST_F(AuditTest, FindsARouterThatWithholdsItsDatabase) {
   snapshot[1].database.reset();
   snapshot[1].has_unanswered_sample = true;
