@@ -20,6 +20,7 @@ LogOwner::LogOwner(Context& context, const RouterSettings& settings, const Store
     : context_(context),
       name_(settings.name),
       configured_replicas_(settings.replicas),
+      accepted_replicas_(settings.replicas),
       own_copy_(context, settings, stored_state),
       addressed_replicas_(settings.replicas.begin(), settings.replicas.end()),
       catch_up_(context, settings, own_copy_, sessions_) {
@@ -194,7 +195,7 @@ void LogOwner::run_timers() {
   catch_up_.advance_rounds();
   // The set that is being stored may no longer be the configured one.
   if (catch_up_.is_writing_own_copy()) {
-    own_copy_.record_accepted_replicas(configured_replicas_);
+    own_copy_.record_accepted_replicas(accepted_replicas_);
   }
   if (write_deadline_ <= context_.now.monotonic) {
     write_appends();
@@ -393,14 +394,24 @@ std::optional<std::string> LogOwner::find_unsafe_change(const std::vector<std::s
   return std::nullopt;
 }
 
+bool LogOwner::store_accepted_replicas(const std::vector<std::string>& replicas) {
+  const bool is_configured = std::ranges::is_permutation(replicas, configured_replicas_);
+  if (!is_configured && (!catch_up_.is_ready() || !own_copy_.needs_acceptance_record(replicas))) {
+    return true;
+  }
+  accepted_replicas_ = replicas;
+  if (catch_up_.is_ready()) {
+    own_copy_.record_accepted_replicas(replicas);
+  }
+  return is_configured || own_copy_.is_acceptance_synced();
+}
+
 void LogOwner::reconfigure(const RouterSettings& settings) {
   catch_up_.set_network_id(settings.network_id);
   configured_replicas_ = settings.replicas;
   addressed_replicas_.insert(configured_replicas_.begin(), configured_replicas_.end());
   has_sent_probes_ = false;
-  if (catch_up_.is_ready()) {
-    own_copy_.record_accepted_replicas(configured_replicas_);
-  }
+  store_accepted_replicas(configured_replicas_);
   add_sessions(configured_replicas_);
   context_.output.has_new_replica_names = true;
   switch_replica_set();

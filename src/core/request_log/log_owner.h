@@ -44,6 +44,7 @@ class LogOwner {
   void handle_topology_loaded() { catch_up_.handle_topology_loaded(); }
   [[nodiscard]] std::optional<CommandError> find_reconfigure_error(
       const RouterSettings& settings, const std::optional<std::string>& storage_error) const;
+  bool store_accepted_replicas(const std::vector<std::string>& replicas);
   void reconfigure(const RouterSettings& settings);
   void waive_quorum();
 
@@ -69,6 +70,7 @@ class LogOwner {
   Context& context_;
   std::string name_;
   std::vector<std::string> configured_replicas_;
+  std::vector<std::string> accepted_replicas_;  // The same, or those of a reload that is not yet applied.
   OwnCopy own_copy_;
   // The replica set that commits. It stays in use until each of `configured_replicas_` has answered.
   ReplicaSessions sessions_;

@@ -68,6 +68,7 @@ void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
   }
   if (std::exchange(header.accepted_replicas, replicas) != replicas) {
     storage_.write_changes(header);
+    acceptance_sequence_ = storage_.get_last_sequence();
     track_last_write();
   }
 }

@@ -37,6 +37,9 @@ class OwnCopy {
   [[nodiscard]] bool needs_acceptance_record(const std::vector<std::string>& replicas) const;
   // Records that the ready owner has accepted the set `replicas`, if a start needs to know that.
   void record_accepted_replicas(std::vector<std::string> replicas);
+  [[nodiscard]] bool is_acceptance_synced() const {
+    return is_synced() || unsynced_writes_.front().sequence > acceptance_sequence_;
+  }
   // Writes `header` with the present content, including a staged state.
   void write_state(LogHeader header);
   // The indexes of `updates` increase, and exceed the header's.
@@ -63,6 +66,7 @@ class OwnCopy {
   std::deque<LogUpdate> uncommitted_updates_;
   LogChanges written_changes_;  // The result of `uncommitted_updates_`, and of some committed ones.
   std::deque<UnsyncedWrite> unsynced_writes_;
+  std::uint64_t acceptance_sequence_ = 0;
   std::uint64_t synced_index_ = 0;
   std::uint64_t commit_index_ = 0;
   Duration last_sync_duration_{};

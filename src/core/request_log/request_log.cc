@@ -199,6 +199,10 @@ std::optional<CommandError> RequestLog::find_reconfigure_error(const RouterSetti
   return owner_->find_reconfigure_error(settings, storage_monitor_.get_error());
 }
 
+bool RequestLog::store_accepted_replicas(const std::vector<std::string>& replicas) {
+  return owner_->store_accepted_replicas(replicas);
+}
+
 void RequestLog::reconfigure(const RouterSettings& settings) {
   stall_timeout_ = settings.timers.request_timeout;
   replica_host_->set_network_id(settings.network_id);

@@ -90,6 +90,8 @@ class RequestLog {
 
   // Returns why the replica set or the identity cannot change to that of `settings` now, or nullopt.
   [[nodiscard]] std::optional<CommandError> find_reconfigure_error(const RouterSettings& settings) const;
+  // Writes what a start needs in order to accept `replicas`. Returns false until that is durable.
+  bool store_accepted_replicas(const std::vector<std::string>& replicas);
   // Requires that find_reconfigure_error(settings) is nullopt. The old replica set serves until each member
   // of the new one has answered, and get_replica_names() has both meanwhile.
   void reconfigure(const RouterSettings& settings);

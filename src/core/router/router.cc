@@ -24,6 +24,7 @@ void Router::begin_slice(Instant now) {
 
 Output Router::finish_slice() {
   if (std::exchange(modules_->has_work, false)) {
+    modules_->resume_reconfiguration();
     modules_->run_timers();
     modules_->send_frames();
     modules_->update_deadline();

@@ -50,17 +50,23 @@ void Router::Modules::execute_command(RequestId request, Command command) {
 }
 
 void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings new_settings) {
-  if (pending_reconfiguration) {
+  if (pending_reconfiguration || unsynced_reconfiguration) {
     context.send_reply(request,
-                       make_error(ErrorCode::kNotReady, "an earlier reload is still moving tunnels"));
+                       make_error(ErrorCode::kNotReady, pending_reconfiguration
+                                                            ? "an earlier reload is still moving tunnels"
+                                                            : "an earlier reload is waiting for the disk"));
     return;
   }
   if (auto error = log.find_reconfigure_error(new_settings)) {
-    context.send_reply(request, tl::unexpected(std::move(*error)));
+    refuse_reconfiguration(request, std::move(*error));
     return;
   }
   if (auto error = drains.find_reconfigure_error(new_settings)) {
-    context.send_reply(request, tl::unexpected(std::move(*error)));
+    refuse_reconfiguration(request, std::move(*error));
+    return;
+  }
+  if (!log.store_accepted_replicas(new_settings.replicas)) {
+    unsynced_reconfiguration.emplace(request, std::move(new_settings));
     return;
   }
   congestion.begin_capacity_change(
@@ -70,10 +76,21 @@ void Router::Modules::begin_reconfiguration(RequestId request, RouterSettings ne
   pending_reconfiguration.emplace(request, std::move(new_settings));
 }
 
+void Router::Modules::resume_reconfiguration() {
+  if (auto change = std::exchange(unsynced_reconfiguration, std::nullopt)) {
+    begin_reconfiguration(change->first, std::move(change->second));
+  }
+}
+
+void Router::Modules::refuse_reconfiguration(RequestId request, CommandError error) {
+  log.store_accepted_replicas(settings.replicas);
+  context.send_reply(request, tl::unexpected(std::move(error)));
+}
+
 void Router::Modules::finish_reconfiguration(CapacityChangeResult result) {
   auto [request, new_settings] = *std::exchange(pending_reconfiguration, std::nullopt);
   if (!result) {
-    context.send_reply(request, tl::unexpected(std::move(result.error())));
+    refuse_reconfiguration(request, std::move(result.error()));
     return;
   }
   settings = std::move(new_settings);

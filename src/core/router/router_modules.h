@@ -47,6 +47,8 @@ struct Router::Modules {
   [[nodiscard]] std::optional<CommandError> find_read_error() const;
   void execute_command(RequestId request, Command command);
   void begin_reconfiguration(RequestId request, RouterSettings new_settings);
+  void resume_reconfiguration();
+  void refuse_reconfiguration(RequestId request, CommandError error);
   void finish_reconfiguration(CapacityChangeResult result);
 
   RouterSettings settings;
@@ -65,6 +67,8 @@ struct Router::Modules {
   HeadEnd head_end;
   CongestionControl congestion;
 
+  // The settings that wait until the request log has stored their replica set.
+  std::optional<std::pair<RequestId, RouterSettings>> unsynced_reconfiguration;
   // The settings that wait until the reservations fit them.
   std::optional<std::pair<RequestId, RouterSettings>> pending_reconfiguration;
   // Most slices of an idle router only receive keepalives. They touch no other module, whose memory is cold.
