@@ -84,6 +84,15 @@ on which the tunnel had a reservation during the write, its old path included.
 Still unchecked: a 503 `not_ready` during a round, since readiness is checked only at rest; that a preemption's claimant outranks its victim (the ledger's property test covers it), and the audit of a
 network whose links differ from the topology, since they are restored before it (scenarios cover it).
 
+Later changes to these exemptions:
+
+| Check | Is excused |
+| --- | --- |
+| No write times out | By an impairment of a link on which its tunnel has reserved. If it lacks an owner's confirmation of its refusal: by any impaired link, since no event reports the route of a query, or by faults on every route to that owner |
+| No request is refused while a path had room | Never by an impaired link |
+| No tunnel preempts while a path had room | As for a refusal, and over a link that returned less than 2 s before. Only simulations have the exact order that this check needs |
+| No alarm without a cause | A start explains one repair of the own copy until the router is seen ready, and the end of a generation only on a disk that may hold an earlier one |
+
 ## Failures that were the harness's
 
 - A restarted machine never answered an idle replica session, so owners lacked a quorum for 10 s. A real TCP

@@ -38,6 +38,14 @@ TEST_F(PostponedRestoration, PrecedesACongestionMove) {
   expect_restoration();
 }
 
+TEST_F(PostponedRestoration, PrecedesACongestionMoveOfAnotherHeadEnd) {
+  ASSERT_EQ(get_outcome(delete_tunnel("a/working")), "ok");
+  add_tunnel("c/working", {.tail_end = "b", .bandwidth_mbps = 400});
+  set_load("ab2", 200);
+  repair_spare_link();
+  expect_restoration();
+}
+
 TEST_F(PostponedRestoration, PrecedesADrainMove) {
   set_drain({DrainKind::kLink, "ab2"}, true);
   repair_spare_link();
@@ -71,6 +79,25 @@ TEST_F(PartnerMoves, PrecedeTheRestorationOfAVictim) {
   add_tunnel(
       "a/backup",
       {.tail_end = "c", .bandwidth_mbps = 800, .priority = 0, .constraints = {.diverse_from = "main"}});
+}
+
+TEST_F(PartnerMoves, LeaveTheirRoomToTheRequestWhileItQueriesTheOwners) {
+  start_network({{"ab1"},
+                 {.name = "ab2", .capacity_mbps = 400, .metric = 20},
+                 {.name = "ac", .delay = 50ms},
+                 {.name = "cb", .capacity_mbps = 10, .delay = 50ms}});
+  add_tunnel("a/main", {.tail_end = "b", .bandwidth_mbps = 400, .priority = 0});
+  add_tunnel("a/victim", {.tail_end = "b", .bandwidth_mbps = 300});
+  const PendingReply reply = submit_put(
+      "a/backup",
+      {.tail_end = "b", .bandwidth_mbps = 800, .priority = 0, .constraints = {.diverse_from = "main"}});
+  while (get_events("a/main").size() == 1 && !*reply) {
+    run_for(10ms);
+  }
+
+  submit_put("a/rival", {.tail_end = "b", .bandwidth_mbps = 700, .priority = 0});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
 }
 
 TEST_F(PartnerMoves, StartOnceBandwidthIsFreedForThem) {
@@ -172,6 +199,23 @@ TEST_P(PostponedReoptimization, TriesAgainAfterAnotherMoveHasFailed) {
   wait_for_convergence();
 
   EXPECT_THAT(get_path("a/small"), ElementsAre("ab"));
+}
+
+TEST_P(PostponedReoptimization, FollowsTheRetryOfADrainMove) {
+  start_network({{.name = "az", .capacity_mbps = 800},
+                 {.name = "az2", .capacity_mbps = 800, .metric = 20},
+                 {.name = "az3", .capacity_mbps = 500, .metric = 30}},
+                {}, {.seed = GetParam()});
+  cut_link("az2");
+  add_tunnel("a/high", {.tail_end = "z", .bandwidth_mbps = 600, .priority = 0});
+  add_tunnel("a/low", {.tail_end = "z", .bandwidth_mbps = 400});
+  set_drain({DrainKind::kLink, "az"}, true);
+  wait_for_convergence();
+
+  repair_link("az2");
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("a/high"), ElementsAre("az2"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PostponedReoptimization, testing::Range<std::uint64_t>(1, 5));

@@ -24,6 +24,11 @@ class TrappedPartner : public Scenario {
     wait_for_convergence();
   }
 
+  void add_rival(std::string_view tunnel, const std::string& tail_end) {
+    add_tunnel(tunnel,
+               {.tail_end = tail_end, .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+  }
+
   void expect_outcome_of_preview_and_request(const std::string& expected_outcome) {
     EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"backup", backup, primary})), expected_outcome);
     add_tunnel("a/primary", primary);
@@ -96,11 +101,9 @@ TEST_F(TrappedPartner, DoesNotMoveFirstForBandwidthThatIsAlreadyTaken) {
   primary.bandwidth_mbps = 500;
   backup.bandwidth_mbps = 600;
   add_tunnel("a/primary", primary);
-  add_tunnel("a/other",
-             {.tail_end = "c", .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+  add_rival("a/other", "c");
   wait_for_convergence();
-  add_tunnel("b/other",
-             {.tail_end = "z", .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+  add_rival("b/other", "z");
 
   EXPECT_EQ(get_outcome(put_tunnel("a/backup", backup)), "refused: diversity");
   EXPECT_EQ(get_events("a/primary").size(), 1);
@@ -111,14 +114,12 @@ TEST_F(TrappedPartner, MovesBackIfARivalTakesTheRoom) {
   primary.bandwidth_mbps = 500;
   backup.bandwidth_mbps = 600;
   add_tunnel("a/primary", primary);
-  add_tunnel("b/other",
-             {.tail_end = "z", .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+  add_rival("b/other", "z");
   wait_for_convergence();
   const PendingReply reply = submit_put("a/backup", backup);
   run_for(6ms);
 
-  add_tunnel("a/rival",
-             {.tail_end = "c", .bandwidth_mbps = 450, .priority = 0, .constraints = {.max_hops = 1}});
+  add_rival("a/rival", "c");
 
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: diversity");
   EXPECT_EQ(get_events("a/primary").size(), 3);

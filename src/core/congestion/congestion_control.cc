@@ -25,9 +25,9 @@ void CongestionControl::handle_move_declined(LinkId link, TunnelId tunnel) {
   }
 }
 
-void CongestionControl::handle_external_trigger() {
+void CongestionControl::handle_external_trigger(bool has_link_returned) {
   load_feed_.remove_unknown_links();
-  relief_.restart_rounds();
+  relief_.restart_rounds(has_link_returned);
 }
 
 void CongestionControl::begin_capacity_change(std::span<const LinkSettings> old_links,

@@ -25,7 +25,7 @@ class CongestionControl {
   void handle_move_declined(LinkId link, TunnelId tunnel);
   // For an external event that may have made room elsewhere: a repair, an undrain, a large load drop or an
   // operator's request. It must also follow each Ledger::configure.
-  void handle_external_trigger();
+  void handle_external_trigger(bool has_link_returned = false);
 
   // Requires that no change is running. Once take_capacity_result() gives a success, `new_links` fit the
   // ledger.

@@ -33,13 +33,13 @@ void CongestionRelief::handle_load_changed(LinkId link) {
   start_round(link_ledger, is_noise ? Trigger::kNoise : Trigger::kLoadStep);
 }
 
-void CongestionRelief::restart_rounds() {
+void CongestionRelief::restart_rounds(bool has_link_returned) {
   const auto is_removed = [&](const auto& entry) { return ledger_.find_link(entry.first) == nullptr; };
   std::erase_if(links_, is_removed);
   std::erase_if(reported_excess_mbps_, is_removed);
   std::erase_if(load_levels_mbps_, is_removed);
   for (const LinkLedger& link : ledger_.get_links()) {
-    start_round(link, Trigger::kExternalEvent);
+    start_round(link, has_link_returned ? Trigger::kReturnedLink : Trigger::kExternalEvent);
   }
 }
 
@@ -101,9 +101,10 @@ void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
   const TimePoint now = context_.now.monotonic;
   const auto [entry, is_new] = links_.try_emplace(link.get_id(), LinkState{.round = MoveRound(now)});
   LinkState& state = entry->second;
-  const bool retries_declined = is_new || trigger == Trigger::kExternalEvent ||
-                                now >= state.retry_time + kDeclineRetryInterval ||
-                                !is_within_noise(link.get_load_mbps(), state.retry_load_mbps);
+  const bool retries_declined =
+      is_new || trigger == Trigger::kExternalEvent ||
+      (trigger != Trigger::kReturnedLink && now >= state.retry_time + kDeclineRetryInterval) ||
+      !is_within_noise(link.get_load_mbps(), state.retry_load_mbps);
   if (retries_declined) {
     state.retry_time = now;
     state.retry_load_mbps = link.get_load_mbps();

@@ -24,7 +24,8 @@ class CongestionRelief {
   void handle_load_changed(LinkId link);
   void handle_load_expired(LinkId link);
   // A trigger for every congested link.
-  void restart_rounds();
+  // With `has_link_returned`, down tunnels go first: those that declined are asked only by the repeat.
+  void restart_rounds(bool has_link_returned = false);
   void handle_link_changed(LinkId link);
   void handle_decline(LinkId link, TunnelId tunnel);
 
@@ -33,7 +34,7 @@ class CongestionRelief {
   [[nodiscard]] bool has_open_requests() const;
 
  private:
-  enum class Trigger : std::uint8_t { kNoise, kLoadStep, kExternalEvent };
+  enum class Trigger : std::uint8_t { kNoise, kLoadStep, kExternalEvent, kReturnedLink };
 
   struct LinkState {
     MoveRound round;

@@ -72,7 +72,7 @@ void Router::Modules::propagate_changes() {
   head_end.handle_graph_changes(changes);
   planning.handle_graph_changes(changes);
   if (changes.has_external_trigger()) {
-    congestion.handle_external_trigger();
+    congestion.handle_external_trigger(/*has_link_returned=*/!changes.gained_edges.empty());
   }
   head_end.handle_messages();
 }

@@ -23,6 +23,9 @@ constexpr Duration kBusyReviewInterval = milliseconds(50);
 constexpr Duration kMinDrainRetryInterval = milliseconds(250);
 constexpr Duration kMaxDrainRetryInterval = milliseconds(2000);
 
+// After a link returns: from the postponed restorations to the drain retry, and from that to the pass.
+constexpr Duration kReturnOrderInterval = milliseconds(75);
+
 // The loads of one hot spot reach their links, and the head-ends, at different times, so each move may end on
 // a link that is asked next. After two moves within this time a tunnel declines, and the owner asks another
 // one.
@@ -69,8 +72,8 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
   }
   if (!changes.gained_edges.empty() && unvisited_count_ > 0) {
     postponement_end_ = get_postponement_end(first_trigger_time_, context_.now.monotonic);
-    if (next_pass_step_ < postponement_end_) {
-      next_pass_step_ = postponement_end_ + context_.draw_jitter(kPassJitter);
+    if (const TimePoint time = postponement_end_ + 2 * kReturnOrderInterval; next_pass_step_ < time) {
+      next_pass_step_ = time + context_.draw_jitter(kPassJitter);
     }
   }
   has_ted_improved_ |= is_trigger || changes.has_bandwidth_increase;
@@ -211,7 +214,7 @@ TimePoint MoveScheduler::get_drain_retry_time() const {
     return kNever;
   }
   return std::max(last_drain_retry_ + (has_ted_improved_ ? kMinDrainRetryInterval : kMaxDrainRetryInterval),
-                  postponement_end_ + kMinDrainRetryInterval);
+                  postponement_end_ + kReturnOrderInterval);
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {

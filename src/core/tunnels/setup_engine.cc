@@ -200,8 +200,7 @@ void SetupEngine::record_partner_move(const Tunnel& partner, bool has_moved) {
         continue;
       }
       if (has_moved) {
-        setup->displacement->release_time =
-            context_.now.monotonic + network_.measure_path(partner.active->edges).delay + kMaxWakeupDelay;
+        hold_released_room(*setup, partner);
         continue;
       }
       tunnel->released.clear();
@@ -210,6 +209,15 @@ void SetupEngine::record_partner_move(const Tunnel& partner, bool has_moved) {
         ++setup->partner_move_count;
       }
     }
+  }
+}
+
+void SetupEngine::hold_released_room(Setup& setup, const Tunnel& partner) {
+  const TimePoint now = context_.now.monotonic;
+  setup.displacement->release_time =
+      now + network_.measure_path(partner.active->edges).delay + kMaxWakeupDelay;
+  if (setup.purpose == SetupPurpose::kRequest) {
+    set_postponed_since(setup, now);
   }
 }
 

@@ -126,6 +126,8 @@ class SetupEngine {
   void displace_partner(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
   // Tells the setup that has displaced `partner` the result. `partner` still has its old LSP.
   void record_partner_move(const Tunnel& partner, bool has_moved);
+  // Other setups then wait for a request as they do for a postponed restoration.
+  void hold_released_room(Setup& setup, const Tunnel& partner);
   // Returns the partner that is still on the route to which `setup` has displaced it, or nullptr.
   [[nodiscard]] Tunnel* find_displaced_partner(const Setup& setup);
   // For a request that fails. Returns whether the move has started.
