@@ -88,7 +88,7 @@ Later changes to these exemptions:
 
 | Check | Is excused |
 | --- | --- |
-| No write times out | By an impairment of a link on which its tunnel has reserved. If it lacks an owner's confirmation of its refusal: by any impaired link, since no event reports the route of a query, or by faults on every route to that owner |
+| No write times out | By an impairment of a link on which its tunnel has reserved. If it lacks an owner's confirmation of its refusal: by an impaired link on a route to that owner that is no longer than the best one without a fault (any route after a drain or a new metric), or by recent faults on every route |
 | No request is refused while a path had room | Never by an impaired link |
 | No tunnel preempts while a path had room | As for a refusal, and over a link that returned less than 2 s before. Only simulations have the exact order that this check needs |
 | No alarm without a cause | A start explains one repair of the own copy until the router is seen ready, and the end of a generation only on a disk that may hold an earlier one |

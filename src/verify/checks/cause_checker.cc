@@ -203,10 +203,33 @@ bool CauseChecker::may_lack_confirmation(const OpenCall& call, const ClientReply
   if (!owner) {
     return false;
   }
-  const std::vector<std::int64_t> distances = compute_distances(
-      graph_, {&write_periods_.at(call.tunnel).head_end, 1}, Weight::kMetric,
-      [&](DirectionIndex direction) { return mirror_.get_usable_since(direction) <= call.sent; });
-  return exemptions_.has_had_impaired_links(call.sent) || distances[*owner] == kUnreachable;
+  const RouterIndex head_end = write_periods_.at(call.tunnel).head_end;
+  const auto compute_metrics = [&](RouterIndex source, DirectionFilter is_usable) {
+    return compute_distances(graph_, {&source, 1}, Weight::kMetric, is_usable);
+  };
+  const auto may_be_in_database = [&](DirectionIndex direction) {
+    return mirror_.get_usable_since(direction) != kEndOfTime ||
+           mirror_.get_link(get_link_index(direction)).last_failure + kRerouteDeadline >= call.sent;
+  };
+  const auto from_head_end = compute_metrics(head_end, may_be_in_database);
+  const std::int64_t stable_metric = compute_metrics(head_end, [&](DirectionIndex direction) {
+    return mirror_.get_usable_since(direction) <= call.sent;
+  })[*owner];
+  if (stable_metric == kUnreachable) {
+    return from_head_end[*owner] != kUnreachable;  // An owner that was cut off long before needs no query.
+  }
+  const auto from_owner = compute_metrics(*owner, may_be_in_database);
+  for (DirectionIndex index = 0; index < graph_.get_direction_count(); ++index) {
+    const Direction& direction = graph_.get_direction(index);
+    if (may_be_in_database(index) && from_head_end[direction.from] != kUnreachable &&
+        from_owner[direction.to] != kUnreachable &&
+        exemptions_.was_impaired(graph_.get_link(index).name, call.sent) &&
+        (exemptions_.has_changed_routing() ||
+         from_head_end[direction.from] + direction.metric + from_owner[direction.to] <= stable_metric)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Whether a head-end may learn at `since` or later that `direction` has failed.

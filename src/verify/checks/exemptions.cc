@@ -50,6 +50,7 @@ void Exemptions::record_action(const WorkloadAction& action) {
                  },
                  [&](const ResumeRouterAction& resume) { record_resumption(resume.router); },
                  [&](const StartRouterAction& start) { record_start(start); },
+                 [&](const DrainAction& /*drain*/) { has_changed_routing_ = true; },
                  [](const auto& /*other*/) {},
              },
              action);
@@ -91,8 +92,9 @@ bool Exemptions::may_report_disk_fault(const std::string& reporter, const std::s
 }
 
 void Exemptions::record_alarm(const std::string& router, const AlarmEvent& alarm) {
-  if (parse_name_after("replica ", alarm.message).empty()) {
-    start_alarm_codes_[router].erase(alarm.code);
+  const auto codes = start_alarm_codes_.find(router);
+  if (codes != start_alarm_codes_.end() && parse_name_after("replica ", alarm.message).empty()) {
+    codes->second.erase(alarm.code);
   }
 }
 
@@ -221,11 +223,6 @@ bool Exemptions::may_lack_evidence(const Path& path) const {
   return round_trip_delay >= kToleratedQueueingDelay;
 }
 
-bool Exemptions::has_had_impaired_links(UnixTime since) const {
-  return std::ranges::any_of(impairments_,
-                             [&](const auto& entry) { return was_impaired(entry.first, since); });
-}
-
 bool Exemptions::was_impaired(const std::string& link, UnixTime since) const {
   const auto impairments = impairments_.find(link);
   return impairments != impairments_.end() && !impairments->second.empty() &&
@@ -297,6 +294,7 @@ void Exemptions::record_link_changes(const RouterSettings& settings) {
     }
     has_changed_groups_ =
         has_changed_groups_ || link->srlgs != initial.srlgs || link->admin_groups != initial.admin_groups;
+    has_changed_routing_ = has_changed_routing_ || link->metric != initial.metric;
     has_lowered_capacities_ = has_lowered_capacities_ || link->reservable_mbps < initial.reservable_mbps;
   }
 }

@@ -42,8 +42,8 @@ class Exemptions {
   [[nodiscard]] bool may_lose_adjacency(const std::string& link, UnixTime up_since = kEndOfTime) const;
   // Whether queues or slow links on `path` may have made the head-end's evidence too old.
   [[nodiscard]] bool may_lack_evidence(const Path& path) const;
-  // Whether any link has been impaired since `time`, which may delay setups and records without a bound.
-  [[nodiscard]] bool has_had_impaired_links(UnixTime since) const;
+  // Whether a drain or another metric may have taken messages off the shortest paths of the topology.
+  [[nodiscard]] bool has_changed_routing() const { return has_changed_routing_; }
   [[nodiscard]] bool was_impaired(const std::string& link, UnixTime since) const;
   // The checker judges constraints by the SRLGs and administrative groups of the topology.
   [[nodiscard]] bool has_changed_groups() const { return has_changed_groups_; }
@@ -99,6 +99,7 @@ class Exemptions {
   std::set<std::string> removed_links_;
   std::map<std::string, std::vector<Impairment>> impairments_;  // By link, oldest first.
   bool has_changed_groups_ = false;
+  bool has_changed_routing_ = false;
   bool has_lowered_capacities_ = false;
   std::map<std::string, UnixTime> restart_times_;
   std::set<std::string> lost_disks_;  // The routers that have started on an empty, old or damaged disk.

@@ -143,10 +143,18 @@ class LiveAuditor {
       }
     }
     fetch_new_events(routers);
+    // Only the events of present suspects are kept for the next audit.
+    const auto released = std::exchange(released_reservations_, {});
+    const auto written = std::exchange(written_hops_, {});
     for (const auto& [key, leak] : leaks) {
-      if (released_reservations_.contains(key) && written_hops_.erase({key.tunnel, key.link}) > 0) {
-        released_reservations_.erase(key);
+      const bool is_released = messages.contains(leak.message) && released.contains(key);
+      const bool is_written = messages.contains(leak.message) && written.contains({key.tunnel, key.link});
+      if (is_released && is_written) {
         messages.erase(leak.message);
+      } else if (is_released) {
+        released_reservations_.insert(key);
+      } else if (is_written) {
+        written_hops_.emplace(key.tunnel, key.link);
       }
     }
     std::erase_if(suspects_,
