@@ -248,8 +248,11 @@ TEST_F(Scenario, QueuedWriteOvertakesNoneThatWaitsForMaxTunnels) {
 TEST_F(Scenario, QueuedDecreaseWaitsForARunningMove) {
   start_network({{.name = "ab", .delay = 150ms}, {.name = "ab2", .metric = 20, .delay = 150ms}});
   add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 400, .priority = 0});
+  for (const char* tunnel : {"a/first", "a/second"}) {
+    add_tunnel(tunnel, {.tail_end = "b", .bandwidth_mbps = 600, .priority = 0});
+  }
   wait_for_convergence();
-  submit_put("a/t", {.tail_end = "b", .bandwidth_mbps = 500, .constraints = {.max_delay = 1us}});
+  submit_put("a/t", {.tail_end = "b", .bandwidth_mbps = 500});
   const PendingReply decrease = submit_put("a/t", {.tail_end = "b", .bandwidth_mbps = 200, .priority = 0});
   run_for(1850ms);
 
@@ -326,6 +329,7 @@ TEST_F(Scenario, UndrainLetsNoLowerPriorityLeaveADrainFirst) {
   wait_for_convergence();
 
   set_drain({DrainKind::kLink, "zy"}, false);
+  run_for(100ms);
   set_drain({DrainKind::kLink, "bz"}, true);
   wait_for_convergence();
 
