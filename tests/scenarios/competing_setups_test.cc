@@ -46,6 +46,15 @@ TEST_F(PostponedRestoration, PrecedesACongestionMoveOfAnotherHeadEnd) {
   expect_restoration();
 }
 
+TEST_F(PostponedRestoration, PrecedesTheFirstCongestionMoveOfATunnel) {
+  ASSERT_EQ(get_outcome(delete_tunnel("a/working")), "ok");
+  set_load("ab2", 200);
+  wait_for_convergence();
+  add_tunnel("c/working", {.tail_end = "b", .bandwidth_mbps = 400});
+  repair_spare_link();
+  expect_restoration();
+}
+
 TEST_F(PostponedRestoration, PrecedesADrainMove) {
   set_drain({DrainKind::kLink, "ab2"}, true);
   repair_spare_link();

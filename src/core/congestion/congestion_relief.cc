@@ -101,10 +101,16 @@ void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
   const TimePoint now = context_.now.monotonic;
   const auto [entry, is_new] = links_.try_emplace(link.get_id(), LinkState{.round = MoveRound(now)});
   LinkState& state = entry->second;
-  const bool retries_declined =
-      is_new || trigger == Trigger::kExternalEvent ||
-      (trigger != Trigger::kReturnedLink && now >= state.retry_time + kDeclineRetryInterval) ||
-      !is_within_noise(link.get_load_mbps(), state.retry_load_mbps);
+  if (trigger == Trigger::kReturnedLink) {
+    state.round.restart(now, /*retries_declined=*/false);
+    state.cause = MoveCause::kCongestion;
+    state.repeat_time = now + kRoundRepeatDelay;
+    state.is_postponed = true;
+    return;
+  }
+  const bool retries_declined = is_new || trigger == Trigger::kExternalEvent ||
+                                now >= state.retry_time + kDeclineRetryInterval ||
+                                !is_within_noise(link.get_load_mbps(), state.retry_load_mbps);
   if (retries_declined) {
     state.retry_time = now;
     state.retry_load_mbps = link.get_load_mbps();
@@ -127,6 +133,7 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
   const TimePoint trigger_time = state.round.get_start_time();
   state.round.update_requests(link, now);
   if (state.repeat_time <= now) {
+    state.is_postponed = false;
     state.repeat_time = kNever;
     state.round.restart(trigger_time, /*retries_declined=*/true);
     state.is_active = true;
@@ -139,7 +146,9 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
     }
   }
   state.is_active = state.is_active && state.round.has_open_requests();
-  if (link.get_excess_mbps() == 0 || (!state.is_active && !state.round.has_declined_tunnels())) {
+  if (link.get_excess_mbps() == 0 ||
+      (!state.is_active && !state.is_postponed && !state.round.has_declined_tunnels())) {
+    state.is_postponed = false;
     state.repeat_time = kNever;
   }
 }

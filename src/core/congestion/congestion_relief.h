@@ -24,7 +24,7 @@ class CongestionRelief {
   void handle_load_changed(LinkId link);
   void handle_load_expired(LinkId link);
   // A trigger for every congested link.
-  // With `has_link_returned`, down tunnels go first: those that declined are asked only by the repeat.
+  // With `has_link_returned`, down tunnels go first: the round starts only with its repeat.
   void restart_rounds(bool has_link_returned = false);
   void handle_link_changed(LinkId link);
   void handle_decline(LinkId link, TunnelId tunnel);
@@ -38,7 +38,8 @@ class CongestionRelief {
 
   struct LinkState {
     MoveRound round;
-    bool is_active = false;  // The round may still ask tunnels.
+    bool is_postponed = false;  // The round starts at `repeat_time`.
+    bool is_active = false;     // The round may still ask tunnels.
     bool needs_update = false;
     // When the tunnels that had declined were last asked again, and the load at that time.
     TimePoint retry_time;
