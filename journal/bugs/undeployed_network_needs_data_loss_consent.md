@@ -1,7 +1,7 @@
 # undeployed_network_needs_data_loss_consent
-Status: fixed
+Status: open
 - **Found by:** a developer, a model, with the script `copies_on_one_host`.
-- **Symptom:** Before any deployment, removing a second host in a second run needed `--accept-data-loss`, and the copies then shared hosts.
-- **Cause:** Since the fix of `two_offline_runs_abandon_copies_without_consent`, every earlier plan may be in force. No answer tells a stopped network from one that never ran, and an operator may have skipped the gate.
-- **Fix:** The first run resets the access times of the hosts' files and directories. While none has been read, earlier runs do not count. Any read ends that for good, and so do a refused run and a file system without access times. Only an installation from a snapshot or a read-only mount, without any gate, goes unnoticed.
-- **Test:** `test_runs_count_together_only_once_a_file_may_be_installed` in tests/lab/test_regeneration.py.
+- **Symptom:** Before any deployment, removing a second host in a second run needs `--accept-data-loss`, and the copies then share hosts until a later run. Generating into a new directory avoids both.
+- **Cause:** Since the fix of `two_offline_runs_abandon_copies_without_consent`, every earlier plan may be in force. No answer tells a stopped network from one that never ran.
+- **Fix:** Taking files whose access times showed no read as never installed passed the script. It was undone, because it lost data: see `unread_files_hide_deployed_network`. A mark that the first gate sets has the same flaw, since a gate may run from a copy.
+- **Test:** `tests/known_issues/scripts/undeployed_network_needs_data_loss_consent.py`, expected to fail.

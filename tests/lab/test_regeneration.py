@@ -1,7 +1,4 @@
 """Repeated runs of `config generate`: consent is counted against what runs, and no edit is lost."""
-import json
-import os
-import shutil
 import subprocess
 import tomllib
 
@@ -49,7 +46,6 @@ def test_other_addresses_under_the_same_host_names_need_consent(network, first_n
 
 def test_runs_count_together_while_no_router_answers(network):
     network.generate(make_ring())
-    network.install("r0")
     network.generate(make_ring(), moved_routers=["r0", "r1"])
     result = network.generate(make_ring(), moved_routers=["r0", "r1", "r2"], expected_status=2)
     assert "r0, r1, r2 store the saved requests" in result.stderr
@@ -348,19 +344,3 @@ def test_gate_compares_certificates_that_expire_together(network):
     assert "secrets/api-r0.crt differs" in network.run("check", "--redundant", expected_status=1).stdout
     network.roll_out("r0")
     network.wait_for_redundancy()
-
-
-@pytest.mark.parametrize("is_copied", [False, True])
-def test_runs_count_together_only_once_a_file_may_be_installed(network, is_copied):
-    topology = make_sites(15, 4)
-    hosts = [(f"h{index}", index + 1, "") for index in range(6)]
-    generate_with_hosts(network, topology, hosts)
-    if is_copied:
-        shutil.copytree(network.directory / "hosts/h5", network.root / "installed")
-    generate_with_hosts(network, topology, hosts[:5])
-    if not is_copied and os.statvfs(network.directory).f_flag & os.ST_NOATIME:
-        pytest.skip("the file system does not record reads")
-    generate_with_hosts(network, topology, hosts[:4], expected_status=2 if is_copied else 0)
-    routers = json.loads((network.directory / "plan.json").read_text())["routers"]
-    for name, router in routers.items():
-        assert len({routers[holder]["host"] for holder in [name, *router["replicas"]]}) == 4

@@ -9,7 +9,6 @@
 #include "cli/deployment/plan_options.h"
 #include "cli/deployment/topology_impact.h"
 #include "cli/network/router_reports.h"
-#include "formats/deployment/access_marker.h"
 #include "formats/deployment/host_directories.h"
 #include "formats/deployment/lab_directory.h"
 #include "formats/deployment/secrets_directory.h"
@@ -137,11 +136,7 @@ ExitStatus generate_configs(const Application& application, const ConfigOptions&
   const Topology topology = require_value(read_topology(options.topology_path));
   require_value(create_directory_tree(root), ExitStatus::kFailed);
   const FileDescriptor lock = LabDirectory(root).lock_files();
-  DeploymentPlan previous = require_value(read_plan(root / "plan.json"));
-  const bool is_undeployed = are_host_files_unread(root, previous);
-  if (is_undeployed) {
-    clear_former_states(previous);
-  }
+  const DeploymentPlan previous = require_value(read_plan(root / "plan.json"));
   require_value(apply_pending_renames(root, previous), ExitStatus::kFailed);
 
   const PlanChange change = make_safe_change(application, topology, previous, options);
@@ -157,9 +152,6 @@ ExitStatus generate_configs(const Application& application, const ConfigOptions&
   const GeneratedConfigs configs =
       require_value(make_generated_configs(topology, plan, existing, plan.pending_changes.settings));
   write_deployment(topology, previous, plan, configs, options);
-  if (is_undeployed) {
-    mark_host_files_unread(root, plan);
-  }
   std::ranges::for_each(certificate_messages, print_error_line);
   for (const std::string& router : change.reused_names) {
     print_error_line(fmt::format(

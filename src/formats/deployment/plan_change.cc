@@ -321,13 +321,6 @@ void add_planned_state(DeploymentPlan& plan, const std::string& owner) {
   plan.routers.at(owner).former_copies.insert(list_planned_copies(plan, owner));
 }
 
-void clear_former_states(DeploymentPlan& plan) {
-  for (auto& [router, placement] : plan.routers) {
-    placement.former_apis.clear();
-    placement.former_copies.clear();
-  }
-}
-
 bool has_unconfirmed_rollout(const DeploymentPlan& plan) {
   return std::ranges::any_of(plan.routers, [](const auto& entry) {
     return !entry.second.former_apis.empty() || !entry.second.former_copies.empty();

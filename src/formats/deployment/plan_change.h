@@ -40,9 +40,6 @@ tl::expected<PlanChange, std::string> make_plan_change(const DeploymentPlan& pre
 // Call this before the replicas of `owner` are changed in another way.
 void add_planned_state(DeploymentPlan& plan, const std::string& owner);
 
-// For a network that has never run.
-void clear_former_states(DeploymentPlan& plan);
-
 // Returns whether an earlier plan may still be in force.
 bool has_unconfirmed_rollout(const DeploymentPlan& plan);
 // Returns `plan` without the earlier states of the routers that run it with all copies current.
