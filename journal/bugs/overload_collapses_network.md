@@ -1,5 +1,5 @@
 # overload_collapses_network
-Status: open
+Status: open. No run has lost an adjacency on a quiet machine since the fix, but the final code has had no such run, and violations remain.
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
 - **Cause:** Five things fed the overload.
@@ -8,8 +8,8 @@ Status: open
   3. Each link woke its router for its own early keepalives, and did so more often as the lag grew. On 3 cores a network without requests ran 10,000 slices a second for 3,000 ticks.
   4. Planning resumed in every gap of the load, so each cut met a saturated machine.
   5. A lease grew by one hold time at most. Beyond that, each lost adjacency flooded records to 600 routers, which lost more.
-- **Fix:** A time slice of 2 ms, with a sleep of 20 µs in place of `sched_yield`. The lag rises within 250 ms, the batching reaches a whole keepalive interval, and remaining work waits too. Early keepalives share wake-ups, with limits lower by up to 300 ms. Planning waits out gaps of up to 10 s. Leases grow while ticks slip. The client also took 503 `overloaded` for silence, which the checker reported; it now has its own error code.
-  Cost, under overload only: a hop or an API call waits up to 200 ms, the median restoration on 4 cores takes 1.2 to 1.9 s and has no plan, and a silent cut is restored up to 3 s later. P3's 2 s are unchanged.
+- **Fix:** A time slice of 2 ms, with a sleep of 20 µs in place of `sched_yield`. The lag rises within 250 ms, the batching reaches a whole keepalive interval, and remaining records wait too. Early keepalives share wake-ups, with limits lower by up to 300 ms. Planning waits out gaps of up to 10 s. Leases grow while ticks slip. The client also took 503 `overloaded` for silence, which the checker reported; it now has its own error code.
+  Cost, under overload only: a hop or an API call waits up to 200 ms, the median restoration on 4 cores takes 1.2 to 1.9 s and has no plan, and a silent cut is restored up to 3 s later. On 8 cores the median restoration rose from 0.3 s to 0.7 to 1.1 s, in one run each. 32 cores were not measured. P3's 2 s are unchanged.
 - **Test:** `WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed`, `RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency` and `PlanningWaitsOutAGapInASustainedOverload` in `tests/scenarios/overload_test.cc`. The simulator never preempts, so no test covers cause 1.
 
 ## Attempts
@@ -34,6 +34,13 @@ from 355 to 457 s, so only large differences count. Each figure is one run; "ove
 | Instead, without steps, beside the first and third of those | Over 5,532; over 2 | 8, when one router stalled for 2 s; not counted |
 
 Up to the eighth row, most runs also let a sample of the lag count up to 4 times the one before it. That showed no clear gain, and was dropped.
+
+On a quiet machine, `137f6f0` then had 0, 0 and 2 violations, lost no adjacency, and settled in 2.4 to 3.4 s. The two runs of `6cdbaa5` between them had none. The 2 were a request that timed out, and a flag of P3.
+
+That commit paused all remaining work, which [made moves fail](late_head_end_takes_movable_tunnels_down.md). With no pause, three runs beside builds and tests had 6,739, 1,778 and 21,964 violations and lost no adjacency, but the
+third missed P4's 10 s. So records still wait, and other work does not. On 8 cores, beside builds, `137f6f0` and the variant without a pause had no violation, and `ed96805` had 209.
+
+Fault exploration draws up to 80 routers on a core, but 3,000 seeds did not find this bug without the fix. With it, the cold start of seed 1114953, 75 routers on one slow core, is too late for its check.
 
 ## The flags of P3
 

@@ -137,6 +137,45 @@ TEST_F(OverloadTest, WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirm
   }
 }
 
+// Requests and moves have timeouts, so the batching must not delay work that remains after a slice.
+TEST_F(OverloadTest, LateHeadEndGoesOnWithRemainingWork) {
+  start_network({{"ab", 4000}});
+  alternate_routers(4, 250ms);  // The lag then takes about a request timeout to decay.
+  std::vector<PendingReply> replies(4000);
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    replies[index] = submit_put(fmt::format("a/t{}", index), {.tail_end = "b", .bandwidth_mbps = 1});
+  }
+  for (const PendingReply& reply : replies) {
+    ASSERT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  }
+}
+
+TEST_F(OverloadTest, RequestThatTimesOutOnLateRoutersLeavesItsVictimUp) {
+  constexpr int kLinkCount = 8;
+  start_network({{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"fg"}, {"gh"}, {"hi", 100}});
+  add_tunnel("a/victim", {.tail_end = "i", .bandwidth_mbps = 80, .priority = 7});
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    for (int index = 0; index <= kLinkCount; ++index) {
+      apply_action(PauseRouterAction{get_name(index)});
+    }
+    run_for(260ms);
+    for (int index = kLinkCount; index >= 0; --index) {
+      apply_action(ResumeRouterAction{get_name(index)});
+      run_for(3ms);
+    }
+  }
+  const std::size_t down_count = get_down_count("a/victim");  // The pauses may have made it unconfirmed.
+  const TunnelSpec spec{.tail_end = "i", .bandwidth_mbps = 80, .priority = 3};
+  // The resumption makes the head-end read the request without a batching delay.
+  apply_action(PauseRouterAction{"a"});
+  const PendingReply reply = submit_put("a/t", spec);
+  apply_action(ResumeRouterAction{"a"});
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "timeout");
+  run_for(10s);
+  EXPECT_EQ(get_down_count("a/victim"), down_count);
+  add_tunnel("a/t", spec);
+}
+
 TEST_F(OverloadTest, OverdueEvidenceAddsNoKeepalivesUntilThereIsNewerEvidence) {
   start_network({{"ab"}, {"bc"}, {"cd"}, {"be"}, {"bf"}}, {.timers = {.hold_time = 3s}});
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1});

@@ -218,10 +218,9 @@ void Router::Modules::update_deadline() {
   }
   read_deadline =
       std::min({link_state.get_liveness_deadline(), evidence.get_tick_time(), evidence.get_change_time()});
-  next_deadline =
-      std::min({read_deadline, restoration.get_next_deadline(), link_state.get_next_deadline(),
-                log.get_next_deadline(), drains.get_next_deadline(), disk_fallback_time,
-                network.get_next_deadline(), head_end.get_next_deadline(), congestion.get_next_deadline()});
+  next_deadline = std::min({read_deadline, restoration.get_next_deadline(), log.get_next_deadline(),
+                            drains.get_next_deadline(), disk_fallback_time, network.get_next_deadline(),
+                            head_end.get_next_deadline(), congestion.get_next_deadline()});
   if (context.lag.has_spare_capacity()) {
     next_deadline = std::min(next_deadline, planning.get_next_deadline());
   }
@@ -231,11 +230,14 @@ void Router::Modules::update_deadline() {
   for (const LinkLedger& link : ledger.get_links()) {
     next_deadline = std::min(next_deadline, get_payload_time(link.get_id()));
   }
-  // Every timer joins the inputs, unless liveness depends on it. Work that remains waits half as long:
-  // routers that stay runnable lengthen the run queue, in which every keepalive waits.
+  // Work that remains goes on at once, since it has timeouts. Every other timer joins the inputs, unless
+  // liveness depends on it. Remaining records wait half as long: all routers have them at the same time, and
+  // would fill the run queue, in which every keepalive waits.
   const TimePoint now = context.now.monotonic;
-  const Duration delay = context.lag.get_batching_delay() / (next_deadline <= now ? 2 : 1);
-  batching_end = std::clamp(read_deadline, now, now + delay);
+  const TimePoint link_state_deadline = link_state.get_next_deadline();
+  const Duration delay = context.lag.get_batching_delay() / (link_state_deadline <= now ? 2 : 1);
+  batching_end = next_deadline <= now ? now : std::min(now + delay, read_deadline);
+  next_deadline = std::min(next_deadline, link_state_deadline);
   next_deadline = std::max(next_deadline, batching_end);
 }
 

@@ -499,8 +499,18 @@ void SetupEngine::handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPat
   if (await_restorations(tunnel, setup, path)) {
     return;
   }
+  // Late routers hold the Path, the Resv, and the victim's notice and teardown, each for half of the batching
+  // delay on average, and then the commit. A claim that outlasts its request would take the victim down in
+  // vain.
+  const Duration claim_delay = (2 * std::ssize(path.edges) + 3) * context_.lag.get_batching_delay();
+  const bool is_too_late =
+      setup.purpose == SetupPurpose::kRequest && claim_delay > Duration{} &&
+      context_.now.monotonic + claim_delay > setup.started + settings_.timers.request_timeout;
   if (path.admission == ReserveMode::kPreempt && context_.now.monotonic < setup.preempt_from) {
     prepare_preemption(tunnel, setup, 2 * network_.measure_path(path.edges).delay);
+  } else if (path.admission == ReserveMode::kPreempt && is_too_late) {
+    set_phase(tunnel, setup, SetupPhase::kBackingOff,
+              context_.now.monotonic + settings_.timers.request_timeout);
   } else if (path.partner_move && path.partner_move->goes_first) {
     displace_partner(tunnel, setup, path);
   } else if (path.admission != ReserveMode::kPreempt || !await_owners(tunnel, setup, Consequence::kOutage)) {
@@ -540,7 +550,7 @@ Duration SetupEngine::get_attempt_timeout(const Setup& setup, const SelectedPath
   const auto claim_count = std::ranges::count_if(path.edges, [&](EdgeIndex edge) {
     return setup.has_timed_out || bandwidth.get_free_mbps(edge) < setup.demand->spec.bandwidth_mbps;
   });
-  return kClaimTimeout * std::max<Duration::rep>(claim_count, 1);
+  return kClaimTimeout * std::max<Duration::rep>(claim_count, 1) + context_.lag.get_timeout_grace();
 }
 
 void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
