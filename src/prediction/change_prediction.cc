@@ -175,7 +175,8 @@ class ChangePredictor {
     std::set<TunnelIndex> affected;
     bool has_trigger = false;
     for (const auto& [router, links] : step) {
-      has_trigger |= model_.set_links(router, links).has_external_trigger();
+      const GraphChanges changes = model_.set_links(router, links);
+      has_trigger |= changes.has_external_trigger() || !changes.lost_edges.empty();
       for (const EdgeIndex edge : graph_.get_node(graph_.find_node(make_router_id(router))).out_edges) {
         add_affected_tunnels(edge, affected);
         add_affected_tunnels(graph_.get_edge(edge).reverse, affected);

@@ -669,9 +669,9 @@ class RandomPredictions : public testing::TestWithParam<int> {
 
 TEST_P(RandomPredictions, AnswersForKnownSeedsAreRight) {
   for (const unsigned seed :
-       {35U,        704U,       1747U,      2035U,      3911U,      5110U,     5126U,
-        5556U,      6355U,      6378U,      7971U,      8463U,      104'187U,  1'000'997U,
-        1'001'091U, 1'011'090U, 1'015'765U, 1'021'627U, 1'021'658U, 1'024'562U}) {
+       {35U,        704U,       1747U,      2035U,      3911U,      5110U,      5126U,
+        5556U,      6355U,      6378U,      7971U,      8463U,      104'187U,   1'000'997U,
+        1'001'091U, 1'011'090U, 1'015'765U, 1'021'627U, 1'021'658U, 1'024'562U, 3'001'600U}) {
     run_trial(GetParam(), seed);
   }
 }
