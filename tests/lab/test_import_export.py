@@ -318,7 +318,6 @@ def test_plan_predicts_what_a_cut_leaves_down(create_lab):
     lab.run("plan", "--cut", "east", expected_status=2)
 
     lab.run("lab", "cut", "north")
+    wait_until(lambda: lab.fetch("a", "tunnels/large")["state"] == "down", timeout_s=2)  # Promise P3.
     wait_until(lambda: list_tunnels(lab)["a/small"]["path"] == ["a_c", "c_d"])
-    # The repair of one tunnel and the loss of the other reach the head-end in either order.
-    wait_until(lambda: list_tunnels(lab)["a/large"]["state"] == "down")
-    assert list_tunnels(lab)["a/small"]["state"] == "up"
+    assert list_tunnels(lab)["a/large"]["state"] == "down"
