@@ -55,7 +55,7 @@ TEST_P(RepairEvidence, StaysFreshWithUndeclaredDelayBeforeTheBypass) {
 }
 
 TEST_P(RepairEvidence, StaysFreshAfterALongBypass) {
-  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     start_chain({.name = "bc2", .metric = 20, .delay = 190ms}, seed);
     const std::vector<TunnelEvent> events = record_cut("bc");
     expect_one_repair(events);
