@@ -40,6 +40,8 @@ On a quiet machine, `137f6f0` then had 0, 0 and 2 violations, lost no adjacency,
 That commit paused all remaining work, which [made moves fail](late_head_end_takes_movable_tunnels_down.md). With no pause, three runs beside builds and tests had 6,739, 1,778 and 21,964 violations and lost no adjacency, but the
 third missed P4's 10 s. So records still wait, and other work does not. On 8 cores, beside builds, `137f6f0` and the variant without a pause had no violation, and `ed96805` had 209.
 
+The final code had three runs on 4 cores beside builds and tests. Violations: 1,530; 4; 7. Adjacencies lost: 0; 0; 0. Seconds to settle: 2.6; 2.3; 3.2.
+
 Fault exploration draws up to 80 routers on a core, but 3,000 seeds did not find this bug without the fix. With it, the cold start of seed 1114953, 75 routers on one slow core, is too late for its check.
 
 ## The flags of P3

@@ -145,6 +145,8 @@ TEST_F(OverloadTest, LateHeadEndGoesOnWithRemainingWork) {
   for (std::size_t index = 0; index < replies.size(); ++index) {
     replies[index] = submit_put(fmt::format("a/t{}", index), {.tail_end = "b", .bandwidth_mbps = 1});
   }
+  run_for(300ms);
+  EXPECT_EQ(get_status("a").counters.at("setup_attempts"), replies.size());
   for (const PendingReply& reply : replies) {
     ASSERT_EQ(get_outcome(wait_for_reply(reply)), "ok");
   }
