@@ -28,14 +28,15 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 
 # The triggers of the others are races, so their scripts can pass.
 DETERMINISTIC_BUGS = {
-    "replicas_keep_retired_routers_copy",
     "rollback_to_old_release_drops_down_tunnels",
+    "undeployed_network_needs_data_loss_consent",
+    "unused_expired_chain_certificate_fails_reload",
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
-    "commit_index_sync_delays_next_write": ["cc"],
-    "old_transit_router_truncates_victim_list": [OLD_POMONAD],
+    "abandoned_lsps_end_adjacency_to_old_router": [OLD_POMONAD],
     "rollback_to_old_release_drops_down_tunnels": [OLD_POMONA],
+    "unused_expired_chain_certificate_fails_reload": ["openssl"],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],
 }
 
