@@ -9,6 +9,8 @@ namespace pomona {
 namespace {
 
 constexpr Duration kChangeTimeout = std::chrono::seconds(4);
+// While tunnels keep leaving. `pomonad --reload` waits 30 s for two reloads.
+constexpr Duration kMaxChangeDuration = std::chrono::seconds(14);
 // A tunnel also declines while it is being set up or resized, or from a stale view, so it is asked again.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxRetryCount = 2;
@@ -20,7 +22,7 @@ CapacityChange::CapacityChange(Context& context, Ledger& ledger, std::span<const
     : context_(context),
       ledger_(ledger),
       incoming_(std::move(incoming)),
-      timeout_(context.now.monotonic + kChangeTimeout),
+      start_time_(context.now.monotonic),
       next_deadline_(context.now.monotonic) {
   for (const LinkSettings& old_link : old_links) {
     const auto new_link = std::ranges::find(new_links, old_link.name, &LinkSettings::name);
@@ -37,23 +39,33 @@ CapacityChange::CapacityChange(Context& context, Ledger& ledger, std::span<const
 void CapacityChange::handle_decline(LinkId link, TunnelId tunnel) {
   if (const auto shrinking = std::ranges::find(links_, link, &ShrinkingLink::link);
       shrinking != links_.end()) {
-    shrinking->round.handle_decline(tunnel);
+    shrinking->round.handle_decline(tunnel, context_.now.monotonic);
     next_deadline_ = context_.now.monotonic;
   }
 }
 
 std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkMoveRequest>& requests) {
   const TimePoint now = context_.now.monotonic;
-  const bool has_any_excess =
-      std::ranges::any_of(links_, [&](const ShrinkingLink& shrinking) { return has_excess(shrinking); });
-  if (!has_any_excess && std::ranges::all_of(links_, [&](const ShrinkingLink& shrinking) {
-        return list_incoming_tunnels(shrinking).empty();
-      })) {
+  const Remainder remainder = measure_remainder();
+  if (remainder == Remainder{}) {
     incoming_.request_moves({});
     return CapacityChangeResult{};
   }
-  if (now >= timeout_) {
-    return cancel_change();
+  if (remainder < min_remainder_) {
+    min_remainder_ = remainder;
+    progress_time_ = now;
+    if (retry_time_) {  // Repeated requests would take the CPU time of a head-end that is still moving.
+      retry_time_ = now + kRetryDelay;
+    }
+  }
+  for (ShrinkingLink& shrinking : links_) {
+    shrinking.round.update_requests(ledger_.get_link(shrinking.link), now);
+    progress_time_ = std::max(progress_time_, shrinking.round.get_late_answer_time());
+  }
+  const TimePoint stall_time = std::max(start_time_ + kChangeTimeout, progress_time_ + kMoveTimeout);
+  const TimePoint timeout = std::min(stall_time, start_time_ + kMaxChangeDuration);
+  if (now >= timeout) {
+    return cancel_change(now >= stall_time ? ErrorCode::kRefused : ErrorCode::kTimeout);
   }
   if (retry_time_ && now >= *retry_time_) {
     retry_time_.reset();
@@ -65,13 +77,25 @@ std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkM
   const TimePoint request_timeout = advance_rounds(requests);
   if (request_timeout == kNever && !retry_time_) {
     // An incoming tunnel declines to the neighbor, so only the timeout ends the wait for it.
-    if (has_any_excess && retry_count_++ == kMaxRetryCount) {
-      return cancel_change();
+    if (remainder.excess_mbps > 0 && retry_count_++ == kMaxRetryCount) {
+      return cancel_change(ErrorCode::kRefused);
     }
     retry_time_ = now + kRetryDelay;
   }
-  next_deadline_ = std::min({timeout_, request_timeout, retry_time_.value_or(kNever)});
+  next_deadline_ = std::min({timeout, request_timeout, retry_time_.value_or(kNever)});
   return std::nullopt;
+}
+
+CapacityChange::Remainder CapacityChange::measure_remainder() const {
+  Remainder remainder;
+  for (const ShrinkingLink& shrinking : links_) {
+    remainder.excess_mbps +=
+        std::max<Mbps>(ledger_.get_link(shrinking.link).get_committed_mbps() - shrinking.limit_mbps, 0);
+  }
+  for (const ShrinkingLink& shrinking : links_) {
+    remainder.incoming_count += remainder.excess_mbps > 0 ? 0 : list_incoming_tunnels(shrinking).size();
+  }
+  return remainder;
 }
 
 bool CapacityChange::has_excess(const ShrinkingLink& shrinking) const {
@@ -100,7 +124,6 @@ TimePoint CapacityChange::advance_rounds(std::vector<LinkMoveRequest>& requests)
   for (ShrinkingLink& shrinking : links_) {
     const LinkLedger& link = ledger_.get_link(shrinking.link);
     const Mbps excess_mbps = link.get_committed_mbps() - shrinking.limit_mbps;
-    shrinking.round.update_requests(link, now);
     for (const TunnelId tunnel :
          shrinking.round.select_requests(link, excess_mbps, now, [](TunnelId) { return true; })) {
       requests.push_back({.link = shrinking.link, .tunnel = tunnel, .cause = MoveCause::kCapacityChange});
@@ -110,7 +133,7 @@ TimePoint CapacityChange::advance_rounds(std::vector<LinkMoveRequest>& requests)
   return first_timeout;
 }
 
-CapacityChangeResult CapacityChange::cancel_change() {
+CapacityChangeResult CapacityChange::cancel_change(ErrorCode code) {
   incoming_.request_moves({});
   std::vector<std::string> details;
   std::set<TunnelName> tunnels;
@@ -130,8 +153,11 @@ CapacityChangeResult CapacityChange::cancel_change() {
     ledger_.set_admission_limit(shrinking.link, link.get_reservable_mbps());
   }
   return tl::unexpected(CommandError{
-      .code = ErrorCode::kRefused,
-      .message = fmt::format("{} tunnel(s) cannot move: {}", tunnels.size(), fmt::join(details, "; ")),
+      .code = code,
+      .message =
+          fmt::format("{} tunnel(s) {}: {}", tunnels.size(),
+                      code == ErrorCode::kRefused ? "cannot move" : "have not moved yet; repeat the reload",
+                      fmt::join(details, "; ")),
       .blocking_tunnels = {tunnels.begin(), tunnels.end()}});
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <span>
 
 #include "core/congestion/link_move_request.h"
@@ -42,18 +43,30 @@ class CapacityChange {
     MoveRound round;
   };
 
+  // What has yet to leave the links.
+  struct Remainder {
+    Mbps excess_mbps = 0;
+    std::size_t incoming_count = 0;  // 0 while there is an excess.
+
+    auto operator<=>(const Remainder&) const = default;
+  };
+
+  [[nodiscard]] Remainder measure_remainder() const;
   [[nodiscard]] bool has_excess(const ShrinkingLink& shrinking) const;
   [[nodiscard]] std::vector<TunnelName> list_incoming_tunnels(const ShrinkingLink& shrinking) const;
   void request_incoming_moves() const;
   // Returns the first timeout of the open requests, or kNever if there are none.
   TimePoint advance_rounds(std::vector<LinkMoveRequest>& requests);
-  CapacityChangeResult cancel_change();
+  CapacityChangeResult cancel_change(ErrorCode code);
 
   Context& context_;
   Ledger& ledger_;
   IncomingTunnels incoming_;
   std::vector<ShrinkingLink> links_;
-  TimePoint timeout_;
+  TimePoint start_time_;
+  TimePoint progress_time_ =
+      TimePoint::min();  // When `min_remainder_` last fell, or a late head-end answered.
+  Remainder min_remainder_{std::numeric_limits<Mbps>::max()};
   TimePoint next_deadline_;
   std::optional<TimePoint> retry_time_;
   std::size_t retry_count_ = 0;

@@ -68,7 +68,7 @@ void CongestionRelief::handle_link_changed(LinkId link) {
 
 void CongestionRelief::handle_decline(LinkId link, TunnelId tunnel) {
   if (const auto state = links_.find(link); state != links_.end()) {
-    state->second.round.handle_decline(tunnel);
+    state->second.round.handle_decline(tunnel, context_.now.monotonic);
     state->second.needs_update = true;
   }
 }
@@ -138,7 +138,8 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
     state.round.restart(trigger_time, /*retries_declined=*/true);
     state.is_active = true;
   }
-  if (state.is_active && now < trigger_time + kMaxRoundDuration) {
+  if (state.is_active &&
+      now < std::max(trigger_time, state.round.get_late_answer_time()) + kMaxRoundDuration) {
     const auto is_eligible = [&](TunnelId tunnel) { return !is_held(link, tunnel, trigger_time); };
     for (const TunnelId tunnel :
          state.round.select_requests(link, link.get_excess_mbps(), now, is_eligible)) {

@@ -1,7 +1,8 @@
 // Moves tunnels off congested link directions.
 //
-// A round of requests starts only from an external trigger and ends within kMaxRoundDuration. Moves,
-// restorations and preemptions start none, so under a constant load the moves stop (promise P4).
+// A round of requests starts only from an external trigger and ends within kMaxRoundDuration of it, or of the
+// last answer of a late head-end. Moves, restorations and preemptions start none, so under a constant load
+// the moves stop (promise P4).
 #pragma once
 
 #include <map>

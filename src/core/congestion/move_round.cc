@@ -40,7 +40,9 @@ std::vector<TunnelId> MoveRound::select_requests(const LinkLedger& link, Mbps ex
            !is_eligible(share.tunnel);
   });
   for (const TunnelShare& share : select_tunnels_to_move(std::move(candidates), missing_mbps)) {
-    open_requests_[share.tunnel] = {share.bandwidth_mbps, now + kMoveTimeout};
+    open_requests_[share.tunnel] = {share.bandwidth_mbps,
+                                    make_router_id(link.get_tunnel_name(share.tunnel).head_end), now,
+                                    now + kMoveTimeout};
     tunnels.push_back(share.tunnel);
   }
   return tunnels;
@@ -51,14 +53,36 @@ void MoveRound::update_requests(const LinkLedger& link, TimePoint now) {
     const auto [tunnel, request] = *next++;
     if (link.get_share_mbps(tunnel) == 0) {
       moved_mbps_ += request.bandwidth_mbps;
+      record_answer(request, now);
       open_requests_.erase(tunnel);
-    } else if (request.timeout <= now) {
-      handle_decline(tunnel);
     }
+  }
+  for (auto next = open_requests_.begin(); next != open_requests_.end();) {
+    auto& [tunnel, request] = *next++;
+    if (answering_head_ends_.contains(request.head_end)) {
+      request.timeout = now + kMoveTimeout;
+    } else if (request.timeout <= now) {
+      mark_declined(tunnel);
+    }
+  }
+  answering_head_ends_.clear();
+}
+
+void MoveRound::handle_decline(TunnelId tunnel, TimePoint now) {
+  if (const auto request = open_requests_.find(tunnel); request != open_requests_.end()) {
+    record_answer(request->second, now);
+    mark_declined(tunnel);
   }
 }
 
-void MoveRound::handle_decline(TunnelId tunnel) {
+void MoveRound::record_answer(const OpenRequest& request, TimePoint now) {
+  answering_head_ends_.insert(request.head_end);
+  if (now > request.request_time + kMoveTimeout) {
+    late_answer_time_ = now;
+  }
+}
+
+void MoveRound::mark_declined(TunnelId tunnel) {
   if (const auto request = open_requests_.extract(tunnel)) {
     declined_mbps_ += request.mapped().bandwidth_mbps;
     declined_tunnels_.insert(tunnel);

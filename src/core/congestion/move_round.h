@@ -1,5 +1,6 @@
 // One attempt to move an excess off a link: it asks just enough tunnels, each once, and asks the next ones
-// when a tunnel declines or does not answer.
+// when a tunnel declines or does not answer. A head-end works through its requests in turn, so each of its
+// answers restarts the timeouts of the others.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -24,9 +25,11 @@ class MoveRound {
                                         const std::function<bool(TunnelId)>& is_eligible);
   // Ends the requests whose tunnels have left `link` or timed out.
   void update_requests(const LinkLedger& link, TimePoint now);
-  void handle_decline(TunnelId tunnel);
+  void handle_decline(TunnelId tunnel, TimePoint now);
 
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  // When a tunnel last left or declined more than kMoveTimeout after its request, or TimePoint::min().
+  [[nodiscard]] TimePoint get_late_answer_time() const { return late_answer_time_; }
   [[nodiscard]] bool has_open_requests() const { return !open_requests_.empty(); }
   [[nodiscard]] bool has_declined_tunnels() const { return !declined_tunnels_.empty(); }
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -34,14 +37,20 @@ class MoveRound {
  private:
   struct OpenRequest {
     Mbps bandwidth_mbps = 0;
+    RouterId head_end{};
+    TimePoint request_time;
     TimePoint timeout;
   };
 
+  void record_answer(const OpenRequest& request, TimePoint now);
+  void mark_declined(TunnelId tunnel);
   [[nodiscard]] Mbps widen_excess(Mbps excess_mbps, TimePoint now) const;
 
   TimePoint start_time_;
   std::map<TunnelId, OpenRequest> open_requests_;
   absl::flat_hash_set<TunnelId> declined_tunnels_;
+  absl::flat_hash_set<RouterId> answering_head_ends_;  // Since the last update_requests.
+  TimePoint late_answer_time_ = TimePoint::min();
   Mbps moved_mbps_ = 0;
   Mbps declined_mbps_ = 0;
 };

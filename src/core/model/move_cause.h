@@ -7,7 +7,8 @@
 
 namespace pomona {
 
-// A head-end ends a move after this time, and the owner of the link then stops waiting for it.
+// After this time a head-end ends a move whose attempts keep failing, and the owner of a link stops waiting
+// for a head-end that has answered none of its requests.
 inline constexpr Duration kMoveTimeout = std::chrono::milliseconds(1200);
 
 // For this long after a move, noise in a load does not move the tunnel again.

@@ -37,10 +37,6 @@ constexpr double kMaxReoptimizationPenalty = 2.5;
 constexpr double kMaxCongestionMovePenalty = 4.5;
 constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
 
-void remove_expired_requests(Tunnel& tunnel, TimePoint now) {
-  std::erase_if(tunnel.move_requests, [now](const MoveRequest& request) { return request.expiry <= now; });
-}
-
 }  // namespace
 
 MoveScheduler::MoveScheduler(Context& context, const RouterSettings& settings, TeDatabase& network,
@@ -84,7 +80,7 @@ void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
     closing_links_[request.link] = request.expiry;
     return;
   }
-  remove_expired_requests(tunnel, context_.now.monotonic);
+  remove_expired_requests(tunnel);
   const auto existing = std::ranges::find(tunnel.move_requests, request.edge, &MoveRequest::edge);
   if (existing == tunnel.move_requests.end()) {
     tunnel.move_requests.push_back(request);
@@ -93,6 +89,16 @@ void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
     existing->expiry = request.expiry;
   }
   due_reviews_.insert(tunnel.id);
+}
+
+// No request expires while reviews or setups wait for CPU time.
+bool MoveScheduler::has_expired(TimePoint expiry) const {
+  return expiry <= std::min(context_.now.monotonic, backlog_since_);
+}
+
+void MoveScheduler::remove_expired_requests(Tunnel& tunnel) const {
+  std::erase_if(tunnel.move_requests,
+                [this](const MoveRequest& request) { return has_expired(request.expiry); });
 }
 
 // A trigger during a pass extends it by one full cycle from where it stands.
@@ -150,6 +156,7 @@ void MoveScheduler::retry_unsignaled_drain_moves() {
 
 void MoveScheduler::run_due_work() {
   const TimePoint now = context_.now.monotonic;
+  backlog_since_ = !due_reviews_.empty() || engine_.has_due_step() ? std::min(backlog_since_, now) : kNever;
   if (drain_blocked_tunnels_.empty()) {
     has_ted_improved_ = false;
   } else if (get_drain_retry_time() <= now) {
@@ -221,7 +228,7 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   if (!tunnel.can_move()) {
     return;
   }
-  remove_expired_requests(tunnel, context_.now.monotonic);
+  remove_expired_requests(tunnel);
   std::erase_if(tunnel.move_requests, [&](const MoveRequest& request) {
     // The index of a removed edge may be another link's by now, which no move would leave.
     return std::ranges::count(tunnel.active->edges, request.edge) == 0 ||
@@ -298,7 +305,7 @@ void MoveScheduler::decline_move(Tunnel& tunnel, LinkId link) {
 
 void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave,
                                TimePoint deadline) {
-  std::erase_if(closing_links_, [this](const auto& entry) { return entry.second <= context_.now.monotonic; });
+  std::erase_if(closing_links_, [this](const auto& entry) { return has_expired(entry.second); });
   std::vector<LinkId> links_to_avoid;
   if (cause == ChangeCause::kCapacityChange) {
     for (const auto& [link, expiry] : closing_links_) {

@@ -36,6 +36,8 @@ class MoveScheduler {
   void fill_status(StatusView& status) const;
 
  private:
+  [[nodiscard]] bool has_expired(TimePoint expiry) const;
+  void remove_expired_requests(Tunnel& tunnel) const;
   [[nodiscard]] TimePoint get_drain_retry_time() const;
   void start_drain_move(Tunnel& tunnel);
   [[nodiscard]] TimePoint get_replacement_time(const Tunnel& tunnel) const;
@@ -59,6 +61,7 @@ class MoveScheduler {
   TunnelLifecycle& lifecycle_;
 
   std::set<TunnelId> due_reviews_;
+  TimePoint backlog_since_ = kNever;  // Since then, every slice has begun with due reviews or setups.
   // Unconfirmed tunnels, those that let higher priorities leave a drain first, those whose change is being
   // signaled, and those that repeat their reoptimization.
   std::set<std::pair<TimePoint, TunnelId>> deferred_reviews_;

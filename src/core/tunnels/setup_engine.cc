@@ -45,6 +45,14 @@ bool is_independent_of_bandwidth(ReasonCode code) {
   return code != ReasonCode::kInsufficientBandwidth && code != ReasonCode::kLinkDown;
 }
 
+// A move may have spent its time in the queue, or on one long round trip. So its deadline ends it only once
+// its attempts have failed. Only a reoptimization is dropped untried.
+bool has_move_expired(const Setup& setup, TimePoint now) {
+  return setup.purpose == SetupPurpose::kMove && now > setup.deadline &&
+         (setup.cause == ChangeCause::kReoptimization || setup.has_timed_out ||
+          setup.consecutive_failure_count > kMaxImmediateRetries);
+}
+
 void record_outage_reason(Tunnel& tunnel, Reason reason) {
   if (tunnel.reason->code == ReasonCode::kPreempted && reason.code == ReasonCode::kInsufficientBandwidth) {
     tunnel.reason->blocking_links = std::move(reason.blocking_links);
@@ -384,9 +392,6 @@ bool SetupEngine::await_restorations(Tunnel& tunnel, Setup& setup, const Selecte
   remove_unblocked_request(setup);
   setup.was_blocked = true;
   setup.confirmation_start = kNever;
-  if (setup.cause == ChangeCause::kCongestion) {  // The owner may not ask again.
-    setup.deadline += kPostponementCheckInterval;
-  }
   set_phase(tunnel, setup, SetupPhase::kBackingOff, now + kPostponementCheckInterval);
   return true;
 }
@@ -474,10 +479,9 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     setup.first_step_version = improvement_count_;
   }
   const std::uint64_t search_count = network_.get_finder().get_search_count();
-  Selection selection =
-      is_first_step && purpose == SetupPurpose::kMove && context_.now.monotonic > setup.deadline
-          ? NoPath{}
-          : selector_.select_path(tunnel, setup);
+  Selection selection = is_first_step && has_move_expired(setup, context_.now.monotonic)
+                            ? NoPath{}
+                            : selector_.select_path(tunnel, setup);
   setup.trace.search_count +=
       static_cast<std::uint32_t>(network_.get_finder().get_search_count() - search_count);
 

@@ -237,6 +237,20 @@ TEST_F(CongestionControlTest, ARemovalIsRefusedWithTheTunnelsThatCannotMove) {
   EXPECT_EQ(ledger.get_link(link_a).get_free_mbps(), 7000);
 }
 
+TEST_F(CongestionControlTest, ACapacityDecreaseTimesOutIfTunnelsAreStillLeavingAfter14Seconds) {
+  for (std::uint64_t tunnel = 0; tunnel < 100; ++tunnel) {
+    ASSERT_TRUE(reserve(tunnel, 10));
+  }
+  begin_shrinking(0);
+  run_slice();
+  for (std::uint64_t tunnel = 0; tunnel < 14; ++tunnel) {
+    ASSERT_TRUE(control.is_changing_capacity());
+    release(tunnel);
+    EXPECT_THAT(run_slice(seconds(1)), IsEmpty());
+  }
+  EXPECT_EQ(control.take_capacity_result().value().error().code, ErrorCode::kTimeout);
+}
+
 std::vector<Mbps> select_sizes(const std::vector<Mbps>& sizes_mbps, Mbps excess_mbps) {
   std::vector<TunnelShare> candidates;
   candidates.reserve(sizes_mbps.size());

@@ -1,0 +1,120 @@
+// Moves that take longer than kMoveTimeout, because their head-end lacks CPU time or their paths are long.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+class LateMoves : public Scenario {
+ protected:
+  static constexpr int kTunnelCount = 1500;
+
+  // The tunnels from a to d take bd, beside an empty detour over c.
+  void start_with_tunnels(int pinned_count = 0) {
+    start_network(
+        {{"ab", 100'000}, {"bd", 10'000}, {"bc", 100'000}, {"cd", 100'000}, {.name = "ce", .srlgs = {"x"}}},
+        {}, {.slice_time = 1ms});
+    PendingReply reply;
+    for (int index = 0; index < kTunnelCount; ++index) {
+      TunnelSpec spec{
+          .tail_end = "d", .bandwidth_mbps = 1, .priority = 3, .constraints = {.exclude_srlgs = {"x"}}};
+      if (index < pinned_count) {
+        spec.priority = 7;
+        spec.constraints.max_hops = 2;
+      }
+      reply = submit_put("a/t" + std::to_string(index), spec);
+    }
+    ASSERT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+    run_for(2s);
+    ASSERT_EQ(get_link("bd").reserved_mbps, kTunnelCount);
+  }
+
+  // Gives the head-end one slice in 150 ms.
+  void throttle_head_end(Duration duration) {
+    constexpr Duration kPause = 150ms;
+    allow_violations("link_too_slow");  // To b, the pauses look like a queue on ab.
+    for (Duration elapsed{}; elapsed < duration; elapsed += kPause) {
+      apply_action(PauseRouterAction{"a"});
+      run_for(kPause);
+      apply_action(ResumeRouterAction{"a"});
+      run_for(500us);
+    }
+  }
+
+  PendingReply submit_link_change(const std::function<void(LinkSettings&)>& edit) {
+    RouterSettings settings = get_simulator().get_settings("b");
+    edit(*std::ranges::find(settings.links, "bd", &LinkSettings::name));
+    return submit_command("b", Reconfigure{std::move(settings)});
+  }
+
+  std::size_t count_down_events() {
+    std::size_t event_count = 0;
+    for (int index = 0; index < kTunnelCount; ++index) {
+      event_count += get_down_count("a/t" + std::to_string(index));
+    }
+    return event_count;
+  }
+};
+
+TEST_F(LateMoves, LeaveAnExcludedSrlgWithoutAnOutage) {
+  start_with_tunnels();
+  submit_link_change([](LinkSettings& link) { link.srlgs = {"x"}; });
+  throttle_head_end(12s);
+  EXPECT_EQ(get_link("bd").reserved_mbps, 0);
+  EXPECT_EQ(count_down_events(), 0);
+}
+
+TEST_F(LateMoves, RelieveACongestedLinkOfJustItsExcess) {
+  start_with_tunnels();
+  set_load("bd", 9700);
+  throttle_head_end(12s);
+  EXPECT_EQ(get_link("bd").reserved_mbps, 300);
+}
+
+TEST_F(LateMoves, RelieveACongestedLinkAfterLateDeclines) {
+  start_with_tunnels(/*pinned_count=*/1200);
+  set_load("bd", 8800);
+  throttle_head_end(12s);
+  EXPECT_EQ(get_link("bd").reserved_mbps, 1200);
+}
+
+TEST_F(LateMoves, LetALinkShrink) {
+  start_with_tunnels();
+  const PendingReply reply = submit_link_change([](LinkSettings& link) { link.reservable_mbps = 10; });
+  throttle_head_end(12s);
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  EXPECT_EQ(get_outcome(reconfigure_link("bd", [](LinkSettings& link) { link.reservable_mbps = 10'000; })),
+            "ok");
+}
+
+TEST_F(LateMoves, LetTheFarEndRemoveALink) {
+  start_with_tunnels();
+  const RouterSettings original = get_simulator().get_settings("d");
+  RouterSettings settings = original;
+  std::erase_if(settings.links, [](const LinkSettings& link) { return link.name == "bd"; });
+  const PendingReply reply = submit_command("d", Reconfigure{std::move(settings)});
+  throttle_head_end(12s);
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  EXPECT_EQ(get_outcome(run_command("d", Reconfigure{original})), "ok");
+}
+
+// The refusal by c takes 1.3 s to arrive.
+TEST_F(LateMoves, TryAnotherPathAfterARefusalOnALongPath) {
+  start_network({{"ad"},
+                 {"ae", 1000, 10, 160ms},
+                 {"ef", 1000, 10, 160ms},
+                 {"fg", 1000, 10, 160ms},
+                 {"gc", 1000, 10, 160ms},
+                 {"cd"},
+                 {.name = "ad2", .metric = 100},
+                 {.name = "dh", .srlgs = {"x"}}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 600, .constraints = {.exclude_srlgs = {"x"}}});
+  run_for(2s);
+  submit_put("c/rival", {.tail_end = "d", .bandwidth_mbps = 600});
+  ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {"x"}; })), "ok");
+  run_for(3s);
+  EXPECT_EQ(get_path("a/t"), Path{"ad2"});
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
+}  // namespace
+}  // namespace pomona
