@@ -3,5 +3,5 @@ Status: fixed
 - **Found by:** the tester `audit`, a model.
 - **Symptom:** A request that could not fit got 503 instead of 409 while an inventory crossed a link of 64 kbit/s.
 - **Cause:** Ledger queries shared the stream of the plans, and waited for all fragments of the message before them.
-- **Fix:** Urgent plan messages count as signaling: they take its send budget, and its fragments if they are large.
+- **Fix:** Small urgent plan messages count as signaling, and take its send budget.
 - **Test:** `LinkShares.LedgerQueryOvertakesAnInventory` in tests/scenarios/link_shares_test.cc.

@@ -18,7 +18,6 @@ ROOT = Path(__file__).resolve().parents[2]
 SCRIPT_DIRECTORY = Path(__file__).resolve().with_name("scripts")
 POMONA = Path(os.environ.get("POMONA_BIN", ROOT / "build/bin")) / "pomona"
 OLD_POMONA = os.environ.get("OLD_POMONA", "OLD_POMONA")  # The path of the `pomona` of 0.1.0.
-OLD_POMONAD = os.environ.get("OLD_POMONAD", "OLD_POMONAD")  # The path of the `pomonad` of 0.2.0.
 BUG_NAMES = sorted(path.stem for path in SCRIPT_DIRECTORY.glob("*.py") if not path.stem.endswith("_support"))
 CORES_PER_SCRIPT = 4
 SCRIPT_TIMEOUT_S = 300
@@ -34,7 +33,6 @@ DETERMINISTIC_BUGS = {
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
-    "abandoned_lsps_end_adjacency_to_old_router": [OLD_POMONAD],
     "rollback_to_old_release_drops_down_tunnels": [OLD_POMONA],
     "unused_expired_chain_certificate_fails_reload": ["openssl"],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],

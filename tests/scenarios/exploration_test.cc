@@ -21,6 +21,11 @@ TEST_P(ExplorationSeeds, BreakNoPromise) {
 INSTANTIATE_TEST_SUITE_P(Exploration, ExplorationSeeds, testing::Range<std::uint64_t>(1, 201, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
+// After a restart, an outdated record withdraws a link of a tunnel that works.
+TEST(Exploration, OutdatedRecordTakesNoConfirmedTunnelDown) {
+  EXPECT_THAT(explore_seed(910'040), testing::IsEmpty());
+}
+
 std::string record_trace(std::uint64_t seed) {
   std::string trace;
   explore_seed(seed, {.write_line = [&trace](std::string_view line) { trace.append(line).push_back('\n'); },

@@ -72,18 +72,43 @@ TEST_F(LinkShares, ResvWithManyVictimsKeepsASlowAdjacency) {
 }
 
 TEST_F(LinkShares, LedgerQueryOvertakesAnInventory) {
-  start_network({{.name = "ab1", .capacity_mbps = 5},
-                 {.name = "ab2", .capacity_mbps = 100'000, .metric = 11, .srlgs = {"conduit"}},
-                 {"bc"}});
-  reconnect_link("ab1", {.rate_kbps = 64});
-  run_for(5s);
-  add_tunnels("a", 3000, {.tail_end = "b", .bandwidth_mbps = 10});
-  add_tunnels("b", 3000, {.tail_end = "a", .bandwidth_mbps = 10});
-  add_tunnel("a/filler", {.tail_end = "c", .bandwidth_mbps = 600});
+  for (const int full_link_count : {1, 16}) {
+    std::vector<ScenarioLink> links{
+        {.name = "ab1", .capacity_mbps = 5},
+        {.name = "ab2", .capacity_mbps = 100'000, .metric = 11, .srlgs = {"conduit"}}};
+    for (int index = 0; index < full_link_count; ++index) {
+      links.push_back({fmt::format("bc{}", index)});
+    }
+    start_network(links);
+    reconnect_link("ab1", {.rate_kbps = 64});
+    run_for(5s);
+    add_tunnels("a", 3000, {.tail_end = "b", .bandwidth_mbps = 10});
+    add_tunnels("b", 3000, {.tail_end = "a", .bandwidth_mbps = 10});
+    for (int index = 0; index < full_link_count; ++index) {
+      add_tunnel(fmt::format("a/filler{}", index), {.tail_end = "c", .bandwidth_mbps = 600});
+    }
 
-  EXPECT_EQ(get_outcome(put_tunnel("a/excess", {.tail_end = "c", .bandwidth_mbps = 600})),
-            "refused: insufficient_bandwidth");
-  get_simulator().set_link_conditions("ab1", {});
+    EXPECT_EQ(get_outcome(put_tunnel("a/excess", {.tail_end = "c", .bandwidth_mbps = 600})),
+              "refused: insufficient_bandwidth");
+    get_simulator().set_link_conditions("ab1", {});
+    TearDown();
+  }
+}
+
+TEST_F(LinkShares, AbandonedLspsLeaveRoomForSetups) {
+  start_network({{.name = "ab", .capacity_mbps = 1'000'000, .srlgs = {"conduit"}},
+                 {.name = "ac", .capacity_mbps = 90},
+                 {.name = "bc", .capacity_mbps = 90}});
+  reconnect_link("bc", {.rate_kbps = 64});
+  add_tunnels("a", 3000, {.tail_end = "b", .bandwidth_mbps = 100});
+  run_for(8s);
+  cut_link("ab");
+  run_for(300ms);
+
+  add_tunnels("b", 40, {.tail_end = "c", .bandwidth_mbps = 1});
+
+  EXPECT_EQ(get_loss_count("c"), 1);
+  get_simulator().set_link_conditions("bc", {});
 }
 
 TEST_F(LinkShares, CutOfALargeConduitKeepsASlowAdjacencyDownstream) {
@@ -205,6 +230,65 @@ TEST_F(LinkShares, PreemptionOnTheLongestPathIsAnsweredInTime) {
 
   EXPECT_EQ(get_outcome(put_tunnel("a/video", {.tail_end = "f", .bandwidth_mbps = 900, .priority = 0})),
             "ok");
+}
+
+struct BypassCase {
+  std::int64_t rate_kbps = 0;
+  std::size_t tunnel_count = 0;
+  Duration path_link_delay{};
+  Duration bypass_link_delay{};
+};
+
+class IdleBypass : public LinkShares {
+ protected:
+  std::map<ChangeCause, std::size_t> count_events_after_cut(const BypassCase& parameters) {
+    const auto [rate_kbps, tunnel_count, path_link_delay, bypass_link_delay] = parameters;
+    std::vector<ScenarioLink> links;
+    for (const std::string name : {"ab", "bc", "cd", "eb", "ec"}) {
+      links.push_back({.name = name,
+                       .capacity_mbps = 10'000,
+                       .delay = name.starts_with('e') ? bypass_link_delay : path_link_delay});
+    }
+    for (int index = 0; index < 25; ++index) {
+      links.push_back({fmt::format("xb{}", index)});
+    }
+    start_network(links);
+    for (const ScenarioLink& link : std::span(links).first(5)) {
+      reconnect_link(link.name, {.rate_kbps = rate_kbps});
+    }
+    run_for(10s);
+    add_tunnels("a", tunnel_count, {.tail_end = "d", .bandwidth_mbps = 1});
+    // Its repair waits behind those of a, and its head-end sees none of them.
+    add_tunnels("x", 1, {.tail_end = "d", .bandwidth_mbps = 1});
+    run_for(12s);
+
+    cut_link("bc");
+    run_for(5s);
+
+    std::map<ChangeCause, std::size_t> event_counts;
+    for (std::size_t index = 0; index <= tunnel_count; ++index) {
+      for (const TunnelEvent& event :
+           get_events(index == 0 ? "x/customer-00001" : fmt::format("a/customer-{:05}", index))) {
+        ++event_counts[event.cause];
+      }
+    }
+    for (const ScenarioLink& link : links) {
+      get_simulator().set_link_conditions(link.name, {});
+    }
+    run_for(40s);
+    return event_counts;
+  }
+};
+
+TEST_F(IdleBypass, RepairsEveryTunnelDuringSlowStart) {
+  EXPECT_THAT(count_events_after_cut({10'000, 1500, 1ms, 50ms}),
+              testing::ElementsAre(testing::Pair(ChangeCause::kRequest, 1501),
+                                   testing::Pair(ChangeCause::kRestoration, 1501)));
+}
+
+// The repairs take so long that the evidence of some tunnels expires first.
+TEST_F(IdleBypass, LateRepairsAreNotSignaledAgain) {
+  EXPECT_EQ(count_events_after_cut({2000, 200, 100ms, 100ms})[ChangeCause::kLinkFailure], 0);
 }
 
 struct BottleneckCase {

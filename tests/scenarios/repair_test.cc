@@ -174,6 +174,19 @@ TEST_F(Repair, FallsBackToTheHeadEndWhenTheMergePointDies) {
   apply_action(StartRouterAction{"e"});
 }
 
+TEST_F(Repair, HeadEndNamesTheFailedLinkIfThePathErrIsLost) {
+  start_network({{"ab"}, {"bc"}, {.name = "ac", .capacity_mbps = 1}}, {.timers = {.hold_time = 5s}});
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 10});
+  run_for(3s);
+
+  cut_link("ab", CutMode::kSilent);
+  cut_link("bc");
+  run_for(2s);
+
+  EXPECT_EQ(get_down_count("a/t"), 1);
+  EXPECT_EQ(get_events("a/t").at(1).cause, ChangeCause::kLinkFailure);
+}
+
 // The notice to the victim is lost on link cd, at the detached hop, or behind the Splice.
 TEST_F(Repair, DeliversAPreemptionNoticeThatTheFailureHasLost) {
   for (const Duration gap : {0ms, 1ms, 2ms, 3ms, 4ms}) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "core/model/evidence_limits.h"
+#include "core/wire/plan_message_class.h"
 
 namespace pomona {
 namespace {
@@ -11,19 +12,19 @@ std::ptrdiff_t measure_bytes(const google::protobuf::MessageLite& message) {
   return static_cast<std::ptrdiff_t>(message.ByteSizeLong());
 }
 
-// These count as signaling. A frame that has one has no other plan messages.
-bool has_urgent_plan_messages(const wire::Frame& frame) {
-  return !frame.plan_messages().empty() && frame.plan_messages(0).is_urgent();
+// A frame that has one of these has no other plan messages.
+bool has_signaling_plan_messages(const wire::Frame& frame) {
+  return !frame.plan_messages().empty() && counts_as_signaling(frame.plan_messages(0));
 }
 
 bool has_bulk_plan_messages(const wire::Frame& frame) {
-  return !frame.plan_messages().empty() && !has_urgent_plan_messages(frame);
+  return !frame.plan_messages().empty() && !has_signaling_plan_messages(frame);
 }
 
 std::ptrdiff_t measure_signaling_bytes(const wire::Frame& frame) {
   std::ptrdiff_t byte_count = frame.has_signaling() ? measure_bytes(frame.signaling()) : 0;
   for (const wire::PlanMessage& message : frame.plan_messages()) {
-    byte_count += message.is_urgent() ? measure_bytes(message) : 0;
+    byte_count += counts_as_signaling(message) ? measure_bytes(message) : 0;
   }
   return byte_count;
 }
@@ -134,7 +135,7 @@ void FramePacer::remove_oversized_signaling(wire::Frame& frame) {
   part.mutable_lease()->set_echo_timestamp_us(frame.lease().echo_timestamp_us());
   part.mutable_signaling()->Swap(frame.mutable_signaling());
   frame.clear_signaling();
-  if (has_urgent_plan_messages(frame)) {
+  if (has_signaling_plan_messages(frame)) {
     part.mutable_plan_messages()->Swap(frame.mutable_plan_messages());
   }
   signaling_stream_.fragments.start_part(part);
@@ -170,7 +171,7 @@ void FramePacer::add_fragment(wire::Frame& frame) {
 void FramePacer::record_payload(const wire::Frame& frame) {
   const std::int64_t end_offset = window_.get_sent_bytes();
   if (frame.has_signaling() || frame.has_signaling_fragment() || !frame.failures().empty() ||
-      has_urgent_plan_messages(frame)) {
+      has_signaling_plan_messages(frame)) {
     signaling_stream_.end_offset = end_offset;
   }
   if (frame.flooding().has_topology() || frame.flooding().has_bandwidth() || frame.has_flooding_fragment()) {

@@ -4,8 +4,9 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
-#include "core/wire/plans.pb.h"
+#include "core/wire/plan_message_class.h"
 
 namespace pomona {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 // A query or its reply is lost if a link of its route fails. A late reply still counts.
 constexpr Duration kQueryResendInterval = std::chrono::milliseconds(300);
 constexpr Duration kQueryStateLifetime = std::chrono::seconds(10);
+// A reply takes at most 104 bytes for each link and 24 for the rest, and must count as signaling.
+constexpr std::size_t kMaxLinksPerQuery = (kMaxSignalingPayloadBytes - 24) / 104;
 
 }  // namespace
 
@@ -45,8 +48,14 @@ void LedgerQueries::send_queries() {
     query.set_time_us(static_cast<std::uint64_t>(context_.now.monotonic.time_since_epoch().count()));
     for (const LinkId link : links) {
       query.add_links(to_integer(link));
+      if (std::cmp_equal(query.links_size(), kMaxLinksPerQuery)) {
+        sender_(owner, payload);
+        query.clear_links();
+      }
     }
-    sender_(owner, payload);
+    if (!query.links().empty()) {
+      sender_(owner, payload);
+    }
   }
 }
 

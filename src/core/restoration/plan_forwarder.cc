@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/wire/plan_message_class.h"
+
 namespace pomona {
 namespace {
 
@@ -53,7 +55,10 @@ void PlanForwarder::forward_message(wire::PlanMessage message) {
   if (Outbox& outbox = outboxes_[link]; outbox.byte_count < kMaxBacklogBytes) {
     outbox.byte_count += byte_count;
     outbox.is_urgent |= message.is_urgent();
-    const auto position = message.is_urgent() ? outbox.messages.begin() : outbox.messages.end();
+    auto position = message.is_urgent() ? outbox.messages.begin() : outbox.messages.end();
+    if (!counts_as_signaling(message)) {
+      position = std::find_if_not(position, outbox.messages.end(), counts_as_signaling);
+    }
     outbox.messages.insert(position, std::move(message));
   }
 }
@@ -71,17 +76,17 @@ TimePoint PlanForwarder::get_send_time(LinkId link) const {
   return outbox->second.is_urgent ? context_.now.monotonic : next_send_times_.at(link);
 }
 
-bool PlanForwarder::is_next_message_urgent(LinkId link) const {
+bool PlanForwarder::is_next_message_signaling(LinkId link) const {
   const auto outbox = outboxes_.find(link);
-  return outbox != outboxes_.end() && outbox->second.messages.front().is_urgent();
+  return outbox != outboxes_.end() && counts_as_signaling(outbox->second.messages.front());
 }
 
 void PlanForwarder::fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
   Outbox& outbox = outboxes_.at(link);
   std::size_t byte_count = 0;
   auto message = outbox.messages.begin();
-  const bool is_urgent = message->is_urgent();
-  for (; message != outbox.messages.end() && message->is_urgent() == is_urgent &&
+  const bool is_signaling = counts_as_signaling(*message);
+  for (; message != outbox.messages.end() && counts_as_signaling(*message) == is_signaling &&
          byte_count < std::min(max_bytes, kFrameBudgetBytes);
        ++message) {
     byte_count += message->ByteSizeLong();

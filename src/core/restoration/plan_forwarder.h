@@ -31,9 +31,9 @@ class PlanForwarder {
 
   // When `link` next wants to send, or kNever.
   [[nodiscard]] TimePoint get_send_time(LinkId link) const;
-  // Urgent messages take the send budget of signaling, so that they wait for no fragments of a plan.
-  [[nodiscard]] bool is_next_message_urgent(LinkId link) const;
-  // Adds either only urgent messages or none.
+  // See counts_as_signaling.
+  [[nodiscard]] bool is_next_message_signaling(LinkId link) const;
+  // Adds either only messages that count as signaling, or none.
   void fill_frame(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
 

@@ -47,7 +47,7 @@ std::size_t get_remaining_bytes(std::ptrdiff_t budget_bytes, std::ptrdiff_t shar
 }
 
 std::ptrdiff_t get_plan_budget(const SendBudgets& budgets, const PlanForwarder& forwarder, LinkId link) {
-  return forwarder.is_next_message_urgent(link) ? budgets.signaling_bytes : budgets.plan_bytes;
+  return forwarder.is_next_message_signaling(link) ? budgets.signaling_bytes : budgets.plan_bytes;
 }
 
 }  // namespace

@@ -5,6 +5,13 @@
 #include <algorithm>
 
 namespace pomona {
+namespace {
+
+bool is_repair_overdue(const Lsp& lsp, TimePoint time) {
+  return lsp.lost_edge != kNoEdge && lsp.repair_deadline <= time;
+}
+
+}  // namespace
 
 HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
                  RequestLog& log, std::uint64_t boot_id)
@@ -200,7 +207,10 @@ void HeadEnd::handle_message(const EvidenceMessage& evidence) {
   if (tunnel == nullptr) {
     return;
   }
-  if (role == LspRole::kActive) {
+  if (role == LspRole::kActive && !evidence.is_confirmed && !has_recent_repair() &&
+      is_repair_overdue(*tunnel->active, context_.now.monotonic)) {
+    handle_link_failure(*tunnel, role, tunnel->active->lost_edge);
+  } else if (role == LspRole::kActive) {
     lifecycle_.set_confirmed(*tunnel, evidence.is_confirmed);
     moves_.schedule_replacement(*tunnel);
   } else if (!evidence.is_confirmed) {
@@ -219,6 +229,7 @@ void HeadEnd::handle_message(RepairedMessage repaired) {
   // setup.
   if (role == LspRole::kActive && lsp.edges.size() == repaired.route.size() &&
       selector_.is_permitted(*tunnel, lsp)) {
+    recent_repair_expiry_ = context_.now.monotonic + kMaxEvidenceAge;
     lifecycle_.finish_repair(*tunnel, std::move(lsp.edges), std::move(repaired.route), repaired.is_planned);
   } else {
     handle_lsp_lost(*tunnel, role, ChangeCause::kLinkFailure,
@@ -227,7 +238,9 @@ void HeadEnd::handle_message(RepairedMessage repaired) {
 }
 
 // A record must not overtake the repair of an active LSP. The router before the failure sends a PathErr if no
-// repair comes, so the deadline here matters only if that is lost too.
+// repair comes, so the deadline here matters only if that is lost too. Only that router sees whether repairs
+// are queued on the bypass, so a tunnel outlasts the deadline while its evidence does, or while others
+// arrive.
 void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
   std::ranges::sort(lost_edges);
   const auto is_lost = [&](EdgeIndex edge) { return std::ranges::binary_search(lost_edges, edge); };
@@ -248,10 +261,20 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
 }
 
 void HeadEnd::expire_repairs(TimePoint time) {
+  const auto is_usable = [this](EdgeIndex edge) { return network_.get_graph().get_edge(edge).is_usable; };
   while (!repair_deadlines_.empty() && repair_deadlines_.begin()->first <= time) {
     Tunnel* tunnel = table_.find(repair_deadlines_.extract(repair_deadlines_.begin()).mapped());
-    if (tunnel != nullptr && tunnel->active && tunnel->active->lost_edge != kNoEdge &&
-        tunnel->active->repair_deadline <= time) {
+    if (tunnel == nullptr || !tunnel->active || !is_repair_overdue(*tunnel->active, time)) {
+      continue;
+    }
+    const TimePoint last_deadline = tunnel->active->repair_deadline + kMaxEvidenceAge;
+    if ((tunnel->is_up() || has_recent_repair()) && time < last_deadline) {
+      repair_deadlines_.emplace(last_deadline, tunnel->id);
+    } else if (tunnel->is_up() && time != kNever && std::ranges::all_of(tunnel->active->edges, is_usable)) {
+      // The evidence is newer than the record, which was thus outdated.
+      tunnel->active->lost_edge = kNoEdge;
+      lifecycle_.mark_settled(tunnel->id);
+    } else {
       handle_link_failure(*tunnel, LspRole::kActive, tunnel->active->lost_edge);
     }
   }

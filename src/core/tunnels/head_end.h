@@ -69,6 +69,7 @@ class HeadEnd {
   void handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge, PlannedRoute planned_route = {});
   // Takes down the tunnels that have awaited a repair up to `time`.
   void expire_repairs(TimePoint time);
+  [[nodiscard]] bool has_recent_repair() const { return context_.now.monotonic < recent_repair_expiry_; }
 
   Context& context_;
   const RouterSettings& settings_;
@@ -86,6 +87,7 @@ class HeadEnd {
   TunnelPreviewer previewer_;
   TunnelTracer tracer_;
   std::multimap<TimePoint, TunnelId> repair_deadlines_;
+  TimePoint recent_repair_expiry_;
   std::uint64_t structure_version_ = 0;
 };
 

@@ -96,5 +96,18 @@ TEST_F(FramePacerTest, PeerThatCannotReassembleSignalingGetsItWhole) {
   EXPECT_TRUE(deliver_frame(make_large_resv()).has_signaling());
 }
 
+TEST_F(FramePacerTest, LargeUrgentMessageTravelsInPlanFragments) {
+  exchange_hellos(false);
+  wire::Frame frame;
+  frame.add_plan_messages()->set_is_urgent(true);
+  frame.mutable_plan_messages(0)->mutable_payload()->resize(10'000);
+
+  for (frame = deliver_frame(frame); frame.plan_messages().empty(); frame = deliver_frame({})) {
+    EXPECT_GT(sender.get_budgets().signaling_bytes, 0);
+  }
+
+  EXPECT_LT(max_frame_bytes, 1500);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "core/wire/plans.pb.h"
+
+namespace pomona {
+
+inline constexpr std::size_t kMaxSignalingPayloadBytes = 512;
+
+// Whether `message` takes the send budget of signaling, and so waits for no fragments of a plan. A large one
+// would block that budget, and a neighbor of 0.2.0 reassembles it only from plan fragments.
+inline bool counts_as_signaling(const wire::PlanMessage& message) {
+  return message.is_urgent() && message.payload().size() <= kMaxSignalingPayloadBytes;
+}
+
+}  // namespace pomona
