@@ -88,10 +88,10 @@ Later changes to these exemptions:
 
 | Check | Is excused |
 | --- | --- |
-| No write times out | By an impairment of a link on which its tunnel has reserved. If it lacks an owner's confirmation of its refusal: by an impaired link on a route to that owner that is no longer than the best one without a fault (any route after a drain or a new metric), or by recent faults on every route |
+| No write times out | By an impairment of a link on which its tunnel has reserved. If it lacks an owner's confirmation of its refusal: by an impaired link on a route to that owner that is no longer than the best one without a fault (any route during a drain or another metric), or by recent faults on every route |
 | No request is refused while a path had room | Never by an impaired link |
 | No tunnel preempts while a path had room | As for a refusal, and over a link that returned less than 2 s before. Only simulations have the exact order that this check needs |
-| No alarm without a cause | A start explains one repair of the own copy until the router is seen ready, and the end of a generation only on a disk that may hold an earlier one |
+| No alarm without a cause | A start explains one repair of the own copy, in a simulation only after a lost write or disk, until the router is seen ready, and the end of a generation only on a disk that may hold an earlier one |
 
 ## Failures that were the harness's
 

@@ -490,6 +490,13 @@ class RandomTrial : public ChangePredictions {
     return change;
   }
 
+  // The trial is no registered test, so its TearDown does not run.
+  void report_violations() {
+    for (const Violation& violation : get_network().get_violations()) {
+      ADD_FAILURE() << violation.promise << ": " << violation.message;
+    }
+  }
+
  private:
   void TestBody() override {}
   std::uint32_t draw_number(std::uint32_t count) { return static_cast<std::uint32_t>(random_() % count); }
@@ -648,10 +655,11 @@ bool compare_change(const Observation& change) {
 bool run_trial(int kind, unsigned seed) {
   SCOPED_TRACE("seed " + std::to_string(seed));
   RandomTrial trial(seed);
-  if (kind == 0) {
-    return compare_cut(trial.run_cut());
-  }
-  return kind == 1 ? compare_drain(trial.run_drain()) : compare_change(trial.run_change());
+  const bool is_definite = kind == 0   ? compare_cut(trial.run_cut())
+                           : kind == 1 ? compare_drain(trial.run_drain())
+                                       : compare_change(trial.run_change());
+  trial.report_violations();
+  return is_definite;
 }
 
 class RandomPredictions : public testing::TestWithParam<int> {

@@ -73,9 +73,14 @@ void CheckedSimulator::submit_listing(const std::string& router) {
 
 void CheckedSimulator::apply_action(const WorkloadAction& action) {
   trace_.write_action(action);
-  if (const auto* start = std::get_if<StartRouterAction>(&action);
-      start != nullptr && simulator_.get_disk(start->router).has_replaced_content()) {
-    update_exemptions().record_disk_damage(start->router);
+  if (const auto* start = std::get_if<StartRouterAction>(&action)) {
+    const SimulatedDisk& disk = simulator_.get_disk(start->router);
+    if (disk.has_replaced_content()) {
+      update_exemptions().record_disk_damage(start->router);
+    }
+    if (!disk.has_lost_writes()) {
+      update_exemptions().record_synced_disk(start->router);
+    }
   }
   process_item(verify::InjectedActions{.actions = {action}});
   simulator_.apply_action(action, [](const tl::expected<void, std::string>& result) {

@@ -16,6 +16,7 @@ void SimulatedDisk::submit_write(StorageWrite write) {
 
 void SimulatedDisk::discard_unsynced_writes() {
   commit_writes(environment_.random.draw_index(unsynced_writes_.size() + 1));
+  has_lost_writes_ = !unsynced_writes_.empty();
   unsynced_writes_.clear();
   ++crash_count_;
 }
@@ -29,6 +30,7 @@ bool SimulatedDisk::select_content(DiskChoice choice) {
     }
     durable_state_ = *snapshot_;
   }
+  has_replaced_content_ = false;
   return true;
 }
 

@@ -43,7 +43,9 @@ class SimulatedDisk {
     durable_state_ = std::move(state);
     has_replaced_content_ = true;
   }
+  // These two describe the time from the latest crash until select_content.
   [[nodiscard]] bool has_replaced_content() const { return has_replaced_content_; }
+  [[nodiscard]] bool has_lost_writes() const { return has_lost_writes_; }
   // Returns false if `choice` is kSnapshot and no snapshot was saved.
   [[nodiscard]] bool select_content(DiskChoice choice);
 
@@ -57,6 +59,7 @@ class SimulatedDisk {
   Environment& environment_;
   Callbacks callbacks_;
   bool has_replaced_content_ = false;
+  bool has_lost_writes_ = false;
   DiskHealth health_ = DiskHealth::kHealthy;
   StoredState durable_state_;
   std::optional<StoredState> snapshot_;

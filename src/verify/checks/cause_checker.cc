@@ -153,7 +153,7 @@ bool CauseChecker::may_lose_path(UnixTime time, const MirroredTunnel& tunnel, Ch
     case ChangeCause::kPreemption:
       return tunnel.priority > 0;
     case ChangeCause::kConstraintViolation:
-      return exemptions_.has_changed_groups();
+      return exemptions_.has_changed_groups() || exemptions_.has_changed_delay(tunnel.path);
     case ChangeCause::kStart:
     case ChangeCause::kCongestion:
     case ChangeCause::kDrain:
@@ -224,7 +224,7 @@ bool CauseChecker::may_lack_confirmation(const OpenCall& call, const ClientReply
     if (may_be_in_database(index) && from_head_end[direction.from] != kUnreachable &&
         from_owner[direction.to] != kUnreachable &&
         exemptions_.was_impaired(graph_.get_link(index).name, call.sent) &&
-        (exemptions_.has_changed_routing() ||
+        (exemptions_.has_changed_routing(call.sent) ||
          from_head_end[direction.from] + direction.metric + from_owner[direction.to] <= stable_metric)) {
       return true;
     }

@@ -50,7 +50,6 @@ void Exemptions::record_action(const WorkloadAction& action) {
                  },
                  [&](const ResumeRouterAction& resume) { record_resumption(resume.router); },
                  [&](const StartRouterAction& start) { record_start(start); },
-                 [&](const DrainAction& /*drain*/) { has_changed_routing_ = true; },
                  [](const auto& /*other*/) {},
              },
              action);
@@ -59,16 +58,28 @@ void Exemptions::record_action(const WorkloadAction& action) {
 void Exemptions::record_start(const StartRouterAction& start) {
   process_start_times_[start.router] = restart_times_[start.router] = now_;
   if (start.disk != DiskChoice::kKept) {
-    lost_disks_.insert(start.router);
+    record_disk_loss(start.router);
   }
   if (start.disk == DiskChoice::kSnapshot) {
     stored_generations_.erase(start.router);
   }
-  // A crash alone can leave the own copy behind its replicas.
-  std::set<std::string>& codes = start_alarm_codes_[start.router] = {"log_copy_repaired"};
+  // A crash during a write can leave the own copy behind its replicas.
+  if (synced_disks_.erase(start.router) == 0) {
+    interrupted_routers_.insert(start.router);
+  }
+  std::set<std::string>& codes = start_alarm_codes_[start.router] = {};
+  if (interrupted_routers_.contains(start.router) || may_lack_own_copy(start.router)) {
+    codes.insert("log_copy_repaired");
+  }
   if (start.disk != DiskChoice::kEmpty &&
       stored_generations_[start.router] < options_.get_settings(start.router).generation) {
     codes.insert("log_generation_ended");
+  }
+}
+
+void Exemptions::record_disk_loss(const std::string& router) {
+  for (const TopologyRouter& owner : mirror_.get_graph().get_topology().routers) {
+    lost_copies_.insert({.owner = owner.name, .replica = router});
   }
 }
 
@@ -105,7 +116,7 @@ void Exemptions::record_disk_health(const std::string& router, bool is_healthy) 
 void Exemptions::record_disk_damage(const std::string& router) {
   damaged_disks_.insert(router);
   stored_generations_.erase(router);
-  lost_disks_.insert(router);
+  record_disk_loss(router);
 }
 
 void Exemptions::record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow) {
@@ -140,7 +151,10 @@ void Exemptions::record_reconfiguration(const RouterSettings& settings) {
 
 void Exemptions::record_convergence() {
   removed_links_.clear();
+  links_with_changed_delay_.clear();
+  raised_limits_mbps_.clear();
   has_changed_groups_ = false;
+  has_changed_metrics_ = false;
   has_lowered_capacities_ = false;
   for (const TopologyRouter& router : mirror_.get_graph().get_topology().routers) {
     record_link_changes(options_.get_settings(router.name));
@@ -152,6 +166,8 @@ void Exemptions::record_replicas(const StatusView& status) {
     return;
   }
   start_alarm_codes_.erase(status.name);
+  interrupted_routers_.erase(status.name);
+  lost_copies_.erase({status.name, status.name});
   stored_generations_[status.name] = options_.get_settings(status.name).generation;
   if (std::ranges::all_of(status.replicas, &ReplicaView::is_caught_up)) {
     owners_with_new_replicas_.erase(status.name);
@@ -160,6 +176,7 @@ void Exemptions::record_replicas(const StatusView& status) {
   for (const ReplicaView& replica : status.replicas) {
     if (replica.is_caught_up && mirror_.is_running(replica.name)) {
       replication.caught_up_replicas.insert(replica.name);
+      lost_copies_.erase({.owner = status.name, .replica = replica.name});
     }
   }
 }
@@ -191,7 +208,7 @@ bool Exemptions::may_raise_disk_alarm(const std::string& router, const std::stri
   const auto codes = start_alarm_codes_.find(router);
   return codes != start_alarm_codes_.end() &&
          ((codes->second.contains(code) && (is_starting || code == "log_copy_repaired")) ||
-          (code == "log_catch_up_blocked" && lost_disks_.contains(router)));
+          (code == "log_catch_up_blocked" && may_lack_own_copy(router)));
 }
 
 bool Exemptions::may_raise_session_alarm(const SessionId& session, const std::string& code) const {
@@ -204,7 +221,7 @@ bool Exemptions::may_raise_session_alarm(const SessionId& session, const std::st
                                has_time_since(partition_ends_, session, since) ||
                                has_time_since(restart_times_, session.replica, since - kMaxDeadSessionTime);
   return was_interrupted && (code == "replica_unresponsive" ||
-                             (code == "log_copy_repaired" && lost_disks_.contains(session.replica)));
+                             (code == "log_copy_repaired" && lost_copies_.contains(session)));
 }
 
 // No send window can foresee that a rate which it has measured drops. The next connection must last.
@@ -221,6 +238,24 @@ bool Exemptions::may_lack_evidence(const Path& path) const {
     round_trip_delay += impairment.is_slow ? kToleratedQueueingDelay : 2 * impairment.queueing_delay;
   }
   return round_trip_delay >= kToleratedQueueingDelay;
+}
+
+bool Exemptions::has_changed_routing(UnixTime since) const {
+  return has_changed_metrics_ ||
+         std::ranges::any_of(std::views::iota(LinkIndex{0}, mirror_.get_graph().get_link_count()),
+                             [&](LinkIndex link) { return mirror_.was_drained(link, since - options_.recovery_time); });
+}
+
+bool Exemptions::has_changed_delay(const Path& path) const {
+  return std::ranges::any_of(path, [&](DirectionIndex direction) {
+    return links_with_changed_delay_.contains(mirror_.get_graph().get_link(direction).name);
+  });
+}
+
+Mbps Exemptions::get_max_reservable(DirectionIndex direction) const {
+  const auto raised = raised_limits_mbps_.find(direction);
+  return raised == raised_limits_mbps_.end() ? mirror_.get_graph().get_direction(direction).reservable_mbps
+                                             : raised->second;
 }
 
 bool Exemptions::was_impaired(const std::string& link, UnixTime since) const {
@@ -294,8 +329,17 @@ void Exemptions::record_link_changes(const RouterSettings& settings) {
     }
     has_changed_groups_ =
         has_changed_groups_ || link->srlgs != initial.srlgs || link->admin_groups != initial.admin_groups;
-    has_changed_routing_ = has_changed_routing_ || link->metric != initial.metric;
+    has_changed_metrics_ = has_changed_metrics_ || link->metric != initial.metric;
     has_lowered_capacities_ = has_lowered_capacities_ || link->reservable_mbps < initial.reservable_mbps;
+    if (link->delay != initial.delay) {
+      links_with_changed_delay_.insert(initial.name);
+    }
+    if (link->reservable_mbps > initial.reservable_mbps) {
+      const NetworkGraph& graph = mirror_.get_graph();
+      Mbps& limit_mbps =
+          raised_limits_mbps_[graph.find_direction(graph.find_router(settings.name).value(), link->name).value()];
+      limit_mbps = std::max(limit_mbps, link->reservable_mbps);
+    }
   }
 }
 

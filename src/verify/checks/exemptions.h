@@ -32,6 +32,8 @@ class Exemptions {
   void record_management_partition(const std::set<std::string>& side);
   // Rows on the disk of a stopped router have been changed.
   void record_disk_damage(const std::string& router);
+  // Every write that the stopped router had begun is on its disk. Call it before record_action of the start.
+  void record_synced_disk(const std::string& router) { synced_disks_.insert(router); }
   // Call it before the router has applied `settings`.
   void record_reconfiguration(const RouterSettings& settings);
   // Ends the exemptions of the link changes that have been reverted.
@@ -42,11 +44,19 @@ class Exemptions {
   [[nodiscard]] bool may_lose_adjacency(const std::string& link, UnixTime up_since = kEndOfTime) const;
   // Whether queues or slow links on `path` may have made the head-end's evidence too old.
   [[nodiscard]] bool may_lack_evidence(const Path& path) const;
-  // Whether a drain or another metric may have taken messages off the shortest paths of the topology.
-  [[nodiscard]] bool has_changed_routing() const { return has_changed_routing_; }
+  // Whether a drain or another metric may have taken messages off the shortest paths of the topology at
+  // `since` or later.
+  [[nodiscard]] bool has_changed_routing(UnixTime since) const;
   [[nodiscard]] bool was_impaired(const std::string& link, UnixTime since) const;
   // The checker judges constraints by the SRLGs and administrative groups of the topology.
   [[nodiscard]] bool has_changed_groups() const { return has_changed_groups_; }
+  [[nodiscard]] bool has_changed_delay(const Path& path) const;
+  // Returns the topology's limit, unless a reload has raised it.
+  [[nodiscard]] Mbps get_max_reservable(DirectionIndex direction) const;
+  // Whether `router` may have no copy of its request log, so that other routers count it as drained.
+  [[nodiscard]] bool may_lack_own_copy(const std::string& router) const {
+    return lost_copies_.contains({router, router});
+  }
   // Whether a link may admit less than the topology says.
   [[nodiscard]] bool has_restricted_links() const {
     return has_changed_groups_ || has_lowered_capacities_ || !removed_links_.empty();
@@ -89,6 +99,7 @@ class Exemptions {
   [[nodiscard]] bool may_raise_session_alarm(const SessionId& session, const std::string& code) const;
   [[nodiscard]] bool has_had_outage(const std::string& router, UnixTime since) const;
   void record_start(const StartRouterAction& start);
+  void record_disk_loss(const std::string& router);
   void record_resumption(const std::string& router);
   void record_link_changes(const RouterSettings& settings);
 
@@ -98,11 +109,18 @@ class Exemptions {
   std::map<std::string, std::vector<LinkSettings>> initial_links_;  // By router.
   std::set<std::string> removed_links_;
   std::map<std::string, std::vector<Impairment>> impairments_;  // By link, oldest first.
+  std::set<std::string> links_with_changed_delay_;
+  std::map<DirectionIndex, Mbps> raised_limits_mbps_;
   bool has_changed_groups_ = false;
-  bool has_changed_routing_ = false;
+  bool has_changed_metrics_ = false;
   bool has_lowered_capacities_ = false;
   std::map<std::string, UnixTime> restart_times_;
-  std::set<std::string> lost_disks_;  // The routers that have started on an empty, old or damaged disk.
+  // The copies on an empty, old or damaged disk, until they are seen caught up. An own copy has its owner as
+  // `replica`.
+  std::set<SessionId> lost_copies_;
+  // The routers whose own copy may lack an interrupted write, until they are seen ready.
+  std::set<std::string> interrupted_routers_;
+  std::set<std::string> synced_disks_;  // Until their next start.
   std::set<std::string> damaged_disks_;
   std::vector<Pause> pauses_;  // In the order of their ends.
   // By router: the alarms that its start explains, once each, until it is seen ready.

@@ -206,7 +206,7 @@ void HistoryChecker::handle_ledger_event(UnixTime time, RouterIndex router, cons
   const Mbps limit_mbps =
       options_.allows_reconfiguration
           ? event.reservable_mbps
-          : std::min(event.reservable_mbps, graph_.get_direction(*direction).reservable_mbps);
+          : std::min(event.reservable_mbps, exemptions_.get_max_reservable(*direction));
   if (sum_mbps > limit_mbps || sum_mbps != event.reserved_mbps) {
     log_.add_violation(
         kNoOverbooking,

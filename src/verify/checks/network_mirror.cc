@@ -137,6 +137,10 @@ LinkUsage NetworkMirror::get_usage() const {
   return usage;
 }
 
+bool NetworkMirror::was_drained(LinkIndex link, UnixTime since) const {
+  return std::ranges::any_of(drain_ends_[link], [&](const auto& drain) { return drain.second >= since; });
+}
+
 UnixTime NetworkMirror::get_usable_since(DirectionIndex direction) const {
   const MirroredLink& link = links_[get_link_index(direction)];
   return std::max({link.is_live ? link.live_changed : kEndOfTime, directions_[direction].adjacency_up_since,
@@ -146,9 +150,7 @@ UnixTime NetworkMirror::get_usable_since(DirectionIndex direction) const {
 
 bool NetworkMirror::has_had_capacity(DirectionIndex direction, UnixTime start, Mbps bandwidth_mbps) const {
   const MirroredDirection& state = directions_[direction];
-  const LinkIndex link = get_link_index(direction);
-  if (get_usable_since(direction) > start ||
-      std::ranges::any_of(drain_ends_[link], [&](const auto& drain) { return drain.second >= start; })) {
+  if (get_usable_since(direction) > start || was_drained(get_link_index(direction), start)) {
     return false;
   }
   const auto peak = std::ranges::lower_bound(state.recent_peaks, std::pair(start, Mbps{0}));

@@ -82,6 +82,7 @@ class NetworkMirror {
   [[nodiscard]] Mbps get_total_load() const { return total_load_mbps_; }
   [[nodiscard]] LinkUsage get_usage() const;
 
+  [[nodiscard]] bool was_drained(LinkIndex link, UnixTime since) const;
   // Returns since when the direction has been live, up at both ends and observed, or kEndOfTime.
   [[nodiscard]] UnixTime get_usable_since(DirectionIndex direction) const;
   // Returns whether the direction has been up, undrained and observed without interruption since `start`,

@@ -27,16 +27,18 @@ std::vector<RoutedTunnel> list_up_tunnels(const NetworkGraph& graph, const Netwo
 
 // A tunnel may stay on a drained link only if it has no other path while its diverse partners keep theirs.
 // Those with loose hops are left out, because the reference search does not decide their case.
-void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot, ViolationLog& log) {
+void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const Exemptions& exemptions, ViolationLog& log) {
   const ReportedLinks links(graph, snapshot);
   const auto is_drained = [&](DirectionIndex direction) {
     return links.is_up_at_both_ends(direction) &&
            (links.find_view(direction)->is_drained ||
             links.find_view(get_reverse_direction(direction))->is_drained);
   };
-  const auto touches_drain = [&](DirectionIndex direction) {
-    const StatusView& next = *snapshot[graph.get_direction(direction).to].status;
-    return is_drained(direction) || std::ranges::count(next.drains, Drain{DrainKind::kRouter, next.name}) > 0;
+  const auto touches_drain = [&](DirectionIndex direction, RouterIndex tail_end) {
+    const RouterIndex router = graph.get_direction(direction).to;
+    const StatusView& next = *snapshot[router].status;
+    return is_drained(direction) || std::ranges::count(next.drains, Drain{DrainKind::kRouter, next.name}) > 0 ||
+           (router != tail_end && !next.is_ready && exemptions.may_lack_own_copy(next.name));
   };
   const std::vector<RoutedTunnel> tunnels = list_up_tunnels(graph, snapshot);
   const TunnelSet set(graph, tunnels);
@@ -48,7 +50,7 @@ void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snaps
     const auto is_usable = [&](DirectionIndex direction) {
       return (links.get_free_bandwidth(direction) >= tunnel.bandwidth_mbps ||
               std::ranges::count(tunnel.path, direction) > 0) &&
-             !touches_drain(direction);
+             !touches_drain(direction, tunnel.tail_end);
     };
     if (set.find_path(index, is_usable)) {
       log.add_violation(kLiveness, fmt::format("{} stays on a drained link although another path has room",
@@ -124,7 +126,7 @@ NetworkSnapshot audit_settled_network(const ObservedNetwork& network, const Audi
   }
   audit_statuses(network.access, checker, log);
   audit_snapshot(graph, snapshot, options, log);
-  audit_drained_links(graph, snapshot, log);
+  audit_drained_links(graph, snapshot, checker.get_exemptions(), log);
   return snapshot;
 }
 

@@ -88,6 +88,53 @@ TEST_F(ExemptionsTest, RestartExplainsOneRepairOfTheOwnCopyUntilTheRouterIsReady
   EXPECT_FALSE(exemptions.may_raise_alarm("a", repair));
 }
 
+TEST_F(ExemptionsTest, StartOnASyncedDiskExplainsNoRepairUnlessAnEarlierCrashDoes) {
+  const auto is_explained_after_start = [&](bool is_synced) {
+    if (is_synced) {
+      exemptions.record_synced_disk("a");
+    }
+    apply_action(StartRouterAction{"a"});
+    return exemptions.may_raise_alarm("a", {"log_copy_repaired", "replaced the own copy"});
+  };
+  EXPECT_FALSE(is_explained_after_start(true));
+  EXPECT_TRUE(is_explained_after_start(false));
+  EXPECT_TRUE(is_explained_after_start(true));
+  record_ready_owner();
+  EXPECT_FALSE(is_explained_after_start(true));
+}
+
+TEST_F(ExemptionsTest, LostDiskExplainsNoAlarmOnceItsCopiesHaveCaughtUp) {
+  for (const char* router : {"a", "b"}) {
+    apply_action(StartRouterAction{router, DiskChoice::kEmpty});
+  }
+  EXPECT_TRUE(exemptions.may_raise_alarm("a", {"log_catch_up_blocked"}));
+  record_ready_owner();
+  for (const char* router : {"a", "b"}) {
+    apply_action(StartRouterAction{router});
+  }
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", {"log_catch_up_blocked"}));
+  EXPECT_FALSE(exemptions.may_raise_alarm("a", {"log_copy_repaired", "refilling replica b, whose copy fell"}));
+  EXPECT_TRUE(exemptions.may_raise_alarm("c", {"log_copy_repaired", "refilling replica b, whose copy fell"}));
+}
+
+TEST_F(ExemptionsTest, RoutingCountsAsChangedOnlyUntilTheChangeIsReverted) {
+  const Drain drain{DrainKind::kLink, "ab"};
+  apply_action(DrainAction{drain, true});
+  advance_time(10s);
+  const UnixTime drained_time = simulator.get_time();
+  apply_action(DrainAction{drain, false});
+  advance_time(10s);
+  EXPECT_TRUE(exemptions.has_changed_routing(drained_time));
+  EXPECT_FALSE(exemptions.has_changed_routing(simulator.get_time()));
+
+  RouterSettings settings = simulator.get_settings("a");
+  ++settings.links.front().metric;
+  exemptions.record_reconfiguration(settings);
+  EXPECT_TRUE(exemptions.has_changed_routing(simulator.get_time()));
+  exemptions.record_convergence();
+  EXPECT_FALSE(exemptions.has_changed_routing(simulator.get_time()));
+}
+
 TEST_F(ExemptionsTest, OnlyADiskOfAnEarlierGenerationExplainsItsEnd) {
   RouterSettings settings = simulator.get_settings("a");
   ++settings.generation;
