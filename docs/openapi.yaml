@@ -303,7 +303,7 @@ paths:
               properties:
                 state: {$ref: "#/components/schemas/EmulationState"}
       responses:
-        "204": {description: The state is set.}
+        "204": {description: The state is set. The header Pomona-Applied-Unix-Us says when.}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
@@ -331,7 +331,7 @@ paths:
                       link: {$ref: "#/components/schemas/Name"}
                       state: {$ref: "#/components/schemas/EmulationState"}
       responses:
-        "204": {description: The states are set.}
+        "204": {description: The states are set. The header Pomona-Applied-Unix-Us says when.}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}

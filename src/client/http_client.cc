@@ -68,6 +68,14 @@ std::optional<Duration> read_retry_after(const http::response_header<>& header) 
   return std::chrono::seconds(seconds);
 }
 
+std::optional<UnixTime> read_applied_time(const http::response_header<>& header) {
+  const boost::beast::string_view text = header[kAppliedTimeHeader];
+  Duration::rep time_us = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), time_us);
+  return error == std::errc{} && end == text.end() ? std::optional(UnixTime(Duration(time_us)))
+                                                   : std::nullopt;
+}
+
 }  // namespace
 
 struct HttpClient::Connection {
@@ -235,7 +243,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       std::uniform_int_distribution<Duration::rep> jitter(0, retry_after->count() / 4);
       queue_request(*retry_after + Duration(jitter(client_.random_)));
     } else {
-      finish_call(ApiResponse{response.result_int(), std::move(response.body())});
+      finish_call(
+          ApiResponse{response.result_int(), std::move(response.body()), read_applied_time(response)});
     }
   }
 

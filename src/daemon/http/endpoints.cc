@@ -200,14 +200,22 @@ void set_loads(const Call& call) {
   submit_loads(call, call.get_body<LoadsBody>());
 }
 
+void apply_emulation(const Call& call, const std::vector<LinkEmulation>& changes) {
+  const auto time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const Reply reply = call.services.backend.set_emulation(changes);
+  HttpResponse response = make_reply_response(reply);
+  if (reply) {
+    response.headers.emplace_back(kAppliedTimeHeader, std::to_string(time.time_since_epoch().count()));
+  }
+  call.respond(std::move(response));
+}
+
 void set_emulation(const Call& call) {
-  const LinkEmulation change{call.get_name(kNameSegment), call.get_body<EmulationBody>().state};
-  call.respond(make_reply_response(call.services.backend.set_emulation({change})));
+  apply_emulation(call, {{call.get_name(kNameSegment), call.get_body<EmulationBody>().state}});
 }
 
 void set_emulations(const Call& call) {
-  call.respond(
-      make_reply_response(call.services.backend.set_emulation(call.get_body<EmulationsBody>().links)));
+  apply_emulation(call, call.get_body<EmulationsBody>().links);
 }
 
 void set_drain(const Call& call) {

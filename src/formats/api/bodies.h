@@ -45,6 +45,9 @@ struct EmulationsBody {
   std::vector<LinkEmulation> links;
 };
 
+// In the response to both: when the router set the states.
+inline constexpr const char* kAppliedTimeHeader = "Pomona-Applied-Unix-Us";
+
 // POST /v1/recover
 struct RecoverBody {
   bool accept_data_loss = false;

@@ -22,6 +22,7 @@ struct ApiRequest {
 struct ApiResponse {
   unsigned status = 0;
   std::string body;
+  std::optional<UnixTime> applied_time;  // From kAppliedTimeHeader.
 };
 
 template <typename Value>
@@ -41,7 +42,8 @@ ApiCall<CommandResult> make_command_call(const Command& command);
 ApiCall<CommandResult> make_reload_call();
 ApiCall<CommandResult> make_ping_call();
 // Applies all of `changes` in one step.
-ApiCall<CommandResult> make_emulation_call(const std::vector<LinkEmulation>& changes);
+// The result is when the router set the states. Release 0.2.0 does not report it.
+ApiCall<std::optional<UnixTime>> make_emulation_call(const std::vector<LinkEmulation>& changes);
 
 ApiCall<StatusView> make_status_call();
 ApiCall<std::vector<TunnelView>> make_tunnels_call();

@@ -27,6 +27,20 @@ bool is_tunnel_request(const WorkloadAction& action) {
   return find_requested_tunnel(action).has_value();
 }
 
+// A link changes with its first end. `router_times` says when each router applied one action.
+verify::LateActions::LinkTimes find_link_times(const Topology& topology,
+                                               const std::map<std::string, UnixTime>& router_times) {
+  verify::LateActions::LinkTimes times;
+  for (std::size_t index = 0; index < topology.links.size(); ++index) {
+    const auto a = router_times.find(topology.links[index].a);
+    const auto b = router_times.find(topology.links[index].b);
+    if (a != router_times.end() && b != router_times.end()) {
+      times.emplace(index, std::min(a->second, b->second));
+    }
+  }
+  return times;
+}
+
 }  // namespace
 
 EventPlayer::EventPlayer(Testbed& testbed, const Workload& workload, const DriverOptions& options,
@@ -161,9 +175,10 @@ std::size_t EventPlayer::issue_actions(std::size_t first_index) {
   verify::InjectedActions entry{.at = group.front().at};
   std::ranges::transform(group, std::back_inserter(entry.actions), &WorkloadEvent::action);
   // The clock of a restoration starts here, before the first command is sent.
-  observer_.record_actions(testbed_.get_time(), std::move(entry));
+  const UnixTime issued = testbed_.get_time();
+  observer_.record_actions(issued, std::move(entry));
   for (const WorkloadEvent& event : group) {
-    issue_action(event.action);
+    issue_action(event.action, issued);
   }
   if (options_.report_progress && verify::changes_topology(group.front().action)) {
     options_.report_progress(format_workload_event(group.front()) +
@@ -172,7 +187,7 @@ std::size_t EventPlayer::issue_actions(std::size_t first_index) {
   return group.size();
 }
 
-void EventPlayer::issue_action(const WorkloadAction& action) {
+void EventPlayer::issue_action(const WorkloadAction& action, UnixTime issued) {
   if (std::holds_alternative<DrainAction>(action)) {
     issue_drain(action);
     return;
@@ -185,14 +200,16 @@ void EventPlayer::issue_action(const WorkloadAction& action) {
   if ((changes_cuts || is_process_action) && !testbed_.get_properties().is_simulated) {
     const auto at =
         std::chrono::floor<std::chrono::milliseconds>(testbed_.get_time() - observer_.get_origin());
-    timed_action = observer_.get_log().begin_action(testbed_.get_time(),
-                                                    format_workload_event({.at = at, .action = action}),
-                                                    find_fault_links(action, topology_index_));
+    const bool is_failure = std::holds_alternative<CutAction>(action) || stops_process(action);
+    timed_action =
+        observer_.get_log().begin_action(issued, format_workload_event({.at = at, .action = action}),
+                                         find_fault_links(action, topology_index_), is_failure);
   }
   testbed_.apply_action(action, [this, timed_action, changes_cuts, is_process_action,
                                  sent = testbed_.get_time()](const tl::expected<void, std::string>& result) {
     if (timed_action) {
-      observer_.get_log().finish_action(*timed_action, testbed_.get_time());
+      observer_.get_log().finish_action(*timed_action, testbed_.get_time(),
+                                        find_link_times(workload_.topology, testbed_.get_applied_times()));
     }
     const Duration duration = testbed_.get_time() - sent;
     max_cut_time_ = std::max(max_cut_time_, changes_cuts ? duration : Duration());

@@ -45,7 +45,7 @@ class EventPlayer {
   std::size_t issue_tunnel_adds(std::size_t first_index);
   std::size_t issue_actions(std::size_t first_index);
 
-  void issue_action(const WorkloadAction& action);
+  void issue_action(const WorkloadAction& action, UnixTime issued);
   void issue_drain(const WorkloadAction& action);
   [[nodiscard]] std::vector<RouterCommand> make_commands(const WorkloadAction& action) const;
   void record_sample(std::size_t event_index, const RequestSample& sample);

@@ -38,12 +38,12 @@ verify::CheckerOptions make_checker_options(const TestbedProperties& properties,
   return options;
 }
 
+}  // namespace
+
 bool stops_process(const WorkloadAction& action) {
   return std::holds_alternative<KillRouterAction>(action) ||
          std::holds_alternative<PauseRouterAction>(action);
 }
-
-}  // namespace
 
 Observer::Observer(Testbed& testbed, const Workload& workload, const DriverOptions& options)
     : testbed_(testbed),

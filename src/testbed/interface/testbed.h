@@ -52,6 +52,9 @@ class Testbed : public virtual RouterAccess {
   // `handler` runs once this one has: every link end has its new state, or the process has exited or spawned.
   virtual void apply_action(const WorkloadAction& action, ActionHandler handler) = 0;
 
+  // Inside the handler of a cut or a repair: when each router that reports it set its link ends.
+  [[nodiscard]] virtual std::map<std::string, UnixTime> get_applied_times() const { return {}; }
+
   // May block for a long time, so the driver calls it outside its measurements.
   [[nodiscard]] virtual ResourceUsage measure_resources() = 0;
 };

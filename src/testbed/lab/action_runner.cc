@@ -32,7 +32,7 @@ ActionHandler join_results(std::size_t count, ActionHandler handler) {
 }
 
 // `changes` holds either states or loads.
-ApiCall<CommandResult> make_changes_call(const LinkChanges& changes) {
+ApiCall<std::optional<UnixTime>> make_changes_call(const LinkChanges& changes) {
   std::vector<LinkEmulation> states;
   states.reserve(changes.states.size());
   for (const auto& [link, state] : changes.states) {
@@ -42,7 +42,11 @@ ApiCall<CommandResult> make_changes_call(const LinkChanges& changes) {
   for (const auto& [link, load_mbps] : changes.loads_mbps) {
     loads.loads.push_back({link, load_mbps});
   }
-  return states.empty() ? make_command_call(loads) : make_emulation_call(states);
+  auto call = make_emulation_call(states);
+  if (states.empty()) {
+    call.request = make_command_call(loads).request;
+  }
+  return call;
 }
 
 }  // namespace
@@ -109,9 +113,21 @@ void ActionRunner::apply_cut_or_repair(const WorkloadAction& action, ActionHandl
       changes[router].states[link.name] = faults_.get_link_end_state(index, router);
     }
   }
-  const ActionHandler joined = join_results(changes.size(), std::move(handler));
+  const auto times = std::make_shared<std::map<std::string, UnixTime>>();
+  const ActionHandler joined =
+      join_results(changes.size(), [this, times, handler = std::move(handler)](const Status& result) {
+        applied_times_ = std::move(*times);
+        handler(result);
+        applied_times_.clear();
+      });
   for (auto& [router, router_changes] : changes) {
-    queue_link_changes(router, std::move(router_changes), joined);
+    queue_link_changes(router, std::move(router_changes),
+                       [this, times, joined, name = router](const Status& result) {
+                         if (reported_time_) {
+                           times->emplace(name, *reported_time_);
+                         }
+                         joined(result);
+                       });
   }
   has_unsaved_cuts_ = true;
   schedule_save(kSaveDelayAfterCut);
@@ -148,7 +164,7 @@ void ActionRunner::queue_link_changes(const std::string& router, LinkChanges cha
   const auto step = [this, router, changes = std::move(changes)](const ActionHandler& finish) {
     merge_link_changes((is_local_router(*lab_, router) ? unsaved_changes_ : remote_changes_)[router],
                        changes);
-    send_link_changes(router, changes, read_monotonic_clock() + kRetryTimeout, finish);
+    send_link_changes(router, changes, read_monotonic_clock() + kRetryTimeout, /*is_retry=*/false, finish);
   };
   queue_step(router, step, std::move(handler));
 }
@@ -179,7 +195,7 @@ void ActionRunner::run_first_step(const std::string& router) {
 }
 
 void ActionRunner::send_link_changes(const std::string& router, const LinkChanges& changes,
-                                     TimePoint deadline, const ActionHandler& handler) {
+                                     TimePoint deadline, bool is_retry, const ActionHandler& handler) {
   const bool is_local = is_local_router(*lab_, router);
   if (!is_local && !is_running(router)) {
     post(*io_, [handler] { handler({}); });
@@ -190,24 +206,29 @@ void ActionRunner::send_link_changes(const std::string& router, const LinkChange
     save_router_changes(router, true, handler);
     return;
   }
-  client_->send_call(router, make_changes_call(changes), [=, this](const ApiResult<CommandResult>& reply) {
-    if (reply) {
-      handler({});
-    } else if (reply.error().code != ErrorCode::kUnavailable ||
-               (read_monotonic_clock() >= deadline &&
-                (!is_local || processes_.probe_state(router) == ProcessState::kRunning))) {
-      handler(tl::unexpected(
-          fmt::format("the router {} did not take the change: {}", router, reply.error().message)));
-    } else {
-      const auto timer = std::make_shared<boost::asio::steady_timer>(*io_, kRetryInterval);
-      timer->async_wait([timer, this, is_local, router, changes, deadline, handler](const auto& /*error*/) {
-        if (is_local) {
-          processes_.probe_state(router);
+  client_->send_call(
+      router, make_changes_call(changes), [=, this](const ApiResult<std::optional<UnixTime>>& reply) {
+        if (reply) {
+          // An attempt that failed may have taken effect.
+          reported_time_ = is_retry ? std::nullopt : *reply;
+          handler({});
+          reported_time_.reset();
+        } else if (reply.error().code != ErrorCode::kUnavailable ||
+                   (read_monotonic_clock() >= deadline &&
+                    (!is_local || processes_.probe_state(router) == ProcessState::kRunning))) {
+          handler(tl::unexpected(
+              fmt::format("the router {} did not take the change: {}", router, reply.error().message)));
+        } else {
+          const auto timer = std::make_shared<boost::asio::steady_timer>(*io_, kRetryInterval);
+          timer->async_wait(
+              [timer, this, is_local, router, changes, deadline, handler](const auto& /*error*/) {
+                if (is_local) {
+                  processes_.probe_state(router);
+                }
+                send_link_changes(router, changes, deadline, /*is_retry=*/true, handler);
+              });
         }
-        send_link_changes(router, changes, deadline, handler);
       });
-    }
-  });
 }
 
 void ActionRunner::save_router_changes(const std::string& router, bool requests_reload,

@@ -30,6 +30,8 @@ class ActionRunner {
   // As Testbed::apply_action. The topology has what `action` names.
   void apply_action(const WorkloadAction& action, ActionHandler handler);
 
+  [[nodiscard]] const std::map<std::string, UnixTime>& get_applied_times() const { return applied_times_; }
+
   // Writes the changes that are still waiting to the lab's files.
   void save_changes();
 
@@ -51,7 +53,7 @@ class ActionRunner {
   void run_first_step(const std::string& router);
 
   void send_link_changes(const std::string& router, const LinkChanges& changes, TimePoint deadline,
-                         const ActionHandler& handler);
+                         bool is_retry, const ActionHandler& handler);
   void save_router_changes(const std::string& router, bool requests_reload, ActionHandler handler);
   void schedule_save(Duration delay);
   ActionHandler track_background_step();
@@ -63,6 +65,8 @@ class ActionRunner {
   FaultState faults_;
   std::map<std::string, std::deque<std::pair<Step, ActionHandler>>> queues_;
   std::map<std::string, LinkChanges> unsaved_changes_;
+  std::optional<UnixTime> reported_time_;          // Set only while the handler of one router's step runs.
+  std::map<std::string, UnixTime> applied_times_;  // Set only while the handler of a cut or a repair runs.
   bool has_unsaved_cuts_ = false;
   bool is_save_scheduled_ = false;
   std::optional<std::string> background_error_;

@@ -92,6 +92,10 @@ void LabTestbed::apply_action(const WorkloadAction& action, ActionHandler handle
   state_->actions.apply_action(action, std::move(handler));
 }
 
+std::map<std::string, UnixTime> LabTestbed::get_applied_times() const {
+  return state_->actions.get_applied_times();
+}
+
 ResourceUsage LabTestbed::measure_resources() {
   wait_until_idle();
   return state_->actions.get_processes().measure_resources();

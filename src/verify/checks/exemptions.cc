@@ -220,8 +220,8 @@ bool Exemptions::may_raise_session_alarm(const SessionId& session, const std::st
                                has_had_outage(session.replica, since) ||
                                has_time_since(partition_ends_, session, since) ||
                                has_time_since(restart_times_, session.replica, since - kMaxDeadSessionTime);
-  return was_interrupted && (code == "replica_unresponsive" ||
-                             (code == "log_copy_repaired" && lost_copies_.contains(session)));
+  return was_interrupted &&
+         (code == "replica_unresponsive" || (code == "log_copy_repaired" && lost_copies_.contains(session)));
 }
 
 // No send window can foresee that a rate which it has measured drops. The next connection must last.
@@ -242,8 +242,9 @@ bool Exemptions::may_lack_evidence(const Path& path) const {
 
 bool Exemptions::has_changed_routing(UnixTime since) const {
   return has_changed_metrics_ ||
-         std::ranges::any_of(std::views::iota(LinkIndex{0}, mirror_.get_graph().get_link_count()),
-                             [&](LinkIndex link) { return mirror_.was_drained(link, since - options_.recovery_time); });
+         std::ranges::any_of(
+             std::views::iota(LinkIndex{0}, mirror_.get_graph().get_link_count()),
+             [&](LinkIndex link) { return mirror_.was_drained(link, since - options_.recovery_time); });
 }
 
 bool Exemptions::has_changed_delay(const Path& path) const {
@@ -337,7 +338,8 @@ void Exemptions::record_link_changes(const RouterSettings& settings) {
     if (link->reservable_mbps > initial.reservable_mbps) {
       const NetworkGraph& graph = mirror_.get_graph();
       Mbps& limit_mbps =
-          raised_limits_mbps_[graph.find_direction(graph.find_router(settings.name).value(), link->name).value()];
+          raised_limits_mbps_[graph.find_direction(graph.find_router(settings.name).value(), link->name)
+                                  .value()];
       limit_mbps = std::max(limit_mbps, link->reservable_mbps);
     }
   }

@@ -203,10 +203,9 @@ void HistoryChecker::handle_ledger_event(UnixTime time, RouterIndex router, cons
   mirror_.apply_ledger_event(time, *direction, event);
   const bool is_exact = mirror_.get_router(router).links_exact_after < time;
   const Mbps sum_mbps = is_exact ? mirror_.get_direction(*direction).reserved_mbps : event.reserved_mbps;
-  const Mbps limit_mbps =
-      options_.allows_reconfiguration
-          ? event.reservable_mbps
-          : std::min(event.reservable_mbps, exemptions_.get_max_reservable(*direction));
+  const Mbps limit_mbps = options_.allows_reconfiguration
+                              ? event.reservable_mbps
+                              : std::min(event.reservable_mbps, exemptions_.get_max_reservable(*direction));
   if (sum_mbps > limit_mbps || sum_mbps != event.reserved_mbps) {
     log_.add_violation(
         kNoOverbooking,

@@ -10,10 +10,12 @@ void PathChecker::check_tunnel(UnixTime time, TunnelId id) {
     return;
   }
   const UnixTime broken_since = suspect == suspects_.end() ? time : suspect->second.broken_since;
-  reset_tunnel(id);
   if (const auto defect = find_defect(id, broken_since)) {
-    suspects_[id] = {broken_since, defect->deadline};
-    deadlines_.emplace(defect->deadline, id);
+    Suspect& entry = suspects_.try_emplace(id, Suspect{broken_since}).first->second;
+    set_deadline(id, entry,
+                 entry.undecided_defect ? std::max(entry.deadline, defect->deadline) : defect->deadline);
+  } else {
+    reset_tunnel(id);
   }
 }
 
@@ -32,6 +34,16 @@ void PathChecker::check_after_faults(UnixTime time) {
 void PathChecker::reset_tunnel(TunnelId id) {
   if (const auto suspect = suspects_.extract(id)) {
     deadlines_.erase({suspect.mapped().deadline, id});
+    if (const auto& defect = suspect.mapped().undecided_defect) {
+      log_.add_undecided_check(kUpMeansUp, defect->message, defect->time, "a fault on the path");
+    }
+  }
+}
+
+void PathChecker::set_deadline(TunnelId id, Suspect& suspect, UnixTime deadline) {
+  deadlines_.erase({std::exchange(suspect.deadline, deadline), id});
+  if (deadline != kEndOfTime) {
+    deadlines_.emplace(deadline, id);
   }
 }
 
@@ -41,10 +53,39 @@ void PathChecker::run_deadlines(UnixTime time) {
     check_tunnel(deadline, id);
     if (const auto suspect = suspects_.find(id);
         suspect != suspects_.end() && suspect->second.deadline <= deadline) {
-      report_defect(deadline, id, find_defect(id, suspect->second.broken_since).value().direction);
-      deadlines_.erase({std::exchange(suspect->second.deadline, kEndOfTime), id});
+      handle_expiry(deadline, id, suspect->second);
     }
   }
+}
+
+void PathChecker::handle_expiry(UnixTime time, TunnelId id, Suspect& suspect) {
+  const DirectionIndex direction = find_defect(id, suspect.broken_since).value().direction;
+  const auto failure = find_failure_time(*mirror_.find_tunnel(id), suspect.broken_since);
+  const std::string message = format_defect(time, id, direction, failure ? failure->earliest : UnixTime());
+  const Duration allowed_time = kRerouteDeadline + options_.timestamp_tolerance;
+  if (failure && failure->latest > time - allowed_time) {
+    suspect.undecided_defect = suspect.undecided_defect.value_or(Finding{time, message});
+    // A fault that is not confirmed yet is looked up again.
+    set_deadline(id, suspect, std::min(failure->latest, time) + allowed_time);
+    return;
+  }
+  if (failure) {
+    log_.add_violation(kUpMeansUp, message, time);
+  } else {
+    log_.add_timing_violation(kUpMeansUp, message, time, get_link_index(direction));
+  }
+  suspect.undecided_defect.reset();
+  set_deadline(id, suspect, kEndOfTime);
+}
+
+std::optional<LateActions::FailureTime> PathChecker::find_failure_time(const MirroredTunnel& tunnel,
+                                                                       UnixTime broken_since) const {
+  LateActions::LinkTimes path;
+  for (const DirectionIndex direction : tunnel.path) {
+    const LinkIndex link = get_link_index(direction);
+    path.emplace(link, std::min(mirror_.get_link(link).live_changed, broken_since));
+  }
+  return log_.find_failure_time(broken_since, path);
 }
 
 std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTime broken_since) const {
@@ -85,6 +126,9 @@ std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTim
     }
   }
   if (earliest) {
+    if (const auto failure = find_failure_time(*tunnel, broken_since)) {
+      earliest->deadline = std::max(earliest->deadline, failure->earliest + kRerouteDeadline);
+    }
     earliest->deadline = std::max({earliest->deadline, head_end.tunnels_exact_after,
                                    head_end.state_changed + options_.resume_delay}) +
                          options_.timestamp_tolerance;
@@ -92,19 +136,18 @@ std::optional<PathChecker::Defect> PathChecker::find_defect(TunnelId id, UnixTim
   return earliest;
 }
 
-void PathChecker::report_defect(UnixTime time, TunnelId id, DirectionIndex direction) {
+std::string PathChecker::format_defect(UnixTime time, TunnelId id, DirectionIndex direction,
+                                       UnixTime failure_time) const {
   const NetworkGraph& graph = mirror_.get_graph();
   const MirroredTunnel& tunnel = *mirror_.find_tunnel(id);
   const MirroredLink& link = mirror_.get_link(get_link_index(direction));
   const std::string defect =
-      link.is_live
-          ? fmt::format("reserves {} Mbit/s for it", mirror_.get_reservation(direction, id))
-          : fmt::format("failed {} ms ago", (time - link.live_changed) / std::chrono::milliseconds(1));
-  log_.add_timing_violation(kUpMeansUp,
-                            fmt::format("{} is reported up with {} Mbit/s, but {} {}",
-                                        graph.format_tunnel(tunnel.head_end, tunnel.name),
-                                        tunnel.bandwidth_mbps, graph.format_direction(direction), defect),
-                            time, get_link_index(direction));
+      link.is_live ? fmt::format("reserves {} Mbit/s for it", mirror_.get_reservation(direction, id))
+                   : fmt::format("failed {} ms ago", (time - std::max(link.live_changed, failure_time)) /
+                                                         std::chrono::milliseconds(1));
+  return fmt::format("{} is reported up with {} Mbit/s, but {} {}",
+                     graph.format_tunnel(tunnel.head_end, tunnel.name), tunnel.bandwidth_mbps,
+                     graph.format_direction(direction), defect);
 }
 
 }  // namespace pomona::verify

@@ -9,7 +9,8 @@
 namespace pomona::verify {
 
 // The caller names each tunnel that a change may have broken. A broken tunnel gets a deadline, and is a
-// violation if it is still broken then.
+// violation if it is still broken then. If only bounds of the fault's time are known, the deadline has bounds
+// too, and a reaction between them has no verdict.
 class PathChecker {
  public:
   // All arguments must outlive the checker.
@@ -35,12 +36,20 @@ class PathChecker {
 
   // `broken_since` is when the tunnel was first found broken on its current path.
   [[nodiscard]] std::optional<Defect> find_defect(TunnelId id, UnixTime broken_since) const;
-  void report_defect(UnixTime time, TunnelId id, DirectionIndex direction);
 
   struct Suspect {
     UnixTime broken_since;
     UnixTime deadline;  // kEndOfTime once reported.
+    // The defect at the earliest possible deadline. `deadline` is then the latest possible one.
+    std::optional<Finding> undecided_defect;
   };
+
+  void handle_expiry(UnixTime time, TunnelId id, Suspect& suspect);
+  [[nodiscard]] std::optional<LateActions::FailureTime> find_failure_time(const MirroredTunnel& tunnel,
+                                                                          UnixTime broken_since) const;
+  void set_deadline(TunnelId id, Suspect& suspect, UnixTime deadline);
+  [[nodiscard]] std::string format_defect(UnixTime time, TunnelId id, DirectionIndex direction,
+                                          UnixTime failure_time) const;
 
   const NetworkMirror& mirror_;
   const CheckerOptions& options_;

@@ -27,7 +27,8 @@ std::vector<RoutedTunnel> list_up_tunnels(const NetworkGraph& graph, const Netwo
 
 // A tunnel may stay on a drained link only if it has no other path while its diverse partners keep theirs.
 // Those with loose hops are left out, because the reference search does not decide their case.
-void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot, const Exemptions& exemptions, ViolationLog& log) {
+void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snapshot,
+                         const Exemptions& exemptions, ViolationLog& log) {
   const ReportedLinks links(graph, snapshot);
   const auto is_drained = [&](DirectionIndex direction) {
     return links.is_up_at_both_ends(direction) &&
@@ -37,7 +38,8 @@ void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snaps
   const auto touches_drain = [&](DirectionIndex direction, RouterIndex tail_end) {
     const RouterIndex router = graph.get_direction(direction).to;
     const StatusView& next = *snapshot[router].status;
-    return is_drained(direction) || std::ranges::count(next.drains, Drain{DrainKind::kRouter, next.name}) > 0 ||
+    return is_drained(direction) ||
+           std::ranges::count(next.drains, Drain{DrainKind::kRouter, next.name}) > 0 ||
            (router != tail_end && !next.is_ready && exemptions.may_lack_own_copy(next.name));
   };
   const std::vector<RoutedTunnel> tunnels = list_up_tunnels(graph, snapshot);

@@ -66,23 +66,33 @@ class ViolationLog {
     const std::optional<std::string> late_action = late_actions_.find_action(time, link_index);
     lock.unlock();
     if (late_action) {
-      add_violation(kAppliedEvents,
-                    "the run is invalid: the lab was late in applying " + *late_action +
-                        ", so this check of " + std::string(promise) + " has no verdict: " + message,
-                    time);
+      add_undecided_check(promise, message, time, *late_action);
     } else {
       add_violation(promise, std::move(message), time, check);
     }
   }
 
-  LateActions::Handle begin_action(UnixTime time, std::string description,
-                                   std::vector<std::size_t> link_indices) {
-    const std::scoped_lock lock(mutex_);
-    return late_actions_.begin_action(time, std::move(description), std::move(link_indices));
+  void add_undecided_check(std::string_view promise, const std::string& message, UnixTime time,
+                           const std::string& late_action) {
+    add_violation(kAppliedEvents,
+                  "the run is invalid: the lab was late in applying " + late_action + ", so this check of " +
+                      std::string(promise) + " has no verdict: " + message,
+                  time);
   }
-  void finish_action(LateActions::Handle action, UnixTime time) {
+
+  LateActions::Handle begin_action(UnixTime time, std::string description,
+                                   std::vector<std::size_t> link_indices, bool is_failure = false) {
     const std::scoped_lock lock(mutex_);
-    late_actions_.finish_action(action, time);
+    return late_actions_.begin_action(time, std::move(description), std::move(link_indices), is_failure);
+  }
+  void finish_action(LateActions::Handle action, UnixTime time, LateActions::LinkTimes exact_times = {}) {
+    const std::scoped_lock lock(mutex_);
+    late_actions_.finish_action(action, time, std::move(exact_times));
+  }
+  [[nodiscard]] std::optional<LateActions::FailureTime> find_failure_time(
+      UnixTime broken_since, const LateActions::LinkTimes& path) const {
+    const std::scoped_lock lock(mutex_);
+    return late_actions_.find_failure_time(broken_since, path);
   }
 
   [[nodiscard]] std::vector<Violation> get_violations() const {

@@ -84,7 +84,11 @@ TEST_F(Client, CommandsArriveUnchanged) {
   EXPECT_EQ(std::get<SetDrain>(backend.commands.back()).drain, (Drain{DrainKind::kSrlg, "duct"}));
   EXPECT_FALSE(std::get<SetDrain>(backend.commands.back()).is_drained);
   ASSERT_TRUE(submit_command(RecoverRequestLog{}));
-  ASSERT_TRUE(client->call_router("r0", make_emulation_call({{"ab", EmulationState::kSilent}})));
+  const UnixTime sent = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const auto applied = client->call_router("r0", make_emulation_call({{"ab", EmulationState::kSilent}}));
+  ASSERT_TRUE(applied);
+  EXPECT_GE(applied->value(), sent);
+  EXPECT_LE(applied->value(), std::chrono::system_clock::now());
   EXPECT_EQ(backend.emulation.at(0).state, EmulationState::kSilent);
 }
 

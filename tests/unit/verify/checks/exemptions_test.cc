@@ -113,7 +113,8 @@ TEST_F(ExemptionsTest, LostDiskExplainsNoAlarmOnceItsCopiesHaveCaughtUp) {
     apply_action(StartRouterAction{router});
   }
   EXPECT_FALSE(exemptions.may_raise_alarm("a", {"log_catch_up_blocked"}));
-  EXPECT_FALSE(exemptions.may_raise_alarm("a", {"log_copy_repaired", "refilling replica b, whose copy fell"}));
+  EXPECT_FALSE(
+      exemptions.may_raise_alarm("a", {"log_copy_repaired", "refilling replica b, whose copy fell"}));
   EXPECT_TRUE(exemptions.may_raise_alarm("c", {"log_copy_repaired", "refilling replica b, whose copy fell"}));
 }
 

@@ -208,6 +208,41 @@ TEST_F(UpMeansUpTest, FindsALateReaction) {
   EXPECT_THAT(finish_history(), ElementsAre(is_violation("P3", "failed 2000 ms ago")));
 }
 
+// The lab confirms a cut of bd 400 ms after its issue.
+class LateCutTest : public HistoryTest {
+ protected:
+  std::vector<Violation> react_to_cut(std::optional<Duration> reported_delay, Duration reaction_time) {
+    bring_up();
+    cut_link("bd");
+    const LinkIndex link = get_link_index(graph.find_direction(kRouterB, "bd").value());
+    LateActions::LinkTimes exact_times;
+    if (reported_delay) {
+      exact_times[link] = now + *reported_delay;
+    }
+    log.finish_action(log.begin_action(now, "the cut", {link}, /*is_failure=*/true), now + 400ms,
+                      exact_times);
+    now += reaction_time;
+    report_down();
+    return finish_history();
+  }
+};
+
+TEST_F(LateCutTest, DeadlineRunsFromTheReportedTime) {
+  EXPECT_THAT(react_to_cut(300ms, 2290ms), IsEmpty());
+}
+
+TEST_F(LateCutTest, LateConfirmationDoesNotExtendTheDeadline) {
+  EXPECT_THAT(react_to_cut(300ms, 2310ms), ElementsAre(is_violation("P3", "failed 2000 ms ago")));
+}
+
+TEST_F(LateCutTest, ReactionBetweenTheBoundsOfTheDeadlineHasNoVerdict) {
+  EXPECT_THAT(react_to_cut(std::nullopt, 2390ms), ElementsAre(is_violation("testbed", "no verdict")));
+}
+
+TEST_F(LateCutTest, ReactionAfterBothBoundsIsTheRoutersViolation) {
+  EXPECT_THAT(react_to_cut(std::nullopt, 2410ms), ElementsAre(is_violation("P3", "is reported up")));
+}
+
 TEST_F(UpMeansUpTest, FlappingDoesNotExtendTheDeadline) {
   bring_up();
   for (int flap = 0; flap < 4; ++flap) {
