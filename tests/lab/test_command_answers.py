@@ -66,6 +66,39 @@ def test_a_dry_run_leaves_freed_bandwidth_to_a_down_tunnel(ring, tmp_path):
     ring.run("apply", path, "--dry-run", "--prune", expected_status=1)
 
 
+def take_down_beside_old_tunnel(ring, head_end):
+    """r0/old has 6 of 10 Gbit/s on the only link to r1, and `head_end`/waiting needs 8 there."""
+    ring.add_tunnel("r0", "old", "r1", 6000)
+    ring.add_tunnel(head_end, "waiting", "r1", 8000)
+    ring.run("lab", "cut", "r1_r2")
+    wait_until(lambda: ring.fetch(head_end, "tunnels/waiting")["state"] == "down")
+
+
+def test_a_dry_run_refuses_a_row_that_a_returning_tunnel_displaces(ring):
+    take_down_beside_old_tunnel(ring, "r0")
+    apply_after_dry_run(ring, "new,r0,r1,4G,7,,\nwaiting,r0,r1,8G,7,,\n", "--prune", expected_status=1)
+
+
+def test_a_dry_run_names_a_row_that_races_with_another_head_end(ring, tmp_path):
+    take_down_beside_old_tunnel(ring, "r3")
+    path = tmp_path / "renamed.csv"
+    path.write_text("name,head_end,tail_end,bandwidth\nnew,r0,r1,6G\nwaiting,r3,r1,8G\n")
+    assert "row 2 races" in ring.run_json("apply", path, "--dry-run", "--prune")["warnings"][0]
+
+
+def test_a_dry_run_moves_a_partner_onto_freed_bandwidth(ring):
+    ring.add_tunnel("r0", "first", "r1", 6000)
+    ring.add_tunnel("r0", "old", "r1", 6000)
+    apply_after_dry_run(ring, "first,r0,r1,6G,7,,\nsecond,r0,r1,1G,7,1,first\n", "--prune")
+
+
+def test_a_dry_run_counts_deletions_toward_max_tunnels(create_lab):
+    lab = create_lab(make_ring(), "--set", "limits.max_tunnels=1")
+    lab.add_tunnel("r0", "old", "r1", 1000)
+    apply_after_dry_run(lab, "new,r0,r1,1G,7,,\n", "--prune")
+    apply_after_dry_run(lab, "first,r0,r1,1G,7,,\nsecond,r0,r1,1G,7,,\n", "--prune", expected_status=1)
+
+
 def test_the_description_of_a_down_tunnel_needs_no_path(ring, tmp_path):
     for link in ("r1_r2", "r2_r3"):
         ring.run("lab", "cut", link)

@@ -213,7 +213,10 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   ChangeResults results = submit_changes(application.get_client(), plan, network, options.changes,
                                          options.is_dry_run, unanswered);
   if (options.is_dry_run) {
-    admit_rows_on_freed_bandwidth(application, plan, options.changes, results);
+    for (const std::string& warning :
+         apply_freed_bandwidth(application, plan, network, options.changes, results)) {
+      print_error_line("pomona: warning: " + warnings.emplace_back(warning));
+    }
   } else {
     saved_drain_count = submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
   }

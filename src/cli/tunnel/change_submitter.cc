@@ -65,7 +65,7 @@ class ChangeSubmitter {
       if (results_.row_errors.contains(submission.row_index)) {
         continue;  // The first write of this row has failed.
       }
-      if (is_dry_run_ && !needs_path(plan_.rows[submission.row_index].request)) {
+      if (is_dry_run_ && !needs_path(plan_.rows[submission.row_index].request, network_)) {
         continue;
       }
       if (const auto revision = provisional_revisions_.find(submission.row_index);
@@ -112,15 +112,6 @@ class ChangeSubmitter {
   ChangeResults take_results() { return std::move(results_); }
 
  private:
-  [[nodiscard]] bool needs_path(TunnelRequest request) const {
-    const auto saved = network_.tunnels.find({request.head_end, request.name});
-    if (saved == network_.tunnels.end()) {
-      return true;
-    }
-    request.spec.description = saved->second.spec.description;
-    return request.spec != saved->second.spec;
-  }
-
   // For the row of a saved tunnel.
   [[nodiscard]] bool takes_new_path(std::size_t row_index) const {
     const TunnelRequest& request = plan_.rows[row_index].request;
@@ -293,6 +284,15 @@ void submit_in_waves(const std::vector<Element>& elements, const auto& submit_wa
 }
 
 }  // namespace
+
+bool needs_path(TunnelRequest request, const NetworkState& network) {
+  const auto saved = network.tunnels.find({request.head_end, request.name});
+  if (saved == network.tunnels.end()) {
+    return true;
+  }
+  request.spec.description = saved->second.spec.description;
+  return request.spec != saved->second.spec;
+}
 
 ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
                              const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered) {

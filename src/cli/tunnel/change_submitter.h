@@ -17,6 +17,9 @@ struct ChangeResults {
   std::set<TunnelName> victims;                     // Preempted by the new tunnels.
 };
 
+// Returns false if `request` changes at most the description of a saved tunnel.
+bool needs_path(TunnelRequest request, const NetworkState& network);
+
 // Every request is conditional on the revision in `network`.
 // Deletes first, so that the freed bandwidth is available. A request whose outcome is unknown is repeated. A
 // head-end that is in `unanswered`, or stops answering, gets no further requests. Progress goes to standard

@@ -1,5 +1,10 @@
 #include "cli/tunnel/freed_bandwidth.h"
 
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <ranges>
+
 #include "cli/network/live_network.h"
 #include "core/paths/diverse_pair.h"
 #include "prediction/model_query.h"
@@ -10,6 +15,8 @@ namespace {
 // Each row is a tunnel without a path. The saved tunnel of its name keeps its path, under a name with this
 // suffix.
 constexpr const char* kSavedSuffix = " saved";
+constexpr const char* kNoPathMessage =
+    "no path has room after the deletions and decreases, and the return of the tunnels that are down";
 
 ReportedNetwork add_rows(ReportedNetwork network, const ChangePlan& plan) {
   const auto specs = index_submitted_specs(plan);
@@ -51,13 +58,15 @@ class RowModel {
     }
   }
 
-  // The saved tunnels that are down take the freed bandwidth before any row.
-  void restore_down_tunnels() {
+  // Returns those of `row_indexes` that have no path once the saved tunnels that are down have taken the
+  // freed bandwidth. With `head_end`, only its tunnels do.
+  std::set<std::size_t> list_rows_without_path(const std::vector<std::size_t>& row_indexes,
+                                               const std::optional<std::string>& head_end = {}) {
     std::vector<TunnelIndex> down;
     for (const auto& [name, index] : indexes_) {
       const ModelTunnel& tunnel = model_.get_tunnels()[index];
       if (tunnel.edges.empty() && tunnel.view->revision != kNoRevision &&
-          !std::ranges::binary_search(plan_.deletions, name)) {
+          (!head_end || name.head_end == head_end) && !std::ranges::binary_search(plan_.deletions, name)) {
         down.push_back(index);
       }
     }
@@ -67,6 +76,13 @@ class RowModel {
       query.get().level = AdmissionLevel::kPreempt;
       model_.set_path(index, finder_.find_path(view_, query.get()).value_or(Path()).edges);
     }
+    std::set<std::size_t> rows;
+    std::ranges::remove_copy_if(row_indexes, std::inserter(rows, rows.end()),
+                                std::bind_front(&RowModel::has_path, this));
+    for (const TunnelIndex index : down) {
+      model_.set_path(index, {});
+    }
+    return rows;
   }
 
   bool has_path(std::size_t row_index) {
@@ -75,7 +91,9 @@ class RowModel {
     ModelQuery query(model_, index);
     const auto partner = indexes_.find({request.head_end, request.spec.constraints.diverse_from});
     if (partner == indexes_.end() || model_.get_tunnels()[partner->second].view->revision != kNoRevision) {
-      return finder_.find_path(view_, complete_query(query, index)).has_value();
+      return finder_.find_path(view_, complete_query(query, index)) ||
+             std::ranges::any_of(model_.get_tunnels()[index].partners,
+                                 std::bind_front(&RowModel::can_move_partner, this, index));
     }
     ModelQuery partner_query(model_, partner->second);
     return find_diverse_pair(finder_, view_, complete_query(query, index),
@@ -84,6 +102,15 @@ class RowModel {
   }
 
  private:
+  bool can_move_partner(TunnelIndex index, TunnelIndex partner) {
+    ModelQuery query(model_, index, partner);
+    ModelQuery partner_query(model_, partner);
+    partner_query.get().allows_drained = false;
+    partner_query.get().allows_credited_drained = true;
+    return !model_.get_tunnels()[partner].edges.empty() &&
+           find_diverse_pair(finder_, view_, complete_query(query, index), partner_query.get());
+  }
+
   [[nodiscard]] const ModelTunnel* find_saved(const TunnelName& tunnel) const {
     const auto index = indexes_.find({tunnel.head_end, tunnel.name + kSavedSuffix});
     return index == indexes_.end() ? nullptr : &model_.get_tunnels()[index->second];
@@ -108,34 +135,94 @@ class RowModel {
   std::map<TunnelName, TunnelIndex> indexes_;
 };
 
+// A preview counts the tunnels that are to be deleted. Returns the rows that their head-ends refused for
+// max_tunnels, and that the deletions make room for.
+std::set<std::size_t> list_rows_within_limit(const ChangePlan& plan, const NetworkState& network,
+                                             const ChangeResults& results) {
+  std::map<std::string, std::size_t> tunnel_counts;
+  for (const auto& [name, tunnel] : network.tunnels) {
+    tunnel_counts[name.head_end] += std::ranges::binary_search(plan.deletions, name) ? 0 : 1;
+  }
+  std::set<std::size_t> row_indexes;
+  for (const Submission& submission : plan.waves | std::views::join) {
+    const TunnelRequest& request = plan.rows[submission.row_index].request;
+    if (submission.omits_partner || network.tunnels.contains({request.head_end, request.name})) {
+      continue;
+    }
+    const auto error = results.row_errors.find(submission.row_index);
+    std::size_t& tunnel_count = tunnel_counts[request.head_end];
+    std::size_t max_tunnels = 0;  // Only the last word of the message reports it.
+    if (error == results.row_errors.end()) {
+      ++tunnel_count;
+    } else if (const std::string& message = error->second.message;
+               error->second.code == ErrorCode::kLimitExceeded &&
+               absl::SimpleAtoi(message.substr(message.rfind(' ') + 1), &max_tunnels) &&
+               tunnel_count < max_tunnels) {
+      ++tunnel_count;
+      row_indexes.insert(submission.row_index);
+    }
+  }
+  return row_indexes;
+}
+
 }  // namespace
 
-void admit_rows_on_freed_bandwidth(Application& application, const ChangePlan& plan,
-                                   const ChangeOptions& options, ChangeResults& results) {
-  std::vector<std::size_t> row_indexes;
-  for (const auto& [row_index, error] : results.row_errors) {
-    if (error.code == ErrorCode::kRefused) {
+std::vector<std::string> apply_freed_bandwidth(Application& application, const ChangePlan& plan,
+                                               const NetworkState& network, const ChangeOptions& options,
+                                               ChangeResults& results) {
+  if (plan.waves.empty() || (plan.deletions.empty() && plan.decreases.empty())) {
+    return {};
+  }
+  RouterErrors unanswered;  // The model then has fewer paths.
+  RowModel model(read_live_network(application, unanswered), plan, options.is_backup);
+  const std::set<std::size_t> unsearched_rows = list_rows_within_limit(plan, network, results);
+  // A verdict that the model does not explain stands.
+  std::vector<std::size_t> row_indexes(unsearched_rows.begin(), unsearched_rows.end());
+  for (const Submission& submission : plan.waves | std::views::join) {
+    const std::size_t row_index = submission.row_index;
+    const auto error = results.row_errors.find(row_index);
+    const bool has_error = error != results.row_errors.end();
+    if (!submission.omits_partner && (!has_error || error->second.code == ErrorCode::kRefused) &&
+        needs_path(plan.rows[row_index].request, network) &&
+        model.has_path(row_index) != (has_error || results.down_reasons.contains(row_index))) {
       row_indexes.push_back(row_index);
     }
   }
-  for (const auto& [row_index, reason] : results.down_reasons) {
-    row_indexes.push_back(row_index);
-  }
-  if (row_indexes.empty() || (plan.deletions.empty() && plan.decreases.empty())) {
-    return;
-  }
-  RouterErrors unanswered;  // The model then has fewer paths, and the refusals stand.
-  RowModel model(read_live_network(application, unanswered), plan, options.is_backup);
-  // A refusal that the model does not explain stands too.
-  std::erase_if(row_indexes, std::bind_front(&RowModel::has_path, &model));
   model.free_bandwidth();
-  model.restore_down_tunnels();
+
+  // A row follows the deletions at once, so the down tunnels of other head-ends may come before or after it.
+  std::map<std::string, std::vector<std::size_t>> contested_rows;
+  for (const std::size_t row_index : model.list_rows_without_path(row_indexes)) {
+    contested_rows[plan.rows[row_index].request.head_end].push_back(row_index);
+  }
+  std::set<std::size_t> refused_rows;
+  std::vector<std::string> warnings;
+  for (const auto& [head_end, rows] : contested_rows) {
+    refused_rows.merge(model.list_rows_without_path(rows, head_end));
+    for (const std::size_t row_index : rows) {
+      if (!refused_rows.contains(row_index)) {
+        warnings.push_back(fmt::format(
+            "row {} races for the freed bandwidth with down tunnels of other head-ends, and may find no path",
+            plan.rows[row_index].row_number));
+      }
+    }
+  }
+
   for (const std::size_t row_index : row_indexes) {
-    if (model.has_path(row_index)) {
+    const bool is_refused = refused_rows.contains(row_index);
+    if (!is_refused || unsearched_rows.contains(row_index)) {
       results.row_errors.erase(row_index);
       results.down_reasons.erase(row_index);
     }
+    if (is_refused && options.is_backup) {
+      results.down_reasons.emplace(row_index, kNoPathMessage);
+    } else if (is_refused) {
+      results.row_errors.emplace(row_index,
+                                 ChangeError{{ErrorCode::kRefused, kNoPathMessage,
+                                              Reason{ReasonCode::kInsufficientBandwidth, kNoPathMessage}}});
+    }
   }
+  return warnings;
 }
 
 }  // namespace pomona

@@ -5,8 +5,10 @@
 
 namespace pomona {
 
-// Withdraws the refusals of a dry run for the rows that fit into what the deletions and decreases free.
-void admit_rows_on_freed_bandwidth(Application& application, const ChangePlan& plan,
-                                   const ChangeOptions& options, ChangeResults& results);
+// Corrects the verdicts of a dry run for what the deletions and decreases free, and for the down tunnels that
+// then return. Returns a warning for each row whose verdict depends on a race.
+std::vector<std::string> apply_freed_bandwidth(Application& application, const ChangePlan& plan,
+                                               const NetworkState& network, const ChangeOptions& options,
+                                               ChangeResults& results);
 
 }  // namespace pomona
