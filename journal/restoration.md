@@ -331,3 +331,12 @@ the restored tunnels that the plan had no room for.
 None was adopted. No variant is better in every cut, and G costs bandwidth. A wait of 130 ms would also start among the planned setups on real processes,
 which last about 200 ms there. G with the wait of 200 to 300 ms, the largest first, gave 390 and 850 ms on real processes, against 309 and 786 ms at
 `aaf04df`.
+
+## Cost of the corrections in 0.2.1
+
+`pomona lab run workloads/pomona-600` on 32 quiet cores, `26ea36c` alternating with `85f90f3`. No run had a violation. Times are in ms, one for each run.
+
+| | `85f90f3` | `26ea36c` |
+| --- | --- | --- |
+| First cut, p99 | 32.5, 30.4, 27.4 | 31.5, 66.6, 28.1 |
+| Burst, from its last request to its last acknowledgment | 320, 200, 227 | 243, 217, 393 |
