@@ -63,6 +63,21 @@ TEST_F(LateMoves, LeaveAnExcludedSrlgWithoutAnOutage) {
   EXPECT_EQ(count_down_events(), 0);
 }
 
+// The answers to all moves, in one slice, would take a throttled head-end longer than its lease.
+TEST_F(LateMoves, AreSignaledInSmallGroups) {
+  start_with_tunnels();
+  throttle_head_end(2s);
+  apply_action(PauseRouterAction{"c"});
+  submit_link_change([](LinkSettings& link) { link.srlgs = {"x"}; });
+  run_for(500ms);
+  const std::uint64_t move_count = get_status("a").counters.at("setup_attempts") - kTunnelCount;
+  EXPECT_GT(move_count, 0);
+  EXPECT_LT(move_count, 300);
+  apply_action(ResumeRouterAction{"c"});
+  run_for(3s);
+  EXPECT_EQ(get_link("bd").reserved_mbps, 0);
+}
+
 TEST_F(LateMoves, RelieveACongestedLinkOfJustItsExcess) {
   start_with_tunnels();
   set_load("bd", 9700);
@@ -80,7 +95,7 @@ TEST_F(LateMoves, RelieveACongestedLinkAfterLateDeclines) {
 TEST_F(LateMoves, LetALinkShrink) {
   start_with_tunnels();
   const PendingReply reply = submit_link_change([](LinkSettings& link) { link.reservable_mbps = 10; });
-  throttle_head_end(12s);
+  throttle_head_end(8s);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
   EXPECT_EQ(get_outcome(reconfigure_link("bd", [](LinkSettings& link) { link.reservable_mbps = 10'000; })),
             "ok");
@@ -92,7 +107,7 @@ TEST_F(LateMoves, LetTheFarEndRemoveALink) {
   RouterSettings settings = original;
   std::erase_if(settings.links, [](const LinkSettings& link) { return link.name == "bd"; });
   const PendingReply reply = submit_command("d", Reconfigure{std::move(settings)});
-  throttle_head_end(12s);
+  throttle_head_end(8s);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
   EXPECT_EQ(get_outcome(run_command("d", Reconfigure{original})), "ok");
 }

@@ -156,7 +156,8 @@ void MoveScheduler::retry_unsignaled_drain_moves() {
 
 void MoveScheduler::run_due_work() {
   const TimePoint now = context_.now.monotonic;
-  backlog_since_ = !due_reviews_.empty() || engine_.has_due_step() ? std::min(backlog_since_, now) : kNever;
+  backlog_since_ =
+      !due_reviews_.empty() || engine_.has_queued_setups() ? std::min(backlog_since_, now) : kNever;
   if (drain_blocked_tunnels_.empty()) {
     has_ted_improved_ = false;
   } else if (get_drain_retry_time() <= now) {

@@ -28,6 +28,10 @@ constexpr Duration kQuerySharingTime = milliseconds(100);
 // A link that has refused a Path for another reason than its bandwidth gets this many further attempts.
 constexpr std::uint32_t kMaxRefusalConfirmations = 3;
 
+// Answers are handled as they arrive, outside the work budget. So that they take no slice longer than a
+// lease, a late router has at most this time divided by its lag in unanswered moves: 160 at a lag of 100 ms.
+constexpr Duration kMoveWindowTimesLag = std::chrono::seconds(16);
+
 constexpr std::uint32_t kMaxImmediateRetries = 6;
 constexpr Duration kFirstBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(200);
@@ -328,6 +332,12 @@ std::optional<SetupResult> SetupEngine::run_next_step() {
   return result;
 }
 
+bool SetupEngine::can_serve_queue() const {
+  return !queue_.empty() &&
+         (queue_.begin()->purpose != SetupPurpose::kMove || !context_.lag.is_running_late() ||
+          unanswered_move_count_ < kMoveWindowTimesLag / context_.lag.get_lag());
+}
+
 SetupEngine::SetupKey SetupEngine::select_next_setup() {
   if (retry_queue_.empty()) {
     return *queue_.begin();
@@ -336,7 +346,7 @@ SetupEngine::SetupKey SetupEngine::select_next_setup() {
   const auto next =
       takes_turns && next_retry_key_ ? retry_queue_.lower_bound(*next_retry_key_) : retry_queue_.end();
   const SetupKey retry_key = *(next == retry_queue_.end() ? retry_queue_.begin() : next);
-  if (queue_.empty()) {
+  if (!can_serve_queue()) {
     return retry_key;
   }
   return takes_turns && retry_step_count_ % 2 == 0 ? *queue_.begin() : std::min(*queue_.begin(), retry_key);
@@ -431,6 +441,8 @@ void SetupEngine::unschedule_setup(const SetupKey& key, const Setup& setup) {
     blocked_.erase(key);
   } else if (setup.phase == SetupPhase::kAwaitingOwners) {
     awaiting_.erase(key);
+  } else if (setup.phase == SetupPhase::kSignaling && setup.purpose == SetupPurpose::kMove) {
+    --unanswered_move_count_;
   }
   timers_.erase({setup.timer, key});
 }
@@ -448,6 +460,8 @@ void SetupEngine::set_phase(Tunnel& tunnel, Setup& setup, SetupPhase phase, Time
     blocked_.insert(key);
   } else if (phase == SetupPhase::kAwaitingOwners) {
     awaiting_.insert(key);
+  } else if (phase == SetupPhase::kSignaling && setup.purpose == SetupPurpose::kMove) {
+    ++unanswered_move_count_;
   }
   if (timer != kNever) {
     timers_.emplace(timer, key);
@@ -788,7 +802,7 @@ void SetupEngine::clear_pending(Setup& setup) {
 // A lone link failure may be the first sign of a cut conduit. A search waits a moment for the others, because
 // a path through the same conduit costs a round trip.
 TimePoint SetupEngine::get_search_time() const {
-  return queue_.empty() && retry_queue_.empty()
+  return !can_serve_queue() && retry_queue_.empty()
              ? kNever
              : std::max(context_.now.monotonic, network_.get_diagnosis().evidence_deadline);
 }

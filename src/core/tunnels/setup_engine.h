@@ -69,6 +69,7 @@ class SetupEngine {
   // Requires has_due_step().
   [[nodiscard]] std::optional<SetupResult> run_next_step();
   [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool has_queued_setups() const { return !queue_.empty(); }
   [[nodiscard]] bool has_pending_work() const {
     return !queue_.empty() || !retry_queue_.empty() || !timers_.empty();
   }
@@ -109,6 +110,7 @@ class SetupEngine {
   [[nodiscard]] bool handle_search_failure(Tunnel& tunnel, Setup& setup);
   [[nodiscard]] bool check_diversity(Tunnel& tunnel, Setup& setup);
 
+  [[nodiscard]] bool can_serve_queue() const;
   [[nodiscard]] SetupKey select_next_setup();
   // Returns whether it has blocked `setup` in favor of the last paths of other tunnels.
   [[nodiscard]] bool postpone_search(Tunnel& tunnel, Setup& setup);
@@ -177,6 +179,7 @@ class SetupEngine {
   std::size_t pending_edge_count_ = 0;                 // Of all setups.
   std::size_t retry_step_count_ = 0;  // Of all search steps since `retry_queue_` was last empty.
   std::optional<SetupKey> next_retry_key_;
+  std::int64_t unanswered_move_count_ = 0;  // In phase kSignaling.
   std::uint64_t improvement_count_ = 0;
   TimePoint next_wake_time_;
   std::optional<WakeRound> wake_round_;
