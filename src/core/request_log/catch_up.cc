@@ -218,6 +218,7 @@ void CatchUp::run_promise_round() {
     is_changing_replica_set_ = false;
     last_store_epoch_ = epoch_;
     recovery_index_ = kMaxLogCounter;
+    recovery_time_ = kNever;
     phase_ = Phase::kStoring;
   }
 }
@@ -335,6 +336,7 @@ void CatchUp::write_recovered_state() {
   }
   header.promised_epoch = epoch_;
   own_copy_.write_state(std::move(header));
+  recovery_time_ = context_.now.monotonic;
   recovery_index_ = std::max(get_clock_index(context_.now.wall), own_copy_.get_header().position.index);
   for (const auto& [name, copy] : read_copies().replicas) {
     recovery_index_ = std::max(recovery_index_, copy.position.index);
@@ -387,10 +389,13 @@ bool CatchUp::is_superseded(const ReplicaSession& session) const {
     return false;
   }
   const LogHeader& header = session.find_status()->header;
-  // A successor has a later epoch. An index far ahead of the clock says nothing about the time of its write.
-  const bool follows_recovery = header.position.epoch > own_copy_.get_header().position.epoch &&
-                                header.position.index > recovery_index_ &&
-                                header.position.index <= get_clock_index(context_.now.wall + kMaxClockSkew);
+  // Only the index dates a write that preceded the replica's restart, unless it is far ahead of the clock.
+  const bool has_later_index = header.position.index > recovery_index_ &&
+                               header.position.index <= get_clock_index(context_.now.wall + kMaxClockSkew);
+  // A successor has a later epoch.
+  const bool follows_recovery =
+      header.position.epoch > own_copy_.get_header().position.epoch &&
+      (has_later_index || session.find_status()->earliest_write_time > recovery_time_);
   const bool is_newer = header.has_state()
                             ? (header.position.epoch > last_store_epoch_ || follows_recovery) &&
                                   get_provenance(header) >= get_provenance(own_copy_.get_header())

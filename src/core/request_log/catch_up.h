@@ -111,6 +111,7 @@ class CatchUp {
   std::map<std::string, std::uint64_t> advertised_replicas_;
   // From a recovery until a majority has promised: any higher index was written after it.
   std::uint64_t recovery_index_ = kMaxLogCounter;
+  TimePoint recovery_time_ = kNever;  // Set for the same period.
   bool is_topology_loaded_;
   bool is_ready_ = false;
   bool is_quorum_waived_ = false;

@@ -184,11 +184,12 @@ Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogC
     hosted.storage.write_changes(hosted.copy.header, state.changes);
     apply_changes(hosted.copy.entries, std::move(state.changes));
     hosted.is_caught_up = true;
+    hosted.write_time = context_.now.monotonic;
     connection.has_state = true;
   });
 }
 
-Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::LogAppend& append) {
+Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::LogAppend& append) const {
   if (!request.connection.has_state) {
     return tl::unexpected<std::string>("an append precedes the state of its epoch");
   }
@@ -212,6 +213,7 @@ Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::Log
     copy.header.digest += LogView(copy.entries).compute_digest_change(changes);
     request.hosted.storage.write_changes(copy.header, changes);
     apply_changes(copy.entries, std::move(changes));
+    request.hosted.write_time = context_.now.monotonic;
   });
 }
 
@@ -260,6 +262,9 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
                                                            : wire::ReplicaStatus::SYNCHRONIZATION_UNKNOWN);
     status.set_storage(is_storage_failing_ ? wire::ReplicaStatus::STORAGE_FAILING
                                            : wire::ReplicaStatus::STORAGE_WORKING);
+    if (const auto& write_time = request.hosted.write_time) {
+      status.set_write_age_us(std::max(context_.now.monotonic - *write_time, Duration(1)).count());
+    }
   } else {
     deferred.frame.set_synced_index(header.position.index);
   }

@@ -53,7 +53,9 @@ Decoded<void> ReplicaSession::handle_frame(std::string_view bytes, const LogCopy
 
 Decoded<void> ReplicaSession::handle_completion(const wire::ReplicaFrame& frame) {
   Connection& connection = *connection_;
+  TimePoint send_time;
   for (; connection.completed_count < frame.request_number(); ++connection.completed_count) {
+    send_time = connection.outstanding_requests.front().send_time;
     connection.backlog_bytes -= connection.outstanding_requests.front().byte_count;
     connection.outstanding_requests.pop_front();
   }
@@ -63,7 +65,7 @@ Decoded<void> ReplicaSession::handle_completion(const wire::ReplicaFrame& frame)
   if (frame.has_refusal()) {
     handle_refusal(frame.refusal());
   } else if (frame.has_status()) {
-    if (auto result = handle_status(frame.status()); !result) {
+    if (auto result = handle_status(frame.status(), send_time); !result) {
       return result;
     }
   } else if (!connection.status || frame.synced_index() > kMaxLogCounter) {
@@ -88,7 +90,7 @@ Decoded<void> ReplicaSession::handle_completion(const wire::ReplicaFrame& frame)
   return {};
 }
 
-Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message) {
+Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message, TimePoint send_time) {
   const std::uint32_t version = message.protocol_version();
   if (version < kMinLogProtocolVersion || version > kMaxLogProtocolVersion) {
     return tl::unexpected(fmt::format("protocol_version {} was not offered", version));
@@ -100,6 +102,9 @@ Decoded<void> ReplicaSession::handle_status(const wire::ReplicaStatus& message) 
         .header = std::move(header),
         .is_caught_up = message.synchronization() == wire::ReplicaStatus::SYNCHRONIZATION_CAUGHT_UP,
         .is_storage_failing = message.storage() != wire::ReplicaStatus::STORAGE_WORKING};
+    if (const std::uint64_t age_us = message.write_age_us(); age_us != 0 && age_us <= kMaxLogCounter) {
+      connection_->status->earliest_write_time = send_time - Duration(age_us);
+    }
   });
 }
 

@@ -25,6 +25,8 @@ struct ReplicaStatus {
   LogHeader header;           // Appends advance only its index.
   bool is_caught_up = false;  // Under `header.replicas`.
   bool is_storage_failing = false;
+  // The replica received its last state or append at this time or later. TimePoint::min() if it is unknown.
+  TimePoint earliest_write_time = TimePoint::min();
 };
 
 class ReplicaSession {
@@ -121,7 +123,7 @@ class ReplicaSession {
   std::uint64_t send_request(std::string encoded_frame);
   void begin_transfer(const LogHeader& header);
   Decoded<void> handle_completion(const wire::ReplicaFrame& frame);
-  Decoded<void> handle_status(const wire::ReplicaStatus& message);
+  Decoded<void> handle_status(const wire::ReplicaStatus& message, TimePoint send_time);
   void handle_refusal(const wire::LogRefusal& message);
   Decoded<void> handle_summary(std::uint64_t request_number, const wire::LogSummary& summary);
   Decoded<void> handle_fetched_chunk(const wire::LogChunk& chunk, const LogCopy& own_copy);

@@ -119,6 +119,20 @@ bool is_stored_on_majority(const ReadCopies& copies, const LogHeader& header) {
   return std::cmp_greater_equal(count, get_majority_count(header.replicas.size()));
 }
 
+// A crash can leave the first state with a network_id on a minority. If the owner has then continued the same
+// log without one, that state is outdated, and its network_id must not rank it higher.
+Provenance get_ranked_provenance(const ReadCopies& copies, const LogHeader& header) {
+  const auto continues_log = [&](const NamedHeader& copy) {
+    return get_provenance(*copy.header) == Provenance::kDigest && copy.header->position > header.position &&
+           copy.header->origin_epoch != 0 && copy.header->origin_epoch == header.origin_epoch;
+  };
+  const bool is_interrupted_adoption = get_provenance(header) == Provenance::kNetworkId &&
+                                       get_provenance(copies.own) != Provenance::kNetworkId &&
+                                       !is_stored_on_majority(copies, header) &&
+                                       std::ranges::any_of(list_headers(copies), continues_log);
+  return is_interrupted_adoption ? Provenance::kDigest : get_provenance(header);
+}
+
 // An interrupted start can leave another origin_epoch on a minority. But once a majority has stored one, as
 // it has that of the own copy, every later state inherits it.
 std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const LogHeader& selected) {
@@ -214,8 +228,8 @@ std::vector<std::string> list_removed_replicas(const std::vector<std::string>& o
 
 const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present) {
   const auto compute_rank = [&](const LogHeader& header) {
-    return std::tuple(get_provenance(header), !is_outdated_recovery(copies, header), header.position,
-                      count_equal_copies(copies, header));
+    return std::tuple(get_ranked_provenance(copies, header), !is_outdated_recovery(copies, header),
+                      header.position, count_equal_copies(copies, header));
   };
   const LogHeader* best = &present;
   for (const auto& [description, header] : list_headers(copies)) {

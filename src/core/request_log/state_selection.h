@@ -17,8 +17,8 @@ struct ReadCopies {
   std::map<std::string, std::uint64_t> advertised_replicas;
 };
 
-// How much of its origin a copy proves. A log's provenance only grows, so a copy that is ahead of one with a
-// higher provenance belongs to another log.
+// How much of its origin a copy proves. Once a majority has stored it, a log's provenance only grows, so a
+// copy that is ahead of one with a higher provenance belongs to another log.
 enum class Provenance : std::uint8_t { kNoState, kFormat1, kDigest, kNetworkId };
 
 Provenance get_provenance(const LogHeader& header);

@@ -190,6 +190,32 @@ TEST_F(CopyIdentityTest, ReloadAdoptsANetworkIdButCannotChangeIt) {
   EXPECT_THAT(change_replicas(get_replicas()), HasSubstr("belongs to network production"));
 }
 
+// A router that is killed before it has recorded the verdict of a reload starts with its previous settings.
+TEST_F(CopyIdentityTest, NetworkIdThatReachedOnlyANewReplicaOutranksNoLaterWrite) {
+  LogNode& owner = get_node(kOwner);
+  owner.network_id = "production";
+  owner.is_disk_stalled = true;
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  get_node("a").is_paused = get_node("b").is_paused = true;
+  owner.is_disk_stalled = false;
+  run_until_idle();
+  ASSERT_EQ(load_stored_copy("d").header.network_id, "production");
+
+  owner.network_id = "";
+  edit_configuration({"a", "b", "c"});
+  for (const std::string& name : copy_holders) {
+    restart_node(name);
+  }
+  run_until_idle();
+  commit_entry("t2");
+
+  edit_configuration({"a", "b", "d"});
+  restart_all();
+  EXPECT_EQ(get_write_error(), "");
+  recover_owner();
+  expect_committed_keys({"t1", "t2"});
+}
+
 TEST_F(CopyIdentityTest, HigherGenerationStartsEmptyAndEndsTheLowerOne) {
   get_node(kOwner).generation = 1;
   edit_configuration({"c", "d", "e"});

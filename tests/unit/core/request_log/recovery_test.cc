@@ -136,6 +136,46 @@ TEST_F(RecoveryTest, IsSupersededByWritesThatFollowIt) {
   expect_committed_keys({"t1"});
 }
 
+// The indexes of the other process continue from its first write, so they stay below the recovery's clock.
+TEST_F(RecoveryTest, IsSupersededByLaterWritesWithLowerIndexes) {
+  LogNode other_process{.disk = get_node(kOwner).disk, .wall_time = UnixTime(std::chrono::minutes(1))};
+  restart_and_settle(kOwner);
+  commit_entry("t1");
+  swap_owner_process(other_process);
+  for (const std::string& replica : get_replicas()) {
+    get_node(replica).is_paused = true;
+  }
+  start_node(kOwner);
+  recover_owner();
+  swap_owner_process(other_process);
+  for (const std::string& replica : get_replicas()) {
+    get_node(replica).is_paused = false;
+  }
+  run_for(std::chrono::seconds(1));
+  commit_entry("t2");
+  swap_owner_process(other_process);
+  advance_time(std::chrono::seconds(1));
+  run_until_idle();
+  EXPECT_THAT(get_write_error(), testing::HasSubstr("is superseded"));
+  restart_and_settle(kOwner);
+  expect_committed_keys({"t1", "t2"});
+}
+
+TEST_F(RecoveryTest, IsNotSupersededByEarlierWritesOnRunningReplicas) {
+  commit_entry("abandoned");
+  for (const std::string& replica : get_replicas()) {
+    get_node(replica).is_paused = true;
+  }
+  restart_node_on_disk(kOwner, {});
+  get_node(kOwner).wall_time = UnixTime(std::chrono::minutes(1));
+  recover_owner();
+  for (const std::string& replica : get_replicas()) {
+    get_node(replica).is_paused = false;
+  }
+  run_for(std::chrono::seconds(1));
+  EXPECT_EQ(get_write_error(), "");
+}
+
 TEST_F(RecoveryTest, IsNotSupersededByAbandonedWritesOfItsEpoch) {
   get_node(kOwner).wall_time = UnixTime(std::chrono::seconds(1));
   restart_and_settle(kOwner);

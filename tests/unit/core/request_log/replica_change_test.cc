@@ -174,6 +174,20 @@ TEST_F(RequestLogTest, PendingChangeStaysPendingAcrossARestart) {
   EXPECT_EQ(load_stored_copy("d").entries.size(), 2U);
 }
 
+// No replica is caught up after a restart of all routers, so the start needs all three.
+TEST_F(RequestLogTest, PendingChangeToADeadReplicaCanBeWithdrawnAfterARestartOfAll) {
+  stop_node("d");
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  commit_entry("t1");
+  for (const char* name : {kOwner, "a", "b", "c"}) {
+    restart_node(name);
+  }
+  run_for(std::chrono::seconds(4));
+  EXPECT_THAT(get_write_error(), HasSubstr("waiting for replicas d"));
+  EXPECT_EQ(change_replicas({"a", "b", "c"}), "");
+  expect_committed_keys({"t1"});
+}
+
 TEST_F(RequestLogTest, SecondChangeCannotAddARemovalToThatOfAWorkingReplica) {
   stop_node("d");
   EXPECT_EQ(change_replicas({"a", "d", "c"}), "");
