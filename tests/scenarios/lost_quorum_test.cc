@@ -54,6 +54,25 @@ TEST_F(LostQuorum, UncommittedTunnelPreemptsNothing) {
   EXPECT_TRUE(get_tunnel("b/bulk").is_up);
 }
 
+// Without any replica, this disk cannot be told from a current one, whose tunnel must preempt.
+TEST_F(LostQuorum, VictimOfADeletedTunnelOnAnOldDiskReturnsAfterCatchUp) {
+  add_tunnel("a/voice", voice_spec);
+  run_for(100ms);
+  apply_action(SnapshotDiskAction{"a"});
+  ASSERT_EQ(get_outcome(delete_tunnel("a/voice")), "ok");
+  run_for(5s);
+  ASSERT_TRUE(get_tunnel("b/bulk").is_up);
+  get_network().partition_management_network({"a"});
+  restart_router("a", DiskChoice::kSnapshot);
+  run_for(8s);
+  get_network().partition_management_network({});
+  wait_for_convergence();
+  EXPECT_EQ(find_tunnel("a/voice").error().code, ErrorCode::kNotFound);
+  EXPECT_TRUE(get_tunnel("b/bulk").is_up);
+  EXPECT_EQ(get_down_count("b/bulk"), 2U);
+  apply_action(KillRouterAction{"d"});
+}
+
 TEST_F(LostQuorum, StatusShowsOnlyCommittedDrains) {
   const Drain committed{DrainKind::kRouter, "a"};
   set_drain(committed, true);

@@ -65,6 +65,22 @@ TEST_F(SingleReplica, ReplacementIsAnsweredOnlyOnceItIsStored) {
   EXPECT_TRUE(find_tunnel("a/video"));
 }
 
+TEST_F(SingleReplica, RemovalIsAnsweredOnlyOnceItIsStored) {
+  set_replicas({"b"});
+  add_tunnel("a/video", {.tail_end = "c", .bandwidth_mbps = 10});
+  RouterSettings settings = get_simulator().get_settings("a");
+  settings.replicas = {};
+  get_network().set_disk_health("a", DiskHealth::kStalled);
+  EXPECT_NE(get_outcome(run_command("a", Reconfigure{settings})), "ok");
+  get_network().set_disk_health("a", DiskHealth::kHealthy);
+  run_for(1s);
+
+  ASSERT_EQ(get_outcome(run_command("a", Reconfigure{settings})), "ok");
+  restart_router("a");
+  run_for(4s);
+  EXPECT_TRUE(find_tunnel("a/video"));
+}
+
 TEST_F(SingleReplica, SecondReplicaAdvertisesItsCopyToo) {
   write_during_change({{"c", "e", "d"}});
   restart_router("c", DiskChoice::kEmpty);

@@ -435,6 +435,7 @@ LogHeader CatchUp::make_state_header() const {
   if (header.has_state() && header.replicas != replicas) {
     header.replica_set_epoch = epoch_;
     header.accepted_replicas.clear();
+    header.has_accepted_empty_set = false;
   }
   header.replicas = replicas;
   header.promised_epoch = header.position.epoch = epoch_;

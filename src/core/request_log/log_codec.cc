@@ -27,6 +27,7 @@ void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
   message.set_origin_epoch(header.origin_epoch);
   message.mutable_accepted_replicas()->Assign(header.accepted_replicas.begin(),
                                               header.accepted_replicas.end());
+  message.set_has_accepted_empty_set(header.has_accepted_empty_set);
   message.set_commit_index(header.commit_index);
   message.clear_holder();
 }
@@ -91,6 +92,7 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
       .generation = message.generation(),
       .origin_epoch = message.origin_epoch(),
       .accepted_replicas = {message.accepted_replicas().begin(), message.accepted_replicas().end()},
+      .has_accepted_empty_set = message.has_accepted_empty_set(),
       .commit_index = std::min(message.commit_index(), message.index()),
       .unknown_fields = encode_unknown_fields(message)};
 }

@@ -34,8 +34,9 @@ struct LogHeader {
   std::uint64_t origin_epoch = 0;
   // The sorted set of a pending change that the ready owner accepted, if it lacks a majority of `replicas`.
   std::vector<std::string> accepted_replicas;
-  std::uint64_t commit_index = 0;  // Every entry up to this index is committed. Later ones may be.
-  std::string unknown_fields;      // Those of a later release, encoded.
+  bool has_accepted_empty_set = false;  // Stands for an empty `accepted_replicas`.
+  std::uint64_t commit_index = 0;       // Every entry up to this index is committed. Later ones may be.
+  std::string unknown_fields;           // Those of a later release, encoded.
 
   [[nodiscard]] bool has_state() const { return position.epoch != 0; }
   // A copy that failed its verification has no state, but keeps its entries until a state replaces them.

@@ -62,11 +62,14 @@ bool OwnCopy::needs_acceptance_record(const std::vector<std::string>& replicas) 
 
 void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
   LogHeader& header = copy_.header;
+  const bool is_empty_set = replicas.empty() && !header.replicas.empty();
   std::ranges::sort(replicas);
   if (!needs_acceptance_record(replicas)) {
     replicas.clear();
   }
-  if (std::exchange(header.accepted_replicas, replicas) != replicas) {
+  if (header.accepted_replicas != replicas || header.has_accepted_empty_set != is_empty_set) {
+    header.accepted_replicas = std::move(replicas);
+    header.has_accepted_empty_set = is_empty_set;
     storage_.write_changes(header);
     acceptance_sequence_ = storage_.get_last_sequence();
     track_last_write();

@@ -189,8 +189,9 @@ std::optional<std::string> find_lost_quorum(const ReadCopies& copies, const LogH
   // A first start that was interrupted leaves a state without appends on a minority.
   const bool may_be_first_state = removed.empty() && selected.position.index == 0;
   // The owner held every committed entry when it accepted the removal.
-  const bool is_removal_accepted = copies.own.has_state() && copies.own.replicas == selected.replicas &&
-                                   !replicas.empty() && copies.own.accepted_replicas == replicas;
+  const bool is_removal_accepted =
+      copies.own.has_state() && copies.own.replicas == selected.replicas &&
+      (replicas.empty() ? copies.own.has_accepted_empty_set : copies.own.accepted_replicas == replicas);
   if (selected.replicas.empty() || may_be_first_state || is_removal_accepted ||
       removed.size() + empty.size() < get_majority_count(selected.replicas.size())) {
     return std::nullopt;
