@@ -4,12 +4,13 @@ import json
 import ssl
 import subprocess
 import threading
+import time
 
 import pytest
 
 from dashboard_browser import serve_dashboard
 from host_faults import make_fault_environment
-from lab_harness import run_pomona
+from lab_harness import run_pomona, wait_until
 from standalone_router import ADMIN_TOKEN, StandaloneRouter
 from test_dashboard import send_request
 
@@ -84,8 +85,17 @@ def test_check_names_an_expired_certificate_later_in_the_chain(router):
     with open(router.directory / "api.pem", "a") as chain_file:
         chain_file.write(issue_certificate(router.directory, -1))
     result = router.run_to_completion("--check")
-    assert (result.returncode, "api.pem: the certificate expired" in result.stderr) == (2, True)
+    assert (result.returncode, "api.pem: the certificate expired" in result.stderr) == (0, True)
     assert "number 2 of the chain" in result.stderr
+    assert router.run_reload_command().returncode == 0
+    [status] = json.loads(run_status(router).stdout)["routers"]
+    assert status["api_certificate_expiry_unix_us"] < time.time() * 1e6
+    wait_until(lambda: "number 2 of the chain" in router.read_log())
+
+    (router.directory / "api.pem").write_text(issue_certificate(router.directory, -1))
+    assert router.run_to_completion("--check").returncode == 2
+    assert router.run_reload_command().returncode == 1
+    run_status(router)
 
 
 @pytest.mark.parametrize("host_count", [1, 30])

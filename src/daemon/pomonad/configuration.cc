@@ -116,7 +116,7 @@ tl::expected<Configuration, std::string> complete_configuration(
 // Returns nullopt unless the certificate matches its key, and is valid now.
 std::optional<CertificateValidity> find_usable_certificate(const ApiConfig& api) {
   const auto validity = parse_file(api.certificate_file, parse_certificate_validity);
-  if (!validity || find_validity_error(*validity) ||
+  if (!validity || find_leaf_validity_error(*validity) ||
       find_listener_settings_error(
           {.certificate_file = api.certificate_file, .private_key_file = api.private_key_file})) {
     return std::nullopt;
@@ -147,6 +147,14 @@ RouterConfig make_kept_config(RouterConfig current, const std::filesystem::path&
     link.emulated_state.reset();
   }
   return current;
+}
+
+std::optional<std::string> find_certificate_message(const Configuration& configuration,
+                                                    const auto& find_error) {
+  const auto error = configuration.certificate ? find_error(*configuration.certificate) : std::nullopt;
+  return error ? std::optional(
+                     fmt::format("{}: {}", configuration.router.api.certificate_file.string(), *error))
+               : std::nullopt;
 }
 
 }  // namespace
@@ -207,11 +215,11 @@ tl::expected<Configuration, std::string> reload_secrets(const Configuration& cur
 }
 
 std::optional<std::string> find_certificate_error(const Configuration& configuration) {
-  const auto error =
-      configuration.certificate ? find_validity_error(*configuration.certificate) : std::nullopt;
-  return error ? std::optional(
-                     fmt::format("{}: {}", configuration.router.api.certificate_file.string(), *error))
-               : std::nullopt;
+  return find_certificate_message(configuration, find_leaf_validity_error);
+}
+
+std::optional<std::string> find_chain_warning(const Configuration& configuration) {
+  return find_certificate_message(configuration, find_validity_error);
 }
 
 SetLoads make_load_command(const RouterConfig& config) {

@@ -39,6 +39,8 @@ tl::expected<Configuration, std::string> reload_secrets(const Configuration& cur
 
 // Returns a message if clients refuse the API's certificate now, or nullopt. The router runs nevertheless.
 std::optional<std::string> find_certificate_error(const Configuration& configuration);
+// The same for every certificate of the chain. Clients may not need the one that it names.
+std::optional<std::string> find_chain_warning(const Configuration& configuration);
 
 // The loads that the file declares.
 SetLoads make_load_command(const RouterConfig& config);

@@ -173,6 +173,8 @@ void Daemon::record_certificate(const Configuration& configuration) {
   served_certificate_ = configuration.certificate;
   if (const auto error = find_certificate_error(configuration)) {
     log_.write_entry(LogLevel::kError, "certificate_invalid", *error);
+  } else if (const auto warning = find_chain_warning(configuration)) {
+    log_.write_entry(LogLevel::kWarning, "certificate_invalid", *warning);
   }
 }
 

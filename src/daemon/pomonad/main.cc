@@ -67,6 +67,9 @@ int run_daemon(const Options& options) {
       fmt::print(stderr, "pomonad: {}\n", *error);
       return kExitInvalidInput;
     }
+    if (const auto warning = find_chain_warning(*configuration)) {
+      fmt::print(stderr, "pomonad: warning: {}\n", *warning);
+    }
     fmt::print("{}: valid\n", options.config_file.string());
     return 0;
   }

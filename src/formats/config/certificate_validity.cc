@@ -32,14 +32,20 @@ tl::expected<CertificateValidity, std::string> parse_certificate_validity(const 
   std::size_t index = 0;
   while (const std::unique_ptr<X509, void (*)(X509*)> certificate{
       PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free}) {
-    const auto [start, end, first_expiring_index, digest] =
-        validity.value_or(CertificateValidity{UnixTime::min(), UnixTime::max()});
-    const UnixTime own_end = convert_certificate_time(X509_get0_notAfter(certificate.get()));
+    const UnixTime start = convert_certificate_time(X509_get0_notBefore(certificate.get()));
+    const UnixTime end = convert_certificate_time(X509_get0_notAfter(certificate.get()));
+    if (!validity) {
+      validity = {.start = start, .end = end, .leaf_start = start, .leaf_end = end};
+    }
+    validity->start = std::max(validity->start, start);
+    if (end < validity->end) {
+      validity->end = end;
+      validity->first_expiring_index = index;
+    }
     std::array<unsigned char, SHA256_DIGEST_LENGTH> fingerprint{};
     X509_digest(certificate.get(), EVP_sha256(), fingerprint.data(), nullptr);
-    validity = {std::max(start, convert_certificate_time(X509_get0_notBefore(certificate.get()))),
-                std::min(end, own_end), own_end < end ? index : first_expiring_index,
-                compute_text_digest(digest + std::string(fingerprint.begin(), fingerprint.end()))};
+    validity->digest =
+        compute_text_digest(validity->digest + std::string(fingerprint.begin(), fingerprint.end()));
     ++index;
   }
   ERR_clear_error();
@@ -63,6 +69,10 @@ std::optional<std::string> find_validity_error(const CertificateValidity& validi
     return "the certificate is not valid before " + format_certificate_time(validity.start);
   }
   return std::nullopt;
+}
+
+std::optional<std::string> find_leaf_validity_error(const CertificateValidity& validity) {
+  return find_validity_error({.start = validity.leaf_start, .end = validity.leaf_end});
 }
 
 }  // namespace pomona
