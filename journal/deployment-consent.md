@@ -19,6 +19,23 @@ pass the gate, and lose another. The dead routers can no longer say that their r
 - **Writing `plan.json` last.** After an interrupt, the new values in some files would count as the operator's edits. The plan is written first, with
   the renames and settings that are still pending.
 
+## A network that never ran
+
+`copies_on_one_host` generates 60 routers on 6, 5 and 4 hosts, starts none, and expects no two copies on one host.
+
+No rule can treat that as a special case. Copy `network` after the first run, deploy the copy, save tunnels, and stop the routers: the files, the
+arguments and the refused connections of the next two runs are the same. Access times were tried as evidence, and
+[lost data](bugs/unread_files_hide_deployed_network.md). So the result must be safe for a network that runs the first plan.
+
+| Result of the third run | Routers with two copies on one host | With three copies abandoned | With two replicas removed |
+| --- | --- | --- | --- |
+| 0.2.0 | 0 | 6 | 14 |
+| Now | 31 | 0 | 0 |
+
+An exhaustive search over the hosts of the moved routers, with any one replica replaced, found no safe and perfect result once the second run has
+placed its routers. One exists if that run knows which host goes next (the first one found has 20, 20, 10 and 10 routers on the hosts). So the spread is
+completed by rollouts. Generating into an empty directory spreads a new network at once.
+
 ## Test
 
 `tests/unit/formats/deployment/plan_change_property_test.cc` runs random sequences against a model of the processes and their copies. It found one

@@ -1,7 +1,11 @@
 # undeployed_network_needs_data_loss_consent
-Status: open
+Status: fixed
 - **Found by:** a developer, a model, with the script `copies_on_one_host`.
-- **Symptom:** Before any deployment, removing a second host in a second run needs `--accept-data-loss`, and the copies then share hosts until a later run. Generating into a new directory avoids both.
-- **Cause:** Since the fix of `two_offline_runs_abandon_copies_without_consent`, every earlier plan may be in force. No answer tells a stopped network from one that never ran.
-- **Fix:** Taking files whose access times showed no read as never installed passed the script. It was undone, because it lost data: see `unread_files_hide_deployed_network`. A mark that the first gate sets has the same flaw, since a gate may run from a copy.
-- **Test:** `tests/known_issues/scripts/undeployed_network_needs_data_loss_consent.py`, expected to fail.
+- **Symptom:** Before any deployment, removing a second host in a second run needed `--accept-data-loss`.
+- **Cause:** Since the fix of `two_offline_runs_abandon_copies_without_consent`, every earlier plan may be in force. The first removal also replaced a
+  replica of each moved router whose new host had a copy. That optional replacement, and the two removed hosts, made three abandoned copies.
+- **Fix:** If no router answers, one that moves keeps the replicas that stay. Cost: it may share a host with one until the next rollout, which the
+  command asks for. `copies_on_one_host` also expects a perfect spread after both runs, which this does not give: see
+  [deployment-consent.md](../deployment-consent.md#a-network-that-never-ran).
+- **Test:** `test_two_hosts_are_removed_in_two_runs_while_no_router_answers` and `test_copies_are_spread_again_after_two_hosts_are_removed` in
+  tests/lab/test_regeneration.py.

@@ -28,13 +28,10 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 # The triggers of the others are races, so their scripts can pass.
 DETERMINISTIC_BUGS = {
     "rollback_to_old_release_drops_down_tunnels",
-    "undeployed_network_needs_data_loss_consent",
-    "unused_expired_chain_certificate_fails_reload",
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
     "rollback_to_old_release_drops_down_tunnels": [OLD_POMONA],
-    "unused_expired_chain_certificate_fails_reload": ["openssl"],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],
 }
 

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <netdb.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -32,6 +33,9 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
   if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "refused-reload") && has_fault("full_disk")) {
     errno = ENOSPC;
     return -1;
+  }
+  if (strstr(path, ".crt") && has_fault("kill_at_certificate")) {
+    raise(SIGKILL);
   }
   return syscall(SYS_write, descriptor, bytes, size);
 }

@@ -1,11 +1,14 @@
 """Repeated runs of `config generate`: consent is counted against what runs, and no edit is lost."""
+import json
+import signal
 import subprocess
 import tomllib
 
 import pytest
 
 from deployed_network import make_sites
-from lab_harness import POMONA, make_link, make_ring, make_topology, run_pomona, wait_until
+from host_faults import make_fault_environment
+from lab_harness import POMONA, POMONAD, make_link, make_ring, make_topology, run_pomona, wait_until
 from test_deployment import issue_certificate, run_openssl
 
 WITH_SPUR = make_topology([*make_ring(5)["links"], make_link("r0", "r5")])
@@ -49,6 +52,36 @@ def test_runs_count_together_while_no_router_answers(network):
     network.generate(make_ring(), moved_routers=["r0", "r1"])
     result = network.generate(make_ring(), moved_routers=["r0", "r1", "r2"], expected_status=2)
     assert "r0, r1, r2 store the saved requests" in result.stderr
+
+
+def test_two_hosts_are_removed_in_two_runs_while_no_router_answers(network):
+    for host_count in (6, 5, 4):
+        hosts = [(f"h{index}", index + 1, "") for index in range(host_count)]
+        generate_with_hosts(network, make_ring(60), hosts, "--base-port", network.base_port)
+
+
+def test_copies_are_spread_again_after_two_hosts_are_removed(network):
+    topology = make_sites(6, 2)
+
+    def generate(host_count):
+        hosts = [(f"h{index}", index + 1, "") for index in range(host_count)]
+        return generate_with_hosts(network, topology, hosts, "--data-root", network.root / "data",
+                                   "--base-port", network.base_port).stdout
+
+    def roll_out():
+        network.stop_routers(*network.processes)
+        for path in network.directory.glob("hosts/*/*.toml"):
+            network.processes[path.stem] = subprocess.Popen([POMONAD, "--config", path])
+        network.wait_for_redundancy()
+
+    output = [generate(host_count) for host_count in (6, 5, 4)][-1]
+    for _ in range(3):
+        if "can be spread better" in output:
+            roll_out()
+            output = generate(4)
+    routers = json.loads((network.directory / "plan.json").read_text())["routers"]
+    for name, placement in routers.items():
+        assert len({routers[holder]["host"] for holder in [name, *placement["replicas"]]}) == 4, name
 
 
 def test_passed_gate_lets_a_dead_machine_be_replaced_without_consent(network):
@@ -109,6 +142,14 @@ def test_invalid_network_key_reaches_no_host(network, added_line, mode):
     files = read_directory(network)
     assert "network.key" in network.generate(make_ring(5), expected_status=2).stderr
     assert read_directory(network) == files
+
+
+def test_address_is_reverted_after_a_kill_during_the_creation_of_its_certificate(network):
+    network.generate(make_ring())
+    (network.root / "kill_at_certificate").touch()
+    network.generate(make_ring(), addresses={"r0": "127.0.0.100"}, env=make_fault_environment(network.root),
+                     expected_status=-signal.SIGKILL)
+    network.deploy(make_ring())
 
 
 def test_renamed_hosts_keep_their_certificates(network):
@@ -174,6 +215,28 @@ def test_replacement_of_a_replica_does_not_undo_a_retirement(network):
                          network.get_config_path("r0"), expected_status=1)
     assert "the replica r1, which plan.json has removed" in result.stderr
     assert read_directory(network) == files
+
+
+def test_replica_that_fails_during_a_retirement_is_replaced_first(network):
+    network.deploy(make_ring(6))
+    topology = make_topology([make_link("r0", leaf) for leaf in ("r2", "r3", "r4", "r5")])
+    network.generate(topology)
+    planned_replicas = {replica["name"] for replica in read_only_config(network, "r0")["replicas"]}
+    [new_replica] = {"r4", "r5"} - planned_replicas
+    network.stop_routers("r2")
+    wait_until(lambda: not all(replica["connected"] for replica in network.fetch("r0", "status")["replicas"]))
+    network.install("r0")
+    assert "r2 are not connected" in network.reload_router("r0").stderr
+    command = ["router", "replace-replica", "r0", "r2", new_replica]
+    assert "install" in network.run(*command, expected_status=1).stderr
+    network.install("r0")
+    network.run(*command)
+    assert network.fetch_replicas("r0") == {"r1", "r3", new_replica}
+    assert "retired replica r1" in network.run("check", "--redundant", expected_status=1).stdout
+
+    network.generate(topology)
+    network.roll_out("r0")
+    assert "r1" not in network.fetch_replicas("r0")
 
 
 def test_repeat_of_a_run_that_wrote_only_the_plan_replaces_no_second_replica(network):

@@ -120,8 +120,22 @@ std::vector<std::string> replace_member(std::vector<std::string> replicas, const
   return replicas;
 }
 
+// Returns the replicas that the router runs with, if it has refused its file and `plan` has their addresses.
+std::optional<std::map<std::string, Endpoint>> find_kept_replicas(const StatusView& status,
+                                                                  const DeploymentPlan& plan) {
+  std::map<std::string, Endpoint> addresses;
+  for (const ReplicaView& replica : status.replicas) {
+    if (const std::optional<Endpoint> address = find_link_endpoint(plan, replica.name)) {
+      addresses.emplace(replica.name, *address);
+    }
+  }
+  return !status.configuration_error.empty() && addresses.size() == status.replicas.size()
+             ? std::optional(addresses)
+             : std::nullopt;
+}
+
 // Returns the router's file with the new replica set. If the router has refused that file, the replacement
-// starts from the set that it runs with.
+// starts from the set that it runs with, which may have a retired router.
 RouterConfig make_new_config(const fs::path& file, const StatusView& status,
                              const std::optional<Deployment>& deployment, const ReplaceOptions& options) {
   RouterConfig config = require_value(read_router_config(file, RelativePaths::kKeep));
@@ -130,26 +144,22 @@ RouterConfig make_new_config(const fs::path& file, const StatusView& status,
                                                    config.settings.name, options.router));
   }
   std::vector<std::string>& replicas = config.settings.replicas;
-  const auto is_planned = [&](const ReplicaView& replica) {
-    return deployment->plan.routers.contains(replica.name);
-  };
-  if (deployment && !status.configuration_error.empty() && std::ranges::all_of(status.replicas, is_planned)) {
+  if (const auto kept = deployment ? find_kept_replicas(status, deployment->plan) : std::nullopt) {
     replicas.clear();
-    for (const ReplicaView& replica : status.replicas) {
-      replicas.push_back(replica.name);
-      config.replica_addresses.try_emplace(replica.name, get_link_endpoint(deployment->plan, replica.name));
-    }
+    std::ranges::transform(status.replicas, std::back_inserter(replicas), &ReplicaView::name);
+    config.replica_addresses.insert(kept->begin(), kept->end());
   }
   config.replica_addresses[options.new_replica] = resolve_replica_address(deployment, options);
   replicas = replace_member(replicas, options);
   return config;
 }
 
-void record_replacement(Deployment& deployment, const std::vector<std::string>& replicas,
-                        const ReplaceOptions& options) {
+void record_replacement(Deployment& deployment, const StatusView& status,
+                        const std::vector<std::string>& replicas, const ReplaceOptions& options) {
   DeploymentPlan& plan = deployment.plan;
   for (const std::string& replica : replicas) {
-    if (!plan.routers.contains(replica)) {
+    if (!plan.routers.contains(replica) && !find_kept_replicas(status, plan) &&
+        std::ranges::count(plan.routers.at(options.router).replicas, replica) == 0) {
       throw CliError(
           ExitStatus::kFailed,
           fmt::format("the file of {} has the replica {}, which plan.json has removed; first install {}",
@@ -196,7 +206,7 @@ fs::path rewrite_and_reload(Application& application, const ReplaceOptions& opti
   if (deployment) {
     const fs::path plan_file = deployment->directory.get_plan_file();
     old_texts[plan_file] = require_value(read_file(plan_file));
-    record_replacement(*deployment, new_config.settings.replicas, options);
+    record_replacement(*deployment, status, new_config.settings.replicas, options);
     require_value(write_plan(plan_file, deployment->plan), ExitStatus::kFailed);
   }
   for (const auto& [file, text] : new_texts) {

@@ -40,6 +40,11 @@ std::optional<std::string> find_redundancy_error(const StatusView& status, const
     return fmt::format("runs with the replicas {}, but plan.json has {}", fmt::join(replicas, ", "),
                        fmt::join(planned->second.replicas, ", "));
   }
+  for (const std::string& replica : replicas) {
+    if (plan.removed_routers.contains(replica)) {
+      return fmt::format("still has the retired replica {}; run `config generate` again", replica);
+    }
+  }
   return std::nullopt;
 }
 

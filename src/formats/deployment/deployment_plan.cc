@@ -116,7 +116,8 @@ std::vector<std::size_t> list_avoided_new_routers(const DeploymentPlan& plan, co
 
 void update_replicas(DeploymentPlan& plan, const Topology& topology,
                      const std::vector<std::size_t>& host_indices, const std::set<std::string>& moved_routers,
-                     const std::set<std::string>& silent_routers, std::size_t max_replacement_count) {
+                     const std::set<std::string>& silent_routers, bool is_network_silent,
+                     std::size_t max_replacement_count) {
   const TopologyIndex index(topology);
   const auto has_moved = [&](std::size_t router) {
     return moved_routers.contains(topology.routers[router].name);
@@ -142,7 +143,8 @@ void update_replicas(DeploymentPlan& plan, const Topology& topology,
         set.replicas.size() - std::ranges::stable_partition(set.replicas, has_moved).size();
     // The owner is disconnected from a moved replica until it reloads, and refuses to remove another
     // meanwhile.
-    set.replaceable_count = moved_count > 0 ? moved_count : set.replicas.size();
+    set.replaceable_count =
+        moved_count > 0 || (is_network_silent && has_moved(owner)) ? moved_count : set.replicas.size();
     const std::size_t removed_count = placement.replicas.size() - set.replicas.size();
     if (removed_count + moved_count + (has_moved(owner) ? 1 : 0) < kMaxAbandonedCopyCount) {
       set.max_replacement_count = max_replacement_count - std::min(max_replacement_count, removed_count);
@@ -227,7 +229,8 @@ void reinstate_router(DeploymentPlan& plan, const std::string& router) {
 tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology,
                                                       std::size_t max_replacement_count,
                                                       const DeploymentPlan& previous,
-                                                      const std::set<std::string>& silent_routers) {
+                                                      const std::set<std::string>& silent_routers,
+                                                      bool is_network_silent) {
   std::map<std::string, std::string> previous_hosts;
   for (const auto& [router, placement] : plan.routers) {
     previous_hosts.emplace(router, placement.host);
@@ -249,7 +252,8 @@ tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const
       moved_routers.insert(router);
     }
   }
-  update_replicas(plan, topology, *host_indices, moved_routers, silent_routers, max_replacement_count);
+  update_replicas(plan, topology, *host_indices, moved_routers, silent_routers, is_network_silent,
+                  max_replacement_count);
   for (const auto& [router, placement] : plan.routers) {
     if (get_api_port(plan, placement) + 1 > kMaxPort) {
       return tl::unexpected(
@@ -324,6 +328,18 @@ Endpoint get_link_endpoint(const DeploymentPlan& plan, const std::string& router
   Endpoint endpoint = get_api_endpoint(plan, router);
   ++endpoint.port;
   return endpoint;
+}
+
+std::optional<Endpoint> find_link_endpoint(const DeploymentPlan& plan, const std::string& router) {
+  if (plan.routers.contains(router)) {
+    return get_link_endpoint(plan, router);
+  }
+  const auto removed = plan.removed_routers.find(router);
+  if (removed == plan.removed_routers.end() || removed->second.former_apis.size() != 1) {
+    return std::nullopt;
+  }
+  const ApiLocation& api = *removed->second.former_apis.begin();
+  return Endpoint{api.address, static_cast<std::uint16_t>(api.port + 1)};
 }
 
 ApiLocation get_api_location(const DeploymentPlan& plan, const std::string& router) {

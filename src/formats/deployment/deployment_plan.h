@@ -83,11 +83,13 @@ void reinstate_router(DeploymentPlan& plan, const std::string& router);
 // Returns `plan` with exactly the routers of `topology`; those that it adds get a new generation. A replica
 // is replaced if its router is removed. Up to `max_replacement_count` for each router, those included, it is
 // also replaced if that spreads the copies better. `previous` shows which hosts have got another address.
-// `silent_routers` become replicas only if no other router is left.
+// `silent_routers` become replicas only if no other router is left. With `is_network_silent`, a router that
+// moves keeps the replicas that stay, since the next run may have to count this change as its own.
 tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology,
                                                       std::size_t max_replacement_count = 1,
                                                       const DeploymentPlan& previous = {},
-                                                      const std::set<std::string>& silent_routers = {});
+                                                      const std::set<std::string>& silent_routers = {},
+                                                      bool is_network_silent = false);
 
 // Returns a message for each site or host that stores several copies of the log of `owner`, unless it is the
 // network's only one.
@@ -103,6 +105,8 @@ bool uses_api_tls(const DeploymentPlan& plan);
 // These return the addresses to dial.
 Endpoint get_api_endpoint(const DeploymentPlan& plan, const std::string& router);
 Endpoint get_link_endpoint(const DeploymentPlan& plan, const std::string& router);
+// Also finds a removed router, if only one address of it may be in force.
+std::optional<Endpoint> find_link_endpoint(const DeploymentPlan& plan, const std::string& router);
 ApiLocation get_api_location(const DeploymentPlan& plan, const std::string& router);
 std::string format_api_url(const ApiLocation& api);
 

@@ -292,7 +292,8 @@ tl::expected<PlanChange, std::string> make_plan_change(const DeploymentPlan& pre
   const bool is_complete = is_rolled_out(previous, link_counts, reports);
   const bool may_spread = is_complete || (reports.empty() && !has_unconfirmed_rollout(previous));
   const std::set<std::string> silent_routers = list_silent_routers(previous, reports);
-  updated = update_plan(plan, topology, may_spread ? max_replacement_count : 0, previous, silent_routers);
+  updated = update_plan(plan, topology, may_spread ? max_replacement_count : 0, previous, silent_routers,
+                        reports.empty());
   if (updated && !list_unsafe_changes(previous, *updated, reports).empty()) {
     for (const auto& [owner, message] : list_unsafe_changes(previous, *updated, reports)) {
       restore_running_replicas(plan, owner, find_only_report(reports, previous, owner));

@@ -59,8 +59,10 @@ tl::expected<std::string, std::string> provide_certificate(const fs::path& direc
     return existing;
   }
   const fs::path key_file = get_private_key_file(directory, host.name);
+  // The old certificate goes first, so that an interrupt does not leave it beside the new key.
   return generate_certificate(host).and_then([&](const Certificate& generated) {
-    return move_to_numbered_backup(key_file)
+    return move_to_numbered_backup(certificate_file)
+        .and_then([&] { return move_to_numbered_backup(key_file); })
         .and_then([&] { return write_file(key_file, generated.private_key_pem, FileAccess::kOwnerOnly); })
         .and_then([&] { return write_file(certificate_file, generated.certificate_pem); })
         .map([&] { return generated.certificate_pem; });
