@@ -74,9 +74,12 @@ def take_down_beside_old_tunnel(ring, head_end):
     wait_until(lambda: ring.fetch(head_end, "tunnels/waiting")["state"] == "down")
 
 
-def test_a_dry_run_refuses_a_row_that_a_returning_tunnel_displaces(ring):
+def test_a_dry_run_refuses_a_row_that_a_returning_tunnel_displaces(ring, tmp_path):
     take_down_beside_old_tunnel(ring, "r0")
-    apply_after_dry_run(ring, "new,r0,r1,4G,7,,\nwaiting,r0,r1,8G,7,,\n", "--prune", expected_status=1)
+    path = tmp_path / "smaller.csv"
+    path.write_text("name,head_end,tail_end,bandwidth\nnew,r0,r1,4G\nwaiting,r0,r1,8G\n")
+    change = ring.run_json("apply", path, "--dry-run", "--prune", expected_status=1)["changes"][0]
+    assert (change["name"], change["error"]["code"]) == ("new", "insufficient_bandwidth")
 
 
 def test_a_dry_run_names_a_row_that_races_with_another_head_end(ring, tmp_path):
