@@ -47,6 +47,16 @@ def test_predictions_name_a_transit_router_that_was_not_read(line, is_listed):
         run_command(*arguments)
 
 
+def test_lists_and_short_names_notice_a_router_that_the_inventory_lacks(line):
+    for arguments in (["status"], ["tunnel", "list"], ["events"], ["tunnel", "reoptimize"]):
+        run_without_routers(line, ["c"], *arguments, is_listed=False)
+    inventory = line.directory.with_name("partial-inventory.json")
+    deletion = run_pomona("--inventory", inventory, "tunnel", "delete", "video", expected_status=1)
+    assert "c may also have a tunnel video" in deletion.stderr
+    run_pomona("--inventory", inventory, "tunnel", "list", "--head-end", "a")
+    run_pomona("--inventory", inventory, "tunnel", "delete", "a/video")
+
+
 def test_plan_does_not_deny_an_srlg_of_silent_routers(line):
     assert run_without_routers(line, ["c", "d"], "plan", "--cut", "duct")["cuts"] == []
     line.run("plan", "--cut", "typo", expected_status=2)

@@ -2,6 +2,8 @@
 
 #include <fmt/args.h>
 
+#include <set>
+
 namespace pomona {
 
 // A lost machine has hundreds of routers, whose errors would scroll the command's output out of view.
@@ -46,6 +48,29 @@ LinksByRouter query_network_links(Application& application, RouterErrors& unansw
     }
   }
   return links;
+}
+
+void add_unlisted_neighbors(Application& application, RouterErrors& unanswered) {
+  if (!application.get_options().api_url.empty()) {
+    return;
+  }
+  std::vector<std::string> routers = select_routers(application);
+  const std::set<std::string> listed_routers(routers.begin(), routers.end());
+  std::erase_if(routers, [&](const std::string& router) {
+    const auto error = unanswered.find(router);
+    return error != unanswered.end() && error->second.code != ErrorCode::kNotReady;
+  });
+  // An overloaded router postpones this call, but still answers those of `status` and `events`.
+  ClientOptions options = application.get_client_options();
+  options.repeats_postponed_reads = false;
+  const auto client = require_value(ApiClient::create(application.get_inventory(), options));
+  for (const auto& links : client->call_routers(routers, make_links_call(false))) {
+    for (const LinkView& link : links.value_or(std::vector<LinkView>())) {
+      if (!listed_routers.contains(link.neighbor)) {
+        add_unlisted_router(unanswered, link.neighbor);
+      }
+    }
+  }
 }
 
 std::vector<std::string> list_answering_routers(const LinksByRouter& links) {

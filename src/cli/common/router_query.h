@@ -40,6 +40,10 @@ void add_unlisted_router(RouterErrors& unanswered, const std::string& router);
 LinksByRouter query_network_links(Application& application, RouterErrors& unanswered,
                                   bool includes_reservations = false);
 
+// For a command that has asked every router for something else: adds each neighbor that the inventory lacks
+// to `unanswered`. With --api the command concerns one router, so nothing is added.
+void add_unlisted_neighbors(Application& application, RouterErrors& unanswered);
+
 // Returns the routers that have an entry in `links`. Asking the others again would cost another timeout.
 std::vector<std::string> list_answering_routers(const LinksByRouter& links);
 

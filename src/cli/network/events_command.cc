@@ -63,6 +63,9 @@ ExitStatus list_events(Application& application, const EventOptions& options) {
       events.push_back(encode_event(router, event));
     }
   }
+  if (options.router.empty()) {
+    add_unlisted_neighbors(application, unanswered);
+  }
   std::ranges::stable_sort(events, {},
                            [](const Json& event) { return event["time_unix_us"].get<std::int64_t>(); });
   return print_answers(application, {{"routers", routers}, {"events", std::move(events)}}, unanswered,

@@ -82,6 +82,7 @@ ExitStatus show_status(Application& application, const std::string& router) {
     drains.insert(status.drains.begin(), status.drains.end());
     digests.insert(status.database_digest);
   }
+  add_unlisted_neighbors(application, unanswered);
   totals["drain_count"] = drains.size();
   totals["database_count"] = digests.size();
   return print_answers(application, {{"routers", std::move(routers)}, {"totals", totals}}, unanswered,

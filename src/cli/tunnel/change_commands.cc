@@ -51,6 +51,9 @@ ExitStatus reoptimize_tunnels(Application& application, const TunnelCommandOptio
   RouterErrors unanswered;
   const auto replies = query_routers(application, select_routers(application, options.head_end),
                                      make_command_call(ReoptimizeTunnels{}), unanswered);
+  if (options.head_end.empty()) {
+    add_unlisted_neighbors(application, unanswered);
+  }
   return print_answers(
       application, {{"started_head_end_count", replies.size()}}, unanswered, [](const Json& document) {
         print_fields(document, {{"Head-ends that started a pass", "/started_head_end_count"}});

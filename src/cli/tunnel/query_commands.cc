@@ -69,6 +69,9 @@ ExitStatus list_tunnels(Application& application, const TunnelFilter& filter) {
       }
     }
   }
+  if (filter.head_end.empty() && link_sets.empty()) {
+    add_unlisted_neighbors(application, unanswered);
+  }
   // With --api the other routers are unknown.
   if (document["tunnels"].empty() && application.get_options().api_url.empty()) {
     select_routers(application, filter.tail_end);

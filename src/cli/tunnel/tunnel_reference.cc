@@ -31,6 +31,7 @@ TunnelName resolve_tunnel(Application& application, const std::string& reference
   RouterErrors errors;
   const auto matches = query_routers(application, routers, make_tunnel_call(tunnel.name), errors);
   std::erase_if(errors, [](const auto& entry) { return entry.second.code == ErrorCode::kNotFound; });
+  add_unlisted_neighbors(application, errors);
   std::vector<std::string> candidates;
   candidates.reserve(matches.size());
   for (const auto& [head_end, view] : matches) {
