@@ -16,6 +16,11 @@ std::string format_error_field(const std::string& message, bool is_refused = fal
   return fmt::format(R"("error":{},"refused":{})", format_json(message), is_refused);
 }
 
+std::string format_timeout_field(Duration interval) {
+  return format_error_field(
+      fmt::format("no answer within {} ms", std::chrono::ceil<std::chrono::milliseconds>(interval).count()));
+}
+
 // The body becomes a part of the document as it is, so it must be one JSON value.
 std::optional<std::string> find_error_field(const ApiResult<ApiResponse>& response) {
   if (!response) {
@@ -86,13 +91,19 @@ void NetworkPoller::poll_router(RouterState& router) {
       finish_router(router, *error_field);
       return;
     }
-    client_->send_request(router.name, make_links_call(false).request,
-                          [this, &router, status](const ApiResult<ApiResponse>& links) {
-                            const auto error_field = find_error_field(links);
-                            finish_router(
-                                router, fmt::format(R"("status":{},{})", status->body,
-                                                    error_field ? *error_field : "\"links\":" + links->body));
-                          });
+    const auto expiry = std::chrono::steady_clock::now() + interval_;
+    client_->send_request(
+        router.name, make_links_call(false).request,
+        [this, &router, status, expiry](const ApiResult<ApiResponse>& links) {
+          const auto error_field = find_error_field(links);
+          // The status is outdated if the router has fallen silent since.
+          if (!links || std::chrono::steady_clock::now() > expiry) {
+            finish_router(router, error_field.value_or(format_timeout_field(interval_)));
+          } else {
+            finish_router(router, fmt::format(R"("status":{},{})", status->body,
+                                              error_field ? *error_field : "\"links\":" + links->body));
+          }
+        });
   };
   client_->send_request(router.name, make_status_call().request, request_links);
 }
@@ -111,7 +122,7 @@ void NetworkPoller::finish_round() {
   }
   deadline_timer_.cancel();
   const auto interval_ms = std::chrono::ceil<std::chrono::milliseconds>(interval_).count();
-  const std::string timeout_field = format_error_field(fmt::format("no answer within {} ms", interval_ms));
+  const std::string timeout_field = format_timeout_field(interval_);
   std::vector<std::string> objects;
   objects.reserve(routers_.size());
   for (const RouterState& router : routers_) {

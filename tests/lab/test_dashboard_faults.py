@@ -10,6 +10,7 @@ from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 import test_dashboard
+from api_proxy import serve_api_proxies
 from dashboard_browser import serve_dashboard
 from lab_harness import make_link, make_ring, make_topology, wait_until
 from test_dashboard import search_for, send_request
@@ -104,6 +105,26 @@ def test_a_change_of_the_inventory_ends_a_pending_call(lab, reserve_ports, tmp_p
         write_inventory(path, inventory | {"routers": inventory["routers"][:2]})
         send_request(address, "/api/network")
         assert call.result()[0].status == 502
+
+
+def test_a_router_that_falls_silent_between_two_calls_has_no_status(lab, reserve_ports):
+    def handle_request(request, forward_request):
+        return None if request.router == "r0" and request.path.startswith("/v1/links") else forward_request()
+
+    with (serve_api_proxies(lab, handle_request) as path,
+          serve_dashboard("--inventory", path, "--port", reserve_ports()) as address):
+        router = json.loads(send_request(address, "/api/network")[1])["routers"][0]
+    assert (router["name"], router["refused"], router.get("status")) == ("r0", False, None)
+
+
+def test_a_router_that_the_inventory_lacks_makes_the_totals_incomplete(lab, browser, reserve_ports, tmp_path):
+    inventory = lab.read_inventory()
+    path = write_inventory(tmp_path / "inventory.json", inventory | {"routers": inventory["routers"][:3]})
+    with serve_dashboard("--inventory", path, "--port", reserve_ports()) as address:
+        browser.get(address)
+        browser.wait_for_text("#routers", "3 / 4")
+        browser.wait_for_text("#tunnels", "incomplete")
+        browser.wait_for_text("#overview", "r3" + "it is not in the inventory")
 
 
 def test_dead_routers_hide_no_cut_and_no_drain(lab, page):

@@ -102,7 +102,8 @@ async function refreshNetwork() {
   polling.intervalMs = snapshot.interval_ms;
   const networkTime = Math.min(Date.now(), startTime + getMaxAnswerTimeMs());
   const previous = scene.network;
-  if (snapshot.routers.map((router) => router.name).join() !== [...(previous?.routers.keys() ?? [""])].join()) {
+  const joinNames = (routers) => routers.filter((router) => !router.isUnlisted).map((router) => router.name).join();
+  if (!previous || joinNames(snapshot.routers) !== joinNames([...previous.routers.values()])) {
     scene.topology = await fetchView(createTimeout(), "topology");
     getElement("network-name").textContent = scene.topology.name;
   }

@@ -56,16 +56,24 @@ function mergeDrains(drains) {
   return [...new Map(ordered.map((drain) => [`${drain.kind}/${drain.name}`, drain])).values()];
 }
 
+/** Returns an entry like those of `snapshot.routers` for each neighbor that the inventory lacks. */
+function listUnlistedRouters(snapshot) {
+  const names = new Set(snapshot.routers.flatMap(({ links }) => links?.links.map((link) => link.neighbor) ?? []));
+  snapshot.routers.forEach(({ name }) => names.delete(name));
+  return [...names].map((name) => ({ name, error: "it is not in the inventory", refused: true, isUnlisted: true }));
+}
+
 /** Returns {routers, links, srlgs, drains}; the first three are maps by name. `snapshot` is /api/network. */
 export function buildNetwork(snapshot, topology, previous) {
   const routers = new Map();
-  for (const { name, status = null, links, error, refused: isRefused } of snapshot.routers) {
+  const entries = [...snapshot.routers, ...listUnlistedRouters(snapshot)];
+  for (const { name, status = null, links, error, refused: isRefused, isUnlisted } of entries) {
     // A router that is not ready may not know its tunnels and drains, so the last known ones stay.
     const last = previous?.routers.get(name);
     const kept = status?.ready ? undefined : last;
     const reportedCount = status ? status.up_tunnel_count + status.down_tunnel_count : 0;
     routers.set(name, {
-      name, status, error, isRefused,
+      name, status, error, isRefused, isUnlisted,
       links: links?.links ?? [],
       hasListedLinks: Boolean(links || last?.hasListedLinks),
       tunnelCount: Math.max(reportedCount, kept?.tunnelCount ?? 0),
