@@ -55,6 +55,10 @@ class HttpServer::Service : public HttpService {
   }
 
   void report_problem(ClientProblem problem, std::string_view message) override {
+    if (problem == ClientProblem::kMemoryLimit) {
+      ++services_.counters.shed_requests;
+      return;
+    }
     const bool is_denied = problem == ClientProblem::kAccessDenied;
     ++(is_denied ? services_.counters.denied_requests : services_.counters.dropped_connections);
     services_.backend.log_warning(is_denied ? "api_access_denied" : "api_connection_limit", message);

@@ -327,6 +327,7 @@ HttpConnection::Task<HttpConnection::Refusal> HttpConnection::read_body(RequestP
     }
     if (held_bytes_ < body_bytes && body_bytes > kLargeInputBytes) {
       if (is_memory_exhausted()) {
+        report_problem(ClientProblem::kMemoryLimit, "refused a large body");
         co_return make_retry_response("overloaded", "the server holds too many large requests and responses");
       }
       held_bytes_ = body_bytes;

@@ -78,7 +78,7 @@ struct Credentials {
   std::string token;  // Of the Bearer scheme.
 };
 
-enum class ClientProblem : std::uint8_t { kAccessDenied, kConnectionLimit };
+enum class ClientProblem : std::uint8_t { kAccessDenied, kConnectionLimit, kMemoryLimit };
 
 class HttpService {
  public:

@@ -255,6 +255,7 @@ TEST_F(Listener, BoundsTheLargeBodiesOfEachKindOfAccess) {
   }
   EXPECT_THAT(receive_header(open_socket(make_header("POST /", "reader", length))),
               StartsWith("HTTP/1.1 503"));
+  EXPECT_THAT(service->problems, testing::ElementsAre(ClientProblem::kMemoryLimit));
   EXPECT_THAT(receive_header(open_socket(make_header("GET /", "reader"))), StartsWith("HTTP/1.1 200"));
   EXPECT_TRUE(service->requests.back().is_memory_exhausted);
   EXPECT_THAT(receive_header(open_socket(make_header("POST /", "admin", length) + body)),
