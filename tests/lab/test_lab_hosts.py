@@ -29,18 +29,22 @@ def start_share(lab, host, *arguments):
     lab.run("lab", "up", lab.directory / "topology.json", "--host", host, *arguments)
 
 
-@pytest.fixture
-def shares(create_lab, hosts_file):
-    """The running lab of each host, by the host's name."""
+def start_shares(create_lab, hosts_file, topology, hosts):
+    """Return the running lab of each host, by the host's name."""
     prepared = create_lab()
-    prepared.run("lab", "prepare", prepared.write_topology(TOPOLOGY), "--hosts", hosts_file,
+    prepared.run("lab", "prepare", prepared.write_topology(topology), "--hosts", hosts_file,
                  "--base-port", prepared.base_port)
-    labs = {host: create_lab() for host in HOSTS}
+    labs = {host: create_lab() for host in hosts}
     for lab in labs.values():
         shutil.copytree(prepared.directory, lab.directory, dirs_exist_ok=True)
-    with ThreadPoolExecutor(len(HOSTS)) as pool:
+    with ThreadPoolExecutor(len(hosts)) as pool:
         list(pool.map(start_share, labs.values(), labs))
     return labs
+
+
+@pytest.fixture
+def shares(create_lab, hosts_file):
+    return start_shares(create_lab, hosts_file, TOPOLOGY, HOSTS)
 
 
 def test_each_host_runs_its_share_and_reaches_every_router(shares):
@@ -64,6 +68,20 @@ def test_hosts_agree_on_the_plan_while_a_router_is_killed(shares):
     for lab in shares.values():
         lab.run("lab", "apply", lab.write_topology(topology), "--force")
     assert len({(lab.directory / "plan.json").read_text() for lab in shares.values()}) == 1
+
+
+def test_a_router_is_removed_on_its_own_host_first(create_lab, tmp_path):
+    def make_sited_ring(indexes):
+        names = [f"r{index}" for index in indexes]
+        topology = make_topology([make_link(*ends) for ends in zip(names, names[1:] + names[:1])])
+        return topology | {"routers": [{"name": f"r{index}", "site": f"s{index % 6}"} for index in indexes]}
+
+    hosts_file = tmp_path / "hosts.csv"
+    hosts_file.write_text("host,address\n" + "".join(f"h{index},127.0.0.{index + 1}\n" for index in range(3)))
+    labs = start_shares(create_lab, hosts_file, make_sited_ring(range(8)), HOSTS[:3])
+    own_host = json.loads((labs["h0"].directory / "plan.json").read_text())["routers"]["r6"]["host"]
+    for lab in [labs.pop(own_host), *labs.values()]:
+        lab.run("lab", "apply", lab.write_topology(make_sited_ring([0, 1, 2, 3, 4, 5, 7])))
 
 
 def test_run_expects_the_loss_and_the_replacement_of_a_host(shares, tmp_path):

@@ -26,11 +26,18 @@ bool poll_until(std::chrono::steady_clock::time_point deadline, const std::funct
   return true;
 }
 
-// Returns `config` without one of the replicas that `target` lacks, and filled up from `target`.
-RouterConfig advance_replicas(RouterConfig config, const std::map<std::string, Endpoint>& target) {
+// Returns `config` without one of the replicas that `target` lacks, and filled up from `target`. A
+// disconnected one of `replicas` goes first, since the router refuses to remove another before it.
+RouterConfig advance_replicas(RouterConfig config, const std::map<std::string, Endpoint>& target,
+                              std::span<const ReplicaView> replicas) {
   auto& addresses = config.replica_addresses;
-  const auto obsolete =
+  auto obsolete =
       std::ranges::find_if(addresses, [&](const auto& entry) { return !target.contains(entry.first); });
+  for (const ReplicaView& replica : replicas) {
+    if (!replica.is_connected && !target.contains(replica.name) && addresses.contains(replica.name)) {
+      obsolete = addresses.find(replica.name);
+    }
+  }
   if (obsolete != addresses.end()) {
     addresses.erase(obsolete);
   }
@@ -124,11 +131,16 @@ void wait_until_ready(const Lab& lab, const std::vector<std::string>& routers) {
 }
 
 void replace_replicas(const Lab& lab, ReplicaTargets targets) {
+  const auto client = get_or_throw(ApiClient::create(lab.inventory));
   while (!targets.empty()) {
     RouterConfigs after;
     for (const auto& [owner, target] : targets) {
-      after[owner] = advance_replicas(
-          get_or_throw(read_router_config(lab.directory.get_router_files(owner).config)), target);
+      const StatusView status = probe_process_state(lab, owner) == ProcessState::kRunning
+                                    ? client->call_router(owner, make_status_call()).value_or(StatusView())
+                                    : StatusView();
+      after[owner] =
+          advance_replicas(get_or_throw(read_router_config(lab.directory.get_router_files(owner).config)),
+                           target, status.replicas);
     }
     if (const std::vector<ReloadRefusal> refusals = reload_routers(lab, after); !refusals.empty()) {
       throw LabError(fmt::format("the links have changed, but {}; then run `lab apply` again",
