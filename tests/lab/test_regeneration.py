@@ -217,6 +217,26 @@ def test_replacement_of_a_replica_does_not_undo_a_retirement(network):
     assert read_directory(network) == files
 
 
+def test_second_replacement_of_a_replica_waits_for_the_installation_of_the_first(network):
+    network.deploy(make_ring(6))
+    network.run("router", "replace-replica", "r0", "r1", "r4", expected_status=1)
+    files = read_directory(network)
+    result = network.run("router", "replace-replica", "r0", "r2", "r5", expected_status=1)
+    assert "give up the replicas r1, r2 at once" in result.stderr
+    assert read_directory(network) == files
+
+
+def test_link_that_takes_the_place_of_a_removed_router_proves_no_rollout(network):
+    network.deploy(make_ring(5))
+    network.generate(make_ring(6))
+    network.start_routers("r5")
+    network.roll_out()
+    network.wait_for_redundancy()
+    network.generate(make_ring(5))
+    network.stop_routers("r5")
+    assert "r5 does not answer" in network.generate(make_ring(6), expected_status=2).stderr
+
+
 def test_replica_that_fails_during_a_retirement_is_replaced_first(network):
     network.deploy(make_ring(6))
     topology = make_topology([make_link("r0", leaf) for leaf in ("r2", "r3", "r4", "r5")])

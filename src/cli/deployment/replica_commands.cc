@@ -176,6 +176,22 @@ void record_replacement(Deployment& deployment, const StatusView& status,
   placement.replaced_replicas.push_back(options.old_replica);
 }
 
+// The router would refuse such a file, and a start with it on an empty disk might find no copy.
+void require_single_removal(const StatusView& status, const std::vector<std::string>& replicas,
+                            const fs::path& file) {
+  std::vector<std::string> removed;
+  for (const ReplicaView& replica : status.replicas) {
+    if (std::ranges::count(replicas, replica.name) == 0) {
+      removed.push_back(replica.name);
+    }
+  }
+  if (removed.size() > 1) {
+    throw CliError(ExitStatus::kFailed,
+                   fmt::format("{} would give up the replicas {} at once; first install {}, and reload it",
+                               status.name, fmt::join(removed, ", "), file.string()));
+  }
+}
+
 // Writes the new set to the plan and to every file of the router, and reloads it. Returns the first file.
 fs::path rewrite_and_reload(Application& application, const ReplaceOptions& options) {
   ApiClient& client = application.get_client();
@@ -183,6 +199,7 @@ fs::path rewrite_and_reload(Application& application, const ReplaceOptions& opti
   std::optional<Deployment> deployment = open_deployment(application, options.router);
   const std::vector<fs::path> files = list_config_files(deployment, options);
   const RouterConfig new_config = make_new_config(files.front(), status, deployment, options);
+  require_single_removal(status, new_config.settings.replicas, files.front());
   // The replacement cannot complete before the new replica answers.
   if (std::ranges::count(client.get_router_names(), options.new_replica) > 0) {
     require_value(client.call_router(options.new_replica, make_ping_call()));

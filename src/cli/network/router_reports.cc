@@ -36,6 +36,8 @@ RouterReports fetch_router_reports(const Application& application, const std::fi
   const auto client = require_value(ApiClient::create(*inventory, options));
 
   RouterReports reports;
+  std::vector<std::string> answering_names;
+  std::vector<RouterReport*> answering_reports;
   const ApiCall<StatusView> call = make_status_call();
   client->request_from_routers(
       client->get_router_names(), call.request,
@@ -43,14 +45,24 @@ RouterReports fetch_router_reports(const Application& application, const std::fi
         const auto& [router, api] = targets[index];
         const ApiResult<StatusView> status = response.and_then(call.decode_response);
         if (status && status->name == router) {
-          RouterReport report{api, status->boot_id, status->is_ready, status->link_count};
+          RouterReport report{api, status->boot_id, status->is_ready};
           for (const ReplicaView& replica : status->replicas) {
             report.is_caught_up_by_replica.emplace(replica.name,
                                                    replica.is_connected && replica.is_caught_up);
           }
-          reports.emplace(router, std::move(report));
+          answering_names.push_back(inventory->routers[index].name);
+          answering_reports.push_back(&reports.emplace(router, std::move(report))->second);
         } else if (response && response->status == kUnauthorizedStatus) {
           reports.emplace(router, RouterReport{api});  // It runs, and has missed a rotation of the token.
+        }
+      });
+  const auto links_call = make_links_call(false);
+  client->request_from_routers(
+      answering_names, links_call.request, [&](std::size_t index, const ApiResult<ApiResponse>& response) {
+        if (const auto links = response.and_then(links_call.decode_response)) {
+          RouterReport& report = *answering_reports[index];
+          report.link_count = links->size();
+          std::ranges::transform(*links, std::back_inserter(report.neighbors), &LinkView::neighbor);
         }
       });
   return reports;

@@ -115,8 +115,10 @@ bool is_rolled_out(const DeploymentPlan& plan, const std::map<std::string, std::
     const auto is_running = [&](const std::string& name) {
       return report->is_caught_up_by_replica.contains(name);
     };
+    const auto is_planned = [&](const std::string& name) { return plan.routers.contains(name); };
     return report != nullptr && report->api == get_api_location(plan, entry.first) &&
-           link_counts.contains(entry.first) && link_counts.at(entry.first) == report->link_count &&
+           std::ranges::all_of(report->neighbors, is_planned) && link_counts.contains(entry.first) &&
+           link_counts.at(entry.first) == report->link_count &&
            report->is_caught_up_by_replica.size() == entry.second.replicas.size() &&
            std::ranges::all_of(entry.second.replicas, is_running);
   });

@@ -13,8 +13,9 @@ struct RouterReport {
   ApiLocation api;
   std::uint64_t boot_id = 0;
   bool is_ready = false;
-  std::size_t link_count = 0;
+  std::optional<std::size_t> link_count;  // nullopt if its links are unknown.
   std::map<std::string, bool> is_caught_up_by_replica;
+  std::vector<std::string> neighbors;
 };
 
 // Both are by router.
