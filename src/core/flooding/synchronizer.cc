@@ -222,12 +222,16 @@ tl::expected<void, std::string> Synchronizer::handle_record(FloodingNeighbor& ne
   return {};
 }
 
-// An older announcement needs no answer: by the invariant, the newer version is queued or on its way.
+// By the invariant, the answer to an older announcement is queued or on its way, unless it is an aged record.
 void Synchronizer::handle_announcement(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
                                        RecordVersion version) {
   const OriginIndex origin = database_.find_origin(router);
-  const RecordVersion known_version = database_.get_record(kind, origin).version;
+  const Record& record = database_.get_record(kind, origin);
+  const RecordVersion known_version = record.version;
   if (version < known_version) {
+    if (is_aged(record)) {
+      neighbor.queues[kind].add_required(origin);
+    }
     return;
   }
   neighbor.queues[kind].remove_record(origin);
@@ -252,15 +256,18 @@ void Synchronizer::complete_request(RecordKind kind, RouterId router, RecordVers
   }
 }
 
+bool Synchronizer::is_aged(const Record& record) const {
+  return record.unreachable_since <= context_.now.monotonic - get_max_announced_age(record_max_age_);
+}
+
 void Synchronizer::announce_database(FloodingNeighbor& neighbor, RecordKind kind) {
   // A record that is about to age out is left out. The neighbor would start its age from 0, and could later
   // hand it back. If its origin becomes reachable again, Database::age_records returns it for flooding.
-  const TimePoint oldest_announced = context_.now.monotonic - get_max_announced_age(record_max_age_);
   const std::span<const Origin> origins = database_.get_origins();
   for (OriginIndex index = 0; index < origins.size(); ++index) {
     const Origin& origin = origins[index];
     // An own record without any adjacency is about to be replaced, and would be flooded for nothing.
-    if (origin.records[kind].is_present() && origin.records[kind].unreachable_since > oldest_announced &&
+    if (origin.records[kind].is_present() && !is_aged(origin.records[kind]) &&
         (kind != RecordKind::kTopology || origin.router != database_.get_own_router() ||
          database_.has_own_adjacency())) {
       neighbor.queues[kind].add_pending(index);

@@ -3,7 +3,7 @@
 //
 // Invariant: for each neighbor and record, the neighbor has sent or announced this version, or the version
 // has been sent or announced to it, or the record is in its queue. Streams are reliable, so nothing is
-// acknowledged.
+// acknowledged. An aged record of an unreachable router is sent only to a neighbor that has an older one.
 #pragma once
 
 #include "core/flooding/neighbor.h"
@@ -71,6 +71,7 @@ class Synchronizer {
   void handle_announcement(FloodingNeighbor& neighbor, RecordKind kind, RouterId router,
                            RecordVersion version);
   void complete_request(RecordKind kind, RouterId router, RecordVersion version);
+  [[nodiscard]] bool is_aged(const Record& record) const;
   void announce_database(FloodingNeighbor& neighbor, RecordKind kind);
 
   Context& context_;

@@ -71,6 +71,27 @@ TEST_F(RingTest, RestartWithEmptyDiskAndEarlierClockReplacesOldRecords) {
   EXPECT_TRUE(network.get_router(1).alarms.empty());
 }
 
+// The others no longer announce the old records of router 2, and receive only announcements of the new ones.
+TEST_F(RingTest, AgedRecordReachesItsRebootedOriginAfterAPartition) {
+  network.cut_link(get_test_link(0));
+  network.cut_link(get_test_link(3));
+  for (const int router : {1, 2, 3}) {
+    network.stop_router(router);
+  }
+  network.run_for(Timers{}.record_max_age * 3 / 4);
+  network.get_router(2).disk = {};
+  network.get_router(2).clock_offset = -1h;
+  for (const int router : {1, 2, 3}) {
+    network.start_router(router);
+  }
+  network.run_for(5s);
+
+  network.repair_link(get_test_link(0));
+
+  EXPECT_TRUE(network.run_until_converged(5s));
+  EXPECT_EQ(network.get_status(0).reachable_router_count, 6);
+}
+
 TEST_F(RingTest, ReturningRouterFloodsOneRecordAfterItHasLoadedTheDatabase) {
   std::vector<std::size_t> node_counts;  // Of router 1, whenever it sends or announces its own record.
   std::set<std::uint64_t> sequences;

@@ -1,0 +1,17 @@
+# slow_start_outlasts_evidence
+Status: open; faster growth cost an adjacency on a shared bottleneck
+- **Found by:** the tester `flooding`, a model. It is what remains of slow_start_takes_repaired_tunnels_down.
+- **Trigger:** 200 tunnels on a-b-c-d, and b_c is cut. The bypass b-e-c is idle. Each link has 2 Mbit/s and 100 ms, in a network of 30 links.
+- **Symptom:** 23 to 92 tunnels read `unconfirmed` until their repair arrives, so they have a `down` event. `85f90f3` repaired them in time.
+- **Cause:** The window of an idle slow link needs several round trips to open, since a router cannot know whether the link shares its bottleneck. The tunnels are broken meanwhile, and P3 forbids reporting them up.
+- **Tried**, in the simulator. The last column counts the runs with a lost adjacency, of 96 with 6 to 120 links that share 64 kbit/s for each, and 20 to 150 ms:
+
+  | Growth in a round trip | Unconfirmed of 200 | Of 1,000, at 10 Mbit/s | Shared bottlenecks |
+  | --- | --- | --- | --- |
+  | Twofold, as it is | 116 | 626 | 0 |
+  | Fourfold while the window is full | 0 | 56 | 1 |
+  | Fourfold, and closing to four times its use | 0 | 109 | 0, but 1 of 6 instead of none with 33 kbit/s for each and 100 ms |
+  | No limit | 0 | 0 | Not run; 3 of the 4 `SharedBottleneck` tests fail |
+
+  A lost adjacency is worse than a late repair, and neither faster growth ends the symptom.
+- **Test:** `tests/known_issues/scripts/slow_start_outlasts_evidence.py`, expected to fail.
