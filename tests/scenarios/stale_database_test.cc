@@ -212,6 +212,21 @@ TEST_F(LateRecords, OfFreedBandwidthRefuseNothing) {
   }
 }
 
+// The restarted head-end lacks the last record of z, in which "bz" is drained.
+TEST_F(LateRecords, OfADeadRouterDelayNoRefusal) {
+  start_network({{"ab", 2000}, {"bc"}, {"bz"}, {"cz"}, {"ay"}, {"yb"}}, {.timers = {.record_max_age = 40s}});
+  add_tunnel("b/filler", {.tail_end = "c", .bandwidth_mbps = 900});
+  set_drain({DrainKind::kLink, "bz"}, true);
+  apply_action(KillRouterAction{"z"});
+  ASSERT_EQ(get_outcome(run_command("b", SetDrain{{DrainKind::kLink, "bz"}, false})), "ok");
+  run_for(23s);
+  restart_router("a");
+  run_for(5s);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 500})),
+            "refused: insufficient_bandwidth");
+}
+
 TEST_F(LateRecords, TransitRouterWithoutItsLogIsNotReportedAsDrained) {
   start_network({{"at"}, {"tz"}, {"zb"}, {"zc"}, {"zd"}, {"ze"}, {"zf"}, {"zg"}, {"zh"}, {"zi"}, {"zj"}});
   const std::vector<ReplicaView> replicas = get_status("t").replicas;

@@ -13,6 +13,7 @@ namespace {
 
 // A query or its reply is lost if a link of its route fails. A late reply still counts.
 constexpr Duration kQueryResendInterval = std::chrono::milliseconds(300);
+constexpr std::uint64_t kUnusableEdgeDigest = kUnknownDrainsDigest + 1;
 constexpr Duration kQueryStateLifetime = std::chrono::seconds(10);
 // A reply takes at most 104 bytes for each link and 24 for the rest, and must count as signaling.
 constexpr std::size_t kMaxLinksPerQuery = (kMaxSignalingPayloadBytes - 24) / 104;
@@ -77,12 +78,13 @@ const LedgerReport* LedgerQueries::find_report(EdgeIndex edge, TimePoint since) 
 
 std::uint64_t LedgerQueries::compute_topology_digest(EdgeIndex edge) const {
   const Edge& fields = graph_.get_edge(edge);
-  std::vector<std::uint64_t> values{fields.is_usable ? 1U : 0U,
-                                    fields.is_drained ? 1U : 0U,
-                                    graph_.get_node(fields.from).is_drained ? 1U : 0U,
-                                    fields.delay_us,
-                                    static_cast<std::uint64_t>(graph_.get_details(edge).reservable_mbps),
-                                    graph_.get_srlgs(edge).size()};
+  // Its other fields may come from the record of an unreachable far end, on which routers do not agree.
+  if (!fields.is_usable) {
+    return kUnusableEdgeDigest;
+  }
+  std::vector<std::uint64_t> values{
+      fields.is_drained ? 1U : 0U, graph_.get_node(fields.from).is_drained ? 1U : 0U, fields.delay_us,
+      static_cast<std::uint64_t>(graph_.get_details(edge).reservable_mbps), graph_.get_srlgs(edge).size()};
   for (const std::span<const GroupId> groups : {graph_.get_srlgs(edge), graph_.get_admin_groups(edge)}) {
     std::ranges::transform(groups, std::back_inserter(values),
                            [](GroupId group) { return to_integer(group); });
