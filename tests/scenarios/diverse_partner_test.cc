@@ -126,6 +126,23 @@ TEST_F(TrappedPartner, MovesBackIfARivalTakesTheRoom) {
   EXPECT_THAT(get_path("a/primary"), ElementsAre("ab", "bc", "cz"));
 }
 
+TEST_F(TrappedPartner, MovesBackIfTheRequestLosesItsPathDuringTheMove) {
+  cut_link("az");
+  primary.constraints.explicit_hops = {{"c", false}};
+  add_tunnel("a/primary", primary);
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/backup", backup);
+  while (!reply->has_value() && get_link("ac").reserved_mbps == 0) {
+    run_for(100us);
+  }
+  ASSERT_EQ(get_link("bz").reserved_mbps, 100);
+
+  cut_link("bz");
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: diversity");
+  EXPECT_THAT(get_path("a/primary"), ElementsAre("ab", "bc", "cz"));
+}
+
 using DrainedPartners = Scenario;
 
 TEST_F(DrainedPartners, RestorationMovesItsPartnerRatherThanUseADrainedLink) {

@@ -112,6 +112,60 @@ TEST_F(LateMoves, LetTheFarEndRemoveALink) {
   EXPECT_EQ(get_outcome(run_command("d", Reconfigure{original})), "ok");
 }
 
+TEST_F(LateMoves, OutlastASetupTimeoutOnASlowDetour) {
+  start_with_tunnels();
+  cut_link("bc");
+  get_simulator().set_link_conditions("bc", {.rate_kbps = 160});
+  repair_link("bc");
+  wait_for_convergence();
+  allow_violations("link_too_slow");
+  submit_link_change([](LinkSettings& link) { link.srlgs = {"x"}; });
+  run_for(30s);
+  EXPECT_GT(get_status("a").counters.at("setup_timeouts"), 0);
+  EXPECT_EQ(get_link("bd").reserved_mbps, 0);
+  EXPECT_EQ(count_down_events(), 0);
+  get_simulator().set_link_conditions("bc", {});
+}
+
+// The owner needs 10 round trips to reach the only tunnel that can leave "bd".
+class DistantHeadEnd : public Scenario {
+ protected:
+  static constexpr int kPinnedCount = 600;
+
+  void SetUp() override {
+    start_network({{"ae", 10'000, 10, 120ms}, {"eb", 10'000, 10, 120ms}, {"bd"}, {"bc"}, {"cd"}});
+    for (int index = 0; index < kPinnedCount; ++index) {
+      submit_put("a/t" + std::to_string(index),
+                 {.tail_end = "d", .bandwidth_mbps = 1, .constraints = {.max_hops = 3}});
+    }
+    add_tunnel("a/movable", {.tail_end = "d", .bandwidth_mbps = 1, .priority = 3});
+    wait_for_convergence();
+  }
+};
+
+TEST_F(DistantHeadEnd, IsAskedUntilATunnelLeavesACongestedLink) {
+  set_load("bd", 1000 - kPinnedCount);
+  run_for(7s);
+  EXPECT_EQ(get_link("bd").reserved_mbps, kPinnedCount);
+}
+
+TEST_F(DistantHeadEnd, IsAskedUntilATunnelTakesAReturnedLink) {
+  cut_link("bc");
+  set_load("bd", 1000 - kPinnedCount);
+  wait_for_convergence();
+  repair_link("bc");
+  run_for(9s);
+  EXPECT_EQ(get_link("bd").reserved_mbps, kPinnedCount);
+}
+
+TEST_F(DistantHeadEnd, IsAskedUntilALinkCanShrink) {
+  EXPECT_EQ(
+      get_outcome(reconfigure_link("bd", [](LinkSettings& link) { link.reservable_mbps = kPinnedCount; })),
+      "ok");
+  EXPECT_EQ(get_outcome(reconfigure_link("bd", [](LinkSettings& link) { link.reservable_mbps = 1000; })),
+            "ok");
+}
+
 // The refusal by c takes 1.3 s to arrive.
 TEST_F(LateMoves, TryAnotherPathAfterARefusalOnALongPath) {
   start_network({{"ad"},

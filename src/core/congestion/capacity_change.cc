@@ -41,6 +41,9 @@ void CapacityChange::handle_decline(LinkId link, TunnelId tunnel) {
       shrinking != links_.end()) {
     shrinking->round.handle_decline(tunnel, context_.now.monotonic);
     next_deadline_ = context_.now.monotonic;
+    if (declined_tunnels_.insert(tunnel).second) {
+      progress_time_ = context_.now.monotonic;
+    }
   }
 }
 
@@ -57,10 +60,6 @@ std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkM
     if (retry_time_) {  // Repeated requests would take the CPU time of a head-end that is still moving.
       retry_time_ = now + kRetryDelay;
     }
-  }
-  for (ShrinkingLink& shrinking : links_) {
-    shrinking.round.update_requests(ledger_.get_link(shrinking.link), now);
-    progress_time_ = std::max(progress_time_, shrinking.round.get_late_answer_time());
   }
   const TimePoint stall_time = std::max(start_time_ + kChangeTimeout, progress_time_ + kMoveTimeout);
   const TimePoint timeout = std::min(stall_time, start_time_ + kMaxChangeDuration);
@@ -124,6 +123,7 @@ TimePoint CapacityChange::advance_rounds(std::vector<LinkMoveRequest>& requests)
   for (ShrinkingLink& shrinking : links_) {
     const LinkLedger& link = ledger_.get_link(shrinking.link);
     const Mbps excess_mbps = link.get_committed_mbps() - shrinking.limit_mbps;
+    shrinking.round.update_requests(link, now);
     for (const TunnelId tunnel :
          shrinking.round.select_requests(link, excess_mbps, now, [](TunnelId) { return true; })) {
       requests.push_back({.link = shrinking.link, .tunnel = tunnel, .cause = MoveCause::kCapacityChange});

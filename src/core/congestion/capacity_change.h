@@ -64,8 +64,9 @@ class CapacityChange {
   IncomingTunnels incoming_;
   std::vector<ShrinkingLink> links_;
   TimePoint start_time_;
-  TimePoint progress_time_ =
-      TimePoint::min();  // When `min_remainder_` last fell, or a late head-end answered.
+  // When `min_remainder_` last fell, or `declined_tunnels_` grew.
+  TimePoint progress_time_ = TimePoint::min();
+  absl::flat_hash_set<TunnelId> declined_tunnels_;
   Remainder min_remainder_{std::numeric_limits<Mbps>::max()};
   TimePoint next_deadline_;
   std::optional<TimePoint> retry_time_;

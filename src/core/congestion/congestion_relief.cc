@@ -12,6 +12,8 @@ constexpr Duration kDeclineRetryInterval = std::chrono::seconds(30);
 // A tunnel may decline from a stale database. After this time, that shows what was released before the
 // trigger.
 constexpr Duration kRoundRepeatDelay = std::chrono::milliseconds(1500);
+// However many links return.
+constexpr Duration kMaxRoundPostponement = std::chrono::seconds(3);
 
 bool is_held(const LinkLedger& link, TunnelId tunnel, TimePoint trigger_time) {
   const std::optional<MoveRecord> move = link.get_last_move(tunnel);
@@ -104,8 +106,10 @@ void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
   if (trigger == Trigger::kReturnedLink) {
     state.round.restart(now, /*retries_declined=*/false);
     state.cause = MoveCause::kCongestion;
-    state.repeat_time = now + kRoundRepeatDelay;
-    state.is_postponed = true;
+    if (!std::exchange(state.is_postponed, true)) {
+      state.postponement_end = now + kMaxRoundPostponement;
+    }
+    state.repeat_time = std::min(now + kRoundRepeatDelay, state.postponement_end);
     return;
   }
   const bool retries_declined = is_new || trigger == Trigger::kExternalEvent ||
@@ -135,11 +139,11 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
   if (state.repeat_time <= now) {
     state.is_postponed = false;
     state.repeat_time = kNever;
-    state.round.restart(trigger_time, /*retries_declined=*/true);
+    state.round.repeat_requests();
     state.is_active = true;
   }
   if (state.is_active &&
-      now < std::max(trigger_time, state.round.get_late_answer_time()) + kMaxRoundDuration) {
+      (now < trigger_time + kMaxRoundDuration || now <= state.round.get_answer_time() + kMoveTimeout)) {
     const auto is_eligible = [&](TunnelId tunnel) { return !is_held(link, tunnel, trigger_time); };
     for (const TunnelId tunnel :
          state.round.select_requests(link, link.get_excess_mbps(), now, is_eligible)) {

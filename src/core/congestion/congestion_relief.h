@@ -1,8 +1,8 @@
 // Moves tunnels off congested link directions.
 //
-// A round of requests starts only from an external trigger and ends within kMaxRoundDuration of it, or of the
-// last answer of a late head-end. Moves, restorations and preemptions start none, so under a constant load
-// the moves stop (promise P4).
+// A round of requests starts only from an external trigger. After kMaxRoundDuration it goes on only while
+// answers arrive, and it asks no tunnel more than twice. Moves, restorations and preemptions start none, so
+// under a constant load the moves stop (promise P4).
 #pragma once
 
 #include <map>
@@ -42,6 +42,7 @@ class CongestionRelief {
     bool is_postponed = false;  // The round starts at `repeat_time`.
     bool is_active = false;     // The round may still ask tunnels.
     bool needs_update = false;
+    TimePoint postponement_end;  // The latest `repeat_time` while `is_postponed`.
     // When the tunnels that had declined were last asked again, and the load at that time.
     TimePoint retry_time;
     Mbps retry_load_mbps = 0;

@@ -24,6 +24,14 @@ void MoveRound::restart(TimePoint now, bool retries_declined) {
   }
 }
 
+void MoveRound::repeat_requests() {
+  if (open_requests_.empty()) {
+    restart(start_time_, /*retries_declined=*/true);
+  } else {
+    declined_tunnels_.clear();
+  }
+}
+
 std::vector<TunnelId> MoveRound::select_requests(const LinkLedger& link, Mbps excess_mbps, TimePoint now,
                                                  const std::function<bool(TunnelId)>& is_eligible) {
   Mbps missing_mbps = widen_excess(excess_mbps, now);
@@ -41,7 +49,7 @@ std::vector<TunnelId> MoveRound::select_requests(const LinkLedger& link, Mbps ex
   });
   for (const TunnelShare& share : select_tunnels_to_move(std::move(candidates), missing_mbps)) {
     open_requests_[share.tunnel] = {share.bandwidth_mbps,
-                                    make_router_id(link.get_tunnel_name(share.tunnel).head_end), now,
+                                    make_router_id(link.get_tunnel_name(share.tunnel).head_end),
                                     now + kMoveTimeout};
     tunnels.push_back(share.tunnel);
   }
@@ -77,9 +85,7 @@ void MoveRound::handle_decline(TunnelId tunnel, TimePoint now) {
 
 void MoveRound::record_answer(const OpenRequest& request, TimePoint now) {
   answering_head_ends_.insert(request.head_end);
-  if (now > request.request_time + kMoveTimeout) {
-    late_answer_time_ = now;
-  }
+  answer_time_ = now;
 }
 
 void MoveRound::mark_declined(TunnelId tunnel) {

@@ -19,6 +19,8 @@ class MoveRound {
   // Starts over. The tunnels that are still moving are not asked again, nor are those that have declined
   // unless `retries_declined`.
   void restart(TimePoint now, bool retries_declined);
+  // Asks the tunnels that have declined again. A round that is still running keeps its width.
+  void repeat_requests();
 
   // Returns the further tunnels to ask, from those that `is_eligible` accepts.
   std::vector<TunnelId> select_requests(const LinkLedger& link, Mbps excess_mbps, TimePoint now,
@@ -28,8 +30,8 @@ class MoveRound {
   void handle_decline(TunnelId tunnel, TimePoint now);
 
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
-  // When a tunnel last left or declined more than kMoveTimeout after its request, or TimePoint::min().
-  [[nodiscard]] TimePoint get_late_answer_time() const { return late_answer_time_; }
+  // When a tunnel that was asked last left or declined, or TimePoint::min().
+  [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
   [[nodiscard]] bool has_open_requests() const { return !open_requests_.empty(); }
   [[nodiscard]] bool has_declined_tunnels() const { return !declined_tunnels_.empty(); }
   [[nodiscard]] TimePoint get_next_timeout() const;
@@ -38,7 +40,6 @@ class MoveRound {
   struct OpenRequest {
     Mbps bandwidth_mbps = 0;
     RouterId head_end{};
-    TimePoint request_time;
     TimePoint timeout;
   };
 
@@ -50,7 +51,7 @@ class MoveRound {
   std::map<TunnelId, OpenRequest> open_requests_;
   absl::flat_hash_set<TunnelId> declined_tunnels_;
   absl::flat_hash_set<RouterId> answering_head_ends_;  // Since the last update_requests.
-  TimePoint late_answer_time_ = TimePoint::min();
+  TimePoint answer_time_ = TimePoint::min();
   Mbps moved_mbps_ = 0;
   Mbps declined_mbps_ = 0;
 };

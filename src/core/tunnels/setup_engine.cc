@@ -50,10 +50,12 @@ bool is_independent_of_bandwidth(ReasonCode code) {
 }
 
 // A move may have spent its time in the queue, or on one long round trip. So its deadline ends it only once
-// its attempts have failed. Only a reoptimization is dropped untried.
+// its attempts have failed. Only a reoptimization is dropped untried. One timeout is a failure too, except
+// where that would take a working tunnel down: the Path may only have queued for a slow link.
 bool has_move_expired(const Setup& setup, TimePoint now) {
   return setup.purpose == SetupPurpose::kMove && now > setup.deadline &&
-         (setup.cause == ChangeCause::kReoptimization || setup.has_timed_out ||
+         (setup.cause == ChangeCause::kReoptimization ||
+          (setup.has_timed_out && setup.cause != ChangeCause::kConstraintViolation) ||
           setup.consecutive_failure_count > kMaxImmediateRetries);
 }
 
@@ -121,7 +123,7 @@ SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
           .goal = std::move(static_cast<SetupGoal&>(*setup)),
           .lsp = std::move(setup->lsp),
           .trace = setup->trace,
-          .has_displaced_partner = find_displaced_partner(*setup) != nullptr,
+          .has_displaced_partner = setup->has_irreversible_move || find_displaced_partner(*setup) != nullptr,
           .has_pending_siblings = has_pending_siblings};
 }
 
@@ -169,6 +171,11 @@ bool SetupEngine::check_diversity(Tunnel& tunnel, Setup& setup) {
   Tunnel* partner = setup.partner_move ? table_.find(setup.partner_move->partner) : nullptr;
   if (partner != nullptr && setup.phase == SetupPhase::kSignaling && partner->is_idle() &&
       selector_.is_permitted(tunnel, *setup.lsp, partner->id)) {
+    if (setup.purpose == SetupPurpose::kRequest && find_displaced_partner(setup) != nullptr) {
+      setup.has_irreversible_move = true;
+    } else if (setup.purpose == SetupPurpose::kRequest) {  // It may lose its LSP during the move.
+      setup.displacement = {*setup.partner_move, partner->active->route, context_.now.monotonic};
+    }
     start_partner_move(*partner, setup.partner_move->route);
   }
   if (partner != nullptr && partner->reroute && partner->reroute->cause == ChangeCause::kDiversity) {
@@ -217,8 +224,8 @@ void SetupEngine::record_partner_move(const Tunnel& partner, bool has_moved) {
       }
       tunnel->released.clear();
       if (setup->purpose == SetupPurpose::kRequest) {  // It has nothing to undo, and may try another route.
+        setup->partner_move_count += setup->displacement->move.goes_first ? 1 : 0;  // Else send_path has.
         setup->displacement.reset();
-        ++setup->partner_move_count;
       }
     }
   }

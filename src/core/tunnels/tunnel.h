@@ -95,7 +95,7 @@ struct PartnerMove {
   bool goes_first = false;  // The path preempts, or needs bandwidth that `partner` releases.
 };
 
-// A partner has moved out of the way of a setup that had no LSP yet.
+// A partner has moved out of the way of a request, or of another setup that had no LSP yet.
 struct Displacement {
   PartnerMove move;
   Route old_route;  // Empty once the partner has been sent back.
@@ -121,6 +121,7 @@ struct Setup : SetupGoal {
   TimePoint explain_at = kNever;       // When to compute the reason for which the tunnel stays down.
 
   std::optional<Displacement> displacement;
+  bool has_irreversible_move = false;  // Of a partner, beside that of `displacement`.
 
   // Before a preemption or a refusal. Only the replies to queries from `confirmation_start` on count.
   TimePoint confirmation_start = kNever;

@@ -130,6 +130,17 @@ TEST_F(CongestionControlTest, OnlyAnExternalEventIsATrigger) {
   EXPECT_THAT(get_asked_tunnels(), ElementsAre(1));
 }
 
+TEST_F(CongestionControlTest, ReturningLinksPostponeARoundByAtMostThreeSeconds) {
+  set_load(9000);
+  ASSERT_TRUE(reserve(1, 2000));
+  for (int return_count = 0; return_count < 2; ++return_count) {
+    control.handle_external_trigger(/*has_link_returned=*/true);
+    EXPECT_THAT(get_asked_tunnels(seconds(1)), IsEmpty());
+  }
+  control.handle_external_trigger(/*has_link_returned=*/true);
+  EXPECT_THAT(get_asked_tunnels(seconds(1)), ElementsAre(1));
+}
+
 TEST_F(CongestionControlTest, AsksNobodyLaterThanThreeSecondsAfterTheTrigger) {
   for (std::uint64_t tunnel = 0; tunnel < 100; ++tunnel) {
     ASSERT_TRUE(reserve(tunnel, 10));
