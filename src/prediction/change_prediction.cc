@@ -50,6 +50,16 @@ LinkView make_link_view(const LinkSettings& settings) {
           .delay = settings.delay};
 }
 
+// Routers take a new link for the renamed one if they have saved the drain of a link that is gone.
+bool inherits_drain(const ReportedNetwork& current, const Topology& topology, const TopologyLink& link) {
+  return std::ranges::any_of(current.drain_routers, [&](const auto& entry) {
+    const auto& [drain, routers] = entry;
+    return drain.kind == DrainKind::kLink && routers.contains(link.a) && routers.contains(link.b) &&
+           find_link_view(current.links, link.a, drain.name) == nullptr &&
+           std::ranges::count(topology.links, drain.name, &TopologyLink::name) == 0;
+  });
+}
+
 LinkChange predict_links(const ReportedNetwork& current, const Topology& topology,
                          const std::set<std::string>& silent_routers) {
   std::set<std::string> used_links;  // They are up, even if an end does not answer.
@@ -63,6 +73,7 @@ LinkChange predict_links(const ReportedNetwork& current, const Topology& topolog
       after.is_up = !silent_routers.contains(router) || used_links.contains(link.name);
       const LinkView* existing = find_link_view(current.links, router, link.name);
       if (existing == nullptr || existing->neighbor != after.neighbor) {
+        after.is_drained = inherits_drain(current, topology, link);
         change.before[router].emplace_back(after).is_up &= silent_routers.contains(router);
         continue;
       }

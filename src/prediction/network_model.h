@@ -16,6 +16,7 @@ struct ReportedNetwork {
   std::map<std::string, std::vector<LinkView>> links;  // By router. Reservation lists are not needed.
   std::vector<TunnelView> tunnels;
   std::set<Drain> drains;
+  std::map<Drain, std::set<std::string>> drain_routers;  // Those that have saved each drain.
 };
 
 using TunnelIndex = std::uint32_t;

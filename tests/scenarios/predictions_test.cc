@@ -410,6 +410,42 @@ TEST_F(ChangePredictions, PassTheReplacementOfTheOnlyLinkIfTheNewOneComesFirst) 
               ElementsAre(TunnelName{"a", "video"}));
 }
 
+TEST_F(ChangePredictions, NameATunnelWhoseOnlyNewLinkInheritsTheDrainOfARemovedOne) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("a/video", {.tail_end = "c", .bandwidth_mbps = 100});
+  Topology topology = get_network().get_topology();
+  topology.links[0].name = "ab2";
+  ReportedNetwork state = read_state();
+  state.drain_routers[{DrainKind::kLink, "ab0"}] = {"a", "b"};
+
+  EXPECT_THAT(predict_change(state, topology, Rollout::kAdditionsFirst).failing_tunnels,
+              ElementsAre(TunnelName{"a", "video"}));
+}
+
+// On the slower detour, each tunnel needs the link from b to c that the one before it leaves.
+TEST_F(ChangePredictions, PassMovesThatEachNeedWhatTheLastHasFreed) {
+  std::vector<ScenarioLink> links{
+      {.name = "ab", .capacity_mbps = 9000, .admin_groups = {"all"}},
+      {.name = "ab2", .capacity_mbps = 9000, .metric = 20, .delay = 2ms, .admin_groups = {"all"}},
+      {.name = "ha", .capacity_mbps = 9000, .admin_groups = {"all"}}};
+  for (std::uint32_t index = 0; index <= 3; ++index) {
+    links.push_back({.name = "bc" + std::to_string(index),
+                     .metric = 50 - index,
+                     .delay = 1ms * index,
+                     .admin_groups = {"g" + std::to_string(index), "g" + std::to_string(index + 1)}});
+  }
+  start_network(links);
+  for (std::uint32_t index = 1; index <= 3; ++index) {
+    add_tunnel("h/t" + std::to_string(index),
+               {.tail_end = "c",
+                .bandwidth_mbps = 600,
+                .constraints = {.max_delay = 1ms * (index + 2),
+                                .include_admin_groups = {"all", "g" + std::to_string(index)}}});
+  }
+
+  EXPECT_THAT(check_change(0, [](TopologyLink& link) { link.reservable_mbps = 1; }), IsEmpty());
+}
+
 // A network with loads, diverse pairs and four priorities. An earlier cut has left some tunnels down.
 // Below this seed it has six routers, and each trial concerns the link ab. From it on, the size, the SRLGs,
 // the constraints, an earlier drain and the kind of each cut, drain and change vary too.

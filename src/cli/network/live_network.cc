@@ -14,6 +14,9 @@ ReportedNetwork read_live_network(Application& application, RouterErrors& unansw
   }
   for (const auto& [router, drains] : query_routers(application, routers, make_drains_call(), unanswered)) {
     state.drains.insert(drains.begin(), drains.end());
+    for (const Drain& drain : drains) {
+      state.drain_routers[drain].insert(router);
+    }
   }
   return state;
 }

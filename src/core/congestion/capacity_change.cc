@@ -14,6 +14,8 @@ constexpr Duration kMaxChangeDuration = std::chrono::seconds(14);
 // A tunnel also declines while it is being set up or resized, or from a stale view, so it is asked again.
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxRetryCount = 2;
+// The next tunnel may need what the last one has freed, which takes up to 1 s to be advertised.
+constexpr std::size_t kRetryCountAfterMove = 3;
 
 }  // namespace
 
@@ -55,6 +57,7 @@ std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkM
     return CapacityChangeResult{};
   }
   if (remainder < min_remainder_) {
+    retries_left_ = progress_time_ == TimePoint::min() ? kMaxRetryCount : kRetryCountAfterMove;
     min_remainder_ = remainder;
     progress_time_ = now;
     if (retry_time_) {  // Repeated requests would take the CPU time of a head-end that is still moving.
@@ -76,7 +79,7 @@ std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkM
   const TimePoint request_timeout = advance_rounds(requests);
   if (request_timeout == kNever && !retry_time_) {
     // An incoming tunnel declines to the neighbor, so only the timeout ends the wait for it.
-    if (remainder.excess_mbps > 0 && retry_count_++ == kMaxRetryCount) {
+    if (remainder.excess_mbps > 0 && retries_left_-- == 0) {
       return cancel_change(ErrorCode::kRefused);
     }
     retry_time_ = now + kRetryDelay;

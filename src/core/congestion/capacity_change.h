@@ -70,7 +70,7 @@ class CapacityChange {
   Remainder min_remainder_{std::numeric_limits<Mbps>::max()};
   TimePoint next_deadline_;
   std::optional<TimePoint> retry_time_;
-  std::size_t retry_count_ = 0;
+  std::size_t retries_left_ = 0;
 };
 
 }  // namespace pomona
