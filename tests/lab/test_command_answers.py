@@ -31,6 +31,18 @@ def test_apply_moves_a_pair_whichever_tunnel_must_go_first(ring, tail_end):
     apply_after_dry_run(ring, f"main,r0,{tail_end},1G,0,,\nbackup,r0,{tail_end},1G,7,,main\n")
 
 
+def test_apply_changes_a_tunnel_whose_partner_the_table_releases(ring):
+    ring.add_tunnel("r0", "backup", "r1", 1000, max_hops=1, diverse_from="main")
+    apply_after_dry_run(ring, "main,r0,r1,1G,0,1,\nbackup,r0,r1,1G,7,1,\n")
+
+
+def test_a_dry_run_refuses_a_pair_that_must_swap_sides(create_lab):
+    lab = create_lab(make_ring(6))
+    lab.add_tunnel("r0", "main", "r4", 1000)
+    lab.add_tunnel("r0", "backup", "r2", 1000, diverse_from="main")
+    apply_after_dry_run(lab, "main,r0,r3,1G,7,,\nbackup,r0,r4,1G,7,,main\n", expected_status=1)
+
+
 def test_a_refused_cycle_of_saved_tunnels_deletes_neither(ring):
     for name in ("first", "second"):
         ring.add_tunnel("r0", name, "r1", 1000, max_hops=1)

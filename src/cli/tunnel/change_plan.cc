@@ -18,10 +18,13 @@ struct Change {
   Priority priority = kLowestPriority;  // The highest of the tunnel and of all that wait for it.
   std::size_t depth = 0;                // The length of the chain of tunnels that it waits for.
   Mbps bandwidth_mbps = 0;
-  std::optional<std::size_t> prerequisite;  // The change of the tunnel that it newly names as its partner.
+  std::optional<std::size_t> prerequisite;   // The change of the tunnel that it newly names as its partner.
+  std::optional<std::size_t> saved_partner;  // The change of the tunnel that its saved diverse_from names.
+  std::size_t group = 0;                     // Equal for the changes that `saved_partner` connects.
+  bool is_saved = false;
 };
 
-// Sets each depth, and breaks each cycle by adding one change.
+// Sets each depth, and breaks each cycle: at a saved tunnel, or else by adding one change.
 void resolve_prerequisites(std::vector<Change>& changes) {
   enum class Visit : std::uint8_t { kNew, kOpen, kDone };
   std::vector<Visit> visits(changes.size());
@@ -31,7 +34,15 @@ void resolve_prerequisites(std::vector<Change>& changes) {
     for (; next && visits[*next] == Visit::kNew; next = changes[*next].prerequisite) {
       visits[chain.emplace_back(*next)] = Visit::kOpen;
     }
-    if (next && visits[*next] == Visit::kOpen) {
+    // A refusal deletes the tunnel that was written first, so that must not be a saved one.
+    const auto waits_for_saved = [&](std::size_t index) {
+      return changes[changes[index].prerequisite.value()].is_saved;
+    };
+    const auto cycle = next ? std::ranges::find(chain, *next) : chain.end();
+    if (const auto first = std::find_if(cycle, chain.end(), waits_for_saved); first != chain.end()) {
+      changes[*first].prerequisite.reset();
+      std::rotate(cycle, first + 1, chain.end());  // Each change precedes its prerequisite again.
+    } else if (cycle != chain.end()) {
       Change first_step = changes[*next];
       first_step.submission.omits_partner = true;
       first_step.prerequisite.reset();
@@ -46,24 +57,40 @@ void resolve_prerequisites(std::vector<Change>& changes) {
   }
 }
 
+// Gives each prerequisite the priority of what waits for it, and the changes of a saved pair one sort key.
 void inherit_priorities(std::vector<Change>& changes) {
-  for (const Change& change : changes) {
-    for (auto index = change.prerequisite; index && changes[*index].priority > change.priority;
-         index = changes[*index].prerequisite) {
-      changes[*index].priority = change.priority;
+  const auto get_key = [](Change& change) {
+    return std::tie(change.priority, change.bandwidth_mbps, change.group);
+  };
+  for (bool is_stable = false; !std::exchange(is_stable, true);) {
+    for (Change& change : changes) {
+      for (auto index = change.prerequisite; index && changes[*index].priority > change.priority;
+           index = changes[*index].prerequisite) {
+        changes[*index].priority = change.priority;
+        is_stable = false;
+      }
+      if (Change& partner = change.saved_partner ? changes[*change.saved_partner] : change;
+          get_key(partner) != get_key(change)) {
+        change.priority = partner.priority = std::min(change.priority, partner.priority);
+        change.bandwidth_mbps = partner.bandwidth_mbps =
+            std::max(change.bandwidth_mbps, partner.bandwidth_mbps);
+        change.group = partner.group = std::min(change.group, partner.group);
+        is_stable = false;
+      }
     }
   }
 }
 
 std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> changes) {
   std::ranges::stable_sort(changes, {}, [](const Change& change) {
-    return std::tuple(change.stage, change.priority, change.depth, -change.bandwidth_mbps);
+    return std::tuple(change.stage, change.priority, change.depth, -change.bandwidth_mbps, change.group);
   });
   std::vector<std::vector<Submission>> waves;
   const Change* previous = nullptr;
   for (const Change& change : changes) {
     if (previous == nullptr || previous->stage != change.stage || previous->priority != change.priority ||
-        previous->depth != change.depth || waves.back().size() == kMaxWaveSize) {
+        previous->depth != change.depth ||
+        (waves.back().size() >= kMaxWaveSize && previous->group != change.group)) {
       waves.emplace_back();
     }
     waves.back().push_back(change.submission);
@@ -136,7 +163,9 @@ class ChangePlanner {
                                        .expected_revision = saved != nullptr ? saved->revision : kNoRevision},
                         .stage = choose_stage(request, saved),
                         .priority = request.spec.priority,
-                        .bandwidth_mbps = request.spec.bandwidth_mbps});
+                        .bandwidth_mbps = request.spec.bandwidth_mbps,
+                        .group = index,
+                        .is_saved = saved != nullptr});
   }
 
   [[nodiscard]] ChangeStage choose_stage(const TunnelRequest& request, const TunnelView* saved) const {
@@ -210,14 +239,22 @@ class ChangePlanner {
     const TunnelName partner{row.request.head_end, row.request.spec.constraints.diverse_from};
     const TunnelView* saved = find_saved(row.request);
     const bool is_saved = saved != nullptr && saved->spec.constraints.diverse_from == partner.name;
+    if (saved != nullptr) {
+      const auto index = change_indexes_.find({partner.head_end, saved->spec.constraints.diverse_from});
+      if (index != change_indexes_.end() && changes_[index->second].is_saved) {
+        change.saved_partner = index->second;
+      }
+    }
     if (const auto index = change_indexes_.find(partner); index != change_indexes_.end()) {
-      Change& partner_change = changes_[index->second];
-      if (is_saved && network_.tunnels.contains(partner)) {
-        change.priority = partner_change.priority = std::min(change.priority, partner_change.priority);
-        plan_.changed_pairs.emplace_back(partner_change.submission.row_index, change.submission.row_index);
-      } else if (!network_.tunnels.contains(partner) ||
-                 rows_[partner_change.submission.row_index].request.spec.constraints.diverse_from.empty()) {
-        // A cycle must have only new tunnels, since a refusal deletes the one that was written first.
+      const std::size_t partner_row = changes_[index->second].submission.row_index;
+      const TunnelView* saved_partner = find_saved(rows_[partner_row].request);
+      const auto names_row = [&](const TunnelSpec& spec) {
+        return spec.constraints.diverse_from == row.request.name;
+      };
+      if (is_saved && saved_partner != nullptr) {
+        plan_.changed_pairs.emplace_back(partner_row, change.submission.row_index);
+      } else if (saved_partner == nullptr || !names_row(saved_partner->spec) ||
+                 !names_row(rows_[partner_row].request.spec)) {
         change.prerequisite = index->second;
       }
       return;

@@ -101,6 +101,24 @@ class RowModel {
         .has_value();
   }
 
+  // For the rows of a saved pair: whether they have new paths of which the first is also diverse from the
+  // present path of the second.
+  bool can_change_first(std::size_t first_row, std::size_t second_row) {
+    const TunnelRequest& first = plan_.rows[first_row].request;
+    const TunnelRequest& second = plan_.rows[second_row].request;
+    const TunnelIndex first_index = indexes_.at({first.head_end, first.name});
+    const TunnelIndex second_index = indexes_.at({second.head_end, second.name});
+    const ModelTunnel* saved = find_saved({second.head_end, second.name});
+    const Risks risks = saved == nullptr ? Risks() : collect_risks(model_.get_graph(), saved->edges);
+    ModelQuery first_query(model_, first_index);
+    ModelQuery second_query(model_, second_index);
+    first_query.get().diverse_links = risks.links;
+    first_query.get().diverse_srlgs = risks.srlgs;
+    return find_diverse_pair(finder_, view_, complete_query(first_query, first_index),
+                             complete_query(second_query, second_index))
+        .has_value();
+  }
+
  private:
   bool can_move_partner(TunnelIndex index, TunnelIndex partner) {
     ModelQuery query(model_, index, partner);
@@ -165,12 +183,59 @@ std::set<std::size_t> list_rows_within_limit(const ChangePlan& plan, const Netwo
   return row_indexes;
 }
 
+// A preview keeps a tunnel diverse from each saved one that names it. Returns the rows that were refused
+// although the table clears or changes such a diverse_from.
+std::set<std::size_t> list_released_rows(const ChangePlan& plan, const NetworkState& network,
+                                         const ChangeResults& results) {
+  std::set<TunnelName> released;
+  for (const auto& [name, spec] : index_submitted_specs(plan)) {
+    const auto saved = network.tunnels.find(name);
+    if (saved != network.tunnels.end() &&
+        saved->second.spec.constraints.diverse_from != spec->constraints.diverse_from) {
+      released.insert({name.head_end, saved->second.spec.constraints.diverse_from});
+    }
+  }
+  std::set<std::size_t> row_indexes;
+  for (const auto& [row_index, error] : results.row_errors) {
+    const TunnelRequest& request = plan.rows[row_index].request;
+    if (error.code == ErrorCode::kRefused && released.contains({request.head_end, request.name})) {
+      row_indexes.insert(row_index);
+    }
+  }
+  return row_indexes;
+}
+
+// Keeps an earlier refusal. A restore is saved without a path.
+void refuse_row(std::size_t row_index, const Reason& reason, const ChangeOptions& options,
+                ChangeResults& results) {
+  if (options.is_backup) {
+    results.down_reasons.emplace(row_index, reason.message);
+  } else {
+    results.row_errors.emplace(row_index, ChangeError{{ErrorCode::kRefused, reason.message, reason}});
+  }
+}
+
+void refuse_deadlocked_pairs(RowModel& model, const ChangePlan& plan, const ChangeOptions& options,
+                             ChangeResults& results) {
+  for (const auto& [named_row, naming_row] : plan.changed_pairs) {
+    if (!results.row_errors.contains(named_row) && model.has_path(naming_row) &&
+        !model.can_change_first(named_row, naming_row) && !model.can_change_first(naming_row, named_row)) {
+      refuse_row(
+          naming_row,
+          {ReasonCode::kDiversity, "each tunnel of the pair needs links that the other has yet to leave"},
+          options, results);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> apply_freed_bandwidth(Application& application, const ChangePlan& plan,
                                                const NetworkState& network, const ChangeOptions& options,
                                                ChangeResults& results) {
-  if (plan.waves.empty() || (plan.deletions.empty() && plan.decreases.empty())) {
+  const std::set<std::size_t> released_rows = list_released_rows(plan, network, results);
+  if (plan.waves.empty() || (plan.deletions.empty() && plan.decreases.empty() && plan.changed_pairs.empty() &&
+                             released_rows.empty())) {
     return {};
   }
   RouterErrors unanswered;  // The model then has fewer paths.
@@ -184,7 +249,8 @@ std::vector<std::string> apply_freed_bandwidth(Application& application, const C
     const bool has_error = error != results.row_errors.end();
     if (!submission.omits_partner && (!has_error || error->second.code == ErrorCode::kRefused) &&
         needs_path(plan.rows[row_index].request, network) &&
-        model.has_path(row_index) != (has_error || results.down_reasons.contains(row_index))) {
+        (released_rows.contains(row_index) ||
+         model.has_path(row_index) != (has_error || results.down_reasons.contains(row_index)))) {
       row_indexes.push_back(row_index);
     }
   }
@@ -214,14 +280,11 @@ std::vector<std::string> apply_freed_bandwidth(Application& application, const C
       results.row_errors.erase(row_index);
       results.down_reasons.erase(row_index);
     }
-    if (is_refused && options.is_backup) {
-      results.down_reasons.emplace(row_index, kNoPathMessage);
-    } else if (is_refused) {
-      results.row_errors.emplace(row_index,
-                                 ChangeError{{ErrorCode::kRefused, kNoPathMessage,
-                                              Reason{ReasonCode::kInsufficientBandwidth, kNoPathMessage}}});
+    if (is_refused) {
+      refuse_row(row_index, {ReasonCode::kInsufficientBandwidth, kNoPathMessage}, options, results);
     }
   }
+  refuse_deadlocked_pairs(model, plan, options, results);
   return warnings;
 }
 

@@ -6,7 +6,8 @@
 namespace pomona {
 
 // Corrects the verdicts of a dry run for what the deletions and decreases free, and for the down tunnels that
-// then return. Returns a warning for each row whose verdict depends on a race.
+// then return, and for the pairs that change or dissolve. Returns a warning for each row whose verdict
+// depends on a race.
 std::vector<std::string> apply_freed_bandwidth(Application& application, const ChangePlan& plan,
                                                const NetworkState& network, const ChangeOptions& options,
                                                ChangeResults& results);

@@ -56,6 +56,28 @@ TEST(ChangePlan, ChangesASavedPairInOneWave) {
   EXPECT_THAT(plan_waves("p,a,b,2,0\nq,a,b,2,7,p\n", "p,a,b,1,0\nq,a,b,1,7,p\n"), ElementsAre("pq"));
 }
 
+TEST(ChangePlan, ChangesAPairThatTheTableDissolvesInOneWave) {
+  EXPECT_THAT(plan_waves("p,a,b,2,0\nq,a,b,2,7\n", "p,a,b,1,0\nq,a,b,1,7,p\n"), ElementsAre("pq"));
+}
+
+TEST(ChangePlan, EndsNoWaveWithinASavedPair) {
+  std::string table = "p,a,b,9\nq,a,b,2,7,p\nz,a,b,3\n";
+  for (std::size_t index = 1; index < kMaxWaveSize; ++index) {
+    table += "t" + std::to_string(index) + ",a,b,10\n";
+  }
+  EXPECT_THAT(plan_waves(table, "p,a,b,1\nq,a,b,1,7,p\n"), ElementsAre(testing::EndsWith("pq"), "z"));
+}
+
+TEST(ChangePlan, PutsAChangedPairBeforeItsNewPartner) {
+  EXPECT_THAT(plan_waves("p,a,b,2,7\nq,a,b,2,7,p\nr,a,b,1,3,q\n", "p,a,b,1\nq,a,b,1,7,p\n"),
+              ElementsAre("pq", "r"));
+}
+
+TEST(ChangePlan, BreaksACycleWithASavedTunnelWithoutAProvisionalWrite) {
+  EXPECT_THAT(plan_waves("s,a,b,1,7,p\np,a,b,1,7,q\nq,a,b,1,7,r\nr,a,b,1,7,p\n", "q,a,b,1\n"),
+              ElementsAre("p", "sr", "q"));
+}
+
 TEST(ChangePlan, BreaksACycleOfPartners) {
   EXPECT_THAT(plan_waves("p,a,b,1,7,q\nq,a,b,1,0,p\n"), ElementsAre("p*", "q", "p"));
 }
