@@ -43,6 +43,11 @@ def test_a_dry_run_refuses_a_pair_that_must_swap_sides(create_lab):
     apply_after_dry_run(lab, "main,r0,r3,1G,7,,\nbackup,r0,r4,1G,7,,main\n", expected_status=1)
 
 
+def test_a_dry_run_counts_what_a_new_partner_frees(ring):
+    ring.add_tunnel("r0", "first", "r1", 6000)
+    apply_after_dry_run(ring, "first,r0,r3,6G,7,,\nsecond,r0,r1,6G,7,1,first\n")
+
+
 def test_a_refused_cycle_of_saved_tunnels_deletes_neither(ring):
     for name in ("first", "second"):
         ring.add_tunnel("r0", name, "r1", 1000, max_hops=1)

@@ -95,6 +95,12 @@ class RowModel {
              std::ranges::any_of(model_.get_tunnels()[index].partners,
                                  std::bind_front(&RowModel::can_move_partner, this, index));
     }
+    // A new partner changes first, which frees its present path.
+    if (const ModelTunnel* saved = find_saved(partner->first);
+        saved != nullptr && std::ranges::count(plan_.changed_pairs, row_index,
+                                               &std::pair<std::size_t, std::size_t>::second) == 0) {
+      query.add_credits(*saved);
+    }
     ModelQuery partner_query(model_, partner->second);
     return find_diverse_pair(finder_, view_, complete_query(query, index),
                              complete_query(partner_query, partner->second))
@@ -183,16 +189,22 @@ std::set<std::size_t> list_rows_within_limit(const ChangePlan& plan, const Netwo
   return row_indexes;
 }
 
-// A preview keeps a tunnel diverse from each saved one that names it. Returns the rows that were refused
-// although the table clears or changes such a diverse_from.
+// Returns the refused rows whose preview saw an obstacle that the table removes: the saved diverse_from of
+// another tunnel, or the present path of a new partner.
 std::set<std::size_t> list_released_rows(const ChangePlan& plan, const NetworkState& network,
                                          const ChangeResults& results) {
+  const auto specs = index_submitted_specs(plan);
   std::set<TunnelName> released;
-  for (const auto& [name, spec] : index_submitted_specs(plan)) {
+  for (const auto& [name, spec] : specs) {
     const auto saved = network.tunnels.find(name);
-    if (saved != network.tunnels.end() &&
-        saved->second.spec.constraints.diverse_from != spec->constraints.diverse_from) {
-      released.insert({name.head_end, saved->second.spec.constraints.diverse_from});
+    const TunnelName old_partner{
+        name.head_end, saved == network.tunnels.end() ? "" : saved->second.spec.constraints.diverse_from};
+    const TunnelName new_partner{name.head_end, spec->constraints.diverse_from};
+    if (old_partner != new_partner) {
+      released.insert(old_partner);
+      if (specs.contains(new_partner) && network.tunnels.contains(new_partner)) {
+        released.insert(name);
+      }
     }
   }
   std::set<std::size_t> row_indexes;

@@ -66,7 +66,8 @@ void wait_for_replicas(const Lab& lab, const ReplicaTargets& targets) {
     };
     if (!poll_until(deadline, has_caught_up)) {
       throw LabError(fmt::format(
-          "the new replicas of {} have not caught up; run `lab apply` again once they have", owner));
+          "the new replicas of {} have not caught up; run `lab apply` again once they have{}", owner,
+          lab.plan.hosts.size() > 1 ? ". A new router starts only with `lab apply` on its own host" : ""));
     }
   }
 }
