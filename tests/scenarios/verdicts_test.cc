@@ -56,6 +56,30 @@ TEST_F(Verdicts, OnlyAdmittedRequestsCountAgainstMaxTunnels) {
   EXPECT_EQ(get_outcome(wait_for_reply(second)), "limit_exceeded");
 }
 
+// Seven loose hops would need eight distinct hubs between them, and the search cannot try every assignment of
+// seven.
+TEST_F(Verdicts, TruncatedSearchIsNoRefusal) {
+  std::vector<ScenarioLink> links;
+  for (const char router : std::string_view("abcdefghi")) {
+    for (const char hub : std::string_view("tuvwxyz")) {
+      links.push_back({.name = {router, hub}});
+    }
+  }
+  start_network(links);
+  TunnelSpec spec{.tail_end = "i", .bandwidth_mbps = 1};
+  for (const char router : std::string_view("bcdefgh")) {
+    spec.constraints.explicit_hops.push_back({{router}, false});
+  }
+  allow_violations("the error timeout");
+
+  for (const Reply& reply : {run_command("a", PreviewTunnel{"t", spec}), put_tunnel("a/t", spec)}) {
+    ASSERT_EQ(get_outcome(reply), "timeout");
+    EXPECT_THAT(reply.error().message, testing::HasSubstr("effort limit"));
+  }
+  spec.bandwidth_mbps = 2000;
+  EXPECT_THAT(get_outcome(put_tunnel("a/t", spec)), testing::StartsWith("refused"));
+}
+
 TEST_F(Verdicts, PreviewOfADecreaseKeepsThePath) {
   start_network({{.name = "az", .capacity_mbps = 500}, {"ab"}, {"bz"}});
   add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 600});

@@ -93,6 +93,9 @@ std::optional<std::pair<Path, Path>> find_diverse_pair(PathFinder& finder, const
       }
     }
   }
+  if (!branches.empty()) {
+    finder.record_truncation();
+  }
   return std::nullopt;
 }
 

@@ -92,6 +92,8 @@ std::optional<SearchResult> find_explicit_route(LabelSearch& search, const Searc
         bans.push_back(visit);
         add_branch(std::move(bans));
       }
+    } else {
+      search.record_truncation();
     }
   }
   return std::nullopt;

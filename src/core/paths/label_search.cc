@@ -84,12 +84,17 @@ std::optional<SearchResult> LabelSearch::run_search(const SearchRequest& request
     result = run_pass(pass);
   }
   if (pass.has_reached_effort_limit) {
-    // The path of least delay, or of fewest hops, meets its bound if any path does, and needs few labels.
-    pass.effort_limit = request.effort_limit;
+    // The path of least delay, or of fewest hops, meets its bounds if any path does. Each segment needs at
+    // most one label for each node and hop count, so a single one needs no limit.
+    pass.effort_limit =
+        request.waypoints.size() > 1 ? request.effort_limit : std::numeric_limits<std::uint64_t>::max();
     pass.objective = pass.max_delay_us ? SearchObjective::kDelay : SearchObjective::kHopCount;
     pass.compares_hops = true;
     pass.compares_metric = false;
     result = run_pass(pass);
+  }
+  if (pass.has_reached_effort_limit) {
+    record_truncation();
   }
   bounds_.record_search(expansion_count_ - first_expansion);
   if (labels_.capacity() > kInitialLabelCapacity + (kRetainedLabelsPerNode * node_states_.size())) {
@@ -103,9 +108,7 @@ std::optional<SearchResult> LabelSearch::run_pass(Pass& pass) {
   begin_pass(pass);
   const bool has_bounds = pass.max_delay_us || pass.compares_hops || pass.compares_metric;
   // Any other pass expands each node at most once.
-  const bool is_limited =
-      pass.request.waypoints.size() > 1 ||
-      (pass.objective == SearchObjective::kHopCount ? pass.max_delay_us.has_value() : has_bounds);
+  const bool is_limited = pass.request.waypoints.size() > 1 || has_bounds;
   std::size_t pass_expansion_count = 0;
   std::uint8_t earliest_segment = labels_.front().segment;
 

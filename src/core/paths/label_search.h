@@ -50,6 +50,8 @@ class LabelSearch {
   [[nodiscard]] std::optional<SearchResult> run_search(const SearchRequest& request);
   [[nodiscard]] std::uint64_t get_expansion_count() const { return expansion_count_; }
   [[nodiscard]] std::uint64_t get_effort() const { return effort_; }
+  void record_truncation() { ++truncation_count_; }
+  [[nodiscard]] std::uint64_t get_truncation_count() const { return truncation_count_; }
 
  private:
   using LabelIndex = std::uint32_t;
@@ -116,6 +118,7 @@ class LabelSearch {
   std::vector<std::uint64_t> waypoint_bounds_;  // From the source through the waypoints before each one.
   std::uint64_t expansion_count_ = 0;
   std::uint64_t effort_ = 0;
+  std::uint64_t truncation_count_ = 0;
 };
 
 }  // namespace pomona

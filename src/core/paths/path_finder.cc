@@ -60,6 +60,14 @@ std::uint64_t PathFinder::get_effort() const {
   return search_->get_effort();
 }
 
+std::uint64_t PathFinder::get_truncation_count() const {
+  return search_->get_truncation_count();
+}
+
+void PathFinder::record_truncation() {
+  search_->record_truncation();
+}
+
 void PathFinder::record_other_search(std::uint64_t expansion_count) {
   if (budget_ != nullptr) {
     budget_->charge(expansion_count);

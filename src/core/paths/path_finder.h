@@ -38,6 +38,10 @@ class PathFinder {
   // The number of labels that all searches have expanded: their cost, independent of the machine.
   [[nodiscard]] std::uint64_t get_expansion_count() const;
   [[nodiscard]] std::uint64_t get_effort() const;
+  // Rises whenever a limit ends a part of a search. A failure that raised it does not prove that no path
+  // exists.
+  [[nodiscard]] std::uint64_t get_truncation_count() const;
+  void record_truncation();
   // Charges a search that did not use this class.
   void record_other_search(std::uint64_t expansion_count);
 

@@ -120,4 +120,19 @@ CommandError make_confirmation_error(const TeDatabase& network, std::span<const 
                   graph.get_router_name(graph.get_edge(named_edge).from), network.describe_link(named_edge))};
 }
 
+void record_truncation(TeDatabase& network, Setup& setup, std::uint64_t old_truncation_count) {
+  setup.has_truncated_search |= setup.cursor.stage != SearchStage::kExplanation &&
+                                network.get_finder().get_truncation_count() != old_truncation_count;
+}
+
+CommandError make_no_path_error(const Reason& reason, bool has_truncated_search) {
+  if (has_truncated_search) {
+    return {ErrorCode::kTimeout,
+            "the path search reached its effort limit, so a path may exist; further or strict explicit_hops "
+            "narrow it. As far as it went: " +
+                reason.message};
+  }
+  return {ErrorCode::kRefused, reason.message, reason};
+}
+
 }  // namespace pomona

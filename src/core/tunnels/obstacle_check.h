@@ -33,4 +33,9 @@ bool is_awaiting_reports(const TeDatabase& network, const Setup& setup);
 CommandError make_confirmation_error(const TeDatabase& network, std::span<const EdgeIndex> edges,
                                      TimePoint since);
 
+// Call it after a step of the selection of `setup`, before which the finder had `old_truncation_count`.
+void record_truncation(TeDatabase& network, Setup& setup, std::uint64_t old_truncation_count);
+// The answer to a request or a preview without a path. Only complete searches justify a refusal.
+CommandError make_no_path_error(const Reason& reason, bool has_truncated_search);
+
 }  // namespace pomona

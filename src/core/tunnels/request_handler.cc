@@ -285,8 +285,7 @@ void RequestHandler::finish_setup(SetupResult result) {
           id, make_error(ErrorCode::kTimeout, "the path was lost while the partner moved out of its way: " +
                                                   result.reason->message));
     } else {
-      abandon_change(
-          id, tl::unexpected(CommandError{ErrorCode::kRefused, result.reason->message, result.reason}));
+      abandon_change(id, tl::unexpected(make_no_path_error(*result.reason, result.has_truncated_search)));
     }
     return;
   }

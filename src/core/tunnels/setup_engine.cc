@@ -124,6 +124,7 @@ SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
           .lsp = std::move(setup->lsp),
           .trace = setup->trace,
           .has_displaced_partner = setup->has_irreversible_move || find_displaced_partner(*setup) != nullptr,
+          .has_truncated_search = setup->has_truncated_search,
           .has_pending_siblings = has_pending_siblings};
 }
 
@@ -498,13 +499,16 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   const bool is_first_step = setup.cursor.stage <= SearchStage::kUnreserved;
   if (is_first_step) {
     setup.first_step_version = improvement_count_;
+    setup.has_truncated_search = false;
   }
+  const std::uint64_t truncation_count = network_.get_finder().get_truncation_count();
   const std::uint64_t search_count = network_.get_finder().get_search_count();
   Selection selection = is_first_step && has_move_expired(setup, context_.now.monotonic)
                             ? NoPath{}
                             : selector_.select_path(tunnel, setup);
   setup.trace.search_count +=
       static_cast<std::uint32_t>(network_.get_finder().get_search_count() - search_count);
+  record_truncation(network_, setup, truncation_count);
 
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
     handle_selected_path(tunnel, setup, std::move(*path));

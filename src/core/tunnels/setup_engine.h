@@ -19,6 +19,7 @@ struct SetupResult {
   SetupTrace trace;
   std::optional<Reason> reason;  // Why a request, or a tunnel that breaks a constraint, has no path.
   bool has_displaced_partner = false;
+  bool has_truncated_search = false;
   // Whether a request that started in the same slice is about to end too.
   bool has_pending_siblings = false;
 };

@@ -116,6 +116,7 @@ struct Setup : SetupGoal {
   bool was_blocked = false;
   bool has_tried_suggestion = false;
   bool has_timed_out = false;
+  bool has_truncated_search = false;   // Of the current selection, whose failure then proves nothing.
   bool needs_topology_change = false;  // No free bandwidth would give it a path.
   TimePoint postponed_since = kNever;  // Since then its next search has waited for returning links.
   TimePoint explain_at = kNever;       // When to compute the reason for which the tunnel stays down.

@@ -92,6 +92,7 @@ bool TunnelPreviewer::query_owners(Preview& preview, const Selection& selection)
   request_owner_reports(network_, setup, now);
   setup.search_from = now + kReportCheckInterval;
   setup.cursor = make_first_cursor(setup);
+  setup.has_truncated_search = false;
   return true;
 }
 
@@ -134,7 +135,9 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
     setup.search_from = context_.now.monotonic + kReportCheckInterval;
     return std::nullopt;
   }
+  const std::uint64_t truncation_count = network_.get_finder().get_truncation_count();
   const Selection selection = select_path(preview);
+  record_truncation(network_, setup, truncation_count);
   if (query_owners(preview, selection)) {
     return std::nullopt;
   }
@@ -144,7 +147,7 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
                        path->admission == ReserveMode::kPreempt};
   }
   if (const auto* reason = std::get_if<Reason>(&selection)) {
-    return tl::unexpected(CommandError{ErrorCode::kRefused, reason->message, *reason});
+    return tl::unexpected(make_no_path_error(*reason, setup.has_truncated_search));
   }
   const auto* cursor = std::get_if<SearchCursor>(&selection);
   preview.setup.cursor = cursor != nullptr ? *cursor : SearchCursor{SearchStage::kExplanation};

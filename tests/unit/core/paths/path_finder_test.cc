@@ -204,6 +204,23 @@ TEST(PathFinderTest, MeetsADelayBoundAmongExponentiallyManyTradeOffs) {
   EXPECT_LT(network.finder.get_expansion_count(), 10'000U);
 }
 
+// Each stage is one slow link, or two fast ones.
+TEST(PathFinderTest, MeetsBothBoundsBeyondTheEffortLimit) {
+  constexpr NodeIndex kStageCount = 120;
+  std::vector<TestLink> links;
+  for (NodeIndex node = 0; node < kStageCount; ++node) {
+    links.push_back({.a = node, .b = node + 1, .delay_us = 100 + node});
+    links.push_back({.a = node, .b = kStageCount + 1 + node});
+    links.push_back({.a = kStageCount + 1 + node, .b = node + 1});
+  }
+  TestNetwork network((2 * kStageCount) + 1, links);
+  const ResolvedConstraints constraints{.max_delay = Duration(15'000), .max_hops = kStageCount + 30};
+  const PathQuery query{.source = 0, .destination = kStageCount, .constraints = &constraints};
+  const auto path = network.finder.find_path(network.view, query, nullptr, /*max_effort=*/10'000);
+  ASSERT_TRUE(path);
+  EXPECT_EQ(check_path(network.view, query, path->edges), std::nullopt);
+}
+
 class GridTest : public ::testing::Test {
  protected:
   static constexpr NodeIndex kWidth = 20;
