@@ -116,6 +116,29 @@ TEST_F(MandatoryMoves, LeaveAPathThatARaisedDelayMakesTooLong) {
   ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.delay = 185ms; })), "ok");
 }
 
+using RaisedDelay = Scenario;
+
+TEST_F(RaisedDelay, LeavesATunnelConfirmed) {
+  const std::vector<ScenarioLink> links{{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {"fg"}, {"gh"}, {"hi"}};
+  start_network(links);
+  add_tunnel("a/t", {.tail_end = "i", .bandwidth_mbps = 1});
+  const auto set_delays = [&](Duration delay) {
+    for (const ScenarioLink& link : links) {
+      ASSERT_EQ(
+          get_outcome(reconfigure_link(link.name, [&](LinkSettings& settings) { settings.delay = delay; })),
+          "ok");
+      get_simulator().set_link_conditions(link.name, {.queueing_delay = delay - link.delay});
+      run_for(1s);
+    }
+  };
+
+  set_delays(85ms);
+  run_for(20s);
+
+  EXPECT_EQ(get_down_count("a/t"), 0);
+  set_delays(1ms);
+}
+
 TEST_F(MandatoryMoves, AvoidAllLinksThatOneReloadRemoves) {
   std::vector<ScenarioLink> links{{"ac"}, {"cb"}};
   for (int index = 0; index < 12; ++index) {

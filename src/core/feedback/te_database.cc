@@ -92,6 +92,17 @@ PathCost TeDatabase::measure_path(std::span<const EdgeIndex> edges) const {
   return cost;
 }
 
+std::uint64_t TeDatabase::compute_delay_digest(std::span<const EdgeIndex> edges) const {
+  constexpr std::uint64_t kFnvPrime = 0x100000001b3;
+  std::uint64_t digest = 0;
+  for (const EdgeIndex edge : edges) {
+    for (const EdgeIndex direction : {edge, graph_.get_edge(edge).reverse}) {
+      digest = (digest ^ (direction == kNoEdge ? 0 : graph_.get_edge(direction).delay_us)) * kFnvPrime;
+    }
+  }
+  return digest;
+}
+
 std::size_t TeDatabase::count_drained(std::span<const EdgeIndex> edges) const {
   std::size_t count = 0;
   for (const EdgeIndex index : edges) {

@@ -50,6 +50,8 @@ class Signaling {
   // Head-end calls. Every answer, even an immediate refusal, arrives through take_head_end_messages().
   void start_setup(PathMessage path);
   void tear_down(LspId lsp);
+  // For an established LSP whose links have changed their delays, and now take `round_trip`.
+  void assign_age_limits(LspId lsp, Duration round_trip);
   void decline_move(LspId lsp, LinkId link);
   void send_probe(LspId lsp, std::uint64_t probe_id);
   [[nodiscard]] std::vector<UpstreamMessage> take_head_end_messages();

@@ -323,6 +323,15 @@ void Signaling::correct_age_limits(const Hop& hop, const AgeLimit& next_limit) {
   }
 }
 
+void Signaling::assign_age_limits(LspId lsp, Duration round_trip) {
+  if (const Hop* hop = find_hop_by_in_link(lsp, kNoLink);
+      hop != nullptr && hop->phase == HopPhase::kEstablished) {
+    const AgeLimit tail_limit = AgeLimit::compute_for_tail_end(hop->path.explicit_route.size(), round_trip);
+    evidence_.set_limit(hop->in_label, {kTargetEvidenceAge, tail_limit.hop_allowance});
+    send_limit_update(*hop);
+  }
+}
+
 void Signaling::handle_message(const LimitUpdateMessage& update, LinkId link) {
   if (const Hop* hop = find_hop_by_in_link(update.lsp, link, update.label);
       hop != nullptr && hop->phase == HopPhase::kEstablished) {

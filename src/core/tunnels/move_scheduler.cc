@@ -235,6 +235,7 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     return std::ranges::count(tunnel.active->edges, request.edge) == 0 ||
            std::ranges::count(tunnel.active->route, request.link) == 0;
   });
+  update_age_limits(tunnel);
   const bool is_on_drain = network_.count_drained(tunnel.active->edges) > 0;
   if (!is_on_drain) {
     tunnel.latest_drain_move = kNever;
@@ -257,6 +258,21 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
   } else if (tunnel.reoptimization_time <= context_.now.monotonic) {
     start_reoptimization(tunnel);
   }
+}
+
+// The limits follow the round trips that the hops know. Those may lag behind a reload, hence the repeat.
+void MoveScheduler::update_age_limits(Tunnel& tunnel) {
+  Lsp& lsp = *tunnel.active;
+  if (const std::uint64_t digest = network_.compute_delay_digest(lsp.edges);
+      std::exchange(lsp.delay_digest, digest) != digest) {
+    lsp.limit_update_time = context_.now.monotonic + settings_.timers.hold_time;
+    deferred_reviews_.emplace(lsp.limit_update_time, tunnel.id);
+  } else if (lsp.limit_update_time <= context_.now.monotonic) {
+    lsp.limit_update_time = kNever;
+  } else {
+    return;
+  }
+  signaling_.assign_age_limits(lsp.id, 2 * network_.measure_path(lsp.edges).delay);
 }
 
 // Of two partners that share a risk, the one that names the other moves, moves the other, or goes down.

@@ -43,6 +43,7 @@ class MoveScheduler {
   [[nodiscard]] TimePoint get_replacement_time(const Tunnel& tunnel) const;
   // Starts the move that `tunnel` needs most, if it can move.
   void review_tunnel(Tunnel& tunnel);
+  void update_age_limits(Tunnel& tunnel);
   void handle_violation(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
   void decline_move(Tunnel& tunnel, LinkId link);

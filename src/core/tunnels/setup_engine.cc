@@ -146,6 +146,7 @@ std::optional<SetupResult> SetupEngine::handle_resv(Tunnel& tunnel, LspRole role
   if (!resv.recorded_route.empty()) {
     lsp.route = std::move(resv.recorded_route);
     lsp.edges = network_.resolve_route(table_.get_own_id(), lsp.route);
+    lsp.delay_digest = network_.compute_delay_digest(lsp.edges);
   }
   // A crankback used another router's database, which may have links that this one lacks.
   if (lsp.edges.size() != lsp.route.size()) {
@@ -613,6 +614,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                path.edges,
                network_.make_route(path.edges),
                !path.is_head_end_routed};
+  setup.lsp->delay_digest = network_.compute_delay_digest(path.edges);
   for (Tunnel* partner : table_.find_partners(tunnel.id)) {
     partner->partner_risks.reset();
   }

@@ -34,6 +34,8 @@ struct Lsp {
   bool is_lost = false;           // Its tunnel is reported down, and its teardown is queued.
   EdgeIndex lost_edge = kNoEdge;  // Set while it awaits a repair.
   TimePoint repair_deadline = kNever;
+  std::uint64_t delay_digest = 0;        // Of the declared delays for which its age limits were assigned.
+  TimePoint limit_update_time = kNever;  // When to assign them once more.
 };
 
 // In the order of service.

@@ -191,6 +191,7 @@ void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, Route route,
   tunnel.active->edges = std::move(edges);
   tunnel.active->route = std::move(route);
   tunnel.active->lost_edge = kNoEdge;
+  tunnel.active->delay_digest = network_.compute_delay_digest(tunnel.active->edges);
   tunnel.unconfirmed_since = kNever;
   cancel_replacement(tunnel);
   tunnel.path_changed = context_.now.wall;
