@@ -249,19 +249,10 @@ bool CatchUp::has_read_quorum() const {
 }
 
 std::optional<std::string> CatchUp::find_obstacle() const {
-  if (is_ready_) {
-    return std::nullopt;
-  }
-  for (const ReplicaSession& session : sessions_) {
-    if (is_superseded(session)) {
-      return fmt::format(
-          "replica {} holds generation {} of this router, but the configuration has generation {}",
-          session.get_name(), session.find_status()->header.generation, generation_);
-    }
-  }
-  const auto risk = is_quorum_waived_ ? std::nullopt
-                                      : find_adoption_risk(read_copies(), own_copy_.get_header(),
-                                                           get_replica_set(sessions_), network_id_);
+  const auto risk = is_ready_ || is_quorum_waived_
+                        ? std::nullopt
+                        : find_adoption_risk(read_copies(), own_copy_.get_header(),
+                                             get_replica_set(sessions_), network_id_);
   return risk ? std::optional(*risk + "; correct that, or run `pomona router recover --accept-data-loss`")
               : std::nullopt;
 }

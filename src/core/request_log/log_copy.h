@@ -30,7 +30,7 @@ struct LogHeader {
   std::uint32_t format_version = kLogFormatVersion;
   std::string network_id;
   std::uint64_t generation = 0;
-  // Identifies a log without a network_id: an early epoch of it, which every later state inherits, or 0.
+  // Identifies a log: an early epoch of it, which every later state inherits, or 0.
   std::uint64_t origin_epoch = 0;
   // The sorted set of a pending change that the ready owner accepted, if it lacks a majority of `replicas`.
   std::vector<std::string> accepted_replicas;

@@ -60,11 +60,11 @@ CommandError LogOwner::make_not_ready(std::string_view cause) const {
 }
 
 std::optional<CommandError> LogOwner::find_read_error() const {
-  if (!catch_up_.is_ready()) {
-    return make_not_ready("is catching up: " + catch_up_.describe_wait());
-  }
   if (superseded_cause_) {
     return make_not_ready("is superseded: " + *superseded_cause_);
+  }
+  if (!catch_up_.is_ready()) {
+    return make_not_ready("is catching up: " + catch_up_.describe_wait());
   }
   return std::nullopt;
 }
@@ -154,13 +154,19 @@ void LogOwner::detect_successor() {
   const auto witness = std::ranges::find_if(sessions_, [&](const ReplicaSession& session) {
     return catch_up_.is_superseded(session) && (has_lost_majority || !catch_up_.holds_other_log(session));
   });
-  if (!catch_up_.is_ready() || witness == sessions_.end()) {
+  if (witness == sessions_.end()) {
     return;
   }
-  superseded_cause_ = fmt::format(
-      "replica {} holds a newer request log of {}; stop any second router of that name, then restart this "
-      "one",
-      witness->get_name(), name_);
+  const std::uint64_t generation = witness->find_status()->header.generation;
+  superseded_cause_ =
+      generation > catch_up_.get_generation()
+          ? fmt::format(
+                "replica {} holds generation {} of this router, but the configuration has generation {}",
+                witness->get_name(), generation, catch_up_.get_generation())
+          : fmt::format(
+                "replica {} holds a newer request log of {}; stop any second router of that name, then "
+                "restart this one",
+                witness->get_name(), name_);
   context_.raise_alarm("log_superseded", *superseded_cause_);
   for (ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
     std::ranges::for_each(*sessions, &ReplicaSession::close_session);

@@ -48,7 +48,7 @@ void OwnCopy::write_promise(std::uint64_t epoch) {
   header.promised_epoch = epoch;
   // A new log's origin is on three disks as soon as a majority has stored it, so no later start chooses
   // another.
-  if (!header.has_state() && header.network_id.empty() && header.origin_epoch == 0) {
+  if (!header.has_state() && header.origin_epoch == 0) {
     header.origin_epoch = epoch;
   }
   storage_.write_changes(header);

@@ -29,6 +29,10 @@ bool RequestLog::is_ready() const {
   return owner_->get_catch_up().is_ready();
 }
 
+bool RequestLog::is_starting() const {
+  return !is_ready() && owner_->get_catch_up().is_connecting();
+}
+
 const LogEntries& RequestLog::get_entries() const {
   return owner_->get_copy().get_content().entries;
 }

@@ -30,6 +30,8 @@ class RequestLog {
   // Becomes true when catch-up has adopted a state, and stays true until the process ends. So a caller learns
   // of the adoption, which happens once, by comparing this value before and after an input or flush().
   [[nodiscard]] bool is_ready() const;
+  // Whether catch-up is unfinished, and still within the time that reaching a running replica may take.
+  [[nodiscard]] bool is_starting() const;
 
   // Before is_ready(): the best state that the own disk or any replica has offered so far. Afterwards:
   // exactly the committed entries.

@@ -68,9 +68,9 @@ std::optional<std::string> find_content_conflict(const ReadCopies& copies, const
   return std::nullopt;
 }
 
-// A log that was rebuilt, or restored from snapshots, cannot know that the epochs of its predecessor had the
-// offset of a recovery. Its indexes follow the clock, so they show its later writes.
-bool is_outdated_recovery(const ReadCopies& copies, const LogHeader& selected) {
+// A log that was rebuilt, or restored from snapshots, cannot know that the epochs of its predecessor were
+// ahead of the clock. Its indexes follow the clock, so they show its later writes.
+bool has_later_writes(const ReadCopies& copies, const LogHeader& selected) {
   std::size_t same_epoch_count = 0;
   std::size_t later_count = 0;
   bool has_later_commit = false;
@@ -82,17 +82,37 @@ bool is_outdated_recovery(const ReadCopies& copies, const LogHeader& selected) {
       has_later_commit = ++later_count > 1 || header->commit_index > selected.position.index;
     }
   }
-  return selected.position.epoch >= kRecoveryEpochOffset && has_later_commit &&
-         later_count >= same_epoch_count;
+  return has_later_commit && later_count >= same_epoch_count;
+}
+
+// The epochs of the predecessor had the offset of a recovery, or else a clock was wrong. Only a log with
+// another origin can then have lower ones. Without a network_id, find_origin_conflict() judges that.
+bool precedes_rebuild(const ReadCopies& copies, const LogHeader& selected) {
+  if (selected.position.epoch >= kRecoveryEpochOffset) {
+    return has_later_writes(copies, selected);
+  }
+  std::size_t same_origin_count = 0;
+  std::size_t other_origin_count = 0;
+  for (const auto& [description, header] : list_headers(copies)) {
+    if (get_provenance(*header) == Provenance::kNetworkId) {
+      same_origin_count += header->origin_epoch == selected.origin_epoch ? 1 : 0;
+      other_origin_count +=
+          header->origin_epoch != selected.origin_epoch && header->position < selected.position ? 1 : 0;
+    }
+  }
+  return get_provenance(selected) == Provenance::kNetworkId && other_origin_count > 0 &&
+         (other_origin_count > same_origin_count ||
+          (selected.position.index != 0 && has_later_writes(copies, selected)));
 }
 
 // Copies that a recovery abandoned after a clock error look the same, so the choice needs consent.
-std::optional<std::string> find_outdated_recovery(const ReadCopies& copies, const LogHeader& selected) {
+std::optional<std::string> find_copy_before_rebuild(const ReadCopies& copies, const LogHeader& selected) {
   for (const auto& [description, header] : list_headers(copies)) {
-    if (header->position > selected.position && is_outdated_recovery(copies, *header)) {
-      return fmt::format(
-          "{} descends from a recovery, but other copies have later writes, so its disk may be old",
-          description);
+    if (header->position > selected.position && precedes_rebuild(copies, *header)) {
+      return fmt::format("{} {}, so its disk may be old", description,
+                         header->position.epoch >= kRecoveryEpochOffset
+                             ? "descends from a recovery, but other copies have later writes"
+                             : "has the highest epoch, but other copies are of a log that started empty");
     }
   }
   return std::nullopt;
@@ -229,7 +249,7 @@ std::vector<std::string> list_removed_replicas(const std::vector<std::string>& o
 
 const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present) {
   const auto compute_rank = [&](const LogHeader& header) {
-    return std::tuple(get_ranked_provenance(copies, header), !is_outdated_recovery(copies, header),
+    return std::tuple(get_ranked_provenance(copies, header), !precedes_rebuild(copies, header),
                       header.position, count_equal_copies(copies, header));
   };
   const LogHeader* best = &present;
@@ -261,7 +281,7 @@ std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const Lo
   if (auto risk = network_id.empty() ? find_foreign_own_copy(copies) : std::nullopt) {
     return risk;
   }
-  if (auto risk = find_outdated_recovery(copies, selected)) {
+  if (auto risk = find_copy_before_rebuild(copies, selected)) {
     return risk;
   }
   if (auto risk = find_content_conflict(copies, selected)) {

@@ -31,8 +31,7 @@ std::vector<std::string> list_removed_replicas(const std::vector<std::string>& o
                                                const std::vector<std::string>& new_replicas);
 
 // Returns the best of `copies` and `present`: by provenance, then by position, then by the number of copies
-// with that content. It prefers `present` to an equal one. A recovered state ranks low if other copies have
-// later writes.
+// with that content. It prefers `present` to an equal one. A state from before a rebuild ranks low.
 const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present);
 
 // Returns the latest replica set that `copies` or `selected` name, or nullopt.

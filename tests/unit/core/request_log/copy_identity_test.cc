@@ -216,6 +216,62 @@ TEST_F(CopyIdentityTest, NetworkIdThatReachedOnlyANewReplicaOutranksNoLaterWrite
   expect_committed_keys({"t1", "t2"});
 }
 
+TEST_F(CopyIdentityTest, DiskFromAClockThatWasAheadOverwritesNoRebuiltLog) {
+  // Without a write under the wrong clock, two old disks are recognized by their indexes.
+  for (const Names& old_names : {Names{kOwner}, Names{"a"}, Names{kOwner, "a"}}) {
+    get_node(kOwner).wall_time = {};
+    restart_all();
+    commit_entry("old");
+    get_node(kOwner).wall_time = UnixTime(std::chrono::hours(9));
+    restart_all();
+    if (old_names.size() == 1) {
+      commit_entry("old");
+    }
+    for (const std::string& name : copy_holders) {
+      old_disks[name] = std::exchange(get_node(name).disk, {});
+    }
+    get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+    restart_all();
+    commit_entry("added");
+
+    for (const std::string& name : old_names) {
+      get_node(name).disk = old_disks[name];
+    }
+    restart_all();
+    EXPECT_THAT(get_write_error(), HasSubstr("so its disk may be old"));
+    recover_owner();
+    expect_committed_keys({"added"});
+    for (const std::string& name : copy_holders) {
+      get_node(name).disk = {};
+    }
+  }
+}
+
+TEST_F(CopyIdentityTest, TwoDisksFromBeforeARebuildAreRefilled) {
+  restart_all();
+  for (const std::string& name : copy_holders) {
+    old_disks[name] = std::exchange(get_node(name).disk, {});
+  }
+  get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+  restart_all();
+  for (const Names& keys : {Names{}, Names{"added"}}) {
+    std::ranges::for_each(keys, [&](const std::string& key) { commit_entry(key); });
+    get_node(kOwner).disk = old_disks[kOwner];
+    get_node("a").disk = old_disks["a"];
+    restart_all();
+    expect_committed_keys(keys);
+  }
+}
+
+TEST_F(CopyIdentityTest, LowerGenerationLeavesTheSessionsToItsSuccessor) {
+  get_node(kOwner).generation = 1;
+  restart_and_settle(kOwner);
+  get_node(kOwner).generation = 0;
+  restart_node_on_disk(kOwner, old_disks[kOwner]);
+  run_until_idle();
+  EXPECT_THAT(get_owner().get_replica_names(), testing::IsEmpty());
+}
+
 TEST_F(CopyIdentityTest, HigherGenerationStartsEmptyAndEndsTheLowerOne) {
   get_node(kOwner).generation = 1;
   edit_configuration({"c", "d", "e"});
