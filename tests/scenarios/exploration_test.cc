@@ -26,6 +26,11 @@ TEST(Exploration, OutdatedRecordTakesNoConfirmedTunnelDown) {
   EXPECT_THAT(explore_seed(910'040), testing::IsEmpty());
 }
 
+// About 75 routers start on one core, and so batch their inputs.
+TEST(Exploration, FirstStartOnASaturatedCoreIsInTime) {
+  EXPECT_THAT(explore_seed(1'114'953), testing::IsEmpty());
+}
+
 std::string record_trace(std::uint64_t seed) {
   std::string trace;
   explore_seed(seed, {.write_line = [&trace](std::string_view line) { trace.append(line).push_back('\n'); },

@@ -235,7 +235,11 @@ void Router::Modules::update_deadline() {
   // would fill the run queue, in which every keepalive waits.
   const TimePoint now = context.now.monotonic;
   const TimePoint link_state_deadline = link_state.get_next_deadline();
-  const Duration delay = context.lag.get_batching_delay() / (link_state_deadline <= now ? 2 : 1);
+  // Catch-up has about ten consecutive steps, and a first start awaits records, so it would add up the waits.
+  constexpr Duration kMaxStartingDelay = std::chrono::milliseconds(20);
+  const Duration max_delay = log.is_starting() ? kMaxStartingDelay : Duration::max();
+  const Duration delay =
+      std::min(context.lag.get_batching_delay(), max_delay) / (link_state_deadline <= now ? 2 : 1);
   batching_end = next_deadline <= now ? now : std::min(now + delay, read_deadline);
   next_deadline = std::min(next_deadline, link_state_deadline);
   next_deadline = std::max(next_deadline, batching_end);
