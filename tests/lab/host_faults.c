@@ -22,15 +22,26 @@ static void wait_for_recovery(const char* name) {
   }
 }
 
+static const char* read_descriptor_path(int descriptor) {
+  static _Thread_local char path[4096];
+  char link[64];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  const ssize_t length = readlink(link, path, sizeof path - 1);
+  path[length > 0 ? length : 0] = '\0';
+  return path;
+}
+
 int fsync(int descriptor) {
   wait_for_recovery("stalled_disk");
+  if (has_fault("trace_syncs")) {
+    dprintf(STDERR_FILENO, "synced %s\n", read_descriptor_path(descriptor));
+  }
   return (int)syscall(SYS_fsync, descriptor);
 }
 
 ssize_t write(int descriptor, const void* bytes, size_t size) {
-  char link[64], path[4096] = "";
-  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "refused-reload") && has_fault("full_disk")) {
+  const char* path = read_descriptor_path(descriptor);
+  if (strstr(path, "refused-reload") && has_fault("full_disk")) {
     errno = ENOSPC;
     return -1;
   }

@@ -298,6 +298,20 @@ def test_a_crash_before_the_verdict_does_not_apply_the_file(pair, adds_replica):
     assert "did not accept the last reload" in get_configuration_error(b)
 
 
+def test_the_records_of_a_reload_are_synced(pair):
+    b = pair[0]
+    restart_with_faults(b)
+    (b.directory / "trace_syncs").touch()
+    assert reload_router(b)[0] == 204
+    assert "refused-reload.spare\n" in b.read_log()
+
+    lower_capacity_below_tunnel(b)
+    b.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "refused-reload.toml\n" in b.read_log())
+    log = b.read_log()
+    assert "reload_failed" not in log[:log.index("refused-reload.toml\n")]
+
+
 def test_a_stalled_disk_blocks_no_reload(pair):
     b = pair[0]
     restart_with_faults(b)

@@ -84,6 +84,19 @@ def test_copies_are_spread_again_after_two_hosts_are_removed(network):
         assert len({routers[holder]["host"] for holder in [name, *placement["replicas"]]}) == 4, name
 
 
+def test_routers_that_restart_accept_an_offline_removal_of_a_dead_host(network):
+    def generate(host_count):
+        hosts = [(f"h{index}", index + 1, "") for index in range(host_count)]
+        generate_with_hosts(network, make_ring(20), hosts, "--data-root", network.root / "data",
+                            "--base-port", network.base_port)
+        return json.loads((network.directory / "plan.json").read_text())["routers"]
+
+    # A router that waits for a dead replica accepts its new address, but not its removal.
+    before, after = generate(5), generate(4)
+    for name, placement in before.items():
+        assert set(after[name]["replicas"]) == set(placement["replicas"]), name
+
+
 def test_passed_gate_lets_a_dead_machine_be_replaced_without_consent(network):
     network.deploy(make_ring())
     addresses = {"r1": "127.0.0.101", "r2": "127.0.0.102"}

@@ -15,7 +15,9 @@ ReloadRecorder::ReloadRecorder(boost::asio::io_context& io, std::filesystem::pat
 
 void ReloadRecorder::store_pending_reload() {
   ++attempt_number_;
-  run_operation(writer_, std::bind_front(activate_spare_record, data_directory_), [](const Result&) {});
+  run_operation(writer_, std::bind_front(activate_spare_record, data_directory_), [this](const Result&) {
+    run_operation(syncer_, std::bind_front(sync_refused_reload, data_directory_), [](const Result&) {});
+  });
 }
 
 void ReloadRecorder::store_verdict(RouterConfig accepted, std::optional<FileRefusal> refusal,

@@ -89,10 +89,14 @@ tl::expected<void, std::string> store_refused_reload(const std::filesystem::path
 }
 
 tl::expected<void, std::string> sync_refused_reload(const std::filesystem::path& data_directory) {
-  const std::filesystem::path file = data_directory / kRefusedReloadFileName;
-  std::error_code error;
-  const auto result = exists(file, error) ? sync_file(file) : convert_file_error(file, error);
-  return result.and_then([&] { return sync_file(data_directory); });
+  for (const std::string_view name : {kRefusedReloadFileName, kSpareRecordFileName}) {
+    const std::filesystem::path file = data_directory / name;
+    std::error_code error;
+    if (auto result = exists(file, error) ? sync_file(file) : convert_file_error(file, error); !result) {
+      return result;
+    }
+  }
+  return sync_file(data_directory);
 }
 
 tl::expected<void, std::string> store_spare_record(const std::filesystem::path& data_directory,

@@ -143,10 +143,11 @@ void update_replicas(DeploymentPlan& plan, const Topology& topology,
         set.replicas.size() - std::ranges::stable_partition(set.replicas, has_moved).size();
     // The owner is disconnected from a moved replica until it reloads, and refuses to remove another
     // meanwhile.
-    set.replaceable_count =
-        moved_count > 0 || (is_network_silent && has_moved(owner)) ? moved_count : set.replicas.size();
+    set.replaceable_count = moved_count > 0 ? moved_count : set.replicas.size();
     const std::size_t removed_count = placement.replicas.size() - set.replicas.size();
-    if (removed_count + moved_count + (has_moved(owner) ? 1 : 0) < kMaxAbandonedCopyCount) {
+    const std::size_t moved_copy_count = moved_count + (has_moved(owner) ? 1 : 0);
+    if (removed_count + moved_copy_count < kMaxAbandonedCopyCount &&
+        (!is_network_silent || moved_copy_count == 0)) {
       set.max_replacement_count = max_replacement_count - std::min(max_replacement_count, removed_count);
     }
   }

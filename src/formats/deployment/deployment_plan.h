@@ -83,8 +83,9 @@ void reinstate_router(DeploymentPlan& plan, const std::string& router);
 // Returns `plan` with exactly the routers of `topology`; those that it adds get a new generation. A replica
 // is replaced if its router is removed. Up to `max_replacement_count` for each router, those included, it is
 // also replaced if that spreads the copies better. `previous` shows which hosts have got another address.
-// `silent_routers` become replicas only if no other router is left. With `is_network_silent`, a router that
-// moves keeps the replicas that stay, since the next run may have to count this change as its own.
+// `silent_routers` become replicas only if no other router is left. With `is_network_silent`, a log that has
+// a moved copy gets no optional replacement: its owner may be unable to catch up, and the next run may have
+// to count this change too.
 tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const Topology& topology,
                                                       std::size_t max_replacement_count = 1,
                                                       const DeploymentPlan& previous = {},
