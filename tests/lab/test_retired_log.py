@@ -36,6 +36,18 @@ def test_replicas_erase_the_log_of_a_retired_router(create_lab):
     assert count_stored_rows(lab, replicas[0], "r4") == 0
 
 
+def test_erasure_clears_the_drain_of_a_router_that_was_retired_while_dead(create_lab):
+    lab = create_lab(make_ring(5))
+    lab.run("lab", "kill", "r4")
+    lab.run("drain", "router", "r4")
+    lab.run("lab", "apply", lab.write_topology(make_ring(4)), CONSENT, "--force")
+    assert lab.fetch("r0", "drains")["drains"]
+
+    lab.run("router", "erase-log", "r4", CONSENT)
+
+    assert [lab.fetch(router, "drains")["drains"] for router in ("r0", "r3")] == [[], []]
+
+
 def test_log_of_a_router_in_the_inventory_is_kept(ring):
     ring.run("lab", "kill", "r0")
     assert "retire it first" in ring.run("router", "erase-log", "r0", CONSENT, expected_status=2).stderr

@@ -286,13 +286,35 @@ ExitStatus recover_request_log(Application& application, const std::string& rout
   return ExitStatus::kDone;
 }
 
+// A former neighbor that never knew the generation of `retired` would apply its drain to a new router of that
+// name.
+void clear_retired_drains(Application& application, const std::string& retired,
+                          std::vector<std::string> routers, RouterErrors& errors) {
+  const Drain drain{DrainKind::kRouter, retired};
+  std::erase_if(routers, [&](const std::string& router) { return errors.contains(router); });
+  std::vector<std::string> holders;
+  for (const auto& [router, status] : query_routers(application, routers, make_status_call(), errors)) {
+    if (std::ranges::count(status.drains, drain) > 0) {
+      holders.push_back(router);
+    }
+  }
+  std::vector<std::string> former_neighbors;
+  for (const auto& [router, links] : query_routers(application, holders, make_links_call(false), errors)) {
+    if (std::ranges::count(links, retired, &LinkView::neighbor) == 0) {
+      former_neighbors.push_back(router);
+    }
+  }
+  query_routers(application, former_neighbors, make_command_call(SetDrain{drain, false}), errors);
+}
+
 ExitStatus erase_request_log(Application& application, const std::string& router) {
   const std::vector<std::string> routers = select_routers(application);
   if (std::ranges::count(routers, router) > 0) {
     throw CliError(ExitStatus::kUsage, fmt::format("{} is still in the inventory; retire it first", router));
   }
-  const RouterErrors errors = erase_log_copies(application, router, routers);
+  RouterErrors errors = erase_log_copies(application, router, routers);
   const std::size_t router_count = routers.size() - errors.size();
+  clear_retired_drains(application, router, routers, errors);
   return print_answers(application, {{"routers", router_count}}, errors, [&](const Json& /*document*/) {
     print_line(fmt::format("Routers that hold no saved request of {}: {}", router, router_count));
   });
