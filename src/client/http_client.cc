@@ -236,7 +236,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     std::shared_ptr<Connection> connection = std::move(connection_);
     client_.release_connection(destination_, parser_->keep_alive() ? std::move(connection) : nullptr);
     const std::optional<Duration> retry_after = read_retry_after(response);
-    if (retry_after && Clock::now() + *retry_after < retry_deadline_ &&
+    if (retry_after && call_.request.honors_retry_after && Clock::now() + *retry_after < retry_deadline_ &&
         (message_.method() == http::verb::get ? client_.options_.repeats_postponed_reads
                                               : client_.options_.repeats_postponed_writes)) {
       // The jitter keeps the clients that a router has refused together from returning together.

@@ -1,7 +1,7 @@
 """A dry run agrees with the real run, and an exit status with the answer."""
 import pytest
 
-from lab_harness import make_ring, wait_until
+from lab_harness import make_link, make_ring, make_topology, wait_until
 
 
 @pytest.fixture
@@ -46,6 +46,24 @@ def test_a_dry_run_refuses_a_pair_that_must_swap_sides(create_lab):
 def test_a_dry_run_counts_what_a_new_partner_frees(ring):
     ring.add_tunnel("r0", "first", "r1", 6000)
     apply_after_dry_run(ring, "first,r0,r3,6G,7,,\nsecond,r0,r1,6G,7,1,first\n")
+
+
+def test_a_dry_run_passes_a_pair_that_swaps_over_a_third_link(create_lab, tmp_path):
+    lab = create_lab(make_topology([make_link("a", "b", name=name, metric=metric, admin_groups=[name])
+                                    for metric, name in enumerate(["north", "south", "spare"], 1)]))
+    lab.add_tunnel("a", "main", "b", 1000)
+    lab.add_tunnel("a", "backup", "b", 1000, diverse_from="main")
+    path = tmp_path / "swapped.csv"
+    path.write_text("name,head_end,tail_end,bandwidth,include_admin_groups\n"
+                    "main,a,b,1G,south\nbackup,a,b,1G,north\n")
+    lab.run("apply", path, "--dry-run")
+
+
+def test_apply_decreases_a_tunnel_whose_backup_is_down(ring):
+    ring.add_tunnel("r0", "backup", "r2", 1000, diverse_from="main")
+    ring.run("lab", "cut", "r1_r2")
+    wait_until(lambda: ring.fetch("r0", "tunnels/backup")["state"] == "down")
+    apply_after_dry_run(ring, "main,r0,r2,500M,7,,\n")
 
 
 def test_a_refused_cycle_of_saved_tunnels_deletes_neither(ring):

@@ -62,6 +62,12 @@ def test_each_host_runs_its_share_and_reaches_every_router(shares):
     assert [len(share.list_process_ids()) for share in shares.values()] == [0, 2, 2, 2]
 
 
+def test_status_reads_its_ca_file_once(shares):
+    lab = shares["h0"]
+    certificate = (lab.directory / lab.read_inventory()["ca_file"]).read_text()
+    lab.run("status", "--ca-file", "/dev/stdin", input=certificate)
+
+
 def test_hosts_agree_on_the_plan_while_a_router_is_killed(shares):
     topology = make_topology([*TOPOLOGY["links"], *(make_link("r0", f"n{index}") for index in range(4))])
     shares["h1"].run("lab", "kill", "r2")

@@ -61,10 +61,9 @@ void add_unlisted_neighbors(Application& application, RouterErrors& unanswered) 
     return error != unanswered.end() && error->second.code != ErrorCode::kNotReady;
   });
   // An overloaded router postpones this call, but still answers those of `status` and `events`.
-  ClientOptions options = application.get_client_options();
-  options.repeats_postponed_reads = false;
-  const auto client = require_value(ApiClient::create(application.get_inventory(), options));
-  for (const auto& links : client->call_routers(routers, make_links_call(false))) {
+  auto call = make_links_call(false);
+  call.request.honors_retry_after = false;
+  for (const auto& links : application.get_client().call_routers(routers, call)) {
     for (const LinkView& link : links.value_or(std::vector<LinkView>())) {
       if (!listed_routers.contains(link.neighbor)) {
         add_unlisted_router(unanswered, link.neighbor);

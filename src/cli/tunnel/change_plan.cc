@@ -81,6 +81,21 @@ void inherit_priorities(std::vector<Change>& changes) {
   }
 }
 
+// Postpones the change of a saved pair to that of its partner, unless another waits for it.
+void equalize_depths(std::vector<Change>& changes) {
+  std::map<std::size_t, std::size_t> group_depths;
+  std::set<std::optional<std::size_t>> prerequisites;
+  for (const Change& change : changes) {
+    group_depths[change.group] = std::max(group_depths[change.group], change.depth);
+    prerequisites.insert(change.prerequisite);
+  }
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    if (!prerequisites.contains(index)) {
+      changes[index].depth = group_depths[changes[index].group];
+    }
+  }
+}
+
 std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> changes) {
   std::ranges::stable_sort(changes, {}, [](const Change& change) {
     return std::tuple(change.stage, change.priority, change.depth, -change.bandwidth_mbps, change.group);
@@ -137,6 +152,7 @@ class ChangePlanner {
     std::ranges::for_each(rows_, std::bind_front(&ChangePlanner::warn_of_deleted_partners, this));
     resolve_prerequisites(changes_);
     inherit_priorities(changes_);
+    equalize_depths(changes_);
     plan_.waves = split_into_waves(std::move(changes_));
     plan_.rows = std::move(rows_);
     return std::move(plan_);

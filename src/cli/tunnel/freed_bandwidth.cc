@@ -73,6 +73,9 @@ class RowModel {
     model_.sort_for_setup(down);
     for (const TunnelIndex index : down) {
       ModelQuery query(model_, index);
+      const Risks risks = collect_risks(model_.get_graph(), list_partner_edges(index));
+      query.get().diverse_links = risks.links;
+      query.get().diverse_srlgs = risks.srlgs;
       query.get().level = AdmissionLevel::kPreempt;
       model_.set_path(index, finder_.find_path(view_, query.get()).value_or(Path()).edges);
     }
@@ -108,24 +111,52 @@ class RowModel {
   }
 
   // For the rows of a saved pair: whether they have new paths of which the first is also diverse from the
-  // present path of the second.
+  // present path of the second, or from one to which the second can move before.
   bool can_change_first(std::size_t first_row, std::size_t second_row) {
-    const TunnelRequest& first = plan_.rows[first_row].request;
-    const TunnelRequest& second = plan_.rows[second_row].request;
-    const TunnelIndex first_index = indexes_.at({first.head_end, first.name});
-    const TunnelIndex second_index = indexes_.at({second.head_end, second.name});
-    const ModelTunnel* saved = find_saved({second.head_end, second.name});
-    const Risks risks = saved == nullptr ? Risks() : collect_risks(model_.get_graph(), saved->edges);
-    ModelQuery first_query(model_, first_index);
-    ModelQuery second_query(model_, second_index);
-    first_query.get().diverse_links = risks.links;
-    first_query.get().diverse_srlgs = risks.srlgs;
-    return find_diverse_pair(finder_, view_, complete_query(first_query, first_index),
-                             complete_query(second_query, second_index))
-        .has_value();
+    const TunnelName first{plan_.rows[first_row].request.head_end, plan_.rows[first_row].request.name};
+    const TunnelName second{first.head_end, plan_.rows[second_row].request.name};
+    const ModelTunnel* saved_first = find_saved(first);
+    const ModelTunnel* saved_second = find_saved(second);
+    if (saved_first == nullptr || saved_second == nullptr) {
+      return true;
+    }
+    const auto avoid_edges = [this](ModelQuery& query, Risks& risks, std::span<const EdgeIndex> edges) {
+      risks = collect_risks(model_.get_graph(), edges);
+      query.get().diverse_links = risks.links;
+      query.get().diverse_srlgs = risks.srlgs;
+    };
+    ModelQuery first_query(model_, indexes_.at(first));
+    ModelQuery second_query(model_, indexes_.at(second));
+    complete_query(first_query, indexes_.at(first));
+    complete_query(second_query, indexes_.at(second));
+    Risks risks;
+    if (auto pair = find_diverse_pair(finder_, view_, first_query.get(), second_query.get())) {
+      std::ranges::copy(saved_first->edges, std::back_inserter(pair->first.edges));
+      ModelQuery move_query(model_, indexes_.at(saved_second->get_name()));
+      avoid_edges(move_query, risks, pair->first.edges);
+      if (finder_.find_path(view_, move_query.get())) {
+        return true;
+      }
+    }
+    avoid_edges(first_query, risks, saved_second->edges);
+    return find_diverse_pair(finder_, view_, first_query.get(), second_query.get()).has_value();
   }
 
  private:
+  // Returns the present paths of a saved tunnel's partners. Where the table changes a tunnel, its row has the
+  // partners, and its saved tunnel the path.
+  [[nodiscard]] std::vector<EdgeIndex> list_partner_edges(TunnelIndex index) const {
+    TunnelName name = model_.get_tunnels()[index].get_name();
+    name.name = name.name.substr(0, name.name.find(kSavedSuffix));
+    std::vector<EdgeIndex> edges;
+    for (const TunnelIndex partner_index : model_.get_tunnels()[indexes_.at(name)].partners) {
+      const ModelTunnel& partner = model_.get_tunnels()[partner_index];
+      const ModelTunnel* saved = find_saved(partner.get_name());
+      std::ranges::copy(saved != nullptr ? saved->edges : partner.edges, std::back_inserter(edges));
+    }
+    return edges;
+  }
+
   bool can_move_partner(TunnelIndex index, TunnelIndex partner) {
     ModelQuery query(model_, index, partner);
     ModelQuery partner_query(model_, partner);

@@ -17,6 +17,7 @@ struct ApiRequest {
   std::string target;
   std::string body;
   std::optional<std::uint64_t> expected_revision;  // Sent as If-Match or If-None-Match.
+  bool honors_retry_after = true;                  // If the client's options do too.
 };
 
 struct ApiResponse {

@@ -60,6 +60,11 @@ TEST(ChangePlan, ChangesAPairThatTheTableDissolvesInOneWave) {
   EXPECT_THAT(plan_waves("p,a,b,2,0\nq,a,b,2,7\n", "p,a,b,1,0\nq,a,b,1,7,p\n"), ElementsAre("pq"));
 }
 
+TEST(ChangePlan, ChangesASavedPairTogetherAfterANewPartner) {
+  EXPECT_THAT(plan_waves("p,a,b,2,7,r\nq,a,b,2,7,p\nr,a,b,1\n", "p,a,b,1\nq,a,b,1,7,p\n"),
+              ElementsAre("r", "pq"));
+}
+
 TEST(ChangePlan, EndsNoWaveWithinASavedPair) {
   std::string table = "p,a,b,9\nq,a,b,2,7,p\nz,a,b,3\n";
   for (std::size_t index = 1; index < kMaxWaveSize; ++index) {
