@@ -9,6 +9,7 @@ import struct
 import subprocess
 import threading
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -253,6 +254,17 @@ def test_a_restart_does_not_use_a_missing_secret_of_a_refused_file(pair):
     assert "absent.key" in b.run_reload_command().stderr
     crash_and_restart(b)
     assert "absent.key" in get_configuration_error(b)
+
+
+def test_refused_file_has_the_address_of_a_link_that_is_down(pair):
+    b = pair[0]
+    lower_capacity_below_tunnel(b)
+    for name in "ac":
+        b.edit_config(f'neighbor = "{name}"\naddress = "127.0.0.1', f'neighbor = "{name}"\naddress = "127.0.0.9')
+    assert reload_router(b)[0] == 409
+    record = tomllib.loads((b.directory / "data" / "refused-reload.toml").read_text())
+    hosts = {link["name"]: link["address"].split(":")[0] for link in tomllib.loads(record["accepted"])["links"]}
+    assert hosts == {"a-b": "127.0.0.9", "b-c": "127.0.0.1"}
 
 
 def test_a_refusal_outlasts_a_later_failed_reload(pair):

@@ -230,6 +230,21 @@ def test_replacement_of_a_replica_does_not_undo_a_retirement(network):
     assert read_directory(network) == files
 
 
+@pytest.mark.parametrize("change", ["address", "tls_group"])
+def test_refused_file_reconnects_the_replica_that_it_needs(network, change):
+    network.deploy(make_ring(3))
+    if change == "address":
+        network.generate(make_ring(4), addresses={"r2": "127.0.0.100"})
+    else:
+        network.generate(make_ring(4), "--set", "tls_group=P-256")
+    network.stop_routers("r2")
+    wait_until(lambda: not all(replica["connected"] for replica in network.fetch("r0", "status")["replicas"]))
+    network.start_routers("r2", "r3")
+    network.install("r0")
+    assert "r2 are not connected" in network.reload_router("r0").stderr
+    wait_until(lambda: network.reload_router("r0").returncode == 0)
+
+
 def test_second_replacement_of_a_replica_waits_for_the_installation_of_the_first(network):
     network.deploy(make_ring(6))
     network.run("router", "replace-replica", "r0", "r1", "r4", expected_status=1)

@@ -214,6 +214,25 @@ tl::expected<Configuration, std::string> reload_secrets(const Configuration& cur
   return next;
 }
 
+void update_disconnected_peers(RouterConfig& current, const RouterConfig& refused,
+                               const std::vector<LinkSummary>& links,
+                               const std::vector<ReplicaView>& replicas) {
+  for (const LinkSummary& summary : links) {
+    const auto next = std::ranges::find(refused.settings.links, summary.link.name, &LinkSettings::name);
+    if (!summary.link.is_up && next != refused.settings.links.end() &&
+        next->neighbor == summary.link.neighbor) {
+      current.links.at(next->name).address = refused.links.at(next->name).address;
+      current.tls_group = refused.tls_group;
+    }
+  }
+  for (const ReplicaView& replica : replicas) {
+    if (!replica.is_connected && refused.replica_addresses.contains(replica.name)) {
+      current.replica_addresses.at(replica.name) = refused.replica_addresses.at(replica.name);
+      current.tls_group = refused.tls_group;
+    }
+  }
+}
+
 std::optional<std::string> find_certificate_error(const Configuration& configuration) {
   return find_certificate_message(configuration, find_leaf_validity_error);
 }

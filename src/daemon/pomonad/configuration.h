@@ -37,6 +37,12 @@ tl::expected<Configuration, std::string> load_next_configuration(const Configura
 tl::expected<Configuration, std::string> reload_secrets(const Configuration& current,
                                                         const std::filesystem::path& file);
 
+// Takes the address of each disconnected peer from the `refused` file, and then also its tls_group. The lack
+// of that connection may be why the router refuses the file.
+void update_disconnected_peers(RouterConfig& current, const RouterConfig& refused,
+                               const std::vector<LinkSummary>& links,
+                               const std::vector<ReplicaView>& replicas);
+
 // Returns a message if clients refuse the API's certificate now, or nullopt. The router runs nevertheless.
 std::optional<std::string> find_certificate_error(const Configuration& configuration);
 // The same for every certificate of the chain. Clients may not need the one that it names.

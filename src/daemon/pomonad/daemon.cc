@@ -151,7 +151,14 @@ void Daemon::submit_configuration(const Configuration& next) {
   }
   // The router may refuse, and then the host's part stays as it is too.
   host_.submit_command(Reconfigure{settings}, [this, next](const Reply& reply) {
-    reply ? accept_reload(next) : refuse_reload(reply.error(), next.router);
+    if (reply) {
+      accept_reload(next);
+      return;
+    }
+    // A refusal queries the router, which a reply handler must not do.
+    file_reader_.submit_job([this, error = reply.error(), refused = next.router] {
+      return [this, error, refused] { refuse_reload(error, refused); };
+    });
   });
 }
 
@@ -188,7 +195,11 @@ void Daemon::refuse_reload(const CommandError& error, const std::optional<Router
   if (refused || !refusal_ || !refusal_->refused) {
     refusal_ = {error.message, refused};
   }
-  file_reader_.submit_job([this, error, current = configuration_, file = config_file_] {
+  Configuration current = configuration_;
+  if (refused) {
+    update_disconnected_peers(current.router, *refused, get_link_summaries(), get_status().replicas);
+  }
+  file_reader_.submit_job([this, error, current = std::move(current), file = config_file_] {
     return [this, error, secrets = reload_secrets(current, file)] {
       if (secrets) {
         std::ignore = apply_host_configuration(*secrets);
