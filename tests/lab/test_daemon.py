@@ -260,10 +260,12 @@ def test_refused_file_has_the_address_of_a_link_that_is_down(pair):
     b = pair[0]
     lower_capacity_below_tunnel(b)
     for name in "ac":
-        b.edit_config(f'neighbor = "{name}"\naddress = "127.0.0.1', f'neighbor = "{name}"\naddress = "127.0.0.9')
+        prefix = f'neighbor = "{name}"\naddress = "'
+        b.edit_config(prefix + "127.0.0.1", prefix + "127.0.0.9")
     assert reload_router(b)[0] == 409
     record = tomllib.loads((b.directory / "data" / "refused-reload.toml").read_text())
-    hosts = {link["name"]: link["address"].split(":")[0] for link in tomllib.loads(record["accepted"])["links"]}
+    links = tomllib.loads(record["accepted"])["links"]
+    hosts = {link["name"]: link["address"].split(":")[0] for link in links}
     assert hosts == {"a-b": "127.0.0.9", "b-c": "127.0.0.1"}
 
 
