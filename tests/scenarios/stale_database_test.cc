@@ -100,6 +100,42 @@ TEST_P(StaleDatabase, PreviewTakesFreedBandwidthInsteadOfPreempting) {
   EXPECT_THAT(std::get<PathPreview>(reply.value()).path, ElementsAre("ab", "bd"));
 }
 
+// The owner of "bc" reports the first tunnel long before its Resv arrives.
+TEST_P(StaleDatabase, PreviewCountsAnUnansweredSetupOnce) {
+  start_network({{"ab"},
+                 {"bc"},
+                 {.name = "cd", .delay = 180ms},
+                 {.name = "de", .delay = 180ms},
+                 {.name = "ef", .delay = 180ms}});
+  wait_for_phase();
+  const PendingReply first = submit_put("a/first", {.tail_end = "f", .bandwidth_mbps = 400});
+  run_for(1010ms);
+  ASSERT_FALSE(first->has_value());
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "c", .bandwidth_mbps = 400}})),
+            "ok");
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "c", .bandwidth_mbps = 601}})),
+            "refused: insufficient_bandwidth");
+}
+
+// The head-end may first learn of the room on the drained link.
+TEST_P(StaleDatabase, DownTunnelTakesFreedBandwidthInsteadOfADrainedLink) {
+  start_network({{"ad"}, {"ad2"}, {"ab"}, {"bd"}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 600});
+  add_tunnel("a/filler", {.tail_end = "d", .bandwidth_mbps = 1000, .constraints = {.max_hops = 1}});
+  add_tunnel("b/filler", {.tail_end = "d", .bandwidth_mbps = 1000});
+  set_drain({DrainKind::kLink, get_path("a/filler").front()}, true);
+  cut_link(get_path("a/t").front());
+  wait_for_phase();
+  ASSERT_FALSE(get_tunnel("a/t").is_up);
+
+  ASSERT_EQ(get_outcome(delete_tunnel("b/filler")), "ok");
+  ASSERT_EQ(get_outcome(delete_tunnel("a/filler")), "ok");
+  run_for(100ms);
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bd"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, StaleDatabase, testing::Values(0ms, 250ms, 500ms, 750ms));
 
 using TimeoutOfARefusal = Scenario;

@@ -12,8 +12,9 @@ inline constexpr Duration kConfirmationTimeout = std::chrono::seconds(1);
 
 // What a setup is about to do because a search has failed.
 enum class Consequence : std::uint8_t {
-  kOutage,   // It preempts, or takes its own tunnel down. Only free bandwidth could avoid that.
-  kRefusal,  // Whatever could give the request a path counts.
+  kOutage,       // It preempts, or takes its own tunnel down. Only free bandwidth could avoid that.
+  kDrainedPath,  // It takes a drained path. Only free bandwidth on another could avoid that.
+  kRefusal,      // Whatever could give the request a path counts.
 };
 
 // Returns the edges whose owners have not confirmed, in reply to a query from `since` on, that `query` has no

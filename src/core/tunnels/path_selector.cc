@@ -152,6 +152,8 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Tunnel& tunnel
   apply_purpose(query, tunnel, setup);
   if (consequence == Consequence::kRefusal) {
     query.get().level = AdmissionLevel::kPreempt;
+  } else if (consequence == Consequence::kDrainedPath) {
+    query.get().allows_drained = query.get().allows_credited_drained = false;
   }
   return list_unconfirmed_obstacles(network_, query.get(), consequence, setup.confirmation_start);
 }

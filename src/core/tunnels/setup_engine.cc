@@ -59,6 +59,19 @@ bool has_move_expired(const Setup& setup, TimePoint now) {
           setup.consecutive_failure_count > kMaxImmediateRetries);
 }
 
+// Returns why the owners must confirm that `path` is needed. The first attempts after a cut do not wait for
+// them to avoid a drain.
+std::optional<Consequence> find_consequence(const TeDatabase& network, const Setup& setup,
+                                            const SelectedPath& path) {
+  if (path.admission == ReserveMode::kPreempt) {
+    return Consequence::kOutage;
+  }
+  if (setup.purpose == SetupPurpose::kRestore && setup.was_blocked && network.count_drained(path.edges) > 0) {
+    return Consequence::kDrainedPath;
+  }
+  return std::nullopt;
+}
+
 void record_outage_reason(Tunnel& tunnel, Reason reason) {
   if (tunnel.reason->code == ReasonCode::kPreempted && reason.code == ReasonCode::kInsufficientBandwidth) {
     tunnel.reason->blocking_links = std::move(reason.blocking_links);
@@ -543,7 +556,8 @@ void SetupEngine::handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPat
               context_.now.monotonic + settings_.timers.request_timeout);
   } else if (path.partner_move && path.partner_move->goes_first) {
     displace_partner(tunnel, setup, path);
-  } else if (path.admission != ReserveMode::kPreempt || !await_owners(tunnel, setup, Consequence::kOutage)) {
+  } else if (const auto consequence = find_consequence(network_, setup, path);
+             !consequence || !await_owners(tunnel, setup, *consequence)) {
     send_path(tunnel, setup, std::move(path));
   }
 }

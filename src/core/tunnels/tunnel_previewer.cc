@@ -86,11 +86,14 @@ bool TunnelPreviewer::query_owners(Preview& preview, const Selection& selection)
   const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
   setup.unconfirmed_edges = selector_.list_unconfirmed_edges(
       *choose_saved(unsaved), setup, is_refusal ? Consequence::kRefusal : Consequence::kOutage);
-  if (setup.unconfirmed_edges.empty()) {
+  // The reports may already count the head-end's unanswered Paths.
+  if (std::exchange(setup.ignores_pending, true) && setup.unconfirmed_edges.empty()) {
     return false;
   }
-  request_owner_reports(network_, setup, now);
-  setup.search_from = now + kReportCheckInterval;
+  if (!setup.unconfirmed_edges.empty()) {
+    request_owner_reports(network_, setup, now);
+    setup.search_from = now + kReportCheckInterval;
+  }
   setup.cursor = make_first_cursor(setup);
   setup.has_truncated_search = false;
   return true;
