@@ -26,6 +26,21 @@ TEST_F(DrainAdmission, DrainedRouterRefusesTransit) {
   EXPECT_EQ(put_after_drain({DrainKind::kRouter, "c"}, "d"), "refused: drained");
 }
 
+TEST_F(DrainAdmission, OwnerRefusesAMoveOffAnotherDrain) {
+  start_network({{"ad"}, {.name = "ac", .delay = 150ms}, {"cd"}});
+  add_tunnel("a/video", {.tail_end = "d", .bandwidth_mbps = 100, .priority = 0});
+  wait_for_convergence();
+  set_drain({DrainKind::kLink, "ad"}, true);
+  run_for(50ms);
+  ASSERT_EQ(get_link("ac").reserved_mbps, 100);
+
+  set_drain({DrainKind::kLink, "cd"}, true);
+  ASSERT_EQ(get_link("cd").reserved_mbps, 0);
+  wait_for_convergence();
+
+  EXPECT_EQ(get_path("a/video"), Path{"ad"});
+}
+
 TEST_F(DrainAdmission, DrainedRouterIsATailEnd) {
   EXPECT_EQ(put_after_drain({DrainKind::kRouter, "c"}, "c"), "ok");
 }

@@ -650,7 +650,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                           .priority = demand.spec.priority,
                           .admission = path.admission,
                           .is_head_end_routed = path.is_head_end_routed,
-                          .refuses_drained = !setup.allows_drained,
+                          .refuses_drained = !setup.allows_drained || setup.cause == ChangeCause::kDrain,
                           .may_wait = may_wait,
                           .crankback_budget = path.crankback_budget,
                           .explicit_route = setup.lsp->route,
