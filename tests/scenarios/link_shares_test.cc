@@ -180,6 +180,19 @@ TEST_P(LongSlowLinks, LinkWithUndeclaredDelayCarriesABatchInTime) {
             0);
 }
 
+TEST_P(LongSlowLinks, WindowOpensAgainAfterTheDelayHasRisen) {
+  const TunnelSpec spec = start_line(1, 5ms, {.rate_kbps = 10'000});
+  add_tunnels("a", 3000, spec);
+  run_for(3s);
+
+  get_simulator().set_link_conditions("ab", {.queueing_delay = 195ms, .rate_kbps = 10'000});
+  run_for(15s);
+
+  EXPECT_EQ(get_status("a").up_tunnel_count, 3000);
+  EXPECT_EQ(get_outcome(put_tunnel("a/new", spec)), "ok");
+  EXPECT_EQ(get_loss_count("b"), 1);
+}
+
 TEST_P(LongSlowLinks, TokenBucketKeepsItsAdjacencyUnderBatchesFromBothEnds) {
   const TunnelSpec spec = start_line(1, 50ms, {.rate_kbps = 1000, .burst_bytes = 32'000});
   for (int index = 0; index < 2000; ++index) {

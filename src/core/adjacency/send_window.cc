@@ -28,6 +28,8 @@ constexpr int kDrainRateDivisor = 4;
 // A series of probes takes three round trips, and those of a bottleneck's links must rarely overlap.
 constexpr int kProbeJitterRoundTrips = 20;
 constexpr std::uint64_t kMinSpreadFrameCount = 16;  // Fewer round trips may be equal by chance.
+// A queue that the window has not ended within this time may be a longer path.
+constexpr Duration kLongerPathTime = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -80,6 +82,7 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
   const Duration round_trip = std::max(Duration{}, now - frames.back().time - ack_delay);
   // Any acknowledgment that was not requested may have waited for a keepalive tick before it was read.
   record_round_trip(round_trip, request_count > 0);
+  detect_longer_path(round_trip, request_count > 0, now, timers);
   const Duration queueing_delay = round_trip - base_round_trip_;
   const Duration forward_delay =
       measure_forward_delay(queueing_delay, now.time_since_epoch() - peer_timestamp);
@@ -123,6 +126,7 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
                    timers);
   }
   measured_size_bytes_ = std::max(measured_size_bytes_, size_bytes_);
+  peak_size_bytes_ = std::max(peak_size_bytes_, size_bytes_);
   // As in TCP's slow start, and its validation of the congestion window (RFC 7661).
   if (!is_probing_ && !is_fast() && !is_running_late) {
     size_bytes_ = std::min(
@@ -154,6 +158,30 @@ void SendWindow::record_round_trip(Duration round_trip, bool is_exact) {
     least_spread_ = std::min(least_spread_, round_trip_spread_);
   }
   base_round_trip_ = std::min(base_round_trip_, round_trip);
+}
+
+// Against an outdated least round trip, every frame seems to queue, and the window never opens again. A true
+// queue must not become the least round trip again and again, so each rise halves `peak_size_bytes_`.
+void SendWindow::detect_longer_path(Duration round_trip, bool is_exact, TimePoint now, const Timers& timers) {
+  const Duration target_delay = get_target_queueing_delay(timers, base_round_trip_);
+  const bool has_collapsed = kMaxGrowthFactor * size_bytes_ <= peak_size_bytes_;
+  if (peak_size_bytes_ < kMaxGrowthFactor * kUnqueuedInitialBytes ||
+      round_trip - base_round_trip_ <= (has_collapsed ? target_delay / 3 : 2 * target_delay)) {
+    long_round_trips_ = {};
+    return;
+  }
+  auto& [start, least, has_exact_sample] = long_round_trips_;
+  start = std::min(start, now);
+  least = std::min(least, round_trip);
+  has_exact_sample |= is_exact;
+  if (has_exact_sample && now >= start + kLongerPathTime) {
+    // The rise counts as a hidden queue until round trips are steady.
+    round_trip_spread_ = std::max(Duration{}, least - base_round_trip_);
+    least_spread_ = Duration::max();
+    base_round_trip_ = least;
+    peak_size_bytes_ /= 2;
+    long_round_trips_ = {};
+  }
 }
 
 // Until round trips have been steady once, even the least one may have met a queue.

@@ -77,12 +77,20 @@ class SendWindow {
     bool is_probe = false;
   };
 
+  // An unbroken series of round trips that seem to have met a queue.
+  struct LongRoundTrips {
+    TimePoint start = kNever;
+    Duration least = Duration::max();
+    bool has_exact_sample = false;
+  };
+
   [[nodiscard]] std::ptrdiff_t get_free_bytes(std::ptrdiff_t limit_bytes) const;
   void choose_first_window(Duration queueing_delay, Duration target_delay, TimePoint now,
                            const Timers& timers);
   void shrink_window(const SentFrame& frame, Duration round_trip, Duration target_delay);
   void schedule_probe(bool is_immediate, TimePoint now, const Timers& timers);
   void record_round_trip(Duration round_trip, bool is_exact);
+  void detect_longer_path(Duration round_trip, bool is_exact, TimePoint now, const Timers& timers);
   // Returns this direction's part of `queueing_delay`. `return_time` includes the offset between the clocks.
   Duration measure_forward_delay(Duration queueing_delay, Duration return_time);
   void update_queued_bytes(TimePoint now, Duration target_delay, std::ptrdiff_t max_drained_bytes);
@@ -97,12 +105,14 @@ class SendWindow {
   std::ptrdiff_t flight_bytes_ = 0;
   std::ptrdiff_t queued_bytes_ = 0;  // The part of `flight_bytes_` that may not have passed the bottleneck.
   std::ptrdiff_t measured_size_bytes_ = 0;  // The largest `size_bytes_` since shrink_window.
+  std::ptrdiff_t peak_size_bytes_ = 0;      // The largest `size_bytes_`. See detect_longer_path.
   std::ptrdiff_t age_flight_bytes_ = 0;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
   std::uint64_t nonce_;
   Duration declared_round_trip_;
   Duration base_round_trip_ = Duration::max();
+  LongRoundTrips long_round_trips_;
   Duration base_return_time_ = Duration::max();
   Duration round_trip_spread_{};             // The recent peak of the distance from `base_round_trip_`.
   Duration least_spread_ = Duration::max();  // Of `round_trip_spread_`.

@@ -43,5 +43,15 @@ TEST_F(WindowQueues, SteadyUndeclaredDelayIsNoQueue) {
   EXPECT_GE(send_probe(100ms, 100ms), SendWindow::kBurstBytes);
 }
 
+TEST_F(WindowQueues, LastingDelayOfEitherDirectionBecomesTheLeastRoundTrip) {
+  for (const auto& [forward_delay, return_delay] :
+       {std::pair{1ms, 1ms}, {1ms, 280ms}, {1ms, 1ms}, {280ms, 1ms}}) {
+    for (int count = 0; count < 50; ++count) {
+      send_probe(forward_delay, return_delay);
+    }
+    EXPECT_GE(send_probe(forward_delay, return_delay), SendWindow::kBurstBytes) << forward_delay.count();
+  }
+}
+
 }  // namespace
 }  // namespace pomona
