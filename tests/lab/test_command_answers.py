@@ -117,6 +117,11 @@ def test_a_dry_run_refuses_a_row_that_a_returning_tunnel_displaces(ring, tmp_pat
     assert (change["name"], change["error"]["code"]) == ("new", "insufficient_bandwidth")
 
 
+def test_a_dry_run_counts_the_decrease_of_a_down_tunnel(ring):
+    take_down_beside_old_tunnel(ring, "r0")
+    apply_after_dry_run(ring, "new,r0,r1,6G,7,,\nwaiting,r0,r1,2G,7,,\n", "--prune")
+
+
 def test_a_dry_run_names_a_row_that_races_with_another_head_end(ring, tmp_path):
     take_down_beside_old_tunnel(ring, "r3")
     path = tmp_path / "renamed.csv"

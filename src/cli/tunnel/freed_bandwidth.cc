@@ -20,6 +20,11 @@ constexpr const char* kNoPathMessage =
 
 ReportedNetwork add_rows(ReportedNetwork network, const ChangePlan& plan) {
   const auto specs = index_submitted_specs(plan);
+  // A down tunnel that is decreased keeps no more than its row, and rows are tried without each other.
+  std::erase_if(network.tunnels, [&](const TunnelView& tunnel) {
+    const auto row = specs.find({tunnel.head_end, tunnel.name});
+    return !tunnel.is_up && row != specs.end() && row->second->bandwidth_mbps < tunnel.spec.bandwidth_mbps;
+  });
   for (TunnelView& tunnel : network.tunnels) {
     if (specs.contains({tunnel.head_end, tunnel.name})) {
       tunnel.name += kSavedSuffix;
