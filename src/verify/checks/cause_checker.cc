@@ -37,7 +37,8 @@ void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply) {
   if (reply.error != ErrorCode::kNotReady && !call.is_queued && period.last_down_time < call.sent &&
       last_overload_time_ < call.sent && !exemptions_.may_fail_write(head_end, call.sent) &&
       !exemptions_.has_lacked_feedback(head_end, call.sent) && !has_met_impaired_link(call) &&
-      !may_lack_confirmation(call, reply) && !may_lose_new_path(call.tunnel, kLowestPriority)) {
+      !may_lack_confirmation(call, reply) && !has_displaced_partner(call, reply) &&
+      !may_lose_new_path(call.tunnel, kLowestPriority)) {
     log_.add_violation(
         kSavedRequests,
         fmt::format("no fault explains the error {} of a write of {}", get_enum_name(*reply.error),
@@ -51,6 +52,9 @@ void CauseChecker::handle_tunnel_event(UnixTime time, RouterIndex router, const 
   const bool is_down = event.state == TunnelState::kDown;
   if (const auto period = write_periods_.find(id); is_down && period != write_periods_.end()) {
     period->second.last_down_time = time;
+  }
+  if (event.state == TunnelState::kUp && event.cause == ChangeCause::kDiversity) {
+    last_partner_move_times_[router] = time;
   }
   if (mirror_.get_router(router).tunnels_exact_after >= time) {
     return;
@@ -230,6 +234,13 @@ bool CauseChecker::may_lack_confirmation(const OpenCall& call, const ClientReply
     }
   }
   return false;
+}
+
+// A refusal promises that nothing has changed, so a request whose partner cannot move back gets a timeout.
+bool CauseChecker::has_displaced_partner(const OpenCall& call, const ClientReply& reply) const {
+  const auto move = last_partner_move_times_.find(write_periods_.at(call.tunnel).head_end);
+  return reply.reason.starts_with("the path was lost while the partner moved") &&
+         move != last_partner_move_times_.end() && move->second >= call.sent;
 }
 
 // Whether a head-end may learn at `since` or later that `direction` has failed.

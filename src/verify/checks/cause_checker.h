@@ -61,6 +61,7 @@ class CauseChecker {
   [[nodiscard]] std::set<DirectionIndex> list_write_directions(TunnelId tunnel) const;
   [[nodiscard]] bool has_met_impaired_link(const OpenCall& call) const;
   [[nodiscard]] bool may_lack_confirmation(const OpenCall& call, const ClientReply& reply) const;
+  [[nodiscard]] bool has_displaced_partner(const OpenCall& call, const ClientReply& reply) const;
   [[nodiscard]] bool may_have_failed(DirectionIndex direction, UnixTime since) const;
 
   const NetworkMirror& mirror_;
@@ -72,6 +73,7 @@ class CauseChecker {
   absl::flat_hash_map<std::uint64_t, OpenCall> open_calls_;
   absl::flat_hash_map<DirectionIndex, UnixTime>
       last_claim_times_;  // When a preemption last began or gave up.
+  absl::flat_hash_map<RouterIndex, UnixTime> last_partner_move_times_;  // By head-end.
   UnixTime last_overload_time_;
   std::deque<Suspicion> suspicions_;
   std::vector<Finding> adjacency_losses_;

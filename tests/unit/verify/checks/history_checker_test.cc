@@ -525,6 +525,26 @@ TEST_F(HistoryTest, FindsATimeoutAndAnAlarmWithoutAFault) {
                                             is_violation("liveness", "b raised the alarm")));
 }
 
+TEST_F(HistoryTest, OnlyAPartnersMoveDuringTheCallExplainsATimeoutThatNamesIt) {
+  const auto count_violations = [&](bool moves_partner, const std::string& message) {
+    const std::uint64_t call = send_put(100);
+    if (moves_partner) {
+      set_reservation("ab", 100, "u");
+      add_event(kRouterA, TunnelEvent{.name = "u",
+                                      .state = TunnelState::kUp,
+                                      .cause = ChangeCause::kDiversity,
+                                      .bandwidth_mbps = 100,
+                                      .path = {"ab"}});
+    }
+    add_item(make_client_reply(call, make_error(ErrorCode::kTimeout, message)));
+    return log.get_total_count();
+  };
+  const std::string message = "the path was lost while the partner moved out of its way";
+  EXPECT_EQ(count_violations(true, message), 0);
+  EXPECT_EQ(count_violations(false, message), 1);
+  EXPECT_EQ(count_violations(true, "another cause"), 2);
+}
+
 TEST_F(HistoryTest, FindsADiversePairThatSharesALinkBetweenTwoListings) {
   send_command(
       PutTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "u"}}});
