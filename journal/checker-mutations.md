@@ -48,6 +48,18 @@ Segment repair added five patches. At dce48e5 exploration detects them at these 
 | `abandoned_repair_keeps_its_suffix` | 40 | A link reserves more for a tunnel than it is up with |
 | `superseded_repair_is_joined` | 426 | A tunnel loses a working path |
 
+After the fixes of the send window and of repairs, exploration detected three patches only through a seed that fails without
+them too, which the control run exposed. The overload bug had no patch. Each got a procedure that sets up its condition:
+
+| Patch | Procedure | Failing seeds |
+| --- | --- | --- |
+| `superseded_repair_is_joined` | Two adjacent links fail 1 to 100 ms apart, beside queues | 3 of 1,240 |
+| `old_boot_record_is_applied` | One neighbor alone sees a boot with a high incarnation, and returns after the next boot | 4 of 957 |
+| `lease_ignores_slipping_ticks` | Both ends of a link slow down to one run in 2 s | 3 of 107 |
+| `evidence_starves_records` | The link that evidence fills also has 128 kbit/s. At 64 kbit/s, records now cross without their share | 4 of 40 runs of the procedure |
+
+The overload patch removes one of that bug's five fixes. Only the scenarios of `overload_test.cc` cover the batching and the planning.
+
 ## What this does not show
 
 - A hop that waits forever for its repair breaks no promise, because the head-end's own deadline and the evidence end

@@ -42,11 +42,11 @@ third missed P4's 10 s. So records still wait, and other work does not. On 8 cor
 
 The final code had three runs on 4 cores beside builds and tests. Violations: 1,530; 4; 7. Adjacencies lost: 0; 0; 0. Seconds to settle: 2.6; 2.3; 3.2.
 
-Fault exploration draws up to 80 routers on a core, but 3,000 seeds did not find this bug without the fix. With it, the cold start of seed 1114953, 75 routers on one slow core, is too late for its check.
+Fault exploration draws up to 80 routers on a core, but 3,000 seeds did not find this bug without the fix. It now also slows both ends of a link down, which finds cause 5 (the mutation `lease_ignores_slipping_ticks`). With the fix, the cold start of seed 1114953, 75 routers on one slow core, is too late for its check.
 
 ## The flags of P3
 
-`lab run` dates a cut from its issue, but on 4 cores the routers confirm it 0.2 to 1.7 s later, and evidence expires 1.9 s after the cut itself. In a lab whose run had just had such flags,
+`lab run` dated a cut from its issue ([since fixed](lab_blames_router_for_late_cut.md)), but on 4 cores the routers confirm it 0.2 to 1.7 s later, and evidence expires 1.9 s after the cut itself. In a lab whose run had just had such flags,
 a separate client started a burst of 3,000 requests, cut a conduit silently, and read affected tunnels 2.00 to 2.45 s after the cut's confirmation. Of 1,288 reads for three conduits,
 all were answered, and none showed a tunnel up on a cut link.
 

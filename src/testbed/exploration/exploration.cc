@@ -51,6 +51,10 @@ class Exploration {
     } else if (network_.get_violations().empty() && random_.draw_chance(0.05)) {
       random_.draw_element(std::array{check_link_full_of_evidence, check_shared_bottleneck,
                                       check_removal_of_down_links})(network_, random_);
+      if (network_.get_violations().empty()) {
+        random_.draw_element(std::array{check_growing_overload, check_record_of_earlier_boot})(network_,
+                                                                                               random_);
+      }
     } else if (network_.get_violations().empty()) {
       run_tunnel_procedure(network_, reconfigurer_, random_);
     }

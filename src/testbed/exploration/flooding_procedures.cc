@@ -83,7 +83,9 @@ void check_link_full_of_evidence(CheckedSimulator& network, Random& random) {
   cut_links(network, other_links);
   submit_small_tunnels(network, link, std::min<Mbps>(link.reservable_mbps, 1500));
   network.wait_for_replies();
-  reconnect_links(network, {link.name}, {.queueing_delay = random.draw_duration(0ms, 80ms), .rate_kbps = 64});
+  reconnect_links(network, {link.name},
+                  {.queueing_delay = random.draw_duration(0ms, 80ms),
+                   .rate_kbps = random.draw_element(std::array{64, 128})});
   network.run_for(random.draw_duration(20s, 40s));
 
   const Drain drain{DrainKind::kRouter, link.b};
@@ -156,6 +158,76 @@ void check_removal_of_down_links(CheckedSimulator& network, Random& random) {
   repair_links(network, down_links);
   run_load_feed(network, {}, 0, 500ms);
   network.check_convergence();
+}
+
+void check_growing_overload(CheckedSimulator& network, Random& random) {
+  constexpr int kCycleCount = 16;
+  constexpr Duration kRunTime = 50ms;  // Several slices of the slowest machine.
+  const TopologyLink link = random.draw_element(network.get_topology().links);
+  const verify::NetworkGraph& graph = network.get_mirror().get_graph();
+  const verify::DirectionIndex direction =
+      graph.find_direction(graph.find_router(link.a).value(), link.name).value();
+  const UnixTime up_since = network.get_mirror().get_direction(direction).adjacency_up_since;
+  for (int cycle = 0; cycle < kCycleCount; ++cycle) {
+    for (const std::string& router : {link.a, link.b}) {
+      network.apply_action(ResumeRouterAction{router});
+      network.run_for(kRunTime);
+      network.apply_action(PauseRouterAction{router});
+      network.run_for(200ms + (cycle * 50ms));
+    }
+  }
+  network.apply_action(ResumeRouterAction{link.a});
+  network.apply_action(ResumeRouterAction{link.b});
+  network.check_convergence();
+  if (network.get_mirror().get_direction(direction).adjacency_up_since != up_since) {
+    network.add_violation(verify::kLiveness,
+                          fmt::format("{} lost its adjacency while both ends slowed down", link.name));
+  }
+}
+
+void check_record_of_earlier_boot(CheckedSimulator& network, Random& random) {
+  const TopologyLink link = random.draw_element(network.get_topology().links);
+  const std::string& router = link.a;
+  const std::string& witness = link.b;
+  std::vector<std::string> shared_links;
+  std::vector<std::string> router_links;
+  std::vector<std::string> witness_links;
+  for (const TopologyLink& other : network.get_topology().links) {
+    const bool has_router = other.a == router || other.b == router;
+    const bool has_witness = other.a == witness || other.b == witness;
+    if (has_router || has_witness) {
+      (has_router && has_witness ? shared_links
+       : has_router              ? router_links
+                                 : witness_links)
+          .push_back(other.name);
+    }
+  }
+  const auto restart_router = [&](Duration clock_jump, DiskChoice disk) {
+    network.apply_action(KillRouterAction{router});
+    network.jump_wall_clock(router, clock_jump);
+    network.apply_action(StartRouterAction{router, disk});
+    network.run_for(3s);
+  };
+  cut_links(network, router_links);
+  cut_links(network, witness_links);
+  restart_router(1h, DiskChoice::kKept);
+  cut_links(network, shared_links);
+  restart_router(-1h, DiskChoice::kEmpty);
+  repair_links(network, router_links);
+  network.run_for(3s);
+  for (const TopologyLink& other : network.get_topology().links) {
+    if (std::ranges::count(router_links, other.name) > 0) {
+      submit_small_tunnels(network, other, 1);
+    }
+  }
+  network.wait_for_replies();
+  network.run_for(random.draw_duration(2s, 3s));
+
+  repair_links(network, witness_links);
+  network.run_for(3s);
+  repair_links(network, shared_links);
+  network.check_convergence();
+  network.check_release_of_all_tunnels();
 }
 
 }  // namespace pomona

@@ -15,5 +15,10 @@ void check_shared_bottleneck(CheckedSimulator& network, Random& random);
 // Removes links that are down from the router with the most links, and checks under churn that loads reach
 // every database.
 void check_removal_of_down_links(CheckedSimulator& network, Random& random);
+// Slows both ends of a link down until each runs once in 2 s. Their adjacency must last.
+void check_growing_overload(CheckedSimulator& network, Random& random);
+// Lets one neighbor alone see a boot with a high incarnation, restarts the router with a lower one, and heals
+// the partition. The old record must take no tunnel down.
+void check_record_of_earlier_boot(CheckedSimulator& network, Random& random);
 
 }  // namespace pomona

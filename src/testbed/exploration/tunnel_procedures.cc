@@ -25,14 +25,15 @@ class TunnelProcedures {
       head_end_ = graph_.get_direction(draw_direction()).from;
       tail_end_ = graph_.get_direction(draw_direction()).to;
     }
-    std::invoke(random_.draw_element(std::array{&TunnelProcedures::check_move_during_refused_resizes,
-                                                &TunnelProcedures::check_restoration_after_release,
-                                                &TunnelProcedures::check_request_after_raised_capacity,
-                                                &TunnelProcedures::check_concurrent_preemptions,
-                                                &TunnelProcedures::check_change_after_plan,
-                                                &TunnelProcedures::check_expiry_of_move_request,
-                                                &TunnelProcedures::check_direction_of_move_request}),
-                this);
+    std::invoke(
+        random_.draw_element(std::array{
+            &TunnelProcedures::check_move_during_refused_resizes,
+            &TunnelProcedures::check_restoration_after_release,
+            &TunnelProcedures::check_request_after_raised_capacity,
+            &TunnelProcedures::check_concurrent_preemptions, &TunnelProcedures::check_change_after_plan,
+            &TunnelProcedures::check_overlapping_repairs, &TunnelProcedures::check_expiry_of_move_request,
+            &TunnelProcedures::check_direction_of_move_request}),
+        this);
     network_.wait_for_replies();
     reconfigurer_.restore_links();
     network_.check_convergence();
@@ -177,6 +178,29 @@ class TunnelProcedures {
                         format_subject(), is_drain ? "drained" : "congested",
                         graph_.format_direction(avoided)));
       }
+    }
+  }
+
+  // Two adjacent links fail in quick succession, and queues make some bypasses slow. The history checker
+  // finds a late repair that replaces a working path.
+  void check_overlapping_repairs() {
+    if (!put_tunnel(kSubject, make_spec(kSmallMbps)) || get_path().size() < 2) {
+      return;
+    }
+    const verify::Path path = get_path();
+    const std::size_t index = random_.draw_index(path.size() - 1);
+    std::vector<std::string> slow_links;
+    for (const DirectionIndex direction : graph_.get_outgoing(graph_.get_direction(path[index]).to)) {
+      slow_links.push_back(graph_.get_link(direction).name);
+      network_.set_link_conditions(slow_links.back(), {.queueing_delay = random_.draw_duration(0ms, 50ms)});
+    }
+    network_.run_for(3s);
+    network_.apply_action(
+        CutAction{{CutTargetKind::kLink, graph_.get_link(path[index]).name}, CutMode::kSignal});
+    network_.run_for(random_.draw_log_duration(1ms, 100ms));
+    cut_link(path[index + 1]);
+    for (const std::string& link : slow_links) {
+      network_.set_link_conditions(link, {});
     }
   }
 
