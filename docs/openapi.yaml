@@ -747,16 +747,21 @@ components:
         delay_us: {type: integer}
         unstable: {type: boolean, description: "The link keeps failing, so optional moves avoid it."}
         load_age_us: {type: integer, description: "The time since the load feed's last sample. Absent if it has sent none."}
-        reservations:
-          type: array
-          items:
-            type: object
-            required: [head_end, tunnel, bandwidth_mbps, priority]
-            properties:
-              head_end: {$ref: "#/components/schemas/Name"}
-              tunnel: {$ref: "#/components/schemas/Name"}
-              bandwidth_mbps: {type: integer}
-              priority: {$ref: "#/components/schemas/Priority"}
+        claims:
+          $ref: "#/components/schemas/Reservations"
+          description: The setups that are preempting tunnels here, and hold no reservation yet. Absent if there are none.
+        reservations: {$ref: "#/components/schemas/Reservations"}
+
+    Reservations:
+      type: array
+      items:
+        type: object
+        required: [head_end, tunnel, bandwidth_mbps, priority]
+        properties:
+          head_end: {$ref: "#/components/schemas/Name"}
+          tunnel: {$ref: "#/components/schemas/Name"}
+          bandwidth_mbps: {type: integer}
+          priority: {$ref: "#/components/schemas/Priority"}
 
     Drain:
       type: object

@@ -41,6 +41,20 @@ TEST_F(DrainAdmission, OwnerRefusesAMoveOffAnotherDrain) {
   EXPECT_EQ(get_path("a/video"), Path{"ad"});
 }
 
+// `pomona drain router b --wait` does not count the victim, which starts at b.
+TEST_F(DrainAdmission, LinkListsATransitSetupThatHoldsOnlyAClaim) {
+  start_network({{"ab"}, {"bc"}, {.name = "cd", .delay = 150ms}});
+  add_tunnel("b/local", {.tail_end = "c", .bandwidth_mbps = 900});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/video", {.tail_end = "d", .bandwidth_mbps = 500, .priority = 0});
+  run_for(1600ms);
+
+  EXPECT_THAT(get_link("bc").claims, testing::Optional(testing::ElementsAre(testing::Field(
+                                         &ReservationView::tunnel, TunnelName{"a", "video"}))));
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  EXPECT_FALSE(get_link("bc").claims.has_value());
+}
+
 TEST_F(DrainAdmission, DrainedRouterIsATailEnd) {
   EXPECT_EQ(put_after_drain({DrainKind::kRouter, "c"}, "c"), "ok");
 }

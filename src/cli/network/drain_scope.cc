@@ -115,7 +115,9 @@ TunnelBandwidths find_tunnels(Application& application, const Drain& drain, cons
   }
   for (const auto& [router, links] : query_routers(application, owners, make_links_call(), unanswered)) {
     for (const LinkView& link : links) {
-      for (const ReservationView& reservation : link.reservations) {
+      std::vector<ReservationView> reservations = link.claims.value_or(std::vector<ReservationView>());
+      reservations.insert(reservations.end(), link.reservations.begin(), link.reservations.end());
+      for (const ReservationView& reservation : reservations) {
         if (scope.links.contains(link.name) && !(is_router && reservation.tunnel.head_end == router)) {
           tunnels.emplace(reservation.tunnel, reservation.bandwidth_mbps);
         }

@@ -232,6 +232,16 @@ std::vector<ReservationView> LinkLedger::list_reservations() const {
   return reservations;
 }
 
+std::vector<ReservationView> LinkLedger::list_claims() const {
+  std::vector<ReservationView> claims;
+  claims.reserve(claims_.size());
+  for (const auto& [tunnel, claim] : claims_) {
+    claims.push_back({get_tunnel_name(tunnel), claim.lsp.bandwidth_mbps, claim.lsp.priority});
+  }
+  std::ranges::sort(claims, {}, &ReservationView::tunnel);
+  return claims;
+}
+
 std::size_t LinkLedger::count_reservations() const {
   return std::ranges::count_if(entries_, [](const auto& entry) { return entry.second.share_mbps > 0; });
 }

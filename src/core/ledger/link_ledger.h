@@ -81,6 +81,7 @@ class LinkLedger {
   [[nodiscard]] LinkView get_view() const;
   // Sorted by name.
   [[nodiscard]] std::vector<ReservationView> list_reservations() const;
+  [[nodiscard]] std::vector<ReservationView> list_claims() const;
   [[nodiscard]] std::size_t count_reservations() const;
 
  private:

@@ -79,8 +79,9 @@ struct LinkView {
   std::vector<std::string> admin_groups;
   std::uint32_t metric = 0;
   Duration delay{};
-  bool is_unstable = false;          // The link keeps failing, so optional moves avoid it.
-  std::optional<Duration> load_age;  // Since the feed's last sample.
+  bool is_unstable = false;                            // The link keeps failing, so optional moves avoid it.
+  std::optional<Duration> load_age;                    // Since the feed's last sample.
+  std::optional<std::vector<ReservationView>> claims;  // The setups that wait for victims, if there are any.
 };
 
 enum class RecordKind : std::uint8_t { kTopology, kBandwidth };

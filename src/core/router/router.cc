@@ -119,7 +119,11 @@ std::vector<LinkView> Router::get_links() const {
   std::vector<LinkView> views;
   for (LinkSummary& summary : get_link_summaries()) {
     LinkView& view = views.emplace_back(std::move(summary.link));
-    view.reservations = modules_->ledger.get_link(make_link_id(view.name)).list_reservations();
+    const LinkLedger& ledger = modules_->ledger.get_link(make_link_id(view.name));
+    view.reservations = ledger.list_reservations();
+    if (std::vector<ReservationView> claims = ledger.list_claims(); !claims.empty()) {
+      view.claims = std::move(claims);
+    }
   }
   return views;
 }
