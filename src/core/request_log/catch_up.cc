@@ -121,6 +121,9 @@ ReadCopies CatchUp::read_copies() const {
     if (const ReplicaStatus* status = session.find_status()) {
       const bool is_own_generation = status->header.generation == generation_;
       copies.replicas.emplace(session.get_name(), is_own_generation ? status->header : LogHeader());
+      if (status->is_caught_up) {
+        copies.caught_up_replicas.push_back(session.get_name());
+      }
     }
   }
   return copies;

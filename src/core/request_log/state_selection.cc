@@ -68,8 +68,8 @@ std::optional<std::string> find_content_conflict(const ReadCopies& copies, const
   return std::nullopt;
 }
 
-// A log that was rebuilt, or restored from snapshots, cannot know that the epochs of its predecessor were
-// ahead of the clock. Its indexes follow the clock, so they show its later writes.
+// A log that was rebuilt, or restored from snapshots, cannot know that the epochs of its predecessor had the
+// offset of a recovery. Its indexes follow the clock, so they show its later writes.
 bool has_later_writes(const ReadCopies& copies, const LogHeader& selected) {
   std::size_t same_epoch_count = 0;
   std::size_t later_count = 0;
@@ -85,24 +85,45 @@ bool has_later_writes(const ReadCopies& copies, const LogHeader& selected) {
   return has_later_commit && later_count >= same_epoch_count;
 }
 
-// The epochs of the predecessor had the offset of a recovery, or else a clock was wrong. Only a log with
-// another origin can then have lower ones. Without a network_id, find_origin_conflict() judges that.
-bool precedes_rebuild(const ReadCopies& copies, const LogHeader& selected) {
-  if (selected.position.epoch >= kRecoveryEpochOffset) {
-    return has_later_writes(copies, selected);
+// Returns whether `selected` is ahead only by a wrong clock of copies of a log that has replaced its own.
+// Without a network_id, find_origin_conflict() judges different origins.
+bool is_replaced_by_other_log(const ReadCopies& copies, const LogHeader& selected) {
+  if (get_provenance(selected) != Provenance::kNetworkId) {
+    return false;
   }
-  std::size_t same_origin_count = 0;
-  std::size_t other_origin_count = 0;
+  // An origin is the time at which a log started empty, so a later clock error does not change it.
+  const auto get_start_time = [](const LogHeader& header) {
+    return header.origin_epoch % kRecoveryEpochOffset;
+  };
+  const auto is_other_log = [&](const LogHeader& header) {
+    return get_provenance(header) == Provenance::kNetworkId && header.origin_epoch != selected.origin_epoch &&
+           header.position < selected.position;
+  };
+  std::size_t same_log_count = 0;
+  std::size_t other_log_count = 0;
+  bool has_later_log = false;
   for (const auto& [description, header] : list_headers(copies)) {
-    if (get_provenance(*header) == Provenance::kNetworkId) {
-      same_origin_count += header->origin_epoch == selected.origin_epoch ? 1 : 0;
-      other_origin_count +=
-          header->origin_epoch != selected.origin_epoch && header->position < selected.position ? 1 : 0;
+    if (is_other_log(*header)) {
+      ++other_log_count;
+      // Without an append, it may be the state of an interrupted start.
+      has_later_log |= header->position.index != 0 && get_start_time(*header) > get_start_time(selected);
+    } else if (header->has_state() && header->origin_epoch == selected.origin_epoch) {
+      ++same_log_count;
     }
   }
-  return get_provenance(selected) == Provenance::kNetworkId && other_origin_count > 0 &&
-         (other_origin_count > same_origin_count ||
-          (selected.position.index != 0 && has_later_writes(copies, selected)));
+  // An origin can be from a wrong clock too. But a replica on an old disk is not caught up, and at most two
+  // disks are old, unless a recovery has abandoned others.
+  const bool is_other_log_current =
+      other_log_count > same_log_count + 1 ||
+      std::ranges::any_of(copies.caught_up_replicas,
+                          [&](const std::string& name) { return is_other_log(copies.replicas.at(name)); });
+  return other_log_count >= same_log_count &&
+         (has_later_log || (is_other_log_current && selected.position.epoch < kRecoveryEpochOffset));
+}
+
+bool precedes_rebuild(const ReadCopies& copies, const LogHeader& selected) {
+  return (selected.position.epoch >= kRecoveryEpochOffset && has_later_writes(copies, selected)) ||
+         is_replaced_by_other_log(copies, selected);
 }
 
 // Copies that a recovery abandoned after a clock error look the same, so the choice needs consent.

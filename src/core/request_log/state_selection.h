@@ -15,6 +15,7 @@ struct ReadCopies {
   std::map<std::string, LogHeader> replicas;  // Those that have answered, by name.
   // The routers whose topology records say that they have a copy, with its replica_set_epoch.
   std::map<std::string, std::uint64_t> advertised_replicas;
+  std::vector<std::string> caught_up_replicas;  // Among `replicas`.
 };
 
 // How much of its origin a copy proves. Once a majority has stored it, a log's provenance only grows, so a

@@ -216,50 +216,77 @@ TEST_F(CopyIdentityTest, NetworkIdThatReachedOnlyANewReplicaOutranksNoLaterWrite
   expect_committed_keys({"t1", "t2"});
 }
 
-TEST_F(CopyIdentityTest, DiskFromAClockThatWasAheadOverwritesNoRebuiltLog) {
-  // Without a write under the wrong clock, two old disks are recognized by their indexes.
-  for (const Names& old_names : {Names{kOwner}, Names{"a"}, Names{kOwner, "a"}}) {
-    get_node(kOwner).wall_time = {};
+class RebuildTest : public CopyIdentityTest {
+ protected:
+  void restart_all_at(std::chrono::hours wall_time) {
+    get_node(kOwner).wall_time = UnixTime(wall_time);
     restart_all();
-    commit_entry("old");
-    get_node(kOwner).wall_time = UnixTime(std::chrono::hours(9));
-    restart_all();
-    if (old_names.size() == 1) {
-      commit_entry("old");
-    }
+  }
+
+  void rebuild_log(std::chrono::hours wall_time) {
     for (const std::string& name : copy_holders) {
       old_disks[name] = std::exchange(get_node(name).disk, {});
     }
-    get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
-    restart_all();
-    commit_entry("added");
+    restart_all_at(wall_time);
+  }
 
-    for (const std::string& name : old_names) {
-      get_node(name).disk = old_disks[name];
+  void roll_back_disks(const Names& names) {
+    for (const std::string& name : names) {
+      restart_node_on_disk(name, old_disks[name]);
     }
-    restart_all();
+    restart_and_settle(kOwner);
+  }
+
+  void expect_recovery_to_keep_added_entry() {
     EXPECT_THAT(get_write_error(), HasSubstr("so its disk may be old"));
     recover_owner();
     expect_committed_keys({"added"});
-    for (const std::string& name : copy_holders) {
-      get_node(name).disk = {};
+  }
+};
+
+TEST_F(RebuildTest, DisksFromAClockThatWasAheadOverwriteNoRebuiltLog) {
+  for (const Names& old_names : {Names{kOwner}, Names{"a"}, Names{kOwner, "a"}}) {
+    for (const bool has_recovery : {false, true}) {
+      rebuild_log(std::chrono::hours(1));
+      restart_all_at(std::chrono::hours(9));
+      commit_entry("old");
+      if (has_recovery) {
+        restart_node(kOwner);
+        recover_owner();
+      }
+      rebuild_log(std::chrono::hours(2));
+      commit_entry("added");
+      restart_node("b");
+      restart_node("c");
+      stop_node(kOwner);
+      roll_back_disks(old_names);
+      expect_recovery_to_keep_added_entry();
     }
   }
 }
 
-TEST_F(CopyIdentityTest, TwoDisksFromBeforeARebuildAreRefilled) {
-  restart_all();
-  for (const std::string& name : copy_holders) {
-    old_disks[name] = std::exchange(get_node(name).disk, {});
+TEST_F(RebuildTest, LogThatBeganUnderAClockThatWasAheadOverwritesNoRebuiltLog) {
+  for (const Names& old_names : {Names{kOwner}, Names{kOwner, "a"}}) {
+    rebuild_log(std::chrono::hours(9));
+    commit_entry("old");
+    rebuild_log(std::chrono::hours(2));
+    commit_entry("added");
+    roll_back_disks(old_names);
+    expect_recovery_to_keep_added_entry();
   }
-  get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
-  restart_all();
-  for (const Names& keys : {Names{}, Names{"added"}}) {
-    std::ranges::for_each(keys, [&](const std::string& key) { commit_entry(key); });
-    get_node(kOwner).disk = old_disks[kOwner];
-    get_node("a").disk = old_disks["a"];
-    restart_all();
-    expect_committed_keys(keys);
+}
+
+TEST_F(RebuildTest, TwoDisksFromBeforeARebuildAreRefilled) {
+  for (const Names& replicas : {Names{"a", "b", "c"}, Names{"a", "b"}}) {
+    edit_configuration(replicas);
+    rebuild_log(std::chrono::hours(1));
+    commit_entry("old");
+    rebuild_log(std::chrono::hours(2));
+    roll_back_disks({kOwner, "a"});
+    expect_committed_keys({});
+    commit_entry("added");
+    roll_back_disks({kOwner, "a"});
+    expect_committed_keys({"added"});
   }
 }
 
