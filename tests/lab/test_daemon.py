@@ -269,6 +269,15 @@ def test_refused_file_has_the_address_of_a_link_that_is_down(pair):
     assert hosts == {"a-b": "127.0.0.9", "b-c": "127.0.0.1"}
 
 
+def test_tls_group_of_a_refused_file_does_not_replace_the_kept_one(pair):
+    b = pair[0]
+    lower_capacity_below_tunnel(b)
+    b.edit_config("emulation = true", 'emulation = true\ntls_group = "P-256"')
+    assert reload_router(b)[0] == 409
+    assert_restart_keeps_capacity(b)
+    wait_until(lambda: b.is_link_up("b-c"))
+
+
 def test_a_refusal_outlasts_a_later_failed_reload(pair):
     b = pair[0]
     lower_capacity_below_tunnel(b)

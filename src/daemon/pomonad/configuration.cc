@@ -6,6 +6,7 @@
 #include "daemon/transport/sockets.h"
 #include "formats/config/secrets.h"
 #include "formats/config/settings_digest.h"
+#include "formats/config/tls_group.h"
 #include "formats/files/files.h"
 
 namespace pomona {
@@ -217,19 +218,26 @@ tl::expected<Configuration, std::string> reload_secrets(const Configuration& cur
 void update_disconnected_peers(RouterConfig& current, const RouterConfig& refused,
                                const std::vector<LinkSummary>& links,
                                const std::vector<ReplicaView>& replicas) {
+  bool has_disconnected_peer = false;
   for (const LinkSummary& summary : links) {
     const auto next = std::ranges::find(refused.settings.links, summary.link.name, &LinkSettings::name);
     if (!summary.link.is_up && next != refused.settings.links.end() &&
         next->neighbor == summary.link.neighbor) {
       current.links.at(next->name).address = refused.links.at(next->name).address;
-      current.tls_group = refused.tls_group;
+      has_disconnected_peer = true;
     }
   }
   for (const ReplicaView& replica : replicas) {
     if (!replica.is_connected && refused.replica_addresses.contains(replica.name)) {
       current.replica_addresses.at(replica.name) = refused.replica_addresses.at(replica.name);
-      current.tls_group = refused.tls_group;
+      has_disconnected_peer = true;
     }
+  }
+  // The other peers may still have the kept group. OpenSSL takes a list, but refuses a duplicate.
+  if (const std::string groups = current.tls_group + ':' + refused.tls_group;
+      has_disconnected_peer && !current.tls_group.ends_with(refused.tls_group) &&
+      validate_tls_group(groups)) {
+    current.tls_group = groups;
   }
 }
 

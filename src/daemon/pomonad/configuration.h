@@ -37,7 +37,7 @@ tl::expected<Configuration, std::string> load_next_configuration(const Configura
 tl::expected<Configuration, std::string> reload_secrets(const Configuration& current,
                                                         const std::filesystem::path& file);
 
-// Takes the address of each disconnected peer from the `refused` file, and then also its tls_group. The lack
+// Takes the address of each disconnected peer from the `refused` file, and then adds its tls_group. The lack
 // of that connection may be why the router refuses the file.
 void update_disconnected_peers(RouterConfig& current, const RouterConfig& refused,
                                const std::vector<LinkSummary>& links,
