@@ -71,13 +71,14 @@ TEST_F(LinkShares, ResvWithManyVictimsKeepsASlowAdjacency) {
   EXPECT_EQ(get_down_count("a/premium"), 0);
 }
 
+// In the second case, the replies for many links travel in the direction of the inventory.
 TEST_F(LinkShares, LedgerQueryOvertakesAnInventory) {
-  for (const int full_link_count : {1, 16}) {
+  for (const auto& [head_end, owner, full_link_count] : {std::tuple{'a', 'b', 1}, {'b', 'a', 16}}) {
     std::vector<ScenarioLink> links{
         {.name = "ab1", .capacity_mbps = 5},
         {.name = "ab2", .capacity_mbps = 100'000, .metric = 11, .srlgs = {"conduit"}}};
     for (int index = 0; index < full_link_count; ++index) {
-      links.push_back({fmt::format("bc{}", index)});
+      links.push_back({fmt::format("{}c{}", owner, index)});
     }
     start_network(links);
     reconnect_link("ab1", {.rate_kbps = 64});
@@ -85,11 +86,13 @@ TEST_F(LinkShares, LedgerQueryOvertakesAnInventory) {
     add_tunnels("a", 3000, {.tail_end = "b", .bandwidth_mbps = 10});
     add_tunnels("b", 3000, {.tail_end = "a", .bandwidth_mbps = 10});
     for (int index = 0; index < full_link_count; ++index) {
-      add_tunnel(fmt::format("a/filler{}", index), {.tail_end = "c", .bandwidth_mbps = 600});
+      submit_put(fmt::format("{}/filler{}", head_end, index), {.tail_end = "c", .bandwidth_mbps = 600});
     }
+    get_network().wait_for_replies();
 
-    EXPECT_EQ(get_outcome(put_tunnel("a/excess", {.tail_end = "c", .bandwidth_mbps = 600})),
-              "refused: insufficient_bandwidth");
+    EXPECT_EQ(
+        get_outcome(put_tunnel(fmt::format("{}/excess", head_end), {.tail_end = "c", .bandwidth_mbps = 600})),
+        "refused: insufficient_bandwidth");
     get_simulator().set_link_conditions("ab1", {});
     TearDown();
   }
@@ -120,7 +123,7 @@ TEST_F(LinkShares, CutOfALargeConduitKeepsASlowAdjacencyDownstream) {
   start_network(links);
   reconnect_link("bc", {.rate_kbps = 64});
   run_for(10s);
-  for (std::size_t index = 0; index < 40; ++index) {
+  for (std::size_t index = 0; index < 120; ++index) {
     add_tunnel(fmt::format("a/t{}", index), {.tail_end = "c", .bandwidth_mbps = 1});
   }
   run_for(20s);
@@ -221,10 +224,10 @@ TEST_P(LongSlowLinks, BatchLeavesOtherTunnelsConfirmed) {
   EXPECT_EQ(get_down_count("a/existing"), 0);
 }
 
-// The ages take a sixth of the rate, which is more than one window in each round trip.
+// The ages take two fifths of the rate, which is more than one window in each round trip.
 TEST_P(LongSlowLinks, EvidenceLeavesRoomForSetups) {
   const TunnelSpec spec = start_line(1, 200ms, {.rate_kbps = 2000});
-  add_tunnels("a", 2000, spec);
+  add_tunnels("a", 5000, spec);
   run_for(20s);
 
   EXPECT_EQ(get_status("b").counters.at("overdue_age_lists"), 0);

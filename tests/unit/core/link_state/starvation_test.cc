@@ -1,6 +1,7 @@
 // Every record must reach every router while other records keep changing.
 #include <gtest/gtest.h>
 
+#include "core/flooding/origin_set.h"
 #include "test_network.h"
 
 namespace pomona {
@@ -81,6 +82,20 @@ class SlowTreeLinkTest : public testing::Test {
   std::map<int, std::vector<LinkSettings>> down_links;
   std::optional<TestNetwork> network;
 };
+
+TEST(StarvationTest, OriginThatReturnsAtOnceWaitsForTheOthers) {
+  OriginSet origins;
+  for (const OriginIndex origin : {0U, 1U, 2U}) {
+    origins.insert(origin);
+  }
+  for (const OriginIndex expected_origin : {0U, 1U, 2U, 0U}) {
+    origins.drain([&](OriginIndex origin) {
+      EXPECT_EQ(origin, expected_origin);
+      origins.insert(origin);
+      return false;
+    });
+  }
+}
 
 TEST_F(SlowTreeLinkTest, EveryOriginGetsItsTurn) {
   start_network();
