@@ -25,6 +25,14 @@ def hosts_file(tmp_path):
     return path
 
 
+def write_plain_hosts_file(directory, host_count):
+    """The file names no routers, so it suits every topology."""
+    path = directory / "hosts.csv"
+    rows = [f"h{index},127.0.0.{index + 1}\n" for index in range(host_count)]
+    path.write_text("host,address\n" + "".join(rows))
+    return path
+
+
 def start_share(lab, host, *arguments):
     lab.run("lab", "up", lab.directory / "topology.json", "--host", host, *arguments)
 
@@ -82,12 +90,28 @@ def test_a_router_is_removed_on_its_own_host_first(create_lab, tmp_path):
         topology = make_topology([make_link(*ends) for ends in zip(names, names[1:] + names[:1])])
         return topology | {"routers": [{"name": f"r{index}", "site": f"s{index % 6}"} for index in indexes]}
 
-    hosts_file = tmp_path / "hosts.csv"
-    hosts_file.write_text("host,address\n" + "".join(f"h{index},127.0.0.{index + 1}\n" for index in range(3)))
+    hosts_file = write_plain_hosts_file(tmp_path, 3)
     labs = start_shares(create_lab, hosts_file, make_sited_ring(range(8)), HOSTS[:3])
     own_host = json.loads((labs["h0"].directory / "plan.json").read_text())["routers"]["r6"]["host"]
     for lab in [labs.pop(own_host), *labs.values()]:
         lab.run("lab", "apply", lab.write_topology(make_sited_ring([0, 1, 2, 3, 4, 5, 7])))
+
+
+def test_removed_replicas_run_until_their_remote_owner_has_replaced_them(create_lab, tmp_path):
+    labs = start_shares(create_lab, write_plain_hosts_file(tmp_path, 4), TOPOLOGY, HOSTS)
+    placement = json.loads((labs["h0"].directory / "plan.json").read_text())["routers"]["r0"]
+    names = [f"r{index}" for index in range(8) if f"r{index}" not in placement["replicas"][:2]]
+    topology = make_topology([make_link(*ends) for ends in zip(names, names[1:] + names[:1])])
+    own_lab = labs.pop(placement["host"])
+    with ThreadPoolExecutor(len(labs)) as pool:
+        changes = [pool.submit(lab.run, "lab", "apply", lab.write_topology(topology), "--force")
+                   for lab in labs.values()]
+        time.sleep(5)
+        assert own_lab.is_ready("r0")
+        own_lab.run("lab", "apply", own_lab.write_topology(topology), "--force")
+        for change in changes:
+            change.result()
+    own_lab.add_tunnel("r0", "t", names[1], 100)
 
 
 def test_run_expects_the_loss_and_the_replacement_of_a_host(shares, tmp_path):

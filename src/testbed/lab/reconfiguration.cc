@@ -176,6 +176,7 @@ ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, b
     return {.refusals = std::move(refusals)};
   }
   replace_replicas(transition, difference.replicas);
+  wait_for_remote_owners(lab, next);
   const std::vector<std::string> removed_routers = list_names(difference.removed);
   stop_routers(lab.directory, removed_routers);
   for (const std::string& router : removed_routers) {

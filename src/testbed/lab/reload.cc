@@ -131,6 +131,33 @@ void wait_until_ready(const Lab& lab, const std::vector<std::string>& routers) {
   }
 }
 
+void wait_for_remote_owners(const Lab& lab, const Lab& next) {
+  const auto client = get_or_throw(ApiClient::create(lab.inventory));
+  const auto deadline = std::chrono::steady_clock::now() + kReloadTimeout;
+  const auto is_removed = [&](const std::string& router) { return !next.plan.routers.contains(router); };
+  const auto is_removed_here = [&](const std::string& router) {
+    return is_removed(router) && is_local_router(lab, router);
+  };
+  for (const auto& [owner, placement] : lab.plan.routers) {
+    if (is_removed(owner) || is_local_router(lab, owner) ||
+        std::ranges::count_if(placement.replicas, is_removed) < 2 ||
+        std::ranges::none_of(placement.replicas, is_removed_here)) {
+      continue;
+    }
+    const auto keeps_quorum = [&, &router = owner] {
+      const auto status = client->call_router(router, make_status_call());
+      return status && std::ranges::count_if(status->replicas, [&](const ReplicaView& replica) {
+                         return is_removed(replica.name) || !replica.is_caught_up;
+                       }) < 2;
+    };
+    if (!poll_until(deadline, keeps_quorum)) {
+      throw LabError(fmt::format(
+          "{} needs the removed routers as its replicas; run `lab apply` on its host {}, and then here again",
+          owner, placement.host));
+    }
+  }
+}
+
 void replace_replicas(const Lab& lab, ReplicaTargets targets) {
   const auto client = get_or_throw(ApiClient::create(lab.inventory));
   while (!targets.empty()) {

@@ -27,4 +27,7 @@ using ReplicaTargets = std::map<std::string, std::map<std::string, Endpoint>>;
 // the new replicas have caught up. It throws if a router refuses.
 void replace_replicas(const Lab& lab, ReplicaTargets targets);
 
+// Returns once no router of another host would lose its quorum with the routers that `next` lacks.
+void wait_for_remote_owners(const Lab& lab, const Lab& next);
+
 }  // namespace pomona
