@@ -1,10 +1,11 @@
 """A router that is silent, not ready or missing from the inventory makes an answer incomplete."""
 import json
 import shutil
+import subprocess
 
 import pytest
 
-from lab_harness import make_link, make_ring, make_topology, run_pomona, wait_until
+from lab_harness import POMONA, make_link, make_ring, make_topology, run_pomona, wait_until
 
 LINE = make_topology([make_link("a", "b", srlgs=["bridge"]), make_link("b", "c"),
                       make_link("c", "d", srlgs=["duct"])])
@@ -53,6 +54,11 @@ def test_lists_and_short_names_notice_a_router_that_the_inventory_lacks(line):
     inventory = line.directory.with_name("partial-inventory.json")
     deletion = run_pomona("--inventory", inventory, "tunnel", "delete", "video", expected_status=1)
     assert "c may also have a tunnel video" in deletion.stderr
+    command = [POMONA, "--inventory", inventory, "events", "--follow"]
+    with subprocess.Popen(["timeout", "30", *command], stderr=subprocess.PIPE, text=True) as follower:
+        warning = follower.stderr.readline()
+        follower.terminate()
+    assert "incomplete without c" in warning
     run_pomona("--inventory", inventory, "tunnel", "list", "--head-end", "a")
     run_pomona("--inventory", inventory, "tunnel", "delete", "a/video")
 

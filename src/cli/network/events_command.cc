@@ -162,6 +162,11 @@ ExitStatus follow_events(Application& application, const EventOptions& options) 
   for (const std::string& router : select_routers(application, options.router)) {
     followers.emplace_back(application, router, make_query(options, UINT64_MAX)).open_stream({});
   }
+  if (options.router.empty()) {
+    RouterErrors unlisted;
+    add_unlisted_neighbors(application, unlisted);
+    print_unanswered_routers(unlisted);
+  }
   application.get_client().run_until(
       [&] { return std::cout.fail() || std::ranges::all_of(followers, &EventFollower::has_failed); });
   if (application.get_options().is_json && !followers.empty() && followers.front().has_failed()) {

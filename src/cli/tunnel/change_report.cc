@@ -125,7 +125,7 @@ void print_changes(const Json& document) {
   if (is_dry_run) {
     print_line(
         "This dry run changed nothing. It tried each tunnel with its diverse partner, and without the other "
-        "rows.");
+        "rows. The real run can differ if rows compete for bandwidth, or if other tunnels move.");
   }
 }
 
