@@ -184,12 +184,11 @@ Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogC
     hosted.storage.write_changes(hosted.copy.header, state.changes);
     apply_changes(hosted.copy.entries, std::move(state.changes));
     hosted.is_caught_up = true;
-    hosted.write_time = context_.now.monotonic;
     connection.has_state = true;
   });
 }
 
-Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::LogAppend& append) const {
+Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::LogAppend& append) {
   if (!request.connection.has_state) {
     return tl::unexpected<std::string>("an append precedes the state of its epoch");
   }
@@ -213,7 +212,6 @@ Decoded<void> ReplicaHost::handle_append(const Request& request, const wire::Log
     copy.header.digest += LogView(copy.entries).compute_digest_change(changes);
     request.hosted.storage.write_changes(copy.header, changes);
     apply_changes(copy.entries, std::move(changes));
-    request.hosted.write_time = context_.now.monotonic;
   });
 }
 
@@ -250,6 +248,7 @@ void ReplicaHost::defer_response(const Request& request, const wire::OwnerFrame&
   const LogHeader& header = request.hosted.copy.header;
   DeferredResponse& deferred = request.connection.deferred_responses.emplace_back();
   deferred.storage_sequence = is_storage_failing_ ? 0 : request.hosted.storage.get_last_sequence();
+  deferred.acknowledges_write = frame.has_append() || frame.state().has_header();
   deferred.frame.set_request_number(request.connection.request_count);
   if (request.connection.refusal) {
     *deferred.frame.mutable_refusal() = *request.connection.refusal;
@@ -276,6 +275,9 @@ void ReplicaHost::send_durable_responses(const std::string& owner, Connection& c
     return !responses.empty() && responses.front().storage_sequence <= synced_sequence_;
   };
   while (is_front_durable()) {
+    if (responses.front().acknowledges_write) {
+      copies_.at(owner).write_time = context_.now.monotonic;
+    }
     const wire::ReplicaFrame frame = std::move(responses.front().frame);
     responses.pop_front();
     if (!frame.has_synced_index() || !is_front_durable()) {

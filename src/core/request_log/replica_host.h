@@ -35,12 +35,13 @@ class ReplicaHost {
     // Whether this process has received the owner's state and the owner has not left that state's
     // replica set since. It is never stored, because no router can tell that its disk is old.
     bool is_caught_up = false;
-    std::optional<TimePoint> write_time;  // Of the last state or append that this process has received.
+    std::optional<TimePoint> write_time;  // Of the last state or append that this process has acknowledged.
     std::string reported_refusal;
   };
 
   struct DeferredResponse {
     std::uint64_t storage_sequence = 0;
+    bool acknowledges_write = false;
     wire::ReplicaFrame frame;
   };
 
@@ -71,7 +72,7 @@ class ReplicaHost {
   void refuse_hello(const Request& request, wire::LogRefusal::Cause cause, const std::string& message);
   static Decoded<void> handle_promise(const Request& request, std::uint64_t epoch);
   Decoded<void> handle_state(const Request& request, const wire::LogChunk& chunk);
-  Decoded<void> handle_append(const Request& request, const wire::LogAppend& append) const;
+  static Decoded<void> handle_append(const Request& request, const wire::LogAppend& append);
   Decoded<void> handle_fetch(const Request& request, const wire::LogFetch& fetch);
 
   void defer_response(const Request& request, const wire::OwnerFrame& frame) const;

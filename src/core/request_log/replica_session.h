@@ -25,7 +25,8 @@ struct ReplicaStatus {
   LogHeader header;           // Appends advance only its index.
   bool is_caught_up = false;  // Under `header.replicas`.
   bool is_storage_failing = false;
-  // The replica received its last state or append at this time or later. TimePoint::min() if it is unknown.
+  // The replica acknowledged its last state or append at this time or later. TimePoint::min() if it is
+  // unknown.
   TimePoint earliest_write_time = TimePoint::min();
 };
 

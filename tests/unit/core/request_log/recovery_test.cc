@@ -162,6 +162,7 @@ TEST_F(RecoveryTest, IsSupersededByLaterWritesWithLowerIndexes) {
 }
 
 TEST_F(RecoveryTest, IsNotSupersededByEarlierWritesOnRunningReplicas) {
+  restart_and_settle(kOwner);
   commit_entry("abandoned");
   for (const std::string& replica : get_replicas()) {
     get_node(replica).is_paused = true;
@@ -173,6 +174,25 @@ TEST_F(RecoveryTest, IsNotSupersededByEarlierWritesOnRunningReplicas) {
     get_node(replica).is_paused = false;
   }
   run_for(std::chrono::seconds(1));
+  EXPECT_EQ(get_write_error(), "");
+}
+
+TEST_F(RecoveryTest, IsNotSupersededByAnAppendThatWaitedForPausedReplicas) {
+  restart_and_settle(kOwner);
+  for (const std::string& replica : get_replicas()) {
+    get_node(replica).is_paused = true;
+  }
+  append_entry("unacknowledged", "value");
+  restart_node_on_disk(kOwner, {});
+  get_node(kOwner).wall_time = UnixTime(std::chrono::minutes(1));
+  recover_owner();
+  advance_time(std::chrono::seconds(1));
+  for (const std::string& replica : get_replicas()) {
+    get_node(replica).is_paused = false;
+    while (deliver_to_replica(replica)) {
+    }
+  }
+  run_until_idle();
   EXPECT_EQ(get_write_error(), "");
 }
 
