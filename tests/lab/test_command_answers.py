@@ -66,6 +66,13 @@ def test_apply_decreases_a_tunnel_whose_backup_is_down(ring):
     apply_after_dry_run(ring, "main,r0,r2,500M,7,,\n")
 
 
+def test_a_dry_run_ignores_a_partner_that_is_pruned(create_lab):
+    lab = create_lab(make_ring(5))
+    lab.add_tunnel("r0", "main", "r1", 1000)
+    lab.add_tunnel("r0", "backup", "r3", 1000, diverse_from="main")
+    apply_after_dry_run(lab, "main,r0,r4,1G,7,,\n", "--prune")
+
+
 def test_a_refused_cycle_of_saved_tunnels_deletes_neither(ring):
     for name in ("first", "second"):
         ring.add_tunnel("r0", name, "r1", 1000, max_hops=1)

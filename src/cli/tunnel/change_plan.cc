@@ -19,7 +19,7 @@ struct Change {
   std::size_t depth = 0;                // The length of the chain of tunnels that it waits for.
   Mbps bandwidth_mbps = 0;
   std::optional<std::size_t> prerequisite;   // The change of the tunnel that it newly names as its partner.
-  std::optional<std::size_t> saved_partner;  // The change of the tunnel that its saved diverse_from names.
+  std::optional<std::size_t> saved_partner;  // The change of a saved tunnel that it changes together with.
   std::size_t group = 0;                     // Equal for the changes that `saved_partner` connects.
   bool is_saved = false;
 };
@@ -264,13 +264,13 @@ class ChangePlanner {
     if (const auto index = change_indexes_.find(partner); index != change_indexes_.end()) {
       const std::size_t partner_row = changes_[index->second].submission.row_index;
       const TunnelView* saved_partner = find_saved(rows_[partner_row].request);
-      const auto names_row = [&](const TunnelSpec& spec) {
-        return spec.constraints.diverse_from == row.request.name;
-      };
       if (is_saved && saved_partner != nullptr) {
         plan_.changed_pairs.emplace_back(partner_row, change.submission.row_index);
-      } else if (saved_partner == nullptr || !names_row(saved_partner->spec) ||
-                 !names_row(rows_[partner_row].request.spec)) {
+      } else if (saved != nullptr && saved_partner != nullptr &&
+                 rows_[partner_row].request.spec.constraints.diverse_from == row.request.name) {
+        // Saved tunnels that name each other share a batch, in which the head-end finds their order.
+        change.saved_partner = index->second;
+      } else {
         change.prerequisite = index->second;
       }
       return;

@@ -231,6 +231,9 @@ std::set<std::size_t> list_released_rows(const ChangePlan& plan, const NetworkSt
                                          const ChangeResults& results) {
   const auto specs = index_submitted_specs(plan);
   std::set<TunnelName> released;
+  for (const TunnelName& name : plan.deletions) {
+    released.insert({name.head_end, network.tunnels.at(name).spec.constraints.diverse_from});
+  }
   for (const auto& [name, spec] : specs) {
     const auto saved = network.tunnels.find(name);
     const TunnelName old_partner{

@@ -65,6 +65,10 @@ TEST(ChangePlan, ChangesASavedPairTogetherAfterANewPartner) {
               ElementsAre("r", "pq"));
 }
 
+TEST(ChangePlan, ChangesSavedTunnelsThatNewlyNameEachOtherInOneWave) {
+  EXPECT_THAT(plan_waves("p,a,b,1,0,q\nq,a,b,1,7,p\n", "p,a,b,1\nq,a,b,1\n"), ElementsAre("pq"));
+}
+
 TEST(ChangePlan, EndsNoWaveWithinASavedPair) {
   std::string table = "p,a,b,9\nq,a,b,2,7,p\nz,a,b,3\n";
   for (std::size_t index = 1; index < kMaxWaveSize; ++index) {
