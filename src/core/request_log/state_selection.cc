@@ -105,8 +105,11 @@ bool is_replaced_by_other_log(const ReadCopies& copies, const LogHeader& selecte
   for (const auto& [description, header] : list_headers(copies)) {
     if (is_other_log(*header)) {
       ++other_log_count;
-      // Without an append, it may be the state of an interrupted start.
-      has_later_log |= header->position.index != 0 && get_start_time(*header) > get_start_time(selected);
+      // Without an append, it may be the state of an interrupted start. A log of release 0.2.0 has no origin,
+      // so only the indexes can show that it is the earlier one.
+      const std::uint64_t min_index = selected.origin_epoch == 0 ? selected.position.index : 0;
+      has_later_log |=
+          header->position.index > min_index && get_start_time(*header) > get_start_time(selected);
     } else if (header->has_state() && header->origin_epoch == selected.origin_epoch) {
       ++same_log_count;
     }

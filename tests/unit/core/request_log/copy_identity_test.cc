@@ -276,6 +276,20 @@ TEST_F(RebuildTest, LogThatBeganUnderAClockThatWasAheadOverwritesNoRebuiltLog) {
   }
 }
 
+// Release 0.2.0 stores no origin.
+TEST_F(RebuildTest, RebuiltLogWithoutAnOriginRefillsTwoOldDisks) {
+  rebuild_log(std::chrono::hours(1));
+  commit_entry("old");
+  rebuild_log(std::chrono::hours(2));
+  commit_entry("added");
+  for (const std::string& name : copy_holders) {
+    edit_header(name, [](wire::LogHeader& header) { header.clear_origin_epoch(); });
+  }
+  restart_all();
+  roll_back_disks({kOwner, "a"});
+  expect_committed_keys({"added"});
+}
+
 TEST_F(RebuildTest, TwoDisksFromBeforeARebuildAreRefilled) {
   for (const Names& replicas : {Names{"a", "b", "c"}, Names{"a", "b"}}) {
     edit_configuration(replicas);
