@@ -50,6 +50,17 @@ TEST_F(OverloadTest, RoutersThatRunTwiceASecondKeepTheirAdjacency) {
   EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
 }
 
+TEST_F(OverloadTest, PunctualTickAfterALateOneShortensNoLease) {
+  start_network({{"ab"}}, {.timers = {.keepalive_interval = 20ms, .hold_time = 60ms}});
+  for (Duration gap = 200ms; gap < 220ms; gap += 1ms) {
+    apply_action(PauseRouterAction{"a"});
+    run_for(12ms);
+    apply_action(ResumeRouterAction{"a"});
+    run_for(gap);
+  }
+  EXPECT_EQ(count_adjacency_losses("a"), 0);
+}
+
 // An echo then takes longer than two hold times.
 TEST_F(OverloadTest, RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency) {
   start_network({{"ab"}});

@@ -125,7 +125,7 @@ Duration AdjacencyTable::update_lease_grace() {
   constexpr Duration kToleratedLag = std::chrono::milliseconds(5);
   constexpr int kGracePerLostTime = 8;
   constexpr Duration kMaxLostTime = std::chrono::milliseconds(375);
-  const Duration excess_lag = context_.now.monotonic - next_tick_ - kToleratedLag;
+  const Duration excess_lag = std::max(context_.now.monotonic - next_tick_ - kToleratedLag, Duration{});
   tick_lag_ = tick_lag_ * 7 / 8;
   lost_tick_time_ /= 2;
   // One stall does not count.
