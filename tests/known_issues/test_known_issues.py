@@ -27,6 +27,7 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 
 # The triggers of the others are races, so their scripts can pass.
 DETERMINISTIC_BUGS = {
+    "offline_host_removal_leaves_copies_on_one_host",
     "rollback_to_old_release_drops_down_tunnels",
 }
 # Beyond those of ISOLATION_COMMAND.
