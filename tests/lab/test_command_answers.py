@@ -120,8 +120,11 @@ def test_a_dry_run_refuses_a_row_that_a_returning_tunnel_displaces(ring, tmp_pat
     take_down_beside_old_tunnel(ring, "r0")
     path = tmp_path / "smaller.csv"
     path.write_text("name,head_end,tail_end,bandwidth\nnew,r0,r1,4G\nwaiting,r0,r1,8G\n")
-    change = ring.run_json("apply", path, "--dry-run", "--prune", expected_status=1)["changes"][0]
-    assert (change["name"], change["error"]["code"]) == ("new", "insufficient_bandwidth")
+    answer = ring.run_json("apply", path, "--dry-run", "--prune", expected_status=1)
+    assert answer["changes"][0]["error"]["code"] == "insufficient_bandwidth"
+    assert "row 2 races" in answer["warnings"][0]
+    is_admitted = ring.run("apply", path, "--prune", expected_status=None).returncode == 0
+    assert ring.fetch("r0", "tunnels/waiting")["state"] == ("down" if is_admitted else "up")
 
 
 def test_a_dry_run_counts_the_decrease_of_a_down_tunnel(ring):

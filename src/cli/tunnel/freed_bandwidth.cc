@@ -307,7 +307,8 @@ std::vector<std::string> apply_freed_bandwidth(Application& application, const C
   }
   model.free_bandwidth();
 
-  // A row follows the deletions at once, so the down tunnels of other head-ends may come before or after it.
+  // A row follows the deletions at once, and races with the down tunnels. Those of its own head-end usually
+  // win.
   std::map<std::string, std::vector<std::size_t>> contested_rows;
   for (const std::size_t row_index : model.list_rows_without_path(row_indexes)) {
     contested_rows[plan.rows[row_index].request.head_end].push_back(row_index);
@@ -317,10 +318,10 @@ std::vector<std::string> apply_freed_bandwidth(Application& application, const C
   for (const auto& [head_end, rows] : contested_rows) {
     refused_rows.merge(model.list_rows_without_path(rows, head_end));
     for (const std::size_t row_index : rows) {
-      if (!refused_rows.contains(row_index)) {
+      if (model.has_path(row_index)) {
         warnings.push_back(fmt::format(
-            "row {} races for the freed bandwidth with down tunnels of other head-ends, and may find no path",
-            plan.rows[row_index].row_number));
+            "row {} races for the freed bandwidth with tunnels that are down, so the real run may {} it",
+            plan.rows[row_index].row_number, refused_rows.contains(row_index) ? "admit" : "refuse"));
       }
     }
   }

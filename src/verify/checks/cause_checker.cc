@@ -19,7 +19,7 @@ void CauseChecker::handle_call(UnixTime time, const ClientCall& call) {
   open_calls_[call.number] = {id, time, period.open_call_count++ > 0};
 }
 
-void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply) {
+void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply, const DiversePairs& diverse_pairs) {
   last_overload_time_ = open_calls_.size() >= kOverloadCallCount ? time : last_overload_time_;
   const OpenCall call = open_calls_.extract(reply.number).mapped();
   WritePeriod& period = write_periods_.at(call.tunnel);
@@ -37,7 +37,7 @@ void CauseChecker::handle_reply(UnixTime time, const ClientReply& reply) {
   if (reply.error != ErrorCode::kNotReady && !call.is_queued && period.last_down_time < call.sent &&
       last_overload_time_ < call.sent && !exemptions_.may_fail_write(head_end, call.sent) &&
       !exemptions_.has_lacked_feedback(head_end, call.sent) && !has_met_impaired_link(call) &&
-      !may_lack_confirmation(call, reply) && !has_displaced_partner(call, reply) &&
+      !may_lack_confirmation(call, reply) && !has_displaced_partner(call, reply, diverse_pairs) &&
       !may_lose_new_path(call.tunnel, kLowestPriority)) {
     log_.add_violation(
         kSavedRequests,
@@ -53,8 +53,13 @@ void CauseChecker::handle_tunnel_event(UnixTime time, RouterIndex router, const 
   if (const auto period = write_periods_.find(id); is_down && period != write_periods_.end()) {
     period->second.last_down_time = time;
   }
-  if (event.state == TunnelState::kUp && event.cause == ChangeCause::kDiversity) {
-    last_partner_move_times_[router] = time;
+  if (const MirroredTunnel* moved = mirror_.find_tunnel(id);
+      moved != nullptr && event.cause == ChangeCause::kDiversity) {
+    for (auto& [number, call] : open_calls_) {
+      if (write_periods_.at(call.tunnel).head_end == router) {
+        call.former_paths.try_emplace(id, moved->path);
+      }
+    }
   }
   if (mirror_.get_router(router).tunnels_exact_after >= time) {
     return;
@@ -237,10 +242,15 @@ bool CauseChecker::may_lack_confirmation(const OpenCall& call, const ClientReply
 }
 
 // A refusal promises that nothing has changed, so a request whose partner cannot move back gets a timeout.
-bool CauseChecker::has_displaced_partner(const OpenCall& call, const ClientReply& reply) const {
-  const auto move = last_partner_move_times_.find(write_periods_.at(call.tunnel).head_end);
+bool CauseChecker::has_displaced_partner(const OpenCall& call, const ClientReply& reply,
+                                         const DiversePairs& diverse_pairs) const {
   return reply.reason.starts_with("the path was lost while the partner moved") &&
-         move != last_partner_move_times_.end() && move->second >= call.sent;
+         std::ranges::any_of(call.former_paths, [&](const auto& entry) {
+           const auto& [id, former_path] = entry;
+           const MirroredTunnel* partner = mirror_.find_tunnel(id);
+           return (diverse_pairs.contains({call.tunnel, id}) || diverse_pairs.contains({id, call.tunnel})) &&
+                  (partner == nullptr || partner->path != former_path);
+         });
 }
 
 // Whether a head-end may learn at `since` or later that `direction` has failed.

@@ -12,13 +12,16 @@ namespace pomona::verify {
 // Call each handler before the mirror applies the entry.
 class CauseChecker {
  public:
+  using DiversePairs = std::set<std::pair<TunnelId, TunnelId>>;
+
   // All arguments must outlive the checker.
   CauseChecker(const NetworkMirror& mirror, const Exemptions& exemptions, const CheckerOptions& options,
                ViolationLog& log)
       : mirror_(mirror), graph_(mirror.get_graph()), exemptions_(exemptions), options_(options), log_(log) {}
 
   void handle_call(UnixTime time, const ClientCall& call);
-  void handle_reply(UnixTime time, const ClientReply& reply);
+  // `diverse_pairs` must still have those of the call.
+  void handle_reply(UnixTime time, const ClientReply& reply, const DiversePairs& diverse_pairs);
   void handle_tunnel_event(UnixTime time, RouterIndex router, const TunnelEvent& event);
   void handle_ledger_event(UnixTime time, DirectionIndex direction, const LedgerEvent& event);
   void handle_adjacency_event(UnixTime time, DirectionIndex direction, const AdjacencyEvent& event);
@@ -45,7 +48,8 @@ class CauseChecker {
   struct OpenCall {
     TunnelId tunnel{};
     UnixTime sent;
-    bool is_queued = false;  // It may time out behind an earlier call.
+    bool is_queued = false;                 // It may time out behind an earlier call.
+    std::map<TunnelId, Path> former_paths;  // Of the head-end's tunnels that have moved for diversity since.
   };
 
   struct Suspicion {
@@ -61,7 +65,8 @@ class CauseChecker {
   [[nodiscard]] std::set<DirectionIndex> list_write_directions(TunnelId tunnel) const;
   [[nodiscard]] bool has_met_impaired_link(const OpenCall& call) const;
   [[nodiscard]] bool may_lack_confirmation(const OpenCall& call, const ClientReply& reply) const;
-  [[nodiscard]] bool has_displaced_partner(const OpenCall& call, const ClientReply& reply) const;
+  [[nodiscard]] bool has_displaced_partner(const OpenCall& call, const ClientReply& reply,
+                                           const DiversePairs& diverse_pairs) const;
   [[nodiscard]] bool may_have_failed(DirectionIndex direction, UnixTime since) const;
 
   const NetworkMirror& mirror_;
@@ -73,7 +78,6 @@ class CauseChecker {
   absl::flat_hash_map<std::uint64_t, OpenCall> open_calls_;
   absl::flat_hash_map<DirectionIndex, UnixTime>
       last_claim_times_;  // When a preemption last began or gave up.
-  absl::flat_hash_map<RouterIndex, UnixTime> last_partner_move_times_;  // By head-end.
   UnixTime last_overload_time_;
   std::deque<Suspicion> suspicions_;
   std::vector<Finding> adjacency_losses_;

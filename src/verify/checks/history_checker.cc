@@ -267,11 +267,11 @@ void HistoryChecker::handle_reply(UnixTime time, const ClientReply& reply) {
   last_input_ = time;
   const std::vector<Finding>& refusals = requests_.get_needless_refusals();
   const std::size_t refusal_count = refusals.size();
+  causes_.handle_reply(time, reply, requests_.get_diverse_pairs());
   requests_.handle_reply(time, reply);
   if (refusals.size() > refusal_count && !exemptions_.has_restricted_links()) {
     log_.add_violation(kSavedRequests, "a path had room throughout for " + refusals.back().message, time);
   }
-  causes_.handle_reply(time, reply);
 }
 
 void HistoryChecker::apply_drain(UnixTime time, const SetDrain& command) {

@@ -526,23 +526,32 @@ TEST_F(HistoryTest, FindsATimeoutAndAnAlarmWithoutAFault) {
 }
 
 TEST_F(HistoryTest, OnlyAPartnersMoveDuringTheCallExplainsATimeoutThatNamesIt) {
-  const auto count_violations = [&](bool moves_partner, const std::string& message) {
-    const std::uint64_t call = send_put(100);
-    if (moves_partner) {
-      set_reservation("ab", 100, "u");
-      add_event(kRouterA, TunnelEvent{.name = "u",
-                                      .state = TunnelState::kUp,
-                                      .cause = ChangeCause::kDiversity,
-                                      .bandwidth_mbps = 100,
-                                      .path = {"ab"}});
+  const auto move_tunnel = [&](const std::string& name, const std::string& link) {
+    set_reservation(link, 100, name);
+    add_event(kRouterA, TunnelEvent{.name = name,
+                                    .state = TunnelState::kUp,
+                                    .cause = ChangeCause::kDiversity,
+                                    .bandwidth_mbps = 100,
+                                    .path = {link}});
+  };
+  const auto is_explained = [&](const std::string& name, const std::vector<std::string>& links,
+                                const std::string& message) {
+    move_tunnel(name, "ab");
+    const std::size_t violation_count = log.get_total_count();
+    const std::uint64_t call = send_command(
+        PutTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "u"}}});
+    for (const std::string& link : links) {
+      move_tunnel(name, link);
     }
     add_item(make_client_reply(call, make_error(ErrorCode::kTimeout, message)));
-    return log.get_total_count();
+    return log.get_total_count() == violation_count;
   };
   const std::string message = "the path was lost while the partner moved out of its way";
-  EXPECT_EQ(count_violations(true, message), 0);
-  EXPECT_EQ(count_violations(false, message), 1);
-  EXPECT_EQ(count_violations(true, "another cause"), 2);
+  EXPECT_TRUE(is_explained("u", {"ac"}, message));
+  EXPECT_FALSE(is_explained("u", {}, message));
+  EXPECT_FALSE(is_explained("u", {"ac", "ab"}, message));
+  EXPECT_FALSE(is_explained("unrelated", {"ac"}, message));
+  EXPECT_FALSE(is_explained("u", {"ac"}, "another cause"));
 }
 
 TEST_F(HistoryTest, FindsADiversePairThatSharesALinkBetweenTwoListings) {
