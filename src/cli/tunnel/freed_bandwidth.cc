@@ -320,8 +320,8 @@ std::vector<std::string> apply_freed_bandwidth(Application& application, const C
     for (const std::size_t row_index : rows) {
       if (model.has_path(row_index)) {
         warnings.push_back(fmt::format(
-            "row {} races for the freed bandwidth with tunnels that are down, so the real run may {} it",
-            plan.rows[row_index].row_number, refused_rows.contains(row_index) ? "admit" : "refuse"));
+            "row {} races for the freed bandwidth with tunnels that are down, so the real run may differ",
+            plan.rows[row_index].row_number));
       }
     }
   }
