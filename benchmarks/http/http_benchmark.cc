@@ -71,7 +71,7 @@ void send_emulation_call(benchmark::State& state) {
     bool is_answered = false;
     const auto start = std::chrono::steady_clock::now();
     api.client->send_call("a", make_emulation_call({{"link", EmulationState::kSignal}}),
-                          [&](const Reply& /*reply*/) { is_answered = true; });
+                          [&](const auto& /*result*/) { is_answered = true; });
     state.SetIterationTime(std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
     api.client->run_until([&] { return is_answered; });
   }
