@@ -252,10 +252,16 @@ bool CatchUp::has_read_quorum() const {
 }
 
 std::optional<std::string> CatchUp::find_obstacle() const {
-  const auto risk = is_ready_ || is_quorum_waived_
-                        ? std::nullopt
-                        : find_adoption_risk(read_copies(), own_copy_.get_header(),
-                                             get_replica_set(sessions_), network_id_);
+  if (is_ready_) {
+    return std::nullopt;
+  }
+  // A recovery would have to guess.
+  if (auto tie = find_tied_logs(read_copies(), own_copy_.get_header())) {
+    return tie;
+  }
+  const auto risk = is_quorum_waived_ ? std::nullopt
+                                      : find_adoption_risk(read_copies(), own_copy_.get_header(),
+                                                           get_replica_set(sessions_), network_id_);
   return risk ? std::optional(*risk + "; correct that, or run `pomona router recover --accept-data-loss`")
               : std::nullopt;
 }

@@ -294,6 +294,29 @@ std::optional<std::vector<std::string>> find_latest_replica_set(const ReadCopies
   return latest.has_state() || latest.replica_set_epoch != 0 ? std::optional(latest.replicas) : std::nullopt;
 }
 
+std::optional<std::string> find_tied_logs(const ReadCopies& copies, const LogHeader& selected) {
+  const auto list_holders = [&](const LogHeader& log) {
+    std::vector<std::string> holders;
+    for (const auto& [description, header] : list_headers(copies)) {
+      if (header->has_state() && header->origin_epoch == log.origin_epoch) {
+        holders.push_back(description);
+      }
+    }
+    return holders;
+  };
+  for (const auto& [description, header] : list_headers(copies)) {
+    if (header->origin_epoch != selected.origin_epoch && header->position > selected.position &&
+        is_replaced_by_other_log(copies, *header) &&
+        list_holders(*header).size() == list_holders(selected).size()) {
+      return fmt::format(
+          "one log has {}, and another has {}; move away the data directories that are from before the "
+          "rebuild",
+          fmt::join(list_holders(*header), " and "), fmt::join(list_holders(selected), " and "));
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const LogHeader& selected,
                                               const std::vector<std::string>& replicas,
                                               const std::string& network_id) {

@@ -237,9 +237,16 @@ class RebuildTest : public CopyIdentityTest {
     restart_and_settle(kOwner);
   }
 
-  void expect_recovery_to_keep_added_entry() {
-    EXPECT_THAT(get_write_error(), HasSubstr("so its disk may be old"));
+  // A recovery decides only if the old disks are fewer than the others.
+  void expect_added_entry_to_survive(const Names& old_names) {
+    const bool is_tie = old_names.size() == 2;
+    EXPECT_THAT(get_write_error(), HasSubstr(is_tie ? "from before the rebuild" : "so its disk may be old"));
     recover_owner();
+    if (is_tie) {
+      EXPECT_FALSE(get_owner().is_ready());
+      old_disks.clear();
+      roll_back_disks(old_names);
+    }
     expect_committed_keys({"added"});
   }
 };
@@ -260,7 +267,7 @@ TEST_F(RebuildTest, DisksFromAClockThatWasAheadOverwriteNoRebuiltLog) {
       restart_node("c");
       stop_node(kOwner);
       roll_back_disks(old_names);
-      expect_recovery_to_keep_added_entry();
+      expect_added_entry_to_survive(old_names);
     }
   }
 }
@@ -272,8 +279,18 @@ TEST_F(RebuildTest, LogThatBeganUnderAClockThatWasAheadOverwritesNoRebuiltLog) {
     rebuild_log(std::chrono::hours(2));
     commit_entry("added");
     roll_back_disks(old_names);
-    expect_recovery_to_keep_added_entry();
+    expect_added_entry_to_survive(old_names);
   }
+}
+
+TEST_F(RebuildTest, LogThatWasRebuiltUnderAClockThatWasBehindIsNotOverwritten) {
+  rebuild_log(std::chrono::hours(2));
+  commit_entry("old");
+  rebuild_log(std::chrono::hours(1));
+  restart_all_at(std::chrono::hours(3));
+  commit_entry("added");
+  roll_back_disks({kOwner, "a"});
+  expect_added_entry_to_survive({kOwner, "a"});
 }
 
 // Release 0.2.0 stores no origin.
