@@ -18,6 +18,11 @@ TEST_P(ExplorationSeeds, BreakNoPromise) {
   }
 }
 
+// A tunnel stays on a drain, since its only other path crosses a router without a copy of its log.
+TEST(KnownSeeds, RouterWithoutACopyCountsAsDrained) {
+  EXPECT_THAT(explore_seed(9'000'304), testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Exploration, ExplorationSeeds, testing::Range<std::uint64_t>(1, 201, kSeedsPerTest),
                          testing::PrintToStringParamName());
 

@@ -18,13 +18,13 @@ struct Change {
   Priority priority = kLowestPriority;  // The highest of the tunnel and of all that wait for it.
   std::size_t depth = 0;                // The length of the chain of tunnels that it waits for.
   Mbps bandwidth_mbps = 0;
-  std::optional<std::size_t> prerequisite;   // The change of the tunnel that it newly names as its partner.
-  std::optional<std::size_t> saved_partner;  // The change of a saved tunnel that it changes together with.
-  std::size_t group = 0;                     // Equal for the changes that `saved_partner` connects.
+  std::optional<std::size_t> prerequisite;  // The change of the tunnel that it newly names as its partner.
+  std::vector<std::size_t> companions;      // The changes of its partners that share its wave.
+  std::size_t group = 0;                    // Equal for the changes that `companions` connects.
   bool is_saved = false;
 };
 
-// Sets each depth, and breaks each cycle: at a saved tunnel, or else by adding one change.
+// Sets each depth, and breaks each cycle by adding one change.
 void resolve_prerequisites(std::vector<Change>& changes) {
   enum class Visit : std::uint8_t { kNew, kOpen, kDone };
   std::vector<Visit> visits(changes.size());
@@ -34,16 +34,12 @@ void resolve_prerequisites(std::vector<Change>& changes) {
     for (; next && visits[*next] == Visit::kNew; next = changes[*next].prerequisite) {
       visits[chain.emplace_back(*next)] = Visit::kOpen;
     }
-    // A refusal deletes the tunnel that was written first, so that must not be a saved one.
-    const auto waits_for_saved = [&](std::size_t index) {
-      return changes[changes[index].prerequisite.value()].is_saved;
-    };
-    const auto cycle = next ? std::ranges::find(chain, *next) : chain.end();
-    if (const auto first = std::find_if(cycle, chain.end(), waits_for_saved); first != chain.end()) {
-      changes[*first].prerequisite.reset();
-      std::rotate(cycle, first + 1, chain.end());  // Each change precedes its prerequisite again.
-    } else if (cycle != chain.end()) {
-      Change first_step = changes[*next];
+    if (const auto cycle = next ? std::ranges::find(chain, *next) : chain.end(); cycle != chain.end()) {
+      // A saved tunnel goes first, since the new one may need the links that it leaves.
+      std::rotate(
+          cycle, std::find_if(cycle, chain.end(), [&](std::size_t index) { return changes[index].is_saved; }),
+          chain.end());
+      Change first_step = changes[*cycle];
       first_step.submission.omits_partner = true;
       first_step.prerequisite.reset();
       changes[chain.back()].prerequisite = changes.size();
@@ -69,13 +65,13 @@ void inherit_priorities(std::vector<Change>& changes) {
         changes[*index].priority = change.priority;
         is_stable = false;
       }
-      if (Change& partner = change.saved_partner ? changes[*change.saved_partner] : change;
-          get_key(partner) != get_key(change)) {
+      for (const std::size_t index : change.companions) {
+        Change& partner = changes[index];
+        is_stable = is_stable && get_key(partner) == get_key(change);
         change.priority = partner.priority = std::min(change.priority, partner.priority);
         change.bandwidth_mbps = partner.bandwidth_mbps =
             std::max(change.bandwidth_mbps, partner.bandwidth_mbps);
         change.group = partner.group = std::min(change.group, partner.group);
-        is_stable = false;
       }
     }
   }
@@ -258,27 +254,42 @@ class ChangePlanner {
     if (saved != nullptr) {
       const auto index = change_indexes_.find({partner.head_end, saved->spec.constraints.diverse_from});
       if (index != change_indexes_.end() && changes_[index->second].is_saved) {
-        change.saved_partner = index->second;
+        change.companions.push_back(index->second);
       }
     }
     if (const auto index = change_indexes_.find(partner); index != change_indexes_.end()) {
-      const std::size_t partner_row = changes_[index->second].submission.row_index;
-      const TunnelView* saved_partner = find_saved(rows_[partner_row].request);
-      if (is_saved && saved_partner != nullptr) {
-        plan_.changed_pairs.emplace_back(partner_row, change.submission.row_index);
-      } else if (saved != nullptr && saved_partner != nullptr &&
-                 rows_[partner_row].request.spec.constraints.diverse_from == row.request.name) {
-        // Saved tunnels that name each other share a batch, in which the head-end finds their order.
-        change.saved_partner = index->second;
-      } else {
-        change.prerequisite = index->second;
-      }
+      order_pair(change, index->second, is_saved);
       return;
     }
     if (!partner.name.empty() && !is_saved && !is_kept(partner) &&
         !network_.unread_head_ends.contains(partner.head_end)) {
       add_problem(row, fmt::format("diverse_from names \"{}\", which is not a tunnel of {}", partner.name,
                                    partner.head_end));
+    }
+  }
+
+  // The row of `change` names the tunnel of `partner_index`. With `is_saved_pair`, its saved tunnel does too.
+  void order_pair(Change& change, std::size_t partner_index, bool is_saved_pair) {
+    const std::size_t partner_row = changes_[partner_index].submission.row_index;
+    const TunnelRequest& partner = rows_[partner_row].request;
+    const TunnelView* saved_partner = find_saved(partner);
+    if (saved_partner != nullptr && is_saved_pair) {
+      plan_.changed_pairs.emplace_back(partner_row, change.submission.row_index);
+    } else if (saved_partner == nullptr || partner.spec.constraints.diverse_from.empty()) {
+      change.prerequisite = partner_index;
+    } else if (change.is_saved ||
+               partner.spec.constraints.diverse_from != rows_[change.submission.row_index].request.name) {
+      // In a chain or a cycle, either may need what the other leaves. The head-end finds the order in a
+      // batch.
+      change.companions.push_back(partner_index);
+    } else {
+      // The saved tunnel waits for this new one. If it also moves, it first does so without its partner.
+      TunnelSpec spec = partner.spec;
+      spec.constraints.diverse_from = saved_partner->spec.constraints.diverse_from;
+      if (spec.tail_end != saved_partner->spec.tail_end ||
+          spec.constraints != saved_partner->spec.constraints) {
+        change.prerequisite = partner_index;
+      }
     }
   }
 

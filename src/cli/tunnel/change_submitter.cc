@@ -83,7 +83,7 @@ class ChangeSubmitter {
       accept_saved_values(submissions[index], requests[index]);
       record_reply(submissions[index], requests[index]);
     }
-    delete_provisional_tunnels();
+    undo_provisional_writes();
     report_progress(wave.size());
   }
 
@@ -156,7 +156,7 @@ class ChangeSubmitter {
   }
 
   // Undoes the first write of each row whose second write was refused.
-  void delete_provisional_tunnels() {
+  void undo_provisional_writes() {
     std::vector<Request> requests;
     std::vector<ChangeError*> errors;
     std::erase_if(provisional_revisions_, [&](const auto& entry) {
@@ -165,7 +165,11 @@ class ChangeSubmitter {
         return false;
       }
       const TunnelRequest& tunnel = plan_.rows[entry.first].request;
-      requests.push_back({tunnel.head_end, DeleteTunnel{tunnel.name, entry.second}});
+      const auto saved = network_.tunnels.find({tunnel.head_end, tunnel.name});
+      requests.push_back(
+          {tunnel.head_end, saved == network_.tunnels.end()
+                                ? Command(DeleteTunnel{tunnel.name, entry.second})
+                                : Command(PutTunnel{tunnel.name, saved->second.spec, entry.second})});
       errors.push_back(&error->second);
       return true;
     });
@@ -175,7 +179,7 @@ class ChangeSubmitter {
       errors[index]->may_have_effect = !reply && reply.error().code != ErrorCode::kNotFound;
       if (errors[index]->may_have_effect) {
         errors[index]->message +=
-            "; the tunnel was first saved without diverse_from, and deleting it failed: " +
+            "; the tunnel was first saved without diverse_from, and undoing that failed: " +
             reply.error().message;
       }
     }

@@ -69,6 +69,15 @@ TEST(ChangePlan, ChangesSavedTunnelsThatNewlyNameEachOtherInOneWave) {
   EXPECT_THAT(plan_waves("p,a,b,1,0,q\nq,a,b,1,7,p\n", "p,a,b,1\nq,a,b,1\n"), ElementsAre("pq"));
 }
 
+TEST(ChangePlan, ChangesAChainOfSavedTunnelsInOneWave) {
+  EXPECT_THAT(plan_waves("p,a,b,1,7,q\nq,a,b,1,7,r\n", "p,a,b,1\nq,a,b,1\nr,a,b,1\n"), ElementsAre("pq"));
+}
+
+TEST(ChangePlan, MovesASavedTunnelBeforeTheNewOneThatItNames) {
+  EXPECT_THAT(plan_waves("q,a,b,1,7,p\np,a,b,1,7,q,north\n", "p,a,b,1\n"), ElementsAre("p*", "q", "p"));
+  EXPECT_THAT(plan_waves("q,a,b,1,7,p\np,a,b,1,7,q\n", "p,a,b,1\n"), ElementsAre("q", "p"));
+}
+
 TEST(ChangePlan, EndsNoWaveWithinASavedPair) {
   std::string table = "p,a,b,9\nq,a,b,2,7,p\nz,a,b,3\n";
   for (std::size_t index = 1; index < kMaxWaveSize; ++index) {
@@ -77,9 +86,9 @@ TEST(ChangePlan, EndsNoWaveWithinASavedPair) {
   EXPECT_THAT(plan_waves(table, "p,a,b,1\nq,a,b,1,7,p\n"), ElementsAre(testing::EndsWith("pq"), "z"));
 }
 
-TEST(ChangePlan, PutsAChangedPairBeforeItsNewPartner) {
+TEST(ChangePlan, ChangesAPairInOneWaveWithItsNewPartner) {
   EXPECT_THAT(plan_waves("p,a,b,2,7\nq,a,b,2,7,p\nr,a,b,1,3,q\n", "p,a,b,1\nq,a,b,1,7,p\n"),
-              ElementsAre("pq", "r"));
+              ElementsAre("pqr"));
 }
 
 TEST(ChangePlan, BreaksACycleWithASavedTunnelWithoutAProvisionalWrite) {
