@@ -41,6 +41,48 @@ TEST_F(DrainAdmission, OwnerRefusesAMoveOffAnotherDrain) {
   EXPECT_EQ(get_path("a/video"), Path{"ad"});
 }
 
+TEST_F(DrainAdmission, KnownDrainOfARouterWaivesNoDrainOfItsLink) {
+  start_network({{"ax"}, {"xd"}, {.name = "ac", .delay = 150ms}, {"cx"}});
+  add_tunnel("a/video", {.tail_end = "d", .bandwidth_mbps = 100, .priority = 0});
+  set_drain({DrainKind::kRouter, "x"}, true);
+  wait_for_convergence();
+  set_drain({DrainKind::kLink, "ax"}, true);
+  run_for(50ms);
+  ASSERT_EQ(get_link("ac").reserved_mbps, 100);
+
+  set_drain({DrainKind::kLink, "cx"}, true);
+  ASSERT_EQ(get_link("cx").reserved_mbps, 0);
+  wait_for_convergence();
+
+  EXPECT_EQ(get_path("a/video"), (Path{"ax", "xd"}));
+}
+
+// The parameter is whether the link beside "cd" has room.
+class DrainDuringAMove : public Scenario, public testing::WithParamInterface<bool> {};
+
+TEST_P(DrainDuringAMove, IsALastResortForAConstraint) {
+  start_network({{"ad"},
+                 {.name = "ac", .delay = 150ms},
+                 {"cd"},
+                 {"cd2", GetParam() ? 1000 : 10, 90},
+                 {.name = "ce", .srlgs = {"x"}}});
+  add_tunnel("a/video", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"x"}}});
+  wait_for_convergence();
+  ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {"x"}; })), "ok");
+  run_for(50ms);
+  ASSERT_EQ(get_link("ac").reserved_mbps, 100);
+
+  set_drain({DrainKind::kLink, "cd"}, true);
+  run_for(3s);
+
+  EXPECT_EQ(get_path("a/video"), (Path{"ac", GetParam() ? "cd2" : "cd"}));
+  EXPECT_EQ(get_events("a/video").size(), 2);
+  // The final audit knows only the initial SRLGs.
+  ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+INSTANTIATE_TEST_SUITE_P(SpareLink, DrainDuringAMove, testing::Bool());
+
 // `pomona drain router b --wait` does not count the victim, which starts at b.
 TEST_F(DrainAdmission, LinkListsATransitSetupThatHoldsOnlyAClaim) {
   start_network({{"ab"}, {"bc"}, {.name = "cd", .delay = 150ms}});

@@ -95,7 +95,7 @@ TEST_F(LateMoves, RelieveACongestedLinkAfterLateDeclines) {
 TEST_F(LateMoves, LetALinkShrink) {
   start_with_tunnels();
   const PendingReply reply = submit_link_change([](LinkSettings& link) { link.reservable_mbps = 10; });
-  throttle_head_end(8s);
+  throttle_head_end(12s);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
   EXPECT_EQ(get_outcome(reconfigure_link("bd", [](LinkSettings& link) { link.reservable_mbps = 10'000; })),
             "ok");
@@ -107,7 +107,7 @@ TEST_F(LateMoves, LetTheFarEndRemoveALink) {
   RouterSettings settings = original;
   std::erase_if(settings.links, [](const LinkSettings& link) { return link.name == "bd"; });
   const PendingReply reply = submit_command("d", Reconfigure{std::move(settings)});
-  throttle_head_end(8s);
+  throttle_head_end(12s);
   EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
   EXPECT_EQ(get_outcome(run_command("d", Reconfigure{original})), "ok");
 }
@@ -146,6 +146,14 @@ class DistantHeadEnd : public Scenario {
 TEST_F(DistantHeadEnd, IsAskedUntilATunnelLeavesACongestedLink) {
   set_load("bd", 1000 - kPinnedCount);
   run_for(7s);
+  EXPECT_EQ(get_link("bd").reserved_mbps, kPinnedCount);
+}
+
+TEST_F(DistantHeadEnd, IsAskedAtAGrowingWidthUnderANoisyLoad) {
+  for (int sample_index = 0; sample_index < 14; ++sample_index) {
+    set_load("bd", 1000 - kPinnedCount + (sample_index % 2));
+    run_for(500ms);
+  }
   EXPECT_EQ(get_link("bd").reserved_mbps, kPinnedCount);
 }
 

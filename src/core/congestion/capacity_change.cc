@@ -16,6 +16,8 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxRetryCount = 2;
 // The next tunnel may need what the last one has freed, which takes up to 1 s to be advertised.
 constexpr std::size_t kRetryCountAfterMove = 3;
+// The time for those retries, and for the move that the last one starts.
+constexpr Duration kStallTimeout = kRetryDelay * int{kRetryCountAfterMove} + kMoveTimeout;
 
 }  // namespace
 
@@ -64,7 +66,7 @@ std::optional<CapacityChangeResult> CapacityChange::run_timers(std::vector<LinkM
       retry_time_ = now + kRetryDelay;
     }
   }
-  const TimePoint stall_time = std::max(start_time_ + kChangeTimeout, progress_time_ + kMoveTimeout);
+  const TimePoint stall_time = std::max(start_time_ + kChangeTimeout, progress_time_ + kStallTimeout);
   const TimePoint timeout = std::min(stall_time, start_time_ + kMaxChangeDuration);
   if (now >= timeout) {
     return cancel_change(now >= stall_time ? ErrorCode::kRefused : ErrorCode::kTimeout);

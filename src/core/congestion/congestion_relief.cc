@@ -139,7 +139,7 @@ void CongestionRelief::advance_round(const LinkLedger& link, LinkState& state,
   if (state.repeat_time <= now) {
     state.is_postponed = false;
     state.repeat_time = kNever;
-    state.round.repeat_requests();
+    state.round.restart(trigger_time, /*retries_declined=*/true);
     state.is_active = true;
   }
   if (state.is_active &&

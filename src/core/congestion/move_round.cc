@@ -17,17 +17,12 @@ constexpr Duration::rep kMaxDoublingCount = 16;
 
 void MoveRound::restart(TimePoint now, bool retries_declined) {
   start_time_ = now;
-  moved_mbps_ = 0;
-  declined_mbps_ = 0;
-  if (retries_declined) {
-    declined_tunnels_.clear();
-  }
-}
-
-void MoveRound::repeat_requests() {
   if (open_requests_.empty()) {
-    restart(start_time_, /*retries_declined=*/true);
-  } else {
+    widening_start_time_ = now;
+    moved_mbps_ = 0;
+    declined_mbps_ = 0;
+  }
+  if (retries_declined) {
     declined_tunnels_.clear();
   }
 }
@@ -110,7 +105,7 @@ Mbps MoveRound::widen_excess(Mbps excess_mbps, TimePoint now) const {
     return 0;
   }
   const auto doubling_count = std::clamp<Duration::rep>(
-      (now - start_time_ - kWideningDelay) / kWideningDoublingTime, 0, kMaxDoublingCount);
+      (now - widening_start_time_ - kWideningDelay) / kWideningDoublingTime, 0, kMaxDoublingCount);
   return excess_mbps *
          std::clamp<Mbps>(declined_mbps_ / (moved_mbps_ + excess_mbps), 1, Mbps{1} << doubling_count);
 }

@@ -14,13 +14,11 @@ namespace pomona {
 
 class MoveRound {
  public:
-  explicit MoveRound(TimePoint now) : start_time_(now) {}
+  explicit MoveRound(TimePoint now) : start_time_(now), widening_start_time_(now) {}
 
   // Starts over. The tunnels that are still moving are not asked again, nor are those that have declined
-  // unless `retries_declined`.
+  // unless `retries_declined`. A round that is still running keeps its width.
   void restart(TimePoint now, bool retries_declined);
-  // Asks the tunnels that have declined again. A round that is still running keeps its width.
-  void repeat_requests();
 
   // Returns the further tunnels to ask, from those that `is_eligible` accepts.
   std::vector<TunnelId> select_requests(const LinkLedger& link, Mbps excess_mbps, TimePoint now,
@@ -48,6 +46,7 @@ class MoveRound {
   [[nodiscard]] Mbps widen_excess(Mbps excess_mbps, TimePoint now) const;
 
   TimePoint start_time_;
+  TimePoint widening_start_time_;
   std::map<TunnelId, OpenRequest> open_requests_;
   absl::flat_hash_set<TunnelId> declined_tunnels_;
   absl::flat_hash_set<RouterId> answering_head_ends_;  // Since the last update_requests.

@@ -70,6 +70,7 @@ bool is_valid_path(const wire::Path& path, LinkId link) {
          LinkId{path.explicit_route(static_cast<int>(path.hop_index()))} == link &&
          path.crankback_budget() <= kMaxCrankbackCount && path.crankback_count() <= kMaxCrankbackCount &&
          has_bounded_lists(path.constraints()) && path.known_drained_links_size() <= kMaxRouteSize &&
+         path.known_drained_routers_size() <= kMaxRouteSize &&
          std::cmp_less_equal(path.victims_size(), kMaxVictimCount);
 }
 
@@ -193,6 +194,7 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
                                     message.admission == ReserveMode::kPreempt);
   encoded.set_refuses_drained(message.refuses_drained);
   encode_ids(message.known_drained_links, *encoded.mutable_known_drained_links());
+  encode_ids(message.known_drained_routers, *encoded.mutable_known_drained_routers());
   if (message.constraints) {
     encode_constraints(*message.constraints, *encoded.mutable_constraints());
   }
@@ -218,7 +220,8 @@ PathMessage decode_message(const wire::Path& encoded) {
           .explicit_route = decode_ids<Route>(encoded.explicit_route()),
           .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr,
           .victims = decode_ids<std::vector<TunnelId>>(encoded.victims()),
-          .known_drained_links = decode_ids<Route>(encoded.known_drained_links())};
+          .known_drained_links = decode_ids<Route>(encoded.known_drained_links()),
+          .known_drained_routers = decode_ids<std::vector<RouterId>>(encoded.known_drained_routers())};
 }
 
 void encode_message(const VictimListMessage& message, wire::VictimList& encoded) {

@@ -43,6 +43,7 @@ struct PathMessage {
   std::shared_ptr<const ResolvedConstraints> constraints;  // Null if there are none.
   std::vector<TunnelId> victims;  // Up to kMaxVictimCount that the links passed have claimed.
   Route known_drained_links;
+  std::vector<RouterId> known_drained_routers;
 };
 
 struct VictimListMessage {

@@ -219,8 +219,9 @@ std::optional<ReasonCode> Signaling::find_in_link_refusal(const PathMessage& pat
     return ReasonCode::kInsufficientBandwidth;
   }
   const bool is_transit = path.hop_index < path.explicit_route.size();
-  if (((is_router_drained_ && is_transit) || drained_links_.contains(in_link)) &&
-      refuses_drain(path, in_link)) {
+  if ((is_router_drained_ && is_transit && path.refuses_drained &&
+       std::ranges::count(path.known_drained_routers, own_id_) == 0) ||
+      (drained_links_.contains(in_link) && refuses_drain(path, in_link))) {
     return ReasonCode::kDrained;
   }
   return std::nullopt;

@@ -88,7 +88,9 @@ void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
     existing->cause = std::max(existing->cause, request.cause);
     existing->expiry = request.expiry;
   }
-  due_reviews_.insert(tunnel.id);
+  if (!tunnel.is_moving()) {  // Otherwise a review follows the move, whose CPU time this one would take.
+    due_reviews_.insert(tunnel.id);
+  }
 }
 
 // No request expires while reviews or setups wait for CPU time.

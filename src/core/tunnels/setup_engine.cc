@@ -72,6 +72,11 @@ std::optional<Consequence> find_consequence(const TeDatabase& network, const Set
   return std::nullopt;
 }
 
+// Whether the tunnel goes down if the move fails.
+bool is_mandatory_move(const Setup& setup) {
+  return setup.cause == ChangeCause::kConstraintViolation || setup.cause == ChangeCause::kUnconfirmed;
+}
+
 void record_outage_reason(Tunnel& tunnel, Reason reason) {
   if (tunnel.reason->code == ReasonCode::kPreempted && reason.code == ReasonCode::kInsufficientBandwidth) {
     tunnel.reason->blocking_links = std::move(reason.blocking_links);
@@ -286,7 +291,8 @@ void SetupEngine::handle_path_error(Tunnel& tunnel, LspRole role, const PathErrM
       error.reason == ReasonCode::kLinkDown ||
       (!error.samples.empty() && error.samples.front() < setup.demand->spec.bandwidth_mbps &&
        setup.admission != ReserveMode::kPreempt);
-  if (edge != kNoEdge && !is_explained_by_feedback) {
+  const bool is_last_resort = error.reason == ReasonCode::kDrained && is_mandatory_move(setup);
+  if (edge != kNoEdge && !is_explained_by_feedback && !is_last_resort) {
     setup.refusing_edges.push_back(edge);
   }
   if (error.reason != ReasonCode::kLinkDown) {
@@ -639,9 +645,20 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                         setup.consecutive_failure_count > kMaxImmediateRetries;
   const Graph& graph = network_.get_graph();
   EdgeList drained_edges;
-  std::ranges::copy_if(path.edges, std::back_inserter(drained_edges), [&](EdgeIndex edge) {
-    return is_drained(graph, graph.get_edge(edge), graph.get_edge(path.edges.back()).to);
-  });
+  std::vector<RouterId> drained_routers;
+  for (const EdgeIndex index : path.edges) {
+    const Edge& edge = graph.get_edge(index);
+    if (edge.is_drained) {
+      drained_edges.push_back(index);
+    }
+    if (enters_drained_transit(graph, edge, graph.get_edge(path.edges.back()).to)) {
+      drained_routers.push_back(graph.get_node(edge.to).id);
+    }
+  }
+  // The last attempt of a mandatory move accepts a drain whose record has still not arrived.
+  const bool refuses_drained = is_mandatory_move(setup)
+                                   ? setup.consecutive_failure_count < kMaxImmediateRetries
+                                   : !setup.allows_drained || setup.cause == ChangeCause::kDrain;
   signaling_.start_setup({.lsp = setup.lsp->id,
                           .name = {settings_.name, tunnel.name},
                           .head_end = table_.get_own_id(),
@@ -650,12 +667,13 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                           .priority = demand.spec.priority,
                           .admission = path.admission,
                           .is_head_end_routed = path.is_head_end_routed,
-                          .refuses_drained = !setup.allows_drained || setup.cause == ChangeCause::kDrain,
+                          .refuses_drained = refuses_drained,
                           .may_wait = may_wait,
                           .crankback_budget = path.crankback_budget,
                           .explicit_route = setup.lsp->route,
                           .constraints = demand.constraints,
-                          .known_drained_links = network_.make_route(drained_edges)});
+                          .known_drained_links = network_.make_route(drained_edges),
+                          .known_drained_routers = std::move(drained_routers)});
 }
 
 bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {

@@ -262,6 +262,28 @@ TEST_F(CongestionControlTest, ACapacityDecreaseTimesOutIfTunnelsAreStillLeavingA
   EXPECT_EQ(control.take_capacity_result().value().error().code, ErrorCode::kTimeout);
 }
 
+// Each tunnel can move 1.4 s after the last one, when its head-end knows what that has freed.
+TEST_F(CongestionControlTest, ACapacityDecreaseOutlastsTheRetriesAfterEachMove) {
+  constexpr std::uint64_t kTunnelCount = 5;
+  for (std::uint64_t tunnel = 0; tunnel < kTunnelCount; ++tunnel) {
+    ASSERT_TRUE(reserve(tunnel, 10));
+  }
+  begin_shrinking(0);
+  std::uint64_t next_tunnel = 0;
+  TimePoint next_move_time = context.now.monotonic;
+  while (!control.take_capacity_result()) {
+    for (const std::uint64_t tunnel : get_asked_tunnels(milliseconds(100))) {
+      if (tunnel == next_tunnel && context.now.monotonic >= next_move_time) {
+        next_move_time = context.now.monotonic + milliseconds(1400);
+        release(next_tunnel++);
+      } else {
+        decline(tunnel);
+      }
+    }
+  }
+  EXPECT_EQ(next_tunnel, kTunnelCount);
+}
+
 std::vector<Mbps> select_sizes(const std::vector<Mbps>& sizes_mbps, Mbps excess_mbps) {
   std::vector<TunnelShare> candidates;
   candidates.reserve(sizes_mbps.size());
