@@ -60,6 +60,16 @@ def test_two_hosts_are_removed_in_two_runs_while_no_router_answers(network):
         generate_with_hosts(network, make_ring(60), hosts, "--base-port", network.base_port)
 
 
+def test_removal_of_hosts_while_no_router_answers_leaves_no_three_copies_on_one(network):
+    for host_count in (6, 5, 4):
+        hosts = [(f"h{index}", index + 1, "") for index in range(host_count)]
+        generate_with_hosts(network, make_sites(15, 4), hosts, "--base-port", network.base_port)
+        routers = json.loads((network.directory / "plan.json").read_text())["routers"]
+        for name, placement in routers.items():
+            copy_hosts = [routers[holder]["host"] for holder in [name, *placement["replicas"]]]
+            assert max(map(copy_hosts.count, copy_hosts)) <= 2, (host_count, name)
+
+
 def test_copies_are_spread_again_after_two_hosts_are_removed(network):
     topology = make_sites(6, 2)
 

@@ -114,6 +114,29 @@ std::vector<std::size_t> list_avoided_new_routers(const DeploymentPlan& plan, co
   return 2 * routers.size() <= topology.routers.size() ? routers : std::vector<std::size_t>();
 }
 
+// Chooses the hosts of the routers whose host is gone by their replica sets, for a change that keeps those.
+std::vector<std::size_t> rehost_displaced_routers(const DeploymentPlan& plan, const Topology& topology,
+                                                  std::vector<std::size_t> host_indices) {
+  const TopologyIndex index(topology);
+  ReplicaSets replicas(topology.routers.size());
+  std::vector<std::size_t> displaced_routers;
+  for (std::size_t router = 0; router < topology.routers.size(); ++router) {
+    const TopologyRouter& attributes = topology.routers[router];
+    const auto placement = plan.routers.find(attributes.name);
+    if (placement == plan.routers.end()) {
+      continue;
+    }
+    replicas[router] = find_routers(index, placement->second.replicas);
+    const std::vector<std::string>& members = plan.hosts[host_indices[router]].members;
+    if (std::ranges::count(plan.hosts, placement->second.host, &Host::name) == 0 &&
+        std::ranges::count(members, attributes.name) == 0 &&
+        std::ranges::count(members, attributes.site) == 0) {
+      displaced_routers.push_back(router);
+    }
+  }
+  return spread_movable_routers(std::move(host_indices), plan.hosts.size(), replicas, displaced_routers);
+}
+
 void update_replicas(DeploymentPlan& plan, const Topology& topology,
                      const std::vector<std::size_t>& host_indices, const std::set<std::string>& moved_routers,
                      const std::set<std::string>& silent_routers, bool is_network_silent,
@@ -236,9 +259,12 @@ tl::expected<DeploymentPlan, std::string> update_plan(DeploymentPlan plan, const
   for (const auto& [router, placement] : plan.routers) {
     previous_hosts.emplace(router, placement.host);
   }
-  const auto host_indices = assign_hosts(topology, plan.hosts, previous_hosts);
+  auto host_indices = assign_hosts(topology, plan.hosts, previous_hosts);
   if (!host_indices) {
     return tl::unexpected(host_indices.error());
+  }
+  if (is_network_silent) {
+    host_indices = rehost_displaced_routers(plan, topology, std::move(*host_indices));
   }
   // One counter for all names also exceeds the generation of a router whose removal no plan has recorded.
   const auto is_new = [&](const TopologyRouter& router) { return !plan.routers.contains(router.name); };

@@ -4,6 +4,8 @@
 #include <limits>
 #include <map>
 #include <set>
+#include <tuple>
+#include <utility>
 
 namespace pomona {
 namespace {
@@ -131,6 +133,64 @@ class ReplicaPlacer {
   std::set<std::pair<int, std::size_t>> candidates_;  // Each router, after its copy count.
 };
 
+class HostChooser {
+ public:
+  HostChooser(std::vector<std::size_t> hosts, const ReplicaSets& replicas)
+      : hosts_(std::move(hosts)), replicas_(replicas), stored_logs_(hosts_.size()) {
+    for (std::size_t owner = 0; owner < replicas.size(); ++owner) {
+      stored_logs_[owner].push_back(owner);
+      for (const std::size_t replica : replicas[owner]) {
+        stored_logs_[replica].push_back(owner);
+      }
+    }
+  }
+
+  [[nodiscard]] const std::vector<std::size_t>& get_hosts() const { return hosts_; }
+
+  // These two return whether they have kept the change.
+  bool try_exchange(std::size_t first, std::size_t second) {
+    const std::pair previous(hosts_[first], hosts_[second]);
+    const int first_gain = move_router(first, previous.second);
+    if (first_gain + move_router(second, previous.first) > 0) {
+      return true;
+    }
+    std::tie(hosts_[first], hosts_[second]) = previous;
+    return false;
+  }
+
+  // A move unbalances the hosts, so it must gain more than the separation of an owner from a replica does.
+  bool try_move(std::size_t router, std::size_t host) {
+    const std::size_t previous_host = hosts_[router];
+    if (move_router(router, host) > kReplicaPairCost / 2) {
+      return true;
+    }
+    hosts_[router] = previous_host;
+    return false;
+  }
+
+ private:
+  [[nodiscard]] int compute_cost(std::size_t router) const {
+    int cost = 0;
+    for (const std::size_t owner : stored_logs_[router]) {
+      cost += compute_sharing_cost(replicas_[owner].size(), [&](std::size_t copy) {
+        return hosts_[copy == 0 ? owner : replicas_[owner][copy - 1]];
+      });
+    }
+    return cost;
+  }
+
+  // Returns by how much the move lowers the cost of all logs.
+  int move_router(std::size_t router, std::size_t host) {
+    const int previous_cost = compute_cost(router);
+    hosts_[router] = host;
+    return previous_cost - compute_cost(router);
+  }
+
+  std::vector<std::size_t> hosts_;  // By router.
+  const ReplicaSets& replicas_;
+  std::vector<std::vector<std::size_t>> stored_logs_;  // By router: the owners.
+};
+
 }  // namespace
 
 std::vector<FailureDomains> list_failure_domains(const Topology& topology,
@@ -153,6 +213,23 @@ ReplicaSets place_replicas(std::span<const FailureDomains> routers, std::vector<
     replicas.push_back(placer.choose_replicas(owner, std::move(existing[owner])));
   }
   return replicas;
+}
+
+std::vector<std::size_t> spread_movable_routers(std::vector<std::size_t> hosts, std::size_t host_count,
+                                                const ReplicaSets& replicas,
+                                                std::span<const std::size_t> movable_routers) {
+  HostChooser chooser(std::move(hosts), replicas);
+  for (bool has_improved = true; std::exchange(has_improved, false);) {
+    for (const std::size_t router : movable_routers) {
+      for (const std::size_t other : movable_routers) {
+        has_improved |= chooser.try_exchange(router, other);
+      }
+      for (std::size_t host = 0; host < host_count; ++host) {
+        has_improved |= chooser.try_move(router, host);
+      }
+    }
+  }
+  return chooser.get_hosts();
 }
 
 }  // namespace pomona

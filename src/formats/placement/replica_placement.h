@@ -40,4 +40,11 @@ std::vector<FailureDomains> list_failure_domains(const Topology& topology,
 ReplicaSets place_replicas(std::span<const FailureDomains> routers,
                            std::vector<ExistingReplicas> existing = {});
 
+// Returns `hosts`, the host of each router, with those of `movable_routers` chosen so that the copies of the
+// logs with the sets `replicas` share fewer. A host's number of routers changes only if that keeps three
+// copies or two replicas from sharing one.
+std::vector<std::size_t> spread_movable_routers(std::vector<std::size_t> hosts, std::size_t host_count,
+                                                const ReplicaSets& replicas,
+                                                std::span<const std::size_t> movable_routers);
+
 }  // namespace pomona
