@@ -293,6 +293,17 @@ TEST_F(RebuildTest, LogThatWasRebuiltUnderAClockThatWasBehindIsNotOverwritten) {
   expect_added_entry_to_survive({kOwner, "a"});
 }
 
+TEST_F(RebuildTest, TwoOldDisksWithHigherIndexesAreRefilled) {
+  rebuild_log(std::chrono::hours(1));
+  get_node(kOwner).wall_time = UnixTime(std::chrono::hours(9));
+  advance_time({});
+  commit_entry("old");
+  rebuild_log(std::chrono::hours(2));
+  commit_entry("added");
+  roll_back_disks({kOwner, "a"});
+  expect_committed_keys({"added"});
+}
+
 // Release 0.2.0 stores no origin.
 TEST_F(RebuildTest, RebuiltLogWithoutAnOriginRefillsTwoOldDisks) {
   rebuild_log(std::chrono::hours(1));
