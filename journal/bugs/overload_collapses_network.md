@@ -1,5 +1,5 @@
 # overload_collapses_network
-Status: open. No run has lost an adjacency on a quiet machine since the fix, but the final code has had no such run, and violations remain.
+Status: open. Of three runs of `c0418c3` alone on the machine, one was clean, one missed P4, and one collapsed.
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
 - **Cause:** Five things fed the overload.
@@ -43,6 +43,30 @@ third missed P4's 10 s. So records still wait, and other work does not. On 8 cor
 The final code had three runs on 4 cores beside builds and tests. Violations: 1,530; 4; 7. Adjacencies lost: 0; 0; 0. Seconds to settle: 2.6; 2.3; 3.2.
 
 Fault exploration draws up to 80 routers on a core, but 3,000 seeds did not find this bug without the fix. It now also slows both ends of a link down, which finds cause 5 (the mutation `lease_ignores_slipping_ticks`). With the fix, the cold start of seed 1114953, 75 routers on one slow core, is too late for its check.
+
+## Under steal time, and on 3 cores
+
+`c0418c3` on 4 cores, with nothing else on the virtual machine:
+
+| Steal time | Routers' CPU time | Result |
+| --- | --- | --- |
+| 0 s | 345 s | No violation, no adjacency lost, settled in 2.4 s |
+| 43 s | 534 s | 50,916 violations, no adjacency lost, P4 missed |
+| 71 s | No report | About 90 ends of adjacencies lost, 37 alarms `link_too_slow`, and stopped after 3 minutes without convergence |
+
+The third run's losses began 3 s after the silent cut's leases had expired, before the burst, and most ended within 25 s. Hubs lost their links one after the other.
+The first one's log has steps of 1.3 to 1.6 s between reading a closed connection and reporting it. That fits a hub that gets only its fair share of a core, and whose received
+signaling is not charged to the work budget. Why the network did not settle afterwards is unknown.
+
+Two changes were tried, in five labs at once, each on 3 cores and in `/dev/shm`, for 400 s. The cuts account for 52 ends of adjacencies.
+
+| Variant | Ends that went down | Violations by the burst | Progress |
+| --- | --- | --- | --- |
+| Unchanged | 206 | 9,573 | Finished its audit |
+| [A late router reads a socket's backlog at once](../../experiments/read-backlog.patch) | 193; 241 | None counted; 37,012 | Still in the initial load; not converged |
+| That, and a late router keeps send windows of at least 72 KiB | 190; 3,102 | 39,823; 12,465 | Neither converged |
+
+The large windows ended the alarms `link_too_slow`, but not the losses, so small windows are probably a symptom, and may protect a hub. Neither change was adopted. The unchanged code had only one run.
 
 ## The flags of P3
 
