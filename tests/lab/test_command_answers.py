@@ -73,13 +73,6 @@ def test_a_dry_run_ignores_a_partner_that_is_pruned(create_lab):
     apply_after_dry_run(lab, "main,r0,r4,1G,7,,\n", "--prune")
 
 
-@pytest.mark.parametrize("bandwidth, expected_status, tail_end", [("1G", 0, "r1"), ("50G", 1, "r2")])
-def test_apply_moves_a_tunnel_for_the_new_one_that_it_names(ring, bandwidth, expected_status, tail_end):
-    rows = f"main,r0,r1,1G,7,1,backup\nbackup,r0,r3,{bandwidth},7,1,main\n"
-    apply_after_dry_run(ring, rows, expected_status=expected_status)
-    assert ring.fetch("r0", "tunnels/main")["tail_end"] == tail_end
-
-
 def test_a_refused_cycle_of_saved_tunnels_deletes_neither(ring):
     for name in ("first", "second"):
         ring.add_tunnel("r0", name, "r1", 1000, max_hops=1)

@@ -34,12 +34,8 @@ void resolve_prerequisites(std::vector<Change>& changes) {
     for (; next && visits[*next] == Visit::kNew; next = changes[*next].prerequisite) {
       visits[chain.emplace_back(*next)] = Visit::kOpen;
     }
-    if (const auto cycle = next ? std::ranges::find(chain, *next) : chain.end(); cycle != chain.end()) {
-      // A saved tunnel goes first, since the new one may need the links that it leaves.
-      std::rotate(
-          cycle, std::find_if(cycle, chain.end(), [&](std::size_t index) { return changes[index].is_saved; }),
-          chain.end());
-      Change first_step = changes[*cycle];
+    if (next && visits[*next] == Visit::kOpen) {
+      Change first_step = changes[*next];
       first_step.submission.omits_partner = true;
       first_step.prerequisite.reset();
       changes[chain.back()].prerequisite = changes.size();
@@ -77,17 +73,19 @@ void inherit_priorities(std::vector<Change>& changes) {
   }
 }
 
-// Postpones the change of a saved pair to that of its partner, unless another waits for it.
+// Postpones the changes of a group to its last one, unless a change waits for one of them.
 void equalize_depths(std::vector<Change>& changes) {
   std::map<std::size_t, std::size_t> group_depths;
-  std::set<std::optional<std::size_t>> prerequisites;
+  std::set<std::size_t> awaited_groups;
   for (const Change& change : changes) {
     group_depths[change.group] = std::max(group_depths[change.group], change.depth);
-    prerequisites.insert(change.prerequisite);
+    if (change.prerequisite) {
+      awaited_groups.insert(changes[*change.prerequisite].group);
+    }
   }
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    if (!prerequisites.contains(index)) {
-      changes[index].depth = group_depths[changes[index].group];
+  for (Change& change : changes) {
+    if (!awaited_groups.contains(change.group)) {
+      change.depth = group_depths[change.group];
     }
   }
 }
@@ -276,20 +274,13 @@ class ChangePlanner {
     if (saved_partner != nullptr && is_saved_pair) {
       plan_.changed_pairs.emplace_back(partner_row, change.submission.row_index);
     } else if (saved_partner == nullptr || partner.spec.constraints.diverse_from.empty()) {
+      // A cycle must have only new tunnels, since a refusal deletes the one that was written first.
       change.prerequisite = partner_index;
     } else if (change.is_saved ||
                partner.spec.constraints.diverse_from != rows_[change.submission.row_index].request.name) {
       // In a chain or a cycle, either may need what the other leaves. The head-end finds the order in a
       // batch.
       change.companions.push_back(partner_index);
-    } else {
-      // The saved tunnel waits for this new one. If it also moves, it first does so without its partner.
-      TunnelSpec spec = partner.spec;
-      spec.constraints.diverse_from = saved_partner->spec.constraints.diverse_from;
-      if (spec.tail_end != saved_partner->spec.tail_end ||
-          spec.constraints != saved_partner->spec.constraints) {
-        change.prerequisite = partner_index;
-      }
     }
   }
 

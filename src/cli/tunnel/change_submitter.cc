@@ -83,7 +83,7 @@ class ChangeSubmitter {
       accept_saved_values(submissions[index], requests[index]);
       record_reply(submissions[index], requests[index]);
     }
-    undo_provisional_writes();
+    delete_provisional_tunnels();
     report_progress(wave.size());
   }
 
@@ -156,7 +156,7 @@ class ChangeSubmitter {
   }
 
   // Undoes the first write of each row whose second write was refused.
-  void undo_provisional_writes() {
+  void delete_provisional_tunnels() {
     std::vector<Request> requests;
     std::vector<ChangeError*> errors;
     std::erase_if(provisional_revisions_, [&](const auto& entry) {
@@ -165,11 +165,7 @@ class ChangeSubmitter {
         return false;
       }
       const TunnelRequest& tunnel = plan_.rows[entry.first].request;
-      const auto saved = network_.tunnels.find({tunnel.head_end, tunnel.name});
-      requests.push_back(
-          {tunnel.head_end, saved == network_.tunnels.end()
-                                ? Command(DeleteTunnel{tunnel.name, entry.second})
-                                : Command(PutTunnel{tunnel.name, saved->second.spec, entry.second})});
+      requests.push_back({tunnel.head_end, DeleteTunnel{tunnel.name, entry.second}});
       errors.push_back(&error->second);
       return true;
     });
@@ -179,7 +175,7 @@ class ChangeSubmitter {
       errors[index]->may_have_effect = !reply && reply.error().code != ErrorCode::kNotFound;
       if (errors[index]->may_have_effect) {
         errors[index]->message +=
-            "; the tunnel was first saved without diverse_from, and undoing that failed: " +
+            "; the tunnel was first saved without diverse_from, and deleting it failed: " +
             reply.error().message;
       }
     }

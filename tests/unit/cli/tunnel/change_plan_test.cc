@@ -73,9 +73,15 @@ TEST(ChangePlan, ChangesAChainOfSavedTunnelsInOneWave) {
   EXPECT_THAT(plan_waves("p,a,b,1,7,q\nq,a,b,1,7,r\n", "p,a,b,1\nq,a,b,1\nr,a,b,1\n"), ElementsAre("pq"));
 }
 
-TEST(ChangePlan, MovesASavedTunnelBeforeTheNewOneThatItNames) {
-  EXPECT_THAT(plan_waves("q,a,b,1,7,p\np,a,b,1,7,q,north\n", "p,a,b,1\n"), ElementsAre("p*", "q", "p"));
+TEST(ChangePlan, WritesNoSavedTunnelWithoutItsPartner) {
+  EXPECT_THAT(plan_waves("q,a,b,1,7,p\np,a,b,1,7,q,north\n", "p,a,b,1\n"), ElementsAre("q", "p"));
   EXPECT_THAT(plan_waves("q,a,b,1,7,p\np,a,b,1,7,q\n", "p,a,b,1\n"), ElementsAre("q", "p"));
+}
+
+TEST(ChangePlan, PostponesNoChangeOfAGroupThatAnotherWaitsFor) {
+  EXPECT_THAT(plan_waves("p,a,b,2\nq,a,b,2,7,r\nr,a,b,2,7,s\ns,a,b,2\nt,a,b,2,7,p\n",
+                         "p,a,b,1\nq,a,b,1,7,p\nr,a,b,1\n"),
+              ElementsAre("pqs", "rt"));
 }
 
 TEST(ChangePlan, EndsNoWaveWithinASavedPair) {
