@@ -202,6 +202,7 @@ void CatchUp::run_promise_round() {
     return;
   }
   if (const auto previous = std::exchange(obstacle_, find_obstacle()); obstacle_) {
+    is_quorum_waived_ = false;  // A refused recovery must not go on when a replica disconnects.
     if (previous != obstacle_) {
       context_.raise_alarm("log_catch_up_blocked", *obstacle_);
     }

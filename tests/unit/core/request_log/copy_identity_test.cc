@@ -244,6 +244,11 @@ class RebuildTest : public CopyIdentityTest {
     recover_owner();
     if (is_tie) {
       EXPECT_FALSE(get_owner().is_ready());
+      // The refused recovery does not go on when the tie ends.
+      stop_node("b");
+      run_for(std::chrono::seconds(4));
+      EXPECT_FALSE(get_owner().is_ready());
+      start_node("b");
       old_disks.clear();
       roll_back_disks(old_names);
     }
