@@ -1,5 +1,5 @@
 # epoch_of_wrong_clock_outranks_rebuilt_log
-Status: fixed, except after a wrong clock at a log's very first start, where no rule can choose the right copies
+Status: fixed, except for the open `first_start_under_wrong_clock_outranks_rebuilt_log`
 - **Found by:** the tester `lifecycle`, a model.
 - **Symptom:** A router once started with its clock 9 h ahead, and the network was rebuilt. One earlier disk then erased every later write.
 - **Cause:** A rebuilt log's first epoch is the clock, and only a log without a `network_id` had an origin that told it from its predecessor.
