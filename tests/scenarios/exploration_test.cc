@@ -36,6 +36,12 @@ TEST(Exploration, FirstStartOnASaturatedCoreIsInTime) {
   EXPECT_THAT(explore_seed(1'114'953), testing::IsEmpty());
 }
 
+// Tunnels keep leaving a link for more than 5 s, and the router takes no other reload meanwhile.
+TEST(Exploration, LinksAreRestoredAfterALongReload) {
+  EXPECT_THAT(explore_seed(4'007'807), testing::IsEmpty());
+  EXPECT_THAT(explore_seed(4'047'112), testing::IsEmpty());
+}
+
 std::string record_trace(std::uint64_t seed) {
   std::string trace;
   explore_seed(seed, {.write_line = [&trace](std::string_view line) { trace.append(line).push_back('\n'); },

@@ -116,7 +116,6 @@ class Exploration {
 
   void end_round(bool keeps_outages) {
     faults_.end_faults(keeps_outages);
-    // A router refuses a reconfiguration during another, which may outlast its client's call.
     if (reconfigurer_.has_changed_links()) {
       faults_.end_faults(/*keeps_outages=*/false);
       network_.run_for(Timers{}.request_timeout);

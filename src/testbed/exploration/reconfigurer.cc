@@ -141,7 +141,23 @@ void Reconfigurer::toggle_drain() {
   submit_drain(drain, true);
 }
 
+// A router refuses a reconfiguration during another, which may outlast its client's call.
+void Reconfigurer::wait_for_reconfigurations() {
+  constexpr Duration kMaxReloadDuration = std::chrono::seconds(14);
+  const Simulator& simulator = network_.get_simulator();
+  const UnixTime deadline = simulator.get_time() + kMaxReloadDuration;
+  for (const TopologyRouter& router : network_.get_topology().routers) {
+    while (simulator.is_reconfiguring(router.name) && simulator.get_time() <= deadline) {
+      network_.run_for(std::chrono::milliseconds(100));
+    }
+    if (simulator.is_reconfiguring(router.name)) {
+      network_.add_violation(verify::kLiveness, router.name + " has not answered a reload in time");
+    }
+  }
+}
+
 void Reconfigurer::restore_links() {
+  wait_for_reconfigurations();
   has_changed_links_ = false;
   for (const auto& [router, links] : original_links_) {
     RouterSettings settings = network_.get_simulator().get_settings(router);

@@ -31,6 +31,8 @@ class Reconfigurer {
   void submit_drain(const Drain& drain, bool is_drained);
 
  private:
+  void wait_for_reconfigurations();
+
   CheckedSimulator& network_;
   LossBudget& loss_budget_;
   Random& random_;

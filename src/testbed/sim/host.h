@@ -65,6 +65,7 @@ class SimulatedHost {
   [[nodiscard]] std::uint64_t get_boot_id() const { return boot_id_; }
   void edit_settings(RouterSettings settings) { settings_ = std::move(settings); }
   [[nodiscard]] const RouterSettings& get_settings() const { return settings_; }
+  [[nodiscard]] bool is_reconfiguring() const { return !open_reconfigurations_.empty(); }
   [[nodiscard]] std::vector<std::string> get_replica_names() const { return router_->get_replica_names(); }
   // Of all boots; 0 without a CPU model.
   [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }

@@ -57,6 +57,10 @@ class Simulator final : public Testbed {
   [[nodiscard]] const FaultState& get_faults() const { return faults_; }
   [[nodiscard]] bool is_running(const std::string& router) const;
   [[nodiscard]] const RouterSettings& get_settings(const std::string& router) const;
+  // Also after the call that started the reconfiguration has timed out.
+  [[nodiscard]] bool is_reconfiguring(const std::string& router) const {
+    return get_host(router).is_reconfiguring();
+  }
   [[nodiscard]] std::uint64_t get_boot_id(const std::string& router) const;
 
  private:
