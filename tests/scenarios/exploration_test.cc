@@ -42,6 +42,11 @@ TEST(Exploration, LinksAreRestoredAfterALongReload) {
   EXPECT_THAT(explore_seed(4'047'112), testing::IsEmpty());
 }
 
+// Failures in several SRLGs leave only suspected links between a head-end and the owners that it must query.
+TEST(Exploration, RefusalIsConfirmedOverSuspectedLinks) {
+  EXPECT_THAT(explore_seed(4'089'595), testing::IsEmpty());
+}
+
 std::string record_trace(std::uint64_t seed) {
   std::string trace;
   explore_seed(seed, {.write_line = [&trace](std::string_view line) { trace.append(line).push_back('\n'); },

@@ -157,6 +157,45 @@ TEST_F(TimeoutOfARefusal, NamesTheOwnerThatDoesNotReply) {
   apply_action(ResumeRouterAction{"b"});
 }
 
+TEST_F(TimeoutOfARefusal, DoesNotNameAnOwnerWhoseReplyIsInTransit) {
+  start_network({{"ab"}, {"bz"}, {.name = "ac", .delay = 60ms}, {"cz"}},
+                {.timers = {.request_timeout = 2400ms}});
+  const TunnelSpec full{.tail_end = "z", .bandwidth_mbps = 1000, .constraints = {.max_hops = 1}};
+  add_tunnel("b/full", full);
+  add_tunnel("c/full", full);
+  add_tunnel("a/filler", {.tail_end = "c", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(1950ms);
+  apply_action(PauseRouterAction{"b"});
+  run_for(150ms);
+  // "cz" becomes an obstacle, for which "a" first queries "c" at 2.3 s.
+  ASSERT_EQ(get_outcome(delete_tunnel("a/filler")), "ok");
+
+  EXPECT_THAT(wait_for_reply(reply).error().message, testing::HasSubstr("the owner of link bz"));
+  apply_action(ResumeRouterAction{"b"});
+}
+
+TEST_F(TimeoutOfARefusal, DoesNotFollowFromFailuresInTheSrlgOfTheOnlyPathToTheOwner) {
+  std::vector<ScenarioLink> links{{.name = "ab", .srlgs = {"duct"}}, {"bz"}};
+  const std::string_view routers = "cdefghijklmnopqr";
+  for (const char router : routers) {
+    links.push_back({.name = {'a', router}, .srlgs = {"duct"}});
+  }
+  start_network(links, {.timers = {.request_timeout = 3s}});
+  add_tunnel("b/full", {.tail_end = "z", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(1700ms);
+
+  for (const char router : routers) {
+    cut_link({'a', router});
+    run_for(100ms);
+  }
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: insufficient_bandwidth");
+}
+
 using LateRecords = Scenario;
 
 TEST_F(LateRecords, OfARaisedCapacityRefuseNothing) {

@@ -66,9 +66,9 @@ bool LedgerQueries::is_awaiting_report(EdgeIndex edge, TimePoint request_time) c
          context_.now.monotonic < request_time + kQueryResendInterval;
 }
 
-bool LedgerQueries::is_unanswered(EdgeIndex edge) const {
+TimePoint LedgerQueries::get_unanswered_since(EdgeIndex edge) const {
   const auto entry = edges_.find(make_key(edge));
-  return entry != edges_.end() && entry->second.unanswered_since != kNever;
+  return entry == edges_.end() ? kNever : entry->second.unanswered_since;
 }
 
 const LedgerReport* LedgerQueries::find_report(EdgeIndex edge, TimePoint since) const {

@@ -49,7 +49,8 @@ class LedgerQueries {
   void send_queries();
   // Whether a report that was requested at `request_time` has neither arrived nor is overdue.
   [[nodiscard]] bool is_awaiting_report(EdgeIndex edge, TimePoint request_time) const;
-  [[nodiscard]] bool is_unanswered(EdgeIndex edge) const;
+  // Returns the time of the first query for `edge` after its last reply, or kNever.
+  [[nodiscard]] TimePoint get_unanswered_since(EdgeIndex edge) const;
   // Returns nullptr unless a query that left at `since` or later has been answered.
   [[nodiscard]] const LedgerReport* find_report(EdgeIndex edge, TimePoint since) const;
   // Of everything but the bandwidth that a search reads about `edge` and its owner.

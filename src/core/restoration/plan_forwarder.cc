@@ -16,17 +16,25 @@ constexpr std::size_t kFrameBudgetBytes = std::size_t{32} << 10U;  // The last m
 
 bool PlanForwarder::send_payload(RouterId destination, const wire::PlanPayload& payload) {
   wire::PlanMessage message;
-  const bool is_urgent = payload.has_abandoned() || payload.has_ledger_query() || payload.has_ledger_reply();
+  const bool is_ledger_message = payload.has_ledger_query() || payload.has_ledger_reply();
+  const bool is_urgent = payload.has_abandoned() || is_ledger_message;
   const NodeIndex node = network_.get_graph().find_node(destination);
   if (node != network_.get_own_node()) {
-    const std::optional<Path> path = network_.get_finder().find_path(
-        network_.get_bandwidth(), {.source = network_.get_own_node(),
-                                   .destination = node,
-                                   .level = AdmissionLevel::kIgnoreBandwidth,
-                                   .excluded_edges = network_.get_failed_edges(),
-                                   .honors_avoided = is_urgent,
-                                   .allows_drained = true,
-                                   .limits_path_length = false});
+    const auto find_path = [&](bool honors_avoided) {
+      return network_.get_finder().find_path(network_.get_bandwidth(),
+                                             {.source = network_.get_own_node(),
+                                              .destination = node,
+                                              .level = AdmissionLevel::kIgnoreBandwidth,
+                                              .excluded_edges = network_.get_failed_edges(),
+                                              .honors_avoided = honors_avoided,
+                                              .allows_drained = true,
+                                              .limits_path_length = false});
+    };
+    std::optional<Path> path = find_path(is_urgent);
+    // An avoided link is only suspected, and each further failure in its SRLG renews the suspicion.
+    if (!path && is_ledger_message && network_.has_avoided_edges()) {
+      path = find_path(false);
+    }
     if (!path) {
       return false;
     }

@@ -110,9 +110,9 @@ CommandError make_confirmation_error(const TeDatabase& network, std::span<const 
                       graph.get_router_name(graph.get_edge(edge).from))};
     }
   }
-  // An owner that has not replied is the likelier cause.
+  // The oldest unanswered query is the likeliest cause: the reply to a recent one may be in transit.
   const EdgeIndex named_edge = std::ranges::min(
-      edges, {}, [&](EdgeIndex edge) { return !network.get_ledger_queries().is_unanswered(edge); });
+      edges, {}, [&](EdgeIndex edge) { return network.get_ledger_queries().get_unanswered_since(edge); });
   return CommandError{
       ErrorCode::kTimeout,
       fmt::format("request timed out: no path is known, but router {}, the owner of {}, has not confirmed "
