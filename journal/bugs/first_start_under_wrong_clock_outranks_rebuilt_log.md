@@ -1,7 +1,13 @@
 # first_start_under_wrong_clock_outranks_rebuilt_log
-Status: open
+Status: fixed
 - **Found by:** a developer, a model, while fixing `epoch_of_wrong_clock_outranks_rebuilt_log`.
 - **Symptom:** A log began under a clock that was ahead, and was rebuilt before that time. All its routers restart, two of them on their earlier disks. The old log overwrites the rebuilt one.
 - **Cause:** Origin, epoch and index of the old log are all higher, and no replica is caught up. The headers equal those of a rebuilt log beside two disks of its predecessor under right clocks.
-- **Fix:** No rule can choose between the two. Not tried: stopping at every tie of two origins, which would also stop the case with right clocks, which repairs itself today.
-- **Test:** `tests/known_issues/scripts/first_start_under_wrong_clock_outranks_rebuilt_log.py`, expected to fail.
+  An enumeration found the same loss with one old and one empty disk, with one or two replicas, and without a `network_id`.
+- **Fix:** No rule can choose, and a new log cannot record its predecessor, since it starts only on disks that have none. So no clock decides between two
+  origins. A start goes on only if the chosen log has three copies (at most two disks are old) or the only caught-up replicas (a restart ends that), or if the
+  other log has no append that could be lost. Otherwise it stops, `recover` is refused, and the message asks to move the old directories away.
+  Cost: with right clocks too, that step is now needed if no current replica kept running and fewer than three copies are current. Such a start used to repair itself.
+  Limit: two logs that 0.2.0 both began under one `network_id` have no origins, so nothing tells them from two states of one log.
+- **Test:** `RebuildModelTest` in tests/unit/core/request_log/copy_identity_test.cc: 4,560 cases of 1 to 3 replicas, clocks, recoveries, identities, and every
+  tolerated choice of old and empty disks. Each ends with the documented remedy. 1,148 failed without the fix.

@@ -34,7 +34,6 @@ DETERMINISTIC_BUGS = {
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
-    "first_start_under_wrong_clock_outranks_rebuilt_log": ["faketime"],
     "rollback_to_old_release_drops_down_tunnels": [OLD_POMONA],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],
 }

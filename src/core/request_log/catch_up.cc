@@ -140,9 +140,12 @@ void CatchUp::stage_best_state() {
     }
   }
   const ReadCopies copies = read_copies();
-  // A source that now holds another log was running on a foreign data directory.
+  // A source that now holds another log was running on a foreign data directory. An emptied one has the
+  // origin_epoch 0, as a log of release 0.2.0 has.
   if (const auto source = copies.replicas.find(staged_source_);
-      source != copies.replicas.end() && own_copy_.get_header().origin_epoch != source->second.origin_epoch) {
+      source != copies.replicas.end() &&
+      (own_copy_.get_header().origin_epoch != source->second.origin_epoch ||
+       (!source->second.has_state() && find_tied_logs(copies, own_copy_.get_header())))) {
     staged_source_.clear();
     own_copy_.discard_staged_state();
     std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);

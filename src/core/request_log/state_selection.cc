@@ -129,6 +129,46 @@ bool precedes_rebuild(const ReadCopies& copies, const LogHeader& selected) {
          is_replaced_by_other_log(copies, selected);
 }
 
+// Returns the descriptions of the copies with the origin of `log`.
+std::vector<std::string> list_holders(const ReadCopies& copies, const LogHeader& log) {
+  std::vector<std::string> holders;
+  for (const auto& [description, header] : list_headers(copies)) {
+    if (header->has_state() && header->origin_epoch == log.origin_epoch) {
+      holders.push_back(description);
+    }
+  }
+  return holders;
+}
+
+std::string describe_holders(const std::vector<std::string>& holders) {
+  return holders.empty() ? "the fetched state" : fmt::format("{}", fmt::join(holders, " and "));
+}
+
+bool has_caught_up_holder(const ReadCopies& copies, const LogHeader& log) {
+  return std::ranges::any_of(copies.caught_up_replicas, [&](const std::string& name) {
+    const LogHeader& header = copies.replicas.at(name);
+    return header.has_state() && header.origin_epoch == log.origin_epoch;
+  });
+}
+
+// Returns whether `other` is of another log than `selected`, and nothing but clocks says that it is the
+// earlier one. A log that starts empty knows nothing of its predecessor, so only the disks can show that: at
+// most kMaxOldDiskCount are old, and a replica on an old disk is not caught up.
+bool may_be_current_log(const ReadCopies& copies, const LogHeader& other, const LogHeader& selected) {
+  constexpr std::size_t kMaxOldDiskCount = 2;
+  // A log without a network_id has states without an origin from before its upgrade.
+  const bool is_identified = other.origin_epoch != 0 || get_provenance(other) == Provenance::kNetworkId;
+  if (!other.has_state() || !selected.has_state() || !is_identified ||
+      other.origin_epoch == selected.origin_epoch) {
+    return false;
+  }
+  // A single state without an append may be that of an interrupted start.
+  const bool has_different_history =
+      other.position.index != 0 || (selected.position.index != 0 && list_holders(copies, other).size() > 1);
+  return has_different_history && list_holders(copies, selected).size() <= kMaxOldDiskCount &&
+         (!has_caught_up_holder(copies, selected) || has_caught_up_holder(copies, other));
+}
+
 // Copies that a recovery abandoned after a clock error look the same, so the choice needs consent.
 std::optional<std::string> find_copy_before_rebuild(const ReadCopies& copies, const LogHeader& selected) {
   for (const auto& [description, header] : list_headers(copies)) {
@@ -295,23 +335,19 @@ std::optional<std::vector<std::string>> find_latest_replica_set(const ReadCopies
 }
 
 std::optional<std::string> find_tied_logs(const ReadCopies& copies, const LogHeader& selected) {
-  const auto list_holders = [&](const LogHeader& log) {
-    std::vector<std::string> holders;
-    for (const auto& [description, header] : list_headers(copies)) {
-      if (header->has_state() && header->origin_epoch == log.origin_epoch) {
-        holders.push_back(description);
-      }
-    }
-    return holders;
-  };
+  const std::vector<std::string> selected_holders = list_holders(copies, selected);
   for (const auto& [description, header] : list_headers(copies)) {
-    if (header->origin_epoch != selected.origin_epoch && header->position > selected.position &&
-        is_replaced_by_other_log(copies, *header) &&
-        list_holders(*header).size() == list_holders(selected).size()) {
+    const std::vector<std::string> holders = list_holders(copies, *header);
+    const bool is_even_split =
+        header->origin_epoch != selected.origin_epoch && header->position > selected.position &&
+        is_replaced_by_other_log(copies, *header) && holders.size() == selected_holders.size();
+    if (is_even_split || may_be_current_log(copies, *header, selected)) {
+      const auto conflict = find_origin_conflict(copies, selected);
       return fmt::format(
-          "one log has {}, and another has {}; move away the data directories that are from before the "
-          "rebuild",
-          fmt::join(list_holders(*header), " and "), fmt::join(list_holders(selected), " and "));
+          "{}one log has {}, and another has {}; move away each data directory that is from before the "
+          "rebuild{}",
+          conflict ? *conflict + ": " : "", describe_holders(holders), describe_holders(selected_holders),
+          header->network_id.empty() || selected.network_id.empty() ? ", or of another network" : "");
     }
   }
   return std::nullopt;

@@ -39,7 +39,7 @@ const LogHeader& select_state(const ReadCopies& copies, const LogHeader& present
 std::optional<std::vector<std::string>> find_latest_replica_set(const ReadCopies& copies,
                                                                 const LogHeader& selected);
 
-// Returns a message if two logs have equally many copies, and only clocks that disagree could order them.
+// Returns a message if the copies are of two logs, and only clocks could order them.
 std::optional<std::string> find_tied_logs(const ReadCopies& copies, const LogHeader& selected);
 
 // Returns why adopting `selected` could undo a committed entry although `copies` are a read quorum of

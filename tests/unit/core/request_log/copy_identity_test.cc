@@ -1,4 +1,6 @@
 // Damaged and foreign copies, generations, and the migration of format 1.
+#include <ranges>
+
 #include "core/request_log/log_codec.h"
 #include "core/request_log/replica_session.h"
 #include "request_log_fixture.h"
@@ -334,6 +336,134 @@ TEST_F(RebuildTest, TwoDisksFromBeforeARebuildAreRefilled) {
     commit_entry("added");
     roll_back_disks({kOwner, "a"});
     expect_committed_keys({"added"});
+  }
+}
+
+// The history of a log and of its predecessor.
+struct RebuildHistory {
+  Names replicas;
+  std::string network_id;
+  bool is_old_clock_ahead;
+  bool is_old_log_recovered;
+  std::string log_without_origin;  // "old", "added" or neither. Release 0.2.0 stores no origin.
+};
+
+class RebuildModelTest : public RebuildTest {
+ protected:
+  using Disks = std::map<std::string, StoredState>;
+
+  void start_on_disks(Disks disks, std::chrono::hours wall_time) {
+    get_node(kOwner).wall_time = UnixTime(wall_time);
+    for (const std::string& name : copy_holders) {
+      restart_node_on_disk(name, disks[name]);
+    }
+    run_until_idle();
+  }
+
+  // Returns the disks of a new log whose only entry is `key`.
+  Disks create_log(const RebuildHistory& history, const std::string& key) {
+    const bool is_old = key == "old";
+    start_on_disks({}, std::chrono::hours(!is_old ? 2 : history.is_old_clock_ahead ? 9 : 1));
+    if (is_old && history.is_old_log_recovered) {
+      restart_node(kOwner);
+      recover_owner();
+    }
+    commit_entry(key);
+    run_for(std::chrono::seconds(1));
+    Disks disks;
+    for (const std::string& name : list_holders()) {
+      if (history.log_without_origin == key) {
+        edit_header(name, [](wire::LogHeader& header) { header.clear_origin_epoch(); });
+      }
+      disks[name] = get_node(name).disk;
+    }
+    return disks;
+  }
+
+  Names list_holders() {
+    Names holders = get_replicas();
+    holders.emplace_back(kOwner);
+    return holders;
+  }
+
+  // Returns each choice of at most `max_count` lost disks. The value says whether the disk is old, or empty.
+  std::vector<std::map<std::string, bool>> list_disk_losses(std::size_t max_count) {
+    std::vector<std::map<std::string, bool>> losses(1);
+    for (const std::string& name : list_holders()) {
+      for (auto loss : std::vector(losses)) {
+        if (loss.size() < max_count) {
+          for (const bool is_old : {false, true}) {
+            loss[name] = is_old;
+            losses.push_back(loss);
+          }
+        }
+      }
+    }
+    return losses;
+  }
+
+  void expect_no_other_state() {
+    if (get_owner().is_ready()) {
+      expect_committed_keys({"added"});
+    }
+  }
+
+  void check_disk_loss(const std::map<std::string, bool>& loss, bool restarts_all, bool recovers) {
+    SCOPED_TRACE(testing::PrintToString(std::tuple(loss, restarts_all, recovers)));
+    stop_node(kOwner);
+    for (const std::string& name : list_holders()) {
+      if (const auto lost = loss.find(name); lost != loss.end()) {
+        restart_node_on_disk(name, lost->second ? old_disks[name] : StoredState());
+      } else if (restarts_all || name == kOwner) {
+        restart_node(name);
+      }
+    }
+    run_until_idle();
+    expect_no_other_state();
+    if (recovers) {
+      recover_owner();
+      expect_no_other_state();
+    }
+    // The remedy that the message names. The own directory goes first, so an old state may be staged.
+    for (const auto& [name, is_old] : loss | std::views::reverse) {
+      if (is_old && !get_owner().is_ready()) {
+        restart_node_on_disk(name, {});
+        run_until_idle();
+        expect_no_other_state();
+      }
+    }
+    expect_committed_keys({"added"});
+  }
+
+  void check_history(const RebuildHistory& history) {
+    SCOPED_TRACE(
+        testing::PrintToString(std::tuple(history.replicas, history.network_id, history.is_old_clock_ahead,
+                                          history.is_old_log_recovered, history.log_without_origin)));
+    edit_configuration(history.replicas);
+    for (const std::string& name : copy_holders) {
+      get_node(name).network_id = history.network_id;
+    }
+    old_disks = create_log(history, "old");
+    const Disks new_disks = create_log(history, "added");
+    for (const auto& loss : list_disk_losses(std::min<std::size_t>(history.replicas.size(), 2))) {
+      for (const int flags : {0, 1, 2, 3}) {
+        start_on_disks(new_disks, std::chrono::hours(3));
+        check_disk_loss(loss, (flags & 1) != 0, (flags & 2) != 0);
+      }
+    }
+  }
+};
+
+TEST_F(RebuildModelTest, NoToleratedLossOfDisksUndoesAWriteWhateverTheClocksWere) {
+  // A log without a network_id gets an origin at its next start.
+  const std::vector<std::pair<std::string, std::string>> identities = {
+      {"production", ""}, {"production", "old"}, {"production", "added"}, {"", ""}, {"", "old"}};
+  for (const Names& replicas : {Names{"a"}, Names{"a", "b"}, Names{"a", "b", "c"}}) {
+    for (const auto& [network_id, log_without_origin] : identities) {
+      for (const int flags : {0, 1, 2, 3}) {
+        check_history({replicas, network_id, (flags & 1) != 0, (flags & 2) != 0, log_without_origin});
+      }
+    }
   }
 }
 
