@@ -30,11 +30,13 @@ arguments and the refused connections of the next two runs are the same. Access 
 | Result of the third run | Routers with two copies on one host | With three copies abandoned | With two replicas removed |
 | --- | --- | --- | --- |
 | 0.2.0 | 0 | 6 | 14 |
-| Now | 32 | 0 | 0 |
+| Without groups | 32 | 0 | 0 |
+| Now | 0 | 0 | 0 |
 
-An exhaustive search over the hosts of the moved routers, with any one replica replaced, found no safe and perfect result once the second run has
-placed its routers. One exists if that run knows which host goes next (the first one found has 20, 20, 10 and 10 routers on the hosts). So the spread is
-completed by rollouts. Generating into an empty directory spreads a new network at once.
+Without groups, an exhaustive search over the hosts of the moved routers, with any one replica replaced, found no safe and perfect result once the second run has
+placed its routers. One exists if that run knows which host goes next (the first one found has 20, 20, 10 and 10 routers on the hosts). But the search took
+the first plan as given. If that has groups of four routers that are each other's replicas, any hosts can go without a replacement. Other plans complete
+the spread by rollouts.
 
 ## Test
 

@@ -70,6 +70,19 @@ def test_removal_of_hosts_while_no_router_answers_leaves_no_three_copies_on_one(
             assert max(map(copy_hosts.count, copy_hosts)) <= 2, (host_count, name)
 
 
+@pytest.mark.parametrize("removed_hosts", [(5, 4), (0, 3), (2, 1)])
+def test_removal_of_two_hosts_while_no_router_answers_keeps_the_copies_apart(network, removed_hosts):
+    for removed_count in range(3):
+        indexes = sorted(set(range(6)) - set(removed_hosts[:removed_count]))
+        hosts = [(f"h{index}", index + 1, "") for index in indexes]
+        generate_with_hosts(network, make_sites(15, 4), hosts, "--base-port", network.base_port)
+        routers = json.loads((network.directory / "plan.json").read_text())["routers"]
+        for name, placement in routers.items():
+            for domain in ("host", "site"):
+                domains = {routers[holder][domain] for holder in [name, *placement["replicas"]]}
+                assert len(domains) == 4, (removed_count, name, domain)
+
+
 def test_copies_are_spread_again_after_two_hosts_are_removed(network):
     topology = make_sites(6, 2)
 

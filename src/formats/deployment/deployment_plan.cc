@@ -137,6 +137,12 @@ std::vector<std::size_t> rehost_displaced_routers(const DeploymentPlan& plan, co
   return spread_movable_routers(std::move(host_indices), plan.hosts.size(), replicas, displaced_routers);
 }
 
+// Returns whether `plan` is a first one, whose hosts run several routers each and can spare a host.
+bool needs_replica_groups(const DeploymentPlan& plan) {
+  return plan.hosts.size() > kReplicaCount + 1 && plan.routers.size() >= 2 * plan.hosts.size() &&
+         std::ranges::all_of(plan.routers, [](const auto& entry) { return entry.second.replicas.empty(); });
+}
+
 void update_replicas(DeploymentPlan& plan, const Topology& topology,
                      const std::vector<std::size_t>& host_indices, const std::set<std::string>& moved_routers,
                      const std::set<std::string>& silent_routers, bool is_network_silent,
@@ -174,8 +180,14 @@ void update_replicas(DeploymentPlan& plan, const Topology& topology,
       set.max_replacement_count = max_replacement_count - std::min(max_replacement_count, removed_count);
     }
   }
-  const ReplicaSets replicas =
-      place_replicas(list_failure_domains(topology, host_indices), std::move(existing));
+  const std::vector<FailureDomains> domains = list_failure_domains(topology, host_indices);
+  if (needs_replica_groups(plan)) {
+    const ReplicaSets groups = group_replicas(domains);
+    for (std::size_t owner = 0; owner < groups.size(); ++owner) {
+      existing[owner].replicas = groups[owner];
+    }
+  }
+  const ReplicaSets replicas = place_replicas(domains, std::move(existing));
   for (std::size_t owner = 0; owner < replicas.size(); ++owner) {
     std::vector<std::string>& names = plan.routers.at(topology.routers[owner].name).replicas;
     names.clear();

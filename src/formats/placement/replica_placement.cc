@@ -215,6 +215,42 @@ ReplicaSets place_replicas(std::span<const FailureDomains> routers, std::vector<
   return replicas;
 }
 
+ReplicaSets group_replicas(std::span<const FailureDomains> routers) {
+  std::set<std::size_t> ungrouped;
+  std::map<std::size_t, std::size_t> counts_by_host;  // These two count `ungrouped`.
+  std::map<std::size_t, std::size_t> counts_by_site;
+  for (std::size_t router = 0; router < routers.size(); ++router) {
+    ungrouped.insert(router);
+    ++counts_by_host[routers[router].host];
+    ++counts_by_site[routers[router].site];
+  }
+  // The largest domains go first, so that the last routers still differ in theirs.
+  const auto compute_rank = [&](std::size_t router) {
+    return std::pair(counts_by_host.at(routers[router].host), counts_by_site.at(routers[router].site));
+  };
+  ReplicaSets replicas(routers.size());
+  while (true) {
+    std::vector<std::size_t> group;
+    for (std::vector candidates(ungrouped.begin(), ungrouped.end()); group.size() <= kReplicaCount;) {
+      if (candidates.empty()) {
+        return replicas;
+      }
+      const FailureDomains& chosen =
+          routers[group.emplace_back(std::ranges::max(candidates, {}, compute_rank))];
+      std::erase_if(candidates, [&](std::size_t router) {
+        return routers[router].host == chosen.host || routers[router].site == chosen.site;
+      });
+    }
+    for (const std::size_t member : group) {
+      replicas[member] = group;
+      std::erase(replicas[member], member);
+      ungrouped.erase(member);
+      --counts_by_host.at(routers[member].host);
+      --counts_by_site.at(routers[member].site);
+    }
+  }
+}
+
 std::vector<std::size_t> spread_movable_routers(std::vector<std::size_t> hosts, std::size_t host_count,
                                                 const ReplicaSets& replicas,
                                                 std::span<const std::size_t> movable_routers) {

@@ -40,6 +40,11 @@ std::vector<FailureDomains> list_failure_domains(const Topology& topology,
 ReplicaSets place_replicas(std::span<const FailureDomains> routers,
                            std::vector<ExistingReplicas> existing = {});
 
+// Returns the sets of disjoint groups of four routers that share no site and no host, and are each other's
+// replicas. A member that loses its host then fits on any host without its group, with no replica replaced.
+// The set of a router that is in no group is empty.
+ReplicaSets group_replicas(std::span<const FailureDomains> routers);
+
 // Returns `hosts`, the host of each router, with those of `movable_routers` chosen so that the copies of the
 // logs with the sets `replicas` share fewer. A host's number of routers changes only if that keeps three
 // copies or two replicas from sharing one.

@@ -1,6 +1,7 @@
 """Removing hosts while no router answers leaves several copies of a log on one host (O1).
 
-Trigger: `config generate` with 6, 5 and 4 hosts. No router is started.
+Trigger: `config generate` with 6, 5 and 4 hosts, for 62 routers, of which two are in no group of four. No
+router is started.
 Expected: the four copies of each log are on four hosts.
 CONTROL=1 generates only for 4 hosts.
 """
@@ -9,7 +10,7 @@ from lab_support import make_link, make_topology
 
 
 def main():
-    topology = make_topology([make_link(f"r{index}", f"r{(index + 1) % 60}") for index in range(60)])
+    topology = make_topology([make_link(f"r{index}", f"r{(index + 1) % 62}") for index in range(62)])
     for router in topology["routers"]:
         router["site"] = f"s{int(router['name'][1:]) // 4}"
     with Deployment(topology, {}, 12600) as deployment:
