@@ -66,6 +66,13 @@ def test_systemd_accepts_the_unit(root):
         assert run_tool("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", path) == ""
 
 
+def test_unit_offers_no_writable_directory_that_a_stop_deletes(root):
+    lines = (root / "usr/lib/systemd/system/pomonad@.service").read_text().splitlines()
+    settings = dict(line.split("=", 1) for line in lines if re.match(r"\w+=", line))
+    assert settings["ProtectSystem"] == "strict"
+    assert not {"PrivateTmp", "DynamicUser", "TemporaryFileSystem", "RuntimeDirectory"} & set(settings)
+
+
 def test_man_pages_render_and_cover_the_options(root):
     def render_page(name):
         return run_tool("man", "--warnings", "--manpath", root / "usr/share/man", name,

@@ -22,11 +22,13 @@ namespace fs = std::filesystem;
 constexpr int kApplicationId = 0x506f6d6f;  // "Pomo"
 
 // Exclusive locking keeps the WAL index in the heap, which saves the shared-memory file and the locking calls
-// of each transaction. The cache is 128 KiB, and the WAL starts over after 1 MiB.
+// of each transaction. The cache is 128 KiB, and the WAL starts over after 1 MiB. The systemd unit makes
+// every temporary directory read-only.
 constexpr const char* kConnectionSettings = R"(
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA synchronous = FULL;
   PRAGMA cache_size = -128;
+  PRAGMA temp_store = MEMORY;
   PRAGMA cell_size_check = ON;
   PRAGMA wal_autocheckpoint = 256;
   PRAGMA journal_size_limit = 2097152;
@@ -243,7 +245,7 @@ class Store::Implementation {
     // once.
     if (is_mostly_unused(total_bytes, used_bytes) && !std::exchange(has_tried_vacuum_, true)) {
       try {
-        connection_.execute_script(fmt::format("{}; PRAGMA temp_store = MEMORY; VACUUM", kEnableAutoVacuum));
+        connection_.execute_script(fmt::format("{}; VACUUM", kEnableAutoVacuum));
       } catch (const SqliteError&) {
         // The unfinished rewrite in the WAL may hold all the space that was free.
         connection_.execute_script("PRAGMA wal_checkpoint(TRUNCATE)");
