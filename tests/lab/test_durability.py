@@ -236,6 +236,7 @@ def test_replacement_without_a_lab_takes_the_file_and_the_address(lab, tmp_path)
     assert set(fetch_replicas(lab)) == {first, second, spare}
     assert fetch_replicas(lab)[spare]["caught_up"]
     assert config_path.with_suffix(".toml.bak").read_text() == config_text
+    run_pomona(*command, "--config", config_path, "--address", address)  # A repeat succeeds.
 
 
 def test_refused_replacement_changes_nothing(lab):
@@ -251,6 +252,8 @@ def test_refused_replacement_changes_nothing(lab):
         (third, second, 2, "NEW another router"),
         (third, HEAD_END, 2, "NEW another router"),
         (third, "unknown", 2, "no router"),
+        ("mistyped", second, 2, "mistyped is not one of the replicas"),
+        (spare, second, 2, f"{spare} is not one of the replicas"),
     ]:
         result = lab.run("router", "replace-replica", HEAD_END, old, new, expected_status=expected_status)
         assert expected_message in result.stderr

@@ -192,6 +192,34 @@ void require_single_removal(const StatusView& status, const std::vector<std::str
   }
 }
 
+fs::path get_backup_file(fs::path config_file) {
+  return config_file += ".bak";
+}
+
+// A file that has NEW and lacks OLD is that of a repeated command only if OLD has been a replica.
+void require_former_replica(const StatusView& status, const std::optional<Deployment>& deployment,
+                            const fs::path& file, const ReplaceOptions& options) {
+  std::vector<std::string> running;
+  std::ranges::transform(status.replicas, std::back_inserter(running), &ReplicaView::name);
+  std::vector<std::vector<std::string>> known_sets{running};
+  for (const fs::path& path : {file, get_backup_file(file)}) {
+    if (const auto config = read_router_config(path, RelativePaths::kKeep)) {
+      known_sets.push_back(config->settings.replicas);
+    }
+  }
+  if (deployment) {
+    const RouterPlacement& placement = deployment->plan.routers.at(options.router);
+    known_sets.insert(known_sets.end(), {placement.replicas, placement.replaced_replicas});
+  }
+  if (std::ranges::none_of(known_sets, [&](const auto& names) {
+        return std::ranges::count(names, options.old_replica) > 0;
+      })) {
+    throw CliError(ExitStatus::kUsage,
+                   fmt::format("{} is not one of the replicas of {} ({})", options.old_replica,
+                               options.router, fmt::join(running, ", ")));
+  }
+}
+
 // Writes the new set to the plan and to every file of the router, and reloads it. Returns the first file.
 fs::path rewrite_and_reload(Application& application, const ReplaceOptions& options) {
   ApiClient& client = application.get_client();
@@ -199,6 +227,7 @@ fs::path rewrite_and_reload(Application& application, const ReplaceOptions& opti
   std::optional<Deployment> deployment = open_deployment(application, options.router);
   const std::vector<fs::path> files = list_config_files(deployment, options);
   const RouterConfig new_config = make_new_config(files.front(), status, deployment, options);
+  require_former_replica(status, deployment, files.front(), options);
   require_single_removal(status, new_config.settings.replicas, files.front());
   // The replacement cannot complete before the new replica answers.
   if (std::ranges::count(client.get_router_names(), options.new_replica) > 0) {
@@ -224,12 +253,16 @@ fs::path rewrite_and_reload(Application& application, const ReplaceOptions& opti
     const fs::path plan_file = deployment->directory.get_plan_file();
     old_texts[plan_file] = require_value(read_file(plan_file));
     record_replacement(*deployment, status, new_config.settings.replicas, options);
-    require_value(write_plan(plan_file, deployment->plan), ExitStatus::kFailed);
+  }
+  // This write comes first, so that a directory that cannot be written leaves the plan unchanged.
+  if (new_texts.contains(files.front()) && !options.config_file.empty()) {
+    require_value(write_file(get_backup_file(files.front()), old_texts.at(files.front())),
+                  ExitStatus::kFailed);
+  }
+  if (deployment) {
+    require_value(write_plan(deployment->directory.get_plan_file(), deployment->plan), ExitStatus::kFailed);
   }
   for (const auto& [file, text] : new_texts) {
-    if (file == files.front() && !options.config_file.empty()) {
-      require_value(write_file(fs::path(file) += ".bak", old_texts.at(file)), ExitStatus::kFailed);
-    }
     require_value(write_file(file, text), ExitStatus::kFailed);
   }
   const auto reply = client.call_router(options.router, make_reload_call());
