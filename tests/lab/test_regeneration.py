@@ -277,6 +277,15 @@ def test_second_replacement_of_a_replica_waits_for_the_installation_of_the_first
     assert read_directory(network) == files
 
 
+def test_replacement_of_a_replica_that_cannot_write_beside_the_file_keeps_the_plan(network):
+    network.deploy(make_ring(6))
+    path = network.get_config_path("r0")
+    (path.with_suffix(".toml.bak") / "obstacle").mkdir(parents=True)  # Permissions do not stop root.
+    files = read_directory(network)
+    network.run("router", "replace-replica", "r0", "r1", "r4", "--config", path, expected_status=1)
+    assert read_directory(network) == files
+
+
 def test_link_that_takes_the_place_of_a_removed_router_proves_no_rollout(network):
     network.deploy(make_ring(5))
     network.generate(make_ring(6))
@@ -364,6 +373,16 @@ def test_gate_names_a_router_that_has_not_reloaded(network, difference):
     assert "r0 does not run" in violation["message"] and difference in violation["message"]
     network.roll_out("r0")
     network.wait_for_redundancy()
+
+
+@pytest.mark.parametrize("table", ["[[links]]", "[[replicas]]"])
+def test_gate_names_a_router_with_an_outdated_address_of_a_peer(network, table):
+    network.deploy(make_ring())
+    path = network.get_generated_path("r0")
+    before, separator, after = path.read_text().partition(table)
+    path.write_text(before + separator + after.replace('"127.0.0.', '"127.0.9.', 1))
+    [violation] = network.run_json("check", "--redundant", expected_status=1)["violations"]
+    assert "r0 does not run" in violation["message"] and "address" in violation["message"]
 
 
 def issue_cross_signed_chain(secrets, day_count):

@@ -30,6 +30,12 @@ std::optional<std::string> find_outdated_link(const RouterConfig& config,
   return removed == links.end() ? std::nullopt : std::optional(removed->name);
 }
 
+// Other replicas are a violation of their own.
+bool has_outdated_address(const RouterConfig& config, const StatusView& status) {
+  return std::ranges::is_permutation(status.replicas, config.settings.replicas, {}, &ReplicaView::name) &&
+         status.peer_address_digest && *status.peer_address_digest != compute_peer_address_digest(config);
+}
+
 // An absolute path names a file on the router's host, which cannot be compared.
 std::optional<std::string> find_outdated_secret(const RouterConfig& config,
                                                 const std::filesystem::path& directory,
@@ -86,6 +92,8 @@ std::vector<std::string> list_outdated_routers(Application& application, const D
     } else if (const auto& digest = statuses.at(router).settings_digest;
                digest && *digest != compute_settings_digest(*config)) {
       add_message("network_id, tls_group, flooding, or a key of [timers], [limits] or [restoration]");
+    } else if (has_outdated_address(*config, statuses.at(router))) {
+      add_message("the address of a link or a replica");
     }
   }
   for (const auto& [router, error] : unanswered) {

@@ -163,12 +163,13 @@ struct StatusView {
   bool has_pending_moves = false;         // The part of that work that moves tunnels which are up.
   std::vector<ReplicaView> replicas;
   std::vector<Drain> drains;
-  // The daemon sets these five.
+  // The daemon sets these six.
   std::string configuration_error;  // Why the last reload failed. Empty after a start or a successful one.
   std::optional<UnixTime> api_certificate_expiry;
   std::optional<std::string> api_certificate_digest;
   std::optional<Counters> secret_counts;  // How many values each kind of secret has.
   std::optional<std::string> settings_digest;
+  std::optional<std::string> peer_address_digest;
   Counters counters;
 };
 

@@ -81,8 +81,9 @@ tl::expected<Configuration, std::string> make_configuration(RouterConfig config,
   HttpSettings http = make_http_settings(config, api_address, secrets);
   TransportSettings transport = make_transport_settings(config, std::move(*tls));
   std::string digest = compute_settings_digest(config);
-  return Configuration{std::move(config), std::move(transport), std::move(http), std::move(secrets),
-                       std::move(digest)};
+  std::string address_digest = compute_peer_address_digest(config);
+  return Configuration{std::move(config),  std::move(transport), std::move(http),
+                       std::move(secrets), std::move(digest),    std::move(address_digest)};
 }
 
 // Reads the files that `config` names. `file` is its own. Without `api_address`, it resolves api.listen.

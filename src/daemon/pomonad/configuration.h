@@ -16,6 +16,7 @@ struct Configuration {
   HttpSettings http;
   Secrets secrets;
   std::string settings_digest;
+  std::string peer_address_digest;
   std::optional<CertificateValidity> certificate;  // Of the API.
   std::string file_error;                          // Why this is not the content of the file. Empty if it is.
   std::optional<FileRefusal> refusal;              // The stored one, if there is a file_error.

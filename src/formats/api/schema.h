@@ -308,6 +308,7 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add_if_set("api_certificate_digest", status.api_certificate_digest);
   fields.add_if_set("secret_counts", status.secret_counts);
   fields.add_if_set("settings_digest", status.settings_digest);
+  fields.add_if_set("peer_address_digest", status.peer_address_digest);
   fields.add("counters", status.counters);
 }
 

@@ -20,4 +20,15 @@ std::string compute_settings_digest(const RouterConfig& config) {
   return compute_text_digest(format_router_config(covered));
 }
 
+std::string compute_peer_address_digest(const RouterConfig& config) {
+  std::string text;
+  for (const auto& [name, link] : config.links) {
+    text += "link " + name + " " + format_endpoint(link.address) + "\n";
+  }
+  for (const auto& [name, address] : config.replica_addresses) {
+    text += "replica " + name + " " + format_endpoint(address) + "\n";
+  }
+  return compute_text_digest(text);
+}
+
 }  // namespace pomona
