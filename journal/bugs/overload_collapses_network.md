@@ -1,5 +1,5 @@
 # overload_collapses_network
-Status: open. Of three runs of `c0418c3` alone on the machine, one was clean, one missed P4, and one collapsed.
+Status: open. With the [fixes of three more causes](#why-hubs-lost-their-links-and-why-the-network-did-not-settle), runs on 3 and 4 cores lost no adjacency and settled, but working tunnels still read `unconfirmed`.
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
 - **Cause:** Five things fed the overload.
@@ -67,6 +67,51 @@ Two changes were tried, in five labs at once, each on 3 cores and in `/dev/shm`,
 | That, and a late router keeps send windows of at least 72 KiB | 190; 3,102 | 39,823; 12,465 | Neither converged |
 
 The large windows ended the alarms `link_too_slow`, but not the losses, so small windows are probably a symptom, and may protect a hub. Neither change was adopted. The unchanged code had only one run.
+
+## Why hubs lost their links, and why the network did not settle
+
+A temporary build logged the CPU time and the wall time of each pass of the event loop, and each late renewal of a lease. All runs below had a second lab, builds and tests
+on other cores, and at most 2 s of steal time. Three more causes showed in `310b2db`.
+
+6. **A lease grew only with the lateness of its own router.** On 3 cores a router waits about 200 ms for each millisecond that it runs. After the silent cut, the hub `s107-2` had consecutive passes of 1.6, 2.6 and 2.5 s.
+   The longest took 12.8 ms of CPU time, 9.3 of them for 215 kB of frames, which had arrived during the pass before. Its neighbors have little work and get a core promptly, so their leases lasted 1.6 to 2.3 s.
+   In an earlier collapse's logs, eight neighbors' leases expired within 0.7 s, and the hub then read their closes. Single passes also stalled without warning, for 1.7 s on 4 cores, with 10 ms charged to sending 7 frames.
+7. **Setups were repeated after 6 s**, although each late router holds a message for up to 200 ms and none is lost. Long after the last request, 784 of 833 attempts a second timed out, and 5,500 tunnels were down.
+8. **Postponed reoptimizations resumed whenever a router's lag dipped.** The idle routers took 3.9 of 4 cores and stayed late, so 534 of them still had the pass of the last repair pending. In one run the passes began 40 s after the
+   databases had agreed, during the audit, which reported different digests, leaks and broken label tables.
+
+Some runs that never reported had settled. The routers' group has nice -15, so the driver got 6% of a core to replay its history, and did not react to SIGINT meanwhile. In the runs on 3 cores that have a report, except the first, it was moved to a free core for the audit.
+
+| Cause | Fix | Cost, under overload only |
+| --- | --- | --- |
+| 6 | On a late router a lease lasts 4 times the greatest age at which it was recently renewed, up to 9.8 s. After 10 s of overload it lasts at least 3.8 s, if the lag is 5 ms | A silent failure is detected that late. Its tunnels read `unconfirmed` after 1.9 s, as before |
+| 7 | A late head-end waits up to 60 s for a setup that preempts nothing | None measured |
+| 8 | After 10 s of overload, a late head-end cancels a pass that only returning links have triggered | Its tunnels stay on their detours until the next trigger, or `tunnel reoptimize` |
+
+Each row is one run. Rows add up, unless they say otherwise. Violations are mostly working tunnels that read `unconfirmed`.
+
+| Variant | Cores | Ends lost without a fault | Settled after, s | Violations | Notes |
+| --- | --- | --- | --- | --- | --- |
+| `310b2db` | 3 | 0 | Missed P4 | 34,870 | |
+| The same | 3 | 60 | No report | | 1,000 tunnels were still down about 75 s after the burst |
+| The same | 4 | 0 | 3.4 | 4,486 | |
+| The same | 4 | 0 | Missed P4 | 8,046 | |
+| Leases follow their renewals | 3 | 0 | No report | | 10 renewals came after the old term. One after a sudden stall used 94% of the new one |
+| Setups wait | 3 | 0 | No report | | |
+| The same | 3 | 0 | 5.4 | 404,691 | 47 renewals came after the old term, one at an age of 6.1 s. The passes stayed pending |
+| The same | 4 | 0 | Missed P4 | 26,008 | A sudden stall used 98% of a term |
+| At least 3.8 s in a sustained overload | 4 | 0 | 8.8, and changed again | 13,734 | Cause 8 |
+| Passes are cancelled | 3 | 0 | 3.5 | 45,367 | No setup timed out, and the burst took 16 s |
+| Instead, the same without waiting for setups | 3 | 0 | 4.0 | 178,780 | 2,905 setups timed out, and the burst took 26 s |
+| **The final code** | 4 | 0 | 3.8 | 0 | |
+
+By mistake, an idle lab of `310b2db` and a starting one with the fixes of the renewals and the setups shared 3 cores for 2 minutes. The first collapsed, to 124 tunnels up and 550 ends down. The second lost one end, in its cold start.
+
+Not built: a bound on the frames of a pass, and keepalives within a pass. A lease needs the echo of a recent frame, and frames are handled in order, so the echo would wait just as long in the hub's queue. Each further pass would also cost the hub about 1.5 ms.
+The commits between `26ea36c` and `310b2db` were not bisected: the logs of `c0418c3` show cause 6 too.
+
+The tests are in `tests/scenarios/overload_test.cc`, and fail without their fixes: `SlightlyLateRouterKeepsItsAdjacencyWithABusyNeighbor` and `SuddenStallInASustainedOverloadEndsNoAdjacency` (6), `RestorationAcrossLateRoutersIsNotRepeated` (7),
+and `SustainedOverloadCancelsTheReoptimizationAfterARepair` (8). Five more bound the costs. The new terms hid the mutation `lease_ignores_slipping_ticks` from 2,000 seeds, so it now limits all terms; 4 of 118 seeds then fail.
 
 ## The flags of P3
 

@@ -27,6 +27,30 @@ class OverloadTest : public Scenario {
     apply_action(ResumeRouterAction{"b"});
   }
 
+  // Lets `routers` wait about 10 ms for each slice, as those with little work do on a saturated machine.
+  void run_with_late_routers(Duration duration, const std::vector<std::string>& routers = {"a"}) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 21ms) {
+      for (const std::string& router : routers) {
+        apply_action(PauseRouterAction{router});
+      }
+      run_for(20ms);
+      for (const std::string& router : routers) {
+        apply_action(ResumeRouterAction{router});
+      }
+      run_for(1ms);
+    }
+  }
+
+  // Lets b run once after each of `pauses`, as a router whose backlog makes each slice longer.
+  void run_with_busy_neighbor(std::initializer_list<Duration> pauses) {
+    for (const Duration pause : pauses) {
+      apply_action(PauseRouterAction{"b"});
+      run_with_late_routers(pause);
+      apply_action(ResumeRouterAction{"b"});
+      run_for(2ms);
+    }
+  }
+
   static constexpr int kRouterCount = 26;
 
   static std::string get_name(int index) { return {static_cast<char>('a' + (index % kRouterCount))}; }
@@ -67,6 +91,135 @@ TEST_F(OverloadTest, RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency) 
   alternate_routers(16, 250ms, 50ms);
   run_for(5s);
   EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
+}
+
+TEST_F(OverloadTest, SlightlyLateRouterKeepsItsAdjacencyWithABusyNeighbor) {
+  start_network({{"ab"}});
+  run_with_late_routers(3s);
+  run_with_busy_neighbor({400ms, 700ms, 1300ms, 2500ms, 5000ms, 5000ms});
+  run_for(5s);
+  EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
+}
+
+TEST_F(OverloadTest, SuddenStallInASustainedOverloadEndsNoAdjacency) {
+  start_network({{"ab"}});
+  run_with_late_routers(12s, {"a", "b"});
+  run_with_busy_neighbor({2500ms});
+  run_for(5s);
+  EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
+}
+
+TEST_F(OverloadTest, LateRouterDetectsSilenceOfAPunctualNeighborWithinFourSeconds) {
+  start_network({{"ab"}});
+  run_with_late_routers(3s);
+  run_with_busy_neighbor({400ms, 700ms, 1300ms});
+  run_with_late_routers(15s);
+  ASSERT_EQ(count_adjacency_losses("a"), 0);
+  cut_link("ab", CutMode::kSilent);
+  run_with_late_routers(4s);
+  EXPECT_EQ(count_adjacency_losses("a"), 1);
+  repair_link("ab");
+}
+
+TEST_F(OverloadTest, LateRouterDetectsSilenceOfABusyNeighborWithinTenSeconds) {
+  start_network({{"ab"}});
+  run_with_late_routers(3s);
+  run_with_busy_neighbor({400ms, 700ms, 1300ms, 2500ms, 5000ms});
+  ASSERT_EQ(count_adjacency_losses("a"), 0);
+  cut_link("ab", CutMode::kSilent);
+  run_with_late_routers(10s);
+  EXPECT_EQ(count_adjacency_losses("a"), 1);
+  repair_link("ab");
+}
+
+TEST_F(OverloadTest, LateRenewalsExtendNoLeaseOfARouterThatRunsOnTime) {
+  start_network({{"ab"}});
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    apply_action(PauseRouterAction{"b"});
+    run_for(500ms);
+    apply_action(ResumeRouterAction{"b"});
+    run_for(2ms);
+  }
+  ASSERT_EQ(count_adjacency_losses("a"), 0);
+  cut_link("ab", CutMode::kSilent);
+  run_for(810ms);
+  EXPECT_EQ(count_adjacency_losses("a"), 1);
+  repair_link("ab");
+}
+
+TEST_F(OverloadTest, SustainedOverloadCancelsTheReoptimizationAfterARepair) {
+  start_network(make_diamond());
+  cut_link("ab");
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  const Path detour = get_path("a/t");
+  run_with_late_routers(12s);
+  repair_link("ab");
+  run_with_late_routers(10s);
+  EXPECT_FALSE(get_status("a").has_pending_moves);
+  run_for(10s);
+  EXPECT_EQ(get_path("a/t"), detour);
+  run_command("a", ReoptimizeTunnels{});
+  wait_for_convergence();
+  EXPECT_NE(get_path("a/t"), detour);
+}
+
+TEST_F(OverloadTest, ShortOverloadOnlyPostponesTheReoptimizationAfterARepair) {
+  start_network(make_diamond());
+  cut_link("ab");
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  const Path detour = get_path("a/t");
+  run_with_late_routers(1s);
+  repair_link("ab");
+  run_with_late_routers(6s);
+  ASSERT_EQ(get_path("a/t"), detour);
+  wait_for_convergence();
+  EXPECT_NE(get_path("a/t"), detour);
+}
+
+TEST_F(OverloadTest, SustainedOverloadOnlyPostponesARequestedReoptimization) {
+  start_network(make_diamond());
+  cut_link("ab");
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  const Path detour = get_path("a/t");
+  run_with_late_routers(12s);
+  run_command("a", ReoptimizeTunnels{});
+  repair_link("ab");
+  run_with_late_routers(10s);
+  ASSERT_EQ(get_path("a/t"), detour);
+  wait_for_convergence();
+  EXPECT_NE(get_path("a/t"), detour);
+}
+
+// A Path advances by one router in each cycle, so every attempt takes longer than the setup timeout of 6 s.
+TEST_F(OverloadTest, RestorationAcrossLateRoutersIsNotRepeated) {
+  constexpr int kLinkCount = 24;
+  std::vector<ScenarioLink> links{{"ay"}};
+  for (int index = 0; index < kLinkCount; ++index) {
+    links.push_back({get_name(index) + get_name(index + 1)});
+  }
+  start_network(links, {.restoration = {.detours = false, .plans = false}});
+  add_tunnel("a/t", {.tail_end = "y", .bandwidth_mbps = 100});
+  for (int cycle = 0; cycle < 45; ++cycle) {
+    if (cycle == 5) {
+      cut_link("ay");
+    }
+    for (int index = 0; index <= kLinkCount; ++index) {
+      apply_action(PauseRouterAction{get_name(index)});
+    }
+    run_for(260ms);
+    for (int index = kLinkCount; index >= 0; --index) {
+      apply_action(ResumeRouterAction{get_name(index)});
+      run_for(3ms);
+      apply_action(PauseRouterAction{get_name(index)});
+    }
+    for (int index = 0; cycle == 44 && index <= kLinkCount; ++index) {
+      apply_action(ResumeRouterAction{get_name(index)});
+    }
+  }
+  EXPECT_EQ(get_link("xy").reservations.size(), 1);
+  EXPECT_EQ(get_status("a").counters.at("setup_timeouts"), 0);
+  wait_for_convergence();
+  EXPECT_EQ(get_path("a/t").size(), kLinkCount);
 }
 
 TEST_F(OverloadTest, PlanningWaitsOutAGapInASustainedOverload) {

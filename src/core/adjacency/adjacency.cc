@@ -10,6 +10,10 @@ namespace pomona {
 namespace {
 
 constexpr Duration kProbeSuspensionTime = std::chrono::minutes(1);
+// The backlog of one long slice makes the next one longer. See journal/bugs/overload_collapses_network.md.
+constexpr int kTermPerRenewalAge = 4;
+// The peak of a renewal's age falls by 1 s in this many seconds.
+constexpr int kRenewalAgeDecayDivisor = 8;
 
 // A name from the wire reaches the log only if it is valid.
 std::string_view get_printable_name(std::string_view name) {
@@ -86,10 +90,12 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
   }
   apply_peer_timers(frame.lease());
   const Timers timers = get_negotiated_timers();
+  const TimePoint old_expiry = connection.lease.get_expiry();
   if (auto result = connection.lease.handle_message(frame.lease(), std::min(now, arrival_time), timers);
       !result) {
     return result;
   }
+  record_renewal(old_expiry, now);
   if (auto result = connection.pacer.handle_frame(frame, std::min(now, arrival_time),
                                                   {timers, network_link_count, lease_grace_ > Duration{}});
       !result) {
@@ -135,11 +141,33 @@ bool Adjacency::detect_duplicate_neighbor(const wire::Frame& frame, TimePoint no
 
 void Adjacency::extend_lease(const wire::Lease& message, TimePoint now) {
   apply_peer_timers(message);
+  const TimePoint old_expiry = connection_->lease.get_expiry();
   connection_->lease.extend_term(message, now, get_negotiated_timers());
+  record_renewal(old_expiry, now);
 }
 
-void Adjacency::handle_keepalive_tick(Duration lease_grace) {
+// Only a renewal changes the peak, so silence neither extends nor shortens a lease.
+void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
+  Connection& connection = *connection_;
+  if (const Duration extension = connection.lease.get_expiry() - old_expiry; extension > Duration{}) {
+    const Duration hold_time = get_negotiated_timers().hold_time;
+    connection.peak_renewal_age = std::max(now - (old_expiry - hold_time),
+                                           connection.peak_renewal_age - extension / kRenewalAgeDecayDivisor);
+    connection.renewal_grace = kTermPerRenewalAge * connection.peak_renewal_age - hold_time;
+  }
+}
+
+TimePoint Adjacency::get_expiry() const {
+  if (!connection_) {
+    return kNever;
+  }
+  return connection_->lease.get_expiry() +
+         std::max(lease_grace_, std::min(connection_->renewal_grace, max_renewal_grace_));
+}
+
+void Adjacency::handle_keepalive_tick(Duration lease_grace, Duration max_renewal_grace) {
   lease_grace_ = lease_grace;
+  max_renewal_grace_ = max_renewal_grace;
   request_keepalive();
 }
 

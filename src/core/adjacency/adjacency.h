@@ -39,8 +39,9 @@ class Adjacency {
   bool detect_duplicate_neighbor(const wire::Frame& frame, TimePoint now);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
-  // Until the next tick, a lease lasts `lease_grace` longer.
-  void handle_keepalive_tick(Duration lease_grace = {});
+  // Until the next tick, a lease lasts `lease_grace` longer, or up to `max_renewal_grace` longer if its
+  // recent renewals were late.
+  void handle_keepalive_tick(Duration lease_grace = {}, Duration max_renewal_grace = {});
   void request_keepalive();
   void set_writable(bool is_writable);
 
@@ -58,9 +59,7 @@ class Adjacency {
   [[nodiscard]] SendBudgets get_send_budgets() const;
   // Returns 0 unless the adjacency is up.
   [[nodiscard]] std::uint64_t get_id() const;
-  [[nodiscard]] TimePoint get_expiry() const {
-    return connection_ ? connection_->lease.get_expiry() + lease_grace_ : kNever;
-  }
+  [[nodiscard]] TimePoint get_expiry() const;
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool is_keepalive_due() const { return connection_ && connection_->is_keepalive_due; }
   // Requires a connection.
@@ -85,6 +84,8 @@ class Adjacency {
     std::uint32_t protocol_version = 0;
     Duration peer_keepalive_interval{};
     Duration peer_hold_time{};
+    Duration peak_renewal_age{};  // The recent peak of how much of its term the lease had used at a renewal.
+    Duration renewal_grace{};     // What that peak asks to add to the term. It may be negative.
     std::ptrdiff_t blocked_age_bytes = 0;  // Sent since the socket stopped being writable.
     bool has_sent_timers = false;
     bool has_sent_hello = false;
@@ -97,6 +98,7 @@ class Adjacency {
 
   [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
   void apply_peer_timers(const wire::Lease& message);
+  void record_renewal(TimePoint old_expiry, TimePoint now);
   [[nodiscard]] bool may_send_payload() const { return is_up() && connection_->is_writable; }
   [[nodiscard]] TimePoint get_keepalive_time() const;
   [[nodiscard]] std::uint64_t compute_id() const;
@@ -109,6 +111,7 @@ class Adjacency {
   Timers timers_;
   Duration delay_;
   Duration lease_grace_{};
+  Duration max_renewal_grace_{};
   TimePoint probe_lost_at_ = TimePoint::min();  // When an adjacency last ended behind a probe.
   std::vector<std::uint64_t> peer_boot_ids_;    // Of the last few processes of the neighbor, oldest first.
   TimePoint next_duplicate_report_at_ = TimePoint::min();

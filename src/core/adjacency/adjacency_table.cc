@@ -108,10 +108,16 @@ bool AdjacencyTable::run_timers() {
   if (context_.now.monotonic < next_tick_) {
     return false;
   }
-  const Duration lease_grace = update_lease_grace();
+  // On a machine that stays saturated, any router may stall for seconds after one long slice.
+  const Duration min_grace =
+      context_.lag.is_overload_sustained() ? context_.lag.get_timeout_grace() : Duration{};
+  const Duration lease_grace = std::max(update_lease_grace(), min_grace);
+  // A busy neighbor on the same machine gets no more CPU time than this router, and so runs far later.
+  constexpr int kRenewalGracePerTimeoutGrace = 3;
+  const Duration max_renewal_grace = kRenewalGracePerTimeoutGrace * context_.lag.get_timeout_grace();
   next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
-    adjacency.handle_keepalive_tick(lease_grace);
+    adjacency.handle_keepalive_tick(lease_grace, max_renewal_grace);
     earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }
   return true;

@@ -39,9 +39,8 @@ class LagEstimator {
   // Whether the machine has cores to spare.
   [[nodiscard]] bool is_running_on_time() const { return average_lag_ <= kToleratedLag; }
   // Whether it has them for longer than a gap in a sustained overload.
-  [[nodiscard]] bool has_spare_capacity() const {
-    return is_running_on_time() && overload_time_ < kSustainedOverloadTime;
-  }
+  [[nodiscard]] bool has_spare_capacity() const { return is_running_on_time() && !is_overload_sustained(); }
+  [[nodiscard]] bool is_overload_sustained() const { return overload_time_ >= kSustainedOverloadTime; }
   // Whether the machine is saturated.
   [[nodiscard]] bool is_running_late() const { return average_lag_ > 3 * kToleratedLag; }
 

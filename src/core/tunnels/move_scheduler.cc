@@ -64,7 +64,9 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
   }
   const bool is_trigger = changes.has_external_trigger();
   if (is_trigger) {
-    schedule_reoptimization();
+    // An operator expects the moves that follow an undrain, a reconfiguration or a lower load.
+    schedule_reoptimization(/*is_cancellable=*/!changes.has_cleared_drain && !changes.has_attribute_change &&
+                            changes.relieved_edges.empty());
   }
   if (!changes.gained_edges.empty() && unvisited_count_ > 0) {
     postponement_end_ = get_postponement_end(first_trigger_time_, context_.now.monotonic);
@@ -104,7 +106,8 @@ void MoveScheduler::remove_expired_requests(Tunnel& tunnel) const {
 }
 
 // A trigger during a pass extends it by one full cycle from where it stands.
-void MoveScheduler::schedule_reoptimization() {
+void MoveScheduler::schedule_reoptimization(bool is_cancellable) {
+  is_pass_cancellable_ = is_cancellable && (is_pass_cancellable_ || unvisited_count_ == 0);
   last_trigger_time_ = context_.now.monotonic;
   if (unvisited_count_ == 0 && !table_.get_all().empty()) {
     first_trigger_time_ = context_.now.monotonic;
@@ -344,6 +347,11 @@ void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<Li
 
 void MoveScheduler::continue_reoptimization() {
   if (context_.lag.is_running_late()) {
+    // Postponed passes would resume in every gap of the load, and keep the databases changing long after it.
+    if (is_pass_cancellable_ && context_.lag.is_overload_sustained() &&
+        context_.now.monotonic > last_trigger_time_ + kMaxReoptimizationDelay) {
+      unvisited_count_ = 0;
+    }
     next_pass_step_ = context_.now.monotonic + kPassDelay;
     return;
   }

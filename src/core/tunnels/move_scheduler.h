@@ -17,7 +17,8 @@ class MoveScheduler {
 
   void handle_graph_changes(const GraphChanges& changes);
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
-  void schedule_reoptimization();
+  // A sustained overload cancels a pass only if `is_cancellable` was true for all of its triggers.
+  void schedule_reoptimization(bool is_cancellable = false);
   // A tunnel that stays unconfirmed for one hold time gets a new LSP, so no lost release leaves it down.
   void schedule_replacement(const Tunnel& tunnel);
   // On a saturated machine, evidence is late for lack of CPU time, and replacements would take the rest of
@@ -77,6 +78,7 @@ class MoveScheduler {
 
   std::size_t unvisited_count_ = 0;          // The tunnels that the reoptimization pass has yet to visit.
   std::uint64_t scheduled_visit_count_ = 0;  // Of all passes so far.
+  bool is_pass_cancellable_ = false;
   TunnelId last_visited_{};
   TimePoint first_trigger_time_;  // Of the pass.
   TimePoint last_trigger_time_;

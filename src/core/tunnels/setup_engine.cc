@@ -21,6 +21,8 @@ constexpr std::size_t kMaxOrderedRetrySteps = 256;
 // do not leave, or is slowed by overloaded routers, to whose load a retry would add.
 constexpr Duration kClaimTimeout = std::chrono::seconds(2);  // For each link with victims.
 constexpr Duration kSetupTimeout = std::chrono::seconds(6);
+// Late routers each hold a message for their batching delay, so a retry would take just as long.
+constexpr Duration kMaxLateSetupTime = std::chrono::seconds(60);
 constexpr Duration kPartnerMoveTimeout = std::chrono::seconds(2);
 constexpr Duration kPostponementCheckInterval = milliseconds(100);
 // Setups that need the same report within this time share one query.
@@ -816,7 +818,10 @@ void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
 }
 
 void SetupEngine::handle_timer(Tunnel& tunnel, Setup& setup) {
-  if (setup.phase == SetupPhase::kSignaling) {
+  if (setup.phase == SetupPhase::kSignaling && setup.admission != ReserveMode::kPreempt &&
+      !context_.lag.is_running_on_time() && context_.now.monotonic < setup.last_attempt + kMaxLateSetupTime) {
+    set_phase(tunnel, setup, SetupPhase::kSignaling, context_.now.monotonic + kSetupTimeout);
+  } else if (setup.phase == SetupPhase::kSignaling) {
     ++timeout_count_;
     setup.has_timed_out = true;
     retry_setup(tunnel, setup);
