@@ -3,13 +3,13 @@
 #include <fmt/core.h>
 #include <sys/resource.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 #include <charconv>
 
+#include "client/staggered_connector.h"
 #include "formats/api/target.h"
 #include "http/stream/deadline_timer.h"
 
@@ -136,6 +136,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     if (connection_) {
       connection_->stream.close();
     }
+    connector_.reset();
   }
 
  private:
@@ -171,7 +172,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void connect_socket() {
     step_start_time_ = Clock::now();
-    asio::async_connect(connection_->stream.get_socket(), endpoints_, continue_with(&Exchange::start_stream));
+    connector_ = StaggeredConnector::connect_socket(connection_->stream.get_socket(), std::move(endpoints_),
+                                                    continue_with(&Exchange::start_stream));
   }
 
   void start_stream() {
@@ -295,6 +297,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   bool is_finished_ = false;
   std::shared_ptr<Connection> connection_;
   std::vector<tcp::endpoint> endpoints_;
+  std::shared_ptr<StaggeredConnector> connector_;  // Its handler keeps this alive until stop().
   std::optional<http::response_parser<http::string_body>> parser_;
   Duration send_delay_{};              // The wait for a connection, and the time that a new one was unused.
   Clock::time_point step_start_time_;  // Of the wait, the connect, the handshake or the request.
