@@ -4,10 +4,11 @@ import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from lab_harness import POMONA, make_link, make_topology, wait_until
+from lab_harness import POMONA, make_link, make_topology, run_pomona, wait_until
 
 NORTH = ["a_b", "b_z"]
 SOUTH = ["a_d", "d_z"]
@@ -165,3 +166,42 @@ def test_undrain_and_status_show_the_drains_that_remain(ring):
         ring.run("drain", *element)
     assert ring.run_json("undrain", "link", "r0_r1")["other_drains"] == [{"kind": "router", "name": "r1"}]
     assert ring.run_json("status")["totals"]["drain_count"] == 2
+
+
+@pytest.mark.parametrize("option", ["--dry-run", "--wait"])
+def test_drain_of_a_router_counts_a_transit_setup_that_holds_only_a_claim(create_lab, option):
+    lab = create_lab(make_topology([make_link("h", "r"), make_link("r", "t")]))
+    lab.add_tunnel("r", "local", "t", 9000)
+
+    class ClaimingRouter(BaseHTTPRequestHandler):
+        """Relays the API of r, and adds the claim, which a real setup holds for only one round trip."""
+
+        def relay_request(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, answer = lab.call_api("r", self.command, self.path, json.loads(body) if body else None)
+            if self.path.startswith("/v1/links"):
+                next(link for link in answer["links"] if link["name"] == "r_t")["claims"] = [claim]
+            text = (json.dumps(answer) if answer else "").encode()
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(text)))
+            self.end_headers()
+            self.wfile.write(text)
+
+        do_GET = do_PUT = relay_request
+
+    claim = {**lab.fetch_link("r", "r_t")["reservations"][0], "head_end": "h", "tunnel": "video"}
+    with ThreadingHTTPServer(("127.0.0.1", 0), ClaimingRouter) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        inventory = lab.read_inventory()
+        entry = next(entry for entry in inventory["routers"] if entry["name"] == "r")
+        entry["api"] = f"http://127.0.0.1:{server.server_port}"
+        path = lab.directory.with_name("relayed-inventory.json")
+        path.write_text(json.dumps(inventory))
+        path.chmod(0o600)
+        options = ["--timeout", 1] if option == "--wait" else []
+        result = run_pomona("--inventory", path, "--json", "drain", "router", "r", option, *options,
+                            expected_status=1)
+        server.shutdown()
+    answer = json.loads(result.stdout)
+    assert [tunnel["name"] for tunnel in answer["tunnels"] if "reason" in tunnel] == ["video"]
+    assert not answer.get("exact") and answer["unanswered"] == []

@@ -21,6 +21,8 @@ constexpr std::string_view kDrainRaceNote =
     "37% to 81% as many tunnels stayed as predicted, mostly other ones, with 54% to 100% of the predicted "
     "bandwidth.";
 
+constexpr std::string_view kPendingTunnelNote = "a setup or teardown has not finished. Repeat the command.";
+
 using DrainObstacles = std::map<TunnelName, DrainObstacle>;
 
 struct DrainOptions {
@@ -87,7 +89,7 @@ bool submit_drain(Application& application, const SetDrain& command, const Drain
   return !query_routers(application, scope.routers, make_command_call(command), unanswered).empty();
 }
 
-void print_preview(const Json& document) {
+void print_preview(const Json& document, std::string_view inexact_note) {
   print_scope(document, "Dry run for");
   print_table_unless_empty(document["tunnels"], {{"HEAD-END", "/head_end"},
                                                  {"NAME", "/name"},
@@ -107,8 +109,8 @@ void print_preview(const Json& document) {
         fmt::format("{} more start or end at the router, and are down while it is", terminating.size()));
   }
   if (!document["exact"].get<bool>()) {
-    print_line(fmt::format("Not exact: {}",
-                           document["unanswered"].empty() ? kDrainRaceNote : kIncompleteNetworkNote));
+    print_line(
+        fmt::format("Not exact: {}", document["unanswered"].empty() ? inexact_note : kIncompleteNetworkNote));
   }
 }
 
@@ -119,16 +121,19 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
   const TunnelBandwidths tunnels = find_tunnels(application, drain, scope, unanswered);
   const DrainOutlook outlook = predict_live_drain(application, drain, scope, tunnels, unanswered);
   Json document = describe_scope(options, scope);
-  document.update({{"initial_tunnel_count", tunnels.size()},
-                   {"exact", !outlook.prediction.has_race && unanswered.empty()},
-                   {"terminating_tunnels", encode_tunnels(outlook.terminating_tunnels)}});
+  document.update(
+      {{"initial_tunnel_count", tunnels.size()},
+       {"exact", !outlook.prediction.has_race && !outlook.has_pending_tunnels && unanswered.empty()},
+       {"terminating_tunnels", encode_tunnels(outlook.terminating_tunnels)}});
   for (Json& row : document["tunnels"] = encode_tunnels(tunnels, outlook.prediction.staying_tunnels)) {
     row["can_leave"] = !row.contains("reason");
   }
   // The tunnels that need attention go last, beside the total, since a conduit carries thousands.
   std::ranges::stable_partition(document["tunnels"].get_ref<Json::array_t&>(),
                                 [](const Json& row) { return row["can_leave"].get<bool>(); });
-  const ExitStatus status = print_answers(application, document, unanswered, print_preview);
+  const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
+    print_preview(document, outlook.has_pending_tunnels ? kPendingTunnelNote : kDrainRaceNote);
+  });
   return outlook.prediction.staying_tunnels.empty() ? status : ExitStatus::kFailed;
 }
 

@@ -3,6 +3,26 @@
 #include "cli/network/live_network.h"
 
 namespace pomona {
+namespace {
+
+// Returns those of `tunnels` that hold bandwidth in `scope` for a path that their head-end does not report
+// yet.
+TunnelBandwidths find_pending_tunnels(Application& application, const Drain& drain, const DrainScope& scope,
+                                      TunnelBandwidths tunnels, const ReportedNetwork& state,
+                                      RouterErrors& unanswered) {
+  for (const TunnelView& tunnel : state.tunnels) {
+    if (std::ranges::find_first_of(tunnel.path, scope.links) != tunnel.path.end()) {
+      tunnels.erase({tunnel.head_end, tunnel.name});
+    }
+  }
+  if (!tunnels.empty()) {  // They may have left since `tunnels` was read.
+    const TunnelBandwidths current = find_tunnels(application, drain, scope, unanswered);
+    std::erase_if(tunnels, [&](const auto& entry) { return !current.contains(entry.first); });
+  }
+  return tunnels;
+}
+
+}  // namespace
 
 DrainOutlook predict_live_drain(Application& application, const Drain& drain, const DrainScope& scope,
                                 const TunnelBandwidths& tunnels, RouterErrors& unanswered) {
@@ -22,6 +42,14 @@ DrainOutlook predict_live_drain(Application& application, const Drain& drain, co
         {ReasonCode::kUnreachable, errors.contains(tunnel.head_end)
                                        ? "its head-end does not answer"
                                        : "a router on its path does not answer"}};
+  }
+  if (errors.empty()) {
+    for (const auto& [tunnel, bandwidth_mbps] :
+         find_pending_tunnels(application, drain, scope, tunnels, state, unanswered)) {
+      outlook.prediction.staying_tunnels[tunnel] = {
+          {ReasonCode::kSetupTimeout, "its setup or teardown there has not finished, so it may stay"}};
+      outlook.has_pending_tunnels = true;
+    }
   }
   unanswered.merge(errors);
   for (const TunnelView& tunnel : state.tunnels) {
