@@ -720,6 +720,12 @@ TEST_P(RandomPredictions, AnswersForKnownSeedsAreRight) {
   }
 }
 
+TEST(ReloadedDelay, IsTheDelayThatTheCheckersUse) {
+  for (const unsigned seed : {6'300'565U, 6'302'451U}) {
+    run_trial(2, seed);
+  }
+}
+
 TEST_P(RandomPredictions, DefiniteAnswersAreRightAndFrequent) {
   check_seeds(0);
 }

@@ -1,5 +1,7 @@
 #include "verify/checks/exemptions.h"
 
+#include <absl/strings/numbers.h>
+
 #include <ranges>
 
 #include "core/model/overloaded.h"
@@ -77,7 +79,12 @@ void Exemptions::record_start(const StartRouterAction& start) {
   }
 }
 
+void Exemptions::record_commit(const std::string& router, std::uint64_t index) {
+  commit_indexes_[router] = std::max(commit_indexes_[router], index);
+}
+
 void Exemptions::record_disk_loss(const std::string& router) {
+  commit_indexes_.erase(router);
   for (const TopologyRouter& owner : mirror_.get_graph().get_topology().routers) {
     lost_copies_.insert({.owner = owner.name, .replica = router});
   }
@@ -140,6 +147,7 @@ void Exemptions::record_management_partition(const std::set<std::string>& side) 
 
 void Exemptions::record_reconfiguration(const RouterSettings& settings) {
   record_link_changes(settings);
+  record_delays(settings, /*has_converged=*/false);
   if (!options_.get_settings(settings.name).restoration.feedback || !settings.restoration.feedback) {
     times_without_feedback_[settings.name] = now_;
   }
@@ -158,6 +166,7 @@ void Exemptions::record_convergence() {
   has_lowered_capacities_ = false;
   for (const TopologyRouter& router : mirror_.get_graph().get_topology().routers) {
     record_link_changes(options_.get_settings(router.name));
+    record_delays(options_.get_settings(router.name), /*has_converged=*/true);
   }
 }
 
@@ -191,8 +200,17 @@ bool Exemptions::may_raise_alarm(const std::string& router, const AlarmEvent& al
     return true;
   }
   const std::string replica = parse_name_after("replica ", alarm.message);
-  return replica.empty() ? may_raise_disk_alarm(router, alarm.code)
+  return replica.empty() ? may_raise_disk_alarm(router, alarm.code) && !reports_lost_commit(router, alarm)
                          : may_raise_session_alarm({router, replica}, alarm.code);
+}
+
+// A crash explains only the loss of entries that were not committed. The first index is that of the own copy.
+bool Exemptions::reports_lost_commit(const std::string& router, const AlarmEvent& alarm) const {
+  const auto commit_index = commit_indexes_.find(router);
+  std::uint64_t stored_index = 0;
+  return alarm.code == "log_copy_repaired" && commit_index != commit_indexes_.end() &&
+         (!absl::SimpleAtoi(parse_name_after("index ", alarm.message), &stored_index) ||
+          stored_index < commit_index->second);
 }
 
 bool Exemptions::may_raise_disk_alarm(const std::string& router, const std::string& code) const {
@@ -342,6 +360,23 @@ void Exemptions::record_link_changes(const RouterSettings& settings) {
                                   .value()];
       limit_mbps = std::max(limit_mbps, link->reservable_mbps);
     }
+  }
+}
+
+void Exemptions::record_delays(const RouterSettings& settings, bool has_converged) {
+  const NetworkGraph& graph = mirror_.get_graph();
+  for (const LinkSettings& link : settings.links) {
+    const auto direction = graph.find_direction(graph.find_router(settings.name).value(), link.name);
+    if (!direction || (!delay_graphs_ && link.delay == graph.get_direction(*direction).delay)) {
+      continue;
+    }
+    if (!delay_graphs_) {
+      delay_graphs_ = {graph, graph};
+    }
+    Duration& least = delay_graphs_->least.get_mutable_direction(*direction).delay;
+    Duration& greatest = delay_graphs_->greatest.get_mutable_direction(*direction).delay;
+    least = has_converged ? link.delay : std::min(least, link.delay);
+    greatest = has_converged ? link.delay : std::max(greatest, link.delay);
   }
 }
 

@@ -25,6 +25,8 @@ class Exemptions {
   void record_action(const WorkloadAction& action);
   // Call it after may_raise_alarm.
   void record_alarm(const std::string& router, const AlarmEvent& alarm);
+  // `router` has committed the entry `index` of its request log, so that entry is on its own disk.
+  void record_commit(const std::string& router, std::uint64_t index);
   void record_disk_health(const std::string& router, bool is_healthy);
   // A queue in both directions of the link, or a low bit rate. Zero and false end it.
   void record_link_impairment(const std::string& link, Duration queueing_delay, bool is_slow);
@@ -51,6 +53,14 @@ class Exemptions {
   // The checker judges constraints by the SRLGs and administrative groups of the topology.
   [[nodiscard]] bool has_changed_groups() const { return has_changed_groups_; }
   [[nodiscard]] bool has_changed_delay(const Path& path) const;
+  // These return the topology with the least or the greatest delay that each direction has been configured
+  // with since the last convergence.
+  [[nodiscard]] const NetworkGraph& get_least_delay_graph() const {
+    return delay_graphs_ ? delay_graphs_->least : mirror_.get_graph();
+  }
+  [[nodiscard]] const NetworkGraph& get_greatest_delay_graph() const {
+    return delay_graphs_ ? delay_graphs_->greatest : mirror_.get_graph();
+  }
   // Returns the topology's limit, unless a reload has raised it.
   [[nodiscard]] Mbps get_max_reservable(DirectionIndex direction) const;
   // Whether `router` may have no copy of its request log, so that other routers count it as drained.
@@ -86,6 +96,11 @@ class Exemptions {
     UnixTime end = kEndOfTime;
   };
 
+  struct DelayGraphs {
+    NetworkGraph least;
+    NetworkGraph greatest;
+  };
+
   struct Pause {
     std::string router;
     UnixTime start;
@@ -102,6 +117,8 @@ class Exemptions {
   void record_disk_loss(const std::string& router);
   void record_resumption(const std::string& router);
   void record_link_changes(const RouterSettings& settings);
+  void record_delays(const RouterSettings& settings, bool has_converged);
+  [[nodiscard]] bool reports_lost_commit(const std::string& router, const AlarmEvent& alarm) const;
 
   const NetworkMirror& mirror_;
   const CheckerOptions& options_;
@@ -110,6 +127,7 @@ class Exemptions {
   std::set<std::string> removed_links_;
   std::map<std::string, std::vector<Impairment>> impairments_;  // By link, oldest first.
   std::set<std::string> links_with_changed_delay_;
+  std::optional<DelayGraphs> delay_graphs_;  // Set by the first change of a delay.
   std::map<DirectionIndex, Mbps> raised_limits_mbps_;
   bool has_changed_groups_ = false;
   bool has_changed_metrics_ = false;
@@ -122,7 +140,8 @@ class Exemptions {
   std::set<std::string> interrupted_routers_;
   std::set<std::string> synced_disks_;  // Until their next start.
   std::set<std::string> damaged_disks_;
-  std::vector<Pause> pauses_;  // In the order of their ends.
+  std::map<std::string, std::uint64_t> commit_indexes_;  // By router: the least that its own copy must have.
+  std::vector<Pause> pauses_;                            // In the order of their ends.
   // By router: the alarms that its start explains, once each, until it is seen ready.
   std::map<std::string, std::set<std::string>> start_alarm_codes_;
   // By router: the generation that its own copy is known to have.

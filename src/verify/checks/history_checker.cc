@@ -13,7 +13,7 @@ HistoryChecker::HistoryChecker(const NetworkGraph& graph, const CheckerOptions& 
       mirror_(graph),
       exemptions_(mirror_, options_),
       paths_(mirror_, options_, log),
-      requests_(mirror_, options_, log),
+      requests_(mirror_, exemptions_, options_, log),
       causes_(mirror_, exemptions_, options_, log),
       drains_(options_) {}
 
@@ -122,6 +122,9 @@ void HistoryChecker::handle_tunnel_event(UnixTime time, RouterIndex router, cons
   if (event.cause == ChangeCause::kRequest && options_.is_other_clients(event.name)) {
     findings_.last_other_client_write = last_input_ = time;
   }
+  if (event.cause == ChangeCause::kRequest) {
+    exemptions_.record_commit(graph_.get_router_name(router), event.revision);
+  }
   if (event.state == TunnelState::kDeleted) {
     paths_.reset_tunnel(id);
     mirror_.remove_tunnel(id);
@@ -176,7 +179,7 @@ void HistoryChecker::check_constraints(UnixTime time, TunnelId id, const Mirrore
   }
   std::optional<std::string> error;
   for (const TunnelSpec* spec : requests_.get_possible_specs(tunnel.head_end, id)) {
-    error = find_path_error(graph_, tunnel.path, *spec);
+    error = find_path_error(exemptions_.get_least_delay_graph(), tunnel.path, *spec);
     if (!error) {
       return;
     }

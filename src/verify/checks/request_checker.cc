@@ -44,8 +44,13 @@ std::string format_mismatch(const TunnelSpec* actual, std::span<const TunnelSpec
 
 }  // namespace
 
-RequestChecker::RequestChecker(const NetworkMirror& mirror, const CheckerOptions& options, ViolationLog& log)
-    : mirror_(mirror), options_(options), log_(log), head_ends_(mirror.get_graph().get_router_count()) {}
+RequestChecker::RequestChecker(const NetworkMirror& mirror, const Exemptions& exemptions,
+                               const CheckerOptions& options, ViolationLog& log)
+    : mirror_(mirror),
+      exemptions_(exemptions),
+      options_(options),
+      log_(log),
+      head_ends_(mirror.get_graph().get_router_count()) {}
 
 bool RequestChecker::Write::has_spec(const TunnelSpec& spec) const {
   return std::ranges::any_of(specs, [&](const SharedSpec& own) { return *own == spec; });
@@ -350,7 +355,7 @@ bool RequestChecker::has_path(RouterIndex head_end, TunnelId id, const TunnelSpe
   return tail_end && !options_.allows_reconfiguration && !has_loose_hops(spec.constraints) &&
          std::ranges::none_of(diverse_pairs_,
                               [&](const auto& pair) { return pair.first == id || pair.second == id; }) &&
-         find_path(mirror_.get_graph(), head_end, *tail_end, spec.constraints, is_usable);
+         find_path(exemptions_.get_greatest_delay_graph(), head_end, *tail_end, spec.constraints, is_usable);
 }
 
 std::string RequestChecker::format_call(const ClientCall& call) const {

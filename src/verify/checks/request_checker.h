@@ -7,6 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "verify/checks/checker_options.h"
+#include "verify/checks/exemptions.h"
 #include "verify/checks/network_mirror.h"
 #include "verify/checks/violations.h"
 
@@ -15,7 +16,8 @@ namespace pomona::verify {
 class RequestChecker {
  public:
   // All arguments must outlive the checker.
-  RequestChecker(const NetworkMirror& mirror, const CheckerOptions& options, ViolationLog& log);
+  RequestChecker(const NetworkMirror& mirror, const Exemptions& exemptions, const CheckerOptions& options,
+                 ViolationLog& log);
 
   void handle_call(UnixTime time, const ClientCall& call);
   void handle_reply(UnixTime time, const ClientReply& reply);
@@ -93,6 +95,7 @@ class RequestChecker {
   [[nodiscard]] std::string format_call(const ClientCall& call) const;
 
   const NetworkMirror& mirror_;
+  const Exemptions& exemptions_;
   const CheckerOptions& options_;
   ViolationLog& log_;
   std::vector<HeadEnd> head_ends_;

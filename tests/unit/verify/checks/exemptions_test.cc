@@ -88,6 +88,39 @@ TEST_F(ExemptionsTest, RestartExplainsOneRepairOfTheOwnCopyUntilTheRouterIsReady
   EXPECT_FALSE(exemptions.may_raise_alarm("a", repair));
 }
 
+TEST_F(ExemptionsTest, RestartOnAKeptDiskExplainsNoLossOfACommittedEntry) {
+  const auto is_explained = [&](const std::string& own_index) {
+    return exemptions.may_raise_alarm(
+        "a", {"log_copy_repaired", "replaced the own copy at epoch 1, index " + own_index +
+                                       " by the state at epoch 2, index 9: the disk was empty"});
+  };
+  exemptions.record_commit("a", 7);
+  apply_action(StartRouterAction{"a"});
+  EXPECT_TRUE(is_explained("7"));
+  EXPECT_FALSE(is_explained("6"));
+  apply_action(StartRouterAction{"a", DiskChoice::kEmpty});
+  EXPECT_TRUE(is_explained("0"));
+}
+
+TEST_F(ExemptionsTest, ReloadedDelayReplacesTheOldOneAtConvergence) {
+  RouterSettings settings = simulator.get_settings("a");
+  const DirectionIndex direction =
+      graph.find_direction(graph.find_router("a").value(), settings.links.front().name).value();
+  const auto get_delays = [&] {
+    return std::pair(exemptions.get_least_delay_graph().get_direction(direction).delay,
+                     exemptions.get_greatest_delay_graph().get_direction(direction).delay);
+  };
+  const Duration old_delay = settings.links.front().delay;
+  const Duration new_delay = settings.links.front().delay += 5ms;
+  exemptions.record_reconfiguration(settings);
+  EXPECT_EQ(get_delays(), std::pair(old_delay, new_delay));
+  options.get_settings = [&](const std::string& router) -> const RouterSettings& {
+    return router == "a" ? settings : simulator.get_settings(router);
+  };
+  exemptions.record_convergence();
+  EXPECT_EQ(get_delays(), std::pair(new_delay, new_delay));
+}
+
 TEST_F(ExemptionsTest, StartOnASyncedDiskExplainsNoRepairUnlessAnEarlierCrashDoes) {
   const auto is_explained_after_start = [&](bool is_synced) {
     if (is_synced) {
