@@ -264,6 +264,32 @@ TEST_F(Restores, TryTheirPathFirstAndThenSearch) {
   EXPECT_THAT(restore_tunnel("second", {"ac", "cd"}).path, ElementsAre("ab", "bd"));
 }
 
+TEST_F(Restores, MoveAnUnchangedTunnelToTheirPathWithoutAWrite) {
+  const TunnelView before = restore_tunnel("t", {"ab", "bd"});
+  EXPECT_EQ(restore_tunnel("t", {"ac", "cd"}).revision, before.revision);
+  run_for(1s);
+  EXPECT_THAT(get_tunnel("a/t").path, ElementsAre("ac", "cd"));
+  EXPECT_EQ(get_tunnel("a/t").revision, before.revision);
+}
+
+TEST_F(Restores, LeaveAnUnchangedTunnelIfTheirPathIsFullDrainedOrInvalid) {
+  const auto expect_no_move = [&](const Path& path) {
+    restore_tunnel("t", path);
+    run_for(3s);
+    EXPECT_THAT(get_tunnel("a/t").path, ElementsAre("ab", "bd"));
+  };
+  spec.priority = 0;
+  restore_tunnel("t", {"ab", "bd"});
+  add_tunnel("a/lower", {.tail_end = "d", .bandwidth_mbps = 600});
+  expect_no_move({"ac", "cd"});
+  ASSERT_EQ(get_outcome(delete_tunnel("a/lower")), "ok");
+  for (const Path& path : {Path{"ac"}, Path{"ac", "retired"}, Path{"ac", "ac", "ab", "bd"}}) {
+    expect_no_move(path);
+  }
+  set_drain({DrainKind::kLink, "cd"}, true);
+  expect_no_move({"ac", "cd"});
+}
+
 TEST_F(Restores, IgnoreAPathThatTheNetworkDoesNotHave) {
   EXPECT_THAT(restore_tunnel("t", {"ac", "retired"}).path, ElementsAre("ab", "bd"));
 }

@@ -88,6 +88,9 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
   if (setup.cause == ChangeCause::kDiversity) {
     return NoPath{};  // Only the suggested route leaves the partner a diverse path.
   }
+  if (setup.purpose == SetupPurpose::kMove && setup.cause == ChangeCause::kRequest) {
+    return NoPath{};  // A restore has asked for the suggested route.
+  }
   if (std::optional<Path> path = search_path(setup, query)) {
     if (setup.cause == ChangeCause::kDrain &&
         network_.count_drained(path->edges) >= network_.count_drained(tunnel.active->edges)) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/model/move_cause.h"
 #include "core/tunnels/request_preferences.h"
 #include "core/tunnels/saved_tunnel.h"
 
@@ -149,6 +150,9 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
                                                   TunnelSpec spec) {
   const Tunnel* saved = table_.find_saved(name);
   if (saved != nullptr && saved->saved->spec == spec) {
+    if (operation.restore) {
+      start_return_to_path(*table_.find(saved->id), operation.restore->path);
+    }
     return TunnelResult{.tunnel = table_.make_view(*saved, false)};
   }
   if (operation.restore && operation.restore->path.size() > kMaxHopCount) {
@@ -176,6 +180,22 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
     start_setup(operation, tunnel);
   }
   return std::nullopt;
+}
+
+// The move is optional: it takes only unreserved bandwidth on undrained links, and tries no other path.
+void RequestHandler::start_return_to_path(Tunnel& tunnel, std::span<const std::string> path) {
+  if (path.empty() || path.size() > kMaxHopCount || !tunnel.is_up() || !tunnel.is_idle()) {
+    return;
+  }
+  Route route;
+  std::ranges::transform(path, std::back_inserter(route), make_link_id);
+  if (route != tunnel.active->route) {
+    engine_.start_setup(tunnel, {.purpose = SetupPurpose::kMove,
+                                 .cause = ChangeCause::kRequest,
+                                 .demand = tunnel.saved,
+                                 .deadline = context_.now.monotonic + kMoveTimeout,
+                                 .suggested_route = std::move(route)});
+  }
 }
 
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
