@@ -109,3 +109,42 @@ def test_dry_run_of_a_restore_may_use_drained_links_too(ring, tmp_path):
     for options in (["--dry-run"], []):
         result = ring.run_json("apply", tmp_path / "backup", *options)
         assert (result["created"], result["down"]) == (2, 0)
+
+
+def get_paths(lab):
+    return {tunnel["name"]: tunnel["path"] for tunnel in lab.fetch("a", "tunnels")["tunnels"]}
+
+
+@pytest.fixture
+def two_links(create_lab, tmp_path):
+    """Only `short` has room for a/large. In the backup it is there, and a/small is on `long`."""
+    lab = create_lab(make_topology([make_link("a", "b", name="short", metric=10), make_link("b", "c"),
+                                    make_link("a", "b", name="long", metric=20, capacity_mbps=6000)]))
+    lab.add_tunnel("a", "large", "b", 10_000)
+    lab.add_tunnel("a", "small", "b", 6000, priority=3)
+    lab.run("export", tmp_path / "backup")
+    return lab
+
+
+def test_restore_returns_an_unchanged_tunnel_that_keeps_another_down(two_links, tmp_path):
+    two_links.run("lab", "cut", "long")
+    wait_until(lambda: get_paths(two_links) == {"large": [], "small": ["short"]})
+    result = two_links.run_json("apply", tmp_path / "backup")
+    assert (result["unchanged"], result["down"], result["changes"][0]["name"]) == (2, 1, "large")
+    two_links.run("tunnel", "delete", "a/large")
+    two_links.run("lab", "repair", "long")
+    two_links.run("check", "--wait")
+    assert two_links.run_json("apply", tmp_path / "backup")["down"] == 0
+    assert get_paths(two_links) == {"large": ["short"], "small": ["long"]}
+
+
+def test_restore_moves_no_unchanged_tunnel_while_all_are_up(create_lab, tmp_path):
+    lab = create_lab(make_parallel_ring("first"))
+    [old_link] = lab.add_tunnel("r0", "t", "r1", 100)["path"]
+    lab.run("export", tmp_path / "backup")
+    lab.run("drain", "link", old_link, "--wait")
+    lab.run("undrain", "link", old_link, "--wait")
+    path = lab.fetch("r0", "tunnels/t")["path"]
+    lab.run("apply", tmp_path / "backup")
+    lab.run("check", "--wait")
+    assert lab.fetch("r0", "tunnels/t")["path"] == path != [old_link]

@@ -123,6 +123,7 @@ def test_a_dry_run_refuses_a_row_that_a_returning_tunnel_displaces(ring, tmp_pat
     answer = ring.run_json("apply", path, "--dry-run", "--prune", expected_status=1)
     assert answer["changes"][0]["error"]["code"] == "insufficient_bandwidth"
     assert "row 2 races" in answer["warnings"][0]
+    assert answer["changes"][0]["uncertain"] and not answer["exact"]
     is_admitted = ring.run("apply", path, "--prune", expected_status=None).returncode == 0
     assert ring.fetch("r0", "tunnels/waiting")["state"] == ("down" if is_admitted else "up")
 
@@ -143,6 +144,17 @@ def test_a_dry_run_moves_a_partner_onto_freed_bandwidth(ring):
     ring.add_tunnel("r0", "first", "r1", 6000)
     ring.add_tunnel("r0", "old", "r1", 6000)
     apply_after_dry_run(ring, "first,r0,r1,6G,7,,\nsecond,r0,r1,1G,7,1,first\n", "--prune")
+
+
+def test_a_dry_run_moves_no_partner_onto_the_present_path_of_its_row(create_lab, tmp_path):
+    lab = create_lab(make_topology([make_link(*ends) for ends in ("ab", "bc", "cd", "da", "ac")]))
+    lab.add_tunnel("a", "old", "c", 7000)
+    lab.run("tunnel", "add", "b/backup", "--to", "c", "--bandwidth", "5G", "--explicit-hops", "a,d,c")
+    lab.add_tunnel("b", "primary", "a", 2000, diverse_from="backup")
+    path = tmp_path / "shorter.csv"
+    path.write_text("name,head_end,tail_end,bandwidth,explicit_hops\nbackup,b,c,5G,a c\nprimary,b,a,2G,\n")
+    for options in (["--dry-run"], []):
+        lab.run("apply", path, "--prune", *options, expected_status=1)
 
 
 def test_a_dry_run_counts_deletions_toward_max_tunnels(create_lab):
@@ -169,3 +181,96 @@ def test_status_fails_while_a_router_is_not_ready(ring):
     status = ring.run_json("status", expected_status=1)
     assert status["unanswered"][0]["error"]["code"] == "not_ready"
     assert len(status["routers"]) == 2
+
+
+def list_uncertain_rows(lab, rows, *options):
+    path = lab.directory.with_name("tunnels.csv")
+    path.write_text("name,head_end,tail_end,bandwidth,priority,max_hops,diverse_from\n" + rows)
+    answer = lab.run_json("apply", path, "--dry-run", *options, expected_status=None)
+    names = [change["name"] for change in answer["changes"] if change.get("uncertain")]
+    assert answer["exact"] == (not names)
+    text = lab.run("apply", path, "--dry-run", *options, expected_status=None).stdout
+    assert ("Not exact" in text) == bool(names)
+    return names
+
+
+def test_a_dry_run_names_the_rows_that_compete_and_is_exact_otherwise(ring):
+    assert list_uncertain_rows(ring, "".join(f"t{index},r0,r1,100M,7,,\n" for index in range(100))) == []
+    pair_rows = "first,r0,r1,8G,7,,\nsecond,r0,r1,8G,7,,first\nhuge,r1,r2,50G,7,,\n"
+    assert list_uncertain_rows(ring, pair_rows) == []
+    competing_rows = "urgent,r2,r1,1G,0,,\nfirst,r0,r1,6G,7,1,\nsecond,r0,r1,6G,7,1,\nhuge,r1,r2,50G,7,,\n"
+    assert list_uncertain_rows(ring, competing_rows) == ["first", "second"]
+    assert list_uncertain_rows(ring, "main,r0,r1,1G,0,1,\nlarge,r0,r3,10G,7,1,\n") == ["large"]
+
+
+def test_a_dry_run_names_a_row_that_competes_with_a_tunnel_on_a_drain(ring):
+    ring.add_tunnel("r0", "old", "r1", 6000)
+    ring.add_tunnel("r3", "stuck", "r2", 6000)
+    ring.run("drain", "link", "r2_r3")
+    rows = "main,r0,r2,1G,7,,\nstuck,r3,r2,6G,7,,\nnew,r0,r1,6G,7,1,\n"
+    assert list_uncertain_rows(ring, rows, "--prune") == ["new"]
+
+
+@pytest.fixture
+def star(create_lab):
+    """The tunnel a/main runs to b."""
+    lab = create_lab(make_topology([make_link("a", neighbor) for neighbor in "bcde"]))
+    lab.add_tunnel("a", "main", "b", 6000)
+    return lab
+
+
+def test_apply_creates_a_mutual_partner_on_the_link_that_a_saved_tunnel_leaves(star):
+    apply_after_dry_run(star, "main,a,c,6G,7,,backup\nbackup,a,b,1G,7,,main\n")
+    assert star.fetch("a", "tunnels/backup")["diverse_from"] == "main"
+
+
+def test_a_refused_mutual_pair_changes_nothing(star):
+    star.add_tunnel("a", "blocker", "c", 1000, diverse_from="main")
+    before = star.fetch("a", "tunnels")
+    path = star.directory.with_name("tunnels.csv")
+    path.write_text("name,head_end,tail_end,bandwidth,diverse_from\nmain,a,c,6G,backup\nbackup,a,b,1G,main\n")
+    assert star.run_json("apply", path, expected_status=1)["refused"] == 2
+    assert star.fetch("a", "tunnels") == before
+
+
+def test_apply_repeats_a_row_whose_saved_partner_changes_in_a_later_wave(star):
+    """`second` waits for its new partner, and `last` waits for `main`, which needs the link of `second`."""
+    star.add_tunnel("a", "second", "c", 1000, diverse_from="main")
+    path = star.directory.with_name("tunnels.csv")
+    path.write_text("name,head_end,tail_end,bandwidth,diverse_from\n"
+                    "main,a,c,6G,\nsecond,a,d,1G,new\nnew,a,e,1G,\nlast,a,e,1G,main\n")
+    star.run("apply", path)
+
+
+def test_apply_repeats_a_row_whose_bandwidth_a_later_wave_releases(star):
+    path = star.directory.with_name("tunnels.csv")
+    path.write_text("name,head_end,tail_end,bandwidth,diverse_from\n"
+                    "large,a,b,6G,\nmain,a,c,6G,new\nnew,a,d,1G,\n")
+    star.run("apply", path)
+
+
+def test_a_dry_run_previews_a_partner_with_a_new_description_as_unchanged(create_lab, tmp_path):
+    """Every other path of `main` shares an SRLG with the present path of `backup`."""
+    lab = create_lab(make_topology([
+        make_link("a", "b", metric=12), make_link("b", "c", metric=12),
+        make_link("c", "d", metric=21, srlgs=["duct"]), make_link("d", "a", metric=21, srlgs=["duct"]),
+        make_link("a", "d", metric=35)]))
+    lab.add_tunnel("a", "main", "c", 1000)
+    lab.add_tunnel("a", "backup", "d", 1000, diverse_from="main")
+    path = tmp_path / "described.csv"
+    path.write_text("name,head_end,tail_end,bandwidth,description\nmain,a,c,1G,ticket\nbackup,a,b,1G,\n")
+    for options in (["--dry-run"], []):
+        lab.run("apply", path, *options, expected_status=1)
+
+
+def test_a_dry_run_gives_one_tunnel_of_a_pair_the_bandwidth_that_the_other_leaves(star):
+    star.add_tunnel("a", "backup", "c", 6000, diverse_from="main")
+    apply_after_dry_run(star, "main,a,c,6G,7,,\nbackup,a,d,6G,7,,main\n")
+
+
+def test_apply_sends_a_decrease_first_whose_path_meets_its_new_constraints(star):
+    star.add_tunnel("a", "customer", "b", 3000)
+    apply_after_dry_run(star, "main,a,b,6G,5,,\n")
+    path = star.directory.with_name("tunnels.csv")
+    path.write_text("name,head_end,tail_end,bandwidth,priority,max_hops\nmain,a,b,2G,5,1\nvideo,a,b,3G,3,\n")
+    assert star.run_json("apply", path)["preempted"] == []

@@ -6,10 +6,13 @@
 #include <iostream>
 
 #include "cli/common/decimal_mark_option.h"
+#include "cli/network/live_network.h"
+#include "cli/tunnel/backup_paths.h"
 #include "cli/tunnel/change_report.h"
 #include "cli/tunnel/change_submitter.h"
 #include "cli/tunnel/drain_changes.h"
 #include "cli/tunnel/freed_bandwidth.h"
+#include "cli/tunnel/uncertain_rows.h"
 #include "formats/backup/backup.h"
 #include "formats/files/files.h"
 #include "formats/topology_import/names.h"
@@ -63,6 +66,7 @@ BackupRequests read_input(const ApplyOptions& options) {
 NetworkState read_network_state(Application& application, const LinksByRouter& links,
                                 RouterErrors& unanswered) {
   NetworkState network{.names = read_network_names(application, links),
+                       .links = links,
                        .has_unread_links = !unanswered.empty()};
   network.unread_head_ends = network.names.routers;
   for (auto& [head_end, tunnels] :
@@ -154,6 +158,24 @@ void write_refused_rows(const std::string& path, const TunnelRequestTable& table
   }
 }
 
+// Corrects the verdicts of the previews, and marks the uncertain ones. Returns warnings.
+std::vector<std::string> model_dry_run(Application& application, const ChangePlan& plan,
+                                       const NetworkState& network, const ChangeOptions& options,
+                                       ChangeResults& results) {
+  if (plan.waves.empty() ||
+      (index_submitted_specs(plan).size() == 1 && plan.deletions.empty() && plan.decreases.empty() &&
+       results.row_errors.empty() && results.down_reasons.empty())) {
+    return {};
+  }
+  RouterErrors unanswered;  // The model then has fewer paths.
+  ReportedNetwork live_network = read_live_network(application, unanswered);
+  std::vector<std::string> warnings = apply_freed_bandwidth(live_network, plan, network, options, results);
+  results.uncertain_rows.merge(
+      unanswered.empty() ? list_uncertain_rows(plan, network, options, results, std::move(live_network))
+                         : list_interacting_rows(plan, network, results));
+  return warnings;
+}
+
 ExitStatus run_apply(Application& application, ApplyOptions options) {
   std::error_code ignored;
   options.changes.is_backup = std::filesystem::is_directory(options.path, ignored);
@@ -213,11 +235,12 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   ChangeResults results = submit_changes(application.get_client(), plan, network, options.changes,
                                          options.is_dry_run, unanswered);
   if (options.is_dry_run) {
-    for (const std::string& warning :
-         apply_freed_bandwidth(application, plan, network, options.changes, results)) {
+    for (const std::string& warning : model_dry_run(application, plan, network, options.changes, results)) {
       print_error_line("pomona: warning: " + warnings.emplace_back(warning));
     }
+    add_unchanged_down_rows(plan, network, options.changes, results);
   } else {
+    return_blockers_to_paths(application, plan, network, options.changes, results, unanswered);
     saved_drain_count = submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
   }
   write_refused_rows(options.refused_path, input.tunnels, results);
@@ -225,6 +248,9 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   unanswered.merge(unready_routers);
   Json document = describe_changes(network, plan, results);
   document.update({{"dry_run", options.is_dry_run}, {"warnings", warnings}});
+  if (options.is_dry_run) {
+    document["exact"] = results.uncertain_rows.empty() && unanswered.empty();
+  }
   if (options.changes.is_backup) {
     document.update({{"drains_saved", saved_drain_count}, {"drains_cleared", cleared_drain_count}});
   }

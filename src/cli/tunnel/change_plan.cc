@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "core/paths/path_check.h"
 #include "formats/topology_import/names.h"
+#include "prediction/model_query.h"
 
 namespace pomona {
 namespace {
@@ -108,6 +110,42 @@ std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> change
   return waves;
 }
 
+// Checks the present paths of saved tunnels against other constraints.
+class PresentPaths {
+ public:
+  explicit PresentPaths(const NetworkState& network) : reported_(make_reported_network(network)) {
+    for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
+      indexes_.emplace(model_.get_tunnels()[index].get_name(), index);
+    }
+  }
+
+  [[nodiscard]] bool meets_constraints(const TunnelRequest& request) const {
+    const auto index = indexes_.find({request.head_end, request.name});
+    if (index == indexes_.end()) {
+      return false;
+    }
+    const ResolvedConstraints constraints = resolve_constraints(request.spec.constraints);
+    ModelQuery query(model_, index->second);
+    query.get().constraints = &constraints;
+    query.get().level = AdmissionLevel::kIgnoreBandwidth;
+    return !check_path(view_, query.get(), model_.get_tunnels()[index->second].edges);
+  }
+
+ private:
+  static ReportedNetwork make_reported_network(const NetworkState& network) {
+    ReportedNetwork reported{.links = network.links};
+    for (const auto& [name, tunnel] : network.tunnels) {
+      reported.tunnels.push_back(tunnel);
+    }
+    return reported;
+  }
+
+  ReportedNetwork reported_;
+  NetworkModel model_{reported_};
+  BandwidthView view_{model_.get_graph()};
+  std::map<TunnelName, TunnelIndex> indexes_;
+};
+
 class ChangePlanner {
  public:
   ChangePlanner(const TunnelRequestTable& table, const NetworkState& network, const ChangeOptions& options)
@@ -161,7 +199,8 @@ class ChangePlanner {
     if (saved != nullptr) {
       request = keep_absent_fields(std::move(request), columns_, saved->spec);
       if (saved->spec == request.spec) {
-        plan_.confirmations.push_back({.row_index = index, .expected_revision = saved->revision});
+        plan_.confirmations.push_back(
+            {.row_index = index, .expected_revision = saved->revision, .omits_path = true});
         return;
       }
       if (const auto error = find_spec_error(request.head_end, request.name, request.spec)) {
@@ -178,21 +217,35 @@ class ChangePlanner {
                         .is_saved = saved != nullptr});
   }
 
-  [[nodiscard]] ChangeStage choose_stage(const TunnelRequest& request, const TunnelView* saved) const {
+  [[nodiscard]] ChangeStage choose_stage(const TunnelRequest& request, const TunnelView* saved) {
     const auto path = options_.paths.find({request.head_end, request.name});
     const bool has_path = path != options_.paths.end();
     if (saved != nullptr && saved->is_up) {
-      const bool keeps_path = has_path ? path->second == saved->path
-                                       : request.spec.tail_end == saved->spec.tail_end &&
-                                             request.spec.constraints == saved->spec.constraints;
-      if (keeps_path && request.spec.bandwidth_mbps < saved->spec.bandwidth_mbps) {
+      if (request.spec.bandwidth_mbps < saved->spec.bandwidth_mbps &&
+          (has_path ? path->second == saved->path : can_keep_path(request, saved->spec))) {
         return ChangeStage::kDecrease;
       }
-      if (has_path && !keeps_path) {
+      if (has_path && path->second != saved->path) {
         return ChangeStage::kReturnToPath;
       }
     }
     return has_path ? ChangeStage::kTakePath : ChangeStage::kSearch;
+  }
+
+  // A row that names a new partner must wait for it.
+  bool can_keep_path(const TunnelRequest& request, const TunnelSpec& saved) {
+    const Constraints& constraints = request.spec.constraints;
+    if (request.spec.tail_end != saved.tail_end ||
+        (!constraints.diverse_from.empty() && constraints.diverse_from != saved.constraints.diverse_from)) {
+      return false;
+    }
+    if (constraints == saved.constraints) {
+      return true;
+    }
+    if (!present_paths_) {
+      present_paths_.emplace(network_);
+    }
+    return present_paths_->meets_constraints(request);
   }
 
   [[nodiscard]] const TunnelView* find_saved(const TunnelRequest& request) const {
@@ -297,11 +350,21 @@ class ChangePlanner {
   std::set<TunnelName> listed_names_;
   std::map<TunnelName, std::size_t> change_indexes_;
   std::vector<Change> changes_;
+  std::optional<PresentPaths> present_paths_;  // Built on first use.
   std::vector<std::string> errors_;
   ChangePlan plan_;
 };
 
 }  // namespace
+
+bool needs_path(TunnelRequest request, const NetworkState& network) {
+  const auto saved = network.tunnels.find({request.head_end, request.name});
+  if (saved == network.tunnels.end()) {
+    return true;
+  }
+  request.spec.description = saved->second.spec.description;
+  return request.spec != saved->second.spec;
+}
 
 std::map<TunnelName, const TunnelSpec*> index_submitted_specs(const ChangePlan& plan) {
   std::map<TunnelName, const TunnelSpec*> specs;

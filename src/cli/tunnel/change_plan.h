@@ -13,8 +13,9 @@ namespace pomona {
 struct NetworkState {
   NetworkNames names;
   std::map<TunnelName, TunnelView> tunnels;
-  std::set<std::string> unread_head_ends;  // Their tunnels are unknown.
-  bool has_unread_links = false;           // So `names` may lack an SRLG or a group.
+  std::map<std::string, std::vector<LinkView>> links;  // By router.
+  std::set<std::string> unread_head_ends;              // Their tunnels are unknown.
+  bool has_unread_links = false;                       // So `names` may lack an SRLG or a group.
 };
 
 struct ChangeOptions {
@@ -31,6 +32,7 @@ struct Submission {
   bool omits_partner = false;
   // The revision that was read. The second write of a row expects the one that its first write returned.
   std::uint64_t expected_revision = kNoRevision;
+  bool omits_path = false;  // With the path of a backup, a confirmation would move its tunnel.
 
   bool operator==(const Submission&) const = default;
 };
@@ -48,6 +50,9 @@ struct ChangePlan {
   std::vector<std::pair<std::size_t, std::size_t>> changed_pairs;
   std::vector<std::string> warnings;
 };
+
+// Returns false if `request` changes at most the description of a saved tunnel.
+bool needs_path(TunnelRequest request, const NetworkState& network);
 
 // Returns the values of the rows in `plan.waves`.
 std::map<TunnelName, const TunnelSpec*> index_submitted_specs(const ChangePlan& plan);

@@ -46,8 +46,8 @@ std::string format_change_details(const Json& change) {
 }  // namespace
 
 Json describe_changes(const NetworkState& network, const ChangePlan& plan, const ChangeResults& results) {
-  std::map<std::string, std::size_t> counts{
-      {"created", 0}, {"changed", 0}, {"deleted", 0}, {"refused", 0}, {"unknown", 0}};
+  std::map<std::string, std::size_t> counts{{"created", 0}, {"changed", 0}, {"unchanged", 0},
+                                            {"deleted", 0}, {"refused", 0}, {"unknown", 0}};
   Json changes = Json::array();
   const auto add_change = [&](const TunnelName& name, const char* outcome, const auto& errors,
                               const auto& key) -> Json& {
@@ -62,19 +62,23 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
     return change;
   };
   const std::vector<TunnelRow>& rows = plan.rows;
-  std::size_t unchanged_count = 0;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const TunnelName name{rows[index].request.head_end, rows[index].request.name};
     const auto existing = network.tunnels.find(name);
     const bool is_new = existing == network.tunnels.end();
-    if (!is_new && existing->second.spec == rows[index].request.spec && !results.row_errors.contains(index)) {
-      ++unchanged_count;
+    const bool is_unchanged = !is_new && existing->second.spec == rows[index].request.spec;
+    if (is_unchanged && !results.row_errors.contains(index) && !results.down_reasons.contains(index)) {
+      ++counts["unchanged"];
       continue;
     }
-    Json& change = add_change(name, is_new ? "created" : "changed", results.row_errors, index);
+    const char* saved_outcome = is_unchanged ? "unchanged" : "changed";
+    Json& change = add_change(name, is_new ? "created" : saved_outcome, results.row_errors, index);
     change["row"] = rows[index].row_number;
     if (const auto reason = results.down_reasons.find(index); reason != results.down_reasons.end()) {
       change["down_reason"] = reason->second;
+    }
+    if (results.uncertain_rows.contains(index)) {
+      change["uncertain"] = true;
     }
     if (!is_new) {
       change["fields"] = describe_changed_fields(existing->second.spec, rows[index].request.spec);
@@ -84,8 +88,7 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
     add_change(name, "deleted", results.deletion_errors, name);
   }
   Json document = counts;
-  document.update({{"unchanged", unchanged_count},
-                   {"down", results.down_reasons.size()},
+  document.update({{"down", results.down_reasons.size()},
                    {"changes", std::move(changes)},
                    {"preempted", encode_json(std::vector(results.victims.begin(), results.victims.end()))}});
   return document;
@@ -112,6 +115,12 @@ void print_changes(const Json& document) {
                        [](const Json& change) { return change.contains("down_reason"); });
   print_first_rows(down_rows,
                    {{"HEAD-END", "/head_end"}, {"SAVED BUT DOWN", "/name"}, {"REASON", "/down_reason"}});
+  Json uncertain_rows = Json::array();
+  std::ranges::copy_if(document["changes"], std::back_inserter(uncertain_rows),
+                       [](const Json& change) { return change.contains("uncertain"); });
+  print_first_rows(
+      uncertain_rows,
+      {{"UNCERTAIN ROW", "/row"}, {"HEAD-END", "/head_end"}, {"NAME", "/name"}, {"BY ITSELF", "/outcome"}});
   print_first_rows(document["preempted"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
   print_fields(document, {{"Created", "/created"},
                           {"Changed", "/changed"},
@@ -123,9 +132,14 @@ void print_changes(const Json& document) {
                           {"Drains saved", "/drains_saved"},
                           {"Drains cleared", "/drains_cleared"}});
   if (is_dry_run) {
+    print_line("This dry run changed nothing.");
+  }
+  if (!uncertain_rows.empty()) {
     print_line(
-        "This dry run changed nothing. It tried each tunnel with its diverse partner, and without the other "
-        "rows. The real run can differ if rows compete for bandwidth, or if other tunnels move.");
+        fmt::format("Not exact: the real run may differ for {} uncertain rows. They depend on other rows, or "
+                    "on tunnels that "
+                    "may move or return.",
+                    uncertain_rows.size()));
   }
 }
 

@@ -11,7 +11,8 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
   }
   if (options.is_backup) {
     const auto path = options.paths.find({tunnel.head_end, tunnel.name});
-    request.restore = path == options.paths.end() ? RestoreOptions() : RestoreOptions{path->second};
+    request.restore = path == options.paths.end() || submission.omits_path ? RestoreOptions()
+                                                                           : RestoreOptions{path->second};
   }
   return request;
 }
@@ -26,7 +27,9 @@ PreviewTunnel PreviewFactory::make_request(const Submission& submission) const {
   request.restore = make_write_request(plan_, submission, options_).restore;
   const TunnelName partner{tunnel.head_end, tunnel.spec.constraints.diverse_from};
   if (const auto submitted = submitted_specs_.find(partner); submitted != submitted_specs_.end()) {
-    request.partner = remove_retired_exclusions(*submitted->second);
+    if (needs_path({partner.name, partner.head_end, *submitted->second}, network_)) {
+      request.partner = remove_retired_exclusions(*submitted->second);
+    }
   } else if (!network_.tunnels.contains(partner) || std::ranges::binary_search(plan_.deletions, partner)) {
     request.spec.constraints.diverse_from.clear();
   }

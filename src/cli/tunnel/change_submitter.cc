@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
 #include <thread>
 
 #include "cli/tunnel/change_requests.h"
+#include "cli/tunnel/diversity_groups.h"
 
 namespace pomona {
 namespace {
@@ -59,6 +61,7 @@ class ChangeSubmitter {
   }
 
   void submit_wave(std::span<const Submission> wave) {
+    ++wave_number_;
     std::vector<Submission> submissions;
     std::vector<Request> requests;
     for (Submission submission : wave) {
@@ -109,9 +112,120 @@ class ChangeSubmitter {
     }
   }
 
+  // No order of the waves suits every table. So a refused row is repeated if a row that diverse_from connects
+  // with it has been saved since, or if a later wave has changed a saved tunnel.
+  void repeat_blocked_rows() {
+    if (results_.row_errors.empty()) {
+      return;
+    }
+    const DiversityGroups groups = find_diversity_groups(plan_, network_);
+    repeat_unblocked_rows(groups);
+    repeat_mutual_pairs();
+    repeat_unblocked_rows(groups);
+  }
+
   ChangeResults take_results() { return std::move(results_); }
 
  private:
+  [[nodiscard]] TunnelName get_tunnel_name(std::size_t row_index) const {
+    return {plan_.rows[row_index].request.head_end, plan_.rows[row_index].request.name};
+  }
+
+  // A row whose new partner was refused is invalid.
+  [[nodiscard]] bool can_repeat(std::size_t row_index) const {
+    const auto error = results_.row_errors.find(row_index);
+    return error != results_.row_errors.end() && !error->second.may_have_effect &&
+           (error->second.code == ErrorCode::kRefused || error->second.code == ErrorCode::kInvalidRequest);
+  }
+
+  void repeat_waves(std::span<const std::vector<Submission>> waves) {
+    for (const Submission& submission : waves | std::views::join) {
+      results_.row_errors.erase(submission.row_index);
+      ++total_count_;
+    }
+    for (const std::vector<Submission>& wave : waves) {
+      if (!wave.empty()) {
+        submit_wave(wave);
+      }
+    }
+  }
+
+  // It ends, since each round needs a row that was saved in the round before.
+  void repeat_unblocked_rows(const DiversityGroups& groups) {
+    const auto get_group = [&](std::size_t row_index) {
+      return groups.group_indexes.at(get_tunnel_name(row_index));
+    };
+    while (true) {
+      std::vector<std::size_t> last_saved_waves(groups.group_count);
+      std::size_t last_release_wave = 0;
+      for (const auto& [row_index, wave_number] : last_waves_) {
+        if (results_.row_errors.contains(row_index) || !needs_path(plan_.rows[row_index].request, network_)) {
+          continue;
+        }
+        std::size_t& last_saved_wave = last_saved_waves[get_group(row_index)];
+        last_saved_wave = std::max(last_saved_wave, wave_number);
+        if (network_.tunnels.contains(get_tunnel_name(row_index))) {
+          last_release_wave = std::max(last_release_wave, wave_number);
+        }
+      }
+      std::vector<std::vector<Submission>> waves = plan_.waves;
+      for (std::vector<Submission>& wave : waves) {
+        std::erase_if(wave, [&](const Submission& submission) {
+          const std::size_t last_wave = last_waves_.at(submission.row_index);
+          return !can_repeat(submission.row_index) ||
+                 (last_saved_waves[get_group(submission.row_index)] < last_wave &&
+                  last_release_wave <= last_wave);
+        });
+      }
+      if (std::ranges::all_of(waves, &std::vector<Submission>::empty)) {
+        return;
+      }
+      repeat_waves(waves);
+    }
+  }
+
+  // A new tunnel may need the links of a saved one whose row names it, and that row needs the new tunnel to
+  // exist. So the new one is first saved without diverse_from. Unlike a saved tunnel, it can be deleted
+  // again.
+  void repeat_mutual_pairs() {
+    std::map<TunnelName, Submission> refused;
+    for (const Submission& submission : plan_.waves | std::views::join) {
+      if (can_repeat(submission.row_index) && !submission.omits_partner) {
+        refused.emplace(get_tunnel_name(submission.row_index), submission);
+      }
+    }
+    const auto get_partner_name = [&](const Submission& submission) {
+      const TunnelRequest& request = plan_.rows[submission.row_index].request;
+      return TunnelName{request.head_end, request.spec.constraints.diverse_from};
+    };
+    std::vector<std::pair<Submission, Submission>> pairs;
+    std::vector<Request> previews;
+    for (const auto& [name, submission] : refused) {
+      if (const auto partner = refused.find(get_partner_name(submission));
+          partner != refused.end() && get_partner_name(partner->second) == name &&
+          network_.tunnels.contains(name) && !network_.tunnels.contains(partner->first)) {
+        pairs.emplace_back(submission, partner->second);
+        previews.push_back({name.head_end, previews_.make_request(submission)});
+      }
+    }
+    complete_requests(previews);  // The new tunnel must not preempt others for a pair that has no paths.
+    std::vector<std::vector<Submission>> waves;
+    for (std::size_t index = 0, pair_count = 0; index < pairs.size(); ++index) {
+      if (!previews[index].reply) {
+        continue;
+      }
+      if (pair_count++ % kMaxWaveSize == 0) {
+        waves.resize(waves.size() + 3);
+      }
+      const auto& [saved, created] = pairs[index];
+      const std::span steps = std::span(waves).last(3);
+      steps[0].push_back({.row_index = created.row_index, .omits_partner = true});
+      steps[1].push_back(saved);
+      steps[2].push_back(created);
+    }
+    repeat_waves(waves);
+  }
+
   // For the row of a saved tunnel.
   [[nodiscard]] bool takes_new_path(std::size_t row_index) const {
     const TunnelRequest& request = plan_.rows[row_index].request;
@@ -184,6 +298,7 @@ class ChangeSubmitter {
   void record_reply(const Submission& submission, const Request& request) {
     const std::size_t row_index = submission.row_index;
     const Reply& reply = request.reply;
+    last_waves_[row_index] = wave_number_;
     results_.down_reasons.erase(row_index);
     if (!reply && is_dry_run_ && options_.is_backup && reply.error().code == ErrorCode::kRefused) {
       results_.down_reasons.emplace(row_index, reply.error().message);
@@ -272,6 +387,8 @@ class ChangeSubmitter {
   std::size_t answered_count_ = 0;
   Clock::time_point last_report_ = Clock::now();
   ChangeResults results_;
+  std::size_t wave_number_ = 0;
+  std::map<std::size_t, std::size_t> last_waves_;  // By row index, the number of the wave that last sent it.
   // By row index, for the tunnels that are saved without their partner so far.
   std::map<std::size_t, std::uint64_t> provisional_revisions_;
 };
@@ -285,15 +402,6 @@ void submit_in_waves(const std::vector<Element>& elements, const auto& submit_wa
 
 }  // namespace
 
-bool needs_path(TunnelRequest request, const NetworkState& network) {
-  const auto saved = network.tunnels.find({request.head_end, request.name});
-  if (saved == network.tunnels.end()) {
-    return true;
-  }
-  request.spec.description = saved->second.spec.description;
-  return request.spec != saved->second.spec;
-}
-
 ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
                              const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered) {
   ChangeSubmitter submitter(client, plan, network, options, is_dry_run, unanswered);
@@ -306,6 +414,8 @@ ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const Ne
   }
   if (is_dry_run) {
     submitter.preview_changed_pairs();
+  } else {
+    submitter.repeat_blocked_rows();
   }
   return submitter.take_results();
 }

@@ -15,10 +15,8 @@ struct ChangeResults {
   std::map<TunnelName, ChangeError> deletion_errors;
   std::map<std::size_t, std::string> down_reasons;  // By row index, for tunnels that are saved but down.
   std::set<TunnelName> victims;                     // Preempted by the new tunnels.
+  std::set<std::size_t> uncertain_rows;             // Of a dry run: the real run may give another verdict.
 };
-
-// Returns false if `request` changes at most the description of a saved tunnel.
-bool needs_path(TunnelRequest request, const NetworkState& network);
 
 // Every request is conditional on the revision in `network`.
 // Deletes first, so that the freed bandwidth is available. A request whose outcome is unknown is repeated. A

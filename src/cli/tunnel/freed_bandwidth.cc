@@ -5,7 +5,6 @@
 
 #include <ranges>
 
-#include "cli/network/live_network.h"
 #include "core/paths/diverse_pair.h"
 #include "prediction/model_query.h"
 
@@ -39,8 +38,11 @@ ReportedNetwork add_rows(ReportedNetwork network, const ChangePlan& plan) {
 
 class RowModel {
  public:
-  RowModel(ReportedNetwork network, const ChangePlan& plan, bool allows_drained)
-      : plan_(plan), allows_drained_(allows_drained), network_(add_rows(std::move(network), plan)) {
+  RowModel(ReportedNetwork network, const ChangePlan& plan, const NetworkState& saved, bool allows_drained)
+      : plan_(plan),
+        saved_tunnels_(saved.tunnels),
+        allows_drained_(allows_drained),
+        network_(add_rows(std::move(network), plan)) {
     for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
       indexes_.emplace(model_.get_tunnels()[index].get_name(), index);
     }
@@ -147,6 +149,26 @@ class RowModel {
     return find_diverse_pair(finder_, view_, first_query.get(), second_query.get()).has_value();
   }
 
+  // For the rows of a saved pair: whether the first can avoid the present path of the second, and leave the
+  // second a path with the bandwidth that it releases.
+  bool can_release_for_partner(std::size_t first_row, std::size_t second_row) {
+    const TunnelName first{plan_.rows[first_row].request.head_end, plan_.rows[first_row].request.name};
+    const TunnelName second{first.head_end, plan_.rows[second_row].request.name};
+    const ModelTunnel* saved_first = find_saved(first);
+    if (saved_first == nullptr || find_saved(second) == nullptr) {
+      return false;
+    }
+    ModelQuery first_query(model_, indexes_.at(first));
+    ModelQuery second_query(model_, indexes_.at(second));
+    const Risks risks = collect_risks(model_.get_graph(), list_partner_edges(indexes_.at(first)));
+    first_query.get().diverse_links = risks.links;
+    first_query.get().diverse_srlgs = risks.srlgs;
+    second_query.add_credits(*saved_first);
+    return find_diverse_pair(finder_, view_, complete_query(first_query, indexes_.at(first)),
+                             complete_query(second_query, indexes_.at(second)))
+        .has_value();
+  }
+
  private:
   // Returns the present paths of a saved tunnel's partners. Where the table changes a tunnel, its row has the
   // partners, and its saved tunnel the path.
@@ -167,6 +189,17 @@ class RowModel {
     ModelQuery partner_query(model_, partner);
     partner_query.get().allows_drained = false;
     partner_query.get().allows_credited_drained = true;
+    // The partner moves while the row's saved tunnel still has its present path.
+    const TunnelName name = model_.get_tunnels()[index].get_name();
+    const TunnelView& partner_view = *model_.get_tunnels()[partner].view;
+    Risks risks;
+    if (const auto saved = saved_tunnels_.find(name);
+        saved != saved_tunnels_.end() && (saved->second.spec.constraints.diverse_from == partner_view.name ||
+                                          partner_view.spec.constraints.diverse_from == name.name)) {
+      risks = collect_risks(model_.get_graph(), list_partner_edges(partner));
+      partner_query.get().diverse_links = risks.links;
+      partner_query.get().diverse_srlgs = risks.srlgs;
+    }
     return !model_.get_tunnels()[partner].edges.empty() &&
            find_diverse_pair(finder_, view_, complete_query(query, index), partner_query.get());
   }
@@ -187,6 +220,7 @@ class RowModel {
   }
 
   const ChangePlan& plan_;
+  const std::map<TunnelName, TunnelView>& saved_tunnels_;
   bool allows_drained_;
   ReportedNetwork network_;
   NetworkModel model_{network_};
@@ -266,6 +300,28 @@ void refuse_row(std::size_t row_index, const Reason& reason, const ChangeOptions
   }
 }
 
+// A preview gives neither row of a saved pair the bandwidth that the other releases.
+void admit_sequential_pairs(RowModel& model, const ChangePlan& plan, const NetworkState& network,
+                            ChangeResults& results) {
+  for (const auto& [named_row, naming_row] : plan.changed_pairs) {
+    std::size_t refusal_count = 0;
+    bool is_modeled = true;
+    for (const std::size_t row_index : {named_row, naming_row}) {
+      const auto error = results.row_errors.find(row_index);
+      refusal_count += error != results.row_errors.end() ? 1 : 0;
+      is_modeled = is_modeled && needs_path(plan.rows[row_index].request, network) &&
+                   !results.uncertain_rows.contains(row_index) &&
+                   (error == results.row_errors.end() || error->second.code == ErrorCode::kRefused);
+    }
+    if (is_modeled && refusal_count > 0 &&
+        (model.can_release_for_partner(named_row, naming_row) ||
+         model.can_release_for_partner(naming_row, named_row))) {
+      results.row_errors.erase(named_row);
+      results.row_errors.erase(naming_row);
+    }
+  }
+}
+
 void refuse_deadlocked_pairs(RowModel& model, const ChangePlan& plan, const ChangeOptions& options,
                              ChangeResults& results) {
   for (const auto& [named_row, naming_row] : plan.changed_pairs) {
@@ -281,7 +337,7 @@ void refuse_deadlocked_pairs(RowModel& model, const ChangePlan& plan, const Chan
 
 }  // namespace
 
-std::vector<std::string> apply_freed_bandwidth(Application& application, const ChangePlan& plan,
+std::vector<std::string> apply_freed_bandwidth(const ReportedNetwork& live_network, const ChangePlan& plan,
                                                const NetworkState& network, const ChangeOptions& options,
                                                ChangeResults& results) {
   const std::set<std::size_t> released_rows = list_released_rows(plan, network, results);
@@ -289,8 +345,7 @@ std::vector<std::string> apply_freed_bandwidth(Application& application, const C
                              released_rows.empty())) {
     return {};
   }
-  RouterErrors unanswered;  // The model then has fewer paths.
-  RowModel model(read_live_network(application, unanswered), plan, options.is_backup);
+  RowModel model(live_network, plan, network, options.is_backup);
   const std::set<std::size_t> unsearched_rows = list_rows_within_limit(plan, network, results);
   // A verdict that the model does not explain stands.
   std::vector<std::size_t> row_indexes(unsearched_rows.begin(), unsearched_rows.end());
@@ -319,6 +374,7 @@ std::vector<std::string> apply_freed_bandwidth(Application& application, const C
     refused_rows.merge(model.list_rows_without_path(rows, head_end));
     for (const std::size_t row_index : rows) {
       if (model.has_path(row_index)) {
+        results.uncertain_rows.insert(row_index);
         warnings.push_back(fmt::format(
             "row {} races for the freed bandwidth with tunnels that are down, so the real run may differ",
             plan.rows[row_index].row_number));
@@ -337,6 +393,7 @@ std::vector<std::string> apply_freed_bandwidth(Application& application, const C
     }
   }
   refuse_deadlocked_pairs(model, plan, options, results);
+  admit_sequential_pairs(model, plan, network, results);
   return warnings;
 }
 

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "cli/tunnel/change_submitter.h"
+#include "prediction/network_model.h"
 
 namespace pomona {
 
 // Corrects the verdicts of a dry run for what the deletions and decreases free, and for the down tunnels that
 // then return, and for the pairs that change or dissolve. Returns a warning for each row whose verdict
 // depends on a race.
-std::vector<std::string> apply_freed_bandwidth(Application& application, const ChangePlan& plan,
+std::vector<std::string> apply_freed_bandwidth(const ReportedNetwork& live_network, const ChangePlan& plan,
                                                const NetworkState& network, const ChangeOptions& options,
                                                ChangeResults& results);
 
