@@ -1,10 +1,25 @@
 # busy_head_end_outlasts_short_hold_time
-Status: open; one cause is fixed in late_tick_shortens_leases, and the fix of a second one was not adopted
+Status: open for links whose delay takes most of a lease's slack; the regression against 0.2.0 is fixed
 - **Found by:** a developer (a model), from a tester's lead.
 - **Trigger:** Timers of 20 and 60 ms. A head-end with 7,000 tunnels gets a batch of 12,000 more, and then a link further along their path is cut.
-- **Symptom:** Its neighbor's lease expires, in 6 of 6 runs with five routers on four cores of a busy machine: in 5 during the batch, and in 5 after the cut. `85f90f3`: 1 of 6. The default timers lost none (1 run).
-- **Causes:**
-  1. During the batch, the head-end sends nothing for 40 to 70 ms, while it is on a core. A profile shows no single step: it handles the Resvs that it has read, saves their requests, and starts further setups. Why `85f90f3` is better was not found.
-  2. A wake-up reads at most 64 KiB of a socket, and a router that has run late sleeps until its next tick. A keepalive has 76 KB of ages here, so a backlog never drains, and leases are read two or three ticks late.
-- **Tried:** [Not batching after a read that fills the buffer](../../experiments/read-backlog.patch) ends cause 2: none of 6 runs lost the adjacency after the cut, and 4 during the batch. But [600 overloaded routers](overload_collapses_network.md#under-steal-time-and-on-3-cores) did worse with it, in the few runs that were made.
-- **Test:** `tests/known_issues/scripts/busy_head_end_outlasts_short_hold_time.py`, expected to fail.
+- **Symptom:** Its neighbor's lease expired in every run.
+- **Causes,** from a log of each slice's duration:
+  1. A Resv of 54 bytes costs a head-end about 14 µs, and a slice handles all that it has read. The send window admitted 256 KiB of signaling, or 60 ms of work, ahead of a lease, whatever the hold time. Slices took 17 to 20 ms before the first loss, and up to 95 ms after it.
+  2. Such slices made the router late, so it batched its inputs until its next tick. With a batch of 20 ms at each end and a tick of 20 ms, a lease of 60 ms has no slack. Batching also merged the Paths of many slices, whose Resvs then returned together.
+  3. late_tick_shortens_leases, which is fixed.
+- **Fix:** With a `hold_time` below the default, the signaling in flight is limited in proportion, and a batch waits at most a third of the slack. The default timers are unaffected. Runs that lost an adjacency, with five routers on three cores of a busy machine:
+
+  | Version | Links without delay | Links of 8 ms, one batch of 19,000 |
+  | --- | --- | --- |
+  | `85f90f3` | 3 of 3 | 2 of 2 |
+  | `310b2db` | 3 of 3 | 2 of 2 |
+  | Only shorter batches | 3 of 4 | |
+  | Only the limit on signaling | 5 of 8 | |
+  | Both, regardless of the round trip | 0 of 18 | 0 of 2, but 600 to 800 tunnels read down during their repair |
+  | With more signaling on a longer link | 0 of 4 | 3 of 8 |
+  | And shorter batches on it (adopted) | 0 of 6 | 1 of 8 |
+
+- **Cost:** With these timers, 3,000 repairs over links of 8 ms take 0.18 s instead of 0.13 s, and 19,000 take 1.0 s instead of 0.6 s.
+- **What remains:** On a link of 8 ms the slack is 24 ms, which one slice and one wait for a core can exceed.
+- **Also tried:** [Not batching after a read that fills the buffer](../../experiments/read-backlog.patch) did not end the losses during the batch, and [600 overloaded routers](overload_collapses_network.md#under-steal-time-and-on-3-cores) did worse with it.
+- **Test:** `FramePacerTest.ShortHoldTimeLimitsOnlyTheSignalingInFlight` and `LagEstimator.*` in tests/unit/core. `tests/known_issues/scripts/busy_head_end_outlasts_short_hold_time.py` has the links of 8 ms, and fails now and then.

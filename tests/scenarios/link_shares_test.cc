@@ -37,7 +37,10 @@ TEST_F(LinkShares, RecordsCrossALongLinkThatAlwaysHasAgesInFlight) {
   run_for(3s);
 
   cut_link("bc");
-  run_for(1s);
+  // A record that waits for its least share, instead of passing the ages, takes about 1 s.
+  run_for(400ms);
+  EXPECT_EQ(get_status("a").topology_digest, get_status("b").topology_digest);
+  run_for(600ms);
 
   EXPECT_EQ(get_status("a").database_digest, get_status("b").database_digest);
 }
@@ -62,6 +65,22 @@ TEST_F(LinkShares, ResvWithManyVictimsKeepsASlowAdjacency) {
   start_network({{.name = "ab", .capacity_mbps = 2000}, {.name = "bc", .capacity_mbps = 400}});
   reconnect_link("ab", {.rate_kbps = 64});
   add_tunnels("b", 400, {.tail_end = "c", .bandwidth_mbps = 1});
+  run_for(10s);
+
+  add_tunnel("a/premium", {.tail_end = "c", .bandwidth_mbps = 400, .priority = 0});
+  run_for(3s);
+
+  EXPECT_EQ(get_loss_count("a"), 1);
+  EXPECT_EQ(get_down_count("a/premium"), 0);
+}
+
+// The names take 4 s on this link, so the evidence of a Resv that carried them all would have expired.
+TEST_F(LinkShares, NamesOfManyVictimsTravelApartFromTheResv) {
+  start_network({{.name = "ab", .capacity_mbps = 2000}, {.name = "bc", .capacity_mbps = 400}});
+  reconnect_link("ab", {.rate_kbps = 64});
+  for (int index = 0; index < 400; ++index) {
+    submit_put(fmt::format("b/customer-{:046}", index), {.tail_end = "c", .bandwidth_mbps = 1});
+  }
   run_for(10s);
 
   add_tunnel("a/premium", {.tail_end = "c", .bandwidth_mbps = 400, .priority = 0});

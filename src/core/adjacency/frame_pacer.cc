@@ -62,8 +62,13 @@ SendBudgets FramePacer::get_budgets() const {
           .share_bytes = get_share_bytes()};
 }
 
-// Once the link has delivered a whole window of other payload, a kind gets its share even of a full window.
 std::ptrdiff_t FramePacer::get_free_bytes(const PayloadStream& stream) const {
+  const std::ptrdiff_t free_bytes = get_window_bytes(stream);
+  return &stream == &signaling_stream_ ? std::min(free_bytes, window_.get_signaling_allowance()) : free_bytes;
+}
+
+// Once the link has delivered a whole window of other payload, a kind gets its share even of a full window.
+std::ptrdiff_t FramePacer::get_window_bytes(const PayloadStream& stream) const {
   const std::ptrdiff_t free_bytes =
       &stream == &signaling_stream_ ? window_.get_free_bytes() : window_.get_free_bulk_bytes();
   if (window_.get_acknowledged_bytes() < stream.end_offset + window_.get_size_bytes()) {
@@ -95,8 +100,10 @@ bool FramePacer::finish_frame(wire::Frame& frame, TimePoint now, bool may_add_pa
     frame.mutable_probe_padding()->resize(window_.get_probe_bytes() - byte_count);
     byte_count = window_.get_probe_bytes();
   }
+  const std::ptrdiff_t signaling_bytes =
+      measure_signaling_bytes(frame) + measure_bytes(frame.signaling_fragment());
   frame.mutable_lease()->set_requests_ack(
-      window_.record_frame(byte_count, measure_age_bytes(frame), now, is_probe));
+      window_.record_frame(byte_count, measure_age_bytes(frame), now, is_probe, signaling_bytes));
   record_payload(frame);
   return std::exchange(is_ack_due_, false) || frame.fragment_case() != wire::Frame::FRAGMENT_NOT_SET ||
          frame.lease().requests_ack();

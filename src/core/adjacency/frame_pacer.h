@@ -41,6 +41,7 @@ class FramePacer {
   [[nodiscard]] std::ptrdiff_t get_share_bytes() const { return window_.get_size_bytes() / 4; }
   // What `stream` may send now, whole or in fragments.
   [[nodiscard]] std::ptrdiff_t get_free_bytes(const PayloadStream& stream) const;
+  [[nodiscard]] std::ptrdiff_t get_window_bytes(const PayloadStream& stream) const;
   [[nodiscard]] std::ptrdiff_t get_budget(const PayloadStream& stream) const {
     return stream.fragments.has_unsent_bytes() ? 0 : get_free_bytes(stream);
   }

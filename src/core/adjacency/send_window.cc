@@ -30,8 +30,22 @@ constexpr int kProbeJitterRoundTrips = 20;
 constexpr std::uint64_t kMinSpreadFrameCount = 16;  // Fewer round trips may be equal by chance.
 // A queue that the window has not ended within this time may be a longer path.
 constexpr Duration kLongerPathTime = std::chrono::seconds(2);
+constexpr Duration kSignalingByteTime{1};  // Four times what a peer needs to handle a byte of signaling.
+
+// The second term is what the peer handles while its acknowledgment is in flight.
+std::ptrdiff_t compute_max_signaling_bytes(const Timers& timers, Duration round_trip) {
+  if (timers.hold_time >= Timers{}.hold_time) {
+    return PTRDIFF_MAX;
+  }
+  return SendWindow::kMaxBytes * timers.hold_time / Timers{}.hold_time + round_trip / kSignalingByteTime;
+}
 
 }  // namespace
+
+std::ptrdiff_t SendWindow::get_signaling_allowance() const {
+  const std::ptrdiff_t free_bytes = max_signaling_bytes_ - signaling_flight_bytes_;
+  return free_bytes < kMinFreeBytes ? 0 : free_bytes;
+}
 
 TimePoint SendWindow::get_probe_time() const {
   return may_probe_ && size_bytes_ < kBurstBytes && open_request_count_ == 0 ? probe_time_ : kNever;
@@ -47,11 +61,12 @@ bool SendWindow::has_overdue_probe(TimePoint now, const Timers& timers) const {
 }
 
 bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now,
-                              bool is_probe) {
+                              bool is_probe, std::ptrdiff_t signaling_bytes) {
   byte_count += kFrameOverheadBytes;
   flight_bytes_ += byte_count;
   queued_bytes_ += byte_count;
   age_flight_bytes_ += age_bytes;
+  signaling_flight_bytes_ += signaling_bytes;
   unrequested_bytes_ += byte_count;
   is_probing_ |= is_probe;
   if (!is_probing_) {
@@ -60,13 +75,14 @@ bool SendWindow::record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_byte
   // Acknowledgments of keepalives would double what idle links take of a bottleneck.
   const bool may_request = acknowledged_frame_count_ > 0 && byte_count > kMaxKeepaliveBytes;
   const bool requests_ack =
-      is_probe ||
+      is_probe || (signaling_bytes > 0 && signaling_flight_bytes_ > max_signaling_bytes_ / 2) ||
       (may_request && 2 * unrequested_bytes_ > std::clamp(size_bytes_, kInitialBytes, kMaxBulkBytes));
   if (requests_ack) {
     unrequested_bytes_ = 0;
     ++open_request_count_;
   }
-  frames_.push_back({now, byte_count, age_bytes, queued_bytes_, flight_bytes_, requests_ack, is_probe});
+  frames_.push_back(
+      {now, byte_count, age_bytes, queued_bytes_, flight_bytes_, requests_ack, is_probe, signaling_bytes});
   return requests_ack;
 }
 
@@ -83,6 +99,7 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
   // Any acknowledgment that was not requested may have waited for a keepalive tick before it was read.
   record_round_trip(round_trip, request_count > 0);
   detect_longer_path(round_trip, request_count > 0, now, timers);
+  max_signaling_bytes_ = compute_max_signaling_bytes(timers, base_round_trip_);
   const Duration queueing_delay = round_trip - base_round_trip_;
   const Duration forward_delay =
       measure_forward_delay(queueing_delay, now.time_since_epoch() - peer_timestamp);
@@ -96,6 +113,7 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
   for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
     delivered_bytes += frame->byte_count;
     age_flight_bytes_ -= frame->age_bytes;
+    signaling_flight_bytes_ -= frame->signaling_bytes;
     const Duration delivery_time = queueing_delay + hidden_delay + (frames.back().time - frame->time);
     const std::ptrdiff_t proven_bytes =
         delivered_bytes * target_delay / std::max(delivery_time, target_delay / kMaxGrowthFactor);

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <vector>
 
 #include "core/model/settings.h"
@@ -46,6 +47,9 @@ class SendWindow {
   [[nodiscard]] std::ptrdiff_t get_free_bulk_bytes() const {
     return get_free_bytes(std::min(size_bytes_, kMaxBulkBytes + age_flight_bytes_));
   }
+  // The peer handles signaling before the leases behind it, at about 4 MB/s. So a hold_time below the
+  // default admits only its fraction of kMaxBytes in flight, whatever the link delivers.
+  [[nodiscard]] std::ptrdiff_t get_signaling_allowance() const;
   // The ages of a keepalive go before all other payload, since an LSP without them is signaled again.
   [[nodiscard]] std::ptrdiff_t get_free_age_bytes() const {
     return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - queued_bytes_, 0, size_bytes_);
@@ -62,7 +66,8 @@ class SendWindow {
   void disable_probes() { may_probe_ = is_probing_ = false; }
 
   // Call it for every frame. Returns whether the peer must acknowledge the frame at once.
-  bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe);
+  bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe,
+                    std::ptrdiff_t signaling_bytes = 0);
   void handle_acknowledgment(const Acknowledgment& acknowledgment, TimePoint now,
                              const WindowConditions& conditions);
 
@@ -75,6 +80,7 @@ class SendWindow {
     std::ptrdiff_t flight_bytes = 0;  // The same for `flight_bytes_`.
     bool requests_ack = false;
     bool is_probe = false;
+    std::ptrdiff_t signaling_bytes = 0;  // The part of `byte_count` that is signaling.
   };
 
   // An unbroken series of round trips that seem to have met a queue.
@@ -107,6 +113,8 @@ class SendWindow {
   std::ptrdiff_t measured_size_bytes_ = 0;  // The largest `size_bytes_` since shrink_window.
   std::ptrdiff_t peak_size_bytes_ = 0;      // The largest `size_bytes_`. See detect_longer_path.
   std::ptrdiff_t age_flight_bytes_ = 0;
+  std::ptrdiff_t signaling_flight_bytes_ = 0;
+  std::ptrdiff_t max_signaling_bytes_ = PTRDIFF_MAX;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
   std::uint64_t nonce_;

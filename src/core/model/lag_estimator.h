@@ -8,11 +8,24 @@
 #include <utility>
 
 #include "core/model/evidence_limits.h"
+#include "core/model/settings.h"
 
 namespace pomona {
 
 class LagEstimator {
  public:
+  // A lease waits for a batch at each end of its link, so a short hold_time limits each to a third of the
+  // lease's slack.
+  void reconfigure(const RouterSettings& settings) {
+    max_batching_delay_ = kMaxBatchingDelay;
+    if (const Timers& timers = settings.timers; timers.hold_time < Timers{}.hold_time) {
+      for (const LinkSettings& link : settings.links) {
+        const Duration slack = timers.hold_time - timers.keepalive_interval - 2 * link.delay;
+        max_batching_delay_ = std::clamp(slack / 3, Duration{}, max_batching_delay_);
+      }
+    }
+  }
+
   // A slice that was due at `due_time` begins at `now`.
   void record_slice(TimePoint due_time, TimePoint now) {
     // One stall does not count.
@@ -29,7 +42,7 @@ class LagEstimator {
   [[nodiscard]] Duration get_lag() const { return average_lag_; }
   // How long inputs and payload may wait for others. It rises steeply, since a short wait adds a wake-up.
   [[nodiscard]] Duration get_batching_delay() const {
-    return std::min(kBatchingDelayPerLag * get_excess_lag(), kMaxBatchingDelay);
+    return std::min(kBatchingDelayPerLag * get_excess_lag(), max_batching_delay_);
   }
   // What a timeout adds, since the peer probably shares the machine and a repetition would add to the load.
   // Records that every router must apply wait as long.
@@ -60,6 +73,7 @@ class LagEstimator {
 
   [[nodiscard]] Duration get_excess_lag() const { return std::max(average_lag_ - kToleratedLag, Duration{}); }
 
+  Duration max_batching_delay_ = kMaxBatchingDelay;
   Duration average_lag_{};
   Duration last_lag_{};
   Duration overload_time_{};  // Counts up while the lag exceeds kToleratedLag, and down otherwise.

@@ -1,6 +1,7 @@
 """With timers of 20 and 60 ms, a head-end that handles many tunnels at once loses a healthy adjacency (M9).
 
 Trigger: a adds 19,000 tunnels over a-b-c-d, 12,000 of them in one batch. Then b_c is cut, which has a bypass.
+Each link has 8 ms, which leaves a lease 24 ms of slack.
 Expected: a_b keeps its adjacency. CONTROL=1 has the default timers.
 """
 import time
@@ -12,7 +13,7 @@ SHORT_TIMERS = ["--set", "timers.keepalive_interval_ms=20", "--set", "timers.hol
 
 
 def run_scenario():
-    links = [make_link(a, b, capacity_mbps=100_000) for a, b in ("ab", "bc", "cd", "be", "ce")]
+    links = [make_link(a, b, capacity_mbps=100_000, delay_us=8000) for a, b in ("ab", "bc", "cd", "be", "ce")]
     tunnels = [{"name": f"t{index}", "tail_end": "d", "bandwidth_mbps": 1} for index in range(19_000)]
     with Lab(make_topology(links), 10000, [] if IS_CONTROL else SHORT_TIMERS) as lab:
         time.sleep(2)

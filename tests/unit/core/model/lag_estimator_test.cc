@@ -1,0 +1,26 @@
+#include "core/model/lag_estimator.h"
+
+#include <gtest/gtest.h>
+
+namespace pomona {
+namespace {
+
+using namespace std::chrono_literals;
+
+Duration measure_max_batching_delay(const Timers& timers) {
+  LagEstimator lag;
+  lag.reconfigure({.links = {{.delay = 1ms}, {.delay = 8ms}}, .timers = timers});
+  for (TimePoint now{1h}; now < TimePoint(1h + 10s); now += 100ms) {
+    lag.record_slice(now - 50ms, now);
+  }
+  return lag.get_batching_delay();
+}
+
+TEST(LagEstimator, BatchesAtBothEndsOfALinkLeaveALeaseAThirdOfItsSlack) {
+  EXPECT_EQ(measure_max_batching_delay({}), 200ms);
+  EXPECT_EQ(measure_max_batching_delay({.keepalive_interval = 20ms, .hold_time = 60ms}), 8ms);
+  EXPECT_EQ(measure_max_batching_delay({.keepalive_interval = 50ms, .hold_time = 750ms}), 200ms);
+}
+
+}  // namespace
+}  // namespace pomona
