@@ -250,6 +250,9 @@ class RebuildTest : public CopyIdentityTest {
       stop_node("b");
       run_for(std::chrono::seconds(4));
       EXPECT_FALSE(get_owner().is_ready());
+      // Nor does another one overwrite the last current copy that it reaches.
+      recover_owner();
+      EXPECT_FALSE(get_owner().is_ready());
       start_node("b");
       old_disks.clear();
       roll_back_disks(old_names);
