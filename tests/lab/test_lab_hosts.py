@@ -84,6 +84,26 @@ def test_hosts_agree_on_the_plan_while_a_router_is_killed(shares):
     assert len({(lab.directory / "plan.json").read_text() for lab in shares.values()}) == 1
 
 
+@pytest.mark.parametrize("router_count", [3, 4])
+def test_a_router_is_added_on_its_own_host_last(create_lab, tmp_path, router_count):
+    """The new router fills the replica sets of three routers, and spreads those of four in three sites."""
+    def make_sited_ring(count):
+        sites = {3: 0} if router_count == 4 else {}
+        routers = [{"name": f"r{index}", "site": f"s{sites.get(index, index)}"} for index in range(count)]
+        return make_ring(count) | {"routers": routers}
+
+    hosts = [f"h{index}" for index in range(router_count + 1)]
+    hosts_file = write_plain_hosts_file(tmp_path, len(hosts))
+    labs = start_shares(create_lab, hosts_file, make_sited_ring(router_count), hosts)
+    labs["h0"].add_tunnel("r0", "t", "r1", 100)
+    new_router = f"r{router_count}"
+    for lab in labs.values():
+        lab.run("lab", "apply", lab.write_topology(make_sited_ring(router_count + 1)))
+        labs["h0"].add_tunnel("r0", f"after-{lab.directory.name}", "r1", 100)
+    assert new_router in [replica["name"] for replica in labs["h0"].fetch("r0", "status")["replicas"]]
+    labs["h0"].run("check", "--wait", "--redundant")
+
+
 def test_a_router_is_removed_on_its_own_host_first(create_lab, tmp_path):
     def make_sited_ring(indexes):
         names = [f"r{index}" for index in indexes]

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "formats/files/files.h"
+#include "formats/placement/replica_placement.h"
 #include "testbed/lab/lab_error.h"
 
 namespace pomona {
@@ -27,9 +28,11 @@ bool poll_until(std::chrono::steady_clock::time_point deadline, const std::funct
 }
 
 // Returns `config` without one of the replicas that `target` lacks, and filled up from `target`. A
-// disconnected one of `replicas` goes first, since the router refuses to remove another before it.
+// disconnected one of `replicas` goes first, since the router refuses to remove another before it. The
+// `joining_routers` come last, since they may not run yet.
 RouterConfig advance_replicas(RouterConfig config, const std::map<std::string, Endpoint>& target,
-                              std::span<const ReplicaView> replicas) {
+                              std::span<const ReplicaView> replicas,
+                              const std::set<std::string>& joining_routers) {
   auto& addresses = config.replica_addresses;
   auto obsolete =
       std::ranges::find_if(addresses, [&](const auto& entry) { return !target.contains(entry.first); });
@@ -41,7 +44,10 @@ RouterConfig advance_replicas(RouterConfig config, const std::map<std::string, E
   if (obsolete != addresses.end()) {
     addresses.erase(obsolete);
   }
-  for (const auto& [replica, address] : target) {
+  std::vector<std::pair<std::string, Endpoint>> candidates(target.begin(), target.end());
+  std::ranges::stable_partition(candidates,
+                                [&](const auto& entry) { return !joining_routers.contains(entry.first); });
+  for (const auto& [replica, address] : candidates) {
     if (addresses.size() < target.size() || addresses.contains(replica)) {
       addresses[replica] = address;
     }
@@ -52,6 +58,22 @@ RouterConfig advance_replicas(RouterConfig config, const std::map<std::string, E
   return config;
 }
 
+// Returns whether all that the owner lacks of `target` is one new router that its own host has yet to start.
+// The owner completes that change by itself, and has its quorum meanwhile.
+bool awaits_only_remote_start(const Lab& lab, ApiClient& client, const StatusView& status,
+                              const std::map<std::string, Endpoint>& target) {
+  const auto is_current = [&](const ReplicaView& replica) {
+    return replica.is_caught_up && target.contains(replica.name);
+  };
+  const auto is_unstarted = [&](const ReplicaView& replica) {
+    return !replica.is_connected && target.contains(replica.name) &&
+           lab.settings.joining_routers.contains(replica.name) && !is_local_router(lab, replica.name) &&
+           !client.call_router(replica.name, make_ping_call());
+  };
+  return std::cmp_equal(std::ranges::count_if(status.replicas, is_current), kReplicaCount - 1) &&
+         std::ranges::any_of(status.replicas, is_unstarted);
+}
+
 void wait_for_replicas(const Lab& lab, const ReplicaTargets& targets) {
   const auto client = get_or_throw(ApiClient::create(lab.inventory));
   const auto deadline = std::chrono::steady_clock::now() + kReloadTimeout;
@@ -60,9 +82,10 @@ void wait_for_replicas(const Lab& lab, const ReplicaTargets& targets) {
     const auto is_waiting = [&expected = target](const ReplicaView& replica) {
       return !replica.is_caught_up && expected.contains(replica.name);
     };
-    const auto has_caught_up = [&, &router = owner] {
+    const auto has_caught_up = [&, &router = owner, &expected = target] {
       const auto status = client->call_router(router, make_status_call());
-      return status && std::ranges::none_of(status->replicas, is_waiting);
+      return status && (std::ranges::none_of(status->replicas, is_waiting) ||
+                        awaits_only_remote_start(lab, *client, *status, expected));
     };
     if (!poll_until(deadline, has_caught_up)) {
       throw LabError(fmt::format(
@@ -168,7 +191,7 @@ void replace_replicas(const Lab& lab, ReplicaTargets targets) {
                                     : StatusView();
       after[owner] =
           advance_replicas(get_or_throw(read_router_config(lab.directory.get_router_files(owner).config)),
-                           target, status.replicas);
+                           target, status.replicas, lab.settings.joining_routers);
     }
     if (const std::vector<ReloadRefusal> refusals = reload_routers(lab, after); !refusals.empty()) {
       throw LabError(fmt::format("the links have changed, but {}; then run `lab apply` again",

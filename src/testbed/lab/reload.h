@@ -24,7 +24,8 @@ void wait_until_ready(const Lab& lab, const std::vector<std::string>& routers);
 using ReplicaTargets = std::map<std::string, std::map<std::string, Endpoint>>;
 
 // A router gives up only one replica at a time, so this takes a reload for each, and waits in between until
-// the new replicas have caught up. It throws if a router refuses.
+// the new replicas have caught up. An owner's last step stays pending if it needs only one router that
+// another host has yet to start. It throws if a router refuses.
 void replace_replicas(const Lab& lab, ReplicaTargets targets);
 
 // Returns once no router of another host would lose its quorum with the routers that `next` lacks.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""`lab apply` on one host after the other fails after 30 s, if a later host starts a new replica.
+"""`lab apply` on one host after the other fails after 30 s, if later hosts start two replicas of a router.
 
-CONTROL=1 applies the change on the host of the new router first.
+CONTROL=1 applies the change on the hosts of the new routers first.
 """
 import itertools
 import json
@@ -29,7 +29,7 @@ def start_command(directory, host, *arguments):
 
 
 def has_failing_host(directory):
-    write_mesh(directory, 3)
+    write_mesh(directory, 2)
     rows = [f"{host},127.0.1.{index + 1}\n" for index, host in enumerate(HOSTS)]
     (directory / "hosts.csv").write_text("host,address\n" + "".join(rows))
     preparation = start_command(directory, "prepared", "prepare", "topology.json", "--hosts", "hosts.csv")
