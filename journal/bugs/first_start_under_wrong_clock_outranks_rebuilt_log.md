@@ -8,6 +8,7 @@ Status: fixed
   origins. A start goes on only if the chosen log has three copies (at most two disks are old) or the only caught-up replicas (a restart ends that), or if the
   other log has no append that could be lost. Otherwise it stops, `recover` is refused, and the message asks to move the old directories away.
   Cost: with right clocks too, that step is now needed if no current replica kept running and fewer than three copies are current. Such a start used to repair itself.
-  Limit: two logs that 0.2.0 both began under one `network_id` have no origins, so nothing tells them from two states of one log.
+  Limit: two logs that 0.2.0 both began under one `network_id` have no origins, so nothing tells them from two states of one log:
+  see `wrong_clock_outranks_log_rebuilt_under_old_release`.
 - **Test:** `RebuildModelTest` in tests/unit/core/request_log/copy_identity_test.cc: 4,560 cases of 1 to 3 replicas, clocks, recoveries, identities, and every
   tolerated choice of old and empty disks. Each ends with the documented remedy. 1,148 failed without the fix.
