@@ -1,3 +1,3 @@
 pomona_add_module(testbed_checked_sim
   DEPENDS testbed_sim checks
-  PRIVATE_DEPENDS api absl::strings)
+  PRIVATE_DEPENDS api request_log absl::strings)

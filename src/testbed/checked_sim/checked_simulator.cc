@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/model/invariant.h"
+#include "core/request_log/copy_storage.h"
 #include "verify/access/fan_out.h"
 #include "verify/checks/convergence.h"
 #include "verify/checks/settled_audit.h"
@@ -132,6 +133,11 @@ void CheckedSimulator::check_convergence() {
   trace_.write_note("waiting for convergence");
   run_for(verify::kConvergenceDeadline);
   update_exemptions().record_convergence();
+  for (const TopologyRouter& router : get_topology().routers) {
+    if (read_stored_header(simulator_.get_disk(router.name).get_durable_state(), router.name).has_state()) {
+      update_exemptions().record_stored_copy(router.name);
+    }
+  }
   verify::audit_settled_network({simulator_, std::bind_front(&CheckedSimulator::submit_command, this),
                                  [this](Duration duration) -> verify::HistoryChecker& {
                                    run_for(duration);

@@ -59,6 +59,7 @@ void Exemptions::record_action(const WorkloadAction& action) {
 
 void Exemptions::record_start(const StartRouterAction& start) {
   process_start_times_[start.router] = restart_times_[start.router] = now_;
+  routers_with_stored_copy_.erase(start.router);
   if (start.disk != DiskChoice::kKept) {
     record_disk_loss(start.router);
   }

@@ -36,6 +36,8 @@ class Exemptions {
   void record_disk_damage(const std::string& router);
   // Every write that the stopped router had begun is on its disk. Call it before record_action of the start.
   void record_synced_disk(const std::string& router) { synced_disks_.insert(router); }
+  // The disk of the running `router` holds a copy of its own request log.
+  void record_stored_copy(const std::string& router) { routers_with_stored_copy_.insert(router); }
   // Call it before the router has applied `settings`.
   void record_reconfiguration(const RouterSettings& settings);
   // Ends the exemptions of the link changes that have been reverted.
@@ -63,9 +65,13 @@ class Exemptions {
   }
   // Returns the topology's limit, unless a reload has raised it.
   [[nodiscard]] Mbps get_max_reservable(DirectionIndex direction) const;
-  // Whether `router` may have no copy of its request log, so that other routers count it as drained.
+  // Whether the own copy of `router` may be missing, old or damaged.
   [[nodiscard]] bool may_lack_own_copy(const std::string& router) const {
     return lost_copies_.contains({router, router});
+  }
+  // Only a router without any copy of its request log counts as drained. An old copy suffices.
+  [[nodiscard]] bool may_count_as_drained(const std::string& router) const {
+    return may_lack_own_copy(router) && !routers_with_stored_copy_.contains(router);
   }
   // Whether a link may admit less than the topology says.
   [[nodiscard]] bool has_restricted_links() const {
@@ -138,7 +144,8 @@ class Exemptions {
   std::set<SessionId> lost_copies_;
   // The routers whose own copy may lack an interrupted write, until they are seen ready.
   std::set<std::string> interrupted_routers_;
-  std::set<std::string> synced_disks_;  // Until their next start.
+  std::set<std::string> synced_disks_;              // Until their next start.
+  std::set<std::string> routers_with_stored_copy_;  // Until their next start.
   std::set<std::string> damaged_disks_;
   std::map<std::string, std::uint64_t> commit_indexes_;  // By router: the least that its own copy must have.
   std::vector<Pause> pauses_;                            // In the order of their ends.

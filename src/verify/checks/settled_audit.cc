@@ -40,7 +40,7 @@ void audit_drained_links(const NetworkGraph& graph, const NetworkSnapshot& snaps
     const StatusView& next = *snapshot[router].status;
     return is_drained(direction) ||
            std::ranges::count(next.drains, Drain{DrainKind::kRouter, next.name}) > 0 ||
-           (router != tail_end && !next.is_ready && exemptions.may_lack_own_copy(next.name));
+           (router != tail_end && !next.is_ready && exemptions.may_count_as_drained(next.name));
   };
   const std::vector<RoutedTunnel> tunnels = list_up_tunnels(graph, snapshot);
   const TunnelSet set(graph, tunnels);

@@ -48,6 +48,17 @@ TEST_F(ExemptionsTest, ReadyOwnerMayLackItsQuorumOnlyWithoutAMajority) {
   EXPECT_TRUE(exemptions.may_lack_quorum("a"));
 }
 
+TEST_F(ExemptionsTest, OnlyARouterWithoutAnyCopyMayCountAsDrained) {
+  EXPECT_FALSE(exemptions.may_count_as_drained("a"));
+  apply_action(KillRouterAction{"a"});
+  apply_action(StartRouterAction{"a", DiskChoice::kSnapshot});
+  exemptions.record_stored_copy("a");
+  EXPECT_FALSE(exemptions.may_count_as_drained("a"));
+  apply_action(KillRouterAction{"a"});
+  apply_action(StartRouterAction{"a", DiskChoice::kEmpty});
+  EXPECT_TRUE(exemptions.may_count_as_drained("a"));
+}
+
 TEST_F(ExemptionsTest, OutageExplainsOnlyTheAlarmsOfItsOwnSessionsAndNotForGood) {
   const AlarmEvent unresponsive{"replica_unresponsive", "closed the session with replica b: 1 requests"};
   apply_action(PauseRouterAction{"c"});
