@@ -322,5 +322,92 @@ TEST_F(LateRecords, TransitRouterWithoutItsLogIsNotReportedAsDrained) {
   }
 }
 
+using LongLinks = Scenario;
+
+TEST_F(LongLinks, SrlgThatTheFarEndHasRemovedRefusesNothing) {
+  start_network({{.name = "ab", .delay = 150ms}, {"bc"}, {.name = "cd", .srlgs = {"duct"}}});
+  const auto set_far_end_srlgs = [this](const std::vector<std::string>& srlgs) {
+    RouterSettings settings = get_simulator().get_settings("b");
+    std::ranges::find(settings.links, "ab", &LinkSettings::name)->srlgs = srlgs;
+    ASSERT_EQ(get_outcome(run_command("b", Reconfigure{settings})), "ok");
+  };
+  set_far_end_srlgs({"duct"});
+  wait_for_convergence();
+  set_far_end_srlgs({});
+  const TunnelSpec spec{.tail_end = "c", .bandwidth_mbps = 10, .constraints = {.exclude_srlgs = {"duct"}}};
+
+  const PendingReply preview = submit_command("a", PreviewTunnel{"t", spec});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
+}
+
+TEST_F(LongLinks, NewLinkAdmitsARequestBeforeItsRecordsArrive) {
+  start_network({{.name = "ab", .delay = 150ms}, {.name = "bc", .delay = 150ms}, {"cd"}, {"dz"}, {"cz"}});
+  const std::map<std::string, RouterSettings> settings{{"c", get_simulator().get_settings("c")},
+                                                       {"z", get_simulator().get_settings("z")}};
+  for (auto [router, reduced] : settings) {
+    std::erase_if(reduced.links, [](const LinkSettings& link) { return link.name == "cz"; });
+    ASSERT_EQ(get_outcome(run_command(router, Reconfigure{reduced})), "ok");
+  }
+  run_for(15s);
+  for (const auto& [router, complete] : settings) {
+    ASSERT_EQ(get_outcome(run_command(router, Reconfigure{complete})), "ok");
+  }
+  run_for(50ms);
+  ASSERT_TRUE(get_link("cz").is_up);
+  const TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 10, .constraints = {.max_hops = 3}};
+
+  const PendingReply preview = submit_command("a", PreviewTunnel{"t", spec});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
+}
+
+TEST_F(LongLinks, ConcurrentRequestsSpreadOverParallelLinksInTime) {
+  const std::string_view head_ends = "abcdefgh";
+  std::vector<ScenarioLink> links{{.name = "mn", .capacity_mbps = 10'000, .delay = 150ms},
+                                  {.name = "no", .capacity_mbps = 10'000, .delay = 150ms}};
+  for (const char head_end : head_ends) {
+    links.push_back({.name = {head_end, 'm'}, .delay = 150ms});
+    links.push_back({.name = {'o', 'z', head_end}, .metric = 10U + (head_end - 'a')});
+  }
+  start_network(links);
+  wait_for_convergence();
+
+  std::vector<PendingReply> replies;
+  for (const char head_end : head_ends) {
+    replies.push_back(submit_put(head_end + std::string("/t"), {.tail_end = "z", .bandwidth_mbps = 600}));
+  }
+
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  }
+}
+
+TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheResizeOfItsPartner) {
+  start_network({{"ab"},
+                 {.name = "bz", .delay = 150ms},
+                 {.name = "ac", .metric = 20, .srlgs = {"duct"}},
+                 {.name = "cz", .delay = 150ms},
+                 {.name = "ad", .metric = 50},
+                 {.name = "dz", .delay = 150ms}});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100});
+  add_tunnel("a/q", {.tail_end = "z",
+                     .bandwidth_mbps = 100,
+                     .constraints = {.explicit_hops = {{"c", false}}, .diverse_from = "p"}});
+  wait_for_convergence();
+  const PendingReply resize = submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200});
+  run_for(50ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(2s);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_down_count("a/q"), 0);
+  EXPECT_THAT(get_path("a/p"), ElementsAre("ad", "dz"));
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
 }  // namespace
 }  // namespace pomona

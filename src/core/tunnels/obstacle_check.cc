@@ -46,9 +46,12 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& network, const PathQuery& que
         (is_refusal && !has_confirmed_topology(edge))) {
       edges.push_back(edge);
     }
-    // The far end may be the one that has the drain.
+    // The far end may be the one that has the drain, or that lists the SRLG.
+    const bool depends_on_far_end = rejection == ReasonCode::kDrained ||
+                                    rejection == ReasonCode::kExcludedSrlg ||
+                                    (rejection == ReasonCode::kDiversity && !graph.get_srlgs(edge).empty());
     if (const EdgeIndex reverse = graph.get_edge(edge).reverse;
-        is_refusal && rejection == ReasonCode::kDrained && !has_confirmed_topology(reverse)) {
+        is_refusal && depends_on_far_end && !has_confirmed_topology(reverse)) {
       edges.push_back(reverse);
     }
   }

@@ -374,7 +374,11 @@ SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setu
                                          ReserveMode admission) const {
   const bool is_head_end_routed =
       !setup.demand->spec.constraints.explicit_hops.empty() || table_.has_partner(tunnel.id, *setup.demand);
-  const bool allows_crankback = settings_.restoration.detours && setup.purpose == SetupPurpose::kRestore &&
+  // The losers of a race all choose the same next path, so on long paths few requests would win in time.
+  const bool is_late_retry = setup.purpose == SetupPurpose::kRequest && setup.consecutive_failure_count > 0 &&
+                             setup.preempt_from <= context_.now.monotonic;
+  const bool allows_crankback = settings_.restoration.detours &&
+                                (setup.purpose == SetupPurpose::kRestore || is_late_retry) &&
                                 admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&
                                 setup.search_from == TimePoint::min();
   return {std::move(edges), admission, is_head_end_routed, allows_crankback ? kCrankbackBudget : 0};

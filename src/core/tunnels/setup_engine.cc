@@ -79,6 +79,12 @@ bool is_mandatory_move(const Setup& setup) {
   return setup.cause == ChangeCause::kConstraintViolation || setup.cause == ChangeCause::kUnconfirmed;
 }
 
+// Whether `tunnel` has an active LSP, and another one that is about to replace it.
+bool has_pending_lsp(const Tunnel* tunnel) {
+  return tunnel->active && (tunnel->uncommitted || tunnel->find_lsp(LspRole::kChange) != nullptr ||
+                            tunnel->find_lsp(LspRole::kReroute) != nullptr);
+}
+
 void record_outage_reason(Tunnel& tunnel, Reason reason) {
   if (tunnel.reason->code == ReasonCode::kPreempted && reason.code == ReasonCode::kInsufficientBandwidth) {
     tunnel.reason->blocking_links = std::move(reason.blocking_links);
@@ -514,6 +520,13 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
     return std::nullopt;
   }
+  if (const TimePoint end = setup.started + settings_.timers.request_timeout / 2;
+      setup.cause == ChangeCause::kConstraintViolation && setup.cursor.stage == SearchStage::kPartnerMove &&
+      context_.now.monotonic < end && std::ranges::any_of(table_.find_partners(tunnel.id), has_pending_lsp)) {
+    // The tunnel would go down, although that partner may be able to move once its LSP is active or gone.
+    set_phase(tunnel, setup, SetupPhase::kAwaitingPartner, end);
+    return std::nullopt;
+  }
   setup.needs_topology_change = false;
   if (setup.cursor.stage == SearchStage::kUnreserved && postpone_search(tunnel, setup)) {
     return std::nullopt;
@@ -683,8 +696,12 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   if (setup.purpose == SetupPurpose::kMove && setup.cause != ChangeCause::kConstraintViolation) {
     return true;
   }
-  if (setup.purpose == SetupPurpose::kMove || now >= std::min(setup.deadline, setup.explain_at) ||
-      (setup.purpose == SetupPurpose::kRequest && selector_.can_never_fit(tunnel, setup))) {
+  TimePoint end = std::min(setup.deadline, setup.explain_at);
+  if (setup.purpose == SetupPurpose::kRequest && now < end && selector_.can_never_fit(tunnel, setup)) {
+    // No owner can be asked about a new link whose records are still on their way.
+    end = std::min(end, setup.started + network_.estimate_flooding_delay());
+  }
+  if (setup.purpose == SetupPurpose::kMove || now >= end) {
     const Consequence consequence =
         setup.purpose == SetupPurpose::kRequest ? Consequence::kRefusal : Consequence::kOutage;
     if (setup.purpose == SetupPurpose::kRestore || !await_owners(tunnel, setup, consequence)) {
@@ -695,7 +712,7 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   if (setup.purpose == SetupPurpose::kRestore) {
     setup.explain_at = std::min(setup.explain_at, now + kExplanationDelay);
   }
-  block_setup(tunnel, setup);
+  block_setup(tunnel, setup, end);
   return false;
 }
 
