@@ -101,6 +101,22 @@ TEST_F(OverloadTest, SlightlyLateRouterKeepsItsAdjacencyWithABusyNeighbor) {
   EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
 }
 
+// As in a cold start, the second stall ends before any tick has seen the lag.
+TEST_F(OverloadTest, SecondStallInARowEndsNoAdjacency) {
+  start_network({{"ab"}});
+  run_for(5s);
+  for (const Duration stall : {400ms, 1100ms}) {
+    apply_action(PauseRouterAction{"a"});
+    apply_action(PauseRouterAction{"b"});
+    run_for(stall);
+    apply_action(ResumeRouterAction{"a"});
+    apply_action(ResumeRouterAction{"b"});
+    run_for(10ms);
+  }
+  run_for(5s);
+  EXPECT_EQ(count_adjacency_losses("a") + count_adjacency_losses("b"), 0);
+}
+
 TEST_F(OverloadTest, SuddenStallInASustainedOverloadEndsNoAdjacency) {
   start_network({{"ab"}});
   run_with_late_routers(12s, {"a", "b"});

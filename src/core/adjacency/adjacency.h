@@ -42,6 +42,7 @@ class Adjacency {
   // Until the next tick, a lease lasts `lease_grace` longer, or up to `max_renewal_grace` longer if its
   // recent renewals were late.
   void handle_keepalive_tick(Duration lease_grace = {}, Duration max_renewal_grace = {});
+  void raise_max_renewal_grace(Duration grace) { max_renewal_grace_ = std::max(max_renewal_grace_, grace); }
   void request_keepalive();
   void set_writable(bool is_writable);
 

@@ -6,6 +6,15 @@
 #include <utility>
 
 namespace pomona {
+namespace {
+
+// A busy neighbor on the same machine gets no more CPU time than this router, and so runs far later.
+Duration get_max_renewal_grace(const LagEstimator& lag) {
+  constexpr int kRenewalGracePerTimeoutGrace = 3;
+  return kRenewalGracePerTimeoutGrace * lag.get_timeout_grace();
+}
+
+}  // namespace
 
 AdjacencyTable::AdjacencyTable(Context& context, const RouterSettings& settings) : context_(context) {
   reconfigure(settings);
@@ -97,6 +106,8 @@ void AdjacencyTable::expire_leases() {
   }
   earliest_expiry_ = kNever;
   for (Adjacency& adjacency : adjacencies_) {
+    // The lag may have risen since the last tick.
+    adjacency.raise_max_renewal_grace(get_max_renewal_grace(context_.lag));
     if (adjacency.get_expiry() <= context_.now.monotonic) {
       abort_connection(adjacency, "the lease expired");
     }
@@ -112,9 +123,7 @@ bool AdjacencyTable::run_timers() {
   const Duration min_grace =
       context_.lag.is_overload_sustained() ? context_.lag.get_timeout_grace() : Duration{};
   const Duration lease_grace = std::max(update_lease_grace(), min_grace);
-  // A busy neighbor on the same machine gets no more CPU time than this router, and so runs far later.
-  constexpr int kRenewalGracePerTimeoutGrace = 3;
-  const Duration max_renewal_grace = kRenewalGracePerTimeoutGrace * context_.lag.get_timeout_grace();
+  const Duration max_renewal_grace = get_max_renewal_grace(context_.lag);
   next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
     adjacency.handle_keepalive_tick(lease_grace, max_renewal_grace);
