@@ -138,13 +138,19 @@ def test_restore_returns_an_unchanged_tunnel_that_keeps_another_down(two_links, 
     assert get_paths(two_links) == {"large": ["short"], "small": ["long"]}
 
 
-def test_restore_moves_no_unchanged_tunnel_while_all_are_up(create_lab, tmp_path):
-    lab = create_lab(make_parallel_ring("first"))
-    [old_link] = lab.add_tunnel("r0", "t", "r1", 100)["path"]
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_restore_moves_no_unchanged_tunnel_that_blocks_nothing(create_lab, tmp_path, is_cut):
+    lab = create_lab(make_topology([make_link("a", "b", name="short", metric=10), make_link("b", "c"),
+                                    make_link("a", "b", name="long", metric=20)]))
+    lab.add_tunnel("a", "far", "c", 100)
+    lab.call_api("a", "PUT", "/v1/tunnels/near",
+                 {"tail_end": "b", "bandwidth_mbps": 100, "restore": {"path": ["long"]}})
     lab.run("export", tmp_path / "backup")
-    lab.run("drain", "link", old_link, "--wait")
-    lab.run("undrain", "link", old_link, "--wait")
-    path = lab.fetch("r0", "tunnels/t")["path"]
-    lab.run("apply", tmp_path / "backup")
-    lab.run("check", "--wait")
-    assert lab.fetch("r0", "tunnels/t")["path"] == path != [old_link]
+    assert "near,long" in (tmp_path / "backup/paths.csv").read_text()
+    lab.run("tunnel", "reoptimize")
+    wait_until(lambda: get_paths(lab)["near"] == ["short"])
+    if is_cut:
+        lab.run("lab", "cut", "b_c")
+        wait_until(lambda: get_paths(lab)["far"] == [])
+    assert lab.run_json("apply", tmp_path / "backup")["down"] == int(is_cut)
+    assert get_paths(lab)["near"] == ["short"]

@@ -274,3 +274,16 @@ def test_apply_sends_a_decrease_first_whose_path_meets_its_new_constraints(star)
     path = star.directory.with_name("tunnels.csv")
     path.write_text("name,head_end,tail_end,bandwidth,priority,max_hops\nmain,a,b,2G,5,1\nvideo,a,b,3G,3,\n")
     assert star.run_json("apply", path)["preempted"] == []
+
+
+def test_a_dry_run_refuses_no_new_description_for_the_change_of_its_partner(create_lab, tmp_path):
+    lab = create_lab(make_ring(6))
+    lab.add_tunnel("r0", "main", "r5", 1000)
+    lab.add_tunnel("r0", "backup", "r3", 1000, diverse_from="main")
+    lab.add_tunnel("r0", "old", "r2", 9000)
+    path = tmp_path / "described.csv"
+    path.write_text("name,head_end,tail_end,bandwidth,max_hops,description\n"
+                    "main,r0,r2,2G,2,\nbackup,r0,r3,1G,,ticket\n")
+    for options in (["--dry-run"], []):
+        changes = lab.run_json("apply", path, "--prune", *options, expected_status=1)["changes"]
+        assert [change["outcome"] for change in changes] == ["refused", "changed", "deleted"]

@@ -4,6 +4,7 @@
 
 #include "cli/tunnel/change_requests.h"
 #include "cli/tunnel/diversity_groups.h"
+#include "cli/tunnel/restore_rounds.h"
 
 namespace pomona {
 namespace {
@@ -49,38 +50,106 @@ std::vector<RestoredTunnel> read_restored_tunnels(Application& application, cons
   return tunnels;
 }
 
-// Returns the tunnels off their paths that are in the way of a down tunnel, or of another such tunnel.
-std::vector<const RestoredTunnel*> list_blockers(std::span<const RestoredTunnel> tunnels,
-                                                 const DiversityGroups& groups) {
-  std::set<std::string> needed_links;
-  std::set<std::size_t> needed_groups;
-  const auto add_needs = [&](const RestoredTunnel& tunnel) {
-    needed_links.insert(tunnel.backup_path->begin(), tunnel.backup_path->end());
-    needed_groups.insert(groups.group_indexes.at(tunnel.name));
-  };
-  std::vector<const RestoredTunnel*> candidates;
-  for (const RestoredTunnel& tunnel : tunnels) {
-    if (!tunnel.view.is_up) {
-      add_needs(tunnel);
-    } else if (tunnel.view.path != *tunnel.backup_path) {
-      candidates.push_back(&tunnel);
-    }
-  }
-  std::vector<const RestoredTunnel*> blockers;
-  const auto add_if_blocking = [&](const RestoredTunnel* tunnel) {
-    const bool is_blocking = needed_groups.contains(groups.group_indexes.at(tunnel->name)) ||
-                             std::ranges::any_of(tunnel->view.path, [&](const std::string& link) {
-                               return needed_links.contains(link);
-                             });
-    if (is_blocking) {
-      add_needs(*blockers.emplace_back(tunnel));
-    }
-    return is_blocking;
-  };
-  while (std::erase_if(candidates, add_if_blocking) > 0) {
-  }
-  return blockers;
+// A tunnel that is down or off its path, and whose path in the backup is up.
+struct StrayTunnel {
+  const RestoredTunnel* tunnel = nullptr;
+  std::vector<const LinkView*> present_links;
+  std::vector<const LinkView*> backup_links;
+  bool is_visited = false;
+};
+
+bool shares_risk(const StrayTunnel& blocker, const StrayTunnel& blocked) {
+  return std::ranges::find_first_of(
+             blocker.present_links, blocked.backup_links, [](const LinkView* first, const LinkView* second) {
+               return first->name == second->name ||
+                      std::ranges::find_first_of(first->srlgs, second->srlgs) != first->srlgs.end();
+             }) != blocker.present_links.end();
 }
+
+// Finds the tunnels whose return to their own paths lets a down tunnel take its path.
+class BlockerFinder {
+ public:
+  BlockerFinder(std::span<const RestoredTunnel> tunnels, const LinksByRouter& links,
+                const DiversityGroups& groups)
+      : groups_(groups) {
+    for (const RestoredTunnel& tunnel : tunnels) {
+      if (tunnel.view.path != *tunnel.backup_path) {
+        add_tunnel({&tunnel, resolve_live_path(links, tunnel.name.head_end, tunnel.view.path),
+                    resolve_live_path(links, tunnel.name.head_end, *tunnel.backup_path)});
+      }
+    }
+  }
+
+  // Includes the tunnels that block a blocker.
+  std::vector<const RestoredTunnel*> list_blockers() {
+    std::vector<const StrayTunnel*> pending;
+    for (const auto& [name, stray] : strays_) {
+      if (!stray.tunnel->view.is_up) {
+        pending.push_back(&stray);
+      }
+    }
+    std::vector<const RestoredTunnel*> blockers;
+    while (!pending.empty()) {
+      const std::vector<StrayTunnel*> direct_blockers = list_direct_blockers(*pending.back());
+      pending.pop_back();
+      for (StrayTunnel* blocker : direct_blockers) {
+        if (!std::exchange(blocker->is_visited, true)) {
+          blockers.push_back(pending.emplace_back(blocker)->tunnel);
+        }
+      }
+    }
+    return blockers;
+  }
+
+ private:
+  struct Occupants {
+    std::vector<StrayTunnel*> tunnels;
+    Mbps bandwidth_mbps = 0;
+  };
+
+  void add_tunnel(StrayTunnel tunnel) {
+    if (tunnel.backup_links.empty() ||
+        (tunnel.tunnel->view.is_up && std::ranges::any_of(tunnel.backup_links, &LinkView::is_drained))) {
+      return;
+    }
+    StrayTunnel& stray = strays_[tunnel.tunnel->name];
+    stray = std::move(tunnel);
+    for (const LinkView* link : stray.present_links) {
+      if (std::ranges::count(stray.backup_links, link) == 0) {
+        occupants_[link].tunnels.push_back(&stray);
+        occupants_[link].bandwidth_mbps += stray.tunnel->view.spec.bandwidth_mbps;
+      }
+    }
+  }
+
+  // The result is empty if a link would lack room even without them.
+  std::vector<StrayTunnel*> list_direct_blockers(const StrayTunnel& blocked) {
+    std::vector<StrayTunnel*> blockers;
+    for (const LinkView* link : blocked.backup_links) {
+      const Mbps missing_mbps =
+          blocked.tunnel->view.spec.bandwidth_mbps + link->reserved_mbps - link->reservable_mbps;
+      if (missing_mbps <= 0 || std::ranges::count(blocked.present_links, link) > 0) {
+        continue;
+      }
+      const Occupants& occupants = occupants_[link];
+      if (occupants.bandwidth_mbps < missing_mbps) {
+        return {};
+      }
+      std::ranges::copy(occupants.tunnels, std::back_inserter(blockers));
+    }
+    for (const TunnelName& name : groups_.partners.at(blocked.tunnel->name)) {
+      if (const auto partner = strays_.find(name);
+          partner != strays_.end() && shares_risk(partner->second, blocked)) {
+        blockers.push_back(&partner->second);
+      }
+    }
+    return blockers;
+  }
+
+  const DiversityGroups& groups_;
+  std::map<TunnelName, StrayTunnel> strays_;
+  std::map<const LinkView*, Occupants> occupants_;  // Those that leave the link direction if they return.
+};
 
 // The next read shows whether a tunnel has moved.
 void request_returns(ApiClient& client, const ChangePlan& plan, const ChangeOptions& options,
@@ -130,7 +199,7 @@ void return_blockers_to_paths(Application& application, const ChangePlan& plan, 
   if (options.paths.empty() || (!must_wait && results.down_reasons.empty())) {
     return;
   }
-  const DiversityGroups groups = find_diversity_groups(plan, network);
+  const DiversityGroups groups = find_diversity_groups(plan, {});  // Only the rows' pairs are left.
   const Clock::time_point deadline = Clock::now() + kMaxWaitTime;
   Clock::time_point last_progress = Clock::now();
   std::map<std::size_t, std::vector<std::string>> last_paths;
@@ -149,10 +218,15 @@ void return_blockers_to_paths(Application& application, const ChangePlan& plan, 
         has_down_tunnel = true;
       }
     }
-    const std::vector<const RestoredTunnel*> blockers = list_blockers(tunnels, groups);
+    if (!has_down_tunnel) {
+      return;
+    }
+    std::vector<std::string> routers = list_answering_routers(network.links);
+    std::erase_if(routers, [&](const std::string& router) { return unanswered.contains(router); });
+    const LinksByRouter links = query_routers(application, routers, make_links_call(false), unanswered);
+    const std::vector<const RestoredTunnel*> blockers = BlockerFinder(tunnels, links, groups).list_blockers();
     must_wait = must_wait || !blockers.empty();
-    if (!has_down_tunnel || !must_wait ||
-        Clock::now() >= std::min(deadline, last_progress + kMaxTimeWithoutProgress)) {
+    if (!must_wait || Clock::now() >= std::min(deadline, last_progress + kMaxTimeWithoutProgress)) {
       return;
     }
     request_returns(application.get_client(), plan, options, blockers);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cli/tunnel/restore_rounds.h"
 #include "core/paths/path_check.h"
 #include "formats/topology_import/names.h"
 #include "prediction/model_query.h"
@@ -24,6 +25,7 @@ struct Change {
   std::vector<std::size_t> companions;      // The changes of its partners that share its wave.
   std::size_t group = 0;                    // Equal for the changes that `companions` connects.
   bool is_saved = false;
+  std::size_t round = 0;  // For a tunnel with a path: see assign_restore_rounds.
 };
 
 // Sets each depth, and breaks each cycle by adding one change.
@@ -94,13 +96,14 @@ void equalize_depths(std::vector<Change>& changes) {
 
 std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> changes) {
   std::ranges::stable_sort(changes, {}, [](const Change& change) {
-    return std::tuple(change.stage, change.priority, change.depth, -change.bandwidth_mbps, change.group);
+    return std::tuple(change.stage == ChangeStage::kSearch, change.round, change.stage, change.priority,
+                      change.depth, -change.bandwidth_mbps, change.group);
   });
   std::vector<std::vector<Submission>> waves;
   const Change* previous = nullptr;
   for (const Change& change : changes) {
     if (previous == nullptr || previous->stage != change.stage || previous->priority != change.priority ||
-        previous->depth != change.depth ||
+        previous->depth != change.depth || previous->round != change.round ||
         (waves.back().size() >= kMaxWaveSize && previous->group != change.group)) {
       waves.emplace_back();
     }
@@ -182,6 +185,7 @@ class ChangePlanner {
       }
     }
     std::ranges::for_each(rows_, std::bind_front(&ChangePlanner::warn_of_deleted_partners, this));
+    assign_rounds();
     resolve_prerequisites(changes_);
     inherit_priorities(changes_);
     equalize_depths(changes_);
@@ -230,6 +234,29 @@ class ChangePlanner {
       }
     }
     return has_path ? ChangeStage::kTakePath : ChangeStage::kSearch;
+  }
+
+  void assign_rounds() {
+    std::vector<Change*> changes;
+    for (Change& change : changes_) {
+      const TunnelRequest& request = rows_[change.submission.row_index].request;
+      if (options_.paths.contains({request.head_end, request.name}) && needs_path(request, network_)) {
+        changes.push_back(&change);
+      }
+    }
+    std::ranges::stable_sort(changes, {}, [](const Change* change) {
+      return std::tuple(change->stage, change->priority, -change->bandwidth_mbps);
+    });
+    std::vector<PathRestore> restores;
+    for (const Change* change : changes) {
+      const TunnelRequest& request = rows_[change->submission.row_index].request;
+      const TunnelName name{request.head_end, request.name};
+      restores.push_back({name, change->bandwidth_mbps, options_.paths.at(name)});
+    }
+    const std::vector<std::size_t> rounds = assign_restore_rounds(network_, plan_.deletions, restores);
+    for (std::size_t index = 0; index < changes.size(); ++index) {
+      changes[index]->round = changes[index]->stage == ChangeStage::kDecrease ? 0 : rounds[index];
+    }
   }
 
   // A row that names a new partner must wait for it.

@@ -63,7 +63,8 @@ inline constexpr std::size_t kMaxWaveSize = 2000;
 // Orders the rows that differ from `network`: by priority, then largest first. The target of a new
 // diverse_from goes before the tunnel that names it, whatever its priority. Tunnels with a path go before all
 // others: their paths fit together, and a search could take the bandwidth of one. Only the changes that
-// release bandwidth go earlier. The error lists the invalid rows.
+// release bandwidth go earlier, and one whose path lacks room goes after those that release it. The error
+// lists the invalid rows.
 tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,
                                                    const NetworkState& network, const ChangeOptions& options);
 

@@ -322,13 +322,16 @@ void admit_sequential_pairs(RowModel& model, const ChangePlan& plan, const Netwo
   }
 }
 
-void refuse_deadlocked_pairs(RowModel& model, const ChangePlan& plan, const ChangeOptions& options,
-                             ChangeResults& results) {
+void refuse_deadlocked_pairs(RowModel& model, const ChangePlan& plan, const NetworkState& network,
+                             const ChangeOptions& options, ChangeResults& results) {
   for (const auto& [named_row, naming_row] : plan.changed_pairs) {
-    if (!results.row_errors.contains(named_row) && model.has_path(naming_row) &&
-        !model.can_change_first(named_row, naming_row) && !model.can_change_first(naming_row, named_row)) {
+    const std::size_t refused_row =
+        needs_path(plan.rows[naming_row].request, network) ? naming_row : named_row;
+    if (needs_path(plan.rows[refused_row].request, network) && !results.row_errors.contains(named_row) &&
+        model.has_path(naming_row) && !model.can_change_first(named_row, naming_row) &&
+        !model.can_change_first(naming_row, named_row)) {
       refuse_row(
-          naming_row,
+          refused_row,
           {ReasonCode::kDiversity, "each tunnel of the pair needs links that the other has yet to leave"},
           options, results);
     }
@@ -392,7 +395,7 @@ std::vector<std::string> apply_freed_bandwidth(const ReportedNetwork& live_netwo
       refuse_row(row_index, {ReasonCode::kInsufficientBandwidth, kNoPathMessage}, options, results);
     }
   }
-  refuse_deadlocked_pairs(model, plan, options, results);
+  refuse_deadlocked_pairs(model, plan, network, options, results);
   admit_sequential_pairs(model, plan, network, results);
   return warnings;
 }

@@ -175,6 +175,31 @@ TEST(ChangePlan, RestoresATunnelWhosePartnerWasDeleted) {
   EXPECT_THAT(plan_waves("p,a,b,1,7,gone\n", "", {.is_backup = true}), ElementsAre("p"));
 }
 
+TEST(ChangePlan, RestoresATunnelAfterTheOneThatLeavesItsPath) {
+  NetworkState network = make_network("p,a,b,6\nq,a,b,6\nstays,a,b,6\n");
+  for (const auto& [link, tunnel] : {std::pair("l1", "p"), {"l2", "q"}, {"l3", ""}, {"l4", "stays"}}) {
+    LinkView& view = network.links["a"].emplace_back(LinkView{.name = link, .neighbor = "b"});
+    view.is_up = true;
+    view.reservable_mbps = 10;
+    if (const auto saved = network.tunnels.find({"a", tunnel}); saved != network.tunnels.end()) {
+      saved->second.is_up = true;
+      saved->second.path = {link};
+      view.reserved_mbps = 6;
+    }
+  }
+  const ChangeOptions options{
+      .is_backup = true,
+      .paths = {{{"a", "p"}, {"l2"}}, {{"a", "q"}, {"l3"}}, {{"a", "r"}, {"l1"}}, {{"a", "s"}, {"l4"}}}};
+  const ChangePlan plan =
+      plan_changes(parse_rows("s,a,b,7\nr,a,b,7\np,a,b,7\nq,a,b,7\n"), network, options).value();
+  std::string names;
+  for (const auto& wave : plan.waves) {
+    ASSERT_THAT(wave, SizeIs(1));
+    names += plan.rows[wave.front().row_index].request.name;
+  }
+  EXPECT_EQ(names, "qprs");
+}
+
 TEST(ChangePlan, RestoresTunnelsWithAPathFirst) {
   EXPECT_THAT(plan_waves("down,a,b,9,0\np,a,b,1,7,q\nq,a,b,1,7,p\n", "",
                          {.is_backup = true, .paths = {{{"a", "p"}, {"l1"}}, {{"a", "q"}, {"l2"}}}}),

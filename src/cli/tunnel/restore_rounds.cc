@@ -1,0 +1,92 @@
+#include "cli/tunnel/restore_rounds.h"
+
+#include <algorithm>
+
+namespace pomona {
+namespace {
+
+constexpr std::size_t kLastRound = 32;  // Each round costs a commit for each priority.
+
+// The change of a tunnel's reservation on each link direction.
+using ReservationChanges = std::map<const LinkView*, Mbps>;
+
+// Returns false if `path` has a link that is unknown or down.
+bool add_path(const NetworkState& network, const std::string& head_end, std::span<const std::string> path,
+              Mbps delta_mbps, ReservationChanges& changes) {
+  const std::vector<const LinkView*> links = resolve_live_path(network.links, head_end, path);
+  for (const LinkView* link : links) {
+    changes[link] += delta_mbps;
+  }
+  return !links.empty();
+}
+
+void release_present_path(const NetworkState& network, const TunnelName& name, ReservationChanges& changes) {
+  if (const auto saved = network.tunnels.find(name); saved != network.tunnels.end()) {
+    add_path(network, name.head_end, saved->second.path, -saved->second.spec.bandwidth_mbps, changes);
+  }
+}
+
+}  // namespace
+
+std::vector<const LinkView*> resolve_live_path(const LinksByRouter& links, std::string router,
+                                               std::span<const std::string> path) {
+  std::vector<const LinkView*> directions;
+  for (const std::string& name : path) {
+    const auto own_links = links.find(router);
+    if (own_links == links.end()) {
+      return {};
+    }
+    const auto link = std::ranges::find(own_links->second, name, &LinkView::name);
+    if (link == own_links->second.end() || !link->is_up) {
+      return {};
+    }
+    router = directions.emplace_back(&*link)->neighbor;
+  }
+  return directions;
+}
+
+std::vector<std::size_t> assign_restore_rounds(const NetworkState& network,
+                                               std::span<const TunnelName> deletions,
+                                               std::span<const PathRestore> restores) {
+  ReservationChanges totals;
+  for (const TunnelName& name : deletions) {
+    release_present_path(network, name, totals);
+  }
+  std::map<std::size_t, ReservationChanges> pending;
+  for (std::size_t index = 0; index < restores.size(); ++index) {
+    const PathRestore& restore = restores[index];
+    if (ReservationChanges changes;
+        add_path(network, restore.tunnel.head_end, restore.path, restore.bandwidth_mbps, changes)) {
+      release_present_path(network, restore.tunnel, changes);
+      pending.emplace(index, std::move(changes));
+    }
+  }
+  const auto has_room = [&](const auto& change) {
+    const auto& [link, delta_mbps] = change;
+    return delta_mbps <= 0 || link->reserved_mbps + totals[link] + delta_mbps <= link->reservable_mbps;
+  };
+  std::vector<std::size_t> rounds(restores.size(), kLastRound);
+  for (std::size_t round = 0; round < kLastRound; ++round) {
+    ReservationChanges releases;  // A change is make-before-break, so they serve only the next round.
+    for (auto entry = pending.begin(); entry != pending.end();) {
+      if (!std::ranges::all_of(entry->second, has_room)) {
+        ++entry;
+        continue;
+      }
+      for (const auto& [link, delta_mbps] : entry->second) {
+        (delta_mbps > 0 ? totals : releases)[link] += delta_mbps;
+      }
+      rounds[entry->first] = round;
+      entry = pending.erase(entry);
+    }
+    if (releases.empty()) {
+      break;
+    }
+    for (const auto& [link, delta_mbps] : releases) {
+      totals[link] += delta_mbps;
+    }
+  }
+  return rounds;
+}
+
+}  // namespace pomona

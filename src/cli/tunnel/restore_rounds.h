@@ -1,0 +1,29 @@
+// A restore whose old path lacks room searches at once, and may take the old path of another tunnel. So it
+// should follow the restores that release that room.
+#pragma once
+
+#include <span>
+
+#include "cli/common/link_selection.h"
+#include "cli/tunnel/change_plan.h"
+
+namespace pomona {
+
+// Returns the link directions of a path from `router`. The result is empty if one is unknown or down.
+std::vector<const LinkView*> resolve_live_path(const LinksByRouter& links, std::string router,
+                                               std::span<const std::string> path);
+
+struct PathRestore {
+  TunnelName tunnel;
+  Mbps bandwidth_mbps = 0;
+  std::span<const std::string> path;
+};
+
+// Returns a round for each of `restores`: the first in which its path has room, after `deletions` and the
+// earlier rounds. Within a round they take room in their order. Those that never get room share the last
+// round.
+std::vector<std::size_t> assign_restore_rounds(const NetworkState& network,
+                                               std::span<const TunnelName> deletions,
+                                               std::span<const PathRestore> restores);
+
+}  // namespace pomona
