@@ -60,6 +60,26 @@ TEST_P(PlanChanges, ADrainAfterThePlanIsAvoided) {
   EXPECT_EQ(get_events("a/t0").back().setup.used_plan, GetParam() > 1s);
 }
 
+TEST_P(PlanChanges, TheMarginOfAFreeRouteIsUsedBeforeADrain) {
+  start_planned_network(1);
+  add_tunnel("c/filler", {.tail_end = "z", .bandwidth_mbps = 495});
+  wait_for_convergence();
+  set_drain({DrainKind::kLink, "bz"}, true);
+  wait_for_convergence();
+  EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
+  EXPECT_TRUE(get_events("a/t0").back().setup.used_plan);
+}
+
+TEST_P(PlanChanges, ADrainIsPlannedIfNoOtherRouteFits) {
+  start_planned_network(1);
+  add_tunnel("c/filler", {.tail_end = "z", .bandwidth_mbps = 501});
+  wait_for_convergence();
+  set_drain({DrainKind::kLink, "bz"}, true);
+  wait_for_convergence();
+  EXPECT_THAT(cut_conduit(), ElementsAre("ab", "bz"));
+  EXPECT_EQ(get_status("z").counters.at("repairs_planned"), 1);
+}
+
 TEST_P(PlanChanges, TunnelsThatCongestTogetherAreSplit) {
   start_planned_network(10);
   advertise_load("bz", 800);

@@ -229,7 +229,15 @@ void Placement::place_tunnel(PlannedTunnel& tunnel) {
     return;
   }
   if (keeps_path) {
-    place_bypass(tunnel, query);
+    std::optional<BypassChoice> choice =
+        can_keep_bypass(tunnel, query) ? *tunnel.previous_choice : choose_bypass(tunnel, query);
+    // A route without a drain may fit into the margins, so the pass that fills them decides.
+    if (choice && has_margins_ &&
+        assess_penalties(view, choice->bypass.edges, tunnel.current_edges, tunnel.bandwidth_mbps)
+            .is_drained) {
+      return;
+    }
+    place_bypass(tunnel, std::move(choice));
   } else if (std::optional<Path> path = finder_.find_path(final_bandwidth_, query)) {
     tunnel.planned_edges = std::move(path->edges);
     tunnel.needs_preemption = path->needs_preemption;
@@ -243,9 +251,7 @@ void Placement::place_tunnel(PlannedTunnel& tunnel) {
   }
 }
 
-void Placement::place_bypass(PlannedTunnel& tunnel, const PathQuery& query) {
-  std::optional<BypassChoice> choice =
-      can_keep_bypass(tunnel, query) ? *tunnel.previous_choice : choose_bypass(tunnel, query);
+void Placement::place_bypass(PlannedTunnel& tunnel, std::optional<BypassChoice> choice) {
   // A tunnel of a higher priority may count on the release of what this one would keep.
   const auto has_capacity = [&](EdgeIndex edge) {
     return final_bandwidth_.get_free_mbps(edge) >= tunnel.bandwidth_mbps;
