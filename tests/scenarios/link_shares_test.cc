@@ -330,6 +330,8 @@ struct BottleneckCase {
   std::int64_t rate_kbps = 0;
   std::size_t tunnel_count = 0;
   Duration delay{};
+  std::size_t link_count = 45;
+  Duration idle_time = 10s;  // In which probes measure the links.
 };
 
 std::string make_shared_link_name(std::size_t index) {
@@ -339,14 +341,13 @@ std::string make_shared_link_name(std::size_t index) {
 class SharedBottleneck : public LinkShares, public testing::WithParamInterface<BottleneckCase> {};
 
 TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
-  constexpr std::size_t kLinkCount = 45;
-  const auto [rate_kbps, tunnel_count, delay] = GetParam();
+  const auto [rate_kbps, tunnel_count, delay, link_count, idle_time] = GetParam();
   allow_violations("unconfirmed");
   std::vector<ScenarioLink> links;
-  links.reserve(kLinkCount);
-  for (std::size_t index = 0; index < kLinkCount; ++index) {
+  links.reserve(link_count);
+  for (std::size_t index = 0; index < link_count; ++index) {
     links.push_back({.name = make_shared_link_name(index),
-                     .capacity_mbps = static_cast<Mbps>(15 * tunnel_count / kLinkCount),
+                     .capacity_mbps = static_cast<Mbps>(15 * tunnel_count / link_count),
                      .metric = 100,
                      .delay = delay});
   }
@@ -355,19 +356,19 @@ TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
   }
   start_network(links);
   const LinkConditions conditions{.rate_kbps = rate_kbps, .bottleneck = std::make_shared<Bottleneck>()};
-  for (const ScenarioLink& link : std::span(links).first(kLinkCount)) {
+  for (const ScenarioLink& link : std::span(links).first(link_count)) {
     reconnect_link(link.name, conditions);
   }
-  run_for(10s);
+  run_for(idle_time);
   add_tunnels("a", tunnel_count, {.tail_end = "x", .bandwidth_mbps = 10});
   run_for(3s);
   const auto count_losses = [&] { return get_loss_count("a") + get_loss_count("b") + get_loss_count("c"); };
-  EXPECT_EQ(count_losses(), kLinkCount);
+  EXPECT_EQ(count_losses(), link_count);
 
   cut_link("ax");
   run_for(10s);
 
-  EXPECT_EQ(count_losses(), kLinkCount + 1);
+  EXPECT_EQ(count_losses(), link_count + 1);
   EXPECT_EQ(get_status("a").down_tunnel_count, 0);
 }
 
@@ -395,7 +396,8 @@ TEST_F(LinkShares, LinksOfABottleneckConnectTogetherWithoutALoss) {
 INSTANTIATE_TEST_SUITE_P(Rates, SharedBottleneck,
                          testing::Values(BottleneckCase{2000, 6000, 1ms}, BottleneckCase{1000, 2000, 1ms},
                                          BottleneckCase{1500, 3000, 100ms},
-                                         BottleneckCase{10'000, 15'000, 1ms}));
+                                         BottleneckCase{10'000, 15'000, 1ms},
+                                         BottleneckCase{7680, 3000, 195ms, 120, 60s}));
 
 }  // namespace
 }  // namespace pomona

@@ -40,6 +40,13 @@ std::ptrdiff_t compute_max_signaling_bytes(const Timers& timers, Duration round_
   return SendWindow::kMaxBytes * timers.hold_time / Timers{}.hold_time + round_trip / kSignalingByteTime;
 }
 
+// A long link leaves its lease less slack. The idle windows of up to 200 links may take two thirds of it.
+Duration compute_idle_delivery_time(Duration target_delay, std::ptrdiff_t network_link_count) {
+  constexpr std::ptrdiff_t kMaxSharingLinkCount = 200;
+  return std::min(kIdleDeliveryTime,
+                  target_delay * 10 / 3 / std::min(network_link_count, kMaxSharingLinkCount));
+}
+
 }  // namespace
 
 std::ptrdiff_t SendWindow::get_signaling_allowance() const {
@@ -147,8 +154,11 @@ void SendWindow::handle_acknowledgment(const Acknowledgment& acknowledgment, Tim
   peak_size_bytes_ = std::max(peak_size_bytes_, size_bytes_);
   // As in TCP's slow start, and its validation of the congestion window (RFC 7661).
   if (!is_probing_ && !is_fast() && !is_running_late) {
-    size_bytes_ = std::min(
-        {size_bytes_, old_size_bytes + delivered_bytes, std::max(idle_size_bytes_, 2 * used_bytes_)});
+    const std::ptrdiff_t idle_bytes = std::max(
+        kInitialBytes,
+        idle_size_bytes_ * compute_idle_delivery_time(target_delay, network_link_count) / kIdleDeliveryTime);
+    size_bytes_ =
+        std::min({size_bytes_, old_size_bytes + delivered_bytes, std::max(idle_bytes, 2 * used_bytes_)});
     size_bytes_ = std::clamp(kSharedWindowCount * measured_size_bytes_ / network_link_count, size_bytes_,
                              measured_size_bytes_);
   }
