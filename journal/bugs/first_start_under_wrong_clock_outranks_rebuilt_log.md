@@ -5,8 +5,8 @@ Status: fixed
 - **Cause:** Origin, epoch and index of the old log are all higher, and no replica is caught up. The headers equal those of a rebuilt log beside two disks of its predecessor under right clocks.
   An enumeration found the same loss with one old and one empty disk, with one or two replicas, and without a `network_id`.
 - **Fix:** No rule can choose, and a new log cannot record its predecessor, since it starts only on disks that have none. So no clock decides between two
-  origins. A start goes on only if the chosen log has three copies (at most two disks are old) or the only caught-up replicas (a restart ends that), or if the
-  other log has no append that could be lost. Otherwise it stops, `recover` is refused, and the message asks to move the old directories away.
+  origins. A start goes on only if the chosen log has three copies (at most two disks are old) or the only caught-up replicas (a restart ends that), or if
+  neither log has an append. Otherwise it stops, `recover` is refused, and the message asks to move the old directories away.
   Cost: with right clocks too, that step is now needed if no current replica kept running and fewer than three copies are current. Such a start used to repair itself.
   Limit: two logs that 0.2.0 both began under one `network_id` have no origins, so nothing tells them from two states of one log:
   see `wrong_clock_outranks_log_rebuilt_under_old_release`.

@@ -336,7 +336,7 @@ void CatchUp::write_recovered_state() {
   LogHeader header = own_copy_.get_header();
   if (!header.has_state()) {
     header = make_state_header();
-    header.position.epoch = 1;
+    header.position.epoch = kRecoveredEmptyEpoch;
   }
   header.promised_epoch = epoch_;
   own_copy_.write_state(std::move(header));

@@ -162,9 +162,10 @@ bool may_be_current_log(const ReadCopies& copies, const LogHeader& other, const 
       other.origin_epoch == selected.origin_epoch) {
     return false;
   }
-  // A single state without an append may be that of an interrupted start.
+  // The empty state of a recovery that has reached no replica has replaced no log.
   const bool has_different_history =
-      other.position.index != 0 || (selected.position.index != 0 && list_holders(copies, other).size() > 1);
+      other.position.index != 0 ||
+      (selected.position.index != 0 && other.position.epoch != kRecoveredEmptyEpoch);
   return has_different_history && list_holders(copies, selected).size() <= kMaxOldDiskCount &&
          (!has_caught_up_holder(copies, selected) || has_caught_up_holder(copies, other));
 }

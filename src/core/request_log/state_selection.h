@@ -8,6 +8,8 @@ namespace pomona {
 // Added to the clock's milliseconds in a recovery. It is 557 years, so the epoch exceeds those that a wrong
 // clock has left on unread replicas, and stays below 2^53.
 inline constexpr std::uint64_t kRecoveryEpochOffset = std::uint64_t{1} << 44U;
+// The epoch of the state of a recovery that has found no copy, until a majority has stored it.
+inline constexpr std::uint64_t kRecoveredEmptyEpoch = 1;
 
 // The headers of one generation of a log.
 struct ReadCopies {

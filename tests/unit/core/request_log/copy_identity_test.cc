@@ -349,6 +349,7 @@ struct RebuildHistory {
   bool is_old_clock_ahead;
   bool is_old_log_recovered;
   std::string log_without_origin;  // "old", "added" or neither. Release 0.2.0 stores no origin.
+  bool is_new_log_empty;
 };
 
 class RebuildModelTest : public RebuildTest {
@@ -363,7 +364,7 @@ class RebuildModelTest : public RebuildTest {
     run_until_idle();
   }
 
-  // Returns the disks of a new log whose only entry is `key`.
+  // Returns the disks of a new log whose only entry, if any, is `key`.
   Disks create_log(const RebuildHistory& history, const std::string& key) {
     const bool is_old = key == "old";
     start_on_disks({}, std::chrono::hours(!is_old ? 2 : history.is_old_clock_ahead ? 9 : 1));
@@ -371,7 +372,9 @@ class RebuildModelTest : public RebuildTest {
       restart_node(kOwner);
       recover_owner();
     }
-    commit_entry(key);
+    if (is_old || !history.is_new_log_empty) {
+      commit_entry(key);
+    }
     run_for(std::chrono::seconds(1));
     Disks disks;
     for (const std::string& name : list_holders()) {
@@ -407,7 +410,7 @@ class RebuildModelTest : public RebuildTest {
 
   void expect_no_other_state() {
     if (get_owner().is_ready()) {
-      expect_committed_keys({"added"});
+      expect_committed_keys(expected_keys);
     }
   }
 
@@ -435,13 +438,14 @@ class RebuildModelTest : public RebuildTest {
         expect_no_other_state();
       }
     }
-    expect_committed_keys({"added"});
+    expect_committed_keys(expected_keys);
   }
 
   void check_history(const RebuildHistory& history) {
-    SCOPED_TRACE(
-        testing::PrintToString(std::tuple(history.replicas, history.network_id, history.is_old_clock_ahead,
-                                          history.is_old_log_recovered, history.log_without_origin)));
+    SCOPED_TRACE(testing::PrintToString(std::tuple(history.replicas, history.network_id,
+                                                   history.is_old_clock_ahead, history.is_old_log_recovered,
+                                                   history.log_without_origin, history.is_new_log_empty)));
+    expected_keys = history.is_new_log_empty ? Names() : Names{"added"};
     edit_configuration(history.replicas);
     for (const std::string& name : copy_holders) {
       get_node(name).network_id = history.network_id;
@@ -455,6 +459,8 @@ class RebuildModelTest : public RebuildTest {
       }
     }
   }
+
+  Names expected_keys;
 };
 
 TEST_F(RebuildModelTest, NoToleratedLossOfDisksUndoesAWriteWhateverTheClocksWere) {
@@ -463,8 +469,9 @@ TEST_F(RebuildModelTest, NoToleratedLossOfDisksUndoesAWriteWhateverTheClocksWere
       {"production", ""}, {"production", "old"}, {"production", "added"}, {"", ""}, {"", "old"}};
   for (const Names& replicas : {Names{"a"}, Names{"a", "b"}, Names{"a", "b", "c"}}) {
     for (const auto& [network_id, log_without_origin] : identities) {
-      for (const int flags : {0, 1, 2, 3}) {
-        check_history({replicas, network_id, (flags & 1) != 0, (flags & 2) != 0, log_without_origin});
+      for (int flags = 0; flags < 8; ++flags) {
+        check_history(
+            {replicas, network_id, (flags & 1) != 0, (flags & 2) != 0, log_without_origin, (flags & 4) != 0});
       }
     }
   }
