@@ -1,5 +1,5 @@
 # offline_host_removal_leaves_copies_on_one_host
-Status: open for routers outside a group of four
+Status: open for plans with routers outside a group of four
 - **Found by:** a developer, a model, with the script `copies_on_one_host`.
 - **Symptom:** While no router answers, 60 routers go from 6 hosts to 5, and then to 4. Their copies share hosts until the further rollouts that the
   command asks for. 0.2.0 spread all copies at once.
@@ -21,5 +21,6 @@ Status: open for routers outside a group of four
 - **Open:** Plans of earlier releases, the routers that fit in no group, and groups that later replacements have dissolved. No choice of hosts helps a displaced
   router whose logs have copies on every remaining host. Only a replacement would, and a restarted owner refuses that while a replica moves. See
   [deployment-consent.md](../deployment-consent.md#a-network-that-never-ran).
+  Members of a group are also replicas of ungrouped routers, so they can share a host too: the tester `origins`, a model, saw 2 of 5 groups with the weights 4, 1, 1, 1, 1.
 - **Test:** `test_removal_of_two_hosts_while_no_router_answers_keeps_the_copies_apart` and `test_removal_of_hosts_while_no_router_answers_leaves_no_three_copies_on_one`
   in tests/lab/test_regeneration.py. `tests/known_issues/scripts/offline_host_removal_leaves_copies_on_one_host.py`, with 62 routers, is expected to fail.
