@@ -136,6 +136,18 @@ TEST_P(StaleDatabase, DownTunnelTakesFreedBandwidthInsteadOfADrainedLink) {
   EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bd"));
 }
 
+TEST_P(StaleDatabase, PreviewMovesThePartnerOntoFreedBandwidth) {
+  start_network({{"az"}, {"ab"}, {"bz"}});
+  add_tunnel("a/partner", {.tail_end = "z", .bandwidth_mbps = 800});
+  add_tunnel("b/filler", {.tail_end = "z", .bandwidth_mbps = 500});
+  wait_for_phase();
+  ASSERT_EQ(get_outcome(delete_tunnel("b/filler")), "ok");
+  const TunnelSpec spec{
+      .tail_end = "z", .bandwidth_mbps = 100, .constraints = {.max_hops = 1, .diverse_from = "partner"}};
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
+}
+
 INSTANTIATE_TEST_SUITE_P(Phases, StaleDatabase, testing::Values(0ms, 250ms, 500ms, 750ms));
 
 using TimeoutOfARefusal = Scenario;
@@ -407,6 +419,46 @@ TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheResizeOfItsPartner) {
   EXPECT_EQ(get_down_count("a/q"), 0);
   EXPECT_THAT(get_path("a/p"), ElementsAre("ad", "dz"));
   ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+TEST_F(LongLinks, TunnelThatIsPreemptedDuringItsResizeReturnsOnAnotherPath) {
+  start_network({{.name = "am", .delay = 150ms},
+                 {.name = "mb", .delay = 150ms},
+                 {"bz"},
+                 {.name = "ac", .metric = 50, .delay = 150ms},
+                 {"cz"}});
+  add_tunnel("a/low", {.tail_end = "z", .bandwidth_mbps = 600});
+  wait_for_convergence();
+  const PendingReply preemption = submit_put(
+      "b/high", {.tail_end = "z", .bandwidth_mbps = 800, .priority = 0, .constraints = {.max_hops = 1}});
+  while (!get_link("bz").claims && !preemption->has_value()) {
+    run_for(10ms);
+  }
+
+  const PendingReply resize = submit_put("a/low", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(1500ms);
+
+  EXPECT_THAT(get_path("a/low"), ElementsAre("ac", "cz"));
+  EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(preemption)), "ok");
+}
+
+TEST_F(LongLinks, PreviewMovesAPartnerThatIsBeingResized) {
+  start_network({{"ab"},
+                 {.name = "bc", .delay = 150ms},
+                 {.name = "ad", .metric = 50, .srlgs = {"duct"}},
+                 {.name = "dc", .delay = 150ms},
+                 {"bz"}});
+  add_tunnel("a/partner", {.tail_end = "c", .bandwidth_mbps = 100});
+  for (Mbps bandwidth_mbps = 101; bandwidth_mbps < 106; ++bandwidth_mbps) {
+    submit_put("a/partner", {.tail_end = "c", .bandwidth_mbps = bandwidth_mbps});
+  }
+  run_for(50ms);
+  const TunnelSpec spec{.tail_end = "z",
+                        .bandwidth_mbps = 100,
+                        .constraints = {.exclude_srlgs = {"duct"}, .diverse_from = "partner"}};
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
 }
 
 }  // namespace

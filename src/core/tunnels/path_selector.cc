@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::uint32_t kCrankbackBudget = 3;
 constexpr std::uint32_t kMaxPartnerMoves = 2;
+// The obstacles of each cost several visits of the graph, all in one step.
+constexpr std::size_t kMaxConfirmedPartners = 8;
 // An optional move must shorten the path by more than this, so equal paths never trade tunnels.
 constexpr std::uint64_t kHysteresisPercent = 1;
 // This long after a link went down or came up, others may still be coming up: link-up is damped by up to 3 s.
@@ -158,7 +160,23 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Tunnel& tunnel
   } else if (consequence == Consequence::kDrainedPath) {
     query.get().allows_drained = query.get().allows_credited_drained = false;
   }
-  return list_unconfirmed_obstacles(network_, query.get(), consequence, setup.confirmation_start);
+  std::vector<EdgeIndex> edges =
+      list_unconfirmed_obstacles(network_, query.get(), consequence, setup.confirmation_start);
+  if (!may_move_partner(setup, query.get())) {
+    return edges;
+  }
+  // A link may be too full only for a partner that could move out of the way.
+  const std::vector<TunnelId> partners = query.list_blocking_partners();
+  for (const TunnelId id : std::span(partners).first(std::min(partners.size(), kMaxConfirmedPartners))) {
+    if (const Tunnel& partner = *table_.find(id); partner.active) {
+      TunnelQuery partner_query(network_, partner, *partner.saved);
+      partner_query.get().ignores_pending = setup.ignores_pending;
+      std::ranges::copy(list_unconfirmed_obstacles(network_, partner_query.get(), Consequence::kOutage,
+                                                   setup.confirmation_start),
+                        std::back_inserter(edges));
+    }
+  }
+  return edges;
 }
 
 bool PathSelector::has_shorter_path(const Tunnel& tunnel) const {
@@ -323,7 +341,8 @@ Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& s
   }
   const SearchCursor next_partner{setup.cursor.stage, setup.cursor.index + 1};
   Tunnel& partner = *table_.find(partners[setup.cursor.index]);
-  if (!partner.is_idle()) {
+  // A request would wait for the partner's change. Nothing wakes a preview, so it precedes that change.
+  if (setup.is_preview ? !partner.can_move() && !partner.is_moving() : !partner.is_idle()) {
     partner.has_waiting_partner = true;
     return next_partner;
   }
@@ -351,12 +370,17 @@ Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& s
   }
   if (!pair) {
     for (const EdgeIndex edge : partner.active->edges) {
-      own_query.add_credit({edge, partner.saved->spec.bandwidth_mbps, partner.saved->spec.priority});
+      // Only the largest credit of an edge counts.
+      const bool is_shared = tunnel.active && std::ranges::count(tunnel.active->edges, edge) > 0;
+      own_query.add_credit(
+          {edge,
+           partner.saved->spec.bandwidth_mbps + (is_shared ? tunnel.active->demand->spec.bandwidth_mbps : 0),
+           partner.saved->spec.priority});
     }
     own_query.get().allows_credited_drained = false;
     pair = find_pair();
   }
-  if (!pair || pair->second.edges == partner.active->edges) {
+  if (!pair || (pair->second.edges == partner.active->edges && partner.is_idle())) {
     return next_partner;
   }
   SelectedPath path =

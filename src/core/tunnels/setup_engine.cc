@@ -295,6 +295,9 @@ void SetupEngine::handle_path_error(Tunnel& tunnel, LspRole role, const PathErrM
     retry_setup(tunnel, setup);
     return;
   }
+  if (error.reason == ReasonCode::kInsufficientBandwidth && std::ranges::count(setup.full_edges, edge) == 0) {
+    setup.full_edges.push_back(edge);
+  }
   const bool is_explained_by_feedback =
       error.reason == ReasonCode::kLinkDown ||
       (!error.samples.empty() && error.samples.front() < setup.demand->spec.bandwidth_mbps &&

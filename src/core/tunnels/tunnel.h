@@ -59,7 +59,8 @@ struct SetupGoal {
   bool allows_drained = false;               // As a last resort.
   bool follows_link_failure = false;         // So `suggested_route` is the route that has failed.
   TimePoint search_from = TimePoint::min();  // The setup waits until then.
-  bool is_planned = false;                   // `suggested_route` is from the plan of the failure.
+  bool is_preview = false;
+  bool is_planned = false;  // `suggested_route` is from the plan of the failure.
 };
 
 enum class SetupPhase : std::uint8_t {
@@ -113,6 +114,7 @@ struct Setup : SetupGoal {
   SearchCursor cursor;
   std::uint64_t first_step_version = 0;   // SetupEngine's count of improvements when the selection began.
   std::vector<EdgeIndex> refusing_edges;  // Refusals that free bandwidth does not explain (RFC 4920).
+  std::vector<EdgeIndex> full_edges;      // All that have ever refused it for their bandwidth.
   std::uint32_t consecutive_failure_count = 0;
   std::uint32_t partner_move_count = 0;  // Since the setup was last blocked.
   bool was_blocked = false;

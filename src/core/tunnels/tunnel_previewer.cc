@@ -49,7 +49,8 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
   SetupGoal goal{.purpose = SetupPurpose::kRequest,
                  .demand = make_demand(table_.get_own_id(), std::move(command.spec)),
                  .preempt_from = now,
-                 .deadline = now + settings_.timers.request_timeout};
+                 .deadline = now + settings_.timers.request_timeout,
+                 .is_preview = true};
   if (command.restore) {
     command.restore->path.clear();  // Only signaling shows whether a suggested route has the bandwidth.
   }

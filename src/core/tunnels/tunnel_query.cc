@@ -1,5 +1,6 @@
 #include "core/tunnels/tunnel_query.h"
 
+#include <algorithm>
 #include <set>
 
 namespace pomona {
@@ -14,10 +15,17 @@ TunnelQuery::TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand
              .priority = demand.spec.priority,
              .constraints = demand.constraints.get(),
              .allows_credited_drained = true} {
-  tunnel.for_each_lsp([this](const Lsp& lsp, LspRole /*role*/) {
+  // An unanswered Path may hold nothing. Two setups that credit each other's would retry a full link in
+  // turns.
+  const auto has_refused = [](const SetupSlot& setup, EdgeIndex edge) {
+    return setup && std::ranges::count(setup->full_edges, edge) > 0;
+  };
+  tunnel.for_each_lsp([&](const Lsp& lsp, LspRole role) {
     for (const EdgeIndex edge : lsp.edges) {
-      add_credit(
-          {edge, lsp.demand->spec.bandwidth_mbps, lsp.demand->spec.priority, edge == lsp.edges.back()});
+      if (!is_attempt(role) || (!has_refused(tunnel.change, edge) && !has_refused(tunnel.reroute, edge))) {
+        add_credit(
+            {edge, lsp.demand->spec.bandwidth_mbps, lsp.demand->spec.priority, edge == lsp.edges.back()});
+      }
     }
   });
   exclude_edges(network.get_failed_edges());
