@@ -130,6 +130,7 @@ paths:
                   metric: {type: integer}
                   path_delay_us: {type: integer}
                   needs_preemption: {type: boolean}
+                  max_tunnels: {type: integer, description: The limit of this head-end}
         "409": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}

@@ -287,3 +287,12 @@ def test_a_dry_run_refuses_no_new_description_for_the_change_of_its_partner(crea
     for options in (["--dry-run"], []):
         changes = lab.run_json("apply", path, "--prune", *options, expected_status=1)["changes"]
         assert [change["outcome"] for change in changes] == ["refused", "changed", "deleted"]
+
+
+def test_a_dry_run_counts_its_new_rows_toward_max_tunnels(create_lab):
+    lab = create_lab(make_ring(), "--set", "limits.max_tunnels=2")
+    rows = "other,r1,r2,1M,7,,\nfirst,r0,r1,3M,7,,\nsecond,r0,r1,2M,7,,\n"
+    assert list_uncertain_rows(lab, rows) == []
+    rows += "third,r0,r1,1M,7,,\n"
+    assert list_uncertain_rows(lab, rows) == ["first", "second", "third"]
+    apply_after_dry_run(lab, rows, expected_status=1)

@@ -12,6 +12,7 @@
 #include "cli/tunnel/change_submitter.h"
 #include "cli/tunnel/drain_changes.h"
 #include "cli/tunnel/freed_bandwidth.h"
+#include "cli/tunnel/tunnel_limit.h"
 #include "cli/tunnel/uncertain_rows.h"
 #include "formats/backup/backup.h"
 #include "formats/files/files.h"
@@ -238,6 +239,7 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
     for (const std::string& warning : model_dry_run(application, plan, network, options.changes, results)) {
       print_error_line("pomona: warning: " + warnings.emplace_back(warning));
     }
+    apply_tunnel_limits(plan, network, results);
     add_unchanged_down_rows(plan, network, options.changes, results);
   } else {
     return_blockers_to_paths(application, plan, network, options.changes, results, unanswered);

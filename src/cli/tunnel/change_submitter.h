@@ -16,6 +16,7 @@ struct ChangeResults {
   std::map<std::size_t, std::string> down_reasons;  // By row index, for tunnels that are saved but down.
   std::set<TunnelName> victims;                     // Preempted by the new tunnels.
   std::set<std::size_t> uncertain_rows;             // Of a dry run: the real run may give another verdict.
+  std::map<std::string, std::size_t> max_tunnels;   // Of a dry run: by head-end, if a preview reported it.
 };
 
 // Every request is conditional on the revision in `network`.

@@ -104,6 +104,7 @@ struct PathPreview {
   std::uint64_t metric = 0;
   Duration delay{};
   bool needs_preemption = false;
+  std::optional<std::uint64_t> max_tunnels;  // Of the head-end. Release 0.2.0 does not report it.
 };
 
 struct TraceHop {

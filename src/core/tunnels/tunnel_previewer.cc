@@ -154,7 +154,7 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {
     const PathCost cost = network_.measure_path(path->edges);
     return PathPreview{network_.get_link_names(path->edges), cost.metric, cost.delay,
-                       path->admission == ReserveMode::kPreempt};
+                       path->admission == ReserveMode::kPreempt, settings_.max_tunnels};
   }
   if (const auto* reason = std::get_if<Reason>(&selection)) {
     return tl::unexpected(make_no_path_error(*reason, setup.has_truncated_search));

@@ -168,6 +168,7 @@ void visit_fields(auto& fields, Is<PathPreview> auto& preview) {
   fields.add("metric", preview.metric);
   fields.add("path_delay_us", preview.delay);
   fields.add("needs_preemption", preview.needs_preemption);
+  fields.add_if_set("max_tunnels", preview.max_tunnels);
 }
 
 void visit_fields(auto& fields, Is<TraceHop> auto& hop) {
