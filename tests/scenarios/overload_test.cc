@@ -192,6 +192,24 @@ TEST_F(OverloadTest, ShortOverloadOnlyPostponesTheReoptimizationAfterARepair) {
   EXPECT_NE(get_path("a/t"), detour);
 }
 
+// The average lag stays above its limits for seconds after the last late slice.
+TEST_F(OverloadTest, OverloadThatHasEndedCancelsNoReoptimization) {
+  start_network(make_diamond());
+  cut_link("bd");
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+  const Path detour = get_path("a/t");
+  for (int cycle = 0; cycle < 30; ++cycle) {
+    apply_action(PauseRouterAction{"a"});
+    run_for(400ms);
+    apply_action(ResumeRouterAction{"a"});
+    run_for(1ms);
+  }
+  ASSERT_EQ(get_path("a/t"), detour);
+  repair_link("bd");
+  run_for(10s);
+  EXPECT_NE(get_path("a/t"), detour);
+}
+
 TEST_F(OverloadTest, SustainedOverloadOnlyPostponesARequestedReoptimization) {
   start_network(make_diamond());
   cut_link("ab");

@@ -31,6 +31,7 @@ class LagEstimator {
     // One stall does not count.
     const Duration lag = std::min(now - due_time, 2 * kMaxWakeupDelay);
     const Duration sample = std::min(lag, std::exchange(last_lag_, lag));
+    last_late_time_ = sample > kSaturationLag ? now : last_late_time_;
     const Duration elapsed = std::min(now - std::exchange(last_sample_time_, now), kDecayTime / 4);
     const Duration averaging_time = sample > average_lag_ ? kRiseTime : kDecayTime;
     const Duration weight = std::min(elapsed, averaging_time / 4);
@@ -55,10 +56,13 @@ class LagEstimator {
   [[nodiscard]] bool has_spare_capacity() const { return is_running_on_time() && !is_overload_sustained(); }
   [[nodiscard]] bool is_overload_sustained() const { return overload_time_ >= kSustainedOverloadTime; }
   // Whether the machine is saturated.
-  [[nodiscard]] bool is_running_late() const { return average_lag_ > 3 * kToleratedLag; }
+  [[nodiscard]] bool is_running_late() const { return average_lag_ > kSaturationLag; }
+  // Whether a slice after `time` was that late. The average stays high for seconds after the last one.
+  [[nodiscard]] bool has_run_late_since(TimePoint time) const { return last_late_time_ > time; }
 
  private:
   static constexpr Duration kToleratedLag = std::chrono::milliseconds(2);
+  static constexpr Duration kSaturationLag = 3 * kToleratedLag;
   // Longer than a restoration on a machine with cores to spare, so that none starts the batching, and short
   // enough that a burst starts it before evidence expires.
   static constexpr Duration kRiseTime = std::chrono::milliseconds(250);
@@ -78,6 +82,7 @@ class LagEstimator {
   Duration last_lag_{};
   Duration overload_time_{};  // Counts up while the lag exceeds kToleratedLag, and down otherwise.
   TimePoint last_sample_time_;
+  TimePoint last_late_time_;
 };
 
 }  // namespace pomona

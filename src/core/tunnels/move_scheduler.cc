@@ -349,7 +349,7 @@ void MoveScheduler::continue_reoptimization() {
   if (context_.lag.is_running_late()) {
     // Postponed passes would resume in every gap of the load, and keep the databases changing long after it.
     if (is_pass_cancellable_ && context_.lag.is_overload_sustained() &&
-        context_.now.monotonic > last_trigger_time_ + kMaxReoptimizationDelay) {
+        context_.lag.has_run_late_since(last_trigger_time_ + kMaxReoptimizationDelay)) {
       unvisited_count_ = 0;
     }
     next_pass_step_ = context_.now.monotonic + kPassDelay;
