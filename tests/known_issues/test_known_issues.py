@@ -37,6 +37,7 @@ DETERMINISTIC_BUGS = {
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
+    "disk_from_before_upgrade_reads_as_other_network": [OLD_POMONA],
     "rollback_to_old_release_drops_down_tunnels": [OLD_POMONA],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],
     "wrong_clock_outranks_log_rebuilt_under_old_release": ["faketime", OLD_POMONAD],
