@@ -57,7 +57,8 @@ TEST_F(Requests, RequestThatNoEmptyPathCouldHoldIsRefusedAfterTheFloodingDelay) 
 
   EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1001})),
             "refused: exceeds_capacity");
-  EXPECT_LT(get_simulator().get_time() - start, kDiamondFloodingDelay + 1ms);
+  EXPECT_THAT(get_simulator().get_time() - start,
+              testing::AllOf(testing::Ge(kDiamondFloodingDelay), testing::Lt(kDiamondFloodingDelay + 1ms)));
 }
 
 TEST_F(Requests, RequestWithoutRoomIsRefusedAfterTwoPacingIntervalsWithItsBlockingLinks) {
@@ -117,7 +118,8 @@ TEST_F(Requests, LinkThatStaysDownDelaysNoRefusal) {
 
   EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1001})),
             "refused: exceeds_capacity");
-  EXPECT_LT(get_simulator().get_time() - start, kDiamondFloodingDelay + 1ms);
+  EXPECT_THAT(get_simulator().get_time() - start,
+              testing::AllOf(testing::Ge(kDiamondFloodingDelay), testing::Lt(kDiamondFloodingDelay + 1ms)));
 }
 
 TEST_F(Requests, DecreaseKeepsThePath) {

@@ -16,6 +16,8 @@ constexpr std::uint32_t kMaxRepairAttemptCount = 4;
 constexpr std::array kSearchWindows{BypassWindow{3, 3}, BypassWindow{}};
 constexpr WorkUnits kPlannedRepairUnits = 2;
 constexpr std::size_t kMaxExpiriesPerSlice = 4096;
+// Of hops that await a repair: about 25 ms of work.
+constexpr std::size_t kMaxChecksPerSlice = 20'000;
 
 }  // namespace
 
@@ -103,7 +105,12 @@ void Restoration::take_changes() {
   if (!changes.broken_lsps.empty()) {
     // The lease at the other end of the link may expire up to a keepalive interval later.
     const TimePoint start = std::max(now, silence_ends_at_);
-    broken_lsps_.emplace(start + kRepairQueueingTime / 2, Wait{start, std::move(changes.broken_lsps)});
+    const auto shared_start = std::make_shared<TimePoint>(start);
+    for (std::span<const LspId> rest = changes.broken_lsps; !rest.empty();) {
+      const auto lsps = rest.first(std::min(rest.size(), kMaxChecksPerSlice));
+      broken_lsps_.emplace(start + kRepairQueueingTime / 2, Wait{shared_start, {lsps.begin(), lsps.end()}});
+      rest = rest.subspan(lsps.size());
+    }
   }
   if (!changes.merged_lsps.empty()) {
     merged_lsps_.emplace(now + kRepairTimeout, std::move(changes.merged_lsps));
@@ -323,19 +330,21 @@ void Restoration::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
 // Most repairs are over at the first check, so only the others pay for measuring their routes.
 void Restoration::expire_broken_hops() {
   const TimePoint now = context_.now.monotonic;
-  while (!broken_lsps_.empty() && broken_lsps_.begin()->first <= now) {
+  for (std::size_t check_count = 0;
+       check_count < kMaxChecksPerSlice && !broken_lsps_.empty() && broken_lsps_.begin()->first <= now;) {
     Wait wait = std::move(broken_lsps_.extract(broken_lsps_.begin()).mapped());
+    check_count += wait.lsps.size();
     // While repairs keep arriving, the others are more likely queued than lost.
     if (std::erase_if(wait.lsps, [this](LspId lsp) { return signaling_.find_broken_hop(lsp) == nullptr; }) >
             0 &&
         wait.has_been_checked) {
-      wait.start = std::max(wait.start, now - kRepairQueueingTime / 2);
+      *wait.start = std::max(*wait.start, now - kRepairQueueingTime / 2);
     }
     wait.has_been_checked = true;
     TimePoint next_check = kNever;
     std::erase_if(wait.lsps, [&](LspId lsp) {
       Hop* hop = signaling_.find_broken_hop(lsp);
-      const TimePoint deadline = hop != nullptr ? wait.start + get_repair_timeout(*hop) : now;
+      const TimePoint deadline = hop != nullptr ? *wait.start + get_repair_timeout(*hop) : now;
       if (deadline > now) {
         next_check = std::min(next_check, deadline);
       } else if (hop != nullptr) {

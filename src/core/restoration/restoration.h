@@ -36,7 +36,7 @@ class Restoration {
  private:
   // LSPs that began to wait together.
   struct Wait {
-    TimePoint start;
+    std::shared_ptr<TimePoint> start;  // Common to the waits of one failure.
     std::vector<LspId> lsps;
     bool has_been_checked = false;
   };

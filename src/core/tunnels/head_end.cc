@@ -7,6 +7,9 @@
 namespace pomona {
 namespace {
 
+// About 30 ms of work. Until its turn, the evidence of a tunnel decides whether it reads up.
+constexpr std::size_t kMaxRepairExpiriesPerSlice = 20'000;
+
 bool is_repair_overdue(const Lsp& lsp, TimePoint time) {
   return lsp.lost_edge != kNoEdge && lsp.repair_deadline <= time;
 }
@@ -262,7 +265,10 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
 
 void HeadEnd::expire_repairs(TimePoint time) {
   const auto is_usable = [this](EdgeIndex edge) { return network_.get_graph().get_edge(edge).is_usable; };
-  while (!repair_deadlines_.empty() && repair_deadlines_.begin()->first <= time) {
+  // With kNever, no tunnel may keep the index of a lost edge.
+  const std::size_t max_count = time == kNever ? SIZE_MAX : kMaxRepairExpiriesPerSlice;
+  for (std::size_t count = 0;
+       count < max_count && !repair_deadlines_.empty() && repair_deadlines_.begin()->first <= time; ++count) {
     Tunnel* tunnel = table_.find(repair_deadlines_.extract(repair_deadlines_.begin()).mapped());
     if (tunnel == nullptr || !tunnel->active || !is_repair_overdue(*tunnel->active, time)) {
       continue;
