@@ -113,6 +113,18 @@ TEST_P(PlanChanges, ALastResortEndsWhenAnotherRouteIsFreed) {
   EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
 }
 
+TEST_F(Scenario, DrainedBypassesArePlannedLargestFirst) {
+  start_network({{.name = "az", .srlgs = {"conduit"}}, {"ax", 2000}, {"xz", 700}, {"xy", 500}, {"yz"}});
+  set_drain({DrainKind::kRouter, "x"}, true);
+  add_tunnel("a/large", {.tail_end = "z", .bandwidth_mbps = 600});
+  add_tunnel("a/small", {.tail_end = "z", .bandwidth_mbps = 400});
+  wait_for_convergence();
+  cut_link("az");
+  run_for(50ms);
+  EXPECT_THAT(get_path("a/large"), ElementsAre("ax", "xz"));
+  EXPECT_THAT(get_path("a/small"), ElementsAre("ax", "xy", "yz"));
+}
+
 TEST_F(Scenario, ASearchWidensItsWindowToAvoidCongestion) {
   start_network(
       {{"ba"}, {"bc"}, {"cd"}, {"de"}, {"ez"}, {.name = "ez2", .metric = 20}, {.name = "az", .metric = 100}});

@@ -229,15 +229,7 @@ void Placement::place_tunnel(PlannedTunnel& tunnel) {
     return;
   }
   if (keeps_path) {
-    std::optional<BypassChoice> choice =
-        can_keep_bypass(tunnel, query) ? *tunnel.previous_choice : choose_bypass(tunnel, query);
-    // A route without a drain may fit into the margins, so the pass that fills them decides.
-    if (choice && has_margins_ &&
-        assess_penalties(view, choice->bypass.edges, tunnel.current_edges, tunnel.bandwidth_mbps)
-            .is_drained) {
-      return;
-    }
-    place_bypass(tunnel, std::move(choice));
+    place_bypass(tunnel, query);
   } else if (std::optional<Path> path = finder_.find_path(final_bandwidth_, query)) {
     tunnel.planned_edges = std::move(path->edges);
     tunnel.needs_preemption = path->needs_preemption;
@@ -251,7 +243,22 @@ void Placement::place_tunnel(PlannedTunnel& tunnel) {
   }
 }
 
-void Placement::place_bypass(PlannedTunnel& tunnel, std::optional<BypassChoice> choice) {
+void Placement::place_bypass(PlannedTunnel& tunnel, const PathQuery& query) {
+  std::optional<BypassChoice> choice =
+      can_keep_bypass(tunnel, query) ? *tunnel.previous_choice : choose_bypass(tunnel, query);
+  const auto is_drained = [&](const BypassChoice& candidate) {
+    return assess_penalties(initial_bandwidth_, candidate.bypass.edges, tunnel.current_edges,
+                            tunnel.bandwidth_mbps)
+        .is_drained;
+  };
+  // A bypass without a drain may fit into the margins.
+  if (choice && has_margins_ && is_drained(*choice)) {
+    set_margins(false);
+    if (auto undrained = choose_bypass(tunnel, query); undrained && !is_drained(*undrained)) {
+      choice = std::move(undrained);
+    }
+    set_margins(true);
+  }
   // A tunnel of a higher priority may count on the release of what this one would keep.
   const auto has_capacity = [&](EdgeIndex edge) {
     return final_bandwidth_.get_free_mbps(edge) >= tunnel.bandwidth_mbps;

@@ -90,7 +90,7 @@ class Placement {
   [[nodiscard]] bool lacks_capacity() const;
   void set_margins(bool has_margins);
   void place_tunnel(PlannedTunnel& tunnel);
-  void place_bypass(PlannedTunnel& tunnel, std::optional<BypassChoice> choice);
+  void place_bypass(PlannedTunnel& tunnel, const PathQuery& query);
   [[nodiscard]] bool can_keep_bypass(const PlannedTunnel& tunnel, const PathQuery& query) const;
   [[nodiscard]] std::optional<BypassChoice> choose_bypass(const PlannedTunnel& tunnel,
                                                           const PathQuery& query);
