@@ -22,4 +22,4 @@ Status: open for links whose delay takes most of a lease's slack; the regression
 - **Cost:** With these timers, 3,000 repairs over links of 8 ms take 0.18 s instead of 0.13 s, and 19,000 take 1.0 s instead of 0.6 s.
 - **What remains:** On a link of 8 ms the slack is 24 ms, which one slice and one wait for a core can exceed.
 - **Also tried:** [Not batching after a read that fills the buffer](../../experiments/read-backlog.patch) did not end the losses during the batch, and [600 overloaded routers](overload_collapses_network.md#under-steal-time-and-on-3-cores) did worse with it.
-- **Test:** `FramePacerTest.ShortHoldTimeLimitsOnlyTheSignalingInFlight` and `LagEstimator.*` in tests/unit/core. `tests/known_issues/scripts/busy_head_end_outlasts_short_hold_time.py` has the links of 8 ms, and fails now and then.
+- **Test:** `FramePacerTest.ShortHoldTimeLimitsOnlyTheSignalingInFlight` and `LagEstimator.*` in tests/unit/core. `tests/known_issues/scripts/busy_head_end_outlasts_short_hold_time.py` has the links of 8 ms, and failed in 3 of 8 runs.
