@@ -1,5 +1,5 @@
 # overload_collapses_network
-Status: open. With the [fixes of three more causes](#why-hubs-lost-their-links-and-why-the-network-did-not-settle), runs on 3 and 4 cores lost no adjacency and settled, but working tunnels still read `unconfirmed`.
+Status: open. With the [fixes of three more causes](#why-hubs-lost-their-links-and-why-the-network-did-not-settle), no run on 3 or 4 cores collapsed, but working tunnels still read `unconfirmed`, and requests fail.
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
 - **Cause:** Five things fed the overload.
@@ -71,7 +71,7 @@ The large windows ended the alarms `link_too_slow`, but not the losses, so small
 ## Why hubs lost their links, and why the network did not settle
 
 A temporary build logged the CPU time and the wall time of each pass of the event loop, and each late renewal of a lease. All runs below had a second lab, builds and tests
-on other cores, and at most 2 s of steal time. Three more causes showed in `310b2db`.
+on other cores, and at most 2 s of steal time, unless a row gives more. Three more causes showed in `310b2db`.
 
 6. **A lease grew only with the lateness of its own router.** On 3 cores a router waits about 200 ms for each millisecond that it runs. After the silent cut, the hub `s107-2` had consecutive passes of 1.6, 2.6 and 2.5 s.
    The longest took 12.8 ms of CPU time, 9.3 of them for 215 kB of frames, which had arrived during the pass before. Its neighbors have little work and get a core promptly, so their leases lasted 1.6 to 2.3 s.
@@ -82,7 +82,7 @@ on other cores, and at most 2 s of steal time. Three more causes showed in `310b
 
 Some runs that never reported had settled. The routers' group has nice -15, so the driver got 6% of a core to replay its history, and did not react to SIGINT meanwhile. In the runs on 3 cores that have a report, except the first, it was moved to a free core for the audit.
 
-| Cause | Fix | Cost, under overload only |
+| Cause | Fix | Cost, under overload and for up to 9 s after it |
 | --- | --- | --- |
 | 6 | On a late router a lease lasts 4 times the greatest age at which it was recently renewed, up to 9.8 s. After 10 s of overload it lasts at least 3.8 s, if the lag is 5 ms | A silent failure is detected that late. Its tunnels read `unconfirmed` after 1.9 s, as before |
 | 7 | A late head-end waits up to 60 s for a setup that preempts nothing | None measured |
@@ -103,7 +103,20 @@ Each row is one run. Rows add up, unless they say otherwise. Violations are most
 | At least 3.8 s in a sustained overload | 4 | 0 | 8.8, and changed again | 13,734 | Cause 8 |
 | Passes are cancelled | 3 | 0 | 3.5 | 45,367 | No setup timed out, and the burst took 16 s |
 | Instead, the same without waiting for setups | 3 | 0 | 4.0 | 178,780 | 2,905 setups timed out, and the burst took 26 s |
-| **The final code** | 4 | 0 | 3.8 | 0 | |
+| **`4f159db`**, five runs | 4 | 0; 0; 2 in the cold start; 0; 0 | 3.8; 2.6; 3.6; 3.6; 3.7 | 0; 0; 0; 3; 0 | The first ran beside the last run of `310b2db` |
+| The same | 8 | 0 | 0.4 | 0 | |
+| **`f3ec9f1`**: an expiry uses the present lag, four runs | 4 | 0; 0; 0; 0 | 3.4; 3.0; 2.7; 3.3 | 0; 2; 0; 1,278 | |
+| The same, two runs | 3 | 0; 0 | 4.3; 4.0 | 112,752; 91,647 | 557 and 1,497 requests of the burst failed |
+| **`df77ab3`**: only late slices cancel a pass | 4 | 0 | 4.1 | 7,094 | 5 s of steal time |
+| The same | 4 | 0 | No report | Over 5,186 | 7 s of steal time. Its directory was deleted by mistake after the audit |
+| The same | 3 | 0 | 4.1 | 183,164 | The idle routers stayed late, and the audit found 11 tunnels down |
+
+The logs of the loss in a cold start were not kept. In nine more cold starts no adjacency ended, but two handshakes expired on routers with a lag of 50 ms, whose last tick had granted no extension.
+So `f3ec9f1` applies the lag at the expiry too (`SecondStallInARowEndsNoAdjacency`). That this was the cause of that loss is a guess.
+
+The tester `credits`, a model, found two effects of the average lag, which stays high for 7 to 9 s after the last late slice. An idle head-end cancelled the move back to a link that was repaired after the load; `df77ab3` fixes that
+(`OverloadThatHasEndedCancelsNoReoptimization`). That move and its record still wait for the average, and in that scenario the record came after P4's 10 s. And 1.5 s after four pauses of 0.5 s, idle routers restored a silent cut
+in 2.4 to 4.1 s, against 1.6 to 1.8 s before. That remains as a cost: ending the extension sooner could not be measured on a saturated machine in time.
 
 By mistake, an idle lab of `310b2db` and a starting one with the fixes of the renewals and the setups shared 3 cores for 2 minutes. The first collapsed, to 124 tunnels up and 550 ends down. The second lost one end, in its cold start.
 
@@ -111,7 +124,8 @@ Not built: a bound on the frames of a pass, and keepalives within a pass. A leas
 The commits between `26ea36c` and `310b2db` were not bisected: the logs of `c0418c3` show cause 6 too.
 
 The tests are in `tests/scenarios/overload_test.cc`, and fail without their fixes: `SlightlyLateRouterKeepsItsAdjacencyWithABusyNeighbor` and `SuddenStallInASustainedOverloadEndsNoAdjacency` (6), `RestorationAcrossLateRoutersIsNotRepeated` (7),
-and `SustainedOverloadCancelsTheReoptimizationAfterARepair` (8). Five more bound the costs. The new terms hid the mutation `lease_ignores_slipping_ticks` from 2,000 seeds, so it now limits all terms; 4 of 118 seeds then fail.
+and `SustainedOverloadCancelsTheReoptimizationAfterARepair` (8). Five more bound the costs. The new terms hid the mutation `lease_ignores_slipping_ticks` from 2,000 seeds, so it now limits all terms; 3 of 121 seeds then fail.
+No test now covers the term for slipping ticks alone: all scenarios pass without it, so the new terms may subsume it.
 
 ## The flags of P3
 
@@ -120,3 +134,6 @@ a separate client started a burst of 3,000 requests, cut a conduit silently, and
 all were answered, and none showed a tunnel up on a cut link.
 
 No run with a report listed a leak, or an up tunnel without a reservation. The audits that did had read a network that was still flapping, one router after the other.
+
+A run with 200 faults on a saturated machine, with `310b2db`, flagged tunnels as up without a reservation at two moments. At one, the head-end had stalled for over 2.5 s, and the flags came exactly 2 s after its neighbor's lease expired, so its down events were late.
+At the other, the head-end was late enough for six neighbors' leases to expire, but the start of the 2 s was not identified. The separate client of that run found no violation in 236,198 reads of up tunnels.
