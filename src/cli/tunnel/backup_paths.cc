@@ -58,14 +58,6 @@ struct StrayTunnel {
   bool is_visited = false;
 };
 
-bool shares_risk(const StrayTunnel& blocker, const StrayTunnel& blocked) {
-  return std::ranges::find_first_of(
-             blocker.present_links, blocked.backup_links, [](const LinkView* first, const LinkView* second) {
-               return first->name == second->name ||
-                      std::ranges::find_first_of(first->srlgs, second->srlgs) != first->srlgs.end();
-             }) != blocker.present_links.end();
-}
-
 // Finds the tunnels whose return to their own paths lets a down tunnel take its path.
 class BlockerFinder {
  public:
@@ -139,7 +131,7 @@ class BlockerFinder {
     }
     for (const TunnelName& name : groups_.partners.at(blocked.tunnel->name)) {
       if (const auto partner = strays_.find(name);
-          partner != strays_.end() && shares_risk(partner->second, blocked)) {
+          partner != strays_.end() && shares_risk(partner->second.present_links, blocked.backup_links)) {
         blockers.push_back(&partner->second);
       }
     }

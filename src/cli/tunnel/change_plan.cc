@@ -251,7 +251,8 @@ class ChangePlanner {
     for (const Change* change : changes) {
       const TunnelRequest& request = rows_[change->submission.row_index].request;
       const TunnelName name{request.head_end, request.name};
-      restores.push_back({name, change->bandwidth_mbps, options_.paths.at(name)});
+      restores.push_back(
+          {name, change->bandwidth_mbps, options_.paths.at(name), request.spec.constraints.diverse_from});
     }
     const std::vector<std::size_t> rounds = assign_restore_rounds(network_, plan_.deletions, restores);
     for (std::size_t index = 0; index < changes.size(); ++index) {

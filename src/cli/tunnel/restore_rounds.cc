@@ -26,7 +26,47 @@ void release_present_path(const NetworkState& network, const TunnelName& name, R
   }
 }
 
+// Returns, by index, the restores of diverse partners whose present paths share a risk with its path.
+std::vector<std::vector<std::size_t>> list_blocking_partners(const NetworkState& network,
+                                                             std::span<const PathRestore> restores) {
+  std::map<TunnelName, std::size_t> indexes;
+  for (std::size_t index = 0; index < restores.size(); ++index) {
+    indexes.emplace(restores[index].tunnel, index);
+  }
+  std::vector<std::vector<std::size_t>> blockers(restores.size());
+  const auto add_if_blocking = [&](std::size_t blocked, std::size_t blocker) {
+    const std::string& head_end = restores[blocked].tunnel.head_end;
+    if (const auto saved = network.tunnels.find(restores[blocker].tunnel);
+        saved != network.tunnels.end() &&
+        shares_risk(resolve_live_path(network.links, head_end, saved->second.path),
+                    resolve_live_path(network.links, head_end, restores[blocked].path))) {
+      blockers[blocked].push_back(blocker);
+    }
+  };
+  for (const auto& [name, index] : indexes) {
+    if (const auto named = indexes.find({name.head_end, restores[index].diverse_from});
+        named != indexes.end()) {
+      add_if_blocking(index, named->second);
+    }
+    // A present path binds the tunnel that its saved diverse_from names.
+    if (const auto saved = network.tunnels.find(name); saved != network.tunnels.end()) {
+      if (const auto named = indexes.find({name.head_end, saved->second.spec.constraints.diverse_from});
+          named != indexes.end()) {
+        add_if_blocking(named->second, index);
+      }
+    }
+  }
+  return blockers;
+}
+
 }  // namespace
+
+bool shares_risk(std::span<const LinkView* const> first, std::span<const LinkView* const> second) {
+  return std::ranges::find_first_of(first, second, [](const LinkView* one, const LinkView* other) {
+           return one->name == other->name ||
+                  std::ranges::find_first_of(one->srlgs, other->srlgs) != one->srlgs.end();
+         }) != first.end();
+}
 
 std::vector<const LinkView*> resolve_live_path(const LinksByRouter& links, std::string router,
                                                std::span<const std::string> path) {
@@ -65,11 +105,14 @@ std::vector<std::size_t> assign_restore_rounds(const NetworkState& network,
     const auto& [link, delta_mbps] = change;
     return delta_mbps <= 0 || link->reserved_mbps + totals[link] + delta_mbps <= link->reservable_mbps;
   };
+  const auto blockers = list_blocking_partners(network, restores);
   std::vector<std::size_t> rounds(restores.size(), kLastRound);
   for (std::size_t round = 0; round < kLastRound; ++round) {
     ReservationChanges releases;  // A change is make-before-break, so they serve only the next round.
     for (auto entry = pending.begin(); entry != pending.end();) {
-      if (!std::ranges::all_of(entry->second, has_room)) {
+      if (!std::ranges::all_of(entry->second, has_room) ||
+          std::ranges::any_of(blockers[entry->first],
+                              [&](std::size_t blocker) { return rounds[blocker] >= round; })) {
         ++entry;
         continue;
       }

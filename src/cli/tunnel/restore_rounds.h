@@ -13,15 +13,18 @@ namespace pomona {
 std::vector<const LinkView*> resolve_live_path(const LinksByRouter& links, std::string router,
                                                std::span<const std::string> path);
 
+bool shares_risk(std::span<const LinkView* const> first, std::span<const LinkView* const> second);
+
 struct PathRestore {
   TunnelName tunnel;
   Mbps bandwidth_mbps = 0;
   std::span<const std::string> path;
+  std::string diverse_from;
 };
 
-// Returns a round for each of `restores`: the first in which its path has room, after `deletions` and the
-// earlier rounds. Within a round they take room in their order. Those that never get room share the last
-// round.
+// Returns a round for each of `restores`: the first in which its path has room and its partners have left it,
+// after `deletions` and the earlier rounds. Within a round they take room in their order. Those that never
+// get room share the last round.
 std::vector<std::size_t> assign_restore_rounds(const NetworkState& network,
                                                std::span<const TunnelName> deletions,
                                                std::span<const PathRestore> restores);

@@ -190,14 +190,19 @@ TEST(ChangePlan, RestoresATunnelAfterTheOneThatLeavesItsPath) {
   const ChangeOptions options{
       .is_backup = true,
       .paths = {{{"a", "p"}, {"l2"}}, {{"a", "q"}, {"l3"}}, {{"a", "r"}, {"l1"}}, {{"a", "s"}, {"l4"}}}};
-  const ChangePlan plan =
-      plan_changes(parse_rows("s,a,b,7\nr,a,b,7\np,a,b,7\nq,a,b,7\n"), network, options).value();
-  std::string names;
-  for (const auto& wave : plan.waves) {
-    ASSERT_THAT(wave, SizeIs(1));
-    names += plan.rows[wave.front().row_index].request.name;
-  }
-  EXPECT_EQ(names, "qprs");
+  const auto plan_order = [&](const std::string& row) {
+    const ChangePlan plan =
+        plan_changes(parse_rows(row + "s,a,b,7\np,a,b,7\nq,a,b,7\n"), network, options).value();
+    std::string names;
+    for (const auto& wave : plan.waves) {
+      EXPECT_THAT(wave, SizeIs(1));
+      names += plan.rows[wave.front().row_index].request.name;
+    }
+    return names;
+  };
+  EXPECT_EQ(plan_order("r,a,b,7\n"), "qprs");
+  EXPECT_EQ(plan_order("r,a,b,1\n"), "qrps");
+  EXPECT_EQ(plan_order("r,a,b,1,7,p\n"), "qprs");
 }
 
 TEST(ChangePlan, RestoresTunnelsWithAPathFirst) {
