@@ -576,6 +576,7 @@ components:
       additionalProperties: false
       properties:
         path: {type: array, maxItems: 255, items: {type: string}, description: The links to try first.}
+        moves_unchanged: {type: boolean, description: Moves a tunnel that is saved with the same fields to path.}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
     NameList: {type: array, items: {$ref: "#/components/schemas/Name"}, maxItems: 64}
     Hex: {type: string, pattern: "^[0-9a-f]{16}$"}

@@ -1,5 +1,5 @@
 # exact_dry_run_ignores_max_tunnels
-Status: fixed
+Status: fixed, except at a head-end that still runs 0.2.0
 - **Found by:** the tester `listings`, a model.
 - **Symptom:** A dry run admitted five new rows at a head-end with `max_tunnels = 3`, and called that exact. The real run refused two.
 - **Cause:** Each preview counts only the saved tunnels, and no answer reported the limit.

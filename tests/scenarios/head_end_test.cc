@@ -249,10 +249,11 @@ class Restores : public Scenario {
  protected:
   void SetUp() override { start_network(make_diamond()); }
 
-  TunnelView restore_tunnel(const std::string& name, Path path) {
+  TunnelView restore_tunnel(const std::string& name, Path path, std::optional<bool> moves_unchanged = {}) {
     return get_tunnel_result(
-               run_command("a",
-                           PutTunnel{.name = name, .spec = spec, .restore = RestoreOptions{std::move(path)}}))
+               run_command("a", PutTunnel{.name = name,
+                                          .spec = spec,
+                                          .restore = RestoreOptions{std::move(path), moves_unchanged}}))
         .tunnel;
   }
 
@@ -266,7 +267,10 @@ TEST_F(Restores, TryTheirPathFirstAndThenSearch) {
 
 TEST_F(Restores, MoveAnUnchangedTunnelToTheirPathWithoutAWrite) {
   const TunnelView before = restore_tunnel("t", {"ab", "bd"});
-  EXPECT_EQ(restore_tunnel("t", {"ac", "cd"}).revision, before.revision);
+  restore_tunnel("t", {"ac", "cd"});
+  run_for(1s);
+  EXPECT_EQ(get_tunnel("a/t").path, before.path);
+  EXPECT_EQ(restore_tunnel("t", {"ac", "cd"}, /*moves_unchanged=*/true).revision, before.revision);
   run_for(1s);
   EXPECT_THAT(get_tunnel("a/t").path, ElementsAre("ac", "cd"));
   EXPECT_EQ(get_tunnel("a/t").revision, before.revision);
@@ -274,7 +278,7 @@ TEST_F(Restores, MoveAnUnchangedTunnelToTheirPathWithoutAWrite) {
 
 TEST_F(Restores, LeaveAnUnchangedTunnelIfTheirPathIsFullDrainedOrInvalid) {
   const auto expect_no_move = [&](const Path& path) {
-    restore_tunnel("t", path);
+    restore_tunnel("t", path, /*moves_unchanged=*/true);
     run_for(3s);
     EXPECT_THAT(get_tunnel("a/t").path, ElementsAre("ab", "bd"));
   };

@@ -143,13 +143,14 @@ class BlockerFinder {
   std::map<const LinkView*, Occupants> occupants_;  // Those that leave the link direction if they return.
 };
 
-// The next read shows whether a tunnel has moved.
+// The next read shows whether a tunnel has moved. A router of 0.2.0 refuses the request.
 void request_returns(ApiClient& client, const ChangePlan& plan, const ChangeOptions& options,
                      std::span<const RestoredTunnel* const> tunnels) {
   std::map<std::string, std::vector<PutTunnel>> batches;
   for (const RestoredTunnel* tunnel : tunnels) {
-    batches[tunnel->name.head_end].push_back(make_write_request(
+    PutTunnel& request = batches[tunnel->name.head_end].emplace_back(make_write_request(
         plan, {.row_index = tunnel->row_index, .expected_revision = tunnel->view.revision}, options));
+    request.restore.value().moves_unchanged = true;
   }
   std::size_t open_count = tunnels.size();
   for (const auto& [head_end, batch] : batches) {

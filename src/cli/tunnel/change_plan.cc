@@ -203,8 +203,7 @@ class ChangePlanner {
     if (saved != nullptr) {
       request = keep_absent_fields(std::move(request), columns_, saved->spec);
       if (saved->spec == request.spec) {
-        plan_.confirmations.push_back(
-            {.row_index = index, .expected_revision = saved->revision, .omits_path = true});
+        plan_.confirmations.push_back({.row_index = index, .expected_revision = saved->revision});
         return;
       }
       if (const auto error = find_spec_error(request.head_end, request.name, request.spec)) {

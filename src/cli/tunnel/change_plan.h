@@ -32,7 +32,6 @@ struct Submission {
   bool omits_partner = false;
   // The revision that was read. The second write of a row expects the one that its first write returned.
   std::uint64_t expected_revision = kNoRevision;
-  bool omits_path = false;  // With the path of a backup, a confirmation would move its tunnel.
 
   bool operator==(const Submission&) const = default;
 };

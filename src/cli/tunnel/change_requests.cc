@@ -11,8 +11,7 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
   }
   if (options.is_backup) {
     const auto path = options.paths.find({tunnel.head_end, tunnel.name});
-    request.restore = path == options.paths.end() || submission.omits_path ? RestoreOptions()
-                                                                           : RestoreOptions{path->second};
+    request.restore = path == options.paths.end() ? RestoreOptions() : RestoreOptions{path->second};
   }
   return request;
 }

@@ -18,7 +18,8 @@ inline constexpr std::string_view kAbandonedMessage =
 
 // Marks a write as the restore of a tunnel from a backup, which is saved even if it does not fit.
 struct RestoreOptions {
-  std::vector<std::string> path;  // The names of the links to try first, or empty.
+  std::vector<std::string> path;        // The names of the links to try first, or empty.
+  std::optional<bool> moves_unchanged;  // If true, a tunnel that is saved with the same spec moves to `path`.
 };
 
 struct PutTunnel {

@@ -150,7 +150,7 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
                                                   TunnelSpec spec) {
   const Tunnel* saved = table_.find_saved(name);
   if (saved != nullptr && saved->saved->spec == spec) {
-    if (operation.restore) {
+    if (operation.restore && operation.restore->moves_unchanged.value_or(false)) {
       start_return_to_path(*table_.find(saved->id), operation.restore->path);
     }
     return TunnelResult{.tunnel = table_.make_view(*saved, false)};

@@ -36,6 +36,7 @@ void visit_fields(auto& fields, Is<TunnelSpec> auto& spec) {
 
 void visit_fields(auto& fields, Is<RestoreOptions> auto& restore) {
   fields.add_optional("path", restore.path);
+  fields.add_if_set("moves_unchanged", restore.moves_unchanged);
   fields.refuse_unknown_fields();
 }
 
