@@ -110,6 +110,7 @@ Each row is one run. Rows add up, unless they say otherwise. Violations are most
 | **`df77ab3`**: only late slices cancel a pass | 4 | 0 | 4.1 | 7,094 | 5 s of steal time |
 | The same | 4 | 0 | No report | Over 5,186 | 7 s of steal time. Its directory was deleted by mistake after the audit |
 | The same | 3 | 0 | 4.1 | 183,164 | The idle routers stayed late, and the audit found 11 tunnels down |
+| The same | 8 | 0 | 1.9 | 0 | 11 s of steal time |
 
 The logs of the loss in a cold start were not kept. In nine more cold starts no adjacency ended, but two handshakes expired on routers with a lag of 50 ms, whose last tick had granted no extension.
 So `f3ec9f1` applies the lag at the expiry too (`SecondStallInARowEndsNoAdjacency`). That this was the cause of that loss is a guess.
