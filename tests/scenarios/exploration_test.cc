@@ -47,6 +47,11 @@ TEST(Exploration, RefusalIsConfirmedOverSuspectedLinks) {
   EXPECT_THAT(explore_seed(4'089'595), testing::IsEmpty());
 }
 
+// A late router extends the lease of a paused neighbor to almost 3 s.
+TEST(Exploration, SilentNeighborRaisesNoAlarmForItsLink) {
+  EXPECT_THAT(explore_seed(5'036'937), testing::IsEmpty());
+}
+
 std::string record_trace(std::uint64_t seed) {
   std::string trace;
   explore_seed(seed, {.write_line = [&trace](std::string_view line) { trace.append(line).push_back('\n'); },

@@ -123,6 +123,11 @@ void Router::Modules::fill_ages(LinkId link, wire::Frame& frame, std::size_t max
   const std::vector<std::uint32_t> ages =
       evidence.list_ages(link, max_bytes / sizeof(std::uint32_t), context.now.monotonic);
   frame.mutable_lsp_ages()->Add(ages.begin(), ages.end());
+  // An extended lease outlasts a silent neighbor, whose missing acknowledgments fill the window of any link.
+  if (link_state.is_adjacency_up(link) &&
+      link_state.get_timing(link).received_at + kMaxHoldTime < context.now.monotonic) {
+    return;
+  }
   if (evidence.take_overdue_list(link, context.now.monotonic)) {
     context.raise_alarm("link_too_slow",
                         fmt::format("the evidence for the tunnels on link {} fills it; further ones are set "
