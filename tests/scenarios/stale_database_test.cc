@@ -370,10 +370,7 @@ TEST_F(LongLinks, NewLinkAdmitsARequestBeforeItsRecordsArrive) {
   ASSERT_TRUE(get_link("cz").is_up);
   const TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 10, .constraints = {.max_hops = 3}};
 
-  const PendingReply preview = submit_command("a", PreviewTunnel{"t", spec});
-
   EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
-  EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
 }
 
 TEST_F(LongLinks, ConcurrentRequestsSpreadOverParallelLinksInTime) {
@@ -459,6 +456,22 @@ TEST_F(LongLinks, PreviewMovesAPartnerThatIsBeingResized) {
                         .constraints = {.exclude_srlgs = {"duct"}, .diverse_from = "partner"}};
 
   EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
+}
+
+TEST_F(LongLinks, TunnelWithoutAnyPermittedPathDoesNotWaitForItsPartner) {
+  start_network(
+      {{"ab"}, {"bz"}, {.name = "ac", .metric = 20, .srlgs = {"duct"}}, {.name = "cz", .delay = 150ms}});
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"duct"}}});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100, .constraints = {.diverse_from = "t"}});
+  wait_for_convergence();
+  submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200, .constraints = {.diverse_from = "t"}});
+  run_for(10ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(100ms);
+
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
 }
 
 }  // namespace

@@ -160,5 +160,32 @@ TEST_F(Verdicts, GrowthFitsIntoTheOwnReservationAndThatOfThePartnerThatLeaves) {
             "ok");
 }
 
+TEST_F(Verdicts, PreemptiblePartnerOnASharedLinkCountsOnce) {
+  start_network({{.name = "ab", .capacity_mbps = 2000},
+                 {"bz"},
+                 {.name = "ac", .capacity_mbps = 400, .metric = 50},
+                 {"cz"}});
+  add_tunnel("b/other", {.tail_end = "z", .bandwidth_mbps = 400, .priority = 0});
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 300, .priority = 0});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 300});
+  wait_for_convergence();
+  const TunnelSpec spec{
+      .tail_end = "z", .bandwidth_mbps = 700, .priority = 0, .constraints = {.diverse_from = "p"}};
+
+  EXPECT_THAT(get_outcome(run_command("a", PreviewTunnel{"t", spec})), testing::StartsWith("refused"));
+  EXPECT_THAT(get_outcome(put_tunnel("a/t", spec)), testing::StartsWith("refused"));
+  EXPECT_EQ(get_events("a/p").size(), 1);
+}
+
+TEST_F(Verdicts, PreviewIsRefusedAsSoonAsTheOwnersHaveReplied) {
+  start_network({{"ab"}, {.name = "bc", .delay = 150ms}});
+  add_tunnel("a/full", {.tail_end = "b", .bandwidth_mbps = 1000});
+  const UnixTime start = get_simulator().get_time();
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "b", .bandwidth_mbps = 1}})),
+            "refused: insufficient_bandwidth");
+  EXPECT_LT(get_simulator().get_time() - start, 20ms);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -118,7 +118,7 @@ class EdgeFilter {
 
   // The tunnel's own reservation is its credit, also if its priority is lower than the query's.
   [[nodiscard]] Mbps get_preemptible_mbps(EdgeIndex index, const Credit& credit) const {
-    const Mbps own_mbps = credit.priority > query_.priority ? credit.bandwidth_mbps : 0;
+    const Mbps own_mbps = credit.priority > query_.priority ? credit.bandwidth_mbps : credit.preemptible_mbps;
     return std::max<Mbps>(
         view_.get_unreserved_mbps(index, query_.priority) - view_.get_free_mbps(index) - own_mbps, 0);
   }
@@ -131,6 +131,7 @@ class EdgeFilter {
         if (credit.edge == index) {
           merged.bandwidth_mbps = std::max(merged.bandwidth_mbps, credit.bandwidth_mbps);
           merged.priority = std::min(merged.priority, credit.priority);
+          merged.preemptible_mbps = std::max(merged.preemptible_mbps, credit.preemptible_mbps);
           merged.is_last_edge = merged.is_last_edge && credit.is_last_edge;
         }
       }

@@ -31,6 +31,8 @@ struct Credit {
   Mbps bandwidth_mbps = 0;
   Priority priority = 0;
   bool is_last_edge = false;  // Of its LSP, which therefore does not cross the router that `edge` enters.
+  Mbps preemptible_mbps =
+      0;  // In a credit of two tunnels: the part that has a lower priority than the query.
 };
 
 // What a search minimizes.

@@ -29,6 +29,20 @@ bool may_move_partner(const Setup& setup, const PathQuery& query) {
          !query.diverse_links.empty() && setup.partner_move_count < kMaxPartnerMoves;
 }
 
+// Only the largest credit of an edge counts, so one credit has the reservations of both tunnels. `priority`
+// is that of the query.
+Credit make_joint_credit(EdgeIndex edge, const Tunnel& tunnel, const Tunnel& partner, Priority priority) {
+  Credit credit{.edge = edge, .priority = partner.saved->spec.priority};
+  for (const Tunnel* holder : {&tunnel, &partner}) {
+    if (holder->active && std::ranges::count(holder->active->edges, edge) > 0) {
+      const TunnelSpec& spec = holder->active->demand->spec;
+      credit.bandwidth_mbps += spec.bandwidth_mbps;
+      credit.preemptible_mbps += spec.priority > priority ? spec.bandwidth_mbps : 0;
+    }
+  }
+  return credit;
+}
+
 ReserveMode get_reserve_mode(AdmissionLevel level) {
   return level == AdmissionLevel::kPreempt ? ReserveMode::kPreempt : ReserveMode::kUnreservedOnly;
 }
@@ -148,6 +162,11 @@ bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) const
   query.get().limits_path_length = false;
   return !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get()) &&
          !may_gain_path(query.get());
+}
+
+bool PathSelector::can_fit_without_partners(const Tunnel& tunnel, const Setup& setup) const {
+  TunnelQuery query(network_, tunnel, *setup.demand);
+  return can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get());
 }
 
 std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Tunnel& tunnel, const Setup& setup,
@@ -370,12 +389,7 @@ Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& s
   }
   if (!pair) {
     for (const EdgeIndex edge : partner.active->edges) {
-      // Only the largest credit of an edge counts.
-      const bool is_shared = tunnel.active && std::ranges::count(tunnel.active->edges, edge) > 0;
-      own_query.add_credit(
-          {edge,
-           partner.saved->spec.bandwidth_mbps + (is_shared ? tunnel.active->demand->spec.bandwidth_mbps : 0),
-           partner.saved->spec.priority});
+      own_query.add_credit(make_joint_credit(edge, tunnel, partner, setup.demand->spec.priority));
     }
     own_query.get().allows_credited_drained = false;
     pair = find_pair();

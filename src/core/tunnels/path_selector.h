@@ -45,6 +45,9 @@ class PathSelector {
   // Whether no path could hold the request even when empty, and no returning link is likely to change that.
   [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup) const;
 
+  // Whether a path would meet the constraints of `setup` if there were no partners and no reservations.
+  [[nodiscard]] bool can_fit_without_partners(const Tunnel& tunnel, const Setup& setup) const;
+
   [[nodiscard]] std::vector<EdgeIndex> list_unconfirmed_edges(const Tunnel& tunnel, const Setup& setup,
                                                               Consequence consequence) const;
 

@@ -523,9 +523,10 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
     return std::nullopt;
   }
-  if (const TimePoint end = setup.started + settings_.timers.request_timeout / 2;
+  if (const TimePoint end = setup.started + kPartnerMoveTimeout;
       setup.cause == ChangeCause::kConstraintViolation && setup.cursor.stage == SearchStage::kPartnerMove &&
-      context_.now.monotonic < end && std::ranges::any_of(table_.find_partners(tunnel.id), has_pending_lsp)) {
+      context_.now.monotonic < end && std::ranges::any_of(table_.find_partners(tunnel.id), has_pending_lsp) &&
+      selector_.can_fit_without_partners(tunnel, setup)) {
     // The tunnel would go down, although that partner may be able to move once its LSP is active or gone.
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner, end);
     return std::nullopt;

@@ -89,13 +89,7 @@ bool TunnelPreviewer::query_owners(Preview& preview, const Selection& selection)
       *choose_saved(unsaved), setup, is_refusal ? Consequence::kRefusal : Consequence::kOutage);
   // The reports may already count the head-end's unanswered Paths.
   if (std::exchange(setup.ignores_pending, true) && setup.unconfirmed_edges.empty()) {
-    // No owner can be asked about a new link whose records are still on their way.
-    setup.search_from = is_refusal ? setup.started + std::min(network_.estimate_flooding_delay(),
-                                                              get_refusal_delay(settings_.timers))
-                                   : now;
-    if (setup.search_from <= now) {
-      return false;
-    }
+    return false;
   }
   if (!setup.unconfirmed_edges.empty()) {
     request_owner_reports(network_, setup, now);
