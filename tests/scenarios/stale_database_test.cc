@@ -418,6 +418,35 @@ TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheResizeOfItsPartner) {
   ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
 }
 
+TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheSecondAttemptOfItsPartner) {
+  start_network({{"ab"},
+                 {.name = "be", .delay = 200ms},
+                 {.name = "ef", .delay = 200ms},
+                 {.name = "fz", .delay = 200ms},
+                 {.name = "ac", .metric = 20, .srlgs = {"duct"}},
+                 {.name = "cg", .delay = 200ms},
+                 {.name = "gh", .delay = 200ms},
+                 {.name = "hz", .delay = 200ms},
+                 {.name = "ad", .metric = 50},
+                 {.name = "di", .delay = 200ms},
+                 {.name = "ij", .delay = 200ms},
+                 {.name = "jz", .delay = 200ms}});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100});
+  add_tunnel("a/q", {.tail_end = "z",
+                     .bandwidth_mbps = 100,
+                     .constraints = {.explicit_hops = {{"c", false}}, .diverse_from = "p"}});
+  wait_for_convergence();
+  const PendingReply resize = submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200});
+  run_for(50ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(4s);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_down_count("a/q"), 0);
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
 TEST_F(LongLinks, TunnelThatIsPreemptedDuringItsResizeReturnsOnAnotherPath) {
   start_network({{.name = "am", .delay = 150ms},
                  {.name = "mb", .delay = 150ms},

@@ -24,6 +24,8 @@ constexpr Duration kSetupTimeout = std::chrono::seconds(6);
 // Late routers each hold a message for their batching delay, so a retry would take just as long.
 constexpr Duration kMaxLateSetupTime = std::chrono::seconds(60);
 constexpr Duration kPartnerMoveTimeout = std::chrono::seconds(2);
+// Two round trips of the longest permitted path, since the partner's first attempt may break the diversity.
+constexpr Duration kBusyPartnerTimeout = std::chrono::seconds(3);
 constexpr Duration kPostponementCheckInterval = milliseconds(100);
 // Setups that need the same report within this time share one query.
 constexpr Duration kQuerySharingTime = milliseconds(100);
@@ -523,7 +525,7 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
     return std::nullopt;
   }
-  if (const TimePoint end = setup.started + kPartnerMoveTimeout;
+  if (const TimePoint end = setup.started + kBusyPartnerTimeout;
       setup.cause == ChangeCause::kConstraintViolation && setup.cursor.stage == SearchStage::kPartnerMove &&
       context_.now.monotonic < end && std::ranges::any_of(table_.find_partners(tunnel.id), has_pending_lsp) &&
       selector_.can_fit_without_partners(tunnel, setup)) {
