@@ -29,7 +29,7 @@ class TunnelProcedures {
         random_.draw_element(std::array{
             &TunnelProcedures::check_move_during_refused_resizes,
             &TunnelProcedures::check_restoration_after_release,
-            &TunnelProcedures::check_request_after_raised_capacity,
+            &TunnelProcedures::check_requests_after_raised_capacity,
             &TunnelProcedures::check_concurrent_preemptions, &TunnelProcedures::check_change_after_plan,
             &TunnelProcedures::check_overlapping_repairs, &TunnelProcedures::check_expiry_of_move_request,
             &TunnelProcedures::check_direction_of_move_request}),
@@ -94,6 +94,21 @@ class TunnelProcedures {
     wait_until(
         [&] { return mirror_.get_reservation(last_hop, graph_.get_tunnel_id(head_end_, filler)) == 0; });
     cut_link(random_.draw_element(get_path()));
+  }
+
+  // A refusal waits for the declared delays anyway, so only the second request needs the owners' reports.
+  void check_requests_after_raised_capacity() {
+    check_request_after_raised_capacity();
+    set_queueing_delays(50ms);
+    wait_for_records();
+    check_request_after_raised_capacity();
+    set_queueing_delays(0ms);
+  }
+
+  void set_queueing_delays(Duration delay) {
+    for (DirectionIndex direction = 0; direction < graph_.get_direction_count(); ++direction) {
+      network_.set_link_conditions(graph_.get_link(direction).name, {.queueing_delay = delay});
+    }
   }
 
   void check_request_after_raised_capacity() {
