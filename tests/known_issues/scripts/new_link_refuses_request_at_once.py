@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Requests a tunnel over a link that has just been added, 450 ms from the head-end: SCRIPT POMONA.
 
-Trigger: the links between them declare no delay. Exits with 1 if the request gets 409. CONTROL=1 declares it.
+Trigger: the links between them declare no delay. Exits with 1 if the request or its preview is refused.
+CONTROL=1 declares the delay, and sends no preview, which would be refused even then.
 """
 import os
 import re
@@ -40,9 +41,11 @@ def check_request():
         if wait_until(are_links_up, 5, 0.01) is None:
             raise RuntimeError("d_f has not come up")
         request = {"tail_end": "f", "bandwidth_mbps": 1, "max_hops": 4}
-        status, body = lab.call_api("a", "PUT", "/v1/tunnels/t", request)
-        print(status, body)
-        return 0 if status == 201 else 1
+        calls = [("POST", "/v1/tunnels/t/preview")] if not os.environ.get("CONTROL") else []
+        calls.append(("PUT", "/v1/tunnels/t"))
+        responses = [lab.call_api("a", method, path, request) for method, path in calls]
+        print(responses)
+        return 0 if all(status in (200, 201) for status, _ in responses) else 1
 
 
 try:
