@@ -99,7 +99,8 @@ class TunnelProcedures {
   // A refusal waits for the declared delays anyway, so only the second request needs the owners' reports.
   void check_requests_after_raised_capacity() {
     check_request_after_raised_capacity();
-    set_queueing_delays(50ms);
+    // No path may exceed the permitted delay.
+    set_queueing_delays(std::min<Duration>(50ms, Duration(400ms) / graph_.get_router_count()));
     wait_for_records();
     check_request_after_raised_capacity();
     set_queueing_delays(0ms);
