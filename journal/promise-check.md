@@ -415,3 +415,16 @@ event, since none was converging, so they have no report. Their down tunnels are
 A preloaded library then varied the scheduling, with one run of each variant and two labs on a machine. None was free of violations. The best slept 80 ms before each wait while it ran
 late, ran 1.5 ms between pauses of 40 ms, and changed no nice value: it ended with every tunnel up, after 12 unexpected losses and 24,821 violations. In their first 90 s, the two runs with the storage thread at its
 lower priority logged unresponsive replicas, and eight others none. With the routers' group at nice -15 the start took 73 and 85 s, against 24 and 34 s at nice 0.
+
+## 200 faults on 0.2.1
+
+`pomona-600` with 200 faults (seed 4101) beside `promise_client.py`, on one machine with 32 cores.
+
+| Commit | Machine | The client | `lab run` |
+| --- | --- | --- | --- |
+| `310b2db` | 24 cores, saturated by builds and tests | No violation | 49,204 violations and 123 unexpected adjacency losses; it declared the run invalid, since it applied faults late |
+| `f882f1d` | 207 s of steal time, and small jobs on 4 cores | No violation in 522,195 reads of up tunnels; none was up later than 1,489 ms after a fault | **1 violation of P3**, no unexpected adjacency loss |
+
+The violation: the tail-end of `s011-1/t039531` was paused, and no down event had come 2 s later. In that second the head-end lost six of its nine adjacencies, and
+its log has a step of 158 ms, against the 100 ms between the expiry of evidence and P3's deadline. That fits a late event of a busy head-end, as in
+[overload_collapses_network](bugs/overload_collapses_network.md); the report does not have the event's time. The run was not repeated.
