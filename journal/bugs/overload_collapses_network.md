@@ -1,5 +1,5 @@
 # overload_collapses_network
-Status: open. With the [fixes of three more causes](#why-hubs-lost-their-links-and-why-the-network-did-not-settle), no run on 3 or 4 cores collapsed, but working tunnels still read `unconfirmed`, and requests fail.
+Status: open. Runs on 4 cores still have thousands of violations; see the last runs.
 - **Found by:** a tester, a model.
 - **Symptom:** Of three runs of `pomona-600` on 4 cores, two lost adjacencies without a fault and ended with different databases. It begins in the initial load, with working tunnels that read `unconfirmed`.
 - **Cause:** Five things fed the overload.
@@ -127,6 +127,19 @@ The commits between `26ea36c` and `310b2db` were not bisected: the logs of `c041
 The tests are in `tests/scenarios/overload_test.cc`, and fail without their fixes: `SlightlyLateRouterKeepsItsAdjacencyWithABusyNeighbor` and `SuddenStallInASustainedOverloadEndsNoAdjacency` (6), `RestorationAcrossLateRoutersIsNotRepeated` (7),
 and `SustainedOverloadCancelsTheReoptimizationAfterARepair` (8). Five more bound the costs. The new terms hid the mutation `lease_ignores_slipping_ticks` from 2,000 seeds, so it now limits all terms; 3 of 121 seeds then fail.
 No test now covers the term for slipping ticks alone: all scenarios pass without it, so the new terms may subsume it.
+
+## The last runs
+
+`f882f1d` on 4 cores, with 1 to 2 s of steal time. A tester's lab of a few routers ran on two other cores during parts of the first two runs and that of `6cdbaa5`.
+
+| Run | Violations until the burst | Ends lost without a fault | End |
+| --- | --- | --- | --- |
+| 1 | 778 | Not counted | Stopped after 260 s, in the audit; its state was not read |
+| `6cdbaa5` | 0 | 0 | Passed in 148 s |
+| 2 | 29,536 | 0 | Stopped after about 225 s, in the audit. A minute after the burst the 4 cores were still saturated, and `pomona status` from other cores showed 44,999 tunnels up, none down, and one database |
+| 3 | 13,731 | 0 | Stopped in the audit too. 25 s after it began, all 45,000 tunnels were up, with one database |
+
+There was no time for two more runs of `6cdbaa5`. The goal of three runs that report a settled network without a lost adjacency is not met.
 
 ## The flags of P3
 
