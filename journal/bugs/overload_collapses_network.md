@@ -130,14 +130,14 @@ No test now covers the term for slipping ticks alone: all scenarios pass without
 
 ## The last runs
 
-`f882f1d` on 4 cores, with 1 to 2 s of steal time. A tester's lab of a few routers ran on two other cores during parts of the first two runs and that of `6cdbaa5`.
+`f882f1d` on 4 cores, with 0 to 2 s of steal time. A tester's lab of a few routers ran on two other cores during parts of the first two runs and that of `6cdbaa5`.
 
 | Run | Violations until the burst | Ends lost without a fault | End |
 | --- | --- | --- | --- |
 | 1 | 778 | Not counted | Stopped after 260 s, in the audit; its state was not read |
 | `6cdbaa5` | 0 | 0 | Passed in 148 s |
 | 2 | 29,536 | 0 | Stopped after about 225 s, in the audit. A minute after the burst the 4 cores were still saturated, and `pomona status` from other cores showed 44,999 tunnels up, none down, and one database |
-| 3 | 13,731 | 0 | Stopped in the audit too. 25 s after it began, all 45,000 tunnels were up, with one database |
+| 3 | 13,731 | 0 | Stopped for lack of time after 166 s, between its audit and its report. 25 s after the audit began, all 45,000 tunnels were up, with one database |
 
 There was no time for two more runs of `6cdbaa5`. The goal of three runs that report a settled network without a lost adjacency is not met.
 
