@@ -331,8 +331,11 @@ paths:
                     properties:
                       link: {$ref: "#/components/schemas/Name"}
                       state: {$ref: "#/components/schemas/EmulationState"}
+                at_unix_us:
+                  type: integer
+                  description: Sets the states at this time, which must be within the next 60 s.
       responses:
-        "204": {description: The states are set. The header Pomona-Applied-Unix-Us says when.}
+        "204": {description: The states are set or scheduled. The header Pomona-Applied-Unix-Us says for when.}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}

@@ -24,7 +24,8 @@ struct FakeBackend : ApiBackend {
     handle_reply(tl::unexpected(CommandError{ErrorCode::kRefused, "in use", std::nullopt, {{"a", "t"}}}));
   }
 
-  Reply set_emulation(const std::vector<LinkEmulation>& changes) override {
+  Reply set_emulation(const std::vector<LinkEmulation>& changes,
+                      std::optional<UnixTime> /*due_time*/) override {
     emulation = changes;
     return Done{};
   }

@@ -24,7 +24,9 @@ class ApiBackend {
   // Reads the configuration file again. An invalid file gives kInvalidRequest, and changes nothing.
   virtual void reload_configuration(ReplyHandler handle_reply) = 0;
   // Applies all of `changes` or none: kNotFound for an unknown link, kRefused if emulation is not enabled.
-  virtual Reply set_emulation(const std::vector<LinkEmulation>& changes) = 0;
+  // With `due_time`, it applies them then, and gives kRefused unless that is in the near future.
+  virtual Reply set_emulation(const std::vector<LinkEmulation>& changes,
+                              std::optional<UnixTime> due_time) = 0;
 
   // The first `max_count` tunnels whose names follow `after_name`.
   virtual tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(std::string_view after_name,

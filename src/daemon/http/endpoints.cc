@@ -200,9 +200,10 @@ void set_loads(const Call& call) {
   submit_loads(call, call.get_body<LoadsBody>());
 }
 
-void apply_emulation(const Call& call, const std::vector<LinkEmulation>& changes) {
-  const auto time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-  const Reply reply = call.services.backend.set_emulation(changes);
+void apply_emulation(const Call& call, const EmulationsBody& body) {
+  const UnixTime time =
+      body.due_time.value_or(std::chrono::floor<Duration>(std::chrono::system_clock::now()));
+  const Reply reply = call.services.backend.set_emulation(body.links, body.due_time);
   HttpResponse response = make_reply_response(reply);
   if (reply) {
     response.headers.emplace_back(kAppliedTimeHeader, std::to_string(time.time_since_epoch().count()));
@@ -211,11 +212,11 @@ void apply_emulation(const Call& call, const std::vector<LinkEmulation>& changes
 }
 
 void set_emulation(const Call& call) {
-  apply_emulation(call, {{call.get_name(kNameSegment), call.get_body<EmulationBody>().state}});
+  apply_emulation(call, {.links = {{call.get_name(kNameSegment), call.get_body<EmulationBody>().state}}});
 }
 
 void set_emulations(const Call& call) {
-  apply_emulation(call, call.get_body<EmulationsBody>().links);
+  apply_emulation(call, call.get_body<EmulationsBody>());
 }
 
 void set_drain(const Call& call) {

@@ -34,6 +34,7 @@ class Daemon : private ApiBackend {
   void handle_signal(ReceivedSignal signal);
   void publish_events(const std::vector<Event>& events, UnixTime time);
   void submit_configured_loads();
+  Reply schedule_emulation(const std::vector<LinkEmulation>& changes, UnixTime due_time);
 
   void start_waiting_reload();
   void submit_configuration(const Configuration& next);
@@ -49,7 +50,7 @@ class Daemon : private ApiBackend {
   void submit_command(Command command, ReplyHandler handle_reply,
                       std::function<bool()> is_abandoned) override;
   void reload_configuration(ReplyHandler handle_reply) override;
-  Reply set_emulation(const std::vector<LinkEmulation>& changes) override;
+  Reply set_emulation(const std::vector<LinkEmulation>& changes, std::optional<UnixTime> due_time) override;
   tl::expected<std::vector<TunnelView>, CommandError> get_tunnel_page(std::string_view after_name,
                                                                       std::size_t max_count) override;
   tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) override;

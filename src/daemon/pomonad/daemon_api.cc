@@ -5,6 +5,12 @@
 #include "daemon/transport/clock.h"
 
 namespace pomona {
+namespace {
+
+constexpr std::chrono::seconds kMaxEmulationLead{60};
+constexpr std::size_t kMaxScheduledStateCount = 65'536;
+
+}  // namespace
 
 void Daemon::submit_command(Command command, ReplyHandler handle_reply, std::function<bool()> is_abandoned) {
   host_.submit_command(
@@ -20,7 +26,7 @@ void Daemon::log_warning(std::string_view event, std::string_view message) {
   log_.write_entry(LogLevel::kWarning, event, message);
 }
 
-Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes) {
+Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes, std::optional<UnixTime> due_time) {
   if (!config_.is_emulation_enabled) {
     return make_error(ErrorCode::kRefused, "the configuration does not set emulation = true");
   }
@@ -30,12 +36,36 @@ Reply Daemon::set_emulation(const std::vector<LinkEmulation>& changes) {
                         fmt::format("router {} has no link {}", config_.settings.name, change.link));
     }
   }
+  if (due_time) {
+    return schedule_emulation(changes, *due_time);
+  }
   for (const LinkEmulation& change : changes) {
     transport_.set_emulation_state(make_link_id(change.link), change.state);
   }
   // The router reacts to a loss of signal before the response is written.
   loop_.get_poller().run_ready_handlers();
   host_.run_ready_work();
+  return Done{};
+}
+
+// A call that arrives after its time is refused, since it could undo a later one.
+Reply Daemon::schedule_emulation(const std::vector<LinkEmulation>& changes, UnixTime due_time) {
+  // The wall clock is read first, so that a delay between the two readings cannot make the change early.
+  const UnixTime now = read_wall_clock();
+  const TimePoint monotonic_now = read_monotonic_clock();
+  if (due_time <= now || due_time > now + kMaxEmulationLead) {
+    return make_error(ErrorCode::kRefused,
+                      fmt::format("at_unix_us must be within the {} s that follow this router's time, {}",
+                                  kMaxEmulationLead.count(), now.time_since_epoch().count()));
+  }
+  if (transport_.get_scheduled_state_count() + changes.size() > kMaxScheduledStateCount) {
+    return make_error(ErrorCode::kRefused,
+                      fmt::format("at most {} link states may be scheduled", kMaxScheduledStateCount));
+  }
+  for (const LinkEmulation& change : changes) {
+    transport_.schedule_emulation_state(make_link_id(change.link), change.state,
+                                        monotonic_now + (due_time - now));
+  }
   return Done{};
 }
 

@@ -19,6 +19,7 @@ Transport::Transport(Poller& poller, FileDescriptor listener, TransportSettings 
 }
 
 void Transport::apply_settings(TransportSettings settings) {
+  apply_due_emulation_states();
   if (selected_replicas_) {
     settings.replicas.merge(settings_.replicas);
   }
@@ -30,7 +31,7 @@ void Transport::apply_settings(TransportSettings settings) {
     Stream& stream = streams_.at(id);
     stream.link = link.name;
     stream.emulated_delay = link.emulated_delay;
-    set_emulation_state(id, link.emulated_state.value_or(stream.emulated_state));
+    apply_emulation_state(id, link.emulated_state.value_or(stream.emulated_state));
   }
   update_streams();
 }
@@ -97,6 +98,24 @@ void Transport::configure_stream(const StreamId& id, const std::string& peer,
 }
 
 void Transport::set_emulation_state(LinkId link, EmulationState state) {
+  apply_due_emulation_states();
+  apply_emulation_state(link, state);
+}
+
+void Transport::apply_due_emulation_states() {
+  if (emulation_schedule_.get_change_count() == 0) {
+    return;
+  }
+  const TimePoint now = read_monotonic_clock();
+  while (const auto change = emulation_schedule_.pop_due_change(now)) {
+    // A reload may have removed the link.
+    if (streams_.contains(change->link)) {
+      apply_emulation_state(change->link, change->state);
+    }
+  }
+}
+
+void Transport::apply_emulation_state(LinkId link, EmulationState state) {
   const StreamId id = link;
   Stream& stream = streams_.at(id);
   // Only the return of a signal is visible to an end. After a silent cut it keeps its retry schedule.
@@ -128,6 +147,7 @@ void Transport::queue_frame(const StreamId& stream, std::string_view frame, Fram
 }
 
 void Transport::flush_frames() {
+  apply_due_emulation_states();
   if (unflushed_connections_.empty()) {
     return;
   }
@@ -184,7 +204,7 @@ void Transport::run_timers(TimePoint now) {
 }
 
 TimePoint Transport::get_next_deadline() const {
-  TimePoint deadline = accept_resume_time_;
+  TimePoint deadline = std::min(accept_resume_time_, emulation_schedule_.get_next_due_time());
   TimePoint delivery_deadline = kNever;
   for (Connection* connection : scheduled_connections_) {
     deadline = std::min(deadline, connection->get_timeout_time());
@@ -266,7 +286,13 @@ void Transport::handle_established(Connection& connection) {
 
 void Transport::handle_event(Connection& connection, StreamEvent::Kind kind, std::string data,
                              TimePoint arrival_time) {
-  events_.push_event({*connection.get_peer().stream, kind, std::move(data), arrival_time});
+  const StreamId& id = *connection.get_peer().stream;
+  const auto* link = std::get_if<LinkId>(&id);
+  if (kind == StreamEvent::Kind::kFrame && link != nullptr &&
+      emulation_schedule_.is_signal_lost(*link, arrival_time)) {
+    return;  // The socket was read before the next run_timers, which closes the connection.
+  }
+  events_.push_event({id, kind, std::move(data), arrival_time});
 }
 
 void Transport::handle_failure(Connection& connection, std::string_view cause) {

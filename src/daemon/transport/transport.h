@@ -11,6 +11,7 @@
 #include "daemon/transport/connection.h"
 #include "daemon/transport/dialer.h"
 #include "daemon/transport/event_queue.h"
+#include "emulation/emulation_schedule.h"
 
 namespace pomona {
 
@@ -48,6 +49,14 @@ class Transport : private Connection::Listener {
   void select_replicas(const std::vector<std::string>& names);
   // Requires a configured link.
   void set_emulation_state(LinkId link, EmulationState state);
+  // Sets the state at `due_time`, which is then a deadline like the arrival of a frame. A later run_timers or
+  // flush_frames still drops what would have crossed the link since.
+  void schedule_emulation_state(LinkId link, EmulationState state, TimePoint due_time) {
+    emulation_schedule_.add_change(due_time, {link, state});
+  }
+  [[nodiscard]] std::size_t get_scheduled_state_count() const {
+    return emulation_schedule_.get_change_count();
+  }
 
   // Reads the keepalives that wake nobody. Call it before a lease or evidence may expire.
   void read_quiet_frames();
@@ -89,6 +98,8 @@ class Transport : private Connection::Listener {
   void update_streams();
   void configure_stream(const StreamId& id, const std::string& peer,
                         const std::optional<Endpoint>& dial_address);
+  void apply_due_emulation_states();
+  void apply_emulation_state(LinkId link, EmulationState state);
   void schedule_connection(Connection& connection) override;
   void run_connection_timers(TimePoint now);
   void report_key_proofs();
@@ -126,6 +137,7 @@ class Transport : private Connection::Listener {
   // Those with a timeout or a delayed segment, and those to destroy. A wake-up touches no other's memory.
   std::vector<Connection*> scheduled_connections_;
   std::vector<Connection*> unflushed_connections_;
+  EmulationSchedule emulation_schedule_;
   EventQueue events_;
   TransportCounters counters_;
 };

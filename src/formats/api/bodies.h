@@ -43,6 +43,7 @@ struct EmulationBody {
 // PUT /v1/emulation
 struct EmulationsBody {
   std::vector<LinkEmulation> links;
+  std::optional<UnixTime> due_time;
 };
 
 // In the response to both: when the router set the states.

@@ -149,8 +149,10 @@ CommandCall make_ping_call() {
   return {{"GET", "/v1/ping"}, decode_done};
 }
 
-ApiCall<std::optional<UnixTime>> make_emulation_call(const std::vector<LinkEmulation>& changes) {
-  return {{"PUT", "/v1/emulation", format_as_json(EmulationsBody{changes})}, [](const ApiResponse& response) {
+ApiCall<std::optional<UnixTime>> make_emulation_call(const std::vector<LinkEmulation>& changes,
+                                                     std::optional<UnixTime> due_time) {
+  return {{"PUT", "/v1/emulation", format_as_json(EmulationsBody{changes, due_time})},
+          [](const ApiResponse& response) {
             return check_status(response).map([&] { return response.applied_time; });
           }};
 }

@@ -44,7 +44,8 @@ ApiCall<CommandResult> make_reload_call();
 ApiCall<CommandResult> make_ping_call();
 // Applies all of `changes` in one step.
 // The result is when the router set the states. Release 0.2.0 does not report it.
-ApiCall<std::optional<UnixTime>> make_emulation_call(const std::vector<LinkEmulation>& changes);
+ApiCall<std::optional<UnixTime>> make_emulation_call(const std::vector<LinkEmulation>& changes,
+                                                     std::optional<UnixTime> due_time = std::nullopt);
 
 ApiCall<StatusView> make_status_call();
 ApiCall<std::vector<TunnelView>> make_tunnels_call();

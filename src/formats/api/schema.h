@@ -107,6 +107,7 @@ void visit_fields(auto& fields, Is<EmulationBody> auto& body) {
 
 void visit_fields(auto& fields, Is<EmulationsBody> auto& body) {
   fields.add("links", body.links);
+  fields.add_if_set("at_unix_us", body.due_time);
   fields.refuse_unknown_fields();
 }
 

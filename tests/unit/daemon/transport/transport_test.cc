@@ -128,6 +128,63 @@ TEST_F(TransportPair, DeliversFramesInOrderWithOneWrite) {
   EXPECT_THAT(a.events, ElementsAre("first", "second"));
 }
 
+TEST_F(TransportPair, ScheduledCutIsInvisibleAndWakesNobodyBeforeItsTime) {
+  connect_hosts();
+  const TimePoint cut_time = read_monotonic_clock() + 1h;
+  for (TestHost* host : {&a, &b}) {
+    const std::uint64_t write_calls = host->transport->get_counters().write_calls;
+    host->transport->schedule_emulation_state(link, EmulationState::kSignal, cut_time);
+    run_for(5ms);
+    EXPECT_EQ(host->transport->get_next_deadline(), cut_time);
+    EXPECT_EQ(host->transport->get_counters().write_calls, write_calls);
+  }
+  a.send_frame(link, "before the cut");
+  run_until([&] { return !b.events.empty(); });
+  EXPECT_THAT(a.events, IsEmpty());
+  EXPECT_THAT(b.events, ElementsAre("before the cut"));
+}
+
+TEST_F(TransportPair, ScheduledCutClosesBothEndsAtItsTime) {
+  connect_hosts();
+  const TimePoint cut_time = read_monotonic_clock() + 50ms;
+  for (TestHost* host : {&a, &b}) {
+    host->transport->schedule_emulation_state(link, EmulationState::kSignal, cut_time);
+  }
+  run_until([&] { return !a.events.empty() || !b.events.empty(); });
+  EXPECT_GE(read_monotonic_clock(), cut_time);
+  run_for(5ms);
+  EXPECT_THAT(a.events, ElementsAre("closed: loss of signal"));
+  EXPECT_THAT(b.events, ElementsAre("closed: loss of signal"));
+}
+
+TEST_F(TransportPair, EndThatRunsLateTakesNoFrameFromAfterItsScheduledCut) {
+  connect_hosts();
+  b.transport->schedule_emulation_state(link, EmulationState::kSignal, read_monotonic_clock());
+  b.is_stalled = true;
+  a.send_frame(link, "after the cut");
+  run_for(5ms);
+  b.is_stalled = false;
+  run_until([&] { return !b.events.empty(); });
+  EXPECT_THAT(b.events, ElementsAre("closed: loss of signal"));
+}
+
+TEST_F(TransportPair, EndThatRunsLateSendsNoFrameAfterItsScheduledCut) {
+  connect_hosts();
+  a.transport->schedule_emulation_state(link, EmulationState::kSilent, read_monotonic_clock());
+  a.send_frame(link, "after the cut");
+  run_for(20ms);
+  EXPECT_THAT(a.events, IsEmpty());
+  EXPECT_THAT(b.events, IsEmpty());
+}
+
+TEST_F(TransportPair, ScheduledCutThatIsDueCannotUndoALaterRepair) {
+  connect_hosts();
+  a.transport->schedule_emulation_state(link, EmulationState::kSignal, read_monotonic_clock());
+  a.transport->set_emulation_state(link, EmulationState::kUp);
+  run_until([&] { return a.events.size() == 2; });
+  EXPECT_THAT(a.events, ElementsAre("closed: loss of signal", "connected"));
+}
+
 TEST_F(TransportPair, ResolvesAHostNameAndOpensAReplicaSession) {
   a.settings.links.clear();
   a.settings.replicas = {{"b", {"localhost", convert_to_endpoint(b.address).port}}};
