@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/common/output.h"
@@ -50,11 +52,14 @@ ExitStatus generate_workload_files(const Application& application, const Workloa
 }
 
 void add_phase_options(CLI::App& command, GeneratorOptions& options) {
-  const auto names = get_enum_names(Phase{});
+  const auto find_phase_error = [](const std::string& name) {
+    const auto phase = parse_phase(name);
+    return phase ? std::string() : phase.error();
+  };
   const auto store_phases = [&options](const std::vector<std::string>& phases) {
     options.phases.clear();
     for (const std::string& phase : phases) {
-      options.phases.push_back(parse_enum<Phase>(phase).value());
+      options.phases.push_back(parse_phase(phase).value());
     }
   };
   command
@@ -62,14 +67,19 @@ void add_phase_options(CLI::App& command, GeneratorOptions& options) {
           "--phases", store_phases, "What happens, in order (default: cut,cut,silent-cut,burst)")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::IsMember(std::vector<std::string>(names.begin(), names.end())));
+      ->check(CLI::Validator(find_phase_error,
+                             fmt::format("{{{},ELEMENT:MOMENT}}", fmt::join(get_enum_names(Phase{}), ","))));
   command
       .add_option("--burst-size", options.burst_size,
-                  "Requests of a burst (default: an eighth of the tunnels)")
+                  "Requests of a burst or a wave (default: an eighth of the tunnels)")
       ->check(CLI::Range(1, 1'000'000).description(""));
   add_duration_option<std::chrono::milliseconds>(
       command, "--burst-fault-ms", options.burst_fault_delay, 0, 4000,
       "When burst-cut and burst-kill strike, from the burst's start");
+  add_duration_option<std::chrono::milliseconds>(command, "--failure-ms", options.failure_length, 1, 600'000,
+                                                 "How long the failure of an ELEMENT:MOMENT phase lasts");
+  add_duration_option<std::chrono::milliseconds>(command, "--rest-ms", options.rest_length, 1, 600'000,
+                                                 "From its repair to the next phase");
   command.add_option("--hot-spot-directions", options.hot_spot_direction_count, "Link directions with load")
       ->check(CLI::Range(1, 1'000'000).description(""))
       ->capture_default_str();

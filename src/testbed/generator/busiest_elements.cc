@@ -2,7 +2,6 @@
 
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "verify/checks/path_search.h"
 
@@ -11,107 +10,129 @@ namespace {
 
 constexpr std::size_t kMaxConduitCount = 10;
 
-// What fails together.
-struct Element {
-  std::set<verify::LinkIndex> links;
-  std::set<verify::RouterIndex> routers;
-};
+using ElementMap = std::map<CutTarget, NetworkElement>;
 
-class ElementRanking {
- public:
-  ElementRanking(const verify::NetworkGraph& graph, std::span<const verify::Path> paths)
-      : graph_(graph), tunnel_counts_(graph.get_link_count()), partition_count_(count_partitions({})) {
-    for (const verify::Path& path : paths) {
-      for (const verify::DirectionIndex direction : path) {
-        ++tunnel_counts_[verify::get_link_index(direction)];
-      }
+ElementMap group_links(const Topology& topology, bool is_by_srlg) {
+  ElementMap groups;
+  for (verify::LinkIndex index = 0; index < topology.links.size(); ++index) {
+    const TopologyLink& link = topology.links[index];
+    if (!is_by_srlg || link.srlgs.empty()) {
+      groups[{CutTargetKind::kLink, link.name}].links = {index};
+      continue;
+    }
+    for (const std::string& srlg : link.srlgs) {
+      groups[{CutTargetKind::kSrlg, srlg}].links.insert(index);
     }
   }
-
-  // Returns the keys of 1 to `max_count` of `elements`, which must not be empty.
-  template <typename Key>
-  [[nodiscard]] std::vector<Key> select_busiest(const std::map<Key, Element>& elements,
-                                                std::size_t max_count = 1) const {
-    std::multimap<std::size_t, Key, std::greater<>> ranking;
-    for (const auto& [key, element] : elements) {
-      ranking.emplace(count_tunnels(element), key);
-    }
-    std::vector<Key> keys;
-    for (const auto& [tunnel_count, key] : ranking) {
-      if (keys.size() < max_count && tunnel_count > 0 &&
-          count_partitions(elements.at(key)) <= partition_count_) {
-        keys.push_back(key);
-      }
-    }
-    return keys.empty() ? std::vector{ranking.begin()->second} : keys;
+  for (auto& [target, group] : groups) {
+    group.cuts = {target};
   }
+  return groups;
+}
 
- private:
-  [[nodiscard]] std::size_t count_tunnels(const Element& element) const {
-    return std::transform_reduce(element.links.begin(), element.links.end(), std::size_t{0}, std::plus(),
-                                 [&](verify::LinkIndex link) { return tunnel_counts_[link]; });
-  }
-
-  // Counts the partitions of the routers outside `failed`.
-  [[nodiscard]] std::size_t count_partitions(const Element& failed) const {
-    const auto is_usable = [&](verify::DirectionIndex direction) {
-      return !failed.links.contains(verify::get_link_index(direction));
-    };
-    return std::ranges::count_if(verify::find_partitions(graph_, is_usable), [&](const auto& partition) {
-      return !failed.routers.contains(partition.front());
-    });
-  }
-
-  const verify::NetworkGraph& graph_;
-  std::vector<std::size_t> tunnel_counts_;  // By link.
-  std::size_t partition_count_;
-};
-
-// Groups the routers by `get_key`, each group with the links that leave it.
-template <typename KeyFunction>
-std::map<std::string, Element> group_routers(const verify::NetworkGraph& graph, const KeyFunction& get_key) {
-  const std::vector<TopologyRouter>& routers = graph.get_topology().routers;
-  std::map<std::string, Element> groups;
-  for (verify::RouterIndex router = 0; router < routers.size(); ++router) {
-    const std::string& key = get_key(routers[router]);
-    Element& group = groups[key];
+// Each group has the links that leave it.
+ElementMap group_routers(const verify::NetworkGraph& graph, bool is_by_site) {
+  const Topology& topology = graph.get_topology();
+  const auto get_group_name = [&](verify::RouterIndex index) -> const std::string& {
+    const TopologyRouter& router = topology.routers[index];
+    return is_by_site && !router.site.empty() ? router.site : router.name;
+  };
+  ElementMap groups;
+  for (verify::RouterIndex router = 0; router < graph.get_router_count(); ++router) {
+    NetworkElement& group = groups[{.name = get_group_name(router)}];
     group.routers.insert(router);
     for (const verify::DirectionIndex direction : graph.get_outgoing(router)) {
-      if (get_key(routers[graph.get_direction(direction).to]) != key) {
+      if (get_group_name(graph.get_direction(direction).to) != get_group_name(router)) {
         group.links.insert(verify::get_link_index(direction));
+      }
+    }
+  }
+  if (is_by_site) {
+    for (auto& [key, group] : groups) {
+      for (const verify::LinkIndex link : group.links) {
+        group.cuts.push_back({CutTargetKind::kLink, topology.links[link].name});
       }
     }
   }
   return groups;
 }
 
+// Counts the partitions of the routers outside `failed`.
+std::size_t count_partitions(const verify::NetworkGraph& graph, const NetworkElement& failed) {
+  const auto is_usable = [&](verify::DirectionIndex direction) {
+    return !failed.links.contains(verify::get_link_index(direction));
+  };
+  return std::ranges::count_if(verify::find_partitions(graph, is_usable), [&](const auto& partition) {
+    return !failed.routers.contains(partition.front());
+  });
+}
+
+// Returns 1 to `max_count` elements.
+std::vector<NetworkElement> select_busiest(const verify::NetworkGraph& graph, ElementKind kind,
+                                           std::span<const verify::Path> paths, std::size_t max_count = 1) {
+  const std::vector<NetworkElement> ranking = rank_elements(graph, kind, paths);
+  std::vector<NetworkElement> selected;
+  for (const NetworkElement& element : ranking) {
+    if (selected.size() == max_count || !has_transit_path(graph, {.links = element.links}, paths)) {
+      break;
+    }
+    if (!splits_network(graph, element)) {
+      selected.push_back(element);
+    }
+  }
+  return selected.empty() ? std::vector{ranking.front()} : selected;
+}
+
 }  // namespace
+
+std::vector<NetworkElement> rank_elements(const verify::NetworkGraph& graph, ElementKind kind,
+                                          std::span<const verify::Path> paths) {
+  std::vector<std::size_t> path_counts(graph.get_link_count());
+  for (const verify::Path& path : paths) {
+    for (const verify::DirectionIndex direction : path) {
+      ++path_counts[verify::get_link_index(direction)];
+    }
+  }
+  ElementMap elements = kind == ElementKind::kLink || kind == ElementKind::kConduit
+                            ? group_links(graph.get_topology(), kind == ElementKind::kConduit)
+                            : group_routers(graph, kind == ElementKind::kSite);
+  std::multimap<std::size_t, NetworkElement, std::greater<>> by_path_count;
+  for (auto& [key, element] : elements) {
+    element.name = key.name;
+    const std::size_t path_count =
+        std::transform_reduce(element.links.begin(), element.links.end(), std::size_t{0}, std::plus(),
+                              [&](verify::LinkIndex link) { return path_counts[link]; });
+    by_path_count.emplace(path_count, std::move(element));
+  }
+  std::vector<NetworkElement> ranking;
+  ranking.reserve(by_path_count.size());
+  for (auto& [path_count, element] : by_path_count) {
+    ranking.push_back(std::move(element));
+  }
+  return ranking;
+}
+
+bool has_transit_path(const verify::NetworkGraph& graph, const NetworkElement& element,
+                      std::span<const verify::Path> paths) {
+  return std::ranges::any_of(paths, [&](const verify::Path& path) {
+    return uses_links(path, element.links) &&
+           !element.routers.contains(graph.get_direction(path.front()).from) &&
+           !element.routers.contains(graph.get_direction(path.back()).to);
+  });
+}
+
+bool splits_network(const verify::NetworkGraph& graph, const NetworkElement& element) {
+  return count_partitions(graph, element) > count_partitions(graph, {});
+}
 
 BusiestElements find_busiest_elements(const verify::NetworkGraph& graph,
                                       std::span<const verify::Path> paths) {
-  const Topology& topology = graph.get_topology();
-  std::map<CutTarget, Element> links;
-  std::map<CutTarget, Element> conduits;
-  for (verify::LinkIndex index = 0; index < topology.links.size(); ++index) {
-    const TopologyLink& link = topology.links[index];
-    links[{CutTargetKind::kLink, link.name}].links = {index};
-    if (link.srlgs.empty()) {
-      conduits[{CutTargetKind::kLink, link.name}].links = {index};
-    }
-    for (const std::string& srlg : link.srlgs) {
-      conduits[{CutTargetKind::kSrlg, srlg}].links.insert(index);
-    }
-  }
-  const auto routers = group_routers(graph, [](const TopologyRouter& router) { return router.name; });
-  const auto sites = group_routers(
-      graph, [](const TopologyRouter& router) { return router.site.empty() ? router.name : router.site; });
-
-  const ElementRanking ranking(graph, paths);
-  BusiestElements busiest{.conduits = ranking.select_busiest(conduits, kMaxConduitCount),
-                          .link = ranking.select_busiest(links).front(),
-                          .router = ranking.select_busiest(routers).front()};
-  for (const verify::LinkIndex link : sites.at(ranking.select_busiest(sites).front()).links) {
-    busiest.site_links.push_back({CutTargetKind::kLink, topology.links[link].name});
+  BusiestElements busiest{.link = select_busiest(graph, ElementKind::kLink, paths).front().cuts.front(),
+                          .router = select_busiest(graph, ElementKind::kRouter, paths).front().name,
+                          .site_links = select_busiest(graph, ElementKind::kSite, paths).front().cuts};
+  for (const NetworkElement& conduit :
+       select_busiest(graph, ElementKind::kConduit, paths, kMaxConduitCount)) {
+    busiest.conduits.push_back(conduit.cuts.front());
   }
   return busiest;
 }

@@ -8,14 +8,14 @@ namespace pomona {
 namespace {
 
 verify::Path follow_distances(const verify::NetworkGraph& graph, const std::vector<std::int64_t>& distances,
-                              verify::RouterIndex router, Random& random) {
+                              verify::RouterIndex router, verify::DirectionFilter is_usable, Random& random) {
   verify::Path path;
   std::vector<verify::DirectionIndex> candidates;
   while (distances[router] != 0 && distances[router] != verify::kUnreachable) {
     candidates.clear();
     std::ranges::copy_if(graph.get_outgoing(router), std::back_inserter(candidates), [&](auto index) {
       const verify::Direction& direction = graph.get_direction(index);
-      return distances[direction.to] == distances[router] - direction.metric;
+      return is_usable(index) && distances[direction.to] == distances[router] - direction.metric;
     });
     router = graph.get_direction(path.emplace_back(random.draw_element(candidates))).to;
   }
@@ -25,7 +25,11 @@ verify::Path follow_distances(const verify::NetworkGraph& graph, const std::vect
 }  // namespace
 
 std::vector<verify::Path> compute_shortest_paths(const verify::NetworkGraph& graph,
-                                                 std::span<const TunnelRequest> tunnels, Random& random) {
+                                                 std::span<const TunnelRequest> tunnels, Random& random,
+                                                 const std::set<verify::LinkIndex>& failed_links) {
+  const auto is_usable = [&](verify::DirectionIndex direction) {
+    return !failed_links.contains(verify::get_link_index(direction));
+  };
   std::map<verify::RouterIndex, std::vector<std::size_t>> by_tail_end;
   for (std::size_t index = 0; index < tunnels.size(); ++index) {
     by_tail_end[graph.find_router(tunnels[index].spec.tail_end).value()].push_back(index);
@@ -33,14 +37,20 @@ std::vector<verify::Path> compute_shortest_paths(const verify::NetworkGraph& gra
   std::vector<verify::Path> paths(tunnels.size());
   for (const auto& [tail_end, indices] : by_tail_end) {
     // Both directions of a link have one metric, so these are also the distances to the tail-end.
-    const auto distances = verify::compute_distances(graph, {&tail_end, 1}, verify::Weight::kMetric,
-                                                     [](verify::DirectionIndex) { return true; });
+    const auto distances =
+        verify::compute_distances(graph, {&tail_end, 1}, verify::Weight::kMetric, is_usable);
     for (const std::size_t index : indices) {
-      paths[index] =
-          follow_distances(graph, distances, graph.find_router(tunnels[index].head_end).value(), random);
+      paths[index] = follow_distances(graph, distances, graph.find_router(tunnels[index].head_end).value(),
+                                      is_usable, random);
     }
   }
   return paths;
+}
+
+bool uses_links(const verify::Path& path, const std::set<verify::LinkIndex>& links) {
+  return std::ranges::any_of(path, [&](verify::DirectionIndex direction) {
+    return links.contains(verify::get_link_index(direction));
+  });
 }
 
 std::vector<Mbps> compute_router_bandwidths(const verify::NetworkGraph& graph) {

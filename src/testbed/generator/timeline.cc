@@ -7,7 +7,9 @@
 namespace pomona {
 
 Timeline::Timeline(std::span<const TunnelRequest> initial_tunnels, Random& random)
-    : initial_tunnels_(initial_tunnels), random_(random) {
+    : initial_tunnels_(initial_tunnels),
+      random_(random),
+      churn_tunnels_(initial_tunnels.begin(), initial_tunnels.end()) {
   for (const TunnelRequest& tunnel : initial_tunnels) {
     initial_names_.insert(tunnel.name);
   }
@@ -48,11 +50,29 @@ TunnelRequest Timeline::draw_request_from(const std::string& head_end) {
   return request;
 }
 
+void Timeline::add_resize_wave(Duration start, Duration length, std::size_t count) {
+  while (wave_tunnels_.size() < count && !churn_tunnels_.empty()) {
+    std::swap(churn_tunnels_[random_.draw_index(churn_tunnels_.size())], churn_tunnels_.back());
+    wave_tunnels_.push_back(std::move(churn_tunnels_.back()));
+    churn_tunnels_.pop_back();
+  }
+  for (std::ptrdiff_t index = 0; index < std::ssize(wave_tunnels_); ++index) {
+    add_event(start + (length * index / std::ssize(wave_tunnels_)), draw_resize(wave_tunnels_[index]));
+  }
+}
+
+// Every resize starts from the first bandwidth, so the total does not drift in a long run.
+ResizeTunnelAction Timeline::draw_resize(const TunnelRequest& tunnel) {
+  const Mbps first_mbps = tunnel.spec.bandwidth_mbps;
+  const Mbps bandwidth_mbps = random_.draw_integer(first_mbps / 2, first_mbps * 3 / 2);
+  return {tunnel.name, tunnel.head_end, std::clamp<Mbps>(bandwidth_mbps, 1, kMaxMbps)};
+}
+
 void Timeline::add_churn(Duration end, double requests_per_s) {
   if (requests_per_s == 0) {
     return;
   }
-  std::vector<TunnelRequest> live_tunnels(initial_tunnels_.begin(), initial_tunnels_.end());
+  std::vector<TunnelRequest> live_tunnels = churn_tunnels_;
   std::mt19937_64 engine(random_.draw_bits());
   std::exponential_distribution<double> gap_s(requests_per_s);
   using Seconds = std::chrono::duration<double>;
@@ -70,10 +90,7 @@ WorkloadAction Timeline::draw_churn_action(std::vector<TunnelRequest>& live_tunn
   }
   TunnelRequest& tunnel = live_tunnels[random_.draw_index(live_tunnels.size())];
   if (percent < kAddPercent + kResizePercent) {
-    // Every resize starts from the first bandwidth, so the total does not drift in a long run.
-    const Mbps first_mbps = tunnel.spec.bandwidth_mbps;
-    const Mbps bandwidth_mbps = random_.draw_integer(first_mbps / 2, first_mbps * 3 / 2);
-    return ResizeTunnelAction{tunnel.name, tunnel.head_end, std::clamp<Mbps>(bandwidth_mbps, 1, kMaxMbps)};
+    return draw_resize(tunnel);
   }
   DeleteTunnelAction action{tunnel.name, tunnel.head_end};
   std::swap(tunnel, live_tunnels.back());

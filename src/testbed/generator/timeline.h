@@ -23,6 +23,10 @@ class Timeline {
   TunnelRequest draw_request();
   TunnelRequest draw_request_from(const std::string& head_end);
 
+  // Resizes up to `count` initial tunnels at even intervals. Every wave takes the same ones, which the churn
+  // leaves alone.
+  void add_resize_wave(Duration start, Duration length, std::size_t count);
+
   // Adds requests from time 0 to `end`, as a Poisson process: 40% adds, 40% deletes and 20% resizes.
   void add_churn(Duration end, double requests_per_s);
 
@@ -33,10 +37,13 @@ class Timeline {
 
  private:
   WorkloadAction draw_churn_action(std::vector<TunnelRequest>& live_tunnels);
+  ResizeTunnelAction draw_resize(const TunnelRequest& tunnel);
 
   std::span<const TunnelRequest> initial_tunnels_;
   Random& random_;
   std::set<std::string_view> initial_names_;
+  std::vector<TunnelRequest> churn_tunnels_;
+  std::vector<TunnelRequest> wave_tunnels_;
   std::size_t next_name_index_ = 0;
   std::vector<WorkloadEvent> events_;
 };

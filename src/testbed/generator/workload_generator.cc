@@ -1,6 +1,6 @@
 #include "testbed/generator/workload_generator.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "testbed/generator/busiest_elements.h"
 #include "testbed/generator/initial_tunnels.h"
@@ -27,13 +27,18 @@ class PhaseWriter {
         options_(options),
         timeline_(timeline),
         random_(random),
-        busiest_(find_busiest_elements(graph, compute_shortest_paths(graph, tunnels, random))),
-        burst_size_(options.burst_size.value_or(std::max(tunnels.size() / 8, kMinBurstSize))) {}
+        paths_(compute_shortest_paths(graph, tunnels, random)),
+        busiest_(find_busiest_elements(graph, paths_)),
+        burst_size_(options.burst_size.value_or(std::max(tunnels.size() / 8, kMinBurstSize))),
+        failure_writer_(graph, tunnels, paths_, {burst_size_, options.failure_length, options.rest_length},
+                        timeline, random) {}
 
-  [[nodiscard]] bool can_cut_site() const { return !busiest_.site_links.empty(); }
+  // These return the start of the next phase.
+  tl::expected<Duration, std::string> add_phase(const FailurePhase& phase, Duration start) {
+    return failure_writer_.add_phase(phase, start);
+  }
 
-  // Returns the start of the next phase.
-  Duration add_phase(Phase phase, Duration start) {
+  tl::expected<Duration, std::string> add_phase(Phase phase, Duration start) {
     switch (phase) {
       case Phase::kCut:
         return add_cuts(start, {take_conduit()}, CutMode::kSignal);
@@ -44,6 +49,9 @@ class PhaseWriter {
       case Phase::kLinkCut:
         return add_cuts(start, {busiest_.link}, CutMode::kSignal);
       case Phase::kSiteCut:
+        if (busiest_.site_links.empty()) {
+          return tl::make_unexpected("the phase site-cut needs a link between two sites");
+        }
         return add_cuts(start, busiest_.site_links, CutMode::kSignal);
       case Phase::kBurst:
         return add_burst(start);
@@ -148,12 +156,25 @@ class PhaseWriter {
   const GeneratorOptions& options_;
   Timeline& timeline_;
   Random& random_;
+  std::vector<verify::Path> paths_;
   BusiestElements busiest_;
   std::size_t burst_size_;
+  FailurePhaseWriter failure_writer_;
   std::size_t conduit_cut_count_ = 0;
 };
 
 }  // namespace
+
+tl::expected<AnyPhase, std::string> parse_phase(std::string_view name) {
+  if (name.find(':') != std::string_view::npos) {
+    return parse_failure_phase(name).map([](const FailurePhase& phase) { return AnyPhase(phase); });
+  }
+  if (const auto phase = parse_enum<Phase>(name)) {
+    return AnyPhase(*phase);
+  }
+  return tl::unexpected(fmt::format("{} is neither ELEMENT:MOMENT nor one of {}", name,
+                                    fmt::join(get_enum_names(Phase{}), ", ")));
+}
 
 tl::expected<Workload, std::string> generate_workload(Topology topology, std::vector<TunnelRequest> tunnels,
                                                       const GeneratorOptions& options) {
@@ -172,12 +193,14 @@ tl::expected<Workload, std::string> generate_workload(Topology topology, std::ve
   }
   Timeline timeline(tunnels, random);
   PhaseWriter writer(graph, tunnels, options, timeline, random);
-  if (std::ranges::count(options.phases, Phase::kSiteCut) > 0 && !writer.can_cut_site()) {
-    return tl::make_unexpected("the phase site-cut needs a link between two sites");
-  }
   Duration end = kFirstPhaseStart;
-  for (const Phase phase : options.phases) {
-    end = writer.add_phase(phase, end);
+  for (const AnyPhase& phase : options.phases) {
+    const auto next_start =
+        std::visit([&](const auto& value) { return writer.add_phase(value, end); }, phase);
+    if (!next_start) {
+      return tl::unexpected(next_start.error());
+    }
+    end = *next_start;
   }
   timeline.add_churn(end,
                      options.churn_per_s.value_or(std::max(static_cast<double>(tunnels.size()) / 2000, 2.0)));

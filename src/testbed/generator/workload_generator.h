@@ -3,6 +3,7 @@
 #pragma once
 
 #include "formats/workload/workload.h"
+#include "testbed/generator/failure_phases.h"
 
 namespace pomona {
 
@@ -30,9 +31,13 @@ constexpr auto get_enum_names(Phase /*tag*/) {
                                           "drain", "faults", "soak"});
 }
 
+using AnyPhase = std::variant<Phase, FailurePhase>;
+
+tl::expected<AnyPhase, std::string> parse_phase(std::string_view name);
+
 struct GeneratorOptions {
   std::uint64_t seed = 1;
-  std::vector<Phase> phases{Phase::kCut, Phase::kCut, Phase::kSilentCut, Phase::kBurst};
+  std::vector<AnyPhase> phases{Phase::kCut, Phase::kCut, Phase::kSilentCut, Phase::kBurst};
 
   std::optional<std::size_t> tunnel_count;  // Default: 200 for every 3 routers.
   double fill_percent = 50;                 // See generate_tunnels.
@@ -40,6 +45,10 @@ struct GeneratorOptions {
 
   std::optional<std::size_t> burst_size;  // Default: an eighth of the tunnels, and at least 100.
   Duration burst_fault_delay = std::chrono::milliseconds(100);
+
+  // Of each FailurePhase. The default failure outlasts the 2 s of its measurement and the queries after them.
+  Duration failure_length = std::chrono::milliseconds(2600);
+  Duration rest_length = std::chrono::seconds(6);
 
   std::size_t hot_spot_direction_count = 50;
   double hot_spot_percent = 80;  // Of each link's capacity.

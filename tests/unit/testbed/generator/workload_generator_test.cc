@@ -50,6 +50,83 @@ TEST(WorkloadGenerator, EveryPhaseGivesEventsThatTheReaderAccepts) {
   }
 }
 
+Workload generate_failure_phases(const std::vector<std::string>& names) {
+  GeneratorOptions options{.phases = {}, .churn_per_s = 0, .burst_size = 100};
+  std::ranges::transform(names, std::back_inserter(options.phases),
+                         [](const std::string& name) { return parse_phase(name).value(); });
+  const Workload source = read_bundled_workload();
+  return generate_workload(source.topology, source.tunnels, options).value();
+}
+
+template <typename Action>
+std::set<Duration> list_times(const Workload& workload) {
+  std::set<Duration> times;
+  for (const auto& [at, action] : select_actions<Action>(workload)) {
+    times.insert(at);
+  }
+  return times;
+}
+
+TEST(WorkloadGenerator, FailureStrikesAtItsMoment) {
+  using Times = std::set<Duration>;
+  EXPECT_EQ(list_times<CutAction>(generate_failure_phases({"site:quiet", "link:burst-20"})),
+            (Times{3s, 11620ms}));
+  EXPECT_EQ(list_times<KillRouterAction>(generate_failure_phases({"router:wave"})), Times{4s});
+  EXPECT_EQ(list_times<CutAction>(generate_failure_phases({"conduit:second-5"})), (Times{3s, 3005ms}));
+  const Workload after_return = generate_failure_phases({"conduit:after-return"});
+  EXPECT_EQ(list_times<StartRouterAction>(after_return), Times{5600ms});
+  EXPECT_EQ(list_times<CutAction>(after_return), Times{6600ms});
+  const Workload after_repair = generate_failure_phases({"router:after-repair"});
+  EXPECT_EQ(list_times<RepairAction>(after_repair), Times{5600ms});
+  EXPECT_EQ(list_times<KillRouterAction>(after_repair), Times{6600ms});
+}
+
+TEST(WorkloadGenerator, ControlPhasesHaveOnlyRequestsAndLeaveNoNewTunnel) {
+  const Workload workload = generate_failure_phases({"none:burst-20", "none:wave"});
+  EXPECT_THAT(workload.events, SizeIs(300));
+  EXPECT_THAT(select_actions<ResizeTunnelAction>(workload), SizeIs(100));
+  std::set<std::string> names;
+  for (const auto& [at, add] : select_actions<AddTunnelAction>(workload)) {
+    names.insert(add.request.name);
+  }
+  for (const auto& [at, deletion] : select_actions<DeleteTunnelAction>(workload)) {
+    EXPECT_EQ(names.erase(deletion.name), 1);
+  }
+  EXPECT_TRUE(names.empty());
+}
+
+TEST(WorkloadGenerator, RandomElementsDoNotRepeat) {
+  const Workload workload = generate_failure_phases(std::vector<std::string>(30, "random-link:quiet"));
+  std::set<CutTarget> targets;
+  for (const auto& [at, cut] : select_actions<CutAction>(workload)) {
+    targets.insert(cut.target);
+  }
+  EXPECT_THAT(targets, SizeIs(30));
+}
+
+TEST(WorkloadGenerator, SecondFailureIsOnTheDetour) {
+  Topology topology = make_diamond_topology();
+  for (TopologyLink& link : topology.links) {
+    link.srlgs.clear();
+  }
+  for (const auto& [name, metric] : {std::pair("long", 900U), std::pair("longest", 990U)}) {
+    topology.links.push_back(
+        {.name = name, .a = "a", .b = "d", .capacity_mbps = 9, .reservable_mbps = 9, .metric = metric});
+  }
+  const auto cuts = select_actions<CutAction>(
+      generate_workload(topology, {{"t", "a", {"d", 1}}}, {.phases = {parse_phase("link:second-50").value()}})
+          .value());
+  ASSERT_THAT(cuts, SizeIs(2));
+  EXPECT_THAT(cuts.rbegin()->second.target.name, testing::AnyOf("ac", "cd"));
+}
+
+TEST(WorkloadGenerator, RefusesInvalidPhaseNames) {
+  for (const char* name : {"", "cuts", ":", "link:", "fiber:quiet", "link:burst", "link:burst-",
+                           "link:second--5", "link:burst-2001", "none:quiet", "random-none:wave"}) {
+    EXPECT_THAT(parse_phase(name).error(), HasSubstr("ELEMENT:MOMENT")) << name;
+  }
+}
+
 TEST(WorkloadGenerator, ScalesBandwidthToTheRequestedFill) {
   const Workload workload = generate_for_ring({.tunnel_count = 4000, .fill_percent = 40});
   const verify::NetworkGraph graph(workload.topology);
