@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -68,6 +69,43 @@ def test_run_reports_a_cut_and_survives_process_faults(create_lab):
     assert lab.fetch("r2", "tunnels/late")["state"] == "up"
     assert lab.fetch_link("r2", "r2_r3")["load_mbps"] == 300
     assert sorted(router["pid"] for router in lab.read_inventory()["routers"]) == lab.list_process_ids()
+
+
+def test_armed_link_ends_of_a_cut_and_a_kill_fail_while_the_driver_is_stopped(create_lab):
+    lab = create_lab()
+    process = start_run(lab, [{"at_ms": 1000, "type": "cut", "link": "r0_r1", "mode": "one_way"},
+                              {"at_ms": 1000, "type": "repair", "link": "r0_r1"},
+                              {"at_ms": 1400, "type": "cut", "link": "r1_r2"},
+                              {"at_ms": 1400, "type": "kill_router", "router": "r4"},
+                              {"at_ms": 4000, "type": "repair", "link": "r1_r2"},
+                              {"at_ms": 4000, "type": "start_router", "router": "r4"}])
+    ends = [("r1", "r1_r2"), ("r2", "r1_r2"), ("r3", "r3_r4"), ("r5", "r4_r5")]
+    with process:
+        process.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: all(lab.fetch_link(*end)["state"] == "down" for end in ends))
+        finally:
+            process.send_signal(signal.SIGCONT)
+        process.communicate(timeout=180)
+    report = read_report(lab)
+    assert report["violations"] == []
+    assert report["observation"]["unarmed_failures"] == 0
+
+
+def test_router_learns_of_a_scheduled_cut_only_at_its_time(create_lab):
+    lab = create_lab()
+    lab.start(TOPOLOGY)
+    cut_unix_us = time.time_ns() // 1000 + 1_000_000
+    body = {"links": [{"link": "r0_r1", "state": "signal"}], "at_unix_us": cut_unix_us}
+    for router in ("r0", "r1"):
+        assert lab.call_api(router, "PUT", "/v1/emulation", body)[0] == 204
+    for router in ("r0", "r1"):
+        wait_until(lambda: lab.fetch_link(router, "r0_r1")["state"] == "down")
+        losses = [event for event in lab.fetch(router, "events?after=0&kind=adjacency")["events"]
+                  if event["state"] == "down"]
+        assert [event["time_unix_us"] >= cut_unix_us for event in losses] == [True]
+    for refused_unix_us in (cut_unix_us, cut_unix_us + 3600 * 10**6, 2**63 - 1):
+        assert lab.call_api("r0", "PUT", "/v1/emulation", {**body, "at_unix_us": refused_unix_us})[0] == 409
 
 
 def test_run_stops_the_lab_and_can_be_repeated(create_lab):

@@ -51,23 +51,32 @@ verify::RestorationPlan run_planner(const verify::NetworkGraph& graph, const Cut
   return preempting.net_mbps < plain.net_mbps ? preempting : plain;
 }
 
-void compare_with_planner(const verify::NetworkGraph& graph, const CutRecord& record, CutReport& report) {
-  const verify::RestorationPlan plan = run_planner(graph, record);
+// Compares the restored tunnels that the planner has placed too, and for which `get_metric` has a value.
+std::optional<double> compute_metric_ratio(const verify::NetworkGraph& graph, const CutRecord& record,
+                                           const verify::RestorationPlan& plan, const auto& get_metric) {
   double restored_metric_sum = 0;
   double planner_metric_sum = 0;
   for (const verify::Reroute& reroute : plan.reroutes) {
     const TunnelOutcome& outcome = record.outcomes[reroute.tunnel_index];
-    report.planner_tunnels += reroute.path && outcome.is_affected ? 1 : 0;
-    if (reroute.path && outcome.restore_time) {
+    const std::optional<std::uint64_t> metric = get_metric(outcome);
+    if (reroute.path && outcome.restore_time && metric) {
       const auto weight = static_cast<double>(record.tunnels[reroute.tunnel_index].bandwidth_mbps);
-      restored_metric_sum += weight * static_cast<double>(outcome.metric);
+      restored_metric_sum += weight * static_cast<double>(*metric);
       planner_metric_sum += weight * static_cast<double>(graph.compute_metric(*reroute.path));
     }
   }
+  return planner_metric_sum > 0 ? std::optional(restored_metric_sum / planner_metric_sum) : std::nullopt;
+}
+
+void compare_with_planner(const verify::NetworkGraph& graph, const CutRecord& record, CutReport& report) {
+  const verify::RestorationPlan plan = run_planner(graph, record);
+  report.planner_tunnels = std::ranges::count_if(plan.reroutes, [&](const verify::Reroute& reroute) {
+    return reroute.path && record.outcomes[reroute.tunnel_index].is_affected;
+  });
   report.planner_mbps = plan.net_mbps;
-  if (planner_metric_sum > 0) {
-    report.metric_ratio = restored_metric_sum / planner_metric_sum;
-  }
+  report.metric_ratio = compute_metric_ratio(graph, record, plan, std::mem_fn(&TunnelOutcome::metric));
+  report.settled_metric_ratio =
+      compute_metric_ratio(graph, record, plan, std::mem_fn(&TunnelOutcome::settled_metric));
   if (plan.net_mbps > 0 && 100 * plan.net_mbps >= kMinPlannerPercent * report.affected_mbps) {
     report.bandwidth_ratio = static_cast<double>(report.restored_mbps) / static_cast<double>(plan.net_mbps);
   }
@@ -132,6 +141,8 @@ CutReport evaluate_cut(const verify::NetworkGraph& graph, const CutRecord& recor
                    .link_count = record.failed_links.size(),
                    .victims = summarize_victims(record.victims),
                    .request_victims = summarize_victims(record.request_victims),
+                   .return_ratio = record.return_ratio,
+                   .short_path_ratio = record.short_path_ratio,
                    .has_event_gaps = record.has_event_gaps};
   // The possible victims come last, and need no floor.
   const auto affected_count = static_cast<std::size_t>(

@@ -61,6 +61,7 @@ CutRecorder::CutRecorder(const verify::HistoryChecker& checker, const Timers& ti
 
 void CutRecorder::process_item(UnixTime time, const verify::HistoryItem& item) {
   close_cuts(time);
+  run_follow_ups(time);
   if (const auto* actions = std::get_if<verify::InjectedActions>(&item)) {
     handle_actions(time, *actions);
     return;
@@ -108,6 +109,14 @@ void CutRecorder::handle_actions(UnixTime time, const verify::InjectedActions& e
   for (const OpenCut& cut : open_cuts_) {
     credit_repairs(time, cut);
   }
+  last_topology_change_ = time;
+  settling_indices_.clear();
+  const auto repaired = std::ranges::partition(unrepaired_indices_, [&](std::size_t index) {
+    return !std::ranges::all_of(records_[index].failed_links,
+                                std::bind_front(&FaultState::is_link_live, &faults_));
+  });
+  returning_indices_.assign(repaired.begin(), repaired.end());
+  unrepaired_indices_.erase(repaired.begin(), repaired.end());
   if (entry.is_external) {
     record.mode = "host_loss";
   }
@@ -121,10 +130,19 @@ void CutRecorder::handle_actions(UnixTime time, const verify::InjectedActions& e
 
 void CutRecorder::open_cut(CutRecord record) {
   std::ranges::sort(record.failed_links);
-  const auto crosses_cut = [&](const auto& tunnel) {
-    return std::ranges::any_of(tunnel.path, [&](DirectionIndex direction) {
-      return !record.usage.is_live[verify::get_link_index(direction)] && has_failed(record, direction);
+  // A tunnel that is still reported up over an earlier failure belongs to that one.
+  const auto was_intact = [&](const auto& tunnel) {
+    return std::ranges::all_of(tunnel.path, [&](DirectionIndex direction) {
+      return checker_.get_mirror().get_link(verify::get_link_index(direction)).is_live;
     });
+  };
+  const auto crosses_cut = [&](const auto& tunnel) {
+    return std::ranges::any_of(tunnel.path,
+                               [&](DirectionIndex direction) {
+                                 return !record.usage.is_live[verify::get_link_index(direction)] &&
+                                        has_failed(record, direction);
+                               }) &&
+           was_intact(tunnel);
   };
   record.tunnels = checker_.collect_tunnels(crosses_cut);
   OpenCut cut{.record_index = records_.size()};
@@ -138,14 +156,77 @@ void CutRecorder::open_cut(CutRecord record) {
     }
     record.outcomes.push_back({.is_affected = crosses_cut(tunnel)});
   }
-  cut.possible_victims = checker_.collect_tunnels(
-      [&](const verify::MirroredTunnel& tunnel) { return tunnel.priority > highest_priority; });
+  cut.possible_victims = checker_.collect_tunnels([&](const verify::MirroredTunnel& tunnel) {
+    return tunnel.priority > highest_priority && was_intact(tunnel);
+  });
   std::erase_if(cut.possible_victims, [&](const verify::RoutedTunnel& tunnel) {
     return recorded_ids.contains(graph_.get_tunnel_id(tunnel.head_end, tunnel.name));
   });
   record_setups_in_flight(cut);
+  transfer_restored_tunnels(cut);
+  settling_indices_.push_back(cut.record_index);
+  unrepaired_indices_.push_back(cut.record_index);
   records_.push_back(std::move(record));
   open_cuts_.push_back(std::move(cut));
+}
+
+// A tunnel that was up again before `later_cut` hit it keeps its first time, and is timed anew from that cut.
+void CutRecorder::transfer_restored_tunnels(const OpenCut& later_cut) {
+  for (OpenCut& cut : open_cuts_) {
+    absl::erase_if(cut.affected, [&](const auto& entry) {
+      return later_cut.affected.contains(entry.first) &&
+             records_[cut.record_index].outcomes[entry.second].restore_time;
+    });
+  }
+}
+
+void CutRecorder::run_follow_ups(UnixTime time) {
+  if (time > last_topology_change_ + kMetricSettlingTime) {
+    for (const std::size_t index : std::exchange(settling_indices_, {})) {
+      record_settled_metrics(records_[index]);
+    }
+  }
+  if (time > last_topology_change_ + kReturnTime) {
+    for (const std::size_t index : std::exchange(returning_indices_, {})) {
+      record_return_ratios(records_[index]);
+    }
+  }
+}
+
+void CutRecorder::record_settled_metrics(CutRecord& record) const {
+  for (std::size_t index = 0; index < record.tunnels.size(); ++index) {
+    const verify::MirroredTunnel* tunnel = checker_.get_mirror().find_tunnel(
+        graph_.get_tunnel_id(record.tunnels[index].head_end, record.tunnels[index].name));
+    if (tunnel != nullptr && !tunnel->path.empty()) {
+      record.outcomes[index].settled_metric = graph_.compute_metric(tunnel->path);
+    }
+  }
+}
+
+void CutRecorder::record_return_ratios(CutRecord& record) const {
+  const verify::NetworkMirror& mirror = checker_.get_mirror();
+  std::size_t existing_count = 0;
+  std::size_t short_count = 0;
+  for (std::size_t index = 0; index < record.tunnels.size(); ++index) {
+    const TunnelId id = graph_.get_tunnel_id(record.tunnels[index].head_end, record.tunnels[index].name);
+    const verify::MirroredTunnel* tunnel = mirror.find_tunnel(id);
+    if (!record.outcomes[index].is_affected || tunnel == nullptr) {
+      continue;
+    }
+    ++existing_count;
+    // A router moves no tunnel for a gain of 1% or less.
+    const bool is_short =
+        99 * graph_.compute_metric(tunnel->path) <= 100 * graph_.compute_metric(record.tunnels[index].path);
+    short_count += is_short && !tunnel->path.empty() ? 1 : 0;
+  }
+  const auto crossing_count = std::ranges::count_if(mirror.get_tunnels(), [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.path,
+                               [&](DirectionIndex direction) { return has_failed(record, direction); });
+  });
+  if (existing_count > 0) {
+    record.return_ratio = static_cast<double>(crossing_count) / static_cast<double>(existing_count);
+    record.short_path_ratio = static_cast<double>(short_count) / static_cast<double>(existing_count);
+  }
 }
 
 // A fault that ends before it is detected may leave a tunnel up on its path, which works again from then on.

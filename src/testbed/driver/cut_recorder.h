@@ -7,11 +7,16 @@
 
 namespace pomona {
 
+// The guards that look beyond a cut's 2 s apply only if the topology stays unchanged for these times.
+inline constexpr Duration kMetricSettlingTime = std::chrono::seconds(10);  // From the failure.
+inline constexpr Duration kReturnTime = std::chrono::seconds(5);           // From its repair.
+
 struct TunnelOutcome {
   bool is_affected = false;  // false for a diverse partner or a possible victim.
   std::optional<Duration> restore_time;
   bool is_deleted = false;
   std::uint64_t metric = 0;
+  std::optional<std::uint64_t> settled_metric;  // After kMetricSettlingTime, if the tunnel is up.
   SetupTrace setup;
 };
 
@@ -41,6 +46,9 @@ struct CutRecord {
   std::vector<std::pair<Duration, Mbps>> net_changes;  // Of the net restored bandwidth, which starts at 0.
   bool has_event_gaps = false;
   std::optional<UnixTime> next_topology_change;
+  // Both are from kReturnTime after the repair, and relative to the affected tunnels that still exist.
+  std::optional<double> return_ratio;      // All tunnels on `failed_links`.
+  std::optional<double> short_path_ratio;  // The affected ones whose metric has not grown.
 };
 
 class CutRecorder {
@@ -68,6 +76,10 @@ class CutRecorder {
 
   void handle_actions(UnixTime time, const verify::InjectedActions& entry);
   void open_cut(CutRecord record);
+  void transfer_restored_tunnels(const OpenCut& later_cut);
+  void record_settled_metrics(CutRecord& record) const;
+  void record_return_ratios(CutRecord& record) const;
+  void run_follow_ups(UnixTime time);
   void credit_repairs(UnixTime time, const OpenCut& cut);
   void record_setups_in_flight(OpenCut& cut) const;
   void handle_tunnel_event(UnixTime time, OpenCut& cut, verify::RouterIndex router, const TunnelEvent& event);
@@ -82,6 +94,11 @@ class CutRecorder {
   FaultState faults_;  // Includes the item being processed, which the checker's mirror does not yet.
   std::vector<CutRecord> records_;
   std::vector<OpenCut> open_cuts_;  // Oldest first.
+  // Indices into `records_`. The last two lists start at `last_topology_change_`, and end with the next one.
+  std::vector<std::size_t> unrepaired_indices_;
+  std::vector<std::size_t> settling_indices_;
+  std::vector<std::size_t> returning_indices_;
+  UnixTime last_topology_change_;
 };
 
 }  // namespace pomona

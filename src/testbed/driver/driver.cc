@@ -202,6 +202,7 @@ class Driver {
   CutReport make_cut_report(const CutRecord& record, const StatusSampler& sampler) const {
     CutReport cut = evaluate_cut(graph_, record, testbed_.get_properties().has_link_delay);
     const UnixTime restored = std::min(record.time, observer_.get_origin() + record.at) + record.window;
+    cut.requests = player_.summarize_overlapping_requests(record.time, restored);
     cut.cost = sampler.compute_delta(record.time, restored);
     if (const StatusSweep* sweep =
             sampler.find_last_sweep(restored, record.next_topology_change.value_or(verify::kEndOfTime))) {

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kProgressInterval = std::chrono::seconds(10);
 constexpr Duration kResourceSampleInterval = std::chrono::seconds(60);
+// Longer than a call to a busy router takes, and than the status sweep that precedes a failure.
+constexpr Duration kAnnouncementLead = std::chrono::milliseconds(700);
 
 // Returns the head-end and the name, or nullopt if `action` is no tunnel request.
 std::optional<std::pair<std::string_view, std::string_view>> find_requested_tunnel(
@@ -98,11 +100,34 @@ void EventPlayer::wait_for_event(Duration at) {
   max_issue_lag_ = std::max(max_issue_lag_, testbed_.get_time() - origin - at);
 }
 
+UnixTime EventPlayer::announce_actions() {
+  const UnixTime origin = observer_.get_origin();
+  for (; next_announced_index_ < workload_.events.size(); ++next_announced_index_) {
+    const auto& [at, action] = workload_.events[next_announced_index_];
+    if (is_tunnel_request(action) || std::holds_alternative<DrainAction>(action)) {
+      continue;
+    }
+    if (origin + at - kAnnouncementLead > testbed_.get_time()) {
+      return origin + at - kAnnouncementLead;
+    }
+    if (testbed_.announce_action(action, origin + at)) {
+      armed_indices_.insert(next_announced_index_);
+      observer_.set_replay_limit(get_next_armed_time());
+    }
+  }
+  return verify::kEndOfTime;
+}
+
+UnixTime EventPlayer::get_next_armed_time() const {
+  return armed_indices_.empty() ? verify::kEndOfTime
+                                : observer_.get_origin() + workload_.events[*armed_indices_.begin()].at;
+}
+
 void EventPlayer::run_until(UnixTime deadline, const std::function<bool()>& is_done) {
   const auto get_retry_time = [&] { return retries_.empty() ? verify::kEndOfTime : retries_.begin()->first; };
   do {
     const UnixTime retry_time = get_retry_time();
-    observer_.run_until(std::min(deadline, retry_time),
+    observer_.run_until(std::min({deadline, retry_time, announce_actions()}),
                         [&] { return is_done() || get_retry_time() < retry_time; });
     while (get_retry_time() <= testbed_.get_time()) {
       const Retry retry = retries_.extract(retries_.begin()).mapped();
@@ -174,9 +199,13 @@ std::size_t EventPlayer::issue_actions(std::size_t first_index) {
                                }));
   verify::InjectedActions entry{.at = group.front().at};
   std::ranges::transform(group, std::back_inserter(entry.actions), &WorkloadEvent::action);
-  // The clock of a restoration starts here, before the first command is sent.
-  const UnixTime issued = testbed_.get_time();
+  announce_actions();  // The event loop may have been blocked for the whole lead time.
+  // The clock of a restoration starts here: when an armed action struck, or before the first command is sent.
+  // An action that is issued late still precedes the next armed one in the history.
+  const UnixTime issued = std::min(testbed_.get_time(), get_next_armed_time());
   observer_.record_actions(issued, std::move(entry));
+  armed_indices_.erase(armed_indices_.begin(), armed_indices_.lower_bound(first_index + group.size()));
+  observer_.set_replay_limit(get_next_armed_time());
   for (const WorkloadEvent& event : group) {
     issue_action(event.action, issued);
   }
@@ -205,7 +234,9 @@ void EventPlayer::issue_action(const WorkloadAction& action, UnixTime issued) {
         observer_.get_log().begin_action(issued, format_workload_event({.at = at, .action = action}),
                                          find_fault_links(action, topology_index_), is_failure);
   }
-  testbed_.apply_action(action, [this, timed_action, changes_cuts, is_process_action,
+  const bool needs_arming =
+      std::holds_alternative<CutAction>(action) || std::holds_alternative<KillRouterAction>(action);
+  testbed_.apply_action(action, [this, timed_action, changes_cuts, is_process_action, needs_arming,
                                  sent = testbed_.get_time()](const tl::expected<void, std::string>& result) {
     if (timed_action) {
       observer_.get_log().finish_action(*timed_action, testbed_.get_time(),
@@ -214,6 +245,7 @@ void EventPlayer::issue_action(const WorkloadAction& action, UnixTime issued) {
     const Duration duration = testbed_.get_time() - sent;
     max_cut_time_ = std::max(max_cut_time_, changes_cuts ? duration : Duration());
     max_process_action_time_ = std::max(max_process_action_time_, is_process_action ? duration : Duration());
+    unarmed_failure_count_ += needs_arming && !testbed_.was_action_armed() ? 1 : 0;
     --pending_action_count_;
     if (!result) {
       observer_.get_log().add_violation(verify::kAppliedEvents, result.error(), testbed_.get_time());
@@ -311,11 +343,25 @@ void EventPlayer::fill_report(Report& report) {
   report.observation.max_issue_lag = max_issue_lag_;
   report.observation.max_cut_time = max_cut_time_;
   report.observation.max_process_action_time = max_process_action_time_;
+  report.observation.unarmed_failure_count = unarmed_failure_count_;
+}
+
+RequestReport EventPlayer::summarize_overlapping_requests(UnixTime start, UnixTime end) const {
+  const auto overlaps_interval = [&](const RequestSample& sample) {
+    return sample.sent <= end && sample.sent + sample.latency >= start;
+  };
+  std::vector<RequestSample> samples;
+  std::ranges::copy_if(churn_, std::back_inserter(samples), overlaps_interval);
+  for (const Burst& burst : bursts_) {
+    std::ranges::copy_if(burst.samples, std::back_inserter(samples), overlaps_interval);
+  }
+  return summarize_requests(samples);
 }
 
 ChurnReport EventPlayer::summarize_churn() const {
   const int delay_factor = testbed_.get_properties().has_link_delay ? 2 : 0;
   std::vector<RequestSample> during_cuts;
+  std::vector<RequestSample> outside_faults;
   std::vector<Duration> over_round_trip;
   for (const RequestSample& sample : churn_) {
     const bool is_during_burst = std::ranges::any_of(bursts_, [&](const Burst& burst) {
@@ -326,9 +372,14 @@ ChurnReport EventPlayer::summarize_churn() const {
     } else if (sample.path_delay && !is_during_burst) {
       over_round_trip.push_back(sample.latency - (delay_factor * *sample.path_delay));
     }
+    const Duration sent = sample.sent - observer_.get_origin();
+    if (!is_during_burst &&
+        !observer_.get_schedule().is_measuring(sent - verify::kRerouteDeadline, sent + sample.latency)) {
+      outside_faults.push_back(sample);
+    }
   }
   return {summarize_requests(churn_), compute_percentiles(std::move(over_round_trip)),
-          summarize_requests(during_cuts)};
+          summarize_requests(during_cuts), summarize_requests(outside_faults)};
 }
 
 ResourceSample make_resource_sample(const ResourceUsage& usage) {

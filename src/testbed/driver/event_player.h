@@ -19,6 +19,9 @@ class EventPlayer {
   // Adds the churn, the bursts and the time series.
   void fill_report(Report& report);
 
+  // Summarizes the requests that were outstanding at some time from `start` to `end`.
+  [[nodiscard]] RequestReport summarize_overlapping_requests(UnixTime start, UnixTime end) const;
+
  private:
   struct Burst {
     std::vector<RequestSample> samples;
@@ -35,7 +38,10 @@ class EventPlayer {
   };
 
   void wait_for_event(Duration at);
-  // Like Observer::run_until, and sends the retries that become due.
+  // Announces the actions whose lead time has begun. Returns when the next one's begins.
+  UnixTime announce_actions();
+  [[nodiscard]] UnixTime get_next_armed_time() const;
+  // Like Observer::run_until, and sends the retries and the announcements that become due.
   void run_until(UnixTime deadline, const std::function<bool()>& is_done);
   void send_request(std::size_t event_index, const std::optional<RequestSample>& earlier = std::nullopt);
   void handle_sample(std::size_t event_index, const RequestSample& sample);
@@ -63,6 +69,9 @@ class EventPlayer {
   std::vector<Burst> bursts_;
   std::multimap<UnixTime, Retry> retries_;  // By the time at which they are due.
   std::size_t issued_count_ = 0;
+  std::size_t next_announced_index_ = 0;
+  std::set<std::size_t> armed_indices_;  // Of the events that are not yet issued.
+  std::size_t unarmed_failure_count_ = 0;
   std::uint64_t drain_call_count_ = 0;
   std::size_t pending_burst_request_count_ = 0;
   std::size_t pending_action_count_ = 0;

@@ -155,8 +155,8 @@ UnixTime Observer::run_background_work() {
   if (now - last_replay_time_ >= (is_silent ? kMaxPostponement : kReplayInterval) &&
       !replay_worker_.is_busy()) {
     last_replay_time_ = now;
-    replay_worker_.start_job(
-        std::min(collector_.compute_watermark(), lost_routers_.empty() ? now : now - kMaxReturnBackdating));
+    replay_worker_.start_job(std::min({collector_.compute_watermark(), replay_limit_,
+                                       lost_routers_.empty() ? now : now - kMaxReturnBackdating}));
   }
   const UnixTime next_time = now + kTick;
   const UnixTime sweep_time = sampler_.get_next_sweep_time().value_or(next_time);

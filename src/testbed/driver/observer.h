@@ -37,6 +37,9 @@ class Observer {
   // Call it just before the actions are sent, or with the time at which they happened.
   void record_actions(UnixTime time, verify::InjectedActions entry);
 
+  // The history is incomplete from `time` on, since an armed action strikes then, and may be recorded late.
+  void set_replay_limit(UnixTime time) { replay_limit_ = time; }
+
   void set_burst_active(bool is_active) { is_burst_active_ = is_active; }
 
   [[nodiscard]] UnixTime get_origin() const { return origin_.value(); }
@@ -72,6 +75,7 @@ class Observer {
   UnixTime last_action_time_;
   UnixTime next_work_time_;
   UnixTime last_replay_time_;  // When the last job of the replay started.
+  UnixTime replay_limit_ = verify::kEndOfTime;
   std::size_t next_prefetch_index_ = 0;
   bool is_burst_active_ = false;
   std::set<verify::RouterIndex> lost_routers_;  // Those of the hosts that do not answer.

@@ -22,6 +22,7 @@ struct ChurnReport {
   RequestReport requests;
   Percentiles over_round_trip;  // Latency less the round trip of the tunnel's path, outside cuts and bursts.
   RequestReport during_cuts;
+  RequestReport undisturbed;  // Clear of every burst and failure, and of the 2 s that follow it.
 };
 
 // What the routers' counters gained between two sweeps, summed over all routers.
@@ -78,6 +79,10 @@ struct CutReport {
   Duration weighted_p99{};
   Percentiles floor;
   std::optional<double> metric_ratio;
+  std::optional<double> settled_metric_ratio;
+  std::optional<double> return_ratio;
+  std::optional<double> short_path_ratio;
+  RequestReport requests;  // Outstanding at some time of the restoration window.
   std::uint64_t attempts = 0;
   std::optional<Duration> routes_converged;
   RestorationBreakdown all_restored;
@@ -148,6 +153,7 @@ struct ObservationReport {
   Duration max_client_delay{};         // The longest that a request or its reply waited for the driver.
   Duration max_cut_time{};             // The longest that a cut or a repair took to reach all its link ends.
   Duration max_process_action_time{};  // The same for a kill, start, pause, resumption or snapshot.
+  std::size_t unarmed_failure_count = 0;  // Cuts and kills of which a part may have struck late.
 };
 
 struct Report {

@@ -73,6 +73,7 @@ Document encode_churn(const ChurnReport& churn) {
   Document document = encode_requests(churn.requests);
   document["over_round_trip_ms"] = encode_percentiles(churn.over_round_trip);
   document["during_cuts"] = encode_requests(churn.during_cuts);
+  document["undisturbed"] = encode_requests(churn.undisturbed);
   return document;
 }
 
@@ -131,6 +132,10 @@ Document encode_cut(const CutReport& cut) {
           {"floor_ms", encode_percentiles(cut.floor)},
           {"floor_ratio", encode_ratio(cut.restore.p99, cut.floor.p99)},
           {"metric_ratio", encode_ratio(cut.metric_ratio)},
+          {"settled_metric_ratio", encode_ratio(cut.settled_metric_ratio)},
+          {"return_ratio", encode_ratio(cut.return_ratio)},
+          {"short_path_ratio", encode_ratio(cut.short_path_ratio)},
+          {"requests", encode_requests(cut.requests)},
           {"attempts", cut.attempts},
           {"routes_converged_ms", encode_time(cut.routes_converged)},
           {"has_event_gaps", cut.has_event_gaps},
@@ -194,7 +199,8 @@ Document encode_observation(const ObservationReport& observation) {
           {"max_issue_lag_ms", encode_time(observation.max_issue_lag)},
           {"max_client_delay_ms", encode_time(observation.max_client_delay)},
           {"max_cut_ms", encode_time(observation.max_cut_time)},
-          {"max_process_action_ms", encode_time(observation.max_process_action_time)}};
+          {"max_process_action_ms", encode_time(observation.max_process_action_time)},
+          {"unarmed_failures", observation.unarmed_failure_count}};
 }
 
 Document encode_violation(const ReportedViolation& violation) {

@@ -52,6 +52,14 @@ class Testbed : public virtual RouterAccess {
   // `handler` runs once this one has: every link end has its new state, or the process has exited or spawned.
   virtual void apply_action(const WorkloadAction& action, ActionHandler handler) = 0;
 
+  // Announces that apply_action will get `action` at `time`. A caller announces every action or none, in the
+  // order of those calls. Returns whether the testbed arms it: then it strikes at `time`, even if that call
+  // comes late.
+  virtual bool announce_action(const WorkloadAction& /*action*/, UnixTime /*time*/) { return false; }
+
+  // Inside the handler of an action: whether all that it changes was armed in time.
+  [[nodiscard]] virtual bool was_action_armed() const { return true; }
+
   // Inside the handler of a cut or a repair: when each router that reports it set its link ends.
   [[nodiscard]] virtual std::map<std::string, UnixTime> get_applied_times() const { return {}; }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <thread>
 
 #include "daemon/transport/clock.h"
 #include "testbed/lab/lab_error.h"
@@ -32,7 +33,8 @@ ActionHandler join_results(std::size_t count, ActionHandler handler) {
 }
 
 // `changes` holds either states or loads.
-ApiCall<std::optional<UnixTime>> make_changes_call(const LinkChanges& changes) {
+ApiCall<std::optional<UnixTime>> make_changes_call(const LinkChanges& changes,
+                                                   std::optional<UnixTime> due_time = std::nullopt) {
   std::vector<LinkEmulation> states;
   states.reserve(changes.states.size());
   for (const auto& [link, state] : changes.states) {
@@ -42,7 +44,7 @@ ApiCall<std::optional<UnixTime>> make_changes_call(const LinkChanges& changes) {
   for (const auto& [link, load_mbps] : changes.loads_mbps) {
     loads.loads.push_back({link, load_mbps});
   }
-  auto call = make_emulation_call(states);
+  auto call = make_emulation_call(states, due_time);
   if (states.empty()) {
     call.request = make_command_call(loads).request;
   }
@@ -56,19 +58,121 @@ ActionRunner::ActionRunner(boost::asio::io_context& io, const Lab& lab)
       lab_(&lab),
       client_(get_or_throw(ApiClient::create(io, lab.inventory))),
       faults_(lab.topology),
+      announced_faults_(lab.topology),
       save_timer_(io),
       connection_timer_(io),
       processes_(io, lab, worker_),
       worker_(io) {
   for (const CutAction& cut : read_cuts(lab.directory, lab.topology)) {
     faults_.apply_action(cut);
+    announced_faults_.apply_action(cut);
   }
 }
 
 void ActionRunner::prepare_action(const WorkloadAction& action) {
-  if (const auto* cut = std::get_if<CutAction>(&action)) {
-    for (const std::size_t link : faults_.get_index().get_target_links(cut->target)) {
-      connected_routers_.insert({lab_->topology.links[link].a, lab_->topology.links[link].b});
+  if (std::holds_alternative<CutAction>(action) || std::holds_alternative<KillRouterAction>(action)) {
+    for (const auto& [router, changes] : collect_end_states(action, faults_)) {
+      connected_routers_.insert(router);
+    }
+  }
+}
+
+ActionRunner::RouterChanges ActionRunner::collect_end_states(const WorkloadAction& action,
+                                                             const FaultState& faults) const {
+  const std::optional<std::string> killed_router = get_action_router(action);
+  RouterChanges changes;
+  for (const std::size_t index : find_fault_links(action, faults.get_index())) {
+    const TopologyLink& link = lab_->topology.links[index];
+    for (const std::string& router : {link.a, link.b}) {
+      if (router != killed_router) {
+        changes[router].states[link.name] =
+            killed_router ? EmulationState::kSignal : faults.get_link_end_state(index, router);
+      }
+    }
+  }
+  return changes;
+}
+
+LinkChanges ActionRunner::get_current_states(const std::string& router, LinkChanges ends) const {
+  for (auto& [link, state] : ends.states) {
+    state = faults_.get_link_end_state(faults_.get_index().find_link(link).value(), router);
+  }
+  return ends;
+}
+
+// A killed process closes its sockets only once it has had a core and has released its memory. So its
+// neighbors lose the signal at the time of the kill, and get it back when the process has exited.
+bool ActionRunner::announce_action(const WorkloadAction& action, UnixTime time) {
+  announced_faults_.apply_action(action);
+  const auto announcement =
+      std::make_shared<Announcement>(Announcement{.time = time, .router = get_action_router(action)});
+  const auto* kill = std::get_if<KillRouterAction>(&action);
+  const bool is_armed =
+      time > read_wall_clock() &&
+      (kill != nullptr ? can_arm_kill(kill->router) : std::holds_alternative<CutAction>(action));
+  if (is_armed && kill != nullptr) {
+    processes_.schedule_kill(kill->router, time);
+  }
+  if (is_armed) {
+    arm_link_ends(announcement, collect_end_states(action, announced_faults_));
+  }
+  announcements_.push_back(announcement);
+  return is_armed;
+}
+
+// A kill must not overtake an earlier action on its router.
+bool ActionRunner::can_arm_kill(const std::string& router) {
+  return is_local_router(*lab_, router) && is_running(router) && !queues_.contains(router) &&
+         std::ranges::none_of(announcements_, [&](const auto& earlier) { return earlier->router == router; });
+}
+
+// The clock of another host may lag, and its cut would then follow an early repair. So it is not armed.
+void ActionRunner::arm_link_ends(const std::shared_ptr<Announcement>& announcement, RouterChanges changes) {
+  std::erase_if(changes, [this](const auto& entry) { return !is_running(entry.first); });
+  announcement->router_count = changes.size();
+  std::erase_if(changes, [this](const auto& entry) { return !is_local_router(*lab_, entry.first); });
+  for (const auto& [router, router_changes] : changes) {
+    ++pending_count_;
+    client_->send_call(router, make_changes_call(router_changes, announcement->time),
+                       [this, announcement, name = router](const ApiResult<std::optional<UnixTime>>& reply) {
+                         --pending_count_;
+                         if (reply) {
+                           announcement->armed_routers.insert(name);
+                         }
+                       });
+  }
+  announcement->sent_changes = std::move(changes);
+  unfinished_announcements_.insert(announcement);
+}
+
+ActionHandler ActionRunner::finish_announcement(const std::shared_ptr<Announcement>& announcement,
+                                                ActionHandler handler) {
+  return [this, announcement, handler = std::move(handler)](const Status& result) {
+    unfinished_announcements_.erase(announcement);
+    for (const std::string& router : announcement->armed_routers) {
+      applied_times_[router] = announcement->time;
+    }
+    was_action_armed_ =
+        announcement->router_count > 0 && announcement->armed_routers.size() == announcement->router_count;
+    handler(result);
+    applied_times_.clear();
+    was_action_armed_ = false;
+    if (announcement->router && !announcement->sent_changes.empty()) {
+      schedule_save(kSaveDelayAfterCut);
+      for (const auto& [neighbor, ends] : announcement->sent_changes) {
+        queue_link_changes(neighbor, get_current_states(neighbor, ends), track_background_step());
+      }
+    }
+  };
+}
+
+void ActionRunner::revert_armed_ends() {
+  for (const auto& announcement : std::exchange(unfinished_announcements_, {})) {
+    worker_.submit_job([time = announcement->time] { std::this_thread::sleep_until(time); },
+                       track_background_step());
+    for (const auto& [router, ends] : announcement->sent_changes) {
+      merge_link_changes(unsaved_changes_[router], get_current_states(router, ends));
+      save_router_changes(router, true, track_background_step());
     }
   }
 }
@@ -90,6 +194,10 @@ void ActionRunner::record_remote_action(const WorkloadAction& action) {
 }
 
 void ActionRunner::apply_action(const WorkloadAction& action, ActionHandler handler) {
+  if (!announcements_.empty()) {
+    handler = finish_announcement(announcements_.front(), std::move(handler));
+    announcements_.pop_front();
+  }
   if (const auto* load = std::get_if<SetLoadAction>(&action)) {
     queue_link_changes(load->from, {.loads_mbps = {{load->link, load->load_mbps}}}, std::move(handler));
   } else if (const auto error = find_locality_error(*lab_, action)) {
@@ -103,16 +211,8 @@ void ActionRunner::apply_action(const WorkloadAction& action, ActionHandler hand
 
 void ActionRunner::apply_cut_or_repair(const WorkloadAction& action, ActionHandler handler) {
   faults_.apply_action(action);
-  const auto* cut = std::get_if<CutAction>(&action);
-  const CutTarget& target = cut != nullptr ? cut->target : std::get<RepairAction>(action).target;
   // Ends that seem unchanged get their state too, so repeating an action that failed halfway completes it.
-  std::map<std::string, LinkChanges> changes;
-  for (const std::size_t index : faults_.get_index().get_target_links(target)) {
-    const TopologyLink& link = lab_->topology.links[index];
-    for (const std::string& router : {link.a, link.b}) {
-      changes[router].states[link.name] = faults_.get_link_end_state(index, router);
-    }
-  }
+  RouterChanges changes = collect_end_states(action, faults_);
   const auto times = std::make_shared<std::map<std::string, UnixTime>>();
   const ActionHandler joined =
       join_results(changes.size(), [this, times, handler = std::move(handler)](const Status& result) {

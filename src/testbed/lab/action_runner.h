@@ -1,5 +1,8 @@
 // Applies cuts, loads and process faults to a lab. A command for a link leaves at once, on a connection that
 // carries nothing else. The files that keep it in force are written later, away from the measurement.
+//
+// An announced cut or kill is armed: its link ends change by themselves at its time. The immediate command
+// still follows, so the final state never depends on the arming. See journal/failure-matrix.md.
 #pragma once
 
 #include <utility>
@@ -18,7 +21,7 @@ class ActionRunner {
   // `lab` must outlive the runner.
   ActionRunner(boost::asio::io_context& io, const Lab& lab);
 
-  // If `action` is a cut, adds its routers to those that open_connections connects to.
+  // If `action` is a cut or a kill, adds its routers to those that open_connections connects to.
   void prepare_action(const WorkloadAction& action);
   // Repeats itself from then on, since a restart or a long silence closes a connection.
   void open_connections();
@@ -27,10 +30,14 @@ class ActionRunner {
   // cuts and loads, so a router that has started gets them again.
   void record_remote_action(const WorkloadAction& action);
 
-  // As Testbed::apply_action. The topology has what `action` names.
+  // As in Testbed. The topology has what `action` names.
+  bool announce_action(const WorkloadAction& action, UnixTime time);
   void apply_action(const WorkloadAction& action, ActionHandler handler);
-
+  [[nodiscard]] bool was_action_armed() const { return was_action_armed_; }
   [[nodiscard]] const std::map<std::string, UnixTime>& get_applied_times() const { return applied_times_; }
+
+  // For an interrupted run: makes the ends of unfinished armed actions reload their states after they strike.
+  void revert_armed_ends();
 
   // Writes the changes that are still waiting to the lab's files.
   void save_changes();
@@ -43,6 +50,23 @@ class ActionRunner {
 
  private:
   using Step = std::function<void(ActionHandler)>;
+  using RouterChanges = std::map<std::string, LinkChanges>;
+
+  struct Announcement {
+    UnixTime time;
+    std::optional<std::string> router;  // Of a process action.
+    RouterChanges sent_changes;
+    std::set<std::string> armed_routers;  // Those that have accepted theirs.
+    std::size_t router_count = 0;         // That need to be armed. 0 if the action is not.
+  };
+
+  void arm_link_ends(const std::shared_ptr<Announcement>& announcement, RouterChanges changes);
+  bool can_arm_kill(const std::string& router);
+  // Returns both ends of the links of a cut or a repair, or the far ends of the links of a kill.
+  [[nodiscard]] RouterChanges collect_end_states(const WorkloadAction& action,
+                                                 const FaultState& faults) const;
+  [[nodiscard]] LinkChanges get_current_states(const std::string& router, LinkChanges ends) const;
+  ActionHandler finish_announcement(const std::shared_ptr<Announcement>& announcement, ActionHandler handler);
 
   void apply_cut_or_repair(const WorkloadAction& action, ActionHandler handler);
   void apply_process_action(const std::string& router, const WorkloadAction& action, ActionHandler handler);
@@ -63,6 +87,10 @@ class ActionRunner {
   const Lab* lab_;
   std::unique_ptr<ApiClient> client_;
   FaultState faults_;
+  FaultState announced_faults_;
+  std::deque<std::shared_ptr<Announcement>> announcements_;  // Of the actions that are not yet applied.
+  std::set<std::shared_ptr<Announcement>> unfinished_announcements_;
+  bool was_action_armed_ = false;  // Valid only while the handler of an action runs.
   std::map<std::string, std::deque<std::pair<Step, ActionHandler>>> queues_;
   std::map<std::string, LinkChanges> unsaved_changes_;
   std::optional<UnixTime> reported_time_;          // Set only while the handler of one router's step runs.

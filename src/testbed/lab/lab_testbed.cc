@@ -41,6 +41,7 @@ LabTestbed::LabTestbed(const Lab& lab, Duration max_clock_skew)
 
 // The worker thread finishes these writes without the event loop, which must not run after an interrupt.
 LabTestbed::~LabTestbed() {
+  state_->actions.revert_armed_ends();
   state_->actions.save_changes();
 }
 
@@ -90,6 +91,14 @@ Duration LabTestbed::get_client_delay() const {
 
 void LabTestbed::apply_action(const WorkloadAction& action, ActionHandler handler) {
   state_->actions.apply_action(action, std::move(handler));
+}
+
+bool LabTestbed::announce_action(const WorkloadAction& action, UnixTime time) {
+  return state_->actions.announce_action(action, time);
+}
+
+bool LabTestbed::was_action_armed() const {
+  return state_->actions.was_action_armed();
 }
 
 std::map<std::string, UnixTime> LabTestbed::get_applied_times() const {

@@ -29,6 +29,8 @@ class LabTestbed final : public Testbed, public ApiRouterAccess {
                     BatchReplyHandler handler) override;
   [[nodiscard]] Duration get_client_delay() const override;
   void apply_action(const WorkloadAction& action, ActionHandler handler) override;
+  bool announce_action(const WorkloadAction& action, UnixTime time) override;
+  [[nodiscard]] bool was_action_armed() const override;
   [[nodiscard]] std::map<std::string, UnixTime> get_applied_times() const override;
   [[nodiscard]] ResourceUsage measure_resources() override;
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <thread>
 
 #include "daemon/storage/snapshot.h"
 #include "testbed/lab/lab_error.h"
@@ -40,7 +41,11 @@ std::uint64_t measure_directory_bytes(const std::filesystem::path& directory) {
 }  // namespace
 
 ProcessControl::ProcessControl(boost::asio::io_context& io, const Lab& lab, LabWorker& worker)
-    : lab_(&lab), worker_(&worker), pause_worker_(io), spawn_worker_(io, kSpawnThreadCount) {
+    : lab_(&lab),
+      worker_(&worker),
+      pause_worker_(io),
+      spawn_worker_(io, kSpawnThreadCount),
+      kill_worker_(io) {
   for (const InventoryRouter& router : lab.inventory.routers) {
     process_ids_.emplace(router.name, router.pid);
   }
@@ -55,18 +60,39 @@ ProcessState ProcessControl::probe_state(const std::string& router) {
   return states_[router] = probe_process_state(*lab_, router);
 }
 
+void ProcessControl::Kill::send_signal() {
+  std::call_once(signal_flag, [this] {
+    if (process) {
+      cpu_time = process->read_cpu_time();
+      process->send_signal(SIGKILL);
+    }
+  });
+}
+
+void ProcessControl::schedule_kill(const std::string& router, UnixTime time) {
+  const std::weak_ptr<Kill> scheduled = scheduled_kills_[router] =
+      std::make_shared<Kill>(lab_->directory.get_router_files(router));
+  const auto wait_and_kill = [scheduled, time] {
+    std::this_thread::sleep_until(time);
+    if (const auto kill = scheduled.lock()) {
+      kill->send_signal();
+    }
+  };
+  // After an error, kill_router tries again.
+  kill_worker_.submit_job(wait_and_kill, [](const auto& /*result*/) {});
+}
+
 void ProcessControl::kill_router(const std::string& router, ActionHandler handler) {
-  const auto process = std::make_shared<std::optional<RouterProcess>>(
-      RouterProcess::find(lab_->directory.get_router_files(router)));
-  if (*process) {
-    killed_cpu_time_ += (*process)->read_cpu_time();
-    (*process)->send_signal(SIGKILL);
-  }
+  const auto scheduled = scheduled_kills_.extract(router);
+  const auto kill =
+      scheduled ? scheduled.mapped() : std::make_shared<Kill>(lab_->directory.get_router_files(router));
+  kill->send_signal();
+  killed_cpu_time_ += kill->cpu_time;
   states_[router] = ProcessState::kDead;
-  const auto wait_for_exit = [this, router, process] {
-    if (!*process) {
+  const auto wait_for_exit = [this, router, kill] {
+    if (!kill->process) {
       record_unexpected_exit(router);
-    } else if (!(*process)->wait_for_exit(kSignalTimeout)) {
+    } else if (!kill->process->wait_for_exit(kSignalTimeout)) {
       throw LabError(fmt::format("the router {} did not exit after SIGKILL", router));
     }
     return std::nullopt;

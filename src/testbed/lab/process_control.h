@@ -1,6 +1,8 @@
 // Kills, starts, pauses and resumes the routers of this machine, and keeps the inventory current.
 #pragma once
 
+#include <mutex>
+
 #include "testbed/lab/lab.h"
 #include "testbed/lab/lab_worker.h"
 #include "testbed/lab/router_process.h"
@@ -17,6 +19,9 @@ class ProcessControl {
   ProcessState get_state(const std::string& router);
   ProcessState probe_state(const std::string& router);
 
+  // Sends SIGKILL at `time` from a thread that waits for nothing else. The router's next call must be
+  // kill_router. The times of the calls must not decrease.
+  void schedule_kill(const std::string& router, UnixTime time);
   void kill_router(const std::string& router, ActionHandler handler);
   void start_router(const std::string& router, DiskChoice disk, ActionHandler handler);
   void pause_router(const std::string& router, ActionHandler handler);
@@ -29,6 +34,16 @@ class ProcessControl {
   [[nodiscard]] std::vector<std::string> list_unexpected_exits() const;
 
  private:
+  struct Kill {
+    explicit Kill(const RouterFiles& files) : process(RouterProcess::find(files)) {}
+    // Only the first call, from any thread, has an effect.
+    void send_signal();
+
+    std::optional<RouterProcess> process;
+    Duration cpu_time{};  // Valid after send_signal.
+    std::once_flag signal_flag;
+  };
+
   // Runs `job`, which returns the router's new process ID, and then updates the inventory.
   void change_process(const std::string& router, std::function<std::optional<std::int64_t>()> job,
                       ActionHandler handler);
@@ -49,6 +64,9 @@ class ProcessControl {
   // Pauses and resumptions do not queue behind file writes, so a slow disk cannot lengthen a pause.
   LabWorker pause_worker_;
   LabWorker spawn_worker_;
+  LabWorker kill_worker_;
+  // After kill_worker_, so that the destructor cancels them before it waits for that.
+  std::map<std::string, std::shared_ptr<Kill>> scheduled_kills_;
 };
 
 }  // namespace pomona

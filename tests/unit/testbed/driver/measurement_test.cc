@@ -160,6 +160,49 @@ TEST_F(CutMeasurementTest, TunnelThatLosesItsPathAgainCountsWithItsLastTime) {
   EXPECT_EQ(cut.bandwidth_restored, 60ms);
 }
 
+TEST_F(CutMeasurementTest, SecondFailureTimesOnlyTheTunnelsThatWereUpAgain) {
+  const auto cut_link = [&](Duration after_cut, const std::string& link) {
+    replay.add_item(cut_time + after_cut,
+                    verify::InjectedActions{.actions = {CutAction{{CutTargetKind::kLink, link}}}});
+  };
+  report_tunnel(10ms, "t0", lower_path);
+  report_tunnel(20ms, "t1", lower_path);
+  cut_link(50ms, "cd");
+  cut_link(55ms, "ab");  // t2 is still reported up over it.
+  replay.add_item(
+      cut_time + 60ms,
+      verify::InjectedActions{.actions = {RepairAction{{CutTargetKind::kLink, "ab"}}, RepairAction{target}}});
+  report_tunnel(58ms, "t2", {});
+  report_tunnel(80ms, "t0", {"ab", "bd"});
+  report_tunnel(90ms, "t1", {"ab", "bd"});
+  report_tunnel(100ms, "t2", {"ab", "bd"});
+  EXPECT_EQ(measure_cut().restore, (Percentiles{20ms, 100ms, 100ms}));
+  const std::vector<CutRecord>& records = replay.get_cuts().get_records();
+  EXPECT_EQ(evaluate_cut(graph, records.at(1), true).restore, (Percentiles{30ms, 40ms, 40ms}));
+  EXPECT_EQ(evaluate_cut(graph, records.at(2), true).affected_tunnels, 0);
+}
+
+TEST_F(CutMeasurementTest, LastingFailureHasASettledMetricAndItsRepairAReturnRatio) {
+  restore_all(10ms);
+  replay.add_item(cut_time + 11s, verify::InjectedActions{.actions = {RepairAction{target}}});
+  report_tunnel(15s, "t0", {"ab", "bd"}, ChangeCause::kReoptimization);
+  report_tunnel(17s, "t1", {"ab", "bd"}, ChangeCause::kReoptimization);
+  const CutReport cut = measure_cut();
+  EXPECT_EQ(cut.settled_metric_ratio, 1.0);
+  EXPECT_EQ(cut.return_ratio, 1.0 / 3);
+  EXPECT_EQ(cut.short_path_ratio, 1.0 / 3);
+}
+
+TEST_F(CutMeasurementTest, EarlyChangeOfTheTopologyLeavesNoSettledMetricOrReturnRatio) {
+  restore_all(10ms);
+  replay.add_item(cut_time + 4s, verify::InjectedActions{.actions = {RepairAction{target}}});
+  replay.add_item(cut_time + 8s, verify::InjectedActions{.actions = {CutAction{target}}});
+  report_tunnel(20s, "t0", lower_path, ChangeCause::kRequest);
+  const CutReport cut = measure_cut();
+  EXPECT_EQ(cut.settled_metric_ratio, std::nullopt);
+  EXPECT_EQ(cut.return_ratio, std::nullopt);
+}
+
 TEST_F(CutMeasurementTest, PlannerIgnoresOnlyTheSetupsInFlightThatNeverCameUp) {
   Mbps total_mbps = 0;
   for (const auto& [name, bandwidth_mbps] : {std::pair("refused", 200), std::pair("new", 800)}) {
