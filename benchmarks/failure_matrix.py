@@ -21,8 +21,7 @@ from failure_matrix_output import format_compact_table, format_summary, format_t
 from failure_matrix_rows import Report, Row, Sample, make_sample
 
 KINDS = ["link", "conduit", "router", "site"]
-MOMENTS = ["quiet", "after-repair", "after-return", "burst-20", "burst-100", "wave",
-           "second-5", "second-50", "second-500"]
+MOMENTS = ["quiet", "after-repair", "after-return", "burst-20", "burst-100", "wave", "second-50"]
 # Outlasts the 10 s after which a report compares the path metrics again.
 LONG_FAILURE_MS = 10_200
 

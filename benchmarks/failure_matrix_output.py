@@ -18,8 +18,9 @@ MEDIAN_COLUMNS = [
     ("97% at", "bandwidth_restored_ms", ".0f"), ("Request delay", "request_delay_ms", ".0f"),
     ("Metric", "metric_ratio", ".2f"), ("Settled metric", "settled_metric_ratio", ".2f"),
     ("Return", "return_ratio", ".0%"), ("Short again", "short_path_ratio", ".0%"),
-    ("Routes", "routes_converged_ms", ".0f"), ("CPU s", "cpu_s", ".1f"), ("Frames", "frames", ".0f"),
-    ("Messages", "signaling_messages", ".0f"), ("Initial tunnels", "initial_tunnels", ".0f"),
+    ("Routes", "routes_converged_ms", ".0f"), ("Cost window", "cost_window_ms", ".0f"),
+    ("CPU s", "cpu_s", ".1f"), ("Frames", "frames", ".0f"), ("Messages", "signaling_messages", ".0f"),
+    ("Initial tunnels", "initial_tunnels", ".0f"),
 ]
 
 
@@ -52,12 +53,14 @@ def format_compact_cell(row: Row) -> str:
     if not row.has_figure():
         return "none"
     guard_letters = "".join(guard.letter for guard in row.list_missed_guards())
-    return (f"{format_median(row, 'p99_ms')}/{format_median(row, 'weighted_p99_ms')}{guard_letters}"
-            f":{format_median(row, 'cpu_s', '.1f')}")
+    counts = [row.compute_median(name) for name in ["frames", "signaling_messages"]]
+    return ":".join([f"{format_median(row, 'p99_ms')}/{format_median(row, 'weighted_p99_ms')}{guard_letters}",
+                     format_median(row, "planner_tunnels"), format_median(row, "cpu_s", ".1f"),
+                     *("-" if count is None else f"{count / 1000:.0f}" for count in counts)])
 
 
 def format_compact_table(rows: list[Row]) -> str:
-    lines = ["Each element in turn: p99/by bandwidth, missed guards:CPU s"]
+    lines = ["Each element in turn: p99/by bandwidth, missed guards:tunnels:CPU s:1,000 frames:1,000 messages"]
     for (workload, moment), group in itertools.groupby(rows, lambda row: (row.workload, row.moment)):
         lines.append(" ".join([workload, moment, *map(format_compact_cell, group)]))
     return "\n".join(lines)

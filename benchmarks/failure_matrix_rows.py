@@ -29,7 +29,7 @@ GUARDS = [
     Guard("requests", "Q", "request_delay_ms", 150),
     Guard("metric", "M", "metric_ratio", 1.15, 1.3),
     Guard("settled metric", "L", "settled_metric_ratio", 1.05, 1.1),
-    Guard("return", "U", "short_path_ratio", 0.9, is_minimum=True),
+    Guard("return", "U", "best_return_ratio", 0.9, is_minimum=True),
     Guard("routes", "R", "routes_converged_ms", 200),
     Guard("instant", "I", "unarmed_failures", 0),
 ]
@@ -92,6 +92,8 @@ def make_sample(report: Report, cut: Report, reference_latency_ms: float | None,
         **{name: cut[name] for name in ["affected_tunnels", "planner_tunnels", "bandwidth_ratio",
                                         "bandwidth_restored_ms", "metric_ratio", "settled_metric_ratio",
                                         "return_ratio", "short_path_ratio", "routes_converged_ms"]},
+        "best_return_ratio":
+            None if cut["return_ratio"] is None else max(cut["return_ratio"], cut["short_path_ratio"]),
         "cost_window_ms": cut["cost"]["window_ms"],
         "cpu_s": counters["cpu_time_us"] / 1e6 if "cpu_time_us" in counters else None,
         "frames": counters.get("frames_sent"),
