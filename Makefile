@@ -6,6 +6,9 @@ CMAKE_OPTIONS ?=
 DEMO_BASE_PORT ?= 10000
 PYTEST_OPTIONS ?=
 FUZZ_OPTIONS ?= -max_total_time=60
+TARGETS ?= pomona pomonad
+TEST ?= scenario_test
+FILTER ?= *
 
 configure_in = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DPOMONA_UNITY_BUILD=ON $(CMAKE_OPTIONS)
 configure = $(call configure_in,$(BUILD_DIRECTORY))
@@ -14,8 +17,12 @@ run_pytest = POMONA_BIN=$(abspath $(1))/bin /usr/bin/python3 -m pytest \
   -n $$(( ($(JOBS) + 3) / 4 )) --junit-xml=$(1)/pytest-results.xml $(PYTEST_OPTIONS)
 # Sanitizers provoke false warnings in library headers, so warnings are left to the optimized build.
 sanitized_options = -DCMAKE_BUILD_TYPE=Sanitized -DCMAKE_CXX_FLAGS_SANITIZED="-O1 -g1 -w -D_GLIBCXX_ASSERTIONS"
+# Relative paths let several checkouts share one compiler cache.
+dev_options = -DPOMONA_UNITY_BUILD=OFF -DCMAKE_BUILD_TYPE=Dev -DCMAKE_CXX_FLAGS_DEV="-O1 -g1 -DNDEBUG" \
+  -DCMAKE_CXX_COMPILER_LAUNCHER="env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache" \
+  -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
 
-.PHONY: build demo install package test build-tests run-tests configure-asan build-asan test-asan build-tsan \
+.PHONY: build dev dev-test demo install package test build-tests run-tests configure-asan build-asan test-asan build-tsan \
   test-tsan fuzz test-known-issues test-mutations lint test-packages clean
 .NOTPARALLEL:
 
@@ -23,6 +30,17 @@ build:
 	@scripts/install-packages scripts/packages.txt
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(configure) -DPOMONA_TESTS=OFF
 	$(compile) --target pomona pomonad
+
+# The quickest rebuild after an edit. TARGETS=all also builds every test.
+dev: test-packages
+	@scripts/install-packages scripts/dev-packages.txt
+	@test -f build-dev/build.ninja || $(call configure_in,build-dev) $(dev_options)
+	cmake --build build-dev --parallel $(JOBS) --target $(TARGETS)
+
+# Builds the GoogleTest program TEST, and runs its cases that match FILTER.
+dev-test:
+	@$(MAKE) --no-print-directory dev TARGETS=$(TEST)
+	build-dev/test-bin/$(TEST) --gtest_brief=1 --gtest_filter='$(FILTER)'
 
 demo: build
 	$(BUILD_DIRECTORY)/bin/pomona demo --base-port $(DEMO_BASE_PORT)
