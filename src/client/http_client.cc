@@ -12,6 +12,7 @@
 #include "client/staggered_connector.h"
 #include "formats/api/target.h"
 #include "http/stream/deadline_timer.h"
+#include "http/stream/tls_policy.h"
 
 namespace pomona {
 namespace {
@@ -334,8 +335,8 @@ error_code HttpClient::update_tls_context() {
   if (std::exchange(ca_write_time_, write_time) == write_time && tls_context_) {
     return {};
   }
-  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
-  SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
+  auto tls = std::make_shared<asio::ssl::context>(SSL_CTX_new(TLS_client_method()));
+  restrict_tls_context(tls->native_handle());
   // A system may prefer P-384, whose key exchange takes 25 times as long.
   SSL_CTX_set1_groups_list(tls->native_handle(), "X25519:P-256:P-384:P-521");
   error_code error;

@@ -58,9 +58,9 @@ capacity_mbps = 1000
         assert old_text in text
         self.config_file.write_text(text.replace(old_text, new_text, 1))
 
-    def run_to_completion(self, *arguments):
+    def run_to_completion(self, *arguments, environment=None):
         command = [POMONAD, "--config", self.config_file, *arguments]
-        return subprocess.run(command, capture_output=True, text=True, timeout=20)
+        return subprocess.run(command, capture_output=True, text=True, timeout=20, env=environment)
 
     def run_reload_command(self):
         command = [POMONAD, "--reload", str(self.process.pid)]

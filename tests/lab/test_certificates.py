@@ -1,6 +1,8 @@
 """A router's API under a host name, with a certificate that the operator replaces."""
+import contextlib
 import http.server
 import json
+import socket
 import ssl
 import subprocess
 import threading
@@ -9,7 +11,7 @@ import time
 import pytest
 
 from dashboard_browser import serve_dashboard
-from host_faults import make_fault_environment
+from host_faults import make_fault_environment, make_openssl_environment
 from lab_harness import run_pomona, wait_until
 from standalone_router import ADMIN_TOKEN, StandaloneRouter
 from test_dashboard import send_request
@@ -118,3 +120,46 @@ def test_the_client_sends_a_host_name_but_no_address_as_sni(router, host, expect
         run_status(router, [host], server.server_port, expected_status=1)
         server.shutdown()
     assert set(names) == {expected_name}
+
+
+HOST_TLS_SETTINGS = [("MinProtocol = TLSv1.2", True), ("MinProtocol = TLSv1.3", False),
+                     ("Protocol = -TLSv1.2", False), ("CipherString = ECDHE+AES256", False),
+                     ("CipherString = DHE", False)]
+
+
+def make_tls_1_2_context(protocol):
+    context = ssl.SSLContext(protocol)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.set_ciphers("ECDHE+AESGCM:!AES256")
+    return context
+
+
+@pytest.mark.parametrize("setting, is_permitted", HOST_TLS_SETTINGS)
+def test_the_api_accepts_no_tls_that_its_host_forbids(router, setting, is_permitted):
+    router.stop()
+    router.start(make_openssl_environment(router.directory, setting))
+    run_status(router)
+    context = make_tls_1_2_context(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(router.directory / "trusted.pem")
+    with contextlib.nullcontext() if is_permitted else pytest.raises(ssl.SSLError):
+        context.wrap_socket(socket.create_connection(router.api_address), server_hostname="localhost").close()
+
+
+@pytest.mark.parametrize("setting, is_permitted", HOST_TLS_SETTINGS)
+def test_the_client_uses_no_tls_that_its_host_forbids(router, setting, is_permitted):
+    request_paths = []
+
+    class RecordingHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            request_paths.append(self.path)
+            self.send_error(404)
+
+    context = make_tls_1_2_context(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(router.directory / "api.pem", router.directory / "api.key")
+    with http.server.HTTPServer(("127.0.0.1", 0), RecordingHandler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        run_status(router, port=server.server_port, expected_status=1,
+                   env=make_openssl_environment(router.directory, setting))
+        server.shutdown()
+    assert bool(request_paths) == is_permitted

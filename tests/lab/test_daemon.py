@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from host_faults import make_fault_environment
+from host_faults import make_fault_environment, make_openssl_environment
 from lab_harness import POMONAD, wait_until
 from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter
 
@@ -110,6 +110,21 @@ def test_the_service_manager_is_told_of_readiness(create_router):
         manager.settimeout(20)
         create_router("a", {}).start(os.environ | {"NOTIFY_SOCKET": f"@pomona-test-{os.getpid()}"})
         assert manager.recv(100) == b"READY=1"
+
+
+@pytest.mark.parametrize("setting",
+                         ["MaxProtocol = TLSv1.2", "Protocol = -TLSv1.3", "CipherString = ALL:@SECLEVEL=3"])
+def test_links_come_up_whatever_the_tls_versions_of_the_host(create_router, tmp_path, setting):
+    a, b = create_router("a", {"a-b": "b"}), create_router("b", {"a-b": "a"})
+    for router in (a, b):
+        router.start(make_openssl_environment(tmp_path, setting))
+    wait_until(lambda: a.is_link_up("a-b") and b.is_link_up("a-b"))
+
+
+def test_check_names_a_security_level_that_forbids_links(create_router, tmp_path):
+    environment = make_openssl_environment(tmp_path, "CipherString = ALL:@SECLEVEL=4")
+    result = create_router("a", {"a-b": "b"}).run_to_completion("--check", environment=environment)
+    assert (result.returncode, "openssl.cnf, security level 4" in result.stderr) == (2, True)
 
 
 def test_a_wrong_key_forms_no_adjacency_and_no_secret_is_logged(create_router):

@@ -4,6 +4,7 @@
 
 #include "core/model/link_state_timing.h"
 #include "daemon/transport/sockets.h"
+#include "daemon/transport/tls_channel.h"
 #include "formats/config/secrets.h"
 #include "formats/config/settings_digest.h"
 #include "formats/config/tls_group.h"
@@ -101,6 +102,9 @@ tl::expected<Configuration, std::string> complete_configuration(
   auto configuration = make_configuration(config, *secrets, *address, file);
   if (!configuration) {
     return configuration;
+  }
+  if (const auto error = find_handshake_error(configuration->transport.tls)) {
+    return tl::unexpected(*error);
   }
   if (const auto error = find_http_settings_error(configuration->http)) {
     return tl::unexpected(fmt::format("{}: api: {}", file.string(), *error));

@@ -203,4 +203,26 @@ int TlsChannel::find_key(SSL* ssl, const unsigned char* identity, std::size_t id
   return 1;
 }
 
+std::optional<std::string> find_handshake_error(const TlsContext& context) {
+  const NetworkKey key{.id = "0000000000000000"};
+  TlsChannel dialer(context, {.key_id = key.id, .dialer = "a", .acceptor = "b"}, key);
+  TlsChannel acceptor(context, [&](const Preamble& /*preamble*/) { return key; });
+  std::string plaintext;
+  // The flights are ClientHello, ServerHello with Finished, and Finished.
+  for (const auto& [sender, receiver] :
+       {std::pair(&dialer, &acceptor), std::pair(&acceptor, &dialer), std::pair(&dialer, &acceptor)}) {
+    std::ignore = receiver->decrypt(sender->take_ciphertext(), plaintext);
+  }
+  if (acceptor.is_established()) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "no link can come up: this host's OpenSSL configuration (openssl.cnf, security level {}) forbids TLS "
+      "1.3 "
+      "with TLS_AES_128_GCM_SHA256 and tls_group, which need a security level of at most 3; correct it, or "
+      "set "
+      "OPENSSL_CONF to another file for pomonad",
+      SSL_CTX_get_security_level(context.get_handle()));
+}
+
 }  // namespace pomona

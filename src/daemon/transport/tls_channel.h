@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 
 #include <functional>
+#include <optional>
 #include <utility>
 
 #include "daemon/transport/framing.h"
@@ -78,5 +79,9 @@ class TlsChannel {
   std::vector<std::string> proved_key_ids_;
   std::vector<KeyProof> peer_proofs_;  // The latest ones.
 };
+
+// Runs a handshake in memory, and returns why it fails. The host's OpenSSL configuration can forbid what
+// links need, and OpenSSL reports that only during a handshake.
+std::optional<std::string> find_handshake_error(const TlsContext& context);
 
 }  // namespace pomona

@@ -33,8 +33,10 @@ tl::expected<TlsContext, std::string> TlsContext::create(const std::string& grou
   TlsContext context;
   context.handle_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* handle = context.get_handle();
-  // A pre-shared key is bound to one hash function, so the suite is fixed.
+  // The protocol fixes the version, so the host's maximum does not apply. A pre-shared key is bound to one
+  // hash function, so the suite is fixed too.
   if (handle == nullptr || SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_max_proto_version(handle, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(handle, "TLS_AES_128_GCM_SHA256") != 1) {
     return tl::unexpected(fmt::format("cannot set up TLS 1.3: {}", take_tls_error()));
   }
@@ -43,7 +45,7 @@ tl::expected<TlsContext, std::string> TlsContext::create(const std::string& grou
   }
   SSL_CTX_set_num_tickets(handle, 0);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
-  SSL_CTX_clear_options(handle, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_clear_options(handle, SSL_OP_NO_TLSv1_3 | SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // An idle connection then holds neither of its 17 KB record buffers.
   SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
   for (const std::string& secret : secrets) {

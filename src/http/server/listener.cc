@@ -7,6 +7,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ssl/context.hpp>
 
+#include "http/stream/tls_policy.h"
+
 namespace pomona {
 namespace {
 
@@ -19,9 +21,8 @@ using TlsContext = std::unique_ptr<asio::ssl::context>;
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
 
 tl::expected<TlsContext, std::string> load_tls_context(const ListenerSettings& settings) {
-  auto context = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  SSL_CTX_set_cipher_list(context->native_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+  auto context = std::make_unique<asio::ssl::context>(SSL_CTX_new(TLS_server_method()));
+  restrict_tls_context(context->native_handle());
   // The key exchange runs on the event loop, and takes over 8 ms with P-384.
   SSL_CTX_set1_groups_list(context->native_handle(), "X25519:P-256");
   SSL_CTX_set_options(context->native_handle(), SSL_OP_NO_RENEGOTIATION);
