@@ -37,10 +37,9 @@ dev: test-packages
 	@test -f build-dev/build.ninja || $(call configure_in,build-dev) $(dev_options)
 	cmake --build build-dev --parallel $(JOBS) --target $(TARGETS)
 
-# Builds the GoogleTest program TEST, and runs its cases that match FILTER.
+# TEST is a GoogleTest program, or the file or name of a scenario. FILTER narrows a program or file to some cases.
 dev-test:
-	@$(MAKE) --no-print-directory dev TARGETS=$(TEST)
-	build-dev/test-bin/$(TEST) --gtest_brief=1 --gtest_filter='$(FILTER)'
+	@scripts/dev-test '$(TEST)' '$(FILTER)'
 
 demo: build
 	$(BUILD_DIRECTORY)/bin/pomona demo --base-port $(DEMO_BASE_PORT)

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A tunnel with a pending resize did not return to a repaired link.
 - **Cause:** The pass skipped a busy tunnel for good.
 - **Fix:** The pass marks each tunnel, which is reoptimized as soon as it can move, up to 3 s after the trigger. A request without an LSP does not prevent that.
-- **Test:** `PendingRequest.PreventsNoReoptimization` in `tests/scenarios/pending_request_test.cc`.
+- **Test:** `PendingRequest.PreventsNoReoptimization` in `tests/scenarios/steering/pending_request_test.cc`.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** `config check` passed a delay that made the only path of a tunnel too long.
 - **Cause:** It checked only the paths of tunnels with constraints.
 - **Fix:** It checks every tunnel on a changed link.
-- **Test:** `ChangePredictions.NameATunnelWithoutConstraintsWhosePathGetsTooLong` in tests/scenarios/predictions_test.cc.
+- **Test:** `ChangePredictions.NameATunnelWithoutConstraintsWhosePathGetsTooLong` in tests/scenarios/steering/predictions_test.cc.

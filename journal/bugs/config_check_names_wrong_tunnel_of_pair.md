@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** `config check` named the primaries of diverse pairs, and their backups went down.
 - **Cause:** It released either partner. A head-end reviews only the tunnel that has constraints.
 - **Fix:** The prediction follows the head-end's rule.
-- **Test:** `ChangePredictions.NameTheTunnelOfAPairThatHasTheConstraint` in tests/scenarios/predictions_test.cc.
+- **Test:** `ChangePredictions.NameTheTunnelOfAPairThatHasTheConstraint` in tests/scenarios/steering/predictions_test.cc.

@@ -10,4 +10,4 @@ Status: fixed
   random timing, late releases, stale views, ties and other bypasses. This is a sample, not a proof; docs/performance.md has the measured error. A bound on
   every possible reservation was not built, because it cannot show that two tunnels fit on two detours in either order. Cost: a drain's dry run or
   `config check` takes up to a few seconds more.
-- **Test:** `RandomPredictions`, now also with constraints, shared SRLGs, silent cuts, earlier drains, and added and removed links, in tests/scenarios/predictions_test.cc.
+- **Test:** `RandomPredictions`, now also with constraints, shared SRLGs, silent cuts, earlier drains, and added and removed links, in tests/scenarios/steering/predictions_test.cc.

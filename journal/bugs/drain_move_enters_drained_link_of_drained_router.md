@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A tunnel that could not leave a drained router moved onto one of its links just after `drain --wait` had returned 0 for that link.
 - **Cause:** A Path listed each link into a drained router as known to be drained, which also waived the link's own drain.
 - **Fix:** It lists links and routers apart, in the optional field `known_drained_routers`.
-- **Test:** `DrainAdmission.KnownDrainOfARouterWaivesNoDrainOfItsLink` in `tests/scenarios/drain_admission_test.cc`.
+- **Test:** `DrainAdmission.KnownDrainOfARouterWaivesNoDrainOfItsLink` in `tests/scenarios/steering/drain_admission_test.cc`.

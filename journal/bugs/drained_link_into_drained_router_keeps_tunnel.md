@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A tunnel that had to cross a drained router stayed on a drained link into it, beside a free parallel one.
 - **Cause:** The search counted a drained link and the drained router behind it as one element.
 - **Fix:** It counts two.
-- **Test:** `MandatoryMoves.LeaveADrainedLinkIntoADrainedRouter` in `tests/scenarios/moves_test.cc`.
+- **Test:** `MandatoryMoves.LeaveADrainedLinkIntoADrainedRouter` in `tests/scenarios/steering/moves_test.cc`.

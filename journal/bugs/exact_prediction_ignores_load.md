@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** `plan` and `drain --dry-run` gave an exact all-clear, but a tunnel stayed down, since another had steered around a load.
 - **Cause:** The model had no loads.
 - **Fix:** It has each link's reported load.
-- **Test:** `Predictions.DrainSteersAroundALoad` in tests/scenarios/predictions_test.cc.
+- **Test:** `Predictions.DrainSteersAroundALoad` in tests/scenarios/steering/predictions_test.cc.

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** During its first catch-up, for at most 1 s and three hold times, a router batches for at most 20 ms. Of the seeds 1,100,000 to 1,199,999 with 30
   or more routers on one or two cores, 12 had failed the start. With a limit of 100 ms 4 did, and with 50 or 20 ms none. `lab up` of `pomona-600` on 4 cores
   took 13.1 and 12.1 s, against 13.3 and 14.0 s.
-- **Test:** `FirstStartOnASaturatedCoreIsInTime` in tests/scenarios/exploration_test.cc.
+- **Test:** `FirstStartOnASaturatedCoreIsInTime` in tests/scenarios/faults/exploration_test.cc.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** While a single replica was being changed back to a former one, a start on an empty disk adopted the outdated copy.
 - **Cause:** Advertised copies counted only if no other had a state.
 - **Fix:** They carry the epoch of their replica set, and a later one stops the start.
-- **Test:** `OutdatedCopyOfAFormerReplicaHidesNoLaterOne` in tests/scenarios/single_replica_test.cc.
+- **Test:** `OutdatedCopyOfAFormerReplicaHidesNoLaterOne` in tests/scenarios/faults/single_replica_test.cc.

@@ -5,4 +5,4 @@ Status: open, with a shorter stall
 - **Cause:** One slice released and failed every hop, and published, tore down and queued every tunnel.
 - **Fix:** A slice releases or fails 4,096 hops and takes 1,024 tunnels down. The other tunnels read as down at once, and their events follow in later slices. A profile then showed two more long passes, over the hops and over the tunnels that await a repair. Each now takes 20,000 in a slice. With 200,000 tunnels, ten times the default limit, three alternating runs stalled for 0.55, 0.30 and 0.38 s before, the first with a lost adjacency, and for 0.30, 0.18 and 0.18 s after. With 20,000 tunnels the stall is 0.01 s.
 - **Open:** Finding the tunnels of a lost link, and reporting their expired evidence, are still one pass each. Slicing them was not tried: a read must never show such a tunnel up, and no move may use its lost edge.
-- **Test:** `LargeHeadEnd.ReportsAllLostTunnelsDownBeforeItHasTornThemDown` and `LargeHeadEnd.ReleasesTheReservationsOfALostLinkInSeveralSlices` in `tests/scenarios/large_head_end_test.cc`. The two later passes have only the script `tests/known_issues/scripts/large_head_end_stalls_on_link_loss.py`.
+- **Test:** `LargeHeadEnd.ReportsAllLostTunnelsDownBeforeItHasTornThemDown` and `LargeHeadEnd.ReleasesTheReservationsOfALostLinkInSeveralSlices` in `tests/scenarios/overload/large_head_end_test.cc`. The two later passes have only the script `tests/known_issues/scripts/large_head_end_stalls_on_link_loss.py`.

@@ -4,4 +4,4 @@ Status: fixed. Under a heavier load it remained, as [move_timeout_counts_as_miss
 - **Symptom:** A head-end with 4,000 tunnels whose wake-ups were up to 30 ms late took 2,770 of them down after a change of SRLGs, although a free path existed.
 - **Cause:** The fix of [overload_collapses_network](overload_collapses_network.md) paused all remaining work for up to 100 ms after each slice, so moves reached their timeout of 1.2 s.
 - **Fix:** Only remaining records wait.
-- **Test:** `OverloadTest.LateHeadEndGoesOnWithRemainingWork` in `tests/scenarios/overload_test.cc`.
+- **Test:** `OverloadTest.LateHeadEndGoesOnWithRemainingWork` in `tests/scenarios/overload/overload_test.cc`.

@@ -5,4 +5,4 @@ Status: fixed
 - **Cause:** An idle window was what the link delivers in 2 ms, which a lease's slack of 600 ms allows for 200 links. A round trip of 390 ms leaves 210 ms, and the windows of 120 links took 240 ms.
 - **Fix:** The idle windows of all links of the network, up to 200, take at most two thirds of a link's slack. None of 42 runs with 12 to 190 links of 150 or 195 ms lost an adjacency.
 - **Cost:** In a large network, a burst on an idle, long link below 32 Mbit/s needs up to two more round trips. With the default timers, nothing changes below 60 links.
-- **Test:** `Rates/SharedBottleneck.RestorationOverItKeepsEveryAdjacency/4` in tests/scenarios/link_shares_test.cc.
+- **Test:** `Rates/SharedBottleneck.RestorationOverItKeepsEveryAdjacency/4` in tests/scenarios/overload/link_shares_test.cc.

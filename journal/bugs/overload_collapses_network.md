@@ -10,7 +10,7 @@ Status: open. Runs on 4 cores still have thousands of violations; see the last r
   5. A lease grew by one hold time at most. Beyond that, each lost adjacency flooded records to 600 routers, which lost more.
 - **Fix:** A time slice of 2 ms, with a sleep of 20 µs in place of `sched_yield`. The lag rises within 250 ms, the batching reaches a whole keepalive interval, and remaining records wait too. Early keepalives share wake-ups, with limits lower by up to 300 ms. Planning waits out gaps of up to 10 s. Leases grow while ticks slip. The client also took 503 `overloaded` for silence, which the checker reported; it now has its own error code.
   Cost, under overload only: a hop or an API call waits up to 200 ms, the median restoration on 4 cores takes 1.2 to 1.9 s and has no plan, and a silent cut is restored up to 3 s later. On 8 cores the median restoration rose from 0.3 s to 0.7 to 1.1 s, in one run each. 32 cores were not measured. P3's 2 s are unchanged.
-- **Test:** `WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed`, `RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency` and `PlanningWaitsOutAGapInASustainedOverload` in `tests/scenarios/overload_test.cc`. The simulator never preempts, so no test covers cause 1.
+- **Test:** `WavesOfRequestsBesideHeavyKeepalivesLeaveEveryTunnelConfirmed`, `RoutersThatSlowDownToOneRunInTwoSecondsKeepTheirAdjacency` and `PlanningWaitsOutAGapInASustainedOverload` in `tests/scenarios/overload/overload_test.cc`. The simulator never preempts, so no test covers cause 1.
 
 ## Attempts
 
@@ -124,7 +124,7 @@ By mistake, an idle lab of `310b2db` and a starting one with the fixes of the re
 Not built: a bound on the frames of a pass, and keepalives within a pass. A lease needs the echo of a recent frame, and frames are handled in order, so the echo would wait just as long in the hub's queue. Each further pass would also cost the hub about 1.5 ms.
 The commits between `26ea36c` and `310b2db` were not bisected: the logs of `c0418c3` show cause 6 too.
 
-The tests are in `tests/scenarios/overload_test.cc`, and fail without their fixes: `SlightlyLateRouterKeepsItsAdjacencyWithABusyNeighbor` and `SuddenStallInASustainedOverloadEndsNoAdjacency` (6), `RestorationAcrossLateRoutersIsNotRepeated` (7),
+The tests are in `tests/scenarios/overload/overload_test.cc`, and fail without their fixes: `SlightlyLateRouterKeepsItsAdjacencyWithABusyNeighbor` and `SuddenStallInASustainedOverloadEndsNoAdjacency` (6), `RestorationAcrossLateRoutersIsNotRepeated` (7),
 and `SustainedOverloadCancelsTheReoptimizationAfterARepair` (8). Five more bound the costs. The new terms hid the mutation `lease_ignores_slipping_ticks` from 2,000 seeds, so it now limits all terms; 3 of 121 seeds then fail.
 No test now covers the term for slipping ticks alone: all scenarios pass without it, so the new terms may subsume it.
 

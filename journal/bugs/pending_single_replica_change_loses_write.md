@@ -8,4 +8,4 @@ Status: fixed
   it. A first argument that no fix exists had overlooked flooding. Cost: a first start waits for the records of all routers, for at most 3.4 s.
   Two cases remain in which the replaced replica is a second lost disk: no record of it reaches the owner in that time, or the own disk is
   rolled back to a time within the pending change, which equals the plain restart of `single_replica_change_blocks_restart`.
-- **Test:** tests/scenarios/single_replica_test.cc.
+- **Test:** tests/scenarios/faults/single_replica_test.cc.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** Preempting requests of one batch all tried the same link, and some timed out.
 - **Cause:** Their search ignored the head-end's pending Paths.
 - **Fix:** It does so only if the search that counts them fails.
-- **Test:** `Scenario.PreemptingBatchSpreadsOverParallelLinks` in `tests/scenarios/competing_setups_test.cc`.
+- **Test:** `Scenario.PreemptingBatchSpreadsOverParallelLinks` in `tests/scenarios/admission/competing_setups_test.cc`.

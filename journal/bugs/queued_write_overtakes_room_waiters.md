@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** New tunnels that waited for room under `max_tunnels` timed out.
 - **Cause:** Later writes that were queued on a refused tunnel took its room first, each for 2 s.
 - **Fix:** The room goes to the earliest write.
-- **Test:** `Scenario.QueuedWriteOvertakesNoneThatWaitsForMaxTunnels` in `tests/scenarios/competing_setups_test.cc`.
+- **Test:** `Scenario.QueuedWriteOvertakesNoneThatWaitsForMaxTunnels` in `tests/scenarios/admission/competing_setups_test.cc`.

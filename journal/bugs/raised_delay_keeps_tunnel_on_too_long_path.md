@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A tunnel stayed, and flapped, on a path that a reload had made too long.
 - **Cause:** A review checked only the paths of tunnels with constraints.
 - **Fix:** It checks every path.
-- **Test:** `MandatoryMoves.LeaveAPathThatARaisedDelayMakesTooLong` in `tests/scenarios/moves_test.cc`.
+- **Test:** `MandatoryMoves.LeaveAPathThatARaisedDelayMakesTooLong` in `tests/scenarios/steering/moves_test.cc`.

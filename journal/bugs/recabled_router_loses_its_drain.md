@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A dead, drained router whose links were removed and added again returned undrained, if it was the newest router and its neighbors had restarted.
 - **Cause:** Without a record of that router, the neighbors saved a lower generation than its own, and then took it for a new router.
 - **Fix:** A neighbor saves the router's own generation with the drain as soon as it knows it. If it never did, the drain stays, also for a new router of that name.
-- **Test:** `DrainOfDeadRouter.StaysIfNoNeighborKnewItsGeneration` in tests/scenarios/retired_router_drain_test.cc.
+- **Test:** `DrainOfDeadRouter.StaysIfNoNeighborKnewItsGeneration` in tests/scenarios/steering/retired_router_drain_test.cc.

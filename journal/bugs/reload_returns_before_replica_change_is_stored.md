@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A router that was killed right after a reload had replaced its only replica stayed not ready.
 - **Cause:** The reload was answered before the record of the accepted set was durable.
 - **Fix:** A reload that removes a majority of the replicas is applied only after that sync. If the disk fails or stalls first, it is refused.
-- **Test:** `ReplacementIsAnsweredOnlyOnceItIsStored` in tests/scenarios/single_replica_test.cc.
+- **Test:** `ReplacementIsAnsweredOnlyOnceItIsStored` in tests/scenarios/faults/single_replica_test.cc.

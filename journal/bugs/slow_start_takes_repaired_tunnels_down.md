@@ -6,4 +6,4 @@ Status: fixed
 - **Cause:** slow start in SendWindow::handle_acknowledgment, src/core/adjacency/send_window.cc. A bypass is idle, so its window has closed to 2/n of the measured size, and needs several round trips to open. The repair timeouts (200 ms + R upstream, 300 ms + R at the head-end) have no allowance for that. The 2/n floor helps only networks of a few links.
 - **Fix:** The upstream router already waited while repairs kept arriving, but the head-end did not. Its deadline is only for a lost PathErr, so it now waits up to 1.9 s more while the tunnel is confirmed or other repairs arrive. A tunnel that is still confirmed then, and whose links the database has again, stays up: seed 910040 showed that an outdated record used to take it down. The trigger's 1,500 tunnels are repaired within 0.8 s, without a `down` event.
 - **Cost:** If a second fault loses the PathErr, the tunnel goes down when its evidence expires, not after 300 ms + R. Slow start itself remains, since shared bottlenecks need it. With 100 ms on each of the five links, the evidence of 627 of 1,000 simulated tunnels expires before their repair arrives. They read `unconfirmed` until then, as P3 demands, and are not signaled again.
-- **Test:** `IdleBypass.*` in tests/scenarios/link_shares_test.cc. `Repair.HeadEndNamesTheFailedLinkIfThePathErrIsLost` and `Exploration.OutdatedRecordTakesNoConfirmedTunnelDown` guard the longer wait.
+- **Test:** `IdleBypass.*` in tests/scenarios/overload/link_shares_test.cc. `Repair.HeadEndNamesTheFailedLinkIfThePathErrIsLost` and `Exploration.OutdatedRecordTakesNoConfirmedTunnelDown` guard the longer wait.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** After `drain link --wait` had succeeded, a tunnel that was stuck on another drain moved onto that link.
 - **Cause:** A drain move took any path with fewer drained elements.
 - **Fix:** It enters no drained link or router that the tunnel is not on already.
-- **Test:** `Scenario.DrainMoveEntersNoOtherDrainedLink` in `tests/scenarios/competing_setups_test.cc`.
+- **Test:** `Scenario.DrainMoveEntersNoOtherDrainedLink` in `tests/scenarios/admission/competing_setups_test.cc`.

@@ -25,7 +25,7 @@ struct ScenarioLink {
 // Two disjoint paths from a to d: the shorter one over b, and one over c.
 std::vector<ScenarioLink> make_diamond();
 
-using Path = std::vector<std::string>;
+using LinkNames = std::vector<std::string>;
 
 // The outcome of a reply as text: "ok", or an error code followed by its reason code, such as
 // "refused: max_delay".
@@ -69,7 +69,7 @@ class Scenario : public testing::Test {
 
   QueryResult<TunnelView> find_tunnel(std::string_view tunnel);
   TunnelView get_tunnel(std::string_view tunnel) { return find_tunnel(tunnel).value(); }
-  Path get_path(std::string_view tunnel) { return get_tunnel(tunnel).path; }
+  LinkNames get_path(std::string_view tunnel) { return get_tunnel(tunnel).path; }
   // The direction that leaves the first router of `link`'s name.
   LinkView get_link(const std::string& link);
   StatusView get_status(const std::string& router);

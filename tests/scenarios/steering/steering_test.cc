@@ -28,8 +28,8 @@ class Steering : public Scenario {
     return run_command(router, Reconfigure{std::move(settings)});
   }
 
-  const Path short_path{"ab", "bd"};
-  const Path long_path{"ac", "cd"};
+  const LinkNames short_path{"ab", "bd"};
+  const LinkNames long_path{"ac", "cd"};
 };
 
 class Draining : public Steering, public testing::WithParamInterface<Drain> {};
@@ -254,13 +254,13 @@ TEST_F(SpreadingHotSpot, TunnelDeclinesAThirdMoveAndTheNextOneMoves) {
 
   set_load("ab3", 500);
   run_for(200ms);
-  EXPECT_EQ(get_path("a/low"), Path{"ab3"});
-  EXPECT_EQ(get_path("a/high"), Path{"ab4"});
+  EXPECT_EQ(get_path("a/low"), LinkNames{"ab3"});
+  EXPECT_EQ(get_path("a/high"), LinkNames{"ab4"});
 
   run_for(3s);
   set_load("ab3", 900);
   run_for(200ms);
-  EXPECT_EQ(get_path("a/low"), Path{"ab4"});
+  EXPECT_EQ(get_path("a/low"), LinkNames{"ab4"});
 }
 
 TEST_F(SpreadingHotSpot, NoiseDoesNotMoveATunnelAThirdTimeAfterAResize) {
@@ -273,15 +273,15 @@ TEST_F(SpreadingHotSpot, NoiseDoesNotMoveATunnelAThirdTimeAfterAResize) {
   set_load("ab1", 580);
   run_for(2s);
   ASSERT_EQ(get_outcome(resize_tunnel("a/t", 410)), "ok");
-  ASSERT_EQ(get_path("a/t"), Path{"ab1"});
+  ASSERT_EQ(get_path("a/t"), LinkNames{"ab1"});
 
   set_load("ab1", 620);
   run_for(1s);
-  EXPECT_EQ(get_path("a/t"), Path{"ab1"});
+  EXPECT_EQ(get_path("a/t"), LinkNames{"ab1"});
 
   set_load("ab1", 900);
   run_for(1s);
-  EXPECT_EQ(get_path("a/t"), Path{"ab3"});
+  EXPECT_EQ(get_path("a/t"), LinkNames{"ab3"});
 }
 
 TEST_F(Steering, TunnelMovesBackAfterARepair) {

@@ -91,7 +91,7 @@ TEST_F(ConstrainedPaths, DiversePairOnATrapTopologyMovesBothTunnels) {
              {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "primary"}});
 
   EXPECT_THAT((std::array{get_path("a/primary"), get_path("a/backup")}),
-              testing::UnorderedElementsAre(Path{"ab", "bd"}, Path{"ac", "cd"}));
+              testing::UnorderedElementsAre(LinkNames{"ab", "bd"}, LinkNames{"ac", "cd"}));
   EXPECT_EQ(get_down_count("a/primary"), 0);
 }
 

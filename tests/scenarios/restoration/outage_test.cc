@@ -142,7 +142,7 @@ TEST_F(Outages, RevertedChangeRevertsTheSavedPath) {
   restart_router("a");
   wait_for_convergence();
 
-  EXPECT_EQ(std::ranges::count(get_events("a/video"), Path{"ab2"}, &TunnelEvent::path), 0);
+  EXPECT_EQ(std::ranges::count(get_events("a/video"), LinkNames{"ab2"}, &TunnelEvent::path), 0);
 }
 
 // "a/t" is down because "bc" has only 400 Mbit/s available.

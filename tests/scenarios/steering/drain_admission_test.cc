@@ -38,7 +38,7 @@ TEST_F(DrainAdmission, OwnerRefusesAMoveOffAnotherDrain) {
   ASSERT_EQ(get_link("cd").reserved_mbps, 0);
   wait_for_convergence();
 
-  EXPECT_EQ(get_path("a/video"), Path{"ad"});
+  EXPECT_EQ(get_path("a/video"), LinkNames{"ad"});
 }
 
 TEST_F(DrainAdmission, KnownDrainOfARouterWaivesNoDrainOfItsLink) {
@@ -54,7 +54,7 @@ TEST_F(DrainAdmission, KnownDrainOfARouterWaivesNoDrainOfItsLink) {
   ASSERT_EQ(get_link("cx").reserved_mbps, 0);
   wait_for_convergence();
 
-  EXPECT_EQ(get_path("a/video"), (Path{"ax", "xd"}));
+  EXPECT_EQ(get_path("a/video"), (LinkNames{"ax", "xd"}));
 }
 
 // The parameter is whether the link beside "cd" has room.
@@ -75,7 +75,7 @@ TEST_P(DrainDuringAMove, IsALastResortForAConstraint) {
   set_drain({DrainKind::kLink, "cd"}, true);
   run_for(3s);
 
-  EXPECT_EQ(get_path("a/video"), (Path{"ac", GetParam() ? "cd2" : "cd"}));
+  EXPECT_EQ(get_path("a/video"), (LinkNames{"ac", GetParam() ? "cd2" : "cd"}));
   EXPECT_EQ(get_events("a/video").size(), 2);
   // The final audit knows only the initial SRLGs.
   ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {}; })), "ok");

@@ -189,7 +189,7 @@ TEST_F(LateMoves, TryAnotherPathAfterARefusalOnALongPath) {
   submit_put("c/rival", {.tail_end = "d", .bandwidth_mbps = 600});
   ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {"x"}; })), "ok");
   run_for(3s);
-  EXPECT_EQ(get_path("a/t"), Path{"ad2"});
+  EXPECT_EQ(get_path("a/t"), LinkNames{"ad2"});
   EXPECT_EQ(get_down_count("a/t"), 0);
 }
 

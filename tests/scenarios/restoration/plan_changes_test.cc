@@ -34,7 +34,7 @@ class PlanChanges : public Scenario, public testing::WithParamInterface<Duration
   }
 
   // Returns the path with which a/t0 is first reported after the cut.
-  Path cut_conduit() {
+  LinkNames cut_conduit() {
     run_for(GetParam());
     const std::size_t event_count = get_events("a/t0").size();
     cut_link("az");

@@ -31,9 +31,9 @@ class Repair : public Scenario {
     return get_status(router).counters.at(name);
   }
 
-  const Path line{"ab", "bc", "cd", "de", "ef"};
-  const Path over_x{"ab", "bc", "cx", "xe", "ef"};
-  const Path over_y{"ab", "by", "ye", "ef"};
+  const LinkNames line{"ab", "bc", "cd", "de", "ef"};
+  const LinkNames over_x{"ab", "bc", "cx", "xe", "ef"};
+  const LinkNames over_y{"ab", "by", "ye", "ef"};
 };
 
 TEST_F(Repair, KeepsPrefixAndSuffixInOneTraversal) {
@@ -142,7 +142,7 @@ TEST_F(Repair, LateRepairDoesNotTouchTheNewerLsp) {
   apply_action(PauseRouterAction{"d"});
   cut_link("cd");
   run_for(300ms);
-  const Path path = get_path("a/t");
+  const LinkNames path = get_path("a/t");
   const std::size_t event_count = get_events("a/t").size();
   EXPECT_EQ(get_counter("c", "repair_timeouts"), 1);
 

@@ -98,7 +98,7 @@ TEST_F(EvidenceTest, SearchTakesAHigherMetricWhereTheLeastIsTooLong) {
   links.push_back({.name = "af", .metric = 1000});
   start_network(links);
   add_tunnel("a/t", {.tail_end = "f", .bandwidth_mbps = 100});
-  EXPECT_EQ(get_path("a/t"), Path{"af"});
+  EXPECT_EQ(get_path("a/t"), LinkNames{"af"});
 }
 
 TEST_F(EvidenceTest, TunnelReturnsOnItsOwnLspWithNewerEvidence) {

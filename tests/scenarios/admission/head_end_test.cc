@@ -249,7 +249,8 @@ class Restores : public Scenario {
  protected:
   void SetUp() override { start_network(make_diamond()); }
 
-  TunnelView restore_tunnel(const std::string& name, Path path, std::optional<bool> moves_unchanged = {}) {
+  TunnelView restore_tunnel(const std::string& name, LinkNames path,
+                            std::optional<bool> moves_unchanged = {}) {
     return get_tunnel_result(
                run_command("a", PutTunnel{.name = name,
                                           .spec = spec,
@@ -277,7 +278,7 @@ TEST_F(Restores, MoveAnUnchangedTunnelToTheirPathWithoutAWrite) {
 }
 
 TEST_F(Restores, LeaveAnUnchangedTunnelIfTheirPathIsFullDrainedOrInvalid) {
-  const auto expect_no_move = [&](const Path& path) {
+  const auto expect_no_move = [&](const LinkNames& path) {
     restore_tunnel("t", path, /*moves_unchanged=*/true);
     run_for(3s);
     EXPECT_THAT(get_tunnel("a/t").path, ElementsAre("ab", "bd"));
@@ -287,7 +288,8 @@ TEST_F(Restores, LeaveAnUnchangedTunnelIfTheirPathIsFullDrainedOrInvalid) {
   add_tunnel("a/lower", {.tail_end = "d", .bandwidth_mbps = 600});
   expect_no_move({"ac", "cd"});
   ASSERT_EQ(get_outcome(delete_tunnel("a/lower")), "ok");
-  for (const Path& path : {Path{"ac"}, Path{"ac", "retired"}, Path{"ac", "ac", "ab", "bd"}}) {
+  for (const LinkNames& path :
+       {LinkNames{"ac"}, LinkNames{"ac", "retired"}, LinkNames{"ac", "ac", "ab", "bd"}}) {
     expect_no_move(path);
   }
   set_drain({DrainKind::kLink, "cd"}, true);

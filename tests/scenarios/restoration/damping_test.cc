@@ -20,8 +20,8 @@ class Damping : public Scenario {
     }
   }
 
-  const Path short_path{"ab", "bd"};
-  const Path long_path{"ac", "cd"};
+  const LinkNames short_path{"ab", "bd"};
+  const LinkNames long_path{"ac", "cd"};
 };
 
 TEST_F(Damping, TunnelAvoidsFlappingLinkUntilThePenaltyHasDecayed) {
@@ -75,11 +75,11 @@ using OneSidedSrlg = Scenario;
 TEST_F(OneSidedSrlg, TunnelLeavesLinkWhoseReceivingEndJoinsAnExcludedSrlg) {
   start_network({{"ba1", 1000, 10}, {"ba2", 1000, 20}, {"ba3", 1000, 30, 1ms, {"duct"}}});
   add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 400, .constraints = {.exclude_srlgs = {"duct"}}});
-  ASSERT_EQ(get_path("a/t"), Path{"ba1"});
+  ASSERT_EQ(get_path("a/t"), LinkNames{"ba1"});
 
   ASSERT_EQ(get_outcome(reconfigure_link("ba1", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
   run_for(1s);
-  EXPECT_EQ(get_path("a/t"), Path{"ba2"});
+  EXPECT_EQ(get_path("a/t"), LinkNames{"ba2"});
 }
 
 }  // namespace

@@ -167,7 +167,7 @@ TEST_F(OverloadTest, SustainedOverloadCancelsTheReoptimizationAfterARepair) {
   start_network(make_diamond());
   cut_link("ab");
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
-  const Path detour = get_path("a/t");
+  const LinkNames detour = get_path("a/t");
   run_with_late_routers(12s);
   repair_link("ab");
   run_with_late_routers(10s);
@@ -183,7 +183,7 @@ TEST_F(OverloadTest, ShortOverloadOnlyPostponesTheReoptimizationAfterARepair) {
   start_network(make_diamond());
   cut_link("ab");
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
-  const Path detour = get_path("a/t");
+  const LinkNames detour = get_path("a/t");
   run_with_late_routers(1s);
   repair_link("ab");
   run_with_late_routers(6s);
@@ -197,7 +197,7 @@ TEST_F(OverloadTest, OverloadThatHasEndedCancelsNoReoptimization) {
   start_network(make_diamond());
   cut_link("bd");
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
-  const Path detour = get_path("a/t");
+  const LinkNames detour = get_path("a/t");
   for (int cycle = 0; cycle < 30; ++cycle) {
     apply_action(PauseRouterAction{"a"});
     run_for(400ms);
@@ -214,7 +214,7 @@ TEST_F(OverloadTest, SustainedOverloadOnlyPostponesARequestedReoptimization) {
   start_network(make_diamond());
   cut_link("ab");
   add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
-  const Path detour = get_path("a/t");
+  const LinkNames detour = get_path("a/t");
   run_with_late_routers(12s);
   run_command("a", ReoptimizeTunnels{});
   repair_link("ab");
