@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "daemon/storage/sqlite_connection.h"
 #include "daemon/storage/store.h"
 
 namespace pomona {
@@ -49,6 +50,9 @@ tl::expected<void, std::string> save_snapshot(const fs::path& data_directory,
   std::error_code error;
   if (fs::equivalent(data_directory, output_directory, error)) {
     return make_failure("they are the same directory");
+  }
+  if (resolve_database_path(source) == resolve_database_path(target)) {
+    return make_failure("a symbolic link gives both the same database");
   }
   if (fs::create_directories(output_directory, error)) {
     fs::permissions(output_directory, fs::perms::owner_all, error);

@@ -23,6 +23,13 @@ void check_result(sqlite3* connection, int code) {
 
 }  // namespace
 
+std::filesystem::path resolve_database_path(const std::filesystem::path& database_path) {
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  std::string resolved(static_cast<std::size_t>(vfs->mxPathname) + 1, '\0');
+  const int code = vfs->xFullPathname(vfs, database_path.c_str(), vfs->mxPathname + 1, resolved.data());
+  return code == SQLITE_OK || code == SQLITE_OK_SYMLINK ? resolved.c_str() : database_path.c_str();
+}
+
 SqliteStatement::SqliteStatement(sqlite3* connection, const char* sql)
     : statement_(nullptr, sqlite3_finalize) {
   sqlite3_stmt* statement = nullptr;

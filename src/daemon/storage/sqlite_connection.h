@@ -24,6 +24,10 @@ class SqliteError : public std::runtime_error {
   int primary_code_;
 };
 
+// Returns the path under which SQLite opens `database_path`: absolute, and with its symbolic links resolved.
+// The file need not exist. A path that SQLite cannot resolve, and hence cannot open, is returned as it is.
+std::filesystem::path resolve_database_path(const std::filesystem::path& database_path);
+
 class SqliteStatement {
  public:
   using Parameter = std::variant<std::string_view, std::int64_t>;  // Bytes are bound as a BLOB.

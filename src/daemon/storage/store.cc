@@ -87,7 +87,7 @@ FileDescriptor prepare_data_directory(const fs::path& database_path) {
   lock_directory(directory);
   if (!fs::exists(database_path)) {
     open_file(database_path, O_WRONLY | O_CREAT);
-    sync_file(directory);
+    sync_file(open_file(resolve_database_path(database_path).parent_path(), O_DIRECTORY));
   }
   return directory;
 }
@@ -186,6 +186,10 @@ auto run_guarded(std::string_view verb, const fs::path& database_path, Operation
 
 }  // namespace
 
+fs::path get_wal_path(const fs::path& database_path) {
+  return resolve_database_path(database_path) += "-wal";
+}
+
 class Store::Implementation {
  public:
   explicit Implementation(fs::path database_path)
@@ -257,7 +261,8 @@ class Store::Implementation {
     }
   }
 
-  // Writes to a deleted file succeed, and are lost when the process ends.
+  // Writes to a deleted file succeed, and are lost when the process ends. Both paths are resolved anew, as
+  // the next start will resolve them.
   void check_files() const {
     if (read_inode(database_path_) != database_inode_ ||
         read_inode(get_wal_path(database_path_)) != wal_inode_) {

@@ -13,10 +13,9 @@ namespace pomona {
 inline constexpr int kStoredFormatVersion = 2;
 inline constexpr std::string_view kDatabaseFileName = "state.db";
 
-// Returns the path of the write-ahead log (WAL) that SQLite keeps beside a database.
-inline std::filesystem::path get_wal_path(std::filesystem::path database_path) {
-  return database_path += "-wal";
-}
+// Returns the path of the write-ahead log (WAL) that SQLite keeps for a database. If `database_path` is a
+// symbolic link, the WAL is beside the link's present target.
+std::filesystem::path get_wal_path(const std::filesystem::path& database_path);
 
 // One thread at a time may use a Store. Error messages name the file, the cause and the remedy.
 class Store {

@@ -57,6 +57,18 @@ TEST_F(SnapshotTest, RestoringRemovesTheNewerWriteAheadLog) {
   EXPECT_EQ(load_directory(root_directory / "crashed"), (StoredState{{"table", {{"key", "old"}}}}));
 }
 
+TEST_F(SnapshotTest, CopyOfALinkedDatabaseIncludesItsWriteAheadLog) {
+  ASSERT_TRUE(load_directory(data_directory));
+  const std::filesystem::path target = replace_database_by_link();
+  Store store = open_store(data_directory);
+  ASSERT_TRUE(commit_mutations(store, {{"table", "key", "value"}}));
+  ASSERT_TRUE(save_snapshot(data_directory, root_directory / "copy"));
+  EXPECT_EQ(load_directory(root_directory / "copy"), (StoredState{{"table", {{"key", "value"}}}}));
+
+  EXPECT_FALSE(save_snapshot(data_directory, target.parent_path()));
+  EXPECT_TRUE(exists(target));
+}
+
 TEST_F(SnapshotTest, MissingDatabaseGivesAnEmptyCopy) {
   ASSERT_TRUE(load_directory(root_directory / "copy"));
   ASSERT_TRUE(save_snapshot(data_directory, root_directory / "copy"));

@@ -55,6 +55,16 @@ class StorageFixture : public testing::Test {
     return store.commit_writes({&write, 1});
   }
 
+  // Moves the database to another directory, and leaves a symbolic link at `database_path`. Returns the
+  // target.
+  std::filesystem::path replace_database_by_link() {
+    std::filesystem::path target = root_directory / "other-disk" / kDatabaseFileName;
+    create_directory(target.parent_path());
+    rename(database_path, target);
+    create_symlink("../../other-disk/state.db", database_path);
+    return target;
+  }
+
   std::filesystem::path root_directory;
   std::filesystem::path data_directory;
   std::filesystem::path database_path;

@@ -121,6 +121,23 @@ TEST_F(StoreTest, WriteToADeletedFileFails) {
   }
 }
 
+TEST_F(StoreTest, WriteToTheDeletedWalOfALinkedDatabaseFails) {
+  create_database();
+  const fs::path target = replace_database_by_link();
+  Store store = open_store(data_directory);
+  ASSERT_TRUE(commit_mutations(store, {{"table", "key", "before"}}));
+  ASSERT_TRUE(fs::remove(target.string() + "-wal"));
+  EXPECT_FALSE(commit_mutations(store, {{"table", "key", "after"}}));
+}
+
+// The next start would look for the WAL beside the target.
+TEST_F(StoreTest, WriteFailsOnceTheOpenDatabaseIsMovedAndLinked) {
+  Store store = open_store(data_directory);
+  ASSERT_TRUE(commit_mutations(store, {{"table", "key", "before"}}));
+  replace_database_by_link();
+  EXPECT_FALSE(commit_mutations(store, {{"table", "key", "after"}}));
+}
+
 TEST_F(StoreTest, DatabaseOfAnotherProgramIsRefused) {
   fs::create_directories(data_directory);
   std::ofstream(database_path).flush();
