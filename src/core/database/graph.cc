@@ -41,6 +41,19 @@ EdgeIndex Graph::find_edge(NodeIndex from, LinkId link) const {
   return match == edges.end() ? kNoEdge : *match;
 }
 
+EdgeRef Graph::make_edge_ref(EdgeIndex edge) const {
+  return edge == kNoEdge ? EdgeRef{} : EdgeRef{edge, details_[edge].generation};
+}
+
+EdgeIndex Graph::resolve_edge(EdgeRef edge) const {
+  return edge.generation != 0 && details_[edge.index].generation == edge.generation ? edge.index : kNoEdge;
+}
+
+bool Graph::is_unchanged_since(std::span<const EdgeIndex> edges, std::uint64_t structure_version) const {
+  return std::ranges::all_of(
+      edges, [&](EdgeIndex edge) { return details_[edge].structure_version <= structure_version; });
+}
+
 std::string_view Graph::get_router_name(NodeIndex node) const {
   return std::string_view(node_labels_[node].names).substr(0, node_labels_[node].name_length);
 }
@@ -141,6 +154,7 @@ NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLin
     if (const EdgeIndex reverse = edges_[edges[index]].reverse; reverse != kNoEdge) {
       remove_from_srlg_index(reverse);
       add_to_srlg_index(reverse);
+      record_structural_change(reverse);  // It inherits the SRLGs.
     }
   }
   return node;
@@ -214,13 +228,13 @@ EdgeIndex Graph::find_or_add_edge(NodeIndex from, const LinkSettings& settings) 
   ++node_labels_[to].reference_count;
   const EdgeIndex edge = take_index(free_edges_, edges_.size());
   reset_element(edges_, edge, {.from = from, .to = to});
-  reset_element(details_, edge, {.link = link});
+  reset_element(details_, edge, {.link = link, .generation = ++last_edge_generation_});
   reset_element(edge_labels_, edge, {});
   if (const EdgeIndex reverse = find_edge(to, link); reverse != kNoEdge && edges_[reverse].to == from) {
     edges_[edge].reverse = reverse;
     edges_[reverse].reverse = edge;
   }
-  ++structure_version_;
+  record_structural_change(edge);
   return edge;
 }
 
@@ -232,12 +246,14 @@ void Graph::remove_edge(EdgeIndex edge) {
     update_link_flags(reverse);
     remove_from_srlg_index(reverse);
     add_to_srlg_index(reverse);
+    record_structural_change(reverse);
   }
   details_[edge].adjacency_id = 0;
+  details_[edge].generation = 0;
   edge_labels_[edge] = {};
   release_node(edges_[edge].to);
   removed_edges_.push_back(edge);
-  ++structure_version_;
+  record_structural_change(edge);
 }
 
 void Graph::update_attributes(EdgeIndex edge, const LinkSettings& settings) {
@@ -247,7 +263,7 @@ void Graph::update_attributes(EdgeIndex edge, const LinkSettings& settings) {
   if (fields.metric != settings.metric || fields.delay_us != delay_us) {
     changes_.has_attribute_change |= fields.is_usable;
     routing_version_ += fields.is_usable && fields.metric != settings.metric ? 1 : 0;
-    ++structure_version_;
+    record_structural_change(edge);
     fields.metric = settings.metric;
     fields.delay_us = delay_us;
   }
@@ -277,10 +293,10 @@ bool Graph::update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabe
 
   const auto groups = std::span(new_labels.groups).subspan(labels.group_offset);
   const bool has_new_srlgs = !std::ranges::equal(get_own_srlgs(edge), groups.first(labels.srlg_count));
-  structure_version_ += has_new_srlgs ? 1 : 0;
-  changes_.has_attribute_change |=
-      edges_[edge].is_usable &&
-      (has_new_srlgs || !std::ranges::equal(get_admin_groups(edge), groups.subspan(labels.srlg_count)));
+  if (has_new_srlgs || !std::ranges::equal(get_admin_groups(edge), groups.subspan(labels.srlg_count))) {
+    record_structural_change(edge);
+    changes_.has_attribute_change |= edges_[edge].is_usable;
+  }
   if (has_new_srlgs) {
     remove_from_srlg_index(edge);
   }

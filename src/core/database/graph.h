@@ -2,7 +2,8 @@
 //
 // Indexes are local to one router and depend on arrival order, so no result that routers must agree on may
 // depend on them. A cut or a repair changes no index. An index is reused only after its record has aged out
-// or its link has left the configuration, which changes `structure_version`.
+// or its link has left the configuration. So an edge that is stored across changes of the graph needs an
+// EdgeRef, or the structure version for Graph::is_unchanged_since.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,6 +27,14 @@ using NodeIndex = std::uint32_t;
 using EdgeIndex = std::uint32_t;
 inline constexpr NodeIndex kNoNode = std::numeric_limits<NodeIndex>::max();
 inline constexpr EdgeIndex kNoEdge = std::numeric_limits<EdgeIndex>::max();
+
+// Names one link direction for as long as the graph has it, whatever becomes of its state and its attributes.
+struct EdgeRef {
+  EdgeIndex index = kNoEdge;
+  std::uint32_t generation = 0;  // See EdgeDetails::generation.
+
+  auto operator<=>(const EdgeRef&) const = default;
+};
 
 // The cost of visiting one node and its edges in a breadth-first search.
 inline constexpr WorkUnits kNodeVisitUnits = 1;
@@ -57,6 +66,8 @@ struct EdgeDetails {
   std::array<std::int32_t, kPriorityCount> unreserved_mbps{};
   bool is_drained_by_owner = false;
   bool is_unstable_at_owner = false;
+  std::uint32_t generation = 0;         // Differs between the edges that have had this index. 0 once removed.
+  std::uint64_t structure_version = 0;  // The graph's, after the last structural change of this edge.
 };
 
 // A router that has a record, or that another router's record names as a neighbor.
@@ -119,6 +130,15 @@ class Graph {
   [[nodiscard]] NodeIndex find_node(RouterId router) const;
   [[nodiscard]] EdgeIndex find_edge(NodeIndex from, LinkId link) const;
 
+  // The reference to kNoEdge, or to a removed edge, resolves to kNoEdge.
+  [[nodiscard]] EdgeRef make_edge_ref(EdgeIndex edge) const;
+  // Returns kNoEdge once the edge has been removed, also if another edge has its index.
+  [[nodiscard]] EdgeIndex resolve_edge(EdgeRef edge) const;
+  // Whether each of `edges` is the edge that had its index at `structure_version`, with the same metric,
+  // delay and groups.
+  [[nodiscard]] bool is_unchanged_since(std::span<const EdgeIndex> edges,
+                                        std::uint64_t structure_version) const;
+
   // Names and groups stay valid until the graph next changes.
   [[nodiscard]] std::string_view get_router_name(NodeIndex node) const;
   [[nodiscard]] std::string_view get_link_name(EdgeIndex edge) const;
@@ -130,7 +150,7 @@ class Graph {
   [[nodiscard]] std::span<const EdgeIndex> find_srlg_edges(GroupId srlg) const;
   [[nodiscard]] std::span<const GroupId> get_admin_groups(EdgeIndex edge) const;
 
-  // Changes when a node or an edge is added or removed, or its metric, delay or SRLGs change.
+  // Changes when a node or an edge is added or removed, or its metric, delay or groups change.
   [[nodiscard]] std::uint64_t get_structure_version() const { return structure_version_; }
 
   // Changes when an edge becomes or stops being usable, or the metric of a usable edge changes.
@@ -173,6 +193,7 @@ class Graph {
   void release_node(NodeIndex node);
   EdgeIndex find_or_add_edge(NodeIndex from, const LinkSettings& settings);
   void remove_edge(EdgeIndex edge);
+  void record_structural_change(EdgeIndex edge) { details_[edge].structure_version = ++structure_version_; }
   void update_attributes(EdgeIndex edge, const LinkSettings& settings);
   // Returns whether the edge's own SRLGs changed. It has then left the index, and needs add_to_srlg_index.
   bool update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels);
@@ -200,6 +221,7 @@ class Graph {
   GraphChanges changes_;
   std::uint64_t structure_version_ = 0;
   std::uint64_t routing_version_ = 0;
+  std::uint32_t last_edge_generation_ = 0;
 };
 
 }  // namespace pomona

@@ -111,6 +111,44 @@ TEST_F(GraphTest, RemovedIndexIsReusedOnlyAfterChangesAreTaken) {
   EXPECT_EQ(graph.find_node(make_router_id("c")), kNoNode);
 }
 
+TEST_F(GraphTest, EdgeRefOutlastsEveryChangeButTheRemovalOfItsEdge) {
+  const EdgeRef reference = graph.make_edge_ref(edge);
+  links[0].adjacency_id = 0;
+  links[0].settings.metric = 20;
+  apply_links();
+  EXPECT_EQ(graph.resolve_edge(reference), edge);
+
+  links.clear();
+  apply_links();
+  EXPECT_EQ(graph.resolve_edge(reference), kNoEdge);
+  EXPECT_EQ(graph.resolve_edge(graph.make_edge_ref(edge)), kNoEdge);
+
+  links = {make_link("ac", "c")};
+  apply_links();
+  ASSERT_EQ(graph.get_link_name(edge), "ac");
+  EXPECT_EQ(graph.resolve_edge(reference), kNoEdge);
+  EXPECT_EQ(graph.resolve_edge(graph.make_edge_ref(edge)), edge);
+  EXPECT_EQ(graph.resolve_edge(graph.make_edge_ref(kNoEdge)), kNoEdge);
+}
+
+TEST_F(GraphTest, StructuralChangeAffectsOnlyTheEdgesOfItsLink) {
+  const auto is_changed_by = [&](EdgeIndex changed_edge, const auto& change_links) {
+    const std::uint64_t version = graph.get_structure_version();
+    change_links();
+    apply_links();
+    return !graph.is_unchanged_since(std::array{changed_edge}, version);
+  };
+  EXPECT_FALSE(is_changed_by(edge, [&] { links.push_back(make_link("ac", "c")); }));
+  EXPECT_FALSE(is_changed_by(edge, [&] { links[1].settings.metric = 20; }));
+  EXPECT_FALSE(is_changed_by(edge, [&] { links.pop_back(); }));
+  EXPECT_FALSE(is_changed_by(edge, [&] { links[0].adjacency_id = 0; }));
+  EXPECT_TRUE(is_changed_by(edge, [&] { links[0].settings.metric = 20; }));
+  EXPECT_TRUE(is_changed_by(edge, [&] { links[0].settings.delay = Duration(5); }));
+  EXPECT_TRUE(is_changed_by(edge, [&] { links[0].settings.admin_groups = {"g"}; }));
+  EXPECT_TRUE(is_changed_by(reverse, [&] { links[0].settings.srlgs = {"duct"}; }));
+  EXPECT_TRUE(is_changed_by(edge, [&] { links.clear(); }));
+}
+
 TEST_F(GraphTest, ReportsFreedBandwidthAndFallingLoad) {
   graph.set_bandwidth(edge, {.unreserved_mbps = {100, 100, 100, 100, 100, 100, 100, 100}, .load_mbps = 300});
   EXPECT_FALSE(graph.take_changes().has_bandwidth_increase);
