@@ -9,6 +9,7 @@ FUZZ_OPTIONS ?= -max_total_time=60
 TARGETS ?= pomona pomonad
 TEST ?= scenario_test
 FILTER ?= *
+BASE ?= main
 
 configure_in = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DPOMONA_UNITY_BUILD=ON $(CMAKE_OPTIONS)
 configure = $(call configure_in,$(BUILD_DIRECTORY))
@@ -23,7 +24,7 @@ dev_options = -DPOMONA_UNITY_BUILD=OFF -DCMAKE_BUILD_TYPE=Dev -DCMAKE_CXX_FLAGS_
   -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
 
 .PHONY: build dev dev-test demo install package test build-tests run-tests configure-asan build-asan test-asan build-tsan \
-  test-tsan fuzz test-known-issues test-mutations lint test-packages clean
+  test-tsan fuzz test-known-issues test-mutations lint lint-changed test-packages clean
 .NOTPARALLEL:
 
 build:
@@ -104,6 +105,12 @@ lint: test-packages
 	@$(call configure_in,build-lint) -DPOMONA_UNITY_BUILD=OFF
 	cmake --build build-lint --parallel $(JOBS) --target wire
 	scripts/lint build-lint $(JOBS)
+
+# Lints what has changed since the commit BASE.
+lint-changed:
+	@scripts/install-packages scripts/lint-packages.txt
+	@$(MAKE) --no-print-directory dev TARGETS=wire
+	scripts/lint build-dev $(JOBS) $(BASE)
 
 test-packages:
 	@scripts/install-packages scripts/packages.txt scripts/packaging-packages.txt scripts/test-packages.txt
