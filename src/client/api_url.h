@@ -9,7 +9,7 @@ namespace pomona {
 
 struct ApiUrl {
   bool uses_tls = false;
-  std::string host;  // A name, or an IP address without brackets.
+  std::string host;  // As parse_host returns it, so an IPv6 address has no brackets, and may have a zone.
   std::uint16_t port = 0;
   std::string authority;  // The value of the Host header.
 };

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "formats/config/certificate_validity.h"
+#include "formats/config/endpoint.h"
 #include "formats/config/secrets.h"
 
 namespace pomona {
@@ -30,7 +31,8 @@ bool add_name_entry(X509_NAME* name, int identifier, const std::string& value) {
 }
 
 bool is_ip_address(const std::string& address) {
-  return Owner<ASN1_OCTET_STRING>(a2i_IPADDRESS(address.c_str()), ASN1_OCTET_STRING_free) != nullptr;
+  return Owner<ASN1_OCTET_STRING>(a2i_IPADDRESS(remove_zone(address).c_str()), ASN1_OCTET_STRING_free) !=
+         nullptr;
 }
 
 bool add_extension(X509* certificate, int identifier, const std::string& value) {
@@ -56,7 +58,7 @@ bool fill_certificate(X509* certificate, EVP_PKEY* key, const Host& host) {
          X509_set_issuer_name(certificate, name) == 1 && X509_set_pubkey(certificate, key) == 1 &&
          add_extension(certificate, NID_basic_constraints, "critical,CA:FALSE") &&
          add_extension(certificate, NID_subject_alt_name,
-                       (is_ip_address(host.address) ? "IP:" : "DNS:") + host.address) &&
+                       (is_ip_address(host.address) ? "IP:" : "DNS:") + remove_zone(host.address)) &&
          X509_sign(certificate, key, EVP_sha256()) > 0;
 }
 
@@ -109,7 +111,7 @@ std::optional<std::string> find_certificate_error(const std::string& certificate
   }
   const Owner<X509> certificate = parse_certificate(certificate_pem);
   if ((is_ip_address(host.address)
-           ? X509_check_ip_asc(certificate.get(), host.address.c_str(), 0)
+           ? X509_check_ip_asc(certificate.get(), remove_zone(host.address).c_str(), 0)
            : X509_check_host(certificate.get(), host.address.c_str(), 0, 0, nullptr)) != 1) {
     return fmt::format("the certificate does not name {}, the address of the host {}", host.address,
                        host.name);

@@ -1,5 +1,6 @@
 #include "formats/deployment/deployment_plan.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include "formats/config/secrets.h"
@@ -197,6 +198,29 @@ void update_replicas(DeploymentPlan& plan, const Topology& topology,
   }
 }
 
+// Release 0.2.1 stored an address as it was typed. Its two spellings must not count as two hosts.
+void normalize_addresses(DeploymentPlan& plan) {
+  const auto normalize_address = [](std::string& address) {
+    address = parse_host(address).value_or(address);
+  };
+  for (Host& host : plan.hosts) {
+    normalize_address(host.address);
+    normalize_address(host.listen);
+  }
+  for (auto* placements : {&plan.routers, &plan.removed_routers}) {
+    for (auto& [router, placement] : *placements) {
+      for (ApiLocation api : std::exchange(placement.former_apis, {})) {
+        normalize_address(api.address);
+        placement.former_apis.insert(std::move(api));
+      }
+      for (CopyAddresses copies : std::exchange(placement.former_copies, {})) {
+        std::ranges::for_each(copies, normalize_address, &CopyAddresses::value_type::second);
+        placement.former_copies.insert(std::move(copies));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::map<std::string, std::string> list_renamed_hosts(std::span<const Host> before,
@@ -341,6 +365,7 @@ tl::expected<DeploymentPlan, std::string> read_plan(const std::filesystem::path&
   if (plan->routers.empty() || !std::ranges::all_of(plan->routers, has_host)) {
     return tl::unexpected(path.string() + ": the plan lists no router, or one on an unknown host");
   }
+  normalize_addresses(*plan);
   // Release 0.1.0 bound the address that others dial.
   for (Host& host : plan->hosts) {
     host.listen = plan->network_id.empty() && host.listen.empty() ? host.address : host.listen;
@@ -387,7 +412,8 @@ ApiLocation get_api_location(const DeploymentPlan& plan, const std::string& rout
 }
 
 std::string format_api_url(const ApiLocation& api) {
-  return (api.uses_tls ? "https://" : "http://") + format_endpoint({api.address, api.port});
+  return (api.uses_tls ? "https://" : "http://") +
+         format_endpoint({absl::StrReplaceAll(api.address, {{"%", "%25"}}), api.port});
 }
 
 tl::expected<std::vector<RouterConfig>, std::string> make_router_configs(const Topology& topology,

@@ -19,24 +19,19 @@ using Assignment = std::vector<std::optional<std::size_t>>;  // The host of each
 
 constexpr std::int64_t kMaxWeight = 1'000'000;
 
-ErrorMessage find_address_error(std::string_view column, const std::string& address) {
-  if (parse_endpoint(format_endpoint({address, 1})) && !address.starts_with('[')) {
-    return std::nullopt;
-  }
-  return fmt::format("{} is \"{:.80}\"; expected an IP address or a DNS name, without a port", column,
-                     address);
-}
-
-tl::expected<Host, std::string> parse_host(const std::vector<std::string>& cells) {
+tl::expected<Host, std::string> parse_host_row(const std::vector<std::string>& cells) {
   const auto weight = parse_whole_number(cells[2].empty() ? "1" : cells[2]);
   if (!weight) {
     return tl::unexpected("weight " + weight.error());
   }
-  Host host{cells[0], cells[1], *weight, split_csv_list(cells[3]), cells[4]};
+  const auto address = parse_host(cells[1]);
+  const auto listen = cells[4].empty() ? cells[4] : parse_host(cells[4]);
+  if (!address || !listen) {
+    return tl::unexpected(address ? "listen: " + listen.error() : "address: " + address.error());
+  }
+  Host host{cells[0], *address, *weight, split_csv_list(cells[3]), *listen};
   for (const ErrorMessage& error :
-       {find_address_error("address", host.address),
-        host.listen.empty() ? std::nullopt : find_address_error("listen", host.listen),
-        find_name_error("host", host.name), find_range_error("weight", host.weight, 1, kMaxWeight)}) {
+       {find_name_error("host", host.name), find_range_error("weight", host.weight, 1, kMaxWeight)}) {
     if (error) {
       return tl::unexpected(*error);
     }
@@ -46,7 +41,7 @@ tl::expected<Host, std::string> parse_host(const std::vector<std::string>& cells
 
 tl::expected<HostTable, std::string> convert_table(const CsvTable& table) {
   for (const SkippedCsvRow& row : table.skipped_rows) {
-    if (parse_host(row.cells)) {
+    if (parse_host_row(row.cells)) {
       return tl::unexpected(
           fmt::format("row {}: {} reads as a host, but is above the header; move the header to the top, or "
                       "remove the row",
@@ -57,7 +52,7 @@ tl::expected<HostTable, std::string> convert_table(const CsvTable& table) {
   std::set<std::string> names;
   std::set<std::string> addresses;
   for (const CsvRow& row : table.rows) {
-    auto host = parse_host(row.cells);
+    auto host = parse_host_row(row.cells);
     if (host && !(names.insert(host->name).second && addresses.insert(host->address).second)) {
       host = tl::unexpected<std::string>("an earlier row has the same host or address");
     }

@@ -61,7 +61,8 @@ void SocketStream::accept_tls(asio::ssl::context& context, Handler handler) {
 void SocketStream::connect_tls(asio::ssl::context& context, const std::string& host, Handler handler) {
   tls_ = std::make_unique<TlsLayer>(socket_, context);
   tls_->set_verify_mode(asio::ssl::verify_peer);
-  if (SSL_set1_host(tls_->native_handle(), host.c_str()) != 1) {
+  // A certificate names an IPv6 address without its zone.
+  if (SSL_set1_host(tls_->native_handle(), host.substr(0, host.find('%')).c_str()) != 1) {
     throw std::bad_alloc();
   }
   // An IP address is not a server name (RFC 6066, section 3).

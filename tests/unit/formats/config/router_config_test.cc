@@ -115,5 +115,27 @@ TEST(Endpoint, ParsesNamesAndBothAddressFamilies) {
   }
 }
 
+TEST(Endpoint, ReadsAnIpv4AddressAsFourDecimalNumbers) {
+  EXPECT_EQ(parse_endpoint("127.0.0.010:80").value().host, "127.0.0.10");
+  EXPECT_EQ(parse_endpoint("010.000.0099.008:80").value().host, "10.0.99.8");
+  EXPECT_FALSE(is_loopback(parse_endpoint("0177.0.0.1:80").value()));
+  for (const char* host : {"127.1", "10.1.2", "2130706433", "0x7f.0.0.1", "0x7F000001", "127.0.0.0x1", "0",
+                           "127.0.0.256", "127.0.0.1.", "127..0.1", "1.2.3.4.5"}) {
+    EXPECT_THAT(parse_host(host).error(), HasSubstr("four decimal numbers")) << host;
+  }
+  for (const char* host : {"010.example", "10.0.0.1.example.", "0xide", "r1"}) {
+    EXPECT_EQ(parse_host(host), host);
+  }
+}
+
+TEST(Endpoint, RequiresAZoneExactlyForALinkLocalAddress) {
+  for (const char* text : {"[fe80::1%eth0]:7470", "[FE80::1%bond0.100]:1", "[fe80::1%2]:1"}) {
+    EXPECT_EQ(format_endpoint(parse_endpoint(text).value()), text);
+  }
+  for (const char* text : {"[fe80::1]:1", "[fe80::1%]:1", "[fe80::1%a b]:1", "[2001:db8::1%eth0]:1"}) {
+    EXPECT_THAT(parse_endpoint(text).error(), HasSubstr("link-local")) << text;
+  }
+}
+
 }  // namespace
 }  // namespace pomona
