@@ -1,7 +1,9 @@
 # two_blocking_partners_refuse_request
-Status: open
+Status: fixed
 - **Found by:** the tester `journeys`, a model.
-- **Symptom:** Two backups of one primary share a path, and both have another one. A change of the primary that needs their path gets 409 `diversity`.
-- **Cause:** A setup searches for the move of one partner, and a refused request can undo one such move.
-- **Fix:** None. There was no time to try one: it needs a joint search for three or more paths, and a way to undo several moves. A 503 in its place would also replace the true refusals of every tunnel with two partners. Moving one backup first avoids the refusal.
-- **Test:** `tests/known_issues/scripts/two_blocking_partners_refuse_request.py`.
+- **Symptom:** Two backups of one primary share a path, and both have another one. A change of the primary that needs their path got 409 `diversity`. After a cut, the primary stayed down.
+- **Cause:** A setup searched for the move of one partner at a time, and a refused request could undo one such move.
+- **Fix:** `find_diverse_set` replaces the search for each partner by one search for all. It chooses the tunnel's path without its idle partners, and then a path for each partner that shares a risk with it. It branches on a risk that stays shared, and on a link that the moved partners would overbook together. A setup keeps a list of displacements, so a refusal moves all of them back. `find_diverse_pair` is now the case of one partner.
+- **Cost:** The first version searched twice in each step, with and without the partners' bandwidth: 82 searches in `HeadEndMoves.TunnelWithManyPartnersOnItsLastPathTriesToMoveNone`, which allows 49. The second search now runs only if a partner's link is too full for the tunnel.
+- **Not covered:** A partner cannot take the path that the tunnel itself still has, nor bandwidth that another moving partner has yet to release. Make-before-break forbids both.
+- **Test:** `SeveralPartners.*` in `tests/scenarios/steering/diverse_partner_test.cc`.

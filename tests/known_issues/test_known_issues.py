@@ -33,7 +33,6 @@ DETERMINISTIC_BUGS = {
     "offline_host_removal_leaves_copies_on_one_host",
     "restore_over_full_network_leaves_tunnel_down",
     "rollback_to_old_release_drops_down_tunnels",
-    "two_blocking_partners_refuse_request",
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {

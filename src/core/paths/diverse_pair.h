@@ -1,6 +1,7 @@
 // Link- and SRLG-disjoint paths.
 #pragma once
 
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -14,5 +15,25 @@ Risks collect_risks(const Graph& graph, std::span<const EdgeIndex> edges);
 // leaves none for the other. With SRLGs the problem is NP-complete, so the number of searches is bounded.
 std::optional<std::pair<Path, Path>> find_diverse_pair(PathFinder& finder, const BandwidthView& view,
                                                        const PathQuery& first, const PathQuery& second);
+
+// How a partner of a diverse set searches for a new path.
+struct PartnerQuery {
+  PathQuery query;
+  std::vector<std::size_t>
+      diverse_indexes;  // The other partners from whose new paths its own must be diverse.
+};
+
+struct DiverseSet {
+  Path first;
+  std::vector<std::pair<std::size_t, Path>> partner_paths;  // By partner index, for the partners that move.
+};
+
+// The same for any number of partners. Returns a path for `first`, and a new path for each partner whose
+// entry in `present_paths` is empty or shares a risk with that path. The new paths fit their links together.
+// The result of `make_query`, which takes a partner index, must stay valid until its next call.
+std::optional<DiverseSet> find_diverse_set(PathFinder& finder, const BandwidthView& view,
+                                           const PathQuery& first,
+                                           std::span<const std::span<const EdgeIndex>> present_paths,
+                                           const std::function<PartnerQuery(std::size_t)>& make_query);
 
 }  // namespace pomona

@@ -290,7 +290,7 @@ void MoveScheduler::handle_violation(Tunnel& tunnel) {
       }
     }
   } else if (named == nullptr || !named->is_moving() ||
-             !selector_.is_permitted(tunnel, *tunnel.active, named->id)) {
+             !selector_.is_permitted(tunnel, *tunnel.active, {&named->id, 1})) {
     start_move(tunnel, ChangeCause::kConstraintViolation);
     return;
   }

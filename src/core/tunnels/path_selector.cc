@@ -29,25 +29,27 @@ bool may_move_partner(const Setup& setup, const PathQuery& query) {
          !query.diverse_links.empty() && setup.partner_move_count < kMaxPartnerMoves;
 }
 
-// Only the largest credit of an edge counts, so one credit has the reservations of both tunnels. `priority`
-// is that of the query.
-Credit make_joint_credit(EdgeIndex edge, const Tunnel& tunnel, const Tunnel& partner, Priority priority) {
-  Credit credit{.edge = edge, .priority = partner.saved->spec.priority};
-  for (const Tunnel* holder : {&tunnel, &partner}) {
-    if (holder->active && std::ranges::count(holder->active->edges, edge) > 0) {
-      const TunnelSpec& spec = holder->active->demand->spec;
-      credit.bandwidth_mbps += spec.bandwidth_mbps;
-      credit.preemptible_mbps += spec.priority > priority ? spec.bandwidth_mbps : 0;
-    }
-  }
-  return credit;
-}
-
 ReserveMode get_reserve_mode(AdmissionLevel level) {
   return level == AdmissionLevel::kPreempt ? ReserveMode::kPreempt : ReserveMode::kUnreservedOnly;
 }
 
 }  // namespace
+
+std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, Priority priority) {
+  std::vector<Credit> credits;
+  absl::flat_hash_map<EdgeIndex, std::size_t> indexes;
+  for (const Tunnel* holder : holders) {
+    const TunnelSpec& spec = holder->active->demand->spec;
+    for (const EdgeIndex edge : holder->active->edges) {
+      const auto [index, is_new] = indexes.try_emplace(edge, credits.size());
+      Credit& credit = is_new ? credits.emplace_back(Credit{edge, 0, spec.priority}) : credits[index->second];
+      credit.bandwidth_mbps += spec.bandwidth_mbps;
+      credit.priority = std::min(credit.priority, spec.priority);
+      credit.preemptible_mbps += spec.priority > priority ? spec.bandwidth_mbps : 0;
+    }
+  }
+  return credits;
+}
 
 PathSelector::PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network,
                            TunnelTable& table)
@@ -60,6 +62,17 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
   }
   if (stage == SearchStage::kExplanation) {
     return explain_failure(tunnel, setup);
+  }
+  if (stage != SearchStage::kSuggestion && stage != SearchStage::kUnreserved &&
+      stage != SearchStage::kPreemption) {
+    if (std::optional<SelectedPath> path = select_partner_moves(tunnel, setup)) {
+      return std::move(*path);
+    }
+    if (stage == SearchStage::kUndrainedPartnerMove) {
+      return SearchCursor{SearchStage::kUnreserved, 1};
+    }
+    return stage == SearchStage::kPartnerMove ? skip_to_preemption(tunnel, setup)
+                                              : SearchCursor{SearchStage::kExhausted};
   }
   TunnelQuery query(network_, tunnel, *setup.demand);
   add_diversity(query, tunnel);
@@ -79,9 +92,7 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
   if (stage == SearchStage::kUnreserved) {
     return select_unreserved_path(tunnel, setup, query.get());
   }
-  if (stage != SearchStage::kPreemption) {
-    return select_partner_move(tunnel, setup, query);
-  }
+
   query.get().level = AdmissionLevel::kPreempt;
   // The estimate spreads concurrent setups over the links. A restoration can wait until it has ended.
   query.get().ignores_pending = false;
@@ -122,13 +133,14 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
                                         : skip_to_preemption(tunnel, setup);
 }
 
-bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp, std::optional<TunnelId> except) const {
+bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp,
+                                std::span<const TunnelId> ignored) const {
   TunnelQuery query(network_, tunnel, *lsp.demand);
   const bool is_active = &lsp == tunnel.find_lsp(LspRole::kActive);
   for (const Tunnel* partner : find_partners(tunnel, query)) {
     partner->for_each_lsp([&](const Lsp& other, LspRole role) {
       // An attempt that is not diverse from an active LSP is the one to fail.
-      if (partner->id != except && (!is_active || role == LspRole::kActive)) {
+      if (!std::ranges::binary_search(ignored, partner->id) && (!is_active || role == LspRole::kActive)) {
         query.require_diversity(other);
       }
     });
@@ -185,10 +197,11 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Tunnel& tunnel
     return edges;
   }
   // A link may be too full only for a partner that could move out of the way.
-  const std::vector<TunnelId> partners = query.list_blocking_partners();
-  for (const TunnelId id : std::span(partners).first(std::min(partners.size(), kMaxConfirmedPartners))) {
-    if (const Tunnel& partner = *table_.find(id); partner.active) {
-      TunnelQuery partner_query(network_, partner, *partner.saved);
+  std::size_t partner_count = 0;
+  for (const Tunnel* partner : find_partners(tunnel, query)) {
+    if (partner->active && query.must_be_diverse(*partner->active) &&
+        partner_count++ < kMaxConfirmedPartners) {
+      TunnelQuery partner_query(network_, *partner, *partner->saved);
       partner_query.get().ignores_pending = setup.ignores_pending;
       std::ranges::copy(list_unconfirmed_obstacles(network_, partner_query.get(), Consequence::kOutage,
                                                    setup.confirmation_start),
@@ -254,9 +267,9 @@ std::vector<Tunnel*> PathSelector::find_partners(const Tunnel& tunnel, const Tun
 }
 
 void PathSelector::add_diversity(TunnelQuery& query, const Tunnel& tunnel,
-                                 std::optional<TunnelId> except) const {
+                                 std::span<const TunnelId> ignored) const {
   for (const Tunnel* partner : find_partners(tunnel, query)) {
-    if (partner->id != except) {
+    if (!std::ranges::binary_search(ignored, partner->id)) {
       partner->for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) { query.require_diversity(lsp); });
     }
   }
@@ -278,7 +291,7 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
   fields.allows_drained = setup.allows_drained;
   fields.ignores_pending = setup.ignores_pending;
   // Only a move for a constraint displaces a partner, and the rest does not apply to it.
-  if (setup.purpose != SetupPurpose::kMove || setup.displacement) {
+  if (setup.purpose != SetupPurpose::kMove || setup.displacement_time != kNever) {
     for (const Credit& credit : tunnel.released.get_credits(context_.now.monotonic)) {
       // A credit would admit the tunnel to a drained element that it has left.
       const Edge& edge = network_.get_graph().get_edge(credit.edge);
@@ -324,9 +337,9 @@ std::optional<Path> PathSelector::search_path(const Setup& setup, PathQuery quer
 Selection PathSelector::select_paired_path(const Tunnel& tunnel, const Setup& setup, const Tunnel& partner,
                                            const Demand& partner_demand) const {
   TunnelQuery own_query(network_, tunnel, *setup.demand);
-  add_diversity(own_query, tunnel, partner.id);
+  add_diversity(own_query, tunnel, {&partner.id, 1});
   TunnelQuery partner_query(network_, partner, partner_demand);
-  add_diversity(partner_query, partner, tunnel.id);
+  add_diversity(partner_query, partner, {&tunnel.id, 1});
   own_query.get().allows_drained = partner_query.get().allows_drained = setup.allows_drained;
   // The partner may preempt in its own request, and not in its move.
   PathQuery first_query = partner_query.get();
@@ -347,59 +360,87 @@ Selection PathSelector::select_paired_path(const Tunnel& tunnel, const Setup& se
       fmt::format("{} and {} have no two paths that share no link and no SRLG", tunnel.name, partner.name)};
 }
 
-Selection PathSelector::select_partner_move(const Tunnel& tunnel, const Setup& setup,
-                                            const TunnelQuery& query) const {
-  const std::vector<TunnelId> partners = query.list_blocking_partners();
+std::vector<TunnelId> PathSelector::list_movable_partners(const Tunnel& tunnel, const Setup& setup,
+                                                          const TunnelQuery& query) const {
+  std::vector<TunnelId> ids;
+  for (Tunnel* partner : find_partners(tunnel, query)) {
+    // A request would wait for the partner's change. Nothing wakes a preview, so it precedes that change.
+    if (setup.is_preview ? !partner->can_move() && !partner->is_moving() : !partner->is_idle()) {
+      partner->has_waiting_partner = true;
+    } else if (query.must_be_diverse(*partner->active)) {
+      ids.push_back(partner->id);
+    }
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+std::optional<SelectedPath> PathSelector::select_partner_moves(const Tunnel& tunnel,
+                                                               const Setup& setup) const {
   const bool preempts = setup.cursor.stage == SearchStage::kPreemptionWithPartnerMove;
-  const bool avoids_drains = setup.cursor.stage == SearchStage::kUndrainedPartnerMove;
-  if (setup.cursor.index >= partners.size()) {
-    if (avoids_drains) {
-      return SearchCursor{SearchStage::kUnreserved, 1};
+  TunnelQuery query(network_, tunnel, *setup.demand);
+  const std::vector<TunnelId> ids = list_movable_partners(tunnel, setup, query);
+  if (ids.empty()) {
+    return std::nullopt;
+  }
+  add_diversity(query, tunnel, ids);
+  apply_purpose(query, tunnel, setup);
+  query.get().level = preempts ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly;
+  if (setup.cursor.stage == SearchStage::kUndrainedPartnerMove) {
+    query.get().allows_drained = query.get().allows_credited_drained = false;
+  }
+  std::vector<const Tunnel*> holders;
+  std::vector<std::span<const EdgeIndex>> present_paths;
+  for (const TunnelId id : ids) {
+    present_paths.emplace_back(holders.emplace_back(table_.find(id))->active->edges);
+  }
+  std::optional<TunnelQuery> partner_query;
+  const auto make_query = [&](std::size_t index) {
+    Tunnel& partner = *table_.find(ids[index]);
+    partner_query.emplace(network_, partner, *partner.saved).exclude_risks(get_partner_risks(partner));
+    PartnerQuery result{partner_query->get()};
+    for (const Tunnel* other : ids.size() > 1 ? table_.find_partners(partner.id) : std::vector<Tunnel*>()) {
+      if (const auto match = std::ranges::equal_range(ids, other->id); !match.empty()) {
+        result.diverse_indexes.push_back(static_cast<std::size_t>(match.begin() - ids.begin()));
+      }
     }
-    return preempts ? SearchCursor{SearchStage::kExhausted} : skip_to_preemption(tunnel, setup);
-  }
-  const SearchCursor next_partner{setup.cursor.stage, setup.cursor.index + 1};
-  Tunnel& partner = *table_.find(partners[setup.cursor.index]);
-  // A request would wait for the partner's change. Nothing wakes a preview, so it precedes that change.
-  if (setup.is_preview ? !partner.can_move() && !partner.is_moving() : !partner.is_idle()) {
-    partner.has_waiting_partner = true;
-    return next_partner;
-  }
-  TunnelQuery own_query(network_, tunnel, *setup.demand);
-  add_diversity(own_query, tunnel, partner.id);
-  apply_purpose(own_query, tunnel, setup);
-  own_query.get().level = preempts ? AdmissionLevel::kPreempt : AdmissionLevel::kUnreservedOnly;
-  if (avoids_drains) {
-    own_query.get().allows_drained = own_query.get().allows_credited_drained = false;
-  }
-  TunnelQuery partner_query(network_, partner, *partner.saved);
-  partner_query.exclude_risks(get_partner_risks(partner));
-  const auto find_pair = [&] {
-    return find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
-                             partner_query.get());
+    return result;
   };
-  auto pair = find_pair();
-  // A victim could take the partner's new route, so the partner also moves before a preemption.
-  const bool goes_first = !pair || preempts;
-  // A request can undo only one such move. Any other setup waits until the TED shows the last one.
-  if (goes_first && setup.displacement &&
+  const auto find_set = [&] {
+    return find_diverse_set(network_.get_finder(), network_.get_bandwidth(), query.get(), present_paths,
+                            make_query);
+  };
+  std::optional<DiverseSet> set = find_set();
+  // A victim could take a partner's new route, so the partners also move before a preemption.
+  const bool must_precede_signaling = !set || preempts;
+  // A request makes room only once. Any other setup waits until the TED shows its last displacement.
+  if (must_precede_signaling && setup.displacement_time != kNever &&
       (setup.purpose == SetupPurpose::kRequest ||
-       context_.now.monotonic < setup.displacement->time + get_refusal_delay(settings_.timers))) {
-    return next_partner;
+       context_.now.monotonic < setup.displacement_time + get_refusal_delay(settings_.timers))) {
+    return std::nullopt;
   }
-  if (!pair) {
-    for (const EdgeIndex edge : partner.active->edges) {
-      own_query.add_credit(make_joint_credit(edge, tunnel, partner, setup.demand->spec.priority));
+  if (!set) {
+    if (tunnel.active) {
+      holders.push_back(&tunnel);
     }
-    own_query.get().allows_credited_drained = false;
-    pair = find_pair();
+    const BandwidthView& bandwidth = network_.get_bandwidth();
+    bool needs_credit = false;
+    for (const Credit& credit : make_joint_credits(holders, setup.demand->spec.priority)) {
+      query.add_credit(credit);
+      needs_credit |= bandwidth.get_free_mbps(credit.edge) < setup.demand->spec.bandwidth_mbps;
+    }
+    query.get().allows_credited_drained = false;
+    set = needs_credit ? find_set() : std::nullopt;
   }
-  if (!pair || (pair->second.edges == partner.active->edges && partner.is_idle())) {
-    return next_partner;
+  if (!set || (set->partner_paths.empty() && !setup.is_preview)) {
+    return std::nullopt;
   }
   SelectedPath path =
-      make_selected(tunnel, setup, std::move(pair->first.edges), get_reserve_mode(own_query.get().level));
-  path.partner_move = {partner.id, network_.make_route(pair->second.edges), goes_first};
+      make_selected(tunnel, setup, std::move(set->first.edges), get_reserve_mode(query.get().level));
+  for (const auto& [index, partner_path] : set->partner_paths) {
+    path.partner_moves.push_back({ids[index], network_.make_route(partner_path.edges)});
+  }
+  path.must_precede_signaling = must_precede_signaling;
   return path;
 }
 

@@ -1,7 +1,7 @@
 // The head-end's routing policy: which path a setup tries next. It changes no tunnel and no setup.
 //
 // In order: a path suggested with the setup, a search that avoids the suspected
-// conduit, a search that does not, moving a diverse partner out of the way, preemption, and both of these.
+// conduit, a search that does not, moving diverse partners out of the way, preemption, and both of these.
 #pragma once
 
 #include <variant>
@@ -16,13 +16,19 @@ struct SelectedPath {
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
   std::uint32_t crankback_budget = 0;
-  std::optional<PartnerMove> partner_move;
+  std::vector<PartnerMove> partner_moves;  // The path is diverse once they are done.
+  bool must_precede_signaling =
+      false;  // Of those moves: the path preempts, or needs bandwidth that they release.
 };
 
 struct NoPath {};
 
 // A SearchCursor is the step to continue with. A Reason ends the stage kExplanation, which the caller enters.
 using Selection = std::variant<SelectedPath, NoPath, SearchCursor, Reason>;
+
+// Returns one credit for each edge of the active LSPs of `holders`, with the sum of their reservations, since
+// only the largest credit of an edge counts. `priority` is that of the query.
+std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, Priority priority);
 
 class PathSelector {
  public:
@@ -36,9 +42,10 @@ class PathSelector {
   [[nodiscard]] Selection select_paired_path(const Tunnel& tunnel, const Setup& setup, const Tunnel& partner,
                                              const Demand& partner_demand) const;
 
-  // Whether `lsp` runs over usable links and meets its constraints, except for diversity from `except`.
+  // Whether `lsp` runs over usable links and meets its constraints, except for diversity from `ignored`,
+  // which is sorted.
   [[nodiscard]] bool is_permitted(const Tunnel& tunnel, const Lsp& lsp,
-                                  std::optional<TunnelId> except = {}) const;
+                                  std::span<const TunnelId> ignored = {}) const;
   // The same for the active LSP, without the diversity that other tunnels require of it.
   [[nodiscard]] bool meets_own_constraints(const Tunnel& tunnel) const;
 
@@ -58,12 +65,15 @@ class PathSelector {
   [[nodiscard]] std::uint64_t get_max_reoptimized_metric(const Tunnel& tunnel) const;
   [[nodiscard]] const Risks& get_partner_risks(Tunnel& tunnel) const;
   [[nodiscard]] std::vector<Tunnel*> find_partners(const Tunnel& tunnel, const TunnelQuery& query) const;
-  void add_diversity(TunnelQuery& query, const Tunnel& tunnel, std::optional<TunnelId> except = {}) const;
+  void add_diversity(TunnelQuery& query, const Tunnel& tunnel, std::span<const TunnelId> ignored = {}) const;
   void apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] Selection select_unreserved_path(const Tunnel& tunnel, const Setup& setup,
                                                  const PathQuery& query) const;
-  [[nodiscard]] Selection select_partner_move(const Tunnel& tunnel, const Setup& setup,
-                                              const TunnelQuery& query) const;
+  // Returns the partners that `setup` may move now, in ascending order.
+  [[nodiscard]] std::vector<TunnelId> list_movable_partners(const Tunnel& tunnel, const Setup& setup,
+                                                            const TunnelQuery& query) const;
+  [[nodiscard]] std::optional<SelectedPath> select_partner_moves(const Tunnel& tunnel,
+                                                                 const Setup& setup) const;
   [[nodiscard]] Selection explain_failure(const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] std::optional<Path> search_path(const Setup& setup, PathQuery query) const;
   [[nodiscard]] bool is_permitted(PathQuery query, std::span<const EdgeIndex> edges) const;

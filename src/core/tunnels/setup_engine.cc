@@ -81,6 +81,11 @@ bool is_mandatory_move(const Setup& setup) {
   return setup.cause == ChangeCause::kConstraintViolation || setup.cause == ChangeCause::kUnconfirmed;
 }
 
+// Whether `tunnel`, which may be null, is moving for one of its partners.
+bool is_making_way(const Tunnel* tunnel) {
+  return tunnel != nullptr && tunnel->reroute && tunnel->reroute->cause == ChangeCause::kDiversity;
+}
+
 // Whether `tunnel` has an active LSP, and another one that is about to replace it.
 bool has_pending_lsp(const Tunnel* tunnel) {
   return tunnel->active && (tunnel->uncommitted || tunnel->find_lsp(LspRole::kChange) != nullptr ||
@@ -144,14 +149,14 @@ SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
     set_phase(tunnel, get_setup(tunnel, LspRole::kChange), SetupPhase::kQueued);
   }
   if (!setup->lsp) {
-    move_partner_back(*setup);
+    move_partners_back(*setup);
   }
   const bool has_pending_siblings = remove_unblocked_request(*setup);
   return {.tunnel = tunnel.id,
           .goal = std::move(static_cast<SetupGoal&>(*setup)),
           .lsp = std::move(setup->lsp),
           .trace = setup->trace,
-          .has_displaced_partner = setup->has_irreversible_move || find_displaced_partner(*setup) != nullptr,
+          .has_displaced_partner = get_release_time(*setup).has_value(),
           .has_truncated_search = setup->has_truncated_search,
           .has_pending_siblings = has_pending_siblings};
 }
@@ -198,22 +203,38 @@ bool SetupEngine::check_diversity(Tunnel& tunnel, Setup& setup) {
   if (selector_.is_permitted(tunnel, *setup.lsp)) {
     return true;
   }
-  Tunnel* partner = setup.partner_move ? table_.find(setup.partner_move->partner) : nullptr;
-  if (partner != nullptr && setup.phase == SetupPhase::kSignaling && partner->is_idle() &&
-      selector_.is_permitted(tunnel, *setup.lsp, partner->id)) {
-    if (setup.purpose == SetupPurpose::kRequest && find_displaced_partner(setup) != nullptr) {
-      setup.has_irreversible_move = true;
-    } else if (setup.purpose == SetupPurpose::kRequest) {  // It may lose its LSP during the move.
-      setup.displacement = {*setup.partner_move, partner->active->route, context_.now.monotonic};
-    }
-    start_partner_move(*partner, setup.partner_move->route);
+  std::vector<TunnelId> ids;
+  std::ranges::transform(setup.partner_moves, std::back_inserter(ids), &PartnerMove::partner);
+  const auto is_idle = [this](TunnelId id) {
+    return table_.find(id) != nullptr && table_.find(id)->is_idle();
+  };
+  if (setup.phase == SetupPhase::kSignaling && !ids.empty() && std::ranges::all_of(ids, is_idle) &&
+      selector_.is_permitted(tunnel, *setup.lsp, ids)) {
+    // A request may lose its LSP during the moves.
+    start_partner_moves(setup, setup.partner_moves, /*is_recorded=*/setup.purpose == SetupPurpose::kRequest);
   }
-  if (partner != nullptr && partner->reroute && partner->reroute->cause == ChangeCause::kDiversity) {
+  if (std::ranges::any_of(ids, [this](TunnelId id) { return is_making_way(table_.find(id)); })) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
   } else {
     retry_setup(tunnel, setup);
   }
   return false;
+}
+
+void SetupEngine::start_partner_moves(Setup& setup, std::span<const PartnerMove> moves, bool is_recorded) {
+  for (const PartnerMove& move : moves) {
+    Tunnel& partner = *table_.find(move.partner);
+    if (is_recorded) {
+      // A partner that moves twice returns to its first route.
+      const auto earlier = std::ranges::find_if(setup.displacements, [&](const Displacement& displacement) {
+        return displacement.move.partner == partner.id && is_in_effect(displacement);
+      });
+      setup.displacements.push_back(
+          {move, earlier == setup.displacements.end() ? partner.active->route : earlier->old_route});
+      setup.displacement_time = context_.now.monotonic;
+    }
+    start_partner_move(partner, move.route);
+  }
 }
 
 void SetupEngine::start_partner_move(Tunnel& partner, Route route) {
@@ -224,76 +245,93 @@ void SetupEngine::start_partner_move(Tunnel& partner, Route route) {
                         .suggested_route = std::move(route)});
 }
 
-// Nothing holds the bandwidth of `path` while the partner moves, so its owners first confirm that it is
+// Nothing holds the bandwidth of `path` while the partners move, so its owners first confirm that it is
 // there.
-void SetupEngine::displace_partner(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
+void SetupEngine::displace_partners(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
   if (begin_confirmation(setup)) {
     setup.unconfirmed_edges = list_unconfirmed_room(network_, path.edges, setup.confirmation_start);
     if (request_reports(tunnel, setup)) {
       return;
     }
   }
-  Tunnel& partner = *table_.find(path.partner_move->partner);
-  setup.displacement = {*path.partner_move, partner.active->route, context_.now.monotonic};
+  std::vector<const Tunnel*> partners;
+  for (const PartnerMove& move : path.partner_moves) {
+    partners.push_back(table_.find(move.partner));
+  }
+  for (const Credit& credit : make_joint_credits(partners, setup.demand->spec.priority)) {
+    tunnel.released.add_credit(credit, context_.now.monotonic, settings_.timers);
+  }
+  if (setup.purpose == SetupPurpose::kRequest) {
+    ++setup.partner_move_count;
+  } else {
+    setup.displacements.clear();  // Only a request moves its partners back.
+  }
   setup.confirmation_start = kNever;
-  tunnel.released.add_lsp(*partner.active, context_.now.monotonic, settings_.timers);
-  start_partner_move(partner, path.partner_move->route);
+  start_partner_moves(setup, path.partner_moves, /*is_recorded=*/true);
   set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
 }
 
 void SetupEngine::record_partner_move(const Tunnel& partner, bool has_moved) {
+  const TimePoint now = context_.now.monotonic;
+  const auto is_pending = [&](const Displacement& displacement) {
+    return displacement.move.partner == partner.id && displacement.release_time == kNever;
+  };
   for (Tunnel* tunnel : table_.find_partners(partner.id)) {
     for (Setup* setup : {tunnel->reroute.setup_.get(), tunnel->change.setup_.get()}) {
-      if (setup == nullptr || !setup->displacement || setup->displacement->move.partner != partner.id ||
-          setup->displacement->release_time != kNever) {
+      if (setup == nullptr || std::ranges::none_of(setup->displacements, is_pending)) {
         continue;
       }
+      const auto displacement = std::ranges::find_if(setup->displacements, is_pending);
       if (has_moved) {
-        hold_released_room(*setup, partner);
-        continue;
+        displacement->release_time =
+            now + network_.measure_path(partner.active->edges).delay + kMaxWakeupDelay;
+      } else {
+        tunnel->released.clear();
+        setup->displacements.erase(displacement);
       }
-      tunnel->released.clear();
-      if (setup->purpose == SetupPurpose::kRequest) {  // It has nothing to undo, and may try another route.
-        setup->partner_move_count += setup->displacement->move.goes_first ? 1 : 0;  // Else send_path has.
-        setup->displacement.reset();
+      if (setup->purpose == SetupPurpose::kRequest && has_moved) {
+        set_postponed_since(*setup, now);  // Other setups leave the released bandwidth to the request.
+      } else if (setup->purpose == SetupPurpose::kRequest) {
+        setup->displacement_time = kNever;  // The request may try other routes.
       }
     }
   }
 }
 
-void SetupEngine::hold_released_room(Setup& setup, const Tunnel& partner) {
-  const TimePoint now = context_.now.monotonic;
-  setup.displacement->release_time =
-      now + network_.measure_path(partner.active->edges).delay + kMaxWakeupDelay;
-  if (setup.purpose == SetupPurpose::kRequest) {
-    set_postponed_since(setup, now);
-  }
+bool SetupEngine::is_in_effect(const Displacement& displacement) const {
+  const Tunnel* partner =
+      displacement.release_time == kNever ? nullptr : table_.find(displacement.move.partner);
+  return partner != nullptr && partner->active && partner->active->route == displacement.move.route;
 }
 
-Tunnel* SetupEngine::find_displaced_partner(const Setup& setup) {
-  Tunnel* partner = setup.displacement && setup.displacement->release_time != kNever
-                        ? table_.find(setup.displacement->move.partner)
-                        : nullptr;
-  return partner != nullptr && partner->active && partner->active->route == setup.displacement->move.route
-             ? partner
-             : nullptr;
+std::optional<TimePoint> SetupEngine::get_release_time(const Setup& setup) const {
+  std::optional<TimePoint> time;
+  for (const Displacement& displacement : setup.displacements) {
+    if (is_in_effect(displacement)) {
+      time = std::max(time, std::optional(displacement.release_time));
+    }
+  }
+  return time;
 }
 
-bool SetupEngine::move_partner_back(Setup& setup) {
-  Tunnel* partner = find_displaced_partner(setup);
-  if (setup.purpose != SetupPurpose::kRequest || partner == nullptr || !partner->can_move() ||
-      setup.displacement->old_route.empty()) {
-    return false;
+bool SetupEngine::move_partners_back(Setup& setup) {
+  bool has_started = false;
+  for (Displacement& displacement : setup.displacements) {
+    Tunnel* partner = table_.find(displacement.move.partner);
+    if (setup.purpose == SetupPurpose::kRequest && is_in_effect(displacement) && partner->can_move() &&
+        !displacement.old_route.empty()) {
+      start_partner_move(*partner, std::exchange(displacement.old_route, {}));
+      has_started = true;
+    }
   }
-  start_partner_move(*partner, std::exchange(setup.displacement->old_route, {}));
-  return true;
+  return has_started;
 }
 
 void SetupEngine::handle_path_error(Tunnel& tunnel, LspRole role, const PathErrMessage& error) {
   Setup& setup = get_setup(tunnel, role);
   const EdgeIndex edge = network_.record_path_error(setup.lsp->edges, error);
   // The Path may have overtaken the teardown of a displaced partner.
-  if (find_displaced_partner(setup) != nullptr && setup.last_attempt < setup.displacement->release_time) {
+  if (setup.last_attempt < get_release_time(setup)) {
     retry_setup(tunnel, setup);
     return;
   }
@@ -436,8 +474,8 @@ bool SetupEngine::await_restorations(Tunnel& tunnel, Setup& setup, const Selecte
   };
   const bool can_wait =
       is_request || setup.cause == ChangeCause::kCongestion || setup.cause == ChangeCause::kReoptimization;
-  if (!can_wait || setup.displacement || postponed_mbps == 0 || now >= start + kMaxPostponement ||
-      std::ranges::none_of(path.edges, takes_needed_room)) {
+  if (!can_wait || setup.displacement_time != kNever || postponed_mbps == 0 ||
+      now >= start + kMaxPostponement || std::ranges::none_of(path.edges, takes_needed_room)) {
     return false;
   }
   remove_unblocked_request(setup);
@@ -520,8 +558,9 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     set_phase(tunnel, setup, SetupPhase::kAwaitingMove, end);
     return std::nullopt;
   }
-  if (const Tunnel* partner = setup.displacement ? table_.find(setup.displacement->move.partner) : nullptr;
-      partner != nullptr && partner->reroute && partner->reroute->cause == ChangeCause::kDiversity) {
+  if (std::ranges::any_of(setup.displacements, [this](const Displacement& displacement) {
+        return is_making_way(table_.find(displacement.move.partner));
+      })) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
     return std::nullopt;
   }
@@ -581,8 +620,8 @@ void SetupEngine::handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPat
   } else if (path.admission == ReserveMode::kPreempt && is_too_late) {
     set_phase(tunnel, setup, SetupPhase::kBackingOff,
               context_.now.monotonic + settings_.timers.request_timeout);
-  } else if (path.partner_move && path.partner_move->goes_first) {
-    displace_partner(tunnel, setup, path);
+  } else if (path.must_precede_signaling) {
+    displace_partners(tunnel, setup, path);
   } else if (const auto consequence = find_consequence(network_, setup, path);
              !consequence || !await_owners(tunnel, setup, *consequence)) {
     send_path(tunnel, setup, std::move(path));
@@ -590,7 +629,7 @@ void SetupEngine::handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPat
 }
 
 std::optional<SetupResult> SetupEngine::handle_explanation(Tunnel& tunnel, Setup& setup, Reason reason) {
-  if (move_partner_back(setup)) {
+  if (move_partners_back(setup)) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
     return std::nullopt;
   }
@@ -635,8 +674,8 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   setup.last_attempt = now;
   setup.has_tried_suggestion |= setup.cursor.stage == SearchStage::kSuggestion;
   setup.admission = path.admission;
-  setup.partner_move = std::move(path.partner_move);
-  setup.partner_move_count += setup.partner_move ? 1 : 0;
+  setup.partner_moves = std::move(path.partner_moves);
+  setup.partner_move_count += setup.partner_moves.empty() ? 0 : 1;
   setup.trace.used_plan = setup.is_planned && network_.make_route(path.edges) == setup.suggested_route;
 
   // The own link needs no estimate, and a link shared with another own LSP takes little or nothing more.
@@ -756,8 +795,9 @@ bool SetupEngine::await_owners(Tunnel& tunnel, Setup& setup, Consequence consequ
 
 bool SetupEngine::begin_confirmation(Setup& setup) const {
   if (setup.confirmation_start == kNever) {
-    setup.confirmation_start = std::max(
-        setup.started, context_.now.monotonic - (setup.displacement ? Duration{} : kQuerySharingTime));
+    setup.confirmation_start =
+        std::max(setup.started,
+                 context_.now.monotonic - (setup.displacements.empty() ? kQuerySharingTime : Duration{}));
   }
   return context_.now.monotonic < setup.confirmation_start + kConfirmationTimeout;
 }
@@ -809,7 +849,8 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time)
   }
   const bool will_preempt = setup.preempt_from > now && setup.demand->spec.priority < kLowestPriority;
   const TimePoint next_displacement_time =
-      setup.displacement ? setup.displacement->time + get_refusal_delay(settings_.timers) : kNever;
+      setup.displacement_time == kNever ? kNever
+                                        : setup.displacement_time + get_refusal_delay(settings_.timers);
   // An improvement between two steps of the selection may not have been seen, and wakes nobody again.
   const bool is_outdated = setup.first_step_version != improvement_count_;
   set_phase(tunnel, setup, SetupPhase::kBlocked,

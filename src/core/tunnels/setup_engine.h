@@ -126,15 +126,16 @@ class SetupEngine {
   [[nodiscard]] bool begin_confirmation(Setup& setup) const;
   // Asks for the reports on setup.unconfirmed_edges. Returns whether there are any.
   bool request_reports(Tunnel& tunnel, Setup& setup);
-  void displace_partner(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
+  void displace_partners(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
+  void start_partner_moves(Setup& setup, std::span<const PartnerMove> moves, bool is_recorded);
   // Tells the setup that has displaced `partner` the result. `partner` still has its old LSP.
   void record_partner_move(const Tunnel& partner, bool has_moved);
-  // Other setups then wait for a request as they do for a postponed restoration.
-  void hold_released_room(Setup& setup, const Tunnel& partner);
-  // Returns the partner that is still on the route to which `setup` has displaced it, or nullptr.
-  [[nodiscard]] Tunnel* find_displaced_partner(const Setup& setup);
-  // For a request that fails. Returns whether the move has started.
-  bool move_partner_back(Setup& setup);
+  // Whether the move has succeeded, and the partner is still on its route.
+  [[nodiscard]] bool is_in_effect(const Displacement& displacement) const;
+  // Returns the latest release_time of the displacements of `setup` that are in effect, if any is.
+  [[nodiscard]] std::optional<TimePoint> get_release_time(const Setup& setup) const;
+  // For a request that fails. Returns whether a move has started.
+  bool move_partners_back(Setup& setup);
   void start_partner_move(Tunnel& partner, Route route);
   void wake_answered_setups();
   [[nodiscard]] bool has_new_replies() const {

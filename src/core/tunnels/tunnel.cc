@@ -26,18 +26,20 @@ SearchCursor make_first_cursor(const Setup& setup) {
 }
 
 void ReleasedBandwidth::add_lsp(const Lsp& lsp, TimePoint now, const Timers& timers) {
-  if (expiry_ <= now) {
-    credits_.clear();
-  }
-  expiry_ = now + get_max_ted_lag(timers);
   credits_.reserve(lsp.edges.size());
   for (const EdgeIndex edge : lsp.edges) {
-    const auto known = std::ranges::find(credits_, edge, &Credit::edge);
-    Credit& credit =
-        known == credits_.end() ? credits_.emplace_back(Credit{edge, 0, kLowestPriority}) : *known;
-    credit.bandwidth_mbps = std::max(credit.bandwidth_mbps, lsp.demand->spec.bandwidth_mbps);
-    credit.priority = std::min(credit.priority, lsp.demand->spec.priority);
+    add_credit({edge, lsp.demand->spec.bandwidth_mbps, lsp.demand->spec.priority}, now, timers);
   }
+}
+
+void ReleasedBandwidth::add_credit(const Credit& credit, TimePoint now, const Timers& timers) {
+  if (std::exchange(expiry_, now + get_max_ted_lag(timers)) <= now) {
+    credits_.clear();
+  }
+  const auto known = std::ranges::find(credits_, credit.edge, &Credit::edge);
+  Credit& merged = known == credits_.end() ? credits_.emplace_back(credit) : *known;
+  merged.bandwidth_mbps = std::max(merged.bandwidth_mbps, credit.bandwidth_mbps);
+  merged.priority = std::min(merged.priority, credit.priority);
 }
 
 const Lsp* Tunnel::find_lsp(LspRole role) const {

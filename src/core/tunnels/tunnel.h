@@ -88,22 +88,19 @@ enum class SearchStage : std::uint8_t {
 // The next step of a path selection. Each step is a bounded search, so a slice can end between two.
 struct SearchCursor {
   SearchStage stage = SearchStage::kUnreserved;
-  std::size_t index = 0;  // Of the partner, or of the step of the explanation.
+  std::size_t index = 0;  // Of the step within the stage.
 };
 
-// A diverse path exists once `partner` has moved to `route`.
 struct PartnerMove {
   TunnelId partner{};
   Route route;
-  bool goes_first = false;  // The path preempts, or needs bandwidth that `partner` releases.
 };
 
-// A partner has moved out of the way of a request, or of another setup that had no LSP yet.
+// A partner has been sent out of the way of a request, or of another setup that had no LSP yet.
 struct Displacement {
   PartnerMove move;
   Route old_route;  // Empty once the partner has been sent back.
-  TimePoint time;
-  // By then the partner's teardown has reached every hop. kNever unless the move has succeeded.
+  // By then the partner's teardown has reached every hop. kNever until the move has succeeded.
   TimePoint release_time = kNever;
 };
 
@@ -125,8 +122,8 @@ struct Setup : SetupGoal {
   TimePoint postponed_since = kNever;  // Since then its next search has waited for returning links.
   TimePoint explain_at = kNever;       // When to compute the reason for which the tunnel stays down.
 
-  std::optional<Displacement> displacement;
-  bool has_irreversible_move = false;  // Of a partner, beside that of `displacement`.
+  std::vector<Displacement> displacements;
+  TimePoint displacement_time = kNever;  // When partners last began to move, unless they failed a request.
 
   // Before a preemption or a refusal. Only the replies to queries from `confirmation_start` on count.
   TimePoint confirmation_start = kNever;
@@ -139,7 +136,7 @@ struct Setup : SetupGoal {
   std::optional<Lsp> lsp;
   EdgeList pending_edges;  // Where the TED counts `lsp` until its answer arrives.
   ReserveMode admission = ReserveMode::kUnreservedOnly;
-  std::optional<PartnerMove> partner_move;
+  std::vector<PartnerMove> partner_moves;  // They make `lsp` diverse.
 
   TimePoint started;
   TimePoint first_attempt;
@@ -186,6 +183,7 @@ struct MoveRequest {
 class ReleasedBandwidth {
  public:
   void add_lsp(const Lsp& lsp, TimePoint now, const Timers& timers);
+  void add_credit(const Credit& credit, TimePoint now, const Timers& timers);
   void clear() { credits_ = std::vector<Credit>(); }
   [[nodiscard]] std::span<const Credit> get_credits(TimePoint now) const {
     return now < expiry_ ? credits_ : std::span<const Credit>();

@@ -1,7 +1,6 @@
 #include "core/tunnels/tunnel_query.h"
 
 #include <algorithm>
-#include <set>
 
 namespace pomona {
 
@@ -42,22 +41,15 @@ void TunnelQuery::exclude_edges(std::span<const EdgeIndex> edges) {
 }
 
 void TunnelQuery::require_diversity(const Lsp& lsp) {
-  const TunnelId partner = lsp.id.tunnel;
-  if (demand_.diverse_from != partner && lsp.demand->diverse_from != tunnel_) {
+  if (!must_be_diverse(lsp)) {
     return;
   }
-  const auto add_risk = [partner](auto risk, auto& owners, auto& risks) {
-    if (const auto [owner, is_new] = owners.try_emplace(risk, partner); is_new) {
-      risks.push_back(risk);
-    } else if (owner->second != partner) {
-      owner->second.reset();
-    }
-  };
   for (const EdgeIndex edge : lsp.edges) {
-    add_risk(graph_.get_details(edge).link, link_owners_, risks_.links);
-    for (const GroupId srlg : graph_.get_srlgs(edge)) {
-      add_risk(srlg, srlg_owners_, risks_.srlgs);
+    if (const LinkId link = graph_.get_details(edge).link; known_links_.insert(link).second) {
+      risks_.links.push_back(link);
     }
+    std::ranges::copy_if(graph_.get_srlgs(edge), std::back_inserter(risks_.srlgs),
+                         [this](GroupId srlg) { return known_srlgs_.insert(srlg).second; });
   }
   query_.diverse_links = risks_.links;
   query_.diverse_srlgs = risks_.srlgs;
@@ -68,20 +60,6 @@ void TunnelQuery::exclude_risks(const Risks& risks) {
   risks_.srlgs.insert(risks_.srlgs.end(), risks.srlgs.begin(), risks.srlgs.end());
   query_.diverse_links = risks_.links;
   query_.diverse_srlgs = risks_.srlgs;
-}
-
-std::vector<TunnelId> TunnelQuery::list_blocking_partners() const {
-  std::set<TunnelId> partners;
-  const auto add_owners = [&](const auto& owners) {
-    for (const auto& [risk, owner] : owners) {
-      if (owner) {
-        partners.insert(*owner);
-      }
-    }
-  };
-  add_owners(link_owners_);
-  add_owners(srlg_owners_);
-  return {partners.begin(), partners.end()};
 }
 
 }  // namespace pomona

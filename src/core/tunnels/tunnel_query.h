@@ -1,6 +1,8 @@
 // The path query of one tunnel, together with the lists that it points to.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "core/paths/diverse_pair.h"
 #include "core/tunnels/tunnel_table.h"
 
@@ -15,22 +17,18 @@ class TunnelQuery {
 
   void add_credit(Credit credit);
   void exclude_edges(std::span<const EdgeIndex> edges);
+  [[nodiscard]] bool must_be_diverse(const Lsp& lsp) const {
+    return demand_.diverse_from == lsp.id.tunnel || lsp.demand->diverse_from == tunnel_;
+  }
   // Excludes the links and SRLGs of `lsp`, which is a partner's, if it must be diverse from this tunnel.
   void require_diversity(const Lsp& lsp);
   void exclude_risks(const Risks& risks);
   [[nodiscard]] const Risks& get_risks() const { return risks_; }
-  // Returns the partners that alone exclude some link or SRLG, in ascending order. Moving another one opens
-  // no path.
-  [[nodiscard]] std::vector<TunnelId> list_blocking_partners() const;
 
   [[nodiscard]] std::optional<TunnelId> get_diverse_from() const { return demand_.diverse_from; }
   [[nodiscard]] PathQuery& get() { return query_; }
 
  private:
-  // The partner that has a risk, or nullopt if several do.
-  template <typename Id>
-  using RiskOwners = absl::flat_hash_map<Id, std::optional<TunnelId>>;
-
   const Graph& graph_;
   const TunnelId tunnel_;
   const Demand& demand_;
@@ -38,8 +36,8 @@ class TunnelQuery {
   absl::InlinedVector<Credit, 16> credits_;
   absl::InlinedVector<EdgeIndex, 32> excluded_edges_;
   Risks risks_;
-  RiskOwners<LinkId> link_owners_;
-  RiskOwners<GroupId> srlg_owners_;
+  absl::flat_hash_set<LinkId> known_links_;
+  absl::flat_hash_set<GroupId> known_srlgs_;
 };
 
 }  // namespace pomona

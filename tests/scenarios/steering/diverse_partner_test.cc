@@ -143,6 +143,103 @@ TEST_F(TrappedPartner, MovesBackIfTheRequestLosesItsPathDuringTheMove) {
   EXPECT_THAT(get_path("a/primary"), ElementsAre("ab", "bc", "cz"));
 }
 
+// "primary" runs over b, and all its backups over y. It is too large for the paths over v and w.
+class SeveralPartners : public Scenario {
+ protected:
+  void start_with_backups(const std::vector<Mbps>& backups_mbps, Mbps primary_mbps = 400) {
+    start_network({{"ab"},
+                   {"bt"},
+                   {.name = "ay", .metric = 20},
+                   {.name = "yt", .metric = 20},
+                   {.name = "av", .capacity_mbps = 300, .metric = 30},
+                   {.name = "vt", .metric = 30},
+                   {.name = "aw", .capacity_mbps = 200, .metric = 40},
+                   {.name = "wt", .metric = 40}});
+    primary = {.tail_end = "t", .bandwidth_mbps = primary_mbps, .priority = 0};
+    add_tunnel("a/primary", primary);
+    for (const Mbps bandwidth_mbps : backups_mbps) {
+      add_tunnel(backups.emplace_back("a/backup" + std::to_string(backups.size())),
+                 {.tail_end = "t",
+                  .bandwidth_mbps = bandwidth_mbps,
+                  .priority = 0,
+                  .constraints = {.diverse_from = "primary"}});
+      ASSERT_THAT(get_path(backups.back()), ElementsAre("ay", "yt"));
+    }
+    wait_for_convergence();
+    primary.constraints.explicit_hops = {{"y", false}};
+  }
+
+  void expect_primary_over_y() {
+    EXPECT_THAT(get_path("a/primary"), ElementsAre("ay", "yt"));
+    for (const std::string& backup : backups) {
+      EXPECT_EQ(get_down_count(backup), 0) << backup;
+    }
+  }
+
+  TunnelSpec primary;
+  std::vector<std::string> backups;
+};
+
+TEST_F(SeveralPartners, AllMoveForARequest) {
+  start_with_backups({100, 100});
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"primary", primary})), "ok");
+  add_tunnel("a/primary", primary);
+
+  expect_primary_over_y();
+}
+
+TEST_F(SeveralPartners, AllMoveForARestoration) {
+  start_with_backups(std::vector<Mbps>(50, 10));
+
+  cut_link("bt");
+  run_for(200ms);
+
+  expect_primary_over_y();
+}
+
+TEST_F(SeveralPartners, AllMoveFirstIfTheirBandwidthIsNeeded) {
+  start_with_backups({100, 100, 100}, 950);
+
+  cut_link("bt");
+  run_for(200ms);
+
+  expect_primary_over_y();
+}
+
+TEST_F(SeveralPartners, GetPathsThatFitTogether) {
+  start_with_backups({100, 150, 200, 50});
+
+  add_tunnel("a/primary", primary);
+
+  expect_primary_over_y();
+}
+
+TEST_F(SeveralPartners, NoneMovesIfTheyDoNotAllFitElsewhere) {
+  start_with_backups({250, 250});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/primary", primary)), "refused: diversity");
+
+  EXPECT_EQ(get_events(backups[0]).size() + get_events(backups[1]).size(), 2);
+}
+
+TEST_F(SeveralPartners, AllMoveBackIfTheRequestIsRefused) {
+  start_with_backups({100, 100}, 950);
+  const PendingReply reply = submit_put("a/primary", primary);
+  while (!reply->has_value() && get_link("av").reserved_mbps == 0) {
+    run_for(100us);
+  }
+
+  add_tunnel("y/rival",
+             {.tail_end = "t", .bandwidth_mbps = 500, .priority = 0, .constraints = {.max_hops = 1}});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: diversity");
+  for (const std::string& backup : backups) {
+    EXPECT_EQ(get_events(backup).size(), 3);
+    EXPECT_THAT(get_path(backup), ElementsAre("ay", "yt"));
+  }
+}
+
 using DrainedPartners = Scenario;
 
 TEST_F(DrainedPartners, RestorationMovesItsPartnerRatherThanUseADrainedLink) {
