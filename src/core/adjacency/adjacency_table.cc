@@ -9,9 +9,9 @@ namespace pomona {
 namespace {
 
 // A busy neighbor on the same machine gets no more CPU time than this router, and so runs far later.
-Duration get_max_renewal_grace(const LagEstimator& lag) {
+Duration get_max_renewal_grace(const OverloadPolicy& overload) {
   constexpr int kRenewalGracePerTimeoutGrace = 3;
-  return kRenewalGracePerTimeoutGrace * lag.get_timeout_grace();
+  return kRenewalGracePerTimeoutGrace * overload.get_timeout_grace();
 }
 
 }  // namespace
@@ -107,7 +107,7 @@ void AdjacencyTable::expire_leases() {
   earliest_expiry_ = kNever;
   for (Adjacency& adjacency : adjacencies_) {
     // The lag may have risen since the last tick.
-    adjacency.raise_max_renewal_grace(get_max_renewal_grace(context_.lag));
+    adjacency.raise_max_renewal_grace(get_max_renewal_grace(context_.overload));
     if (adjacency.get_expiry() <= context_.now.monotonic) {
       abort_connection(adjacency, "the lease expired");
     }
@@ -120,10 +120,11 @@ bool AdjacencyTable::run_timers() {
     return false;
   }
   // On a machine that stays saturated, any router may stall for seconds after one long slice.
-  const Duration min_grace =
-      context_.lag.is_overload_sustained() ? context_.lag.get_timeout_grace() : Duration{};
+  const Duration min_grace = context_.overload.get_state() == OverloadState::kSustained
+                                 ? context_.overload.get_timeout_grace()
+                                 : Duration{};
   const Duration lease_grace = std::max(update_lease_grace(), min_grace);
-  const Duration max_renewal_grace = get_max_renewal_grace(context_.lag);
+  const Duration max_renewal_grace = get_max_renewal_grace(context_.overload);
   next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
     adjacency.handle_keepalive_tick(lease_grace, max_renewal_grace);
@@ -149,7 +150,7 @@ Duration AdjacencyTable::update_lease_grace() {
     lost_tick_time_ = std::min(lost_tick_time_ + excess_lag, kMaxLostTime);
   }
   // The first term outlasts the lag, for the next burst. The second applies only while ticks keep slipping.
-  return std::min(hold_time_, std::max(kGracePerLag * tick_lag_, context_.lag.get_timeout_grace())) +
+  return std::min(hold_time_, std::max(kGracePerLag * tick_lag_, context_.overload.get_timeout_grace())) +
          kGracePerLostTime * lost_tick_time_;
 }
 

@@ -59,7 +59,7 @@ tl::expected<void, std::string> Flooder::handle_message(LinkId link, const wire:
 
 void Flooder::handle_keepalive_tick() {
   digests_ = database_.get_digests();
-  if (context_.lag.is_running_on_time()) {
+  if (context_.overload.allows_retransmission()) {
     synchronizer_.repeat_requests_before(context_.now.monotonic - get_delivery_timeout(timers_));
   }
   for (FloodingNeighbor& neighbor : synchronizer_.get_neighbors()) {
@@ -87,7 +87,7 @@ void Flooder::check_delivery(FloodingNeighbor& neighbor) {
   }
   if (neighbor.digest_monitors.bandwidth.get_peer_digest() == digests_.bandwidth) {
     neighbor.delivery_check.handle_equal_digests(database_, neighbor.queues.bandwidth);
-  } else if (context_.lag.is_running_on_time()) {
+  } else if (context_.overload.allows_retransmission()) {
     neighbor.delivery_check.handle_different_digests(database_, neighbor.queues.bandwidth,
                                                      context_.now.monotonic, timers_);
   }

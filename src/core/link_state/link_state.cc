@@ -20,7 +20,7 @@ struct LinkState::Modules {
         originator(context, stored_state, std::move(source), adjacencies, database,
                    flooder.get_synchronizer()),
         timers(settings.timers) {
-    context.lag.reconfigure(settings);
+    context.overload.reconfigure(settings);
     originator.reconfigure(settings);
     own_node = database.get_graph().find_node(database.get_own_router());
   }
@@ -102,7 +102,7 @@ void LinkState::reconfigure(const RouterSettings& settings) {
   POMONA_CHECK(make_router_id(settings.name) == modules_->database.get_own_router(),
                "a running router cannot take the name {}", settings.name);
   modules_->timers = settings.timers;
-  modules_->context.lag.reconfigure(settings);
+  modules_->context.overload.reconfigure(settings);
   modules_->adjacencies.reconfigure(settings);
   modules_->flooder.reconfigure(settings);
   modules_->originator.reconfigure(settings);

@@ -88,7 +88,7 @@ void Originator::run_timers() {
   }
   if (has_unchecked_bandwidth_ && bandwidth_check_at_ == kNever) {
     // Each record costs every router CPU time, so a router that runs late merges more changes into one.
-    const Duration deferral = context_.lag.get_timeout_grace();
+    const Duration deferral = context_.overload.get_timeout_grace();
     bandwidth_changed_at_ = {now + deferral, context_.now.wall + deferral};
     bandwidth_check_at_ = get_due_time(Urgency::kUrgent);
   }
@@ -112,7 +112,7 @@ void Originator::schedule_link_up() {
   const bool was_quiet = now >= std::exchange(last_link_up_at_, now) + kLinkUpQuietInterval;
   if (link_up_due_at_ == kNever) {
     link_up_delay_ = was_quiet ? kMinLinkUpDelay : std::min(2 * link_up_delay_, kMaxLinkUpDelay);
-    link_up_due_at_ = now + link_up_delay_ + context_.lag.get_timeout_grace();
+    link_up_due_at_ = now + link_up_delay_ + context_.overload.get_timeout_grace();
   }
   if (adjacencies_.get_up_link_count() == adjacencies_.get_link_count()) {
     link_up_due_at_ = now;

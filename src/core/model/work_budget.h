@@ -4,8 +4,11 @@
 // queued for the next slice, before which the host reads the links and yields the core.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <utility>
+
+#include "core/model/work_class.h"
 
 namespace pomona {
 
@@ -14,17 +17,31 @@ using WorkUnits = std::uint64_t;
 
 class WorkBudget {
  public:
-  // About 250 us. With longer slices, routers that share a saturated core lose their leases.
-  static constexpr WorkUnits kSliceUnits = 1000;
+  static const WorkUnits kSliceUnits;
 
   void begin_slice() { spent_units_ = 0; }
-  void charge(WorkUnits units) { spent_units_ += units; }
+  // Later charges count for `work_class`. Returns the previous class.
+  WorkClass switch_class(WorkClass work_class) { return std::exchange(current_class_, work_class); }
+  void charge(WorkUnits units) {
+    spent_units_ += units;
+    total_units_[get_class_index(current_class_)] += units;
+  }
 
-  [[nodiscard]] bool is_exhausted() const { return spent_units_ >= kSliceUnits; }
+  // Whether this slice has spent the units of `slice_count` slices.
+  [[nodiscard]] bool is_exhausted(WorkUnits slice_count = 1) const {
+    return spent_units_ >= slice_count * kSliceUnits;
+  }
+  // In this slice.
   [[nodiscard]] WorkUnits get_spent_units() const { return spent_units_; }
+  // In all slices.
+  [[nodiscard]] WorkUnits get_total_units(WorkClass work_class) const {
+    return total_units_[get_class_index(work_class)];
+  }
 
  private:
   WorkUnits spent_units_ = 0;
+  WorkClass current_class_ = WorkClass::kLiveness;
+  std::array<WorkUnits, kWorkClassCount> total_units_{};
 };
 
 // One class of work in one slice. Its first step always runs, so no class starves the later ones.

@@ -96,7 +96,7 @@ bool CatchUp::is_waiting_for_topology() const {
 }
 
 void CatchUp::restart_connect_timeout() {
-  connect_deadline_ = context_.now.monotonic + connect_timeout_ + context_.lag.get_timeout_grace();
+  connect_deadline_ = context_.now.monotonic + connect_timeout_ + context_.overload.get_timeout_grace();
 }
 
 // The source of a fetch that breaks has a better copy, so a recovery gives it the whole timeout again.

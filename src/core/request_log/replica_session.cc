@@ -353,7 +353,7 @@ TimePoint ReplicaSession::get_next_deadline() const {
     return connection_->last_response_time + kProbeInterval;
   }
   return std::max(connection_->outstanding_requests.front().send_time, connection_->last_response_time) +
-         response_timeout_ + context_->lag.get_timeout_grace();
+         response_timeout_ + context_->overload.get_timeout_grace();
 }
 
 void ReplicaSession::add_counters(Counters& counters) const {

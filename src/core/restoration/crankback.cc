@@ -9,7 +9,7 @@ namespace {
 constexpr std::uint64_t kMaxStretchPercent = 40;
 // A bottleneck may receive thousands of blocked setups at once. Beyond this much work in one slice, about
 // 2 ms, they return to their head-ends, which share the searches.
-constexpr WorkUnits kMaxSliceUnits = 8 * WorkBudget::kSliceUnits;
+constexpr WorkUnits kMaxBudgetMultiple = 8;
 
 // Returns what `path`'s bounds leave after `passed_edges`, or nullopt if they leave nothing.
 std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessage& path,
@@ -31,7 +31,7 @@ std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessa
 }  // namespace
 
 bool Crankback::replace_route(PathMessage& path) {
-  if (network_.get_budget().get_spent_units() >= kMaxSliceUnits) {
+  if (network_.get_budget().is_exhausted(kMaxBudgetMultiple)) {
     return false;
   }
   const Graph& graph = network_.get_graph();

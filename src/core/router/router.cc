@@ -17,7 +17,7 @@ void Router::begin_slice(Instant now) {
   modules_->context.now = now;
   modules_->context.budget.begin_slice();
   if (now.monotonic >= modules_->next_deadline) {
-    modules_->context.lag.record_slice(modules_->next_deadline, now.monotonic);
+    modules_->context.overload.record_slice(modules_->next_deadline, now.monotonic);
     modules_->begin_input();
   }
 }
@@ -32,7 +32,7 @@ Output Router::finish_slice() {
   modules_->context.output.next_deadline = modules_->next_deadline;
   modules_->context.output.read_deadline = modules_->read_deadline;
   modules_->context.output.batching_end = modules_->batching_end;
-  modules_->context.output.timeout_grace = modules_->context.lag.get_timeout_grace();
+  modules_->context.output.timeout_grace = modules_->context.overload.get_timeout_grace();
   modules_->context.output.work_units = modules_->context.budget.get_spent_units();
   return std::exchange(modules_->context.output, {});
 }

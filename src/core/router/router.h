@@ -6,11 +6,12 @@
 //   3. finish_slice(), which runs deferred work and returns what the host must do.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string_view>
 
-#include "core/model/context.h"
 #include "core/model/link_summary.h"
+#include "core/model/output.h"
 
 namespace pomona {
 

@@ -150,7 +150,7 @@ TimePoint Router::Modules::get_payload_time(LinkId link) const {
 void Router::Modules::send_frames() {
   // The next slice follows at once, and may add to the same frames.
   const bool holds_payload = context.budget.is_exhausted() &&
-                             context.now.monotonic < last_flush_time + context.lag.get_batching_delay();
+                             context.now.monotonic < last_flush_time + context.overload.get_batching_delay();
   if (!holds_payload) {
     last_flush_time = context.now.monotonic;
   }
@@ -177,7 +177,7 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
   const bool has_plans =
       has_payload && plan_bytes > 0 && planning.get_forwarder().get_send_time(link) <= context.now.monotonic;
   // Ages in every frame cost far less than the early keepalives that they save.
-  if (link_state.is_keepalive_due(link) || !context.lag.is_running_on_time()) {
+  if (link_state.is_keepalive_due(link) || context.overload.is_batching()) {
     fill_ages(link, *frame, budgets.age_bytes);
   }
   const bool is_lease_only =

@@ -161,12 +161,11 @@ void Router::Modules::run_congestion_control() {
 
 void Router::Modules::run_deferrable_work() {
   signaling.notify_further_victims(context.budget);
-  head_end.suspend_replacements(context.lag.is_running_late());
   head_end.run_due_work();
   head_end.handle_messages();
   run_congestion_control();
   // Some steps of a plan take over 10 ms, for which a router on a saturated machine would lose its leases.
-  if (context.lag.has_spare_capacity()) {
+  if (context.overload.is_admitted(WorkClass::kPlanning)) {
     planning.run_due_work();
   }
 }
@@ -181,7 +180,7 @@ void Router::Modules::report_evidence(Duration lookahead) {
 }
 
 void Router::Modules::run_timers() {
-  report_evidence(context.lag.get_batching_delay());
+  report_evidence(context.overload.get_batching_delay());
   restoration.run_due_work();
   propagate_log_changes();
   link_state.run_timers();
@@ -202,7 +201,8 @@ void Router::Modules::run_timers() {
   }
   drains.update_former_neighbors(link_state.get_generations());
   log.flush();
-  signaling.get_evidence().set_lag(context.lag.get_lag(), context.lag.get_batching_delay());
+  signaling.get_evidence().set_overload_limits(context.overload.get_age_limit_reduction(),
+                                               context.overload.get_batching_delay());
   for (const LinkId link : signaling.get_evidence().take_due_links(context.now.monotonic)) {
     link_state.request_keepalive(link);
   }
@@ -221,7 +221,7 @@ void Router::Modules::update_deadline() {
   next_deadline = std::min({read_deadline, restoration.get_next_deadline(), log.get_next_deadline(),
                             drains.get_next_deadline(), disk_fallback_time, network.get_next_deadline(),
                             head_end.get_next_deadline(), congestion.get_next_deadline()});
-  if (context.lag.has_spare_capacity()) {
+  if (context.overload.is_admitted(WorkClass::kPlanning)) {
     next_deadline = std::min(next_deadline, planning.get_next_deadline());
   }
   if (signaling.has_unnotified_victims()) {
@@ -239,7 +239,7 @@ void Router::Modules::update_deadline() {
   constexpr Duration kMaxStartingDelay = std::chrono::milliseconds(20);
   const Duration max_delay = log.is_starting() ? kMaxStartingDelay : Duration::max();
   const Duration delay =
-      std::min(context.lag.get_batching_delay(), max_delay) / (link_state_deadline <= now ? 2 : 1);
+      std::min(context.overload.get_batching_delay(), max_delay) / (link_state_deadline <= now ? 2 : 1);
   batching_end = next_deadline <= now ? now : std::min(now + delay, read_deadline);
   next_deadline = std::min(next_deadline, link_state_deadline);
   next_deadline = std::max(next_deadline, batching_end);

@@ -13,11 +13,6 @@ constexpr milliseconds kAgeMargin{1};
 // While evidence is overdue, a router looks for newer evidence at least this often.
 constexpr milliseconds kMaxRetryInterval{20};
 
-// The longest waits of the routers on a path are about this many times the average one.
-constexpr int kLimitReductionPerLag = 100;
-// About the longest wait for a core at the start of a burst.
-constexpr Duration kMaxLimitReduction = milliseconds(300);
-
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
 
@@ -27,9 +22,9 @@ TimePoint compute_confirmation_time(const LinkTiming& timing, std::uint32_t age_
 
 }  // namespace
 
-void EvidenceTable::set_lag(Duration lag, Duration batching_delay) {
+void EvidenceTable::set_overload_limits(Duration limit_reduction, Duration batching_delay) {
   batching_delay_ = batching_delay;
-  limit_reduction_ = std::min(kLimitReductionPerLag * lag, kMaxLimitReduction);
+  limit_reduction_ = limit_reduction;
 }
 
 void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {

@@ -23,9 +23,9 @@ class EvidenceTable {
   void set_timing(LinkId link, const LinkTiming& timing) { links_[link].timing = timing; }
   // These require a set_timing for `link`.
   [[nodiscard]] Duration get_round_trip(LinkId link) const { return links_.at(link).timing.round_trip; }
-  // A router that waits `lag` for a core lowers its age limits, since its keepalives leave late. With a
+  // A late router lowers its age limits by `limit_reduction`, since its keepalives leave late. With a
   // `batching_delay`, its early keepalives share wake-ups.
-  void set_lag(Duration lag, Duration batching_delay = {});
+  void set_overload_limits(Duration limit_reduction, Duration batching_delay = {});
   void remove_link(LinkId link) { links_.erase(link); }
 
   void confirm_tail_end(Label label, const AgeLimit& limit);

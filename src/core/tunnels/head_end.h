@@ -34,7 +34,6 @@ class HeadEnd {
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
 
   void reoptimize_tunnels() { moves_.schedule_reoptimization(); }
-  void suspend_replacements(bool is_suspended) { moves_.suspend_replacements(is_suspended); }
   void handle_graph_changes(const GraphChanges& changes);
   void handle_bandwidth_improved() { engine_.handle_bandwidth_improved(); }
   // Reacts to what signaling has delivered, and to commits. This alone changes what tunnels report.

@@ -246,7 +246,8 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     tunnel.latest_drain_move = kNever;
   }
   const bool needs_replacement = get_replacement_time(tunnel) <= context_.now.monotonic;
-  if (needs_replacement && are_replacements_suspended_) {
+  if (needs_replacement && !context_.overload.is_admitted(WorkClass::kMove)) {
+    // The evidence is late for lack of CPU time, and replacements would take the rest of that time.
     deferred_reviews_.emplace(context_.now.monotonic + settings_.timers.hold_time, tunnel.id);
   } else if (needs_replacement) {
     start_move(tunnel, ChangeCause::kUnconfirmed);
@@ -346,10 +347,10 @@ void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<Li
 }
 
 void MoveScheduler::continue_reoptimization() {
-  if (context_.lag.is_running_late()) {
+  if (!context_.overload.is_admitted(WorkClass::kMove)) {
     // Postponed passes would resume in every gap of the load, and keep the databases changing long after it.
-    if (is_pass_cancellable_ && context_.lag.is_overload_sustained() &&
-        context_.lag.has_run_late_since(last_trigger_time_ + kMaxReoptimizationDelay)) {
+    if (is_pass_cancellable_ &&
+        context_.overload.is_sustained_after(last_trigger_time_ + kMaxReoptimizationDelay)) {
       unvisited_count_ = 0;
     }
     next_pass_step_ = context_.now.monotonic + kPassDelay;

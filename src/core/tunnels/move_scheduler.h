@@ -21,9 +21,6 @@ class MoveScheduler {
   void schedule_reoptimization(bool is_cancellable = false);
   // A tunnel that stays unconfirmed for one hold time gets a new LSP, so no lost release leaves it down.
   void schedule_replacement(const Tunnel& tunnel);
-  // On a saturated machine, evidence is late for lack of CPU time, and replacements would take the rest of
-  // it.
-  void suspend_replacements(bool is_suspended) { are_replacements_suspended_ = is_suspended; }
 
   void handle_move_failed(Tunnel& tunnel, SetupResult result);
   // For when an attempt that may have been in their way has failed. They must precede the next priority.
@@ -72,7 +69,6 @@ class MoveScheduler {
   std::set<TunnelId> drain_blocked_tunnels_;   // They found no way off a drained element.
   std::set<TunnelId> unsignaled_drain_moves_;  // Those of them that sent no Path.
   std::map<LinkId, TimePoint> closing_links_;  // They are being removed, as far as is known until that time.
-  bool are_replacements_suspended_ = false;
   bool has_ted_improved_ = false;
   TimePoint last_drain_retry_;
 

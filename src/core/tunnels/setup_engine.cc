@@ -32,10 +32,6 @@ constexpr Duration kQuerySharingTime = milliseconds(100);
 // A link that has refused a Path for another reason than its bandwidth gets this many further attempts.
 constexpr std::uint32_t kMaxRefusalConfirmations = 3;
 
-// Answers are handled as they arrive, outside the work budget. So that they take no slice longer than a
-// lease, a late router has at most this time divided by its lag in unanswered moves: 160 at a lag of 100 ms.
-constexpr Duration kMoveWindowTimesLag = std::chrono::seconds(16);
-
 constexpr std::uint32_t kMaxImmediateRetries = 6;
 constexpr Duration kFirstBackoff = milliseconds(4);
 constexpr Duration kMaxBackoff = milliseconds(200);
@@ -412,9 +408,8 @@ std::optional<SetupResult> SetupEngine::run_next_step() {
 }
 
 bool SetupEngine::can_serve_queue() const {
-  return !queue_.empty() &&
-         (queue_.begin()->purpose != SetupPurpose::kMove || !context_.lag.is_running_late() ||
-          unanswered_move_count_ < kMoveWindowTimesLag / context_.lag.get_lag());
+  return !queue_.empty() && (queue_.begin()->purpose != SetupPurpose::kMove ||
+                             unanswered_move_count_ < context_.overload.get_move_window());
 }
 
 SetupEngine::SetupKey SetupEngine::select_next_setup() {
@@ -611,7 +606,7 @@ void SetupEngine::handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPat
   // Late routers hold the Path, the Resv, and the victim's notice and teardown, each for half of the batching
   // delay on average, and then the commit. A claim that outlasts its request would take the victim down in
   // vain.
-  const Duration claim_delay = (2 * std::ssize(path.edges) + 3) * context_.lag.get_batching_delay();
+  const Duration claim_delay = (2 * std::ssize(path.edges) + 3) * context_.overload.get_batching_delay();
   const bool is_too_late =
       setup.purpose == SetupPurpose::kRequest && claim_delay > Duration{} &&
       context_.now.monotonic + claim_delay > setup.started + settings_.timers.request_timeout;
@@ -660,7 +655,7 @@ Duration SetupEngine::get_attempt_timeout(const Setup& setup, const SelectedPath
   const auto claim_count = std::ranges::count_if(path.edges, [&](EdgeIndex edge) {
     return setup.has_timed_out || bandwidth.get_free_mbps(edge) < setup.demand->spec.bandwidth_mbps;
   });
-  return kClaimTimeout * std::max<Duration::rep>(claim_count, 1) + context_.lag.get_timeout_grace();
+  return kClaimTimeout * std::max<Duration::rep>(claim_count, 1) + context_.overload.get_timeout_grace();
 }
 
 void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
@@ -883,7 +878,8 @@ void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
 
 void SetupEngine::handle_timer(Tunnel& tunnel, Setup& setup) {
   if (setup.phase == SetupPhase::kSignaling && setup.admission != ReserveMode::kPreempt &&
-      !context_.lag.is_running_on_time() && context_.now.monotonic < setup.last_attempt + kMaxLateSetupTime) {
+      !context_.overload.allows_retransmission() &&
+      context_.now.monotonic < setup.last_attempt + kMaxLateSetupTime) {
     set_phase(tunnel, setup, SetupPhase::kSignaling, context_.now.monotonic + kSetupTimeout);
   } else if (setup.phase == SetupPhase::kSignaling) {
     ++timeout_count_;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr int kMeshRouterCount = 6000;
 constexpr int kRecordsPerFrame = 40;
-constexpr WorkUnits kUnitsIn2Ms = 8 * WorkBudget::kSliceUnits;
+constexpr WorkUnits kUnitsIn2Ms = 8000;
 
 class LargeNetworkTest : public testing::Test {
  protected:

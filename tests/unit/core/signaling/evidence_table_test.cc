@@ -113,7 +113,7 @@ TEST_F(EvidenceTableTest, OverdueAgeNeedsAKeepaliveOnlyOnceThereIsNewerEvidence)
 }
 
 TEST_F(EvidenceTableTest, LagLowersTheAgeLimit) {
-  table.set_lag(500us);
+  table.set_overload_limits(50ms);
   table.start_listing(kLabel, kInLink, kStart);
   EXPECT_EQ(table.get_tick_time(), kStart - 100ms + 1020ms);
 }

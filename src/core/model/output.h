@@ -1,0 +1,58 @@
+// What one slice of a router asks its host to do.
+#pragma once
+
+#include <utility>
+
+#include "core/model/commands.h"
+#include "core/model/events.h"
+#include "core/model/storage.h"
+
+namespace pomona {
+
+enum class FramePriority : std::uint8_t {
+  kKeepalive,  // Only renews the lease and the evidence, so it need not wake the peer.
+  kNormal,
+};
+
+struct LinkFrame {
+  LinkId link{};
+  std::string bytes;
+  FramePriority priority = FramePriority::kNormal;
+};
+
+// A replica session joins the owner of a request log with one of its replicas. The owner connects.
+struct SessionId {
+  std::string owner;
+  std::string replica;
+
+  auto operator<=>(const SessionId&) const = default;
+};
+
+struct SessionFrame {
+  SessionId session;
+  std::string bytes;
+};
+
+// The work that a host performs for a router. Frames of one connection are sent in order. A close applies to
+// the connection that exists when the batch is taken, and the host does not report it back.
+struct Output {
+  std::vector<LinkFrame> link_frames;
+  std::vector<LinkId> link_closes;
+  std::vector<SessionFrame> session_frames;
+  std::vector<SessionId> session_closes;
+  std::vector<StorageWrite> storage_writes;
+  std::vector<std::pair<RequestId, Reply>> replies;
+  std::vector<Event> events;
+  bool has_new_replica_names = false;  // Router::get_replica_names() may have changed.
+  // The host starts the next slice at this time at the latest. A time in the past means that work remains.
+  TimePoint next_deadline = kNever;
+  // A keepalive needs no slice of its own, but every slice from this time on must receive those that have
+  // arrived. It is never before `next_deadline`.
+  TimePoint read_deadline = kNever;
+  // The host lets inputs wait until this time, so that they share a slice. It is never after `next_deadline`.
+  TimePoint batching_end = TimePoint::min();
+  Duration timeout_grace{};      // The host adds it to the timeout of a new handshake.
+  std::uint64_t work_units = 0;  // What the slice has spent. The simulator's CPU model reads it.
+};
+
+}  // namespace pomona

@@ -1,0 +1,66 @@
+// Everything that a router does differently when it is short of CPU time. The input is the lag: how long the
+// router waits for a core. No other module reads the lag. See journal/overload.md.
+//
+// A wake-up or a frame costs far more CPU time than a message in it. So a router that runs late runs less
+// often, and handles more in each run, like a network interface with adaptive interrupt moderation.
+#pragma once
+
+#include "core/model/units.h"
+#include "core/model/work_class.h"
+
+namespace pomona {
+
+struct RouterSettings;
+
+enum class OverloadState : std::uint8_t {
+  kNormal,     // The machine has cores to spare.
+  kBatching,   // Inputs and frames wait for each other.
+  kSaturated,  // Optional moves are suspended too.
+  kSustained,  // The overload has lasted for seconds. This state outlasts gaps in the load.
+};
+
+class OverloadPolicy {
+ public:
+  OverloadPolicy();
+  void reconfigure(const RouterSettings& settings);
+  // A slice that was due at `due_time` begins at `now`. The results below change only here.
+  void record_slice(TimePoint due_time, TimePoint now);
+
+  [[nodiscard]] OverloadState get_state() const { return state_; }
+  // Whether optional work of `work_class` may start. Only kMove and kPlanning are ever refused.
+  [[nodiscard]] bool is_admitted(WorkClass work_class) const;
+  [[nodiscard]] bool is_batching() const;
+  // False while a missing answer is more likely queued than lost, so that a repetition would add to the load.
+  [[nodiscard]] bool allows_retransmission() const { return !is_batching(); }
+  // Whether the overload is sustained, and a slice after `time` still found the machine saturated.
+  [[nodiscard]] bool is_sustained_after(TimePoint time) const;
+
+  // How long inputs and payload may wait for others.
+  [[nodiscard]] Duration get_batching_delay() const { return batching_delay_; }
+  // What a timeout adds, since the peer probably shares the machine and a repetition would add to the load.
+  // Records that every router must apply wait as long.
+  [[nodiscard]] Duration get_timeout_grace() const { return timeout_grace_; }
+  // The timeout of a message and its answer, which cross `hop_count` links with `round_trip` in all.
+  [[nodiscard]] Duration get_path_timeout(std::size_t hop_count, Duration round_trip) const;
+  // By how much a router lowers the age limits of its evidence, since its keepalives leave late.
+  [[nodiscard]] Duration get_age_limit_reduction() const;
+  // How many moves of one head-end may await their answers.
+  [[nodiscard]] std::int64_t get_move_window() const;
+
+ private:
+  void update_decisions();
+
+  Duration max_batching_delay_;
+
+  Duration average_lag_{};
+  Duration last_lag_{};
+  Duration overload_time_{};  // Counts up while the router is batching, and down otherwise.
+  TimePoint last_sample_time_;
+  TimePoint last_saturation_time_;
+
+  OverloadState state_ = OverloadState::kNormal;
+  Duration batching_delay_{};
+  Duration timeout_grace_{};
+};
+
+}  // namespace pomona
