@@ -22,13 +22,18 @@ RepairDelays measure_repair(const TeDatabase& network, std::span<const EdgeIndex
           network.measure_path(path.subspan(bypass.merge_index)).delay};
 }
 
+bool PlanTable::is_own_srlg(LinkId link, GroupId srlg) const {
+  const EdgeIndex edge = network_.get_graph().find_edge(network_.get_own_node(), link);
+  return edge != kNoEdge && std::ranges::count(network_.get_srlg_index().list_srlgs(edge), srlg) > 0;
+}
+
 void PlanTable::replace_plan(GroupId srlg, const wire::LinkPlan& plan) {
   const Graph& graph = network_.get_graph();
   std::erase_if(plans_, [&](const auto& entry) {
-    return entry.second.structure_version != graph.get_structure_version();
+    return entry.second.structure_version != graph.get_structure_version() &&
+           !is_own_srlg(entry.first.first, entry.first.second);
   });
-  const EdgeIndex edge = graph.find_edge(network_.get_own_node(), LinkId{plan.link()});
-  if (edge == kNoEdge || std::ranges::count(network_.get_srlg_index().list_srlgs(edge), srlg) == 0) {
+  if (!is_own_srlg(LinkId{plan.link()}, srlg)) {
     return;
   }
   LinkPlan& stored =
@@ -53,9 +58,29 @@ void PlanTable::replace_plan(GroupId srlg, const wire::LinkPlan& plan) {
 
 const LinkPlan* PlanTable::find_plan(LinkId link, GroupId srlg) const {
   const auto plan = plans_.find({link, srlg});
-  return plan != plans_.end() &&
-                 plan->second.structure_version == network_.get_graph().get_structure_version()
-             ? &plan->second
+  return plan == plans_.end() ? nullptr : &plan->second;
+}
+
+const PlanEntry* PlanTable::find_entry(const LinkPlan& plan, const PathMessage& path) const {
+  const auto match = plan.entries.find(path.lsp.tunnel);
+  if (match == plan.entries.end() || match->second.route_hash != compute_route_hash(path.explicit_route)) {
+    return nullptr;
+  }
+  const PlanEntry& entry = match->second;
+  const Graph& graph = network_.get_graph();
+  if (plan.structure_version == graph.get_structure_version()) {
+    return &entry;
+  }
+  // An entry without a route, or with a last resort, states that the whole graph has nothing better.
+  if (entry.bypass.edges.empty() || entry.penalties.is_drained || entry.penalties.is_congested) {
+    return nullptr;
+  }
+  // The delays of the entry include the links that the LSP keeps.
+  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
+  return edges.size() == path.explicit_route.size() &&
+                 graph.is_unchanged_since(edges, plan.structure_version) &&
+                 graph.is_unchanged_since(entry.bypass.edges, plan.structure_version)
+             ? &entry
              : nullptr;
 }
 

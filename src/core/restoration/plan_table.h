@@ -49,8 +49,13 @@ class PlanTable {
   void replace_plan(GroupId srlg, const wire::LinkPlan& plan);
   // Returns nullptr if there is none. The result is valid until the next replace_plan.
   [[nodiscard]] const LinkPlan* find_plan(LinkId link, GroupId srlg) const;
+  // Returns nullptr unless `plan` has an entry for the route of `path`, whose links are as the planner knew
+  // them.
+  [[nodiscard]] const PlanEntry* find_entry(const LinkPlan& plan, const PathMessage& path) const;
 
  private:
+  [[nodiscard]] bool is_own_srlg(LinkId link, GroupId srlg) const;
+
   TeDatabase& network_;
   std::map<std::pair<LinkId, GroupId>, LinkPlan> plans_;
 };

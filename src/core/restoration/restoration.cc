@@ -179,17 +179,17 @@ bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
     if (std::ranges::count(used_plans_, plan) == 0) {
       used_plans_.push_back(plan);
     }
-    const auto match = plan->entries.find(hop.path.lsp.tunnel);
-    if (match == plan->entries.end() || match->second.route_hash != compute_route_hash(route)) {
+    const PlanEntry* entry = planning_.get_plans().find_entry(*plan, hop.path);
+    if (entry == nullptr) {
       continue;
     }
-    const Bypass& bypass = match->second.bypass;
+    const Bypass& bypass = entry->bypass;
     if (std::ranges::any_of(bypass.edges, [this](EdgeIndex edge) {
           return network_.is_suspect(edge) || std::ranges::binary_search(excluded_edges_, edge);
         })) {
       continue;
     }
-    if (!admit_planned_route(hop.path, match->second)) {
+    if (!admit_planned_route(hop.path, *entry)) {
       continue;
     }
     if (bypass.merge_index == 0) {
@@ -197,7 +197,7 @@ bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
       return true;
     }
     if (bypass.merge_index >= hop.path.hop_index && bypass.merge_index <= route.size()) {
-      start_repair(hop, bypass, match->second.delays, true);
+      start_repair(hop, bypass, entry->delays, true);
       return true;
     }
   }

@@ -1,4 +1,4 @@
-// Drains and loads that change between a plan and its cut.
+// Drains, loads and links that change between a plan and its cut.
 #include <fmt/core.h>
 
 #include "scenario.h"
@@ -33,6 +33,12 @@ class PlanChanges : public Scenario, public testing::WithParamInterface<Duration
     }
   }
 
+  // The final audit expects the metrics of start_network.
+  void set_metric(const std::string& link, std::uint32_t metric) {
+    ASSERT_EQ(get_outcome(reconfigure_link(link, [&](LinkSettings& settings) { settings.metric = metric; })),
+              "ok");
+  }
+
   // Returns the path with which a/t0 is first reported after the cut.
   LinkNames cut_conduit() {
     run_for(GetParam());
@@ -58,6 +64,22 @@ TEST_P(PlanChanges, ADrainAfterThePlanIsAvoided) {
   set_drain({DrainKind::kLink, "bz"}, true);
   EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
   EXPECT_EQ(get_events("a/t0").back().setup.used_plan, GetParam() > 1s);
+}
+
+TEST_P(PlanChanges, AChangeOfAnotherLinkKeepsThePlan) {
+  start_planned_network(1);
+  set_metric("cz", 12);
+  EXPECT_THAT(cut_conduit(), ElementsAre("ab", "bz"));
+  EXPECT_TRUE(get_events("a/t0").back().setup.used_plan);
+  set_metric("cz", 11);
+}
+
+TEST_P(PlanChanges, AChangeOfTheBypassEndsItsEntry) {
+  start_planned_network(1);
+  set_metric("bz", 100);
+  EXPECT_THAT(cut_conduit(), ElementsAre("ac", "cz"));
+  EXPECT_EQ(get_events("a/t0").back().setup.used_plan, GetParam() > 1s);
+  set_metric("bz", 10);
 }
 
 TEST_P(PlanChanges, TheMarginOfAFreeRouteIsUsedBeforeADrain) {
