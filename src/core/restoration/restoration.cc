@@ -51,7 +51,7 @@ void Restoration::run_due_work() {
   for (const wire::AbandonedLsps& list : planning_.take_abandoned_lsps()) {
     for (const wire::AbandonedLsps::Lsp& lsp : list.lsps()) {
       if (Hop* hop = signaling_.find_broken_hop(decode_lsp(lsp))) {
-        signaling_.fail_broken_hop(*hop, decode_planned_route(lsp));
+        signaling_.fail_hop(*hop, decode_planned_route(lsp));
       }
     }
   }
@@ -359,7 +359,7 @@ void Restoration::expire_broken_hops() {
   for (std::size_t count = 0; count < kMaxExpiriesPerSlice && !expired_lsps_.empty(); ++count) {
     if (Hop* hop = signaling_.find_broken_hop(expired_lsps_.front())) {
       ++timeout_count_;
-      signaling_.fail_broken_hop(*hop);
+      signaling_.fail_hop(*hop);
     }
     expired_lsps_.pop_front();
   }

@@ -190,8 +190,6 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
   encoded.set_may_wait(message.may_wait);
   encode_ids(std::span(message.victims).first(std::min(message.victims.size(), kMaxPathVictimCount)),
              *encoded.mutable_victims());
-  encoded.set_forwards_victim_lists(message.forwards_victim_lists &&
-                                    message.admission == ReserveMode::kPreempt);
   encoded.set_refuses_drained(message.refuses_drained);
   encode_ids(message.known_drained_links, *encoded.mutable_known_drained_links());
   encode_ids(message.known_drained_routers, *encoded.mutable_known_drained_routers());
@@ -211,7 +209,6 @@ PathMessage decode_message(const wire::Path& encoded) {
           .admission = static_cast<ReserveMode>(encoded.admission()),
           .is_head_end_routed = encoded.is_head_end_routed(),
           .refuses_drained = encoded.refuses_drained(),
-          .forwards_victim_lists = encoded.forwards_victim_lists(),
           .may_wait = encoded.may_wait(),
           .hop_index = encoded.hop_index() + 1,
           .crankback_budget = encoded.crankback_budget(),

@@ -33,8 +33,7 @@ struct PathMessage {
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
   bool refuses_drained = false;
-  bool forwards_victim_lists = true;  // Every router upstream does.
-  bool may_wait = false;              // See ContentionTable.
+  bool may_wait = false;        // See ContentionTable.
   std::uint32_t hop_index = 0;  // Of the link in `explicit_route` that the holder of this message sends on.
   std::uint32_t crankback_budget = 0;
   std::uint32_t crankback_count = 0;

@@ -84,7 +84,7 @@ class Signaling {
   void abandon_hop(Hop& hop);
   // Returns nullptr unless the hop of `lsp` still waits for a RepairResv.
   [[nodiscard]] Hop* find_broken_hop(LspId lsp);
-  void fail_broken_hop(Hop& hop, PlannedRoute planned_route = {});
+  void fail_hop(Hop& hop, PlannedRoute planned_route = {});
   // At the merge point: tells the hops downstream their new route.
   void finish_merge(LspId lsp);
 
@@ -157,7 +157,6 @@ class Signaling {
   void confirm_hop(Hop& hop, ResvMessage resv);
   // Passes released bandwidth on to the claims and the Paths that wait for it.
   void resume_waiting_hops();
-  void fail_hop(Hop& hop, PlannedRoute planned_route = {});
   void tear_down_hop(Hop& hop);
   void release_hop(Hop& hop);
   void send_notice(Hop& hop, NoticeMessage notice);

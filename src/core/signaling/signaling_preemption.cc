@@ -22,13 +22,9 @@ std::size_t measure_name_bytes(std::span<const TunnelName> names) {
   return byte_count;
 }
 
-// Behind a router that drops VictimLists, only the Resv can name the victims.
-void append_resv_victims(const PathMessage& path, std::span<const TunnelName> names,
-                         std::vector<TunnelName>& resv_victims) {
-  constexpr std::size_t kMaxResvVictimCount = 2048;
+void append_resv_victims(std::span<const TunnelName> names, std::vector<TunnelName>& resv_victims) {
   for (const TunnelName& name : names) {
-    if (path.forwards_victim_lists ? measure_name_bytes(resv_victims) >= kMaxVictimBytes
-                                   : resv_victims.size() >= kMaxResvVictimCount) {
+    if (measure_name_bytes(resv_victims) >= kMaxVictimBytes) {
       return;
     }
     resv_victims.push_back(name);
@@ -109,7 +105,7 @@ void Signaling::notify_victims(Hop& hop, std::size_t first_index) {
   PreemptionState& preemption = *hop.preemption;
   std::vector<TunnelName> names;
   const auto send_list = [&](bool is_complete) {
-    append_resv_victims(hop.path, names, preemption.first_victims);
+    append_resv_victims(names, preemption.first_victims);
     preemption.listed_victim_count += static_cast<std::uint32_t>(names.size());
     send_upstream(hop.in_link, VictimListMessage{hop.path.lsp, std::exchange(names, {}), is_complete});
   };
@@ -149,7 +145,7 @@ void Signaling::finish_claim(Hop& hop) {
   const std::unique_ptr<PreemptionState> preemption = std::move(hop.preemption);
   ResvMessage& resv = *preemption->held_resv;
   resv.victim_count += preemption->listed_victim_count;
-  append_resv_victims(hop.path, preemption->first_victims, resv.victims);
+  append_resv_victims(preemption->first_victims, resv.victims);
   confirm_hop(hop, std::move(resv));
 }
 

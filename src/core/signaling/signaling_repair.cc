@@ -66,10 +66,6 @@ Hop* Signaling::find_broken_hop(LspId lsp) {
   return find_hop_by_out_link(lsp, kLostLink);
 }
 
-void Signaling::fail_broken_hop(Hop& hop, PlannedRoute planned_route) {
-  fail_hop(hop, std::move(planned_route));
-}
-
 void Signaling::abandon_hop(Hop& hop) {
   tear_down_hop(hop);
   resume_waiting_hops();

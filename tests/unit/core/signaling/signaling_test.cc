@@ -146,25 +146,6 @@ TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(300, 300));
 }
 
-TEST_F(SignalingTest, ResvNamesEveryVictimBehindARouterThatDropsVictimLists) {
-  std::vector<LspId> victims(200);
-  std::ranges::generate(victims, [&] { return start_setup("victim" + std::to_string(last_lsp_id), 2); });
-  deliver_all();
-  start_setup("claimant", 500, 0);
-  wire::SignalingBatch batch;
-  a.signaling->fill_batch(link_ab, batch, kMaxFrameBytes / 4);
-  ASSERT_TRUE(batch.paths(0).forwards_victim_lists());
-  batch.mutable_paths(0)->clear_forwards_victim_lists();
-  b.signaling->handle_batch(link_ab, batch);
-  deliver_all();
-
-  for (const LspId victim : victims) {
-    a.signaling->tear_down(victim);
-  }
-
-  EXPECT_EQ(std::get<ResvMessage>(deliver_all().at(0)).victims.size(), victims.size());
-}
-
 TEST_F(SignalingTest, ProbeFollowsTheLabels) {
   const LspId lsp = start_setup("t", 100);
   deliver_all();
