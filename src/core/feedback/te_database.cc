@@ -40,13 +40,28 @@ TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const G
 
 const BandwidthView& TeDatabase::get_bandwidth() {
   update_diagnosis();
-  for (const EdgeIndex edge : graph_.get_node(get_own_node()).out_edges) {
+  update_own_edges();
+  return bandwidth_;
+}
+
+void TeDatabase::update_own_edges() {
+  const std::pair versions{graph_.get_structure_version(), ledger_.get_version()};
+  const auto old_versions = std::exchange(own_edge_versions_, versions);
+  if (old_versions == versions) {
+    return;
+  }
+  if (old_versions.first != versions.first) {
+    for (const EdgeIndex edge : std::exchange(own_edges_, graph_.get_node(get_own_node()).out_edges)) {
+      bandwidth_.clear_observed(edge);
+    }
+    // An own edge may have the index of another router's removed edge.
+    std::ranges::for_each(own_edges_, [this](EdgeIndex edge) { observation_expiries_.erase(edge); });
+  }
+  for (const EdgeIndex edge : own_edges_) {
     const LinkLedger* link = ledger_.find_link(graph_.get_details(edge).link);
     bandwidth_.set_observed(edge,
                             link != nullptr ? link->get_unreserved() : std::array<Mbps, kPriorityCount>{});
-    set_observation_lifetime(edge, kFeedbackLifetime);
   }
-  return bandwidth_;
 }
 
 EdgeList TeDatabase::resolve_route(RouterId source, const Route& route) const {
@@ -162,6 +177,9 @@ bool TeDatabase::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
 void TeDatabase::handle_ledger_reply(const wire::LedgerReply& reply) {
   ++ledger_reply_count_;
   for (const EdgeIndex edge : ledger_queries_.handle_reply(reply)) {
+    if (is_own_edge(edge)) {
+      continue;
+    }
     const LedgerReport& report = *ledger_queries_.find_report(edge, TimePoint::min());
     bool exceeds_record = false;
     for (Priority priority = 0; priority < kPriorityCount; ++priority) {
@@ -272,8 +290,10 @@ bool TeDatabase::rebuild_index_if_due() {
 }
 
 void TeDatabase::record_observation(EdgeIndex edge, Mbps free_mbps) {
-  bandwidth_.set_observed(edge, free_mbps);
-  set_observation_lifetime(edge, kFeedbackLifetime);
+  if (!is_own_edge(edge)) {
+    bandwidth_.set_observed(edge, free_mbps);
+    set_observation_lifetime(edge, kFeedbackLifetime);
+  }
 }
 
 void TeDatabase::set_observation_lifetime(EdgeIndex edge, Duration lifetime) {

@@ -97,8 +97,12 @@ class TeDatabase {
   [[nodiscard]] TimePoint get_loading_end_time() const { return loading_end_time_; }
 
  private:
+  [[nodiscard]] bool is_own_edge(EdgeIndex edge) const {
+    return graph_.get_node(graph_.get_edge(edge).from).id == own_id_;
+  }
   void record_observation(EdgeIndex edge, Mbps free_mbps);
   void set_observation_lifetime(EdgeIndex edge, Duration lifetime);
+  void update_own_edges();
   void update_diagnosis();
 
   Context& context_;
@@ -112,7 +116,11 @@ class TeDatabase {
   LedgerQueries ledger_queries_;
   std::uint64_t ledger_reply_count_ = 0;
 
-  absl::flat_hash_map<EdgeIndex, TimePoint> observation_expiries_;
+  // The edges whose bandwidth is the ledger's, as of these versions of the graph's structure and of the
+  // ledger.
+  std::vector<EdgeIndex> own_edges_;
+  std::pair<std::uint64_t, std::uint64_t> own_edge_versions_;
+  absl::flat_hash_map<EdgeIndex, TimePoint> observation_expiries_;  // For the edges of other routers.
   std::vector<LinkFailure> failures_;
   std::uint64_t failure_count_ = 0;
   TimePoint last_failure_time_ = TimePoint::min();

@@ -27,18 +27,19 @@ void Ledger::configure(std::span<const LinkSettings> links) {
   links_ = std::move(new_links);
   indexes_ = std::move(new_indexes);
   is_changed_.assign(links_.size(), true);
+  ++version_;
 }
 
 void Ledger::set_admission_limit(LinkId link, Mbps limit_mbps) {
   const std::size_t index = get_index(link);
   links_[index].set_admission_limit(limit_mbps);
-  is_changed_[index] = true;
+  record_change(index);
 }
 
 void Ledger::set_load(LinkId link, Mbps load_mbps, Mbps admission_load_mbps) {
   const std::size_t index = get_index(link);
   if (links_[index].get_load_mbps() != load_mbps) {
-    is_changed_[index] = true;
+    record_change(index);
   }
   links_[index].set_load(load_mbps, admission_load_mbps);
 }
@@ -50,14 +51,14 @@ tl::expected<Admission, ReasonCode> Ledger::reserve(LinkId link, const ReserveRe
   }
   const auto admission = links_[index->second].reserve(request);
   if (admission) {
-    is_changed_[index->second] = true;
+    record_change(index->second);
   }
   return admission;
 }
 
 ClaimState Ledger::revise_claim(LinkId link, const ReserveRequest& request) {
   const std::size_t index = get_index(link);
-  is_changed_[index] = true;
+  record_change(index);
   return links_[index].revise_claim(request);
 }
 
@@ -66,7 +67,7 @@ void Ledger::release(LinkId link, const LspId& lsp) {
   if (index == indexes_.end()) {
     return;
   }
-  is_changed_[index->second] = true;
+  record_change(index->second);
   if (const auto granted = links_[index->second].release(lsp)) {
     granted_claims_.push_back({link, *granted});
   }
@@ -94,6 +95,11 @@ std::vector<GrantedClaim> Ledger::take_granted_claims() {
     return link == nullptr || std::ranges::count(link->get_lsps(claim.lsp.tunnel), claim.lsp) == 0;
   });
   return std::exchange(granted_claims_, {});
+}
+
+void Ledger::record_change(std::size_t index) {
+  is_changed_[index] = true;
+  ++version_;
 }
 
 std::size_t Ledger::get_index(LinkId link) const {

@@ -38,15 +38,19 @@ class Ledger {
 
   // The links whose reservations, limits or load changed since the last call.
   [[nodiscard]] std::vector<LinkId> take_changed_links();
+  // Increases with each change of any link.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
   // The claims that became reservations since the last call, and that still hold them.
   [[nodiscard]] std::vector<GrantedClaim> take_granted_claims();
 
  private:
   [[nodiscard]] std::size_t get_index(LinkId link) const;
+  void record_change(std::size_t index);
 
   Context& context_;
   std::vector<LinkLedger> links_;
   std::vector<bool> is_changed_;
+  std::uint64_t version_ = 0;
   absl::flat_hash_map<LinkId, std::size_t> indexes_;
   std::vector<GrantedClaim> granted_claims_;
 };

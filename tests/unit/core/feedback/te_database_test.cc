@@ -57,5 +57,27 @@ TEST_F(TeDatabaseTest, DistanceBoundsAreRebuiltOnceAfterADelay) {
   EXPECT_EQ(network.get_next_deadline(), kNever);
 }
 
+TEST_F(TeDatabaseTest, OwnLinksFollowTheLedgerAndNeedNoExpiry) {
+  const LinkSettings link{.name = "ab", .neighbor = "b", .capacity_mbps = 1000, .reservable_mbps = 1000};
+  const LinkId link_id = make_link_id("ab");
+  ledger.configure(std::array{link});
+  const EdgeIndex edge = graph.find_edge(graph.set_router("a", std::array{AdvertisedLink{link}}), link_id);
+  EXPECT_EQ(network.get_bandwidth().get_free_mbps(edge), 1000);
+
+  ASSERT_TRUE(ledger.reserve(link_id, {.head_end = "a", .name = "t", .bandwidth_mbps = 300}));
+  EXPECT_EQ(network.get_bandwidth().get_free_mbps(edge), 700);
+  network.record_report(make_router_id("a"), link_id, 5);
+  EXPECT_EQ(network.get_bandwidth().get_free_mbps(edge), 700);
+  EXPECT_EQ(network.get_next_expiry(), kNever);
+
+  graph.set_router("a", {});
+  graph.take_changes();
+  const LinkSettings other_link{.name = "bc", .neighbor = "c", .capacity_mbps = 50, .reservable_mbps = 50};
+  ASSERT_EQ(
+      graph.find_edge(graph.set_router("b", std::array{AdvertisedLink{other_link}}), make_link_id("bc")),
+      edge);
+  EXPECT_EQ(network.get_bandwidth().get_free_mbps(edge), 50);
+}
+
 }  // namespace
 }  // namespace pomona
