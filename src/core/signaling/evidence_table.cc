@@ -46,24 +46,30 @@ void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, s
 }
 
 // Evidence that met the old limits may barely survive a long bypass. Newer evidence follows it.
-bool EvidenceTable::take_repair(Label label, TimePoint now) {
+std::optional<TimePoint> EvidenceTable::take_repair(Label label, TimePoint now) {
   const auto old_evidence = old_route_evidence_.find(label);
   const TimePoint confirmed_at = entries_[label].confirmed_at;
   if (old_evidence == old_route_evidence_.end() || confirmed_at + kMaxEvidenceAge <= now ||
       confirmed_at < std::min(old_evidence->second, now - kTargetEvidenceAge)) {
-    return false;
+    return std::nullopt;
   }
-  old_route_evidence_.erase(old_evidence);
-  return start_watching(label, now);
+  start_watching(label, now);
+  return old_route_evidence_.extract(old_evidence).mapped();
 }
 
-std::vector<Label> EvidenceTable::take_repairs(TimePoint now) {
-  std::vector<Label> labels;
-  if (!old_route_evidence_.empty()) {
-    std::ranges::copy_if(watched_labels_, std::back_inserter(labels),
-                         [&](Label label) { return take_repair(label, now); });
+std::vector<std::pair<Label, TimePoint>> EvidenceTable::take_repairs(TimePoint now) {
+  std::vector<std::pair<Label, TimePoint>> repairs;
+  for (std::size_t index = 0; !old_route_evidence_.empty() && index < watched_labels_.size(); ++index) {
+    if (const std::optional<TimePoint> evidence_time = take_repair(watched_labels_[index], now)) {
+      repairs.emplace_back(watched_labels_[index], *evidence_time);
+    }
   }
-  return labels;
+  return repairs;
+}
+
+TimePoint EvidenceTable::get_evidence_time(Label label) const {
+  const auto old_evidence = old_route_evidence_.find(label);
+  return old_evidence == old_route_evidence_.end() ? entries_[label].confirmed_at : old_evidence->second;
 }
 
 void EvidenceTable::set_limit(Label label, const AgeLimit& limit) {
@@ -244,10 +250,7 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
   change_time_ = kNever;
   for (const Label label : watched_labels_) {
     Entry& entry = entries_[label];
-    const auto old_evidence = old_route_evidence_.find(label);
-    const TimePoint expiry =
-        (old_evidence == old_route_evidence_.end() ? entry.confirmed_at : old_evidence->second) +
-        kMaxEvidenceAge;
+    const TimePoint expiry = get_evidence_time(label) + kMaxEvidenceAge;
     if (std::exchange(entry.is_expired, expiry <= now) != (expiry <= now)) {
       changes.push_back({label, expiry > now});
     }

@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -34,8 +35,9 @@ class EvidenceTable {
   // its old route until take_repair.
   void confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
                    const AgeLimit& downstream_limit);
-  // Returns true once, when the evidence for the new route of a watched hop is recent enough to report it.
-  bool take_repair(Label label, TimePoint now);
+  // Succeeds once, when the evidence for the new route of a watched hop is recent enough to report it.
+  // Returns the time of the last evidence for the old route.
+  std::optional<TimePoint> take_repair(Label label, TimePoint now);
   void set_limit(Label label, const AgeLimit& limit);
   // Like set_limit, for a hop that may be listed on `in_link`. A lower limit can make a keepalive due at
   // once.
@@ -56,6 +58,8 @@ class EvidenceTable {
   [[nodiscard]] bool has_evidence_since(Label label, TimePoint time) const {
     return entries_[label].confirmed_at >= time;
   }
+  // The time of the last evidence for the route with which a watched hop was last reported.
+  [[nodiscard]] TimePoint get_evidence_time(Label label) const;
   [[nodiscard]] AgeLimit get_limit(Label label) const;
 
   // Whether `in_link` is too slow for a whole list, and its next part is not due yet.
@@ -79,8 +83,8 @@ class EvidenceTable {
     Label label = 0;
     bool is_confirmed = false;
   };
-  // Returns the hops for which take_repair succeeds. Call it before take_changes.
-  [[nodiscard]] std::vector<Label> take_repairs(TimePoint now);
+  // Returns the hops for which take_repair succeeds, with its results. Call it before take_changes.
+  [[nodiscard]] std::vector<std::pair<Label, TimePoint>> take_repairs(TimePoint now);
   // Returns the watched hops whose evidence has expired or returned since the last call.
   [[nodiscard]] std::vector<Change> take_changes(TimePoint now);
   // When take_changes next has a result, at the earliest.

@@ -73,6 +73,9 @@ struct PathErrMessage {
   BandwidthSamples samples;
   Route recorded_route;
   PlannedRoute planned_route;
+  // For the own head-end only: when every link of the path last worked. The minimum unless it was
+  // established.
+  TimePoint evidence_time = TimePoint::min();
 };
 
 struct PathTearMessage {
@@ -161,6 +164,7 @@ struct RepairedMessage {
   LspId lsp;
   Route route;
   bool is_planned = false;
+  TimePoint evidence_time;  // When every link of the old route last worked.
 };
 
 // A message that travels upstream, and ends at the head-end.

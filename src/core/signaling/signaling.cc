@@ -146,8 +146,8 @@ void Signaling::fill_batch(LinkId link, wire::SignalingBatch& batch, std::size_t
 }
 
 void Signaling::report_evidence_changes() {
-  for (const Label label : evidence_.take_repairs(context_.now.monotonic)) {
-    report_repair(*hops_.find_by_label(label));
+  for (const auto& [label, evidence_time] : evidence_.take_repairs(context_.now.monotonic)) {
+    report_repair(*hops_.find_by_label(label), evidence_time);
   }
   for (const auto [label, is_confirmed] : evidence_.take_changes(context_.now.monotonic)) {
     head_end_messages_.emplace_back(EvidenceMessage{hops_.find_by_label(label)->path.lsp, is_confirmed});
@@ -365,11 +365,16 @@ void Signaling::handle_message(PathErrMessage error, LinkId link) {
     return;
   }
   const LinkId in_link = hop->in_link;
+  error.evidence_time = find_evidence_time(*hop);
   release_hop(*hop);
   if (!error.samples.empty()) {
     append_sample(error.samples, link);
   }
   send_upstream(in_link, std::move(error));
+}
+
+TimePoint Signaling::find_evidence_time(const Hop& hop) const {
+  return hop.phase == HopPhase::kEstablished ? evidence_.get_evidence_time(hop.in_label) : TimePoint::min();
 }
 
 void Signaling::fail_hop(Hop& hop, PlannedRoute planned_route) {
@@ -378,7 +383,8 @@ void Signaling::fail_hop(Hop& hop, PlannedRoute planned_route) {
                                             .reason = ReasonCode::kLinkDown,
                                             .hop_index = hop.path.hop_index,
                                             .recorded_route = hop.path.explicit_route,
-                                            .planned_route = std::move(planned_route)});
+                                            .planned_route = std::move(planned_route),
+                                            .evidence_time = find_evidence_time(hop)});
   release_hop(hop);
 }
 

@@ -127,7 +127,7 @@ class Signaling {
   void refuse_repair(const wire::RepairResv& resv, LinkId link, ReasonCode reason,
                      LinkId refusing_link = kNoLink);
   void send_repair_resv(Hop& hop);
-  void report_repair(const Hop& hop);
+  void report_repair(const Hop& hop, TimePoint evidence_time);
   // Takes the evidence of `resv`, which has arrived on the out_link of `hop`.
   void renew_evidence(const Hop& hop, const wire::RepairResv& resv);
   void send_route_update(const Hop& hop);
@@ -159,6 +159,7 @@ class Signaling {
   void resume_waiting_hops();
   void tear_down_hop(Hop& hop);
   void release_hop(Hop& hop);
+  [[nodiscard]] TimePoint find_evidence_time(const Hop& hop) const;
   void send_notice(Hop& hop, NoticeMessage notice);
   void resend_notice(const Hop& hop);
   void forward_decline(Hop& hop, NoticeMessage notice);

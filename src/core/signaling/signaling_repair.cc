@@ -131,16 +131,17 @@ void Signaling::splice_hop(Hop& hop, SpliceMessage splice) {
 // The hop is not listed until its RepairResv has left, so no evidence for the new route confirms the old one.
 void Signaling::send_repair_resv(Hop& hop) {
   if (hop.in_link == kNoLink) {
-    if (evidence_.take_repair(hop.in_label, context_.now.monotonic)) {
-      report_repair(hop);
+    if (const auto evidence_time = evidence_.take_repair(hop.in_label, context_.now.monotonic)) {
+      report_repair(hop, *evidence_time);
     }
   } else if (hop.in_link != kLostLink && !std::exchange(hop.has_queued_repair, true)) {
     outboxes_.at(hop.in_link).add_repair_resv(hop);
   }
 }
 
-void Signaling::report_repair(const Hop& hop) {
-  head_end_messages_.emplace_back(RepairedMessage{hop.path.lsp, hop.path.explicit_route, hop.is_planned});
+void Signaling::report_repair(const Hop& hop, TimePoint evidence_time) {
+  head_end_messages_.emplace_back(
+      RepairedMessage{hop.path.lsp, hop.path.explicit_route, hop.is_planned, evidence_time});
 }
 
 void Signaling::renew_evidence(const Hop& hop, const wire::RepairResv& resv) {
