@@ -7,8 +7,9 @@
 namespace pomona {
 namespace {
 
-// How often a noisy load asks the tunnels that have declined again.
-constexpr Duration kDeclineRetryInterval = std::chrono::seconds(30);
+// The time between the rounds of a link that stays congested. With the lag of a head-end's TED and the
+// duration of a round, a tunnel moves within 30 s after another path has become free.
+constexpr Duration kRetryInterval = std::chrono::seconds(20);
 // A tunnel may decline from a stale database. After this time, that shows what was released before the
 // trigger.
 constexpr Duration kRoundRepeatDelay = std::chrono::milliseconds(1500);
@@ -38,7 +39,7 @@ void CongestionRelief::handle_load_changed(LinkId link) {
 void CongestionRelief::restart_rounds(bool has_link_returned) {
   const auto is_removed = [&](const auto& entry) { return ledger_.find_link(entry.first) == nullptr; };
   std::erase_if(links_, is_removed);
-  std::erase_if(reported_excess_mbps_, is_removed);
+  std::erase_if(congested_links_, is_removed);
   std::erase_if(load_levels_mbps_, is_removed);
   for (const LinkLedger& link : ledger_.get_links()) {
     start_round(link, has_link_returned ? Trigger::kReturnedLink : Trigger::kExternalEvent);
@@ -56,14 +57,16 @@ void CongestionRelief::handle_link_changed(LinkId link) {
   }
   const LinkLedger& link_ledger = ledger_.get_link(link);
   const Mbps excess_mbps = link_ledger.get_excess_mbps();
-  const auto reported = reported_excess_mbps_.find(link);
-  if (excess_mbps == (reported == reported_excess_mbps_.end() ? 0 : reported->second)) {
+  const auto congested = congested_links_.find(link);
+  if (excess_mbps == (congested == congested_links_.end() ? 0 : congested->second.excess_mbps)) {
     return;
   }
   if (excess_mbps == 0) {
-    reported_excess_mbps_.erase(reported);
+    congested_links_.erase(congested);
+  } else if (congested == congested_links_.end()) {
+    congested_links_.emplace(link, CongestedLink{excess_mbps, context_.now.monotonic + kRetryInterval});
   } else {
-    reported_excess_mbps_[link] = excess_mbps;
+    congested->second.excess_mbps = excess_mbps;
   }
   context_.output.events.emplace_back(CongestionEvent{link_ledger.get_name(), excess_mbps});
 }
@@ -76,6 +79,12 @@ void CongestionRelief::handle_decline(LinkId link, TunnelId tunnel) {
 }
 
 void CongestionRelief::run_timers(std::vector<LinkMoveRequest>& requests) {
+  for (auto& [link, congested] : congested_links_) {
+    if (congested.retry_time <= context_.now.monotonic) {
+      schedule_retry(link);
+      start_round(ledger_.get_link(link), Trigger::kRetry);
+    }
+  }
   for (auto& [link, state] : links_) {
     if (std::exchange(state.needs_update, false) || state.get_next_timer() <= context_.now.monotonic) {
       advance_round(ledger_.get_link(link), state, requests);
@@ -84,6 +93,14 @@ void CongestionRelief::run_timers(std::vector<LinkMoveRequest>& requests) {
 }
 
 TimePoint CongestionRelief::get_next_deadline() const {
+  TimePoint deadline = get_next_round_deadline();
+  for (const auto& [link, congested] : congested_links_) {
+    deadline = std::min(deadline, congested.retry_time);
+  }
+  return deadline;
+}
+
+TimePoint CongestionRelief::get_next_round_deadline() const {
   TimePoint deadline = kNever;
   for (const auto& [link, state] : links_) {
     const bool has_work = state.needs_update && (state.is_active || state.round.has_open_requests());
@@ -93,7 +110,13 @@ TimePoint CongestionRelief::get_next_deadline() const {
 }
 
 bool CongestionRelief::has_open_requests() const {
-  return get_next_deadline() != kNever;
+  return get_next_round_deadline() != kNever;
+}
+
+void CongestionRelief::schedule_retry(LinkId link) {
+  if (const auto congested = congested_links_.find(link); congested != congested_links_.end()) {
+    congested->second.retry_time = context_.now.monotonic + kRetryInterval;
+  }
 }
 
 void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
@@ -110,21 +133,21 @@ void CongestionRelief::start_round(const LinkLedger& link, Trigger trigger) {
       state.postponement_end = now + kMaxRoundPostponement;
     }
     state.repeat_time = std::min(now + kRoundRepeatDelay, state.postponement_end);
+    schedule_retry(link.get_id());
     return;
   }
-  const bool retries_declined = is_new || trigger == Trigger::kExternalEvent ||
-                                now >= state.retry_time + kDeclineRetryInterval ||
+  const bool retries_declined = is_new || trigger == Trigger::kExternalEvent || trigger == Trigger::kRetry ||
                                 !is_within_noise(link.get_load_mbps(), state.retry_load_mbps);
   if (retries_declined) {
-    state.retry_time = now;
+    schedule_retry(link.get_id());
     state.retry_load_mbps = link.get_load_mbps();
   }
-  // A noise sample does not restrict a round that another trigger has started.
-  const bool is_noise =
-      trigger == Trigger::kNoise && (!state.is_active || state.cause == MoveCause::kLoadNoise);
+  // A noise sample or a retry does not restrict a round that another trigger has started.
+  const bool is_load_steady = trigger == Trigger::kNoise || trigger == Trigger::kRetry;
+  const bool is_noise = is_load_steady && (!state.is_active || state.cause == MoveCause::kLoadNoise);
   state.cause = is_noise ? MoveCause::kLoadNoise : MoveCause::kCongestion;
   state.round.restart(now, retries_declined);
-  if (is_new || trigger != Trigger::kNoise) {
+  if (!is_load_steady || (is_new && trigger == Trigger::kNoise)) {
     state.repeat_time = now + kRoundRepeatDelay;
   }
   state.is_active = true;

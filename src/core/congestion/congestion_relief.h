@@ -1,8 +1,8 @@
 // Moves tunnels off congested link directions.
 //
-// A round of requests starts only from an external trigger. After kMaxRoundDuration it goes on only while
-// answers arrive, and it asks no tunnel more than twice. Moves, restorations and preemptions start none, so
-// under a constant load the moves stop (promise P4).
+// A round of requests starts from an external trigger, or from the retry timer of a link that stays
+// congested. After kMaxRoundDuration it goes on only while answers arrive, and it asks no tunnel more than
+// twice. Each move lowers the network's total excess, so under a constant load the moves stop (promise P4).
 #pragma once
 
 #include <map>
@@ -20,8 +20,7 @@ class CongestionRelief {
  public:
   CongestionRelief(Context& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
 
-  // A trigger. If the load changed only by noise, the tunnels that have declined recently are not asked
-  // again.
+  // A trigger. If the load changed only by noise, the tunnels that have declined are not asked again.
   void handle_load_changed(LinkId link);
   void handle_load_expired(LinkId link);
   // A trigger for every congested link.
@@ -35,7 +34,12 @@ class CongestionRelief {
   [[nodiscard]] bool has_open_requests() const;
 
  private:
-  enum class Trigger : std::uint8_t { kNoise, kLoadStep, kExternalEvent, kReturnedLink };
+  enum class Trigger : std::uint8_t { kRetry, kNoise, kLoadStep, kExternalEvent, kReturnedLink };
+
+  struct CongestedLink {
+    Mbps excess_mbps = 0;  // As in the last CongestionEvent.
+    TimePoint retry_time;  // When the next round starts, unless a trigger asks every tunnel earlier.
+  };
 
   struct LinkState {
     MoveRound round;
@@ -43,15 +47,15 @@ class CongestionRelief {
     bool is_active = false;     // The round may still ask tunnels.
     bool needs_update = false;
     TimePoint postponement_end;  // The latest `repeat_time` while `is_postponed`.
-    // When the tunnels that had declined were last asked again, and the load at that time.
-    TimePoint retry_time;
-    Mbps retry_load_mbps = 0;
+    Mbps retry_load_mbps = 0;  // The load when the tunnels that had declined were last asked again.
     MoveCause cause = MoveCause::kCongestion;  // Of the round's requests.
     TimePoint repeat_time = kNever;  // When the round asks the tunnels that have declined once more.
 
     [[nodiscard]] TimePoint get_next_timer() const { return std::min(round.get_next_timeout(), repeat_time); }
   };
 
+  [[nodiscard]] TimePoint get_next_round_deadline() const;
+  void schedule_retry(LinkId link);
   void start_round(const LinkLedger& link, Trigger trigger);
   void advance_round(const LinkLedger& link, LinkState& state, std::vector<LinkMoveRequest>& requests) const;
 
@@ -59,7 +63,7 @@ class CongestionRelief {
   const Ledger& ledger_;
   std::map<LinkId, LinkState> links_;
   std::map<LinkId, Mbps> load_levels_mbps_;      // The load after its last change beyond noise.
-  std::map<LinkId, Mbps> reported_excess_mbps_;  // Only the congested links.
+  std::map<LinkId, CongestedLink> congested_links_;
 };
 
 }  // namespace pomona

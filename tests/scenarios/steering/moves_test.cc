@@ -57,6 +57,22 @@ INSTANTIATE_TEST_SUITE_P(Phases, MovesOnStaleDatabase, testing::Values(0ms, 200m
 
 using OptionalMoves = Scenario;
 
+TEST_F(OptionalMoves, TunnelLeavesAConstantLoadOnceAnotherPathIsFree) {
+  start_network({{.name = "ab"}, {.name = "ac"}, {.name = "cb"}});
+  add_tunnel("c/blocker", {.tail_end = "b", .bandwidth_mbps = 900});
+  set_load("ab", 900);
+  wait_for_convergence();
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 500});
+  run_for(61s);
+  ASSERT_THAT(get_path("a/t"), ElementsAre("ab"));
+
+  ASSERT_EQ(get_outcome(delete_tunnel("c/blocker")), "ok");
+  run_for(30s);
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cb"));
+  EXPECT_EQ(get_down_count("a/t"), 0);
+}
+
 TEST_F(OptionalMoves, PassVisitsEveryTunnelAlthoughOthersAreAdded) {
   start_network(make_diamond());
   set_drain({DrainKind::kLink, "bd"}, true);

@@ -141,12 +141,31 @@ TEST_F(CongestionControlTest, ReturningLinksPostponeARoundByAtMostThreeSeconds) 
   EXPECT_THAT(get_asked_tunnels(seconds(1)), ElementsAre(1));
 }
 
-TEST_F(CongestionControlTest, AsksNobodyLaterThanThreeSecondsAfterTheTrigger) {
+TEST_F(CongestionControlTest, RetriesEveryTwentySecondsWhileTheLinkStaysCongested) {
+  set_load(9000);
+  ASSERT_TRUE(reserve(1, 2000));
+  EXPECT_THAT(run_slice(), IsEmpty());
+  for (int retry_count = 0; retry_count < 3; ++retry_count) {
+    StatusView status;
+    control.fill_status(status);
+    EXPECT_FALSE(status.has_pending_work);
+    ASSERT_EQ(control.get_next_deadline(), context.now.monotonic + seconds(20));
+    EXPECT_THAT(run_slice(seconds(20)),
+                ElementsAre(LinkMoveRequest{link_a, TunnelId{1}, MoveCause::kLoadNoise}));
+    decline(1);
+    EXPECT_THAT(run_slice(), IsEmpty());
+  }
+  release(1);
+  run_slice();
+  EXPECT_EQ(control.get_next_deadline(), kNever);
+}
+
+TEST_F(CongestionControlTest, AsksNobodyBetweenThreeSecondsAfterTheTriggerAndTheRetry) {
   for (std::uint64_t tunnel = 0; tunnel < 100; ++tunnel) {
     ASSERT_TRUE(reserve(tunnel, 10));
   }
   set_load(9005);
-  while (control.get_next_deadline() != kNever) {
+  while (control.get_next_deadline() < TimePoint(seconds(20))) {
     const bool has_asked = !run_slice(control.get_next_deadline() - context.now.monotonic).empty();
     EXPECT_TRUE(!has_asked || context.now.monotonic < TimePoint(seconds(3)));
   }
