@@ -12,24 +12,36 @@ namespace {
 // The <key> elements, by ID. IDs differ between files, so an attribute is known by its attr.name.
 using Keys = std::map<std::string_view, pugi::xml_node>;
 
+// Returns the character data of `element`. Each comment, CDATA section and processing instruction starts a
+// new text node.
+std::string read_text(const pugi::xml_node& element) {
+  std::string text;
+  for (const pugi::xml_node& child : element.children()) {
+    if (child.type() == pugi::node_pcdata || child.type() == pugi::node_cdata) {
+      text += child.value();
+    }
+  }
+  return text;
+}
+
 SourceElement read_element(const pugi::xml_node& node, const Keys& keys, std::string location) {
   SourceElement element(std::move(location));
   for (const auto& [id, key] : keys) {
     const std::string_view domain = key.attribute("for").as_string("all");
     if (domain == "all" || domain == node.name()) {
-      element.set_attribute(key.attribute("attr.name").value(), key.child("default").text().get());
+      element.set_attribute(key.attribute("attr.name").value(), read_text(key.child("default")));
     }
   }
   for (const pugi::xml_node& data : node.children("data")) {
     const char* id = data.attribute("key").value();
     const auto key = keys.find(id);
     element.set_attribute(key == keys.end() ? id : key->second.attribute("attr.name").as_string(id),
-                          data.text().get());
+                          read_text(data));
     // yEd keeps a node's label among its graphics.
     const pugi::xml_node label = data.find_node(
         [](const pugi::xml_node& child) { return std::string_view(child.name()).ends_with(":NodeLabel"); });
     if (element.get_attribute("label").empty()) {
-      element.set_attribute("label", label.text().get());
+      element.set_attribute("label", read_text(label));
     }
   }
   // These come last, since a file may also have <data> of the same name.
@@ -44,7 +56,9 @@ SourceElement read_element(const pugi::xml_node& node, const Keys& keys, std::st
 
 ParsedGraph parse_graphml(std::string_view text) {
   pugi::xml_document document;
-  if (const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size()); !result) {
+  // White space between two comments or CDATA sections separates the names of a list.
+  constexpr unsigned kParseOptions = pugi::parse_default | pugi::parse_ws_pcdata;
+  if (const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size(), kParseOptions); !result) {
     return tl::unexpected(fmt::format(
         "line {}: {}", 1 + std::ranges::count(text.substr(0, result.offset), '\n'), result.description()));
   }

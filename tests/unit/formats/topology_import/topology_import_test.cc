@@ -88,6 +88,24 @@ TEST(TopologyImport, ReadsGraphmlAndNamesItsAssumptions) {
   }
 }
 
+TEST(TopologyImport, ReadsAGraphmlValueAcrossCommentsAndCdata) {
+  const Topology topology = import_text(R"(<graphml xmlns:y="y">
+    <key id="s" for="edge" attr.name="srlgs"><default>canal <!-- c --> road</default></key>
+    <key id="c" for="edge" attr.name="capacity_mbps"/>
+    <graph edgedefault="undirected">
+      <node id="n0"><data key="g"> <y:NodeLabel>no<!-- c -->rth</y:NodeLabel> </data></node><node id="n1"/>
+      <edge source="n0" target="n1">
+        <data key="s">river <!-- c --> rail<!-- c --> <![CDATA[duct]]> <?p i?>pole</data>
+        <data key="c">10<!-- c -->00</data>
+      </edge>
+      <edge source="n0" target="n1"/>
+    </graph></graphml>)", {.format = ImportFormat::kGraphml}).topology;
+  EXPECT_THAT(topology.routers, ElementsAre(has_name("north"), has_name("n1")));
+  EXPECT_THAT(topology.links.at(0).srlgs, testing::UnorderedElementsAre("river", "rail", "duct", "pole"));
+  EXPECT_EQ(topology.links.at(0).capacity_mbps, 1000);
+  EXPECT_THAT(topology.links.at(1).srlgs, testing::UnorderedElementsAre("canal", "road"));
+}
+
 TEST(TopologyImport, ReadsGml) {
   const Topology topology = import_text(kGml, {.format = ImportFormat::kGml}).topology;
   EXPECT_EQ(topology.name, "two [cités]");
