@@ -577,6 +577,7 @@ components:
       properties:
         path: {type: array, maxItems: 255, items: {type: string}, description: The links to try first.}
         moves_unchanged: {type: boolean, description: Moves a tunnel that is saved with the same fields to path.}
+        hold_down: {type: boolean, description: Saves the tunnel and keeps it down for 10 s.}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
     NameList: {type: array, items: {$ref: "#/components/schemas/Name"}, maxItems: 64}
     Hex: {type: string, pattern: "^[0-9a-f]{16}$"}
@@ -596,7 +597,7 @@ components:
     EventKind: {enum: [tunnel, ledger, adjacency, congestion, alarm]}
     ReasonCode:
       enum: [unreachable, exceeds_capacity, insufficient_bandwidth, admin_group, excluded_srlg, max_delay,
-             max_hops, explicit_hop, diversity, drained, congested, link_down, preempted, setup_timeout, invalid_saved_tunnel, starting,
+             max_hops, explicit_hop, diversity, drained, congested, link_down, preempted, setup_timeout, invalid_saved_tunnel, starting, held_down,
              unconfirmed]
     Cause:
       enum: [request, start, link_failure, preemption, restoration, congestion, drain, capacity_change,

@@ -304,9 +304,8 @@ class ChangeSubmitter {
       results_.down_reasons.emplace(row_index, reply.error().message);
     } else if (!reply) {
       results_.row_errors.emplace(row_index, make_change_error(request));
-    } else if (const auto* preview = std::get_if<PathPreview>(&*reply);
-               preview != nullptr && preview->max_tunnels) {
-      results_.max_tunnels[request.head_end] = *preview->max_tunnels;
+    } else if (const auto* preview = std::get_if<PathPreview>(&*reply)) {
+      results_.max_tunnels[request.head_end] = preview->max_tunnels;
     } else if (const auto* result = std::get_if<TunnelResult>(&*reply)) {
       if (submission.omits_partner) {
         provisional_revisions_.emplace(row_index, result->tunnel.revision);

@@ -47,7 +47,7 @@ class CongestionRelief {
     bool is_active = false;     // The round may still ask tunnels.
     bool needs_update = false;
     TimePoint postponement_end;  // The latest `repeat_time` while `is_postponed`.
-    Mbps retry_load_mbps = 0;  // The load when the tunnels that had declined were last asked again.
+    Mbps retry_load_mbps = 0;    // The load when the tunnels that had declined were last asked again.
     MoveCause cause = MoveCause::kCongestion;  // Of the round's requests.
     TimePoint repeat_time = kNever;  // When the round asks the tunnels that have declined once more.
 
@@ -62,7 +62,7 @@ class CongestionRelief {
   Context& context_;
   const Ledger& ledger_;
   std::map<LinkId, LinkState> links_;
-  std::map<LinkId, Mbps> load_levels_mbps_;      // The load after its last change beyond noise.
+  std::map<LinkId, Mbps> load_levels_mbps_;  // The load after its last change beyond noise.
   std::map<LinkId, CongestedLink> congested_links_;
 };
 

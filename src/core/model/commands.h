@@ -20,7 +20,11 @@ inline constexpr std::string_view kAbandonedMessage =
 struct RestoreOptions {
   std::vector<std::string> path;        // The names of the links to try first, or empty.
   std::optional<bool> moves_unchanged;  // If true, a tunnel that is saved with the same spec moves to `path`.
+  // If true, the tunnel has no path for kHoldDownTime, or until a restore with `moves_unchanged`.
+  std::optional<bool> hold_down;
 };
+
+inline constexpr Duration kHoldDownTime = std::chrono::seconds(10);
 
 struct PutTunnel {
   std::string name;
@@ -105,7 +109,7 @@ struct PathPreview {
   std::uint64_t metric = 0;
   Duration delay{};
   bool needs_preemption = false;
-  std::optional<std::uint64_t> max_tunnels;  // Of the head-end. Release 0.2.0 does not report it.
+  std::uint64_t max_tunnels = 0;  // Of the head-end.
 };
 
 struct TraceHop {

@@ -31,13 +31,14 @@ enum class ReasonCode : std::uint8_t {
   kInvalidSavedTunnel,  // The saved request fails this release's validation.
   kStarting,            // The head-end has not signaled the saved tunnel since its start.
   kUnconfirmed,         // The head-end's evidence for the path is too old. The reservation stays.
+  kHeldDown,            // By RestoreOptions::hold_down.
 };
 
 constexpr auto get_enum_names(ReasonCode /*tag*/) {
   return std::to_array<std::string_view>(
       {"unreachable", "exceeds_capacity", "insufficient_bandwidth", "admin_group", "excluded_srlg",
        "max_delay", "max_hops", "explicit_hop", "diversity", "drained", "congested", "link_down", "preempted",
-       "setup_timeout", "invalid_saved_tunnel", "starting", "unconfirmed"});
+       "setup_timeout", "invalid_saved_tunnel", "starting", "unconfirmed", "held_down"});
 }
 
 // A link direction that a path would need, and the constraint that pruned it.

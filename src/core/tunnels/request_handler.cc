@@ -29,6 +29,10 @@ bool differs_only_in_description(TunnelSpec spec, const TunnelSpec& saved) {
   return spec == saved;
 }
 
+bool holds_down(const std::optional<RestoreOptions>& restore) {
+  return restore && restore->hold_down.value_or(false);
+}
+
 std::optional<CommandError> find_revision_error(const TunnelWrite& write, const Tunnel* saved) {
   const auto expected = std::visit([](const auto& command) { return command.expected_revision; }, write);
   const std::uint64_t revision = saved == nullptr ? kNoRevision : saved->revision;
@@ -150,7 +154,9 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
                                                   TunnelSpec spec) {
   const Tunnel* saved = table_.find_saved(name);
   if (saved != nullptr && saved->saved->spec == spec) {
-    if (operation.restore && operation.restore->moves_unchanged.value_or(false)) {
+    if (holds_down(operation.restore)) {
+      lifecycle_.hold_down(*table_.find(saved->id), /*is_changed=*/false);
+    } else if (operation.restore && operation.restore->moves_unchanged.value_or(false)) {
       start_return_to_path(*table_.find(saved->id), operation.restore->path);
     }
     return TunnelResult{.tunnel = table_.make_view(*saved, false)};
@@ -163,6 +169,11 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
     return tl::unexpected(std::move(*error));
   }
   operation.demand = make_demand(table_.get_own_id(), std::move(spec));
+  if (holds_down(operation.restore)) {
+    creation_count_ += saved == nullptr ? 1 : 0;
+    save_request(operation, table_.find_or_insert(name));
+    return std::nullopt;
+  }
   if (saved != nullptr && differs_only_in_description(operation.demand->spec, saved->saved->spec)) {
     save_request(operation, *saved);
     return std::nullopt;
@@ -182,14 +193,17 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
   return std::nullopt;
 }
 
-// The move is optional: it takes only unreserved bandwidth on undrained links, and tries no other path.
+// The move of a tunnel that is up is optional: it takes only unreserved bandwidth on undrained links, and
+// tries no other path.
 void RequestHandler::start_return_to_path(Tunnel& tunnel, std::span<const std::string> path) {
-  if (path.empty() || path.size() > kMaxHopCount || !tunnel.is_up() || !tunnel.is_idle()) {
+  if (path.size() > kMaxHopCount) {
     return;
   }
   Route route;
   std::ranges::transform(path, std::back_inserter(route), make_link_id);
-  if (route != tunnel.active->route) {
+  if (!tunnel.active) {
+    lifecycle_.restart_restoration(tunnel, std::move(route));
+  } else if (!route.empty() && tunnel.is_up() && tunnel.is_idle() && route != tunnel.active->route) {
     engine_.start_setup(tunnel, {.purpose = SetupPurpose::kMove,
                                  .cause = ChangeCause::kRequest,
                                  .demand = tunnel.saved,
@@ -406,7 +420,9 @@ void RequestHandler::apply_change(TunnelId id) {
   const bool is_creation = !tunnel.saved;
   creation_count_ -= is_creation ? 1 : 0;
   lifecycle_.commit_change(tunnel, operation.demand, *operation.revision);
-  if (!operation.needs_lsp) {
+  if (holds_down(operation.restore)) {
+    lifecycle_.hold_down(tunnel, /*is_changed=*/true);
+  } else if (!operation.needs_lsp) {
     table_.record_change(tunnel, ChangeCause::kRequest,
                          is_unchanged ? "a change without a path was reverted" : "description changed");
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {

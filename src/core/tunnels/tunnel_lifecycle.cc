@@ -168,6 +168,27 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
   }
 }
 
+void TunnelLifecycle::hold_down(Tunnel& tunnel, bool is_changed) {
+  if (is_changed || tunnel.active) {
+    take_down(tunnel, ChangeCause::kRequest, {ReasonCode::kHeldDown, "a restore holds the tunnel down"});
+  }
+  restart_restoration(tunnel, {}, context_.now.monotonic + kHoldDownTime);
+}
+
+void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint search_from) {
+  if (!tunnel.reroute) {
+    return;  // The saved request is invalid.
+  }
+  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
+  engine_.start_setup(tunnel, {.purpose = SetupPurpose::kRestore,
+                               .cause = ChangeCause::kRestoration,
+                               .demand = tunnel.saved,
+                               .preempt_from = context_.now.monotonic,
+                               .suggested_route = std::move(route),
+                               .allows_drained = true,
+                               .search_from = search_from});
+}
+
 // Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
 void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace) {
   if (!tunnel.is_up() || tunnel.active->route != lsp.route) {

@@ -38,6 +38,10 @@ class TunnelLifecycle {
   void set_confirmed(Tunnel& tunnel, bool is_confirmed);
   // Reports the tunnel down, releases its path and starts its restoration.
   void take_down(Tunnel& tunnel, ChangeCause cause, Reason reason, PlannedRoute planned_route = {});
+  // Like take_down, but the restoration starts after kHoldDownTime. For a down tunnel, it restarts that time.
+  void hold_down(Tunnel& tunnel, bool is_changed);
+  // For a down tunnel: replaces its restoration with one that first tries `route`, at `search_from`.
+  void restart_restoration(Tunnel& tunnel, Route route, TimePoint search_from = TimePoint::min());
   // Like take_down. If many tunnels lose their LSPs at once, only their views change now, and their events,
   // teardowns and restorations follow in later slices.
   void handle_active_lost(Tunnel& tunnel, ChangeCause cause, Reason reason, PlannedRoute planned_route);

@@ -43,7 +43,7 @@ ApiCall<CommandResult> make_command_call(const Command& command);
 ApiCall<CommandResult> make_reload_call();
 ApiCall<CommandResult> make_ping_call();
 // Applies all of `changes` in one step.
-// The result is when the router set the states. Release 0.2.0 does not report it.
+// The result is when the router set the states.
 ApiCall<std::optional<UnixTime>> make_emulation_call(const std::vector<LinkEmulation>& changes);
 
 ApiCall<StatusView> make_status_call();

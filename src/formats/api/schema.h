@@ -37,6 +37,7 @@ void visit_fields(auto& fields, Is<TunnelSpec> auto& spec) {
 void visit_fields(auto& fields, Is<RestoreOptions> auto& restore) {
   fields.add_optional("path", restore.path);
   fields.add_if_set("moves_unchanged", restore.moves_unchanged);
+  fields.add_if_set("hold_down", restore.hold_down);
   fields.refuse_unknown_fields();
 }
 
@@ -169,7 +170,7 @@ void visit_fields(auto& fields, Is<PathPreview> auto& preview) {
   fields.add("metric", preview.metric);
   fields.add("path_delay_us", preview.delay);
   fields.add("needs_preemption", preview.needs_preemption);
-  fields.add_if_set("max_tunnels", preview.max_tunnels);
+  fields.add("max_tunnels", preview.max_tunnels);
 }
 
 void visit_fields(auto& fields, Is<TraceHop> auto& hop) {

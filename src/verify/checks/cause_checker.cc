@@ -16,6 +16,7 @@ void CauseChecker::handle_call(UnixTime time, const ClientCall& call) {
   const TunnelId id = graph_.get_tunnel_id(call.head_end, call.name);
   WritePeriod& period =
       write_periods_.try_emplace(id, WritePeriod{call.head_end, call.name, time}).first->second;
+  period.has_hold_down_call = period.has_hold_down_call || call.holds_down;
   open_calls_[call.number] = {id, time, period.open_call_count++ > 0};
 }
 
@@ -52,6 +53,9 @@ void CauseChecker::handle_tunnel_event(UnixTime time, RouterIndex router, const 
   const bool is_down = event.state == TunnelState::kDown;
   if (const auto period = write_periods_.find(id); is_down && period != write_periods_.end()) {
     period->second.last_down_time = time;
+    if (period->second.has_hold_down_call && event.cause == ChangeCause::kRequest) {
+      return;
+    }
   }
   if (const MirroredTunnel* moved = mirror_.find_tunnel(id);
       moved != nullptr && event.cause == ChangeCause::kDiversity) {

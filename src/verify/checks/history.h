@@ -32,6 +32,7 @@ struct ClientCall {
   std::string name;
   std::shared_ptr<const TunnelSpec> spec;
   std::shared_ptr<const TunnelPatch> patch;
+  bool holds_down = false;  // The call asks for the tunnel to be down: see RestoreOptions::hold_down.
 };
 
 struct ClientReply {

@@ -277,6 +277,30 @@ TEST_F(Restores, MoveAnUnchangedTunnelToTheirPathWithoutAWrite) {
   EXPECT_EQ(get_tunnel("a/t").revision, before.revision);
 }
 
+TEST_F(Restores, HoldATunnelDownForTenSecondsAfterTheLastRequest) {
+  const auto hold_down = [&] {
+    return get_tunnel_result(
+               run_command(
+                   "a", PutTunnel{.name = "t", .spec = spec, .restore = RestoreOptions{.hold_down = true}}))
+        .tunnel;
+  };
+  const TunnelView created = hold_down();
+  EXPECT_EQ(created.reason.value().code, ReasonCode::kHeldDown);
+  run_for(9s);
+  EXPECT_EQ(hold_down().revision, created.revision);
+  run_for(9s);
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  run_for(2s);
+  EXPECT_THAT(get_tunnel("a/t").path, ElementsAre("ab", "bd"));
+
+  EXPECT_EQ(hold_down().revision, created.revision);
+  run_for(3s);
+  EXPECT_EQ(get_link("bd").reserved_mbps, 0);
+  restore_tunnel("t", {"ac", "cd"}, /*moves_unchanged=*/true);
+  run_for(1s);
+  EXPECT_THAT(get_tunnel("a/t").path, ElementsAre("ac", "cd"));
+}
+
 TEST_F(Restores, LeaveAnUnchangedTunnelIfTheirPathIsFullDrainedOrInvalid) {
   const auto expect_no_move = [&](const LinkNames& path) {
     restore_tunnel("t", path, /*moves_unchanged=*/true);
