@@ -204,7 +204,7 @@ int TlsChannel::find_key(SSL* ssl, const unsigned char* identity, std::size_t id
 }
 
 std::optional<std::string> find_handshake_error(const TlsContext& context) {
-  const NetworkKey key{.id = "0000000000000000"};
+  NetworkKey key{.id = "0000000000000000"};
   TlsChannel dialer(context, {.key_id = key.id, .dialer = "a", .acceptor = "b"}, key);
   TlsChannel acceptor(context, [&](const Preamble& /*preamble*/) { return key; });
   std::string plaintext;
