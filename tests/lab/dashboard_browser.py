@@ -18,12 +18,15 @@ CHROMIUM_FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-r
                   "--disable-background-networking", "--disable-component-update", "--no-proxy-server",
                   "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--window-size=1600,1000"]
 
-# Counts the pixels of the map that have exactly the color arguments[0].
-COUNT_PIXELS_SCRIPT = """
+FIND_PIXELS_SCRIPT = """
     const canvas = document.getElementById("map");
     const { buffer } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data;
     const [color] = new Uint32Array(new Uint8Array([...arguments[0], 255]).buffer);
-    return new Uint32Array(buffer).filter((pixel) => pixel === color).length;"""
+    const { left, top } = canvas.getBoundingClientRect();
+    const points = [];
+    new Uint32Array(buffer).forEach((pixel, index) => pixel === color &&
+        points.push({ x: left + index % canvas.width, y: top + Math.floor(index / canvas.width) }));
+    return points;"""
 
 
 @contextlib.contextmanager
@@ -88,5 +91,34 @@ class Browser(webdriver.Chrome):
                     return Boolean(link);"""
         wait_until(lambda: self.execute_script(script, selector, text), description=f"a link to {text}")
 
+    def emulate_phone(self):
+        metrics = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True}
+        self.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+        self.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
+
+    def get_center(self, selector):
+        """Scroll the element into view, and return its center in the viewport."""
+        script = """const element = document.querySelector(arguments[0]);
+                    element.scrollIntoView({ block: "center" });
+                    const { x, y, width, height } = element.getBoundingClientRect();
+                    return { x: x + width / 2, y: y + height / 2 };"""
+        return self.execute_script(script, selector)
+
+    def tap_element(self, selector):
+        for event_type, points in (("touchStart", [self.get_center(selector)]), ("touchEnd", [])):
+            self.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": event_type, "touchPoints": points})
+
+    def send_mouse_event(self, event_type, point, click_count=1):
+        self.execute_cdp_cmd("Input.dispatchMouseEvent",
+                             {"type": event_type, "button": "left", "clickCount": click_count, **point})
+
+    def click_point(self, point, click_count=1):
+        for event_type in ("mousePressed", "mouseReleased"):
+            self.send_mouse_event(event_type, point, click_count)
+
+    def find_pixels(self, color):
+        """Return the positions in the viewport of the map's pixels that have exactly `color`."""
+        return self.execute_script(FIND_PIXELS_SCRIPT, list(bytes.fromhex(color)))
+
     def count_pixels(self, color):
-        return self.execute_script(COUNT_PIXELS_SCRIPT, list(bytes.fromhex(color)))
+        return len(self.find_pixels(color))

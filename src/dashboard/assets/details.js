@@ -1,14 +1,16 @@
 // The panel of the selected router, link, SRLG or tunnel. Each loader returns {elements, highlight}.
 import { fetchView } from "./api.js";
 import {
-  createElement, createMeter, createSection, createSelectionLink, createStateText, createTable, createText,
-  formatBandwidth, formatTime,
+  createElement, createIncompleteNotice, createMeter, createSection, createSelectionLink, createStateText, createTable,
+  createText, formatBandwidth, formatDelay, formatTime,
 } from "./elements.js";
 import { formatSelectionUrl } from "./location.js";
 import { MEASURES } from "./network.js";
 import { fetchTunnels, loadMatches } from "./search.js";
 
 export const NO_HIGHLIGHT = { routers: [], links: [], isDashed: false };
+
+const BANDWIDTH_CONSTRAINTS = ["insufficient_bandwidth", "exceeds_capacity", "congested", "preempted"];
 
 function getEntry(entries, kind, name) {
   if (!entries.has(name)) {
@@ -39,21 +41,30 @@ function createLinkSection(title, names, network, getOrigin) {
   });
 }
 
-function createReasonElements({ code, message, blocking_links: blockingLinks }) {
+function describeBlockingLink({ link, from, constraint, ...bandwidths }, network) {
+  if (BANDWIDTH_CONSTRAINTS.includes(constraint)) {
+    const [requested, available] = [bandwidths.requested_mbps, bandwidths.available_mbps].map(formatBandwidth);
+    return `${constraint}: ${requested} requested, ${available} available`;
+  }
+  const direction = network.links.get(link)?.directions.find((candidate) => candidate.from === from);
+  return constraint === "max_delay" && direction ? `${constraint}: adds ${formatDelay(direction.delay_us)}` : constraint;
+}
+
+function createReasonElements({ code, message, blocking_links: blockingLinks }, network) {
   return [
     createElement("h3", {}, "Reason"),
     createElement("p", {}, createText("down", code), ` ${message}`),
     ...createSection("Blocking links", blockingLinks, (link) => [
       createSelectionLink("link", link.link),
-      `${link.constraint}: ${formatBandwidth(link.requested_mbps)} requested, ` +
-        `${formatBandwidth(link.available_mbps)} available`,
+      describeBlockingLink(link, network),
     ]),
   ];
 }
 
 function createHistory(history) {
   const createEntry = ({ state, cause, message, time_unix_us: time }) => {
-    const title = createElement("p", {}, createStateText(state), ` ${cause} `, createText("muted", formatTime(time)));
+    const timeText = createText("muted", formatTime(time / 1000));
+    const title = createElement("p", {}, createStateText(state), ` ${cause} `, timeText);
     return createElement("li", {}, title, createElement("p", { className: "muted" }, message));
   };
   return createElement("ol", { className: "history" }, ...history.map(createEntry).reverse());
@@ -78,10 +89,11 @@ async function loadTunnel(reference, { network }, signal) {
         ["State", createStateText(tunnel.state)],
         ["Tail-end", createSelectionLink("router", tunnel.tail_end)],
         ["Bandwidth", `${formatBandwidth(tunnel.bandwidth_mbps)} at priority ${tunnel.priority}`],
-        ...(isUp ? [["Delay", `${(tunnel.path_delay_us / 1000).toFixed(2)} ms`]] : []),
+        ...(isUp ? [["Delay", formatDelay(tunnel.path_delay_us)]] : []),
+        ...(Number.isFinite(tunnel.max_delay_us) ? [["Delay bound", formatDelay(tunnel.max_delay_us)]] : []),
         ...(partner ? [["Diverse from", createSelectionLink("tunnel", partner)]] : []),
       ]),
-      ...(tunnel.reason ? createReasonElements(tunnel.reason) : []),
+      ...(tunnel.reason ? createReasonElements(tunnel.reason, network) : []),
       ...createLinkSection(isUp ? "Path" : "Last path", path, network, (link) => entryRouters.get(link)),
       createElement("h3", {}, "History"),
       createHistory(tunnel.history),
@@ -100,6 +112,10 @@ async function loadRouter(name, { network }, signal) {
   return {
     highlight,
     elements: [
+      ...createIncompleteNotice([
+        ...(error ? [`its links could not be read (${error})`] : []),
+        ...[...errors.values()].map((message) => `its tunnels could not be read (${message})`),
+      ]),
       createTable([
         ["State", status.ready ? createText("up", "ready") : createText("warning", status.not_ready_reason)],
         ["Topology", status.topology_digest],
@@ -110,7 +126,6 @@ async function loadRouter(name, { network }, signal) {
         replica.connected ? createStateText(replica.caught_up ? "up" : "catching up") : createStateText("down"),
       ]),
       ...createLinkSection("Links", links.map((link) => link.name), network, () => name),
-      ...[error, ...errors.values()].filter(Boolean).map((text) => createElement("p", { className: "warning" }, text)),
       ...createSection("Tunnels", tunnels, (tunnel) => [
         createSelectionLink("tunnel", `${name}/${tunnel.name}`, tunnel.name),
         tunnel.tail_end,
@@ -143,14 +158,17 @@ async function loadDirection({ name, from }, signal) {
 }
 
 async function loadLink(name, { network }, signal) {
-  const { a, b, state, srlgs, directions } = getEntry(network.links, "link", name);
+  const { a, b, state, srlgs, directions, parallelNames } = getEntry(network.links, "link", name);
+  const unreadEnds = [a, b].filter((end) => network.routers.get(end)?.error !== undefined);
   return {
     highlight: { routers: [a, b], links: [name], isDashed: state === "down" },
     elements: [
+      ...createIncompleteNotice(unreadEnds.map((end) => `the direction from ${end} could not be read`)),
       createTable([
         ["State", createStateText(state)],
         ...srlgs.map((srlg) => ["SRLG", createSelectionLink("srlg", srlg)]),
       ]),
+      ...createLinkSection("Parallel links", parallelNames.filter((other) => other !== name), network),
       ...(await Promise.all(directions.map((direction) => loadDirection(direction, signal)))).flat(),
     ],
   };
@@ -172,19 +190,21 @@ const LOADERS = {
   tunnel: loadTunnelOrMatches, router: loadRouter, link: loadLink, srlg: loadSrlg, search: loadMatches,
 };
 
-function createPanel(name, elements, highlight = NO_HIGHLIGHT) {
+function createPanel(name, elements, highlight = NO_HIGHLIGHT, time = null) {
   const closeLink = createElement("a", { href: formatSelectionUrl(null), ariaLabel: "Close" }, "×");
-  return { elements: [createElement("h2", {}, name, closeLink), ...elements], highlight };
+  const footer = time === null ? [] : [createElement("p", { className: "muted data-time" }, `As of ${formatTime(time)}`)];
+  return { elements: [createElement("h2", {}, name, closeLink), ...elements, ...footer], highlight, time };
 }
 
 export function createLoadingDetails({ name }) {
   return createPanel(name, [createElement("p", { className: "muted" }, "Loading…")]);
 }
 
-/** A failure becomes a message in the panel. */
+/** Returns {elements, highlight, time}, where `time` is that of the oldest data. A failure becomes a message. */
 export function loadDetails({ kind, name }, scene, signal) {
+  const { time } = scene.network; // Every loader reads it, and fetches only newer data.
   return LOADERS[kind](name, scene, signal).then(
-    ({ elements, highlight }) => createPanel(name, elements, highlight),
-    (error) => createPanel(name, [createElement("p", { className: "down" }, error.message)]),
+    ({ elements, highlight }) => createPanel(name, elements, highlight, time),
+    (error) => createPanel(name, [createElement("p", { className: "down" }, error.message)], NO_HIGHLIGHT, time),
   );
 }

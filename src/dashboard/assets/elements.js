@@ -20,6 +20,11 @@ export function createSelectionLink(kind, name, text = name) {
   return createElement("a", { href: formatSelectionUrl({ kind, name }) }, text);
 }
 
+/** Returns the paragraph that leads a partial result, or none if `causes` is empty. */
+export function createIncompleteNotice(causes) {
+  return causes.length === 0 ? [] : [createElement("p", { className: "warning" }, `Incomplete: ${causes.join("; ")}.`)];
+}
+
 export function createMeter(ratio) {
   return createElement("span", {}, createElement("meter", { value: ratio }), formatPercent(ratio));
 }
@@ -71,6 +76,11 @@ export function formatBandwidth(mbps) {
   return `${Number((mbps / divisor).toFixed(2))}${unit}`;
 }
 
-export function formatTime(unixUs) {
-  return new Date(unixUs / 1000).toISOString().replace("T", " ");
+export function formatDelay(microseconds) {
+  return `${Number((microseconds / 1000).toFixed(3))} ms`;
+}
+
+/** Every time is in UTC, as in the routers' logs and in the commands' output. */
+export function formatTime(unixMs) {
+  return new Date(unixMs).toISOString().replace("T", " ").replace("Z", " UTC");
 }

@@ -1,5 +1,6 @@
 // Draws the network on a canvas. Each half of a link shows the direction that leaves the router at that end.
 import { computeLayout } from "./layout.js";
+import { computeDistance, computeLinkShape, computePolylineDistance } from "./link_shapes.js";
 import { Viewport } from "./viewport.js";
 
 /** From an empty to a full direction. Lightness rises throughout, so the order needs no color vision. */
@@ -12,17 +13,20 @@ const UNKNOWN_COLOR = "#4a5568";
 const HALO_ALPHA = "38";
 const LABEL_SPACING_PX = 110;
 const HIT_DISTANCE_PX = 6;
+const LANE_SPACING_PX = 4.5;
+const MIN_VISIBLE_LINK_PX = 14;
+const RING_MARGINS_PX = { down: 7, congested: 11, drained: 15 }; // They differ, so that no ring hides another kind.
 
 function getThemeColor(name) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 }
 
-function computeSegmentDistance(point, start, end) {
-  const dx = end.x - start.x;
-  const dy = end.y - start.y;
-  const projection = ((point.x - start.x) * dx + (point.y - start.y) * dy) / (dx * dx + dy * dy || 1);
-  const fraction = Math.min(Math.max(projection, 0), 1);
-  return Math.hypot(start.x + fraction * dx - point.x, start.y + fraction * dy - point.y);
+/** Returns the name of the theme's color for a link that needs attention, or null. */
+function getAlertColorName({ state, directions }) {
+  if (state !== "down" && directions.some((direction) => direction.congested)) {
+    return "congested";
+  }
+  return ["down", "drained"].includes(state) ? state : null;
 }
 
 function findNearest(items, getDistance) {
@@ -41,7 +45,10 @@ export class NetworkMap {
   #context;
   #viewport;
   #positions = new Map();
-  #points = new Map(); // In pixels, as last drawn.
+  // In pixels, as last drawn.
+  #points = new Map();
+  #shapes = new Map();
+  #rings = [];
   #scene = null;
   #isDrawScheduled = false;
 
@@ -78,18 +85,16 @@ export class NetworkMap {
     if (this.#points.size === 0) {
       return null;
     }
-    const router = findNearest(this.#points, ([, { x, y }]) => Math.hypot(x - point.x, y - point.y));
-    if (router) {
-      return { kind: "router", name: router[0] };
+    const router = findNearest(this.#points, ([, center]) => computeDistance(center, point));
+    const ring = findNearest(this.#rings, ({ center, radius }) => Math.abs(computeDistance(center, point) - radius));
+    if (router || ring) {
+      return router ? { kind: "router", name: router[0] } : { kind: "link", name: ring.name };
     }
-    const link = findNearest(this.#scene.network.links.values(), (candidate) =>
-      computeSegmentDistance(point, ...this.#getEnds(candidate)),
+    // A link that needs attention is wider than the others, and is drawn over them.
+    const link = findNearest(this.#shapes, ([, { polyline, colorName }]) =>
+      computePolylineDistance(point, polyline) - (colorName ? this.#getSymbolScale() : 0),
     );
-    return link && { kind: "link", name: link.name };
-  }
-
-  #getEnds(link) {
-    return [this.#points.get(link.a), this.#points.get(link.b)];
+    return link && { kind: "link", name: link[0] };
   }
 
   #scheduleDraw() {
@@ -110,38 +115,60 @@ export class NetworkMap {
     const project = this.#viewport.createProjection();
     this.#points = new Map([...this.#positions].map(([name, position]) => [name, project(position)]));
     const { network, highlight } = this.#scene;
+    const spacing = LANE_SPACING_PX * this.#getSymbolScale();
+    const computeShape = (link) =>
+      ({ ...computeLinkShape(link, this.#points, spacing), colorName: getAlertColorName(link) });
+    this.#shapes = new Map([...network.links].map(([name, link]) => [name, computeShape(link)]));
     this.#drawLinks();
-    const highlightedLinks = highlight.links.map((name) => network.links.get(name)).filter(Boolean);
-    const segments = highlightedLinks.map((link) => this.#getEnds(link));
-    this.#strokeSegments(segments, getThemeColor("background"), 7);
-    this.#strokeSegments(segments, getThemeColor("selected"), 3, highlight.isDashed ? [5, 5] : []);
+    const polylines = highlight.links.map((name) => this.#shapes.get(name)?.polyline).filter(Boolean);
+    this.#strokePolylines(polylines, getThemeColor("background"), 7);
+    this.#strokePolylines(polylines, getThemeColor("selected"), 3, highlight.isDashed ? [5, 5] : []);
     this.#drawRouters();
+    this.#drawRings();
     this.#drawLabels();
   }
 
-  // The fullest directions and the exceptional states are drawn last, so that parallel links do not hide them.
+  // The fullest directions and the exceptional states are drawn last, so that nearby links do not hide them.
   #drawLinks() {
     const levels = SCALE_COLORS.map(() => []);
-    const segments = { unknown: [], drained: [], congested: [], down: [] };
+    const polylines = { unknown: [], drained: [], congested: [], down: [] };
     for (const link of this.#scene.network.links.values()) {
-      const [start, end] = this.#getEnds(link);
-      if (link.state !== "up") {
-        segments[link.state].push([start, end]);
-        continue;
-      }
-      const middle = { x: (start.x + end.x) / 2, y: (start.y + end.y) / 2 };
-      for (const direction of link.directions) {
-        const level = Math.round(Math.min(this.#scene.measure(direction), 1) * (levels.length - 1));
-        (direction.congested ? segments.congested : levels[level]).push([this.#points.get(direction.from), middle]);
+      const { polyline, halves } = this.#shapes.get(link.name);
+      polylines[link.state]?.push(polyline);
+      for (const direction of link.directions.filter(({ from }) => halves.has(from))) {
+        if (direction.congested && link.state !== "down") {
+          polylines.congested.push(halves.get(direction.from));
+        } else if (link.state === "up") {
+          const level = Math.round(Math.min(this.#scene.measure(direction), 1) * (levels.length - 1));
+          levels[level].push(halves.get(direction.from));
+        }
       }
     }
     const width = this.#getSymbolScale();
-    this.#strokeSegments(segments.unknown, UNKNOWN_COLOR, width, [2, 4]);
-    levels.forEach((level, index) => this.#strokeSegments(level, SCALE_COLORS[index], width));
-    this.#strokeSegments(segments.drained, getThemeColor("drained"), 1.5 * width, [7, 4]);
-    this.#strokeSegments(segments.congested, getThemeColor("congested"), 2 * width);
-    this.#strokeSegments(segments.down, getThemeColor("down") + HALO_ALPHA, 10 * width);
-    this.#strokeSegments(segments.down, getThemeColor("down"), 2 * width, [3, 3]);
+    this.#strokePolylines(polylines.down, getThemeColor("down") + HALO_ALPHA, 10 * width);
+    this.#strokePolylines(polylines.unknown, UNKNOWN_COLOR, width, [2, 4]);
+    levels.forEach((level, index) => this.#strokePolylines(level, SCALE_COLORS[index], width));
+    this.#strokePolylines(polylines.drained, getThemeColor("drained"), 1.5 * width, [7, 4]);
+    this.#strokePolylines(polylines.congested, getThemeColor("congested"), 2 * width);
+    this.#strokePolylines(polylines.down, getThemeColor("down"), 2 * width, [3, 3]);
+  }
+
+  // The routers cover a short link, such as one inside a site, so a ring marks it if it needs attention.
+  #drawRings() {
+    const scale = this.#getSymbolScale();
+    const context = Object.assign(this.#context, { lineWidth: 2.5 });
+    context.setLineDash([]);
+    this.#rings = [];
+    for (const [name, { length, middle, colorName }] of this.#shapes) {
+      if (colorName && length < MIN_VISIBLE_LINK_PX + 4 * scale) {
+        const radius = length / 2 + 2 * scale + RING_MARGINS_PX[colorName];
+        this.#rings.push({ name, center: middle, radius });
+        context.strokeStyle = getThemeColor(colorName);
+        context.beginPath();
+        context.arc(middle.x, middle.y, radius, 0, 2 * Math.PI);
+        context.stroke();
+      }
+    }
   }
 
   // Symbols are larger where the routers have more room.
@@ -149,14 +176,13 @@ export class NetworkMap {
     return Math.min(Math.max((20 * this.#viewport.zoom) / Math.sqrt(this.#points.size), 1), 2.5);
   }
 
-  // One stroke for each segment: a rasterizer is much slower on one path that crosses itself often.
-  #strokeSegments(segments, color, width, dashes = []) {
+  // One stroke for each polyline: a rasterizer is much slower on one path that crosses itself often.
+  #strokePolylines(polylines, color, width, dashes = []) {
     const context = Object.assign(this.#context, { strokeStyle: color, lineWidth: width });
     context.setLineDash(dashes);
-    for (const [start, end] of segments) {
+    for (const polyline of polylines) {
       context.beginPath();
-      context.moveTo(start.x, start.y);
-      context.lineTo(end.x, end.y);
+      polyline.forEach(({ x, y }) => context.lineTo(x, y));
       context.stroke();
     }
   }

@@ -44,8 +44,12 @@ function mergeLinks(routers, knownLinks, drains) {
       links.set(name, { name, a, b, srlgs, directions: [] });
     }
   }
+  const namesByEnds = new Map();
+  const formatEnds = ({ a, b }) => [a, b].sort().join("/");
+  [...links.keys()].sort().forEach((name) => addToGroup(namesByEnds, formatEnds(links.get(name)), name));
   for (const link of links.values()) {
     link.state = getLinkState(link.directions);
+    link.parallelNames = namesByEnds.get(formatEnds(link)); // With its own.
   }
   return links;
 }
@@ -63,8 +67,11 @@ function listUnlistedRouters(snapshot) {
   return [...names].map((name) => ({ name, error: "it is not in the inventory", refused: true, isUnlisted: true }));
 }
 
-/** Returns {routers, links, srlgs, drains}; the first three are maps by name. `snapshot` is /api/network. */
-export function buildNetwork(snapshot, topology, previous) {
+/**
+ * Returns {routers, links, srlgs, drains, time}; the first three are maps by name. `snapshot` is /api/network, and
+ * was current at `time`.
+ */
+export function buildNetwork(snapshot, time, topology, previous) {
   const routers = new Map();
   const entries = [...snapshot.routers, ...listUnlistedRouters(snapshot)];
   for (const { name, status = null, links, error, refused: isRefused, isUnlisted } of entries) {
@@ -89,7 +96,7 @@ export function buildNetwork(snapshot, topology, previous) {
   for (const link of links.values()) {
     link.srlgs.forEach((srlg) => addToGroup(srlgs, srlg, link));
   }
-  return { routers, links, srlgs, drains };
+  return { routers, links, srlgs, drains, time };
 }
 
 export function listAnsweringRouters(network) {

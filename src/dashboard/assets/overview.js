@@ -11,20 +11,22 @@ function listDirections(network) {
 }
 
 /** `coverage` is the share of the routers that the value includes. A partial value is never shown as good. */
-function createTotal(id, title, className, text, coverage = 1) {
+function createTotal(id, title, className, content, coverage = 1) {
   const value =
     coverage === 0
       ? createElement("dd", { id, className: "muted" }, "unknown")
-      : createElement("dd", { id, className: coverage < 1 && className === "up" ? "warning" : className }, text);
+      : createElement("dd", { id, className: coverage < 1 && className === "up" ? "warning" : className }, content);
   if (coverage > 0 && coverage < 1) {
     value.append(createElement("small", {}, " incomplete"));
   }
   return createElement("div", {}, createElement("dt", {}, title), value);
 }
 
-function createRatioTotal(id, title, count, total, coverage, isLowerBound = false) {
+/** A total with a shortfall links to the search for `query`. */
+function createRatioTotal(id, title, count, total, coverage, { isLowerBound, query } = {}) {
   const text = `${formatCount(count)} / ${isLowerBound ? "at least " : ""}${formatCount(total)}`;
-  return createTotal(id, title, count === total ? "up" : "down", text, coverage);
+  const content = query && count < total ? createSelectionLink("search", query, text) : text;
+  return createTotal(id, title, count === total ? "up" : "down", content, coverage);
 }
 
 export function createSummary(network) {
@@ -50,7 +52,8 @@ export function createSummary(network) {
   return [
     createRatioTotal("routers", "Routers ready", readyStatuses.length, network.routers.size),
     createRatioTotal("links", "Links up", upLinkCount, links.length, linkCoverage),
-    createRatioTotal("tunnels", "Tunnels up", upTunnelCount, tunnelCount, tunnelCoverage, lacksTunnelCount),
+    createRatioTotal("tunnels", "Tunnels up", upTunnelCount, tunnelCount, tunnelCoverage,
+      { isLowerBound: lacksTunnelCount, query: DOWN_QUERY }),
     createTotal("congested", "Congested", congestedCount > 0 ? "warning" : "up", formatCount(congestedCount),
       listCoverage),
     createRatioTotal("agreement", "Same topology", countAgreeing("topology_digest"), statuses.length, coverage),

@@ -1,6 +1,8 @@
-// Finds routers, links, SRLGs and tunnels by a part of their names, in any letter case.
+// Finds routers, links, SRLGs and tunnels by a part of their names or descriptions, in any letter case.
 import { fetchView } from "./api.js";
-import { createElement, createSection, createSelectionLink, createStateText, formatBandwidth } from "./elements.js";
+import {
+  createElement, createIncompleteNotice, createSection, createSelectionLink, createStateText, formatBandwidth, formatCount,
+} from "./elements.js";
 
 /** Lists the tunnels that are down, at one head-end if its name follows. No name contains a colon. */
 export const DOWN_QUERY = "state:down";
@@ -8,6 +10,10 @@ export const DOWN_QUERY = "state:down";
 const MAX_MATCH_COUNT = 50;
 const CONCURRENT_FETCH_COUNT = 3; // A browser has six connections, and the polling needs some.
 const FETCH_TIMEOUT_MS = 15_000;
+const NO_MATCH = Infinity;
+// An equal site ranks between an equal name and a prefix. A description ranks after every name.
+const SITE_PENALTY = 0.5;
+const DESCRIPTION_PENALTY = 4;
 
 /** HEAD_END/NAME selects that tunnel. Any other name may be that of several elements. */
 export function resolveQuery(name, network) {
@@ -35,36 +41,89 @@ export async function fetchTunnels(headEnds, signal) {
   return { tunnels: tunnels.sort((first, second) => first.reference.localeCompare(second.reference)), errors };
 }
 
-export async function loadMatches(query, { network, topology }, signal) {
-  const isMatch = (name) => name?.toLowerCase().includes(query.toLowerCase());
-  const sites = new Map(topology.routers.map(({ name, site }) => [name, site]));
-  const routers = [...network.routers.keys()].filter((name) => isMatch(name) || isMatch(sites.get(name)));
-  const links = [...network.links.keys()].filter(isMatch);
-  const [keyword, headEnd] = query.split(/\s+/);
-  const isDownQuery = keyword.toLowerCase() === DOWN_QUERY;
+/** Returns how closely `text` matches `query`: 0 if it is equal, and NO_MATCH if it does not contain it. */
+function computeMatchRank(query, text = "") {
+  const [lowerQuery, lowerText] = [query.toLowerCase(), text.toLowerCase()];
+  const conditions = [
+    text === query, lowerText === lowerQuery, lowerText.startsWith(lowerQuery), lowerText.includes(lowerQuery),
+  ];
+  return conditions.includes(true) ? conditions.indexOf(true) : NO_MATCH;
+}
+
+/** Returns {items, bestRank}, with the items that match in the order of their ranks. */
+function rankMatches(candidates, computeRank) {
+  const matches = [...candidates].map((item) => ({ item, rank: computeRank(item) })).filter(({ rank }) => rank < NO_MATCH);
+  matches.sort((first, second) => first.rank - second.rank);
+  return { items: matches.map(({ item }) => item), bestRank: matches[0]?.rank ?? NO_MATCH };
+}
+
+function listHeadEnds(network, headEnd) {
   const isHeadEnd = ({ name }) =>
     name === headEnd || (!network.routers.has(headEnd) && name.toLowerCase() === headEnd.toLowerCase());
-  const headEnds = [...network.routers.values()].filter((router) => !isDownQuery || !headEnd || isHeadEnd(router));
+  return [...network.routers.values()].filter((router) => !headEnd || isHeadEnd(router));
+}
+
+function createNameList(title, kind, names) {
+  return createSection(title, names, (name) => [createSelectionLink(kind, name)], MAX_MATCH_COUNT);
+}
+
+function createTunnelList(tunnels, query) {
+  const createCells = ({ reference, description, bandwidth_mbps: mbps, state }) => {
+    const isDescriptionMatch = computeMatchRank(query, description) < NO_MATCH;
+    const excerpt = isDescriptionMatch ? [createElement("p", { className: "muted" }, description)] : [];
+    const title = createElement("div", {}, createSelectionLink("tunnel", reference), ...excerpt);
+    return [title, formatBandwidth(mbps), createStateText(state)];
+  };
+  return createSection("Matching tunnels", tunnels, createCells, MAX_MATCH_COUNT);
+}
+
+function describeGaps(unreadNames, unreadyNames) {
+  const formatRouters = (names) => (names.length === 1 ? names[0] : `${formatCount(names.length)} routers`);
+  return [
+    ...(unreadNames.length > 0 ? [`the tunnels of ${formatRouters(unreadNames)} could not be read`] : []),
+    ...(unreadyNames.length > 0 ? [`${formatRouters(unreadyNames)} may lack tunnels until ready`] : []),
+  ];
+}
+
+export async function loadMatches(query, { network, topology }, signal) {
+  const [keyword, headEnd] = query.split(/\s+/);
+  const isDownQuery = keyword.toLowerCase() === DOWN_QUERY;
+  const headEnds = listHeadEnds(network, isDownQuery ? headEnd : undefined);
+  if (headEnds.length === 0 && headEnd) {
+    return { elements: [createElement("p", {}, `There is no router ${headEnd}.`)] };
+  }
   const hasCandidates = ({ status, tunnelCount }) =>
     status && (!status.ready || (isDownQuery ? status.down_tunnel_count : tunnelCount) > 0);
   const result = await fetchTunnels(headEnds.filter(hasCandidates).map((router) => router.name), signal);
-  const tunnels = result.tunnels.filter((tunnel) => (isDownQuery ? tunnel.state === "down" : isMatch(tunnel.reference)));
-  const unreadNames = headEnds.filter(({ name, status }) => !status || result.errors.has(name)).map(({ name }) => name);
-  const createList = (title, kind, names) =>
-    createSection(title, names, (name) => [createSelectionLink(kind, name)], MAX_MATCH_COUNT);
-  const createTunnelCells = ({ reference, bandwidth_mbps: mbps, state }) => [
-    createSelectionLink("tunnel", reference), formatBandwidth(mbps), createStateText(state),
-  ];
-  const elements = [
-    ...createList("Matching routers", "router", routers),
-    ...createList("Matching links", "link", links),
-    ...createList("Matching SRLGs", "srlg", [...network.srlgs.keys()].filter(isMatch)),
-    ...createSection("Matching tunnels", tunnels, createTunnelCells, MAX_MATCH_COUNT),
-  ];
-  if (elements.length === 0) {
-    elements.push(createElement("p", {}, headEnds.length > 0 ? "Nothing matches." : `There is no router ${headEnd}.`));
-  }
-  elements.push(createElement("p", { className: "muted" }, `As of ${new Date().toLocaleTimeString()}`));
-  elements.push(...createList("Without the tunnels of these routers", "router", unreadNames));
-  return { elements, highlight: { routers, links, isDashed: false } };
+  const isUnread = ({ name, status }) => !status || result.errors.has(name);
+  const unreadNames = headEnds.filter(isUnread).map(({ name }) => name);
+  const unreadyNames = headEnds.filter((router) => !isUnread(router) && !router.status.ready).map(({ name }) => name);
+
+  const rankName = (name) => computeMatchRank(query, name);
+  const sites = new Map(topology.routers.map(({ name, site }) => [name, site]));
+  const routers = rankMatches(network.routers.keys(), (name) =>
+    Math.min(rankName(name), rankName(sites.get(name) ?? "") + SITE_PENALTY),
+  );
+  const links = rankMatches(network.links.keys(), rankName);
+  const srlgs = rankMatches(network.srlgs.keys(), rankName);
+  const rankTunnel = ({ name, reference, description }) =>
+    Math.min(rankName(name), rankName(reference), rankName(description) + DESCRIPTION_PENALTY);
+  const tunnels = rankMatches(result.tunnels, isDownQuery ? ({ state }) => (state === "down" ? 0 : NO_MATCH) : rankTunnel);
+  const sections = rankMatches([
+    [routers.bestRank, createNameList("Matching routers", "router", routers.items)],
+    [links.bestRank, createNameList("Matching links", "link", links.items)],
+    [srlgs.bestRank, createNameList("Matching SRLGs", "srlg", srlgs.items)],
+    [tunnels.bestRank, createTunnelList(tunnels.items, query)],
+  ], ([rank]) => rank).items.flatMap(([, elements]) => elements);
+
+  const gaps = describeGaps(unreadNames, unreadyNames);
+  const emptyText = gaps.length > 0 ? "The rest has no match." : "Nothing matches.";
+  return {
+    highlight: { routers: routers.items, links: links.items, isDashed: false },
+    elements: [
+      ...createIncompleteNotice(gaps),
+      ...(sections.length > 0 ? sections : [createElement("p", {}, emptyText)]),
+      ...createNameList("Without the tunnels of these routers", "router", unreadNames),
+    ],
+  };
 }

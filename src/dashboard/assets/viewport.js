@@ -1,6 +1,6 @@
 // Maps layout positions to the pixels of an element, and pans and zooms with the pointer.
 
-const MARGIN_PX = 70;
+const MAX_MARGIN_PX = 70;
 const MIN_ZOOM = 0.5;
 const MAX_ZOOM = 200;
 const ZOOM_PER_WHEEL_PX = 0.002;
@@ -60,7 +60,8 @@ export class Viewport {
   createProjection() {
     const { clientWidth, clientHeight } = this.#element;
     const { centerX, centerY, width, height } = this.#bounds;
-    const scale = this.#zoom * Math.min((clientWidth - 2 * MARGIN_PX) / width, (clientHeight - 2 * MARGIN_PX) / height);
+    const margin = Math.min(MAX_MARGIN_PX, clientWidth / 10);
+    const scale = this.#zoom * Math.min((clientWidth - 2 * margin) / width, (clientHeight - 2 * margin) / height);
     const radius = SITE_RADIUS_PX * this.#zoom ** 0.75;
     return ({ x, y, offsetX, offsetY }) => ({
       x: clientWidth / 2 + this.#pan.x + (x - centerX) * scale + offsetX * radius,
