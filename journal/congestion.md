@@ -108,3 +108,17 @@ On a `pomona-60` lab: the four feed patterns, preemption, each constraint, overl
 - The prediction of a drain used the planner for cuts, which releases every affected tunnel first. A tunnel that cannot leave keeps its
   reservations, so drains have their own planner, which also names the reason.
 - A refused `lab apply` that removes a router first takes down those of its links that could be emptied, and then restores them. No tunnel went down. This was left as it is.
+
+## A link that stays congested
+
+A round started only from a changed load or an external event. A tunnel that had been placed on a loaded link for lack of another path stayed there after that path became
+free, for as long as the feed repeated one value. A feed with 1 Mbit/s of noise moved it.
+
+| Option | Result |
+| --- | --- |
+| Count an equal sample as noise | Misses a load that is set once, without an expiry |
+| Start a round on each bandwidth record that frees something | Under churn that is several rounds a second, each with one search for every tunnel that cannot move. It also misses a changed constraint |
+| **A round every 20 s on each congested direction** | One timer, which replaces the 30 s rule for noise. With the TED's lag and one round, a tunnel moves within 30 s |
+
+Moves still stop: each lowers the total excess, and nothing in a retry raises it. A retry counts as noise, so a tunnel moves at most twice in 5 minutes. It has no repeat
+after 1.5 s, since the next retry covers a stale TED. The cost is one request and one search in 20 s for each tunnel on a link that cannot be relieved.

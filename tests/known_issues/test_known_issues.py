@@ -28,10 +28,8 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 
 # The triggers of the others are races, so their scripts can pass.
 DETERMINISTIC_BUGS = {
-    "apply_refuses_new_backup_of_mutual_pair",
     "lab_apply_waits_for_new_replica_of_later_host",
     "offline_host_removal_leaves_copies_on_one_host",
-    "restore_over_full_network_leaves_tunnel_down",
     "rollback_to_old_release_drops_down_tunnels",
 }
 # Beyond those of ISOLATION_COMMAND.

@@ -129,7 +129,7 @@ def two_links(create_lab, tmp_path):
 def test_restore_returns_an_unchanged_tunnel_that_keeps_another_down(two_links, tmp_path):
     two_links.run("lab", "cut", "long")
     wait_until(lambda: get_paths(two_links) == {"large": [], "small": ["short"]})
-    result = two_links.run_json("apply", tmp_path / "backup")
+    result = two_links.run_json("apply", tmp_path / "backup", expected_status=1)
     assert (result["unchanged"], result["down"], result["changes"][0]["name"]) == (2, 1, "large")
     two_links.run("tunnel", "delete", "a/large")
     two_links.run("lab", "repair", "long")
@@ -152,5 +152,43 @@ def test_restore_moves_no_unchanged_tunnel_that_blocks_nothing(create_lab, tmp_p
     if is_cut:
         lab.run("lab", "cut", "b_c")
         wait_until(lambda: get_paths(lab)["far"] == [])
-    assert lab.run_json("apply", tmp_path / "backup")["down"] == int(is_cut)
+    assert lab.run_json("apply", tmp_path / "backup", expected_status=int(is_cut))["down"] == int(is_cut)
     assert get_paths(lab)["near"] == ["short"]
+
+
+def restore_tunnel(lab, name, bandwidth_mbps, path, **fields):
+    lab.call_api("a", "PUT", f"/v1/tunnels/{name}",
+                 {"tail_end": "b", "bandwidth_mbps": bandwidth_mbps, "restore": {"path": path}, **fields})
+
+
+def test_restore_releases_a_tunnel_that_was_down_in_the_backup(create_lab, tmp_path):
+    lab = create_lab(make_topology([make_link("a", "b"), make_link("b", "c")]))
+    for name, bandwidth_mbps in (("working", 8000), ("waiting", 8000), ("bystander", 1000)):
+        restore_tunnel(lab, name, bandwidth_mbps, ["a_b"])
+    lab.run("export", tmp_path / "backup")
+    lab.run("tunnel", "delete", "a/working")
+    wait_until(lambda: get_paths(lab)["waiting"])
+    before = {name: lab.fetch("a", f"tunnels/{name}") for name in ("waiting", "bystander")}
+    result = lab.run_json("apply", tmp_path / "backup")
+    assert [change["name"] for change in result["changes"] if "down_reason" in change] == ["waiting"]
+    assert get_paths(lab) == {"working": ["a_b"], "waiting": [], "bystander": ["a_b"]}
+    assert lab.fetch("a", "tunnels/waiting")["revision"] == before["waiting"]["revision"]
+    assert lab.fetch("a", "tunnels/bystander") == before["bystander"]
+    lab.run("tunnel", "delete", "a/working")
+    wait_until(lambda: get_paths(lab)["waiting"])
+
+
+def test_restore_swaps_tunnels_that_hold_each_others_paths(create_lab, tmp_path):
+    """Only `first` has room for a/extra, and only beside a/small."""
+    lab = create_lab(make_topology([make_link("a", "b", name="first"), make_link("b", "c"),
+                                    make_link("a", "b", name="second", capacity_mbps=8000)]))
+    expected_paths = {"small": ["first"], "large": ["second"], "extra": ["first"]}
+    for name, bandwidth_mbps in (("small", 6000), ("large", 8000), ("extra", 4000)):
+        restore_tunnel(lab, name, bandwidth_mbps, expected_paths[name])
+    lab.run("export", tmp_path / "backup")
+    for name in expected_paths:
+        lab.run("tunnel", "delete", f"a/{name}")
+    restore_tunnel(lab, "small", 6000, ["second"])
+    restore_tunnel(lab, "large", 8000, ["first"])
+    assert lab.run_json("apply", tmp_path / "backup")["down"] == 0
+    assert get_paths(lab) == expected_paths

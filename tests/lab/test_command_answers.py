@@ -224,6 +224,27 @@ def test_apply_creates_a_mutual_partner_on_the_link_that_a_saved_tunnel_leaves(s
     assert star.fetch("a", "tunnels/backup")["diverse_from"] == "main"
 
 
+@pytest.mark.parametrize("link_ends", [("ab", "ac", "ad"), ("ab", "ac", "bc")])
+def test_apply_creates_a_mutual_partner_with_the_bandwidth_of_a_saved_tunnel(create_lab, link_ends):
+    """With b_c, `backup` first fits on a detour, over the link that `main` needs."""
+    lab = create_lab(make_topology([make_link(*ends) for ends in link_ends]))
+    lab.add_tunnel("a", "main", "b", 6000)
+    path = lab.directory.with_name("tunnels.csv")
+    path.write_text("name,head_end,tail_end,bandwidth,diverse_from\nmain,a,c,6G,backup\nbackup,a,b,6G,main\n")
+    assert lab.run_json("apply", path)["down"] == 0
+    assert {tunnel["name"]: (tunnel["diverse_from"], tunnel["path"])
+            for tunnel in lab.fetch("a", "tunnels")["tunnels"]} == {"main": ("backup", ["a_c"]),
+                                                                    "backup": ("main", ["a_b"])}
+
+
+def test_a_mutual_partner_that_fits_nowhere_changes_nothing(star):
+    before = star.fetch("a", "tunnels")
+    path = star.directory.with_name("tunnels.csv")
+    path.write_text("name,from,to,bandwidth,diverse_from\nmain,a,c,6G,backup\nbackup,a,b,11G,main\n")
+    assert star.run_json("apply", path, expected_status=1)["refused"] == 2
+    assert star.fetch("a", "tunnels") == before
+
+
 def test_a_refused_mutual_pair_changes_nothing(star):
     star.add_tunnel("a", "blocker", "c", 1000, diverse_from="main")
     before = star.fetch("a", "tunnels")

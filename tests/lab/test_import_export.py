@@ -272,9 +272,9 @@ def test_restore_returns_every_tunnel_of_a_full_network(create_lab, tmp_path):
 
     smaller = create_lab(make_topology([make_link("a", "d"), make_link("a", "b"), make_link("a", "c"),
                                         make_link("d", "spur", capacity_mbps=10)]))
-    preview = smaller.run_json("apply", backup, "--dry-run")
+    preview = smaller.run_json("apply", backup, "--dry-run", expected_status=1)
     assert [change["name"] for change in preview["changes"] if "down_reason" in change] == ["gold", "victim"]
-    assert "SAVED BUT DOWN" in smaller.run("apply", backup).stdout
+    assert "SAVED BUT DOWN" in smaller.run("apply", backup, expected_status=1).stdout
     assert list_tunnels(smaller).keys() == list_tunnels(lab).keys()
 
 

@@ -177,6 +177,16 @@ std::vector<std::string> model_dry_run(Application& application, const ChangePla
   return warnings;
 }
 
+// Returns whether a row or a deletion has failed, or a tunnel is down that was up in the backup.
+bool report_failures(const ApplyOptions& options, const ChangePlan& plan, const ChangeResults& results) {
+  const std::size_t lost_count = list_lost_rows(plan, options.changes, results).size();
+  if (lost_count > 0) {
+    print_error_line(fmt::format("pomona: {} of the tunnels that were up in the backup {} down", lost_count,
+                                 options.is_dry_run ? "may stay" : "stayed"));
+  }
+  return lost_count > 0 || !results.row_errors.empty() || !results.deletion_errors.empty();
+}
+
 ExitStatus run_apply(Application& application, ApplyOptions options) {
   std::error_code ignored;
   options.changes.is_backup = std::filesystem::is_directory(options.path, ignored);
@@ -233,8 +243,8 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
     cleared_drain_count =
         submit_drain_changes(application, drains.removals, /*is_drained=*/false, unanswered);
   }
-  ChangeResults results = submit_changes(application.get_client(), plan, network, options.changes,
-                                         options.is_dry_run, unanswered);
+  ChangeResults results =
+      submit_changes(application, plan, network, options.changes, options.is_dry_run, unanswered);
   if (options.is_dry_run) {
     for (const std::string& warning : model_dry_run(application, plan, network, options.changes, results)) {
       print_error_line("pomona: warning: " + warnings.emplace_back(warning));
@@ -257,7 +267,7 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
     document.update({{"drains_saved", saved_drain_count}, {"drains_cleared", cleared_drain_count}});
   }
   const ExitStatus status = print_answers(application, std::move(document), unanswered, print_changes);
-  return results.row_errors.empty() && results.deletion_errors.empty() ? status : ExitStatus::kFailed;
+  return report_failures(options, plan, results) ? ExitStatus::kFailed : status;
 }
 
 }  // namespace

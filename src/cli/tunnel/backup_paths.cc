@@ -4,6 +4,7 @@
 
 #include "cli/tunnel/change_requests.h"
 #include "cli/tunnel/diversity_groups.h"
+#include "cli/tunnel/release_plan.h"
 #include "cli/tunnel/restore_rounds.h"
 
 namespace pomona {
@@ -15,40 +16,17 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // A head-end learns of released bandwidth within two pacing intervals.
 constexpr Duration kMaxTimeWithoutProgress = std::chrono::seconds(2);
 constexpr Duration kMaxWaitTime = std::chrono::seconds(20);
+constexpr int kMaxReleaseCount = 6;
 
+// A saved tunnel that has the values of its row.
 struct RestoredTunnel {
   std::size_t row_index = 0;
   TunnelName name;
-  const std::vector<std::string>* backup_path = nullptr;
+  const std::vector<std::string>* backup_path = nullptr;  // Null if the tunnel was down in the backup.
   TunnelView view;
-};
 
-// Returns the saved tunnels that have the values of their row, and a path in the backup.
-std::vector<RestoredTunnel> read_restored_tunnels(Application& application, const ChangePlan& plan,
-                                                  const ChangeOptions& options, const ChangeResults& results,
-                                                  RouterErrors& unanswered) {
-  std::map<TunnelName, std::size_t> row_indexes;
-  std::set<std::string> head_ends;
-  for (std::size_t index = 0; index < plan.rows.size(); ++index) {
-    const TunnelName name{plan.rows[index].request.head_end, plan.rows[index].request.name};
-    if (options.paths.contains(name) && !results.row_errors.contains(index) &&
-        !unanswered.contains(name.head_end)) {
-      row_indexes.emplace(name, index);
-      head_ends.insert(name.head_end);
-    }
-  }
-  std::vector<RestoredTunnel> tunnels;
-  for (auto& [head_end, views] :
-       query_routers(application, {head_ends.begin(), head_ends.end()}, make_tunnels_call(), unanswered)) {
-    for (TunnelView& view : views) {
-      if (const auto row = row_indexes.find({head_end, view.name});
-          row != row_indexes.end() && plan.rows[row->second].request.spec == view.spec) {
-        tunnels.push_back({row->second, row->first, &options.paths.at(row->first), std::move(view)});
-      }
-    }
-  }
-  return tunnels;
-}
+  [[nodiscard]] bool is_lost() const { return backup_path != nullptr && !view.is_up; }
+};
 
 // A tunnel that is down or off its path, and whose path in the backup is up.
 struct StrayTunnel {
@@ -65,7 +43,7 @@ class BlockerFinder {
                 const DiversityGroups& groups)
       : groups_(groups) {
     for (const RestoredTunnel& tunnel : tunnels) {
-      if (tunnel.view.path != *tunnel.backup_path) {
+      if (tunnel.backup_path != nullptr && tunnel.view.path != *tunnel.backup_path) {
         add_tunnel({&tunnel, resolve_live_path(links, tunnel.name.head_end, tunnel.view.path),
                     resolve_live_path(links, tunnel.name.head_end, *tunnel.backup_path)});
       }
@@ -143,22 +121,169 @@ class BlockerFinder {
   std::map<const LinkView*, Occupants> occupants_;  // Those that leave the link direction if they return.
 };
 
-// The next read shows whether a tunnel has moved. A router of 0.2.0 refuses the request.
-void request_returns(ApiClient& client, const ChangePlan& plan, const ChangeOptions& options,
-                     std::span<const RestoredTunnel* const> tunnels) {
-  std::map<std::string, std::vector<PutTunnel>> batches;
-  for (const RestoredTunnel* tunnel : tunnels) {
-    PutTunnel& request = batches[tunnel->name.head_end].emplace_back(make_write_request(
-        plan, {.row_index = tunnel->row_index, .expected_revision = tunnel->view.revision}, options));
-    request.restore.value().moves_unchanged = true;
+class PathRestorer {
+ public:
+  PathRestorer(Application& application, const ChangePlan& plan, const NetworkState& network,
+               const ChangeOptions& options, ChangeResults& results, RouterErrors& unanswered)
+      : application_(application),
+        plan_(plan),
+        options_(options),
+        results_(results),
+        unanswered_(unanswered),
+        routers_(list_answering_routers(network.links)),
+        groups_(find_diversity_groups(plan, {})) {}  // Only the rows' pairs are left.
+
+  // `must_wait` says that a down tunnel may come up without any request.
+  void restore_paths(bool must_wait) {
+    return_blockers(must_wait);
+    for (int count = 0; count < kMaxReleaseCount && has_lost_tunnel() && release_blockers(); ++count) {
+      return_blockers(/*must_wait=*/true);
+    }
+    if (!held_names_.empty()) {
+      send_requests(std::exchange(held_names_, {}), /*holds_down=*/false);
+      std::this_thread::sleep_for(kMaxTimeWithoutProgress);  // They may find other paths, or preempt.
+      read_tunnels();
+    }
   }
-  std::size_t open_count = tunnels.size();
-  for (const auto& [head_end, batch] : batches) {
-    client.submit_batch(head_end, batch,
-                        [&](std::size_t /*index*/, const Reply& /*reply*/) { --open_count; });
+
+ private:
+  [[nodiscard]] bool has_lost_tunnel() const {
+    return std::ranges::any_of(tunnels_, &RestoredTunnel::is_lost);
   }
-  client.run_until([&] { return open_count == 0; });
-}
+
+  // Moves tunnels make-before-break, until none is lost or none moves.
+  void return_blockers(bool must_wait) {
+    const Clock::time_point deadline = Clock::now() + kMaxWaitTime;
+    Clock::time_point last_progress = Clock::now();
+    std::map<std::size_t, std::vector<std::string>> last_paths;
+    for (read_tunnels(); has_lost_tunnel(); read_tunnels()) {
+      for (const RestoredTunnel& tunnel : tunnels_) {
+        if (std::exchange(last_paths[tunnel.row_index], tunnel.view.path) != tunnel.view.path) {
+          last_progress = Clock::now();
+        }
+      }
+      std::erase_if(routers_, [&](const std::string& router) { return unanswered_.contains(router); });
+      state_.links = query_routers(application_, routers_, make_links_call(false), unanswered_);
+      std::set<TunnelName> blockers;
+      for (const RestoredTunnel* blocker : BlockerFinder(tunnels_, state_.links, groups_).list_blockers()) {
+        blockers.insert(blocker->name);
+      }
+      must_wait = must_wait || !blockers.empty();
+      if (!must_wait || Clock::now() >= std::min(deadline, last_progress + kMaxTimeWithoutProgress)) {
+        return;
+      }
+      send_requests(held_names_, /*holds_down=*/true);
+      send_requests(blockers, /*holds_down=*/false);
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
+  // Returns false if no release would let a lost tunnel take its path. A tunnel that was up in the backup is
+  // taken down only if releasing the others has not sufficed.
+  bool release_blockers() {
+    std::set<TunnelName> restored;
+    for (const RestoredTunnel& tunnel : tunnels_) {
+      restored.insert(tunnel.name);
+    }
+    const ReleasePlan plan = plan_releases(state_, restored, options_.paths);
+    if (plan.released.empty()) {
+      return false;
+    }
+    // Those that are still down would compete for the released bandwidth.
+    for (const RestoredTunnel& tunnel : tunnels_) {
+      if (tunnel.backup_path == nullptr && tunnel.view.path.empty()) {
+        held_names_.insert(tunnel.name);
+      }
+    }
+    send_requests(held_names_, /*holds_down=*/true);
+    std::set<TunnelName> down_in_backup;
+    std::ranges::set_difference(plan.released, plan.placed,
+                                std::inserter(down_in_backup, down_in_backup.end()));
+    if (down_in_backup.empty()) {
+      send_requests(plan.placed, /*holds_down=*/true);
+      std::this_thread::sleep_for(kMaxTimeWithoutProgress);
+      send_requests(plan.placed, /*holds_down=*/false);
+    } else {
+      send_requests(down_in_backup, /*holds_down=*/true);
+      held_names_.merge(down_in_backup);
+    }
+    return true;
+  }
+
+  // Also updates `results_.down_reasons`.
+  void read_tunnels() {
+    std::set<std::string> head_ends;
+    for (const TunnelRow& row : plan_.rows) {
+      if (!unanswered_.contains(row.request.head_end) && !head_ends.contains(row.request.head_end) &&
+          std::ranges::count(routers_, row.request.head_end) > 0) {
+        head_ends.insert(row.request.head_end);
+      }
+    }
+    state_.tunnels.clear();
+    for (const auto& [head_end, views] : query_routers(application_, {head_ends.begin(), head_ends.end()},
+                                                       make_tunnels_call(), unanswered_)) {
+      for (const TunnelView& view : views) {
+        state_.tunnels.emplace(TunnelName{head_end, view.name}, view);
+      }
+    }
+    tunnels_.clear();
+    for (std::size_t index = 0; index < plan_.rows.size(); ++index) {
+      const TunnelRequest& request = plan_.rows[index].request;
+      const auto saved = state_.tunnels.find({request.head_end, request.name});
+      if (saved != state_.tunnels.end() && saved->second.spec == request.spec &&
+          !results_.row_errors.contains(index)) {
+        const auto path = options_.paths.find(saved->first);
+        record_state(tunnels_.emplace_back(RestoredTunnel{
+            index, saved->first, path == options_.paths.end() ? nullptr : &path->second, saved->second}));
+      }
+    }
+  }
+
+  void record_state(const RestoredTunnel& tunnel) {
+    if (tunnel.view.is_up) {
+      results_.down_reasons.erase(tunnel.row_index);
+      up_rows_.insert(tunnel.row_index);
+    } else if (tunnel.is_lost() || up_rows_.contains(tunnel.row_index)) {
+      results_.down_reasons[tunnel.row_index] = tunnel.view.reason.value_or(Reason{}).message;
+    }
+  }
+
+  // Holds the tunnels down, or else asks them to take their paths. The next read shows the result.
+  void send_requests(const std::set<TunnelName>& names, bool holds_down) {
+    std::map<std::string, std::vector<PutTunnel>> batches;
+    std::size_t open_count = 0;
+    for (const RestoredTunnel& tunnel : tunnels_) {
+      if (names.contains(tunnel.name)) {
+        PutTunnel& request = batches[tunnel.name.head_end].emplace_back(
+            make_write_request(plan_,
+                               {.row_index = tunnel.row_index,
+                                .expected_revision = tunnel.view.revision,
+                                .holds_down = holds_down},
+                               options_));
+        request.restore.value().moves_unchanged = !holds_down;
+        ++open_count;
+      }
+    }
+    ApiClient& client = application_.get_client();
+    for (const auto& [head_end, batch] : batches) {
+      client.submit_batch(head_end, batch,
+                          [&](std::size_t /*index*/, const Reply& /*reply*/) { --open_count; });
+    }
+    client.run_until([&] { return open_count == 0; });
+  }
+
+  Application& application_;
+  const ChangePlan& plan_;
+  const ChangeOptions& options_;
+  ChangeResults& results_;
+  RouterErrors& unanswered_;
+  std::vector<std::string> routers_;  // Those that answer.
+  DiversityGroups groups_;
+  NetworkState state_;  // The tunnels of the rows' head-ends, and all links, as last read.
+  std::vector<RestoredTunnel> tunnels_;
+  std::set<std::size_t> up_rows_;    // Those that some read has shown up.
+  std::set<TunnelName> held_names_;  // Down in the backup, and held down until the end.
+};
 
 std::map<std::size_t, std::string> list_unchanged_down_rows(const ChangePlan& plan,
                                                             const NetworkState& network,
@@ -182,48 +307,37 @@ void add_unchanged_down_rows(const ChangePlan& plan, const NetworkState& network
     results.down_reasons.emplace(row_index, std::move(reason));
     results.uncertain_rows.insert(row_index);
   }
+  // The real run may move or release the tunnels on a path of the backup.
+  for (const std::size_t row_index : list_lost_rows(plan, options, results)) {
+    const TunnelRequest& request = plan.rows[row_index].request;
+    if (!resolve_live_path(network.links, request.head_end,
+                           options.paths.at({request.head_end, request.name}))
+             .empty()) {
+      results.uncertain_rows.insert(row_index);
+    }
+  }
+}
+
+std::vector<std::size_t> list_lost_rows(const ChangePlan& plan, const ChangeOptions& options,
+                                        const ChangeResults& results) {
+  std::vector<std::size_t> row_indexes;
+  for (const auto& [row_index, reason] : results.down_reasons) {
+    if (const TunnelRequest& request = plan.rows[row_index].request;
+        options.paths.contains({request.head_end, request.name})) {
+      row_indexes.push_back(row_index);
+    }
+  }
+  return row_indexes;
 }
 
 void return_blockers_to_paths(Application& application, const ChangePlan& plan, const NetworkState& network,
                               const ChangeOptions& options, ChangeResults& results,
                               RouterErrors& unanswered) {
   // No reply has waited for the verdict on these tunnels.
-  bool must_wait = !results.victims.empty() || !list_unchanged_down_rows(plan, network, options).empty();
-  if (options.paths.empty() || (!must_wait && results.down_reasons.empty())) {
-    return;
-  }
-  const DiversityGroups groups = find_diversity_groups(plan, {});  // Only the rows' pairs are left.
-  const Clock::time_point deadline = Clock::now() + kMaxWaitTime;
-  Clock::time_point last_progress = Clock::now();
-  std::map<std::size_t, std::vector<std::string>> last_paths;
-  while (true) {
-    const std::vector<RestoredTunnel> tunnels =
-        read_restored_tunnels(application, plan, options, results, unanswered);
-    bool has_down_tunnel = false;
-    for (const RestoredTunnel& tunnel : tunnels) {
-      if (std::exchange(last_paths[tunnel.row_index], tunnel.view.path) != tunnel.view.path) {
-        last_progress = Clock::now();
-      }
-      if (tunnel.view.is_up) {
-        results.down_reasons.erase(tunnel.row_index);
-      } else {
-        results.down_reasons.emplace(tunnel.row_index, tunnel.view.reason.value_or(Reason{}).message);
-        has_down_tunnel = true;
-      }
-    }
-    if (!has_down_tunnel) {
-      return;
-    }
-    std::vector<std::string> routers = list_answering_routers(network.links);
-    std::erase_if(routers, [&](const std::string& router) { return unanswered.contains(router); });
-    const LinksByRouter links = query_routers(application, routers, make_links_call(false), unanswered);
-    const std::vector<const RestoredTunnel*> blockers = BlockerFinder(tunnels, links, groups).list_blockers();
-    must_wait = must_wait || !blockers.empty();
-    if (!must_wait || Clock::now() >= std::min(deadline, last_progress + kMaxTimeWithoutProgress)) {
-      return;
-    }
-    request_returns(application.get_client(), plan, options, blockers);
-    std::this_thread::sleep_for(kPollInterval);
+  const bool must_wait =
+      !results.victims.empty() || !list_unchanged_down_rows(plan, network, options).empty();
+  if (!options.paths.empty() && (must_wait || !results.down_reasons.empty())) {
+    PathRestorer(application, plan, network, options, results, unanswered).restore_paths(must_wait);
   }
 }
 

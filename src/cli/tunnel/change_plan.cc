@@ -4,10 +4,9 @@
 
 #include <algorithm>
 
+#include "cli/tunnel/present_paths.h"
 #include "cli/tunnel/restore_rounds.h"
-#include "core/paths/path_check.h"
 #include "formats/topology_import/names.h"
-#include "prediction/model_query.h"
 
 namespace pomona {
 namespace {
@@ -112,42 +111,6 @@ std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> change
   }
   return waves;
 }
-
-// Checks the present paths of saved tunnels against other constraints.
-class PresentPaths {
- public:
-  explicit PresentPaths(const NetworkState& network) : reported_(make_reported_network(network)) {
-    for (TunnelIndex index = 0; index < model_.get_tunnels().size(); ++index) {
-      indexes_.emplace(model_.get_tunnels()[index].get_name(), index);
-    }
-  }
-
-  [[nodiscard]] bool meets_constraints(const TunnelRequest& request) const {
-    const auto index = indexes_.find({request.head_end, request.name});
-    if (index == indexes_.end()) {
-      return false;
-    }
-    const ResolvedConstraints constraints = resolve_constraints(request.spec.constraints);
-    ModelQuery query(model_, index->second);
-    query.get().constraints = &constraints;
-    query.get().level = AdmissionLevel::kIgnoreBandwidth;
-    return !check_path(view_, query.get(), model_.get_tunnels()[index->second].edges);
-  }
-
- private:
-  static ReportedNetwork make_reported_network(const NetworkState& network) {
-    ReportedNetwork reported{.links = network.links};
-    for (const auto& [name, tunnel] : network.tunnels) {
-      reported.tunnels.push_back(tunnel);
-    }
-    return reported;
-  }
-
-  ReportedNetwork reported_;
-  NetworkModel model_{reported_};
-  BandwidthView view_{model_.get_graph()};
-  std::map<TunnelName, TunnelIndex> indexes_;
-};
 
 class ChangePlanner {
  public:

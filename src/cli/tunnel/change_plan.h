@@ -32,6 +32,7 @@ struct Submission {
   bool omits_partner = false;
   // The revision that was read. The second write of a row expects the one that its first write returned.
   std::uint64_t expected_revision = kNoRevision;
+  bool holds_down = false;  // The tunnel is saved without a path: see RestoreOptions::hold_down.
 
   bool operator==(const Submission&) const = default;
 };

@@ -13,6 +13,9 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
     const auto path = options.paths.find({tunnel.head_end, tunnel.name});
     request.restore = path == options.paths.end() ? RestoreOptions() : RestoreOptions{path->second};
   }
+  if (submission.holds_down) {
+    request.restore = RestoreOptions{.hold_down = true};
+  }
   return request;
 }
 

@@ -5,8 +5,10 @@
 #include <ranges>
 #include <thread>
 
+#include "cli/network/live_network.h"
 #include "cli/tunnel/change_requests.h"
 #include "cli/tunnel/diversity_groups.h"
+#include "cli/tunnel/pair_feasibility.h"
 
 namespace pomona {
 namespace {
@@ -31,9 +33,10 @@ ChangeError make_change_error(const Request& request) {
 
 class ChangeSubmitter {
  public:
-  ChangeSubmitter(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
+  ChangeSubmitter(Application& application, const ChangePlan& plan, const NetworkState& network,
                   const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered)
-      : client_(client),
+      : application_(application),
+        client_(application.get_client()),
         plan_(plan),
         network_(network),
         options_(options),
@@ -81,7 +84,6 @@ class ChangeSubmitter {
                                       : make_write_request(plan_, submission, options_)});
     }
     complete_requests(requests);
-    repeat_unsupported_previews(requests);
     for (std::size_t index = 0; index < requests.size(); ++index) {
       accept_saved_values(submissions[index], requests[index]);
       record_reply(submissions[index], requests[index]);
@@ -120,7 +122,8 @@ class ChangeSubmitter {
     }
     const DiversityGroups groups = find_diversity_groups(plan_, network_);
     repeat_unblocked_rows(groups);
-    repeat_mutual_pairs();
+    repeat_mutual_pairs(/*holds_down=*/false);
+    repeat_mutual_pairs(/*holds_down=*/true);
     repeat_unblocked_rows(groups);
   }
 
@@ -184,14 +187,20 @@ class ChangeSubmitter {
     }
   }
 
-  // A new tunnel may need the links of a saved one whose row names it, and that row needs the new tunnel to
-  // exist. So the new one is first saved without diverse_from. Unlike a saved tunnel, it can be deleted
-  // again.
-  void repeat_mutual_pairs() {
-    std::map<TunnelName, Submission> refused;
-    for (const Submission& submission : plan_.waves | std::views::join) {
-      if (can_repeat(submission.row_index) && !submission.omits_partner) {
-        refused.emplace(get_tunnel_name(submission.row_index), submission);
+  // Returns the rows of each saved tunnel that was refused, and of the new tunnel with which it names each
+  // other, if that was refused too or, with `includes_created`, has been created.
+  [[nodiscard]] std::vector<std::pair<Submission, Submission>> list_mutual_pairs(
+      bool includes_created) const {
+    std::map<TunnelName, Submission> candidates;
+    for (Submission submission : plan_.waves | std::views::join) {
+      const auto created = created_revisions_.find(submission.row_index);
+      if (includes_created && created != created_revisions_.end()) {
+        submission.expected_revision = created->second;
+      } else if (!can_repeat(submission.row_index)) {
+        continue;
+      }
+      if (!submission.omits_partner) {
+        candidates.emplace(get_tunnel_name(submission.row_index), submission);
       }
     }
     const auto get_partner_name = [&](const Submission& submission) {
@@ -199,19 +208,51 @@ class ChangeSubmitter {
       return TunnelName{request.head_end, request.spec.constraints.diverse_from};
     };
     std::vector<std::pair<Submission, Submission>> pairs;
-    std::vector<Request> previews;
-    for (const auto& [name, submission] : refused) {
-      if (const auto partner = refused.find(get_partner_name(submission));
-          partner != refused.end() && get_partner_name(partner->second) == name &&
+    for (const auto& [name, submission] : candidates) {
+      if (const auto partner = candidates.find(get_partner_name(submission));
+          partner != candidates.end() && get_partner_name(partner->second) == name &&
           network_.tunnels.contains(name) && !network_.tunnels.contains(partner->first)) {
         pairs.emplace_back(submission, partner->second);
-        previews.push_back({name.head_end, previews_.make_request(submission)});
       }
     }
-    complete_requests(previews);  // The new tunnel must not preempt others for a pair that has no paths.
+    return pairs;
+  }
+
+  std::vector<bool> preview_pairs(std::span<const std::pair<Submission, Submission>> pairs) {
+    std::vector<Request> previews;
+    for (const auto& [saved, created] : pairs) {
+      previews.push_back({plan_.rows[saved.row_index].request.head_end, previews_.make_request(saved)});
+    }
+    complete_requests(previews);
+    std::vector<bool> verdicts;
+    verdicts.reserve(previews.size());
+    for (const Request& preview : previews) {
+      verdicts.push_back(preview.reply.has_value());
+    }
+    return verdicts;
+  }
+
+  std::vector<bool> model_pairs(std::span<const std::pair<Submission, Submission>> pairs) {
+    std::vector<RequestPair> requests;
+    for (const auto& [saved, created] : pairs) {
+      requests.push_back({plan_.rows[saved.row_index].request, plan_.rows[created.row_index].request});
+    }
+    RouterErrors unread_routers;  // The model then has fewer paths.
+    return pairs.empty() ? std::vector<bool>()
+                         : check_pair_feasibility(read_live_network(application_, unread_routers), requests);
+  }
+
+  // A new tunnel may need the links of a saved one whose row names it, and that row needs the new tunnel to
+  // exist. So the new one is first saved without diverse_from. Unlike a saved tunnel, it can be deleted
+  // again. With `holds_down` it has no path while the saved one changes, so either may take the bandwidth of
+  // the other.
+  void repeat_mutual_pairs(bool holds_down) {
+    const std::vector<std::pair<Submission, Submission>> pairs = list_mutual_pairs(holds_down);
+    // A pair that has no paths must change nothing, and preempt nothing.
+    const std::vector<bool> has_paths = holds_down ? model_pairs(pairs) : preview_pairs(pairs);
     std::vector<std::vector<Submission>> waves;
     for (std::size_t index = 0, pair_count = 0; index < pairs.size(); ++index) {
-      if (!previews[index].reply) {
+      if (!has_paths[index]) {
         continue;
       }
       if (pair_count++ % kMaxWaveSize == 0) {
@@ -219,7 +260,10 @@ class ChangeSubmitter {
       }
       const auto& [saved, created] = pairs[index];
       const std::span steps = std::span(waves).last(3);
-      steps[0].push_back({.row_index = created.row_index, .omits_partner = true});
+      steps[0].push_back({.row_index = created.row_index,
+                          .omits_partner = true,
+                          .expected_revision = created.expected_revision,
+                          .holds_down = holds_down});
       steps[1].push_back(saved);
       steps[2].push_back(created);
     }
@@ -255,20 +299,6 @@ class ChangeSubmitter {
     }
   }
 
-  // During a rolling upgrade, a router may not know the field `restore` of a preview.
-  void repeat_unsupported_previews(std::vector<Request>& requests) {
-    std::vector<Request*> repeats;
-    for (Request& request : requests) {
-      auto* preview = std::get_if<PreviewTunnel>(&request.command);
-      if (preview != nullptr && preview->restore && !request.reply &&
-          request.reply.error().code == ErrorCode::kInvalidRequest) {
-        preview->restore.reset();
-        repeats.push_back(&request);
-      }
-    }
-    send_requests(repeats);
-  }
-
   // Undoes the first write of each row whose second write was refused.
   void delete_provisional_tunnels() {
     std::vector<Request> requests;
@@ -281,6 +311,7 @@ class ChangeSubmitter {
       const TunnelRequest& tunnel = plan_.rows[entry.first].request;
       requests.push_back({tunnel.head_end, DeleteTunnel{tunnel.name, entry.second}});
       errors.push_back(&error->second);
+      created_revisions_.erase(entry.first);
       return true;
     });
     complete_requests(requests);
@@ -312,8 +343,12 @@ class ChangeSubmitter {
       } else {
         provisional_revisions_.erase(row_index);
       }
+      if (result->is_created || created_revisions_.contains(row_index)) {
+        created_revisions_[row_index] = result->tunnel.revision;
+      }
       results_.victims.insert(result->victims.begin(), result->victims.end());
-      if (!result->tunnel.is_up && result->tunnel.revision != submission.expected_revision) {
+      if (!result->tunnel.is_up && !submission.holds_down &&
+          result->tunnel.revision != submission.expected_revision) {
         results_.down_reasons.emplace(row_index, result->tunnel.reason.value_or(Reason{}).message);
       }
     }
@@ -378,6 +413,7 @@ class ChangeSubmitter {
     }
   }
 
+  Application& application_;
   ApiClient& client_;
   const ChangePlan& plan_;
   const NetworkState& network_;
@@ -393,6 +429,8 @@ class ChangeSubmitter {
   std::map<std::size_t, std::size_t> last_waves_;  // By row index, the number of the wave that last sent it.
   // By row index, for the tunnels that are saved without their partner so far.
   std::map<std::size_t, std::uint64_t> provisional_revisions_;
+  std::map<std::size_t, std::uint64_t>
+      created_revisions_;  // By row index, for the tunnels that this run created.
 };
 
 template <typename Element>
@@ -404,9 +442,9 @@ void submit_in_waves(const std::vector<Element>& elements, const auto& submit_wa
 
 }  // namespace
 
-ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
+ChangeResults submit_changes(Application& application, const ChangePlan& plan, const NetworkState& network,
                              const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered) {
-  ChangeSubmitter submitter(client, plan, network, options, is_dry_run, unanswered);
+  ChangeSubmitter submitter(application, plan, network, options, is_dry_run, unanswered);
   if (!is_dry_run) {
     submit_in_waves(plan.confirmations, std::bind_front(&ChangeSubmitter::submit_wave, &submitter));
     submit_in_waves(plan.deletions, std::bind_front(&ChangeSubmitter::submit_deletions, &submitter));

@@ -26,7 +26,7 @@ struct ChangeResults {
 //
 // With `is_dry_run` nothing changes, and each tunnel is previewed with only its diverse partner, against the
 // network as it is.
-ChangeResults submit_changes(ApiClient& client, const ChangePlan& plan, const NetworkState& network,
+ChangeResults submit_changes(Application& application, const ChangePlan& plan, const NetworkState& network,
                              const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered);
 
 }  // namespace pomona

@@ -19,7 +19,7 @@ constexpr std::array kDrainColumns{CsvColumn{"kind", true}, CsvColumn{"name", tr
 constexpr std::array kMissingRouterColumns{CsvColumn{"router", true}, CsvColumn{"error"}};
 constexpr std::array kPathColumns{CsvColumn{"head_end", true}, CsvColumn{"name", true},
                                   CsvColumn{"path", true}};
-// Release 0.1.0 wrote this file with the header "router", and still reads this one.
+// Release 0.1.0 wrote this file with the header "router".
 constexpr std::string_view kMissingRoutersHeader = "router,error";
 
 std::string format_drains(const std::set<Drain>& drains) {

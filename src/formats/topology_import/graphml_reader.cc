@@ -58,7 +58,8 @@ ParsedGraph parse_graphml(std::string_view text) {
   pugi::xml_document document;
   // White space between two comments or CDATA sections separates the names of a list.
   constexpr unsigned kParseOptions = pugi::parse_default | pugi::parse_ws_pcdata;
-  if (const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size(), kParseOptions); !result) {
+  if (const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size(), kParseOptions);
+      !result) {
     return tl::unexpected(fmt::format(
         "line {}: {}", 1 + std::ranges::count(text.substr(0, result.offset), '\n'), result.description()));
   }

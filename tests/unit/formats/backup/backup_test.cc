@@ -85,7 +85,7 @@ Backup make_backup_with_tunnels() {
           .drains = {{DrainKind::kSrlg, "north"}}};
 }
 
-// Writes the files that release 0.1.0 reads from its own backups.
+// Writes a backup as release 0.1.0 exported it.
 void write_unverified_backup(const std::filesystem::path& directory, std::string_view rows,
                              std::string_view drains) {
   ASSERT_TRUE(

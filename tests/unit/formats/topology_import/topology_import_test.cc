@@ -99,7 +99,9 @@ TEST(TopologyImport, ReadsAGraphmlValueAcrossCommentsAndCdata) {
         <data key="c">10<!-- c -->00</data>
       </edge>
       <edge source="n0" target="n1"/>
-    </graph></graphml>)", {.format = ImportFormat::kGraphml}).topology;
+    </graph></graphml>)",
+                                        {.format = ImportFormat::kGraphml})
+                                .topology;
   EXPECT_THAT(topology.routers, ElementsAre(has_name("north"), has_name("n1")));
   EXPECT_THAT(topology.links.at(0).srlgs, testing::UnorderedElementsAre("river", "rail", "duct", "pole"));
   EXPECT_EQ(topology.links.at(0).capacity_mbps, 1000);
