@@ -52,7 +52,7 @@ class WireSchema {
       return get_type(parent->name() == "topology" ? "TopologyRecord" : "BandwidthRecord");
     }
     if (field->name() == "payload") {
-      return get_type("PlanPayload");
+      return get_type("DatagramPayload");
     }
     return field->name() == "value" ? get_type("SavedTunnel") : nullptr;
   }

@@ -56,7 +56,7 @@ tl::expected<void, std::string> FragmentStream::handle_fragment(const wire::Frag
   if (part.has_signaling()) {
     merge_signaling(part, frame);
   }
-  frame.mutable_plan_messages()->MergeFrom(part.plan_messages());
+  frame.mutable_datagrams()->MergeFrom(part.datagrams());
   return {};
 }
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "core/model/evidence_limits.h"
-#include "core/wire/plan_message_class.h"
+#include "core/wire/datagram_class.h"
 
 namespace pomona {
 namespace {
@@ -13,17 +13,17 @@ std::ptrdiff_t measure_bytes(const google::protobuf::MessageLite& message) {
 }
 
 // A frame that has one of these has no other plan messages.
-bool has_signaling_plan_messages(const wire::Frame& frame) {
-  return !frame.plan_messages().empty() && counts_as_signaling(frame.plan_messages(0));
+bool has_signaling_datagrams(const wire::Frame& frame) {
+  return !frame.datagrams().empty() && counts_as_signaling(frame.datagrams(0));
 }
 
-bool has_bulk_plan_messages(const wire::Frame& frame) {
-  return !frame.plan_messages().empty() && !has_signaling_plan_messages(frame);
+bool has_bulk_datagrams(const wire::Frame& frame) {
+  return !frame.datagrams().empty() && !has_signaling_datagrams(frame);
 }
 
 std::ptrdiff_t measure_signaling_bytes(const wire::Frame& frame) {
   std::ptrdiff_t byte_count = frame.has_signaling() ? measure_bytes(frame.signaling()) : 0;
-  for (const wire::PlanMessage& message : frame.plan_messages()) {
+  for (const wire::Datagram& message : frame.datagrams()) {
     byte_count += counts_as_signaling(message) ? measure_bytes(message) : 0;
   }
   return byte_count;
@@ -117,11 +117,11 @@ void FramePacer::remove_oversized_parts(wire::Frame& frame) {
     frame.clear_flooding();
     flooding_stream_.fragments.start_part(part);
   }
-  if (has_bulk_plan_messages(frame) &&
+  if (has_bulk_datagrams(frame) &&
       measure_bytes(frame) >
           std::max(get_free_bytes(plan_stream_), window_.get_free_bytes() / 2) + SendWindow::kMinBytes) {
     wire::Frame part;
-    part.mutable_plan_messages()->Swap(frame.mutable_plan_messages());
+    part.mutable_datagrams()->Swap(frame.mutable_datagrams());
     plan_stream_.fragments.start_part(part);
   }
 }
@@ -142,8 +142,8 @@ void FramePacer::remove_oversized_signaling(wire::Frame& frame) {
   part.mutable_lease()->set_echo_timestamp_us(frame.lease().echo_timestamp_us());
   part.mutable_signaling()->Swap(frame.mutable_signaling());
   frame.clear_signaling();
-  if (has_signaling_plan_messages(frame)) {
-    part.mutable_plan_messages()->Swap(frame.mutable_plan_messages());
+  if (has_signaling_datagrams(frame)) {
+    part.mutable_datagrams()->Swap(frame.mutable_datagrams());
   }
   signaling_stream_.fragments.start_part(part);
 }
@@ -178,13 +178,13 @@ void FramePacer::add_fragment(wire::Frame& frame) {
 void FramePacer::record_payload(const wire::Frame& frame) {
   const std::int64_t end_offset = window_.get_sent_bytes();
   if (frame.has_signaling() || frame.has_signaling_fragment() || !frame.failures().empty() ||
-      has_signaling_plan_messages(frame)) {
+      has_signaling_datagrams(frame)) {
     signaling_stream_.end_offset = end_offset;
   }
   if (frame.flooding().has_topology() || frame.flooding().has_bandwidth() || frame.has_flooding_fragment()) {
     flooding_stream_.end_offset = end_offset;
   }
-  if (has_bulk_plan_messages(frame) || frame.has_plan_fragment()) {
+  if (has_bulk_datagrams(frame) || frame.has_plan_fragment()) {
     plan_stream_.end_offset = end_offset;
   }
 }

@@ -1,1 +1,1 @@
-pomona_add_module(feedback DEPENDS model wire database paths ledger signaling PRIVATE_DEPENDS PkgConfig::xxhash)
+pomona_add_module(feedback DEPENDS model wire database datagram paths ledger signaling PRIVATE_DEPENDS PkgConfig::xxhash)

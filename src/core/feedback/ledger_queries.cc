@@ -6,7 +6,7 @@
 #include <ranges>
 #include <utility>
 
-#include "core/wire/plan_message_class.h"
+#include "core/wire/datagram_class.h"
 
 namespace pomona {
 namespace {
@@ -43,7 +43,7 @@ void LedgerQueries::request_report(EdgeIndex edge, TimePoint since) {
 
 void LedgerQueries::send_queries() {
   for (const auto& [owner, links] : std::exchange(queued_links_, {})) {
-    wire::PlanPayload payload;
+    wire::DatagramPayload payload;
     wire::LedgerQuery& query = *payload.mutable_ledger_query();
     query.set_sender(to_integer(own_id_));
     query.set_time_us(static_cast<std::uint64_t>(context_.now.monotonic.time_since_epoch().count()));
@@ -93,7 +93,7 @@ std::uint64_t LedgerQueries::compute_topology_digest(EdgeIndex edge) const {
 }
 
 void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
-  wire::PlanPayload payload;
+  wire::DatagramPayload payload;
   wire::LedgerReply& reply = *payload.mutable_ledger_reply();
   reply.set_owner(to_integer(own_id_));
   reply.set_query_time_us(query.time_us());

@@ -15,7 +15,7 @@ namespace pomona {
 namespace wire {
 class LedgerQuery;
 class LedgerReply;
-class PlanPayload;
+class DatagramPayload;
 }  // namespace wire
 
 inline constexpr std::uint64_t kUnknownDrainsDigest = 0;
@@ -31,15 +31,15 @@ struct LedgerReport {
 
 class LedgerQueries {
  public:
-  using Sender = std::function<void(RouterId, const wire::PlanPayload&)>;
+  using Sender = std::function<void(RouterId, const wire::DatagramPayload&)>;
 
   // An answered query is not repeated sooner.
   static constexpr Duration kMinQueryInterval = std::chrono::milliseconds(50);
 
-  LedgerQueries(const Context& context, RouterId own_id, const Graph& graph, const Ledger& ledger)
-      : context_(context), own_id_(own_id), graph_(graph), ledger_(ledger) {}
+  LedgerQueries(const Context& context, RouterId own_id, const Graph& graph, const Ledger& ledger,
+                Sender sender)
+      : context_(context), own_id_(own_id), graph_(graph), ledger_(ledger), sender_(std::move(sender)) {}
 
-  void set_sender(Sender sender) { sender_ = std::move(sender); }
   // While its drains are unknown, this router confirms no other router's view of its links.
   void set_drains_known(bool are_known) { are_drains_known_ = are_known; }
 

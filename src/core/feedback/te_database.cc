@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/datagram/datagram_forwarder.h"
 #include "core/model/link_state_timing.h"
 #include "core/paths/best_values.h"
 
@@ -27,16 +28,24 @@ constexpr std::size_t kMaxFailureCount = 128;
 }  // namespace
 
 TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const Graph& graph,
-                       const Ledger& ledger)
+                       const Ledger& ledger, DatagramForwarder& datagrams)
     : context_(context),
       settings_(settings),
       graph_(graph),
       ledger_(ledger),
+      datagrams_(datagrams),
       own_id_(make_router_id(settings.name)),
       bandwidth_(graph),
       finder_(graph, own_id_, &context.budget),
       srlg_index_(graph),
-      ledger_queries_(context, own_id_, graph, ledger) {}
+      ledger_queries_(context, own_id_, graph, ledger, std::bind_front(&TeDatabase::send_datagram, this)) {
+  datagrams.add_handler(wire::DatagramPayload::kLedgerQuery, [this](const auto& payload, auto&& /*bytes*/) {
+    ledger_queries_.handle_query(payload.ledger_query());
+  });
+  datagrams.add_handler(wire::DatagramPayload::kLedgerReply, [this](const auto& payload, auto&& /*bytes*/) {
+    handle_ledger_reply(payload.ledger_reply());
+  });
+}
 
 const BandwidthView& TeDatabase::get_bandwidth() {
   update_diagnosis();
@@ -141,6 +150,30 @@ std::size_t TeDatabase::count_drained(std::span<const EdgeIndex> edges) const {
     count += index != edges.back() && graph_.get_node(edge.to).is_drained ? 1 : 0;
   }
   return count;
+}
+
+void TeDatabase::send_datagram(RouterId destination, const wire::DatagramPayload& payload) {
+  if (destination == own_id_) {
+    datagrams_.send_payload({}, payload);
+    return;
+  }
+  const auto find_path = [&](bool honors_avoided) {
+    return finder_.find_path(get_bandwidth(), {.source = get_own_node(),
+                                               .destination = graph_.find_node(destination),
+                                               .level = AdmissionLevel::kIgnoreBandwidth,
+                                               .excluded_edges = get_failed_edges(),
+                                               .honors_avoided = honors_avoided,
+                                               .allows_drained = true,
+                                               .limits_path_length = false});
+  };
+  std::optional<Path> path = find_path(is_urgent(payload));
+  // An avoided link is only suspected, and each further failure in its SRLG renews the suspicion.
+  if (!path && (payload.has_ledger_query() || payload.has_ledger_reply()) && has_avoided_edges()) {
+    path = find_path(false);
+  }
+  if (path) {
+    datagrams_.send_payload(make_route(path->edges), payload);
+  }
 }
 
 void TeDatabase::add_pending(std::span<const EdgeIndex> edges, Mbps delta_mbps) {

@@ -12,6 +12,8 @@
 
 namespace pomona {
 
+class DatagramForwarder;
+
 struct PathCost {
   std::uint64_t metric = 0;
   Duration delay{};
@@ -19,7 +21,10 @@ struct PathCost {
 
 class TeDatabase {
  public:
-  TeDatabase(Context& context, const RouterSettings& settings, const Graph& graph, const Ledger& ledger);
+  TeDatabase(Context& context, const RouterSettings& settings, const Graph& graph, const Ledger& ledger,
+             DatagramForwarder& datagrams);
+  TeDatabase(const TeDatabase&) = delete;
+  TeDatabase& operator=(const TeDatabase&) = delete;
 
   [[nodiscard]] const Graph& get_graph() const { return graph_; }
   [[nodiscard]] NodeIndex get_own_node() const { return graph_.find_node(own_id_); }
@@ -46,6 +51,10 @@ class TeDatabase {
   // Counts the drained links and transit routers of a path.
   [[nodiscard]] std::size_t count_drained(std::span<const EdgeIndex> edges) const;
 
+  // Sends `payload` on the best path that avoids the known failures, or drops it if there is none.
+  // `destination` may be this router.
+  void send_datagram(RouterId destination, const wire::DatagramPayload& payload);
+
   void add_pending(std::span<const EdgeIndex> edges, Mbps delta_mbps);
   // Assumes for as long as feedback lasts that a setup whose reply this router will not read takes `edges`.
   void assume_reserved(std::span<const EdgeIndex> edges, Mbps bandwidth_mbps);
@@ -53,12 +62,11 @@ class TeDatabase {
   void record_samples(std::span<const EdgeIndex> edges, const BandwidthSamples& samples);
   // Returns whether `free_mbps` is more than this router had assumed.
   bool record_report(RouterId owner, LinkId link, Mbps free_mbps);
-  void handle_ledger_reply(const wire::LedgerReply& reply);
   [[nodiscard]] std::uint64_t get_ledger_reply_count() const { return ledger_reply_count_; }
   // Learns from a PathErr for the own path `edges`. Returns the edge that it names, or kNoEdge if that is
   // unknown.
   EdgeIndex record_path_error(EdgeList edges, const PathErrMessage& error);
-  // The link of `edge` has failed, whatever the database says. Returns whether that is news.
+  // The link of `edge` has failed, whatever the database says. Returns whether that was unknown.
   bool record_failure(EdgeIndex edge);
   [[nodiscard]] bool has_failed(EdgeIndex edge) const;
   // The recent failures, and the number of all since the start.
@@ -85,7 +93,7 @@ class TeDatabase {
   void expire_feedback();
   [[nodiscard]] TimePoint get_next_expiry() const { return next_expiry_; }
   // Returns whether feedback expired, or an owner reported more bandwidth, since the last call, which counts
-  // as a change of the map.
+  // as a change of the TED.
   [[nodiscard]] bool take_feedback_expiry() { return std::exchange(has_feedback_expired_, false); }
 
   // Rebuilds the distance bounds a moment after the topology changed, so that a cut finds them ready. Returns
@@ -97,6 +105,7 @@ class TeDatabase {
   [[nodiscard]] TimePoint get_loading_end_time() const { return loading_end_time_; }
 
  private:
+  void handle_ledger_reply(const wire::LedgerReply& reply);
   [[nodiscard]] bool is_own_edge(EdgeIndex edge) const {
     return graph_.get_node(graph_.get_edge(edge).from).id == own_id_;
   }
@@ -109,6 +118,7 @@ class TeDatabase {
   const RouterSettings& settings_;
   const Graph& graph_;
   const Ledger& ledger_;
+  DatagramForwarder& datagrams_;
   const RouterId own_id_;
   BandwidthView bandwidth_;
   PathFinder finder_;

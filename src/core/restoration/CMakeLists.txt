@@ -1,1 +1,1 @@
-pomona_add_module(restoration DEPENDS model wire paths lsp_placement signaling feedback)
+pomona_add_module(restoration DEPENDS model wire datagram paths lsp_placement signaling feedback)

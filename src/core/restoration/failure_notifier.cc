@@ -7,9 +7,9 @@ namespace pomona {
 
 void FailureNotifier::handle_adjacency_down(LinkId link) {
   pending_.erase(link);
-  const EdgeIndex edge = network_.get_graph().find_edge(network_.get_own_node(), link);
-  if (edge != kNoEdge && network_.get_graph().get_edge(edge).is_usable) {
-    network_.record_failure(edge);
+  const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
+  if (edge != kNoEdge && ted_.get_graph().get_edge(edge).is_usable) {
+    ted_.record_failure(edge);
     forward_failure(edge, link);
   }
 }
@@ -17,32 +17,31 @@ void FailureNotifier::handle_adjacency_down(LinkId link) {
 void FailureNotifier::handle_frame(const wire::Frame& frame, LinkId arrival_link) {
   for (const wire::FailureNotification& notification : frame.failures()) {
     if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
-      network_.record_failure(edge);
+      ted_.record_failure(edge);
       forward_failure(edge, arrival_link);
     }
   }
   for (const wire::FailureNotification& notification : frame.known_failures()) {
     if (const EdgeIndex edge = find_failed_edge(notification); edge != kNoEdge) {
-      network_.record_failure(edge);
+      ted_.record_failure(edge);
     }
   }
 }
 
 void FailureNotifier::add_known_failures(LinkId link, wire::Frame& frame, std::size_t max_bytes) {
-  if (std::exchange(sent_failure_counts_[link], network_.get_failure_count()) ==
-      network_.get_failure_count()) {
+  if (std::exchange(sent_failure_counts_[link], ted_.get_failure_count()) == ted_.get_failure_count()) {
     return;
   }
   std::size_t byte_count = 0;
-  for (const LinkFailure& failure : network_.get_failures()) {
-    if (byte_count < max_bytes && network_.get_graph().get_edge(failure.edge).is_usable) {
+  for (const LinkFailure& failure : ted_.get_failures()) {
+    if (byte_count < max_bytes && ted_.get_graph().get_edge(failure.edge).is_usable) {
       byte_count += (*frame.add_known_failures() = make_notification(failure.edge)).ByteSizeLong();
     }
   }
 }
 
 EdgeIndex FailureNotifier::find_failed_edge(const wire::FailureNotification& notification) const {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   const EdgeIndex edge =
       graph.find_edge(graph.find_node(RouterId{notification.router()}), LinkId{notification.link()});
   return edge != kNoEdge && graph.get_edge(edge).is_usable &&
@@ -52,7 +51,7 @@ EdgeIndex FailureNotifier::find_failed_edge(const wire::FailureNotification& not
 }
 
 wire::FailureNotification FailureNotifier::make_notification(EdgeIndex edge) const {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   wire::FailureNotification result;
   result.set_router(to_integer(graph.get_node(graph.get_edge(edge).from).id));
   result.set_link(to_integer(graph.get_details(edge).link));
@@ -75,12 +74,12 @@ void FailureNotifier::fill_frame(LinkId link, wire::Frame& frame, std::size_t ma
 // It reaches the sites at the ends of the link's SRLGs. A link without one more likely fails with the router
 // at its far end, so then it reaches the sites of that router's neighbors.
 void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   const std::uint64_t adjacency_id = graph.get_details(edge).adjacency_id;
   if (std::exchange(forwarded_adjacency_ids_[edge], adjacency_id) == adjacency_id) {
     return;
   }
-  SrlgIndex& index = network_.get_srlg_index();
+  SrlgIndex& index = ted_.get_srlg_index();
   absl::InlinedVector<NodeIndex, 64> ends;
   std::vector<bool> is_end(graph.get_nodes().size());
   for (const GroupId srlg : graph.get_srlgs(edge)) {
@@ -97,10 +96,10 @@ void FailureNotifier::forward_failure(EdgeIndex edge, LinkId arrival_link) {
     }
   }
   const wire::FailureNotification notification = make_notification(edge);
-  for (const EdgeIndex own_edge : graph.get_node(network_.get_own_node()).out_edges) {
+  for (const EdgeIndex own_edge : graph.get_node(ted_.get_own_node()).out_edges) {
     const LinkId link = graph.get_details(own_edge).link;
     const NodeIndex neighbor = graph.get_edge(own_edge).to;
-    if (link != arrival_link && graph.get_edge(own_edge).is_usable && !network_.has_failed(own_edge) &&
+    if (link != arrival_link && graph.get_edge(own_edge).is_usable && !ted_.has_failed(own_edge) &&
         std::ranges::any_of(ends, [&](NodeIndex end) { return index.share_site(end, neighbor); })) {
       pending_[link].push_back(notification);
     }

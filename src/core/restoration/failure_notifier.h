@@ -10,7 +10,7 @@ namespace pomona {
 
 class FailureNotifier {
  public:
-  explicit FailureNotifier(TeDatabase& network) : network_(network) {}
+  explicit FailureNotifier(TeDatabase& ted) : ted_(ted) {}
 
   void handle_adjacency_down(LinkId link);
   void handle_frame(const wire::Frame& frame, LinkId arrival_link);
@@ -29,7 +29,7 @@ class FailureNotifier {
   [[nodiscard]] wire::FailureNotification make_notification(EdgeIndex edge) const;
   void forward_failure(EdgeIndex edge, LinkId arrival_link);
 
-  TeDatabase& network_;
+  TeDatabase& ted_;
   absl::flat_hash_map<LinkId, std::vector<wire::FailureNotification>> pending_;
   // The TED keeps only its latest failures, so it cannot stop a notification from circling.
   absl::flat_hash_map<EdgeIndex, std::uint64_t> forwarded_adjacency_ids_;

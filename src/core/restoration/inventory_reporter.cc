@@ -12,17 +12,17 @@ namespace pomona {
 namespace {
 
 // A report waits for the end of a burst of changes, but not for the end of steady churn.
-constexpr Duration kQuietTime = std::chrono::milliseconds(250);
+constexpr Duration kReportDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxReportDelay = std::chrono::milliseconds(1500);
 constexpr Mbps kReportThresholdPercent = 1;
 constexpr std::size_t kEdgesPerWorkUnit = 32;
 
-void encode_tunnels(const TeDatabase& network, std::vector<const PathMessage*> paths,
+void encode_tunnels(const TeDatabase& ted, std::vector<const PathMessage*> paths,
                     wire::LinkInventory& inventory) {
   std::ranges::stable_sort(paths, std::greater{}, &PathMessage::bandwidth_mbps);
   std::size_t byte_count = 0;
   for (const PathMessage* path : paths) {
-    const EdgeList edges = network.resolve_route(path->head_end, path->explicit_route);
+    const EdgeList edges = ted.resolve_route(path->head_end, path->explicit_route);
     if (edges.size() != path->explicit_route.size()) {
       continue;
     }
@@ -32,11 +32,11 @@ void encode_tunnels(const TeDatabase& network, std::vector<const PathMessage*> p
     tunnel.set_bandwidth_mbps(static_cast<std::uint32_t>(path->bandwidth_mbps));
     tunnel.set_priority(path->priority);
     tunnel.set_is_head_end_routed(path->is_head_end_routed);
-    encode_compact_route(network.get_graph(), edges, *tunnel.mutable_route());
+    encode_compact_route(ted.get_graph(), edges, *tunnel.mutable_route());
     if (path->constraints) {
       encode_constraints(*path->constraints, *tunnel.mutable_constraints());
     }
-    if (byte_count += tunnel.ByteSizeLong(); byte_count > kMaxPlanPayloadBytes) {
+    if (byte_count += tunnel.ByteSizeLong(); byte_count > kMaxDatagramPayloadBytes) {
       return;
     }
   }
@@ -44,9 +44,8 @@ void encode_tunnels(const TeDatabase& network, std::vector<const PathMessage*> p
 
 }  // namespace
 
-InventoryReporter::InventoryReporter(Context& context, TeDatabase& network, const HopTable& hops,
-                                     PlanForwarder& forwarder)
-    : context_(context), network_(network), hops_(hops), forwarder_(forwarder) {}
+InventoryReporter::InventoryReporter(Context& context, TeDatabase& ted, const HopTable& hops)
+    : context_(context), ted_(ted), hops_(hops) {}
 
 void InventoryReporter::schedule_check() {
   last_change_ = context_.now.monotonic;
@@ -58,7 +57,7 @@ TimePoint InventoryReporter::get_next_deadline() const {
     return context_.now.monotonic;
   }
   return first_change_ == kNever ? kNever
-                                 : std::min(last_change_ + kQuietTime, first_change_ + kMaxReportDelay);
+                                 : std::min(last_change_ + kReportDelay, first_change_ + kMaxReportDelay);
 }
 
 void InventoryReporter::run_due_work() {
@@ -75,14 +74,14 @@ void InventoryReporter::run_due_work() {
 }
 
 bool InventoryReporter::is_reported(EdgeIndex edge) const {
-  return edge != kNoEdge && network_.get_graph().get_edge(edge).is_usable &&
-         !network_.get_srlg_index().list_srlgs(edge).empty();
+  return edge != kNoEdge && ted_.get_graph().get_edge(edge).is_usable &&
+         !ted_.get_srlg_index().list_srlgs(edge).empty();
 }
 
 void InventoryReporter::start_check() {
   first_change_ = kNever;
-  const Graph& graph = network_.get_graph();
-  for (const EdgeIndex edge : graph.get_node(network_.get_own_node()).out_edges) {
+  const Graph& graph = ted_.get_graph();
+  for (const EdgeIndex edge : graph.get_node(ted_.get_own_node()).out_edges) {
     if (is_reported(edge)) {
       unchecked_links_.try_emplace(graph.get_details(edge).link);
     }
@@ -100,7 +99,7 @@ void InventoryReporter::start_check() {
 void InventoryReporter::check_next_link() {
   const auto entry = unchecked_links_.extract(unchecked_links_.begin());
   const LinkId link = entry.key();
-  const EdgeIndex edge = network_.get_graph().find_edge(network_.get_own_node(), link);
+  const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
   if (!is_reported(edge)) {
     reports_.erase(link);
     return;
@@ -118,9 +117,9 @@ void InventoryReporter::check_next_link() {
 void InventoryReporter::send_next_inventory() {
   const GroupId srlg = unsent_srlgs_.back();
   unsent_srlgs_.pop_back();
-  if (const std::optional<RouterId> planner = elect_planner(network_, srlg)) {
+  if (const std::optional<RouterId> planner = elect_planner(ted_, srlg)) {
     unsent_payload_.set_srlg(to_integer(srlg));
-    forwarder_.send_payload(*planner, unsent_payload_);
+    ted_.send_datagram(*planner, unsent_payload_);
     context_.budget.charge(unsent_payload_.inventory().tunnels_size());
   }
   if (unsent_srlgs_.empty()) {
@@ -147,12 +146,12 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   const Mbps mean_mbps = total_mbps / std::max<Mbps>(std::ssize(lsps), 1);
   const Mbps changed_mbps = std::max(sum_bandwidth(changes), std::ssize(changes) * mean_mbps);
 
-  const Graph& graph = network_.get_graph();
-  const SrlgList srlgs = network_.get_srlg_index().list_srlgs(edge);
+  const Graph& graph = ted_.get_graph();
+  const SrlgList srlgs = ted_.get_srlg_index().list_srlgs(edge);
   std::map<GroupId, std::uint64_t> planner_identities;
   for (const GroupId srlg : srlgs) {
-    planner_identities[srlg] = get_identity(*elect_planner(network_, srlg), srlg);
-    context_.budget.charge(network_.get_srlg_index().find_edges(srlg).size() / kEdgesPerWorkUnit);
+    planner_identities[srlg] = get_identity(*elect_planner(ted_, srlg), srlg);
+    context_.budget.charge(ted_.get_srlg_index().find_edges(srlg).size() / kEdgesPerWorkUnit);
   }
   if (changed_mbps * 100 <= total_mbps * kReportThresholdPercent &&
       (lsps.empty() || planner_identities == report.planner_identities)) {
@@ -161,18 +160,18 @@ void InventoryReporter::check_link(EdgeIndex edge, std::vector<const PathMessage
   report = {std::move(lsps), std::move(planner_identities)};
 
   wire::LinkInventory& inventory = *unsent_payload_.mutable_inventory();
-  inventory.set_owner(to_integer(graph.get_node(network_.get_own_node()).id));
+  inventory.set_owner(to_integer(graph.get_node(ted_.get_own_node()).id));
   inventory.set_link(to_integer(graph.get_details(edge).link));
   inventory.set_changed_mbps(static_cast<std::uint64_t>(changed_mbps));
-  encode_tunnels(network_, std::move(paths), inventory);
+  encode_tunnels(ted_, std::move(paths), inventory);
   unsent_srlgs_ = srlgs;
 }
 
 // A restart renews a planner's adjacencies, so their IDs tell when it has lost the inventories.
 std::uint64_t InventoryReporter::get_identity(RouterId planner, GroupId srlg) const {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   std::uint64_t identity = to_integer(planner);
-  for (const EdgeIndex edge : network_.get_srlg_index().find_edges(srlg)) {
+  for (const EdgeIndex edge : ted_.get_srlg_index().find_edges(srlg)) {
     if (graph.get_node(graph.get_edge(edge).from).id == planner) {
       identity += graph.get_details(edge).adjacency_id;
     }

@@ -2,14 +2,15 @@
 // only when a noticeable share of its tunnels has changed, so churn costs little and idleness nothing.
 #pragma once
 
-#include "core/restoration/plan_forwarder.h"
+#include "core/datagram/datagram_forwarder.h"
+#include "core/feedback/te_database.h"
 #include "core/signaling/hop_table.h"
 
 namespace pomona {
 
 class InventoryReporter {
  public:
-  InventoryReporter(Context& context, TeDatabase& network, const HopTable& hops, PlanForwarder& forwarder);
+  InventoryReporter(Context& context, TeDatabase& ted, const HopTable& hops);
 
   // Hops changed, or planners may have.
   void schedule_check();
@@ -39,13 +40,12 @@ class InventoryReporter {
   [[nodiscard]] std::uint64_t get_identity(RouterId planner, GroupId srlg) const;
 
   Context& context_;
-  TeDatabase& network_;
+  TeDatabase& ted_;
   const HopTable& hops_;
-  PlanForwarder& forwarder_;
   std::map<LinkId, LinkReport> reports_;
   // A check takes several slices. These are its remaining links, each with the slots of its hops.
   std::map<LinkId, std::vector<std::size_t>> unchecked_links_;
-  wire::PlanPayload unsent_payload_;
+  wire::DatagramPayload unsent_payload_;
   SrlgList unsent_srlgs_;  // Those whose planners still lack `unsent_payload_`.
   TimePoint first_change_ = kNever;
   TimePoint last_change_;

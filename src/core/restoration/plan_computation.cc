@@ -15,11 +15,11 @@ namespace {
 constexpr std::size_t kMaxPlanHopCount = 350'000;
 constexpr WorkUnits kTunnelCodingUnits = 3;
 
-FailureScenario describe_cut(TeDatabase& network, GroupId srlg) {
-  const std::span<const EdgeIndex> edges = network.get_srlg_index().find_edges(srlg);
+FailureScenario describe_cut(TeDatabase& ted, GroupId srlg) {
+  const std::span<const EdgeIndex> edges = ted.get_srlg_index().find_edges(srlg);
   FailureScenario failure{.edges = {edges.begin(), edges.end()}};
-  for (NodeIndex node = 0; node < network.get_graph().get_nodes().size(); ++node) {
-    if (network.get_srlg_index().encloses(srlg, node)) {
+  for (NodeIndex node = 0; node < ted.get_graph().get_nodes().size(); ++node) {
+    if (ted.get_srlg_index().encloses(srlg, node)) {
       failure.enclosed_nodes.push_back(node);
     }
   }
@@ -56,9 +56,9 @@ void append_release_thresholds(const Graph& graph, const std::set<Mbps>& last_re
   }
 }
 
-void encode_entry(const TeDatabase& network, const PlannedTunnel& tunnel, std::uint32_t route_hash,
+void encode_entry(const TeDatabase& ted, const PlannedTunnel& tunnel, std::uint32_t route_hash,
                   wire::LinkPlan::Entry& entry) {
-  const Graph& graph = network.get_graph();
+  const Graph& graph = ted.get_graph();
   const EdgeList& edges = tunnel.bypass ? tunnel.bypass->edges : tunnel.planned_edges;
   entry.set_tunnel(to_integer(tunnel.id));
   entry.set_route_hash(route_hash);
@@ -69,7 +69,7 @@ void encode_entry(const TeDatabase& network, const PlannedTunnel& tunnel, std::u
     entry.set_first_router(to_integer(graph.get_node(graph.get_edge(edges.front()).from).id));
   }
   if (tunnel.bypass) {
-    const RepairDelays delays = measure_repair(network, tunnel.current_edges, *tunnel.bypass);
+    const RepairDelays delays = measure_repair(ted, tunnel.current_edges, *tunnel.bypass);
     entry.set_branch_index(tunnel.bypass->branch_index);
     entry.set_merge_index(tunnel.bypass->merge_index);
     entry.set_delay_us(static_cast<std::uint32_t>(delays.total.count()));
@@ -79,12 +79,11 @@ void encode_entry(const TeDatabase& network, const PlannedTunnel& tunnel, std::u
 
 }  // namespace
 
-PlanComputation::PlanComputation(TeDatabase& network, PlanForwarder& forwarder, GroupId srlg,
-                                 const Inventories& inventories, PlanResult previous)
-    : network_(network),
-      forwarder_(forwarder),
+PlanComputation::PlanComputation(TeDatabase& ted, GroupId srlg, const Inventories& inventories,
+                                 PlanResult previous)
+    : ted_(ted),
       srlg_(srlg),
-      usable_edge_count_(std::ranges::count_if(network.get_graph().get_edges(),
+      usable_edge_count_(std::ranges::count_if(ted.get_graph().get_edges(),
                                                [](const Edge& edge) { return edge.is_usable; })),
       previous_(std::move(previous)) {
   std::size_t hop_count = 0;
@@ -92,7 +91,7 @@ PlanComputation::PlanComputation(TeDatabase& network, PlanForwarder& forwarder, 
     hop_count += inventory.hop_count;
     undecoded_payloads_.push_back(inventory.payload);
     unsent_edges_.push_back(
-        network.get_graph().get_edge(network.resolve_route(key.first, {key.second}).front()).reverse);
+        ted.get_graph().get_edge(ted.resolve_route(key.first, {key.second}).front()).reverse);
   }
   if (hop_count > kMaxPlanHopCount) {
     undecoded_payloads_.clear();  // An empty plan withdraws the old one.
@@ -106,7 +105,7 @@ bool PlanComputation::run_step(WorkBudget& budget) {
       undecoded_payloads_.pop_back();
     } else if (!placement_) {
       budget.charge(tunnels_.size());
-      placement_.emplace(network_.get_graph(), network_.get_finder(), describe_cut(network_, srlg_),
+      placement_.emplace(ted_.get_graph(), ted_.get_finder(), describe_cut(ted_, srlg_),
                          std::exchange(tunnels_, {}));
     } else if (is_placed_) {
       send_link_plan(unsent_edges_.back(), budget);
@@ -119,9 +118,9 @@ bool PlanComputation::run_step(WorkBudget& budget) {
 }
 
 void PlanComputation::append_tunnels(const std::string& payload, WorkBudget& budget) {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   google::protobuf::Arena arena;
-  auto& decoded = *google::protobuf::Arena::CreateMessage<wire::PlanPayload>(&arena);
+  auto& decoded = *google::protobuf::Arena::CreateMessage<wire::DatagramPayload>(&arena);
   decoded.ParseFromString(payload);
   for (const wire::LinkInventory::Tunnel& tunnel : decoded.inventory().tunnels()) {
     budget.charge(kTunnelCodingUnits);
@@ -147,7 +146,7 @@ void PlanComputation::append_tunnels(const std::string& payload, WorkBudget& bud
 const PlanResult::Entry* PlanComputation::find_previous_entry(const PlannedTunnel& tunnel) const {
   const auto entry = previous_.entries.find(tunnel.id);
   return entry != previous_.entries.end() && entry->second.usable_edge_count >= usable_edge_count_ &&
-                 entry->second.route_hash == compute_route_hash(network_.make_route(tunnel.current_edges))
+                 entry->second.route_hash == compute_route_hash(ted_.make_route(tunnel.current_edges))
              ? &entry->second
              : nullptr;
 }
@@ -166,15 +165,15 @@ void PlanComputation::summarize_placement() {
     }
   }
   if (!last_resort_sizes_mbps.empty()) {
-    result_.relief_thresholds_mbps = list_relief_thresholds(network_.get_graph());
-    append_release_thresholds(network_.get_graph(), last_resort_sizes_mbps, result_);
+    result_.relief_thresholds_mbps = list_relief_thresholds(ted_.get_graph());
+    append_release_thresholds(ted_.get_graph(), last_resort_sizes_mbps, result_);
   }
 }
 
 void PlanComputation::send_link_plan(EdgeIndex edge, WorkBudget& budget) {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   google::protobuf::Arena arena;
-  auto& payload = *google::protobuf::Arena::CreateMessage<wire::PlanPayload>(&arena);
+  auto& payload = *google::protobuf::Arena::CreateMessage<wire::DatagramPayload>(&arena);
   payload.set_srlg(to_integer(srlg_));
   wire::LinkPlan& plan = *payload.mutable_plan();
   plan.set_link(to_integer(graph.get_details(edge).link));
@@ -191,8 +190,8 @@ void PlanComputation::send_link_plan(EdgeIndex edge, WorkBudget& budget) {
       continue;
     }
     budget.charge(kTunnelCodingUnits);
-    const std::uint32_t route_hash = compute_route_hash(network_.make_route(tunnel.current_edges));
-    encode_entry(network_, tunnel, route_hash, *plan.add_entries());
+    const std::uint32_t route_hash = compute_route_hash(ted_.make_route(tunnel.current_edges));
+    encode_entry(ted_, tunnel, route_hash, *plan.add_entries());
     if (tunnel.bypass) {
       const bool is_kept =
           tunnel.previous_choice != nullptr && tunnel.previous_choice->bypass.edges == tunnel.bypass->edges;
@@ -202,7 +201,7 @@ void PlanComputation::send_link_plan(EdgeIndex edge, WorkBudget& budget) {
           {*tunnel.bypass, tunnel.best_metric}};
     }
   }
-  forwarder_.send_payload(graph.get_node(graph.get_edge(edge).to).id, payload);
+  ted_.send_datagram(graph.get_node(graph.get_edge(edge).to).id, payload);
 }
 
 }  // namespace pomona

@@ -5,13 +5,14 @@
 
 #include <map>
 
+#include "core/datagram/datagram_forwarder.h"
+#include "core/feedback/te_database.h"
 #include "core/placement/placement.h"
-#include "core/restoration/plan_forwarder.h"
 
 namespace pomona {
 
 struct EncodedInventory {
-  std::shared_ptr<const std::string> payload;  // A PlanPayload. Encoded, it takes a third of the memory.
+  std::shared_ptr<const std::string> payload;  // A DatagramPayload. Encoded, it takes a third of the memory.
   std::size_t hop_count = 0;                   // Of all its tunnels.
 };
 
@@ -38,8 +39,7 @@ struct PlanResult {
 
 class PlanComputation {
  public:
-  PlanComputation(TeDatabase& network, PlanForwarder& forwarder, GroupId srlg, const Inventories& inventories,
-                  PlanResult previous);
+  PlanComputation(TeDatabase& ted, GroupId srlg, const Inventories& inventories, PlanResult previous);
 
   // Works while `budget` lasts. Returns whether the whole plan has been sent.
   bool run_step(WorkBudget& budget);
@@ -53,8 +53,7 @@ class PlanComputation {
   void summarize_placement();
   void send_link_plan(EdgeIndex edge, WorkBudget& budget);
 
-  TeDatabase& network_;
-  PlanForwarder& forwarder_;
+  TeDatabase& ted_;
   GroupId srlg_;
   std::uint32_t usable_edge_count_;
   PlanResult previous_;

@@ -16,19 +16,18 @@ std::uint32_t compute_route_hash(std::span<const LinkId> route) {
   return hash;
 }
 
-RepairDelays measure_repair(const TeDatabase& network, std::span<const EdgeIndex> path,
-                            const Bypass& bypass) {
-  return {network.measure_path(bypass.apply(path)).delay,
-          network.measure_path(path.subspan(bypass.merge_index)).delay};
+RepairDelays measure_repair(const TeDatabase& ted, std::span<const EdgeIndex> path, const Bypass& bypass) {
+  return {ted.measure_path(bypass.apply(path)).delay,
+          ted.measure_path(path.subspan(bypass.merge_index)).delay};
 }
 
 bool PlanTable::is_own_srlg(LinkId link, GroupId srlg) const {
-  const EdgeIndex edge = network_.get_graph().find_edge(network_.get_own_node(), link);
-  return edge != kNoEdge && std::ranges::count(network_.get_srlg_index().list_srlgs(edge), srlg) > 0;
+  const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
+  return edge != kNoEdge && std::ranges::count(ted_.get_srlg_index().list_srlgs(edge), srlg) > 0;
 }
 
 void PlanTable::replace_plan(GroupId srlg, const wire::LinkPlan& plan) {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   std::erase_if(plans_, [&](const auto& entry) {
     return entry.second.structure_version != graph.get_structure_version() &&
            !is_own_srlg(entry.first.first, entry.first.second);
@@ -67,7 +66,7 @@ const PlanEntry* PlanTable::find_entry(const LinkPlan& plan, const PathMessage& 
     return nullptr;
   }
   const PlanEntry& entry = match->second;
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   if (plan.structure_version == graph.get_structure_version()) {
     return &entry;
   }
@@ -76,7 +75,7 @@ const PlanEntry* PlanTable::find_entry(const LinkPlan& plan, const PathMessage& 
     return nullptr;
   }
   // The delays of the entry include the links that the LSP keeps.
-  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
+  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
   return edges.size() == path.explicit_route.size() &&
                  graph.is_unchanged_since(edges, plan.structure_version) &&
                  graph.is_unchanged_since(entry.bypass.edges, plan.structure_version)

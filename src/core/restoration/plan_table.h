@@ -5,7 +5,7 @@
 
 #include "core/feedback/te_database.h"
 #include "core/placement/bypass.h"
-#include "core/wire/plans.pb.h"
+#include "core/wire/datagram.pb.h"
 
 namespace pomona {
 
@@ -18,7 +18,7 @@ struct RepairDelays {
   Duration suffix{};
 };
 
-RepairDelays measure_repair(const TeDatabase& network, std::span<const EdgeIndex> path, const Bypass& bypass);
+RepairDelays measure_repair(const TeDatabase& ted, std::span<const EdgeIndex> path, const Bypass& bypass);
 
 struct PlanEntry {
   std::uint32_t route_hash = 0;
@@ -43,7 +43,7 @@ struct LinkPlan {
 
 class PlanTable {
  public:
-  explicit PlanTable(TeDatabase& network) : network_(network) {}
+  explicit PlanTable(TeDatabase& ted) : ted_(ted) {}
 
   // Ignores a plan that is not for an SRLG of an own link.
   void replace_plan(GroupId srlg, const wire::LinkPlan& plan);
@@ -56,7 +56,7 @@ class PlanTable {
  private:
   [[nodiscard]] bool is_own_srlg(LinkId link, GroupId srlg) const;
 
-  TeDatabase& network_;
+  TeDatabase& ted_;
   std::map<std::pair<LinkId, GroupId>, LinkPlan> plans_;
 };
 

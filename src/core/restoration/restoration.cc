@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/datagram/datagram_forwarder.h"
+#include "core/placement/placement.h"
 #include "core/signaling/message_codec.h"
 
 namespace pomona {
@@ -21,14 +23,18 @@ constexpr std::size_t kMaxChecksPerSlice = 20'000;
 
 }  // namespace
 
-Restoration::Restoration(Context& context, const RouterSettings& settings, TeDatabase& network,
-                         Signaling& signaling, SrlgPlanning& planning)
+Restoration::Restoration(Context& context, const RouterSettings& settings, TeDatabase& ted,
+                         Signaling& signaling, const PlanTable& plans, DatagramForwarder& datagrams)
     : context_(context),
       settings_(settings),
-      network_(network),
+      ted_(ted),
       signaling_(signaling),
-      planning_(planning),
-      notifier_(network) {}
+      plans_(plans),
+      notifier_(ted) {
+  datagrams.add_handler(wire::DatagramPayload::kAbandoned, [this](const auto& payload, auto&& /*bytes*/) {
+    received_abandoned_lsps_.push_back(payload.abandoned());
+  });
+}
 
 void Restoration::handle_adjacency_down(LinkId link, bool is_silent) {
   if (is_silent) {
@@ -48,7 +54,7 @@ Duration Restoration::get_withdrawal_delay() const {
 void Restoration::run_due_work() {
   signaling_.release_lost_hops();
   take_changes();
-  for (const wire::AbandonedLsps& list : planning_.take_abandoned_lsps()) {
+  for (const wire::AbandonedLsps& list : std::exchange(received_abandoned_lsps_, {})) {
     for (const wire::AbandonedLsps::Lsp& lsp : list.lsps()) {
       if (Hop* hop = signaling_.find_broken_hop(decode_lsp(lsp))) {
         signaling_.fail_hop(*hop, decode_planned_route(lsp));
@@ -67,13 +73,13 @@ void Restoration::run_due_work() {
 }
 
 TimePoint Restoration::get_next_deadline() const {
-  if (signaling_.has_repair_changes() || signaling_.has_lost_hops() || planning_.has_abandoned_lsps() ||
+  if (signaling_.has_repair_changes() || signaling_.has_lost_hops() || !received_abandoned_lsps_.empty() ||
       !unplanned_hops_.empty() || !expired_lsps_.empty()) {
     return context_.now.monotonic;
   }
   return std::min({detached_hops_.empty()
                        ? kNever
-                       : std::min(diagnosis_deadline_, network_.get_diagnosis().evidence_deadline),
+                       : std::min(diagnosis_deadline_, ted_.get_diagnosis().evidence_deadline),
                    broken_lsps_.empty() ? kNever : broken_lsps_.begin()->first,
                    merged_lsps_.empty() ? kNever : merged_lsps_.begin()->first});
 }
@@ -100,7 +106,7 @@ void Restoration::take_changes() {
     (detached.refusal ? unplanned_hops_ : detached_hops_).push_back(detached);
   }
   if (!was_waiting && !detached_hops_.empty()) {
-    diagnosis_deadline_ = network_.get_diagnosis().evidence_deadline;
+    diagnosis_deadline_ = ted_.get_diagnosis().evidence_deadline;
   }
   if (!changes.broken_lsps.empty()) {
     // The lease at the other end of the link may expire up to a keepalive interval later.
@@ -120,7 +126,7 @@ void Restoration::take_changes() {
 // Planned repairs go first, since their plan has counted their bandwidth.
 void Restoration::repair_detached_hops() {
   const bool is_diagnosed =
-      std::min(diagnosis_deadline_, network_.get_diagnosis().evidence_deadline) <= context_.now.monotonic;
+      std::min(diagnosis_deadline_, ted_.get_diagnosis().evidence_deadline) <= context_.now.monotonic;
   if (!is_diagnosed && unplanned_hops_.empty()) {
     return;
   }
@@ -137,7 +143,7 @@ void Restoration::repair_detached_hops() {
   for (const LinkPlan* plan : std::exchange(used_plans_, {})) {
     for (const LinkPlan::Residual& residual :
          unplanned_hops_.empty() ? std::span<const LinkPlan::Residual>() : plan->residuals) {
-      network_.record_report(residual.owner, residual.link, residual.free_mbps);
+      ted_.record_report(residual.owner, residual.link, residual.free_mbps);
     }
   }
   // The planned repairs leave before the first search.
@@ -149,17 +155,17 @@ void Restoration::repair_detached_hops() {
     }
   }
   for (const auto& [router, payload] : std::exchange(abandoned_lsps_, {})) {
-    planning_.get_forwarder().send_payload(router, payload);
+    ted_.send_datagram(router, payload);
   }
 }
 
 // A link of a conduit that has failed silently may be down although its lease has not expired yet.
 std::vector<EdgeIndex> Restoration::list_excluded_edges() {
-  const auto failed_edges = network_.get_failed_edges();
+  const auto failed_edges = ted_.get_failed_edges();
   std::vector<EdgeIndex> edges(failed_edges.begin(), failed_edges.end());
   if (context_.now.monotonic < silence_ends_at_) {
-    for (const GroupId srlg : network_.get_diagnosis().unconfirmed_srlgs) {
-      std::ranges::copy(network_.get_srlg_index().find_edges(srlg), std::back_inserter(edges));
+    for (const GroupId srlg : ted_.get_diagnosis().unconfirmed_srlgs) {
+      std::ranges::copy(ted_.get_srlg_index().find_edges(srlg), std::back_inserter(edges));
     }
   }
   std::ranges::sort(edges);
@@ -167,25 +173,24 @@ std::vector<EdgeIndex> Restoration::list_excluded_edges() {
 }
 
 bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
-  const FailureDiagnosis& diagnosis = network_.get_diagnosis();
+  const FailureDiagnosis& diagnosis = ted_.get_diagnosis();
   const bool is_guess = diagnosis.suspects.empty() && context_.now.monotonic < silence_ends_at_;
   const Route& route = hop.path.explicit_route;
   for (const GroupId srlg : is_guess ? diagnosis.unconfirmed_srlgs : diagnosis.suspects) {
-    const LinkPlan* plan =
-        settings_.restoration.plans ? planning_.get_plans().find_plan(lost_link, srlg) : nullptr;
+    const LinkPlan* plan = settings_.restoration.plans ? plans_.find_plan(lost_link, srlg) : nullptr;
     if (plan == nullptr) {
       continue;
     }
     if (std::ranges::count(used_plans_, plan) == 0) {
       used_plans_.push_back(plan);
     }
-    const PlanEntry* entry = planning_.get_plans().find_entry(*plan, hop.path);
+    const PlanEntry* entry = plans_.find_entry(*plan, hop.path);
     if (entry == nullptr) {
       continue;
     }
     const Bypass& bypass = entry->bypass;
     if (std::ranges::any_of(bypass.edges, [this](EdgeIndex edge) {
-          return network_.is_suspect(edge) || std::ranges::binary_search(excluded_edges_, edge);
+          return ted_.is_suspect(edge) || std::ranges::binary_search(excluded_edges_, edge);
         })) {
       continue;
     }
@@ -193,7 +198,7 @@ bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
       continue;
     }
     if (bypass.merge_index == 0) {
-      abandon_lsp(hop, network_.make_route(bypass.edges));
+      abandon_lsp(hop, ted_.make_route(bypass.edges));
       return true;
     }
     if (bypass.merge_index >= hop.path.hop_index && bypass.merge_index <= route.size()) {
@@ -207,42 +212,43 @@ bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
 // Refuses an entry that a drain or a load has made worse than the planner knew. A last resort stays valid,
 // since searches for it would race.
 bool Restoration::admit_planned_route(const PathMessage& path, const PlanEntry& entry) {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   EdgeList restricted_edges;
   std::ranges::copy_if(entry.bypass.edges, std::back_inserter(restricted_edges), [&](EdgeIndex edge) {
     return get_preferred_mbps(graph, graph.get_edge(edge)) < graph.get_edge(edge).free_mbps;
   });
   const EdgeList edges =
-      restricted_edges.empty() ? EdgeList() : network_.resolve_route(path.head_end, path.explicit_route);
+      restricted_edges.empty() ? EdgeList() : ted_.resolve_route(path.head_end, path.explicit_route);
   if (edges.empty()) {
     return restricted_edges.empty();
   }
   const RoutePenalties penalties =
-      assess_penalties(network_.get_bandwidth(), restricted_edges, edges, path.bandwidth_mbps);
+      assess_penalties(ted_.get_bandwidth(), restricted_edges, edges, path.bandwidth_mbps);
   if ((penalties.is_drained && !entry.penalties.is_drained) ||
       (penalties.is_congested && !entry.penalties.is_congested)) {
     return false;
   }
   // Tunnels that each fit beside a load may congest the link together.
-  network_.assume_reserved(restricted_edges, path.bandwidth_mbps);
+  ted_.assume_reserved(restricted_edges, path.bandwidth_mbps);
   return true;
 }
 
 void Restoration::search_bypass(Hop& hop, const DetachedHop& detached) {
   const PathMessage& path = hop.path;
-  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
-  const bool is_hopeless = (detached.refusal && detached.refusal->reason == ReasonCode::kUnreachable) ||
-                           (hop.merge && hop.merge->attempt_count >= kMaxRepairAttemptCount);
-  if (!settings_.restoration.detours || edges.size() != path.explicit_route.size() || is_hopeless) {
+  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
+  const bool is_retry_exhausted =
+      (detached.refusal && detached.refusal->reason == ReasonCode::kUnreachable) ||
+      (hop.merge && hop.merge->attempt_count >= kMaxRepairAttemptCount);
+  if (!settings_.restoration.detours || edges.size() != path.explicit_route.size() || is_retry_exhausted) {
     abandon_lsp(hop, std::nullopt);
     return;
   }
   const auto suffix = std::span(edges).subspan(path.hop_index);
-  if (std::ranges::any_of(suffix, [this](EdgeIndex edge) { return network_.has_failed(edge); })) {
+  if (std::ranges::any_of(suffix, [this](EdgeIndex edge) { return ted_.has_failed(edge); })) {
     signaling_.abandon_hop(hop);  // The router beyond that failure repairs the LSP.
     return;
   }
-  const BandwidthView& bandwidth = network_.get_bandwidth();
+  const BandwidthView& bandwidth = ted_.get_bandwidth();
   LostRange lost = find_lost_range(bandwidth, excluded_edges_, edges);
   // A merge point that no notification has reached knows only that the hops before it are gone.
   const std::uint32_t lost_index = detached.refusal && hop.merge ? hop.merge->lost_index : path.hop_index - 1;
@@ -253,9 +259,9 @@ void Restoration::search_bypass(Hop& hop, const DetachedHop& detached) {
                         .excluded_edges = excluded_edges_};
   for (const BypassWindow window : kSearchWindows) {
     if (const std::optional<Bypass> bypass =
-            find_bypass(network_.get_finder(), bandwidth, query, edges, lost, window)) {
-      network_.assume_reserved(bypass->edges, path.bandwidth_mbps);
-      start_repair(hop, *bypass, measure_repair(network_, edges, *bypass), false);
+            find_bypass(ted_.get_finder(), bandwidth, query, edges, lost, window)) {
+      ted_.assume_reserved(bypass->edges, path.bandwidth_mbps);
+      start_repair(hop, *bypass, measure_repair(ted_, edges, *bypass), false);
       return;
     }
   }
@@ -263,23 +269,23 @@ void Restoration::search_bypass(Hop& hop, const DetachedHop& detached) {
 }
 
 void Restoration::learn_from_refusal(const RepairErrMessage& refusal) {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   if (refusal.reason == ReasonCode::kInsufficientBandwidth) {
-    network_.record_report(refusal.router, refusal.link, refusal.free_mbps);
+    ted_.record_report(refusal.router, refusal.link, refusal.free_mbps);
   } else if (const EdgeIndex edge = graph.find_edge(graph.find_node(refusal.router), refusal.link);
              edge != kNoEdge) {
-    network_.record_failure(edge);
+    ted_.record_failure(edge);
   }
 }
 
 // The age limit of a hop reflects the measured round trip from the head-end, until a splice replaces it.
 Duration Restoration::compute_undeclared_round_trip(const Hop& hop) const {
   const PathMessage& path = hop.path;
-  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
+  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
   if (hop.merge || edges.size() < path.hop_index) {
     return {};
   }
-  const Duration declared_delay = network_.measure_path(std::span(edges).first(path.hop_index)).delay;
+  const Duration declared_delay = ted_.measure_path(std::span(edges).first(path.hop_index)).delay;
   return kTargetEvidenceAge -
          signaling_.get_evidence().get_limit(hop.in_label).extend(2 * declared_delay, path.hop_index).age;
 }
@@ -298,7 +304,7 @@ void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays dela
   splice.route.reserve(splice.merge_index + suffix_size);
   splice.route.assign(old_route.begin(), old_route.begin() + bypass.branch_index);
   for (const EdgeIndex edge : bypass.edges) {
-    splice.route.push_back(network_.get_graph().get_details(edge).link);
+    splice.route.push_back(ted_.get_graph().get_details(edge).link);
   }
   splice.route.insert(splice.route.end(), old_route.end() - suffix_size, old_route.end());
   splice.age_limit = AgeLimit::compute_for_tail_end(splice.route.size(),
@@ -312,12 +318,12 @@ void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays dela
 void Restoration::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
   ++abandoned_count_;
   const PathMessage& path = hop.path;
-  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
-  const LostRange lost = find_lost_range(network_.get_bandwidth(), excluded_edges_, edges);
+  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
+  const LostRange lost = find_lost_range(ted_.get_bandwidth(), excluded_edges_, edges);
   const std::size_t index = std::min<std::size_t>(lost.end > 0 ? lost.begin : SIZE_MAX,
                                                   hop.merge ? hop.merge->lost_index : path.hop_index - 1);
   if (index < edges.size()) {
-    const Graph& graph = network_.get_graph();
+    const Graph& graph = ted_.get_graph();
     wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[graph.get_node(graph.get_edge(edges[index]).from).id]
                                            .mutable_abandoned()
                                            ->add_lsps();
@@ -367,7 +373,7 @@ void Restoration::expire_broken_hops() {
 
 Duration Restoration::get_repair_timeout(const Hop& hop) const {
   return kRepairTimeout +
-         2 * network_.measure_path(network_.resolve_route(hop.path.head_end, hop.path.explicit_route)).delay;
+         2 * ted_.measure_path(ted_.resolve_route(hop.path.head_end, hop.path.explicit_route)).delay;
 }
 
 }  // namespace pomona

@@ -11,15 +11,15 @@
 #include <deque>
 
 #include "core/restoration/failure_notifier.h"
-#include "core/restoration/srlg_planning.h"
+#include "core/restoration/plan_table.h"
 #include "core/signaling/signaling.h"
 
 namespace pomona {
 
 class Restoration {
  public:
-  Restoration(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-              SrlgPlanning& planning);
+  Restoration(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling,
+              const PlanTable& plans, DatagramForwarder& datagrams);
 
   // Follows Signaling::handle_adjacency_down. `is_silent` if a lease has expired.
   void handle_adjacency_down(LinkId link, bool is_silent);
@@ -58,9 +58,9 @@ class Restoration {
 
   Context& context_;
   const RouterSettings& settings_;
-  TeDatabase& network_;
+  TeDatabase& ted_;
   Signaling& signaling_;
-  SrlgPlanning& planning_;
+  const PlanTable& plans_;
   FailureNotifier notifier_;
 
   std::deque<DetachedHop> detached_hops_;    // Not looked up in the plans yet.
@@ -69,7 +69,8 @@ class Restoration {
   TimePoint silence_ends_at_;                // Until then, more leases of a silent failure may expire.
   std::vector<EdgeIndex> excluded_edges_;    // For the repairs of this slice.
   std::vector<const LinkPlan*> used_plans_;  // In this slice.
-  std::map<RouterId, wire::PlanPayload> abandoned_lsps_;
+  std::map<RouterId, wire::DatagramPayload> abandoned_lsps_;
+  std::vector<wire::AbandonedLsps> received_abandoned_lsps_;
   std::multimap<TimePoint, Wait> broken_lsps_;  // By the time of their next check.
   std::deque<LspId> expired_lsps_;              // Their repair has timed out, and their PathErr is due.
   std::multimap<TimePoint, std::vector<LspId>> merged_lsps_;

@@ -31,16 +31,13 @@ Mbps get_drift_tolerance(const PlanResult& result) {
 
 }  // namespace
 
-SrlgPlanner::SrlgPlanner(Context& context, TeDatabase& network, PlanForwarder& forwarder)
-    : context_(context),
-      network_(network),
-      forwarder_(forwarder),
-      expansion_budget_(kExpansionBurstCount, kExpansionRefillInterval) {}
+SrlgPlanner::SrlgPlanner(Context& context, TeDatabase& ted)
+    : context_(context), ted_(ted), expansion_budget_(kExpansionBurstCount, kExpansionRefillInterval) {}
 
 void SrlgPlanner::handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload) {
   const std::pair key{RouterId{inventory.owner()}, LinkId{inventory.link()}};
-  const EdgeList edges = network_.resolve_route(key.first, {key.second});
-  if (edges.empty() || std::ranges::count(network_.get_srlg_index().list_srlgs(edges.front()), srlg) == 0) {
+  const EdgeList edges = ted_.resolve_route(key.first, {key.second});
+  if (edges.empty() || std::ranges::count(ted_.get_srlg_index().list_srlgs(edges.front()), srlg) == 0) {
     return;
   }
   Plan& plan = plans_[srlg];
@@ -78,13 +75,13 @@ void SrlgPlanner::run_due_work() {
 
 void SrlgPlanner::continue_computation() {
   Plan& plan = plans_.at(computation_->get_srlg());
-  if (plan.structure_version != network_.get_graph().get_structure_version()) {
+  if (plan.structure_version != ted_.get_graph().get_structure_version()) {
     computation_.reset();  // The next drift check starts it again.
     return;
   }
-  const std::uint64_t first_expansion = network_.get_finder().get_expansion_count();
+  const std::uint64_t first_expansion = ted_.get_finder().get_expansion_count();
   const bool is_complete = computation_->run_step(context_.budget);
-  const std::uint64_t expansion_count = network_.get_finder().get_expansion_count() - first_expansion;
+  const std::uint64_t expansion_count = ted_.get_finder().get_expansion_count() - first_expansion;
   expansion_budget_.take_tokens(context_.now.monotonic, static_cast<std::int64_t>(expansion_count));
   if (is_complete) {
     ++plan_count_;
@@ -105,8 +102,8 @@ TimePoint SrlgPlanner::get_next_deadline() const {
 }
 
 void SrlgPlanner::check_plans() {
-  const RouterId own_id = network_.get_graph().get_node(network_.get_own_node()).id;
-  std::erase_if(plans_, [&](const auto& entry) { return elect_planner(network_, entry.first) != own_id; });
+  const RouterId own_id = ted_.get_graph().get_node(ted_.get_own_node()).id;
+  std::erase_if(plans_, [&](const auto& entry) { return elect_planner(ted_, entry.first) != own_id; });
   for (auto& [srlg, plan] : plans_) {
     schedule_if_drifted(plan);
   }
@@ -118,7 +115,7 @@ void SrlgPlanner::schedule_if_drifted(Plan& plan) {
   }
   const Mbps drift_mbps = measure_drift(plan);
   if (drift_mbps > get_drift_tolerance(plan.result) || plan.has_new_link ||
-      plan.structure_version != network_.get_graph().get_structure_version()) {
+      plan.structure_version != ted_.get_graph().get_structure_version()) {
     plan.postponement_count = 0;
     schedule_computation(plan, drift_mbps);
   }
@@ -132,7 +129,7 @@ void SrlgPlanner::schedule_computation(Plan& plan, Mbps drift_mbps) {
 }
 
 Mbps SrlgPlanner::measure_drift(const Plan& plan) const {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   Mbps drift_mbps = plan.changed_mbps;
   if (plan.structure_version != graph.get_structure_version()) {
     return drift_mbps;
@@ -145,7 +142,7 @@ Mbps SrlgPlanner::measure_drift(const Plan& plan) const {
     drift_mbps +=
         kShortfallWeight * std::max<Mbps>({0, expected_mbps - free_mbps,
                                            expected_preferred_mbps - get_preferred_mbps(graph, edge)});
-    // New room matters only where the plan left tunnels out, on a link that it filled.
+    // New bandwidth matters only where the plan left tunnels out, on a link that it filled.
     if (plan.result.has_unplaced_tunnels &&
         Mbps{assumption.added_mbps} * 10 > Mbps{assumption.free_mbps} * 9) {
       drift_mbps += std::max<Mbps>(0, free_mbps - assumption.free_mbps);
@@ -170,9 +167,9 @@ void SrlgPlanner::handle_due_plan(GroupId srlg, Plan& plan) {
 }
 
 void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   std::erase_if(plan.inventories, [&](const auto& entry) {
-    const EdgeList edges = network_.resolve_route(entry.first.first, {entry.first.second});
+    const EdgeList edges = ted_.resolve_route(entry.first.first, {entry.first.second});
     return edges.empty() || !graph.get_edge(edges.front()).is_usable;
   });
   plan.due_time = kNever;
@@ -182,7 +179,7 @@ void SrlgPlanner::start_computation(GroupId srlg, Plan& plan) {
   }
   plan.changed_mbps = 0;
   plan.has_new_link = false;
-  computation_.emplace(network_, forwarder_, srlg, plan.inventories, std::exchange(plan.result, {}));
+  computation_.emplace(ted_, srlg, plan.inventories, std::exchange(plan.result, {}));
 }
 
 }  // namespace pomona

@@ -9,9 +9,9 @@ namespace pomona {
 
 class SrlgPlanner {
  public:
-  SrlgPlanner(Context& context, TeDatabase& network, PlanForwarder& forwarder);
+  SrlgPlanner(Context& context, TeDatabase& ted);
 
-  // `payload` is the encoded PlanPayload that holds `inventory`.
+  // `payload` is the encoded DatagramPayload that holds `inventory`.
   void handle_inventory(GroupId srlg, const wire::LinkInventory& inventory, std::string payload);
 
   void run_due_work();
@@ -44,8 +44,7 @@ class SrlgPlanner {
   void start_computation(GroupId srlg, Plan& plan);
 
   Context& context_;
-  TeDatabase& network_;
-  PlanForwarder& forwarder_;
+  TeDatabase& ted_;
   std::map<GroupId, Plan> plans_;
   std::optional<PlanComputation> computation_;
   TokenBucket expansion_budget_;  // For the searches of all plans.

@@ -34,7 +34,7 @@ class ScratchFrame {
 
 bool is_keepalive(const wire::Frame& frame) {
   const wire::FloodingBatch& flooding = frame.flooding();
-  return !frame.has_signaling() && frame.failures().empty() && frame.plan_messages().empty() &&
+  return !frame.has_signaling() && frame.failures().empty() && frame.datagrams().empty() &&
          !frame.has_scarcity_reports() && !flooding.has_topology() && !flooding.has_bandwidth() &&
          frame.fragment_case() == wire::Frame::FRAGMENT_NOT_SET;
 }
@@ -46,8 +46,8 @@ std::size_t get_remaining_bytes(std::ptrdiff_t budget_bytes, std::ptrdiff_t shar
                   budget_bytes - static_cast<std::ptrdiff_t>(frame.ByteSizeLong()));
 }
 
-std::ptrdiff_t get_plan_budget(const SendBudgets& budgets, const PlanForwarder& forwarder, LinkId link) {
-  return forwarder.is_next_message_signaling(link) ? budgets.signaling_bytes : budgets.plan_bytes;
+std::ptrdiff_t get_plan_budget(const SendBudgets& budgets, const DatagramForwarder& forwarder, LinkId link) {
+  return forwarder.is_next_datagram_signaling(link) ? budgets.signaling_bytes : budgets.plan_bytes;
 }
 
 }  // namespace
@@ -98,8 +98,8 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
       }
     }
     receive_ages(link, *frame);
-    for (wire::PlanMessage& message : *frame->mutable_plan_messages()) {
-      planning.handle_message(std::move(message));
+    for (wire::Datagram& datagram : *frame->mutable_datagrams()) {
+      datagrams.forward_datagram(std::move(datagram));
     }
     head_end.handle_messages();
     return;
@@ -140,11 +140,9 @@ TimePoint Router::Modules::get_payload_time(LinkId link) const {
   if (signaling.has_messages_for(link) && link_state.get_send_budgets(link).signaling_bytes > 0) {
     return context.now.monotonic;
   }
-  const TimePoint time = planning.get_forwarder().get_send_time(link);
-  return time != kNever &&
-                 get_plan_budget(link_state.get_send_budgets(link), planning.get_forwarder(), link) > 0
-             ? time
-             : kNever;
+  const TimePoint time = datagrams.get_send_time(link);
+  return time != kNever && get_plan_budget(link_state.get_send_budgets(link), datagrams, link) > 0 ? time
+                                                                                                   : kNever;
 }
 
 void Router::Modules::send_frames() {
@@ -173,9 +171,9 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
   ScratchFrame frame;
   const SendBudgets budgets = link_state.get_send_budgets(link);
   const bool has_signaling = has_payload && budgets.signaling_bytes > 0 && signaling.has_messages_for(link);
-  const std::ptrdiff_t plan_bytes = get_plan_budget(budgets, planning.get_forwarder(), link);
+  const std::ptrdiff_t plan_bytes = get_plan_budget(budgets, datagrams, link);
   const bool has_plans =
-      has_payload && plan_bytes > 0 && planning.get_forwarder().get_send_time(link) <= context.now.monotonic;
+      has_payload && plan_bytes > 0 && datagrams.get_send_time(link) <= context.now.monotonic;
   // Ages in every frame cost far less than the early keepalives that they save.
   if (link_state.is_keepalive_due(link) || context.overload.is_batching()) {
     fill_ages(link, *frame, budgets.age_bytes);
@@ -196,8 +194,7 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
     }
   }
   if (has_plans) {
-    planning.get_forwarder().fill_frame(link, *frame,
-                                        get_remaining_bytes(plan_bytes, budgets.share_bytes, *frame));
+    datagrams.fill_frame(link, *frame, get_remaining_bytes(plan_bytes, budgets.share_bytes, *frame));
   }
   const bool may_wait = !link_state.finish_frame(link, *frame) && is_lease_only;
   context.output.link_frames.push_back(

@@ -38,14 +38,15 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       boot_id(context.random()),
       ledger(make_ledger(context, settings)),
       link_state(context, settings, stored_state, make_link_source(ledger)),
-      network(context, settings, link_state.get_graph(), ledger),
+      datagrams(context),
+      network(context, settings, link_state.get_graph(), ledger, datagrams),
       reports(context, settings, network),
-      crankback(network),
-      signaling(context, settings, ledger, crankback),
+      transit_router(network),
+      signaling(context, settings, ledger, transit_router),
       log(context, settings, stored_state),
       drains(context, settings, log),
-      planning(context, settings, network, signaling.get_hops()),
-      restoration(context, settings, network, signaling, planning),
+      planning(context, settings, network, signaling.get_hops(), datagrams),
+      restoration(context, settings, network, signaling, planning.get_plans(), datagrams),
       head_end(context, settings, network, signaling, log, boot_id),
       congestion(context, ledger),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
@@ -81,11 +82,11 @@ void Router::Modules::propagate_adjacency_changes() {
   for (const auto [link, is_up, is_silent] : link_state.take_adjacency_changes()) {
     if (is_up) {
       signaling.handle_adjacency_up(link);
-      planning.get_forwarder().handle_adjacency_up(link);
+      datagrams.handle_adjacency_up(link);
     } else {
       signaling.handle_adjacency_down(link);
       restoration.handle_adjacency_down(link, is_silent);
-      planning.get_forwarder().handle_adjacency_down(link);
+      datagrams.handle_adjacency_down(link);
     }
   }
 }

@@ -2,11 +2,13 @@
 #pragma once
 
 #include "core/congestion/congestion_control.h"
+#include "core/datagram/datagram_forwarder.h"
 #include "core/drains/drain_table.h"
-#include "core/feedback/low_bandwidth_reports.h"
+#include "core/feedback/scarcity_reports.h"
 #include "core/link_state/link_state.h"
-#include "core/restoration/crankback.h"
 #include "core/restoration/restoration.h"
+#include "core/restoration/srlg_planning.h"
+#include "core/restoration/ted_transit_router.h"
 #include "core/router/router.h"
 #include "core/tunnels/head_end.h"
 
@@ -40,7 +42,7 @@ struct Router::Modules {
   void fill_ages(LinkId link, wire::Frame& frame, std::size_t max_bytes);
   void send_frames();
   void send_frame(LinkId link, bool has_payload, bool has_notifications);
-  // When `link` next has signaling or plan messages to send.
+  // When `link` next has signaling or datagrams to send.
   [[nodiscard]] TimePoint get_payload_time(LinkId link) const;
 
   // In router_commands.cc.
@@ -56,9 +58,10 @@ struct Router::Modules {
   const std::uint64_t boot_id;
   Ledger ledger;
   LinkState link_state;
+  DatagramForwarder datagrams;
   TeDatabase network;
-  LowBandwidthReports reports;
-  Crankback crankback;
+  ScarcityReports reports;
+  TedTransitRouter transit_router;
   Signaling signaling;
   RequestLog log;
   DrainTable drains;

@@ -40,7 +40,7 @@ struct PreemptionState {
   std::optional<ResvMessage> held_resv;
 };
 
-// An LSP visits a router at most once, because a route is simple and a crankback or a bypass avoids its
+// An LSP visits a router at most once, because a route is simple and a detour or a bypass avoids its
 // routers.
 struct Hop {
   HopPhase phase = HopPhase::kUnused;

@@ -20,12 +20,12 @@ Route get_recorded_route(const PathMessage& path) {
 }  // namespace
 
 Signaling::Signaling(const Context& context, const RouterSettings& settings, Ledger& ledger,
-                     CrankbackRouter& crankback_router)
+                     TransitRouter& transit_router)
     : context_(context),
       settings_(settings),
       own_id_(make_router_id(settings.name)),
       ledger_(ledger),
-      crankback_router_(crankback_router) {}
+      transit_router_(transit_router) {}
 
 void Signaling::start_setup(PathMessage path) {
   handle_path(std::move(path), kNoLink);
@@ -159,7 +159,7 @@ void Signaling::fill_status(StatusView& status) const {
   status.counters["paths_refused"] = refused_path_count_;
   status.counters["overdue_age_lists"] = evidence_.get_overdue_list_count();
   status.counters["repairs_refused"] = refused_repair_count_;
-  status.counters["detours"] = crankback_count_;
+  status.counters["detours"] = detour_count_;
 }
 
 void Signaling::handle_path(PathMessage path, LinkId in_link) {
@@ -185,12 +185,10 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
   }
 
   tl::expected<Admission, ReasonCode> admission = reserve_next_link(path);
-  // Crankback (RFC 4920): repair the route here instead of paying a round trip to the head-end.
-  if (!admission && path.crankback_budget > 0 && in_link != kNoLink &&
-      crankback_router_.replace_route(path)) {
+  if (!admission && path.crankback_budget > 0 && in_link != kNoLink && transit_router_.route_detour(path)) {
     --path.crankback_budget;
     ++path.crankback_count;
-    ++crankback_count_;
+    ++detour_count_;
     admission = reserve_next_link(path);
   }
   const LinkId out_link = path.explicit_route[path.hop_index];
@@ -378,7 +376,7 @@ TimePoint Signaling::find_evidence_time(const Hop& hop) const {
 }
 
 void Signaling::fail_hop(Hop& hop, PlannedRoute planned_route) {
-  // After a crankback or a repair, the head-end's route may differ from this hop's.
+  // After a detour or a repair, the head-end's route may differ from this hop's.
   send_upstream(hop.in_link, PathErrMessage{.lsp = hop.path.lsp,
                                             .reason = ReasonCode::kLinkDown,
                                             .hop_index = hop.path.hop_index,

@@ -16,16 +16,9 @@
 #include "core/signaling/contention_table.h"
 #include "core/signaling/hop_table.h"
 #include "core/signaling/link_outbox.h"
+#include "core/signaling/transit_router.h"
 
 namespace pomona {
-
-class CrankbackRouter {
- public:
-  virtual ~CrankbackRouter() = default;
-
-  // Replaces path.route from path.hop_index on, whose link is down or full. Returns false if it finds no way.
-  virtual bool replace_route(PathMessage& path) = 0;
-};
 
 // An established hop whose LSP has lost its way from the head-end, so that it needs a bypass.
 struct DetachedHop {
@@ -45,7 +38,7 @@ struct RepairChanges {
 class Signaling {
  public:
   Signaling(const Context& context, const RouterSettings& settings, Ledger& ledger,
-            CrankbackRouter& crankback_router);
+            TransitRouter& transit_router);
 
   // Head-end calls. Every answer, even an immediate refusal, arrives through take_head_end_messages().
   void start_setup(PathMessage path);
@@ -184,7 +177,7 @@ class Signaling {
   const RouterSettings& settings_;
   const RouterId own_id_;
   Ledger& ledger_;
-  CrankbackRouter& crankback_router_;
+  TransitRouter& transit_router_;
   HopTable hops_;
   ContentionTable contention_;
   EvidenceTable evidence_;
@@ -205,7 +198,7 @@ class Signaling {
 
   std::uint64_t sent_message_count_ = 0;
   std::uint64_t refused_path_count_ = 0;
-  std::uint64_t crankback_count_ = 0;
+  std::uint64_t detour_count_ = 0;
   std::uint64_t refused_repair_count_ = 0;
 };
 

@@ -146,10 +146,10 @@ TEST_F(FramePacerTest, PeerThatCannotReassembleSignalingGetsItWhole) {
 TEST_F(FramePacerTest, LargeUrgentMessageTravelsInPlanFragments) {
   exchange_hellos(false);
   wire::Frame frame;
-  frame.add_plan_messages()->set_is_urgent(true);
-  frame.mutable_plan_messages(0)->mutable_payload()->resize(10'000);
+  frame.add_datagrams()->set_is_urgent(true);
+  frame.mutable_datagrams(0)->mutable_payload()->resize(10'000);
 
-  for (frame = deliver_frame(frame); frame.plan_messages().empty(); frame = deliver_frame({})) {
+  for (frame = deliver_frame(frame); frame.datagrams().empty(); frame = deliver_frame({})) {
     EXPECT_GT(sender.get_budgets().signaling_bytes, 0);
   }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/datagram/datagram_forwarder.h"
+
 namespace pomona {
 namespace {
 
@@ -16,15 +18,15 @@ class TeDatabaseTest : public testing::Test {
     for (int index = 0; index < count; ++index) {
       graph.set_router("r" + std::to_string(graph.get_nodes().size()), {});
     }
-    network.handle_graph_changes(graph.take_changes());
-    return network.get_loading_end_time() - context.now.monotonic;
+    ted.handle_graph_changes(graph.take_changes());
+    return ted.get_loading_end_time() - context.now.monotonic;
   }
 
   // Returns the number of slices that the rebuild took.
   int rebuild_indexes() {
-    context.now.monotonic = network.get_next_deadline();
+    context.now.monotonic = ted.get_next_deadline();
     int slice_count = 0;
-    while (network.rebuild_index_if_due()) {
+    while (ted.rebuild_index_if_due()) {
       ++slice_count;
     }
     return slice_count;
@@ -34,7 +36,8 @@ class TeDatabaseTest : public testing::Test {
   Context context;
   Graph graph;
   Ledger ledger{context};
-  TeDatabase network{context, settings, graph, ledger};
+  DatagramForwarder datagrams{context};
+  TeDatabase ted{context, settings, graph, ledger, datagrams};
 };
 
 TEST_F(TeDatabaseTest, SearchesWaitLongerAsDatabaseLoads) {
@@ -52,9 +55,9 @@ TEST_F(TeDatabaseTest, OneNewRouterInLoadedDatabaseDelaysNoSearch) {
 
 TEST_F(TeDatabaseTest, DistanceBoundsAreRebuiltOnceAfterADelay) {
   add_routers(10);
-  EXPECT_FALSE(network.rebuild_index_if_due());
+  EXPECT_FALSE(ted.rebuild_index_if_due());
   EXPECT_EQ(rebuild_indexes(), 1);
-  EXPECT_EQ(network.get_next_deadline(), kNever);
+  EXPECT_EQ(ted.get_next_deadline(), kNever);
 }
 
 TEST_F(TeDatabaseTest, OwnLinksFollowTheLedgerAndNeedNoExpiry) {
@@ -62,13 +65,13 @@ TEST_F(TeDatabaseTest, OwnLinksFollowTheLedgerAndNeedNoExpiry) {
   const LinkId link_id = make_link_id("ab");
   ledger.configure(std::array{link});
   const EdgeIndex edge = graph.find_edge(graph.set_router("a", std::array{AdvertisedLink{link}}), link_id);
-  EXPECT_EQ(network.get_bandwidth().get_free_mbps(edge), 1000);
+  EXPECT_EQ(ted.get_bandwidth().get_free_mbps(edge), 1000);
 
   ASSERT_TRUE(ledger.reserve(link_id, {.head_end = "a", .name = "t", .bandwidth_mbps = 300}));
-  EXPECT_EQ(network.get_bandwidth().get_free_mbps(edge), 700);
-  network.record_report(make_router_id("a"), link_id, 5);
-  EXPECT_EQ(network.get_bandwidth().get_free_mbps(edge), 700);
-  EXPECT_EQ(network.get_next_expiry(), kNever);
+  EXPECT_EQ(ted.get_bandwidth().get_free_mbps(edge), 700);
+  ted.record_report(make_router_id("a"), link_id, 5);
+  EXPECT_EQ(ted.get_bandwidth().get_free_mbps(edge), 700);
+  EXPECT_EQ(ted.get_next_expiry(), kNever);
 
   graph.set_router("a", {});
   graph.take_changes();
@@ -76,7 +79,7 @@ TEST_F(TeDatabaseTest, OwnLinksFollowTheLedgerAndNeedNoExpiry) {
   ASSERT_EQ(
       graph.find_edge(graph.set_router("b", std::array{AdvertisedLink{other_link}}), make_link_id("bc")),
       edge);
-  EXPECT_EQ(network.get_bandwidth().get_free_mbps(edge), 50);
+  EXPECT_EQ(ted.get_bandwidth().get_free_mbps(edge), 50);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "core/datagram/datagram_forwarder.h"
+
 namespace pomona {
 namespace {
 
@@ -26,10 +28,10 @@ TEST(InventoryReporterTest, CheckOfManyLinksAndSrlgsKeepsTheWorkBudget) {
   graph.set_router("a", make_links_in_all_srlgs("b"));
   graph.set_router("b", make_links_in_all_srlgs("a"));
   Ledger ledger{context};
-  TeDatabase network{context, settings, graph, ledger};
-  PlanForwarder forwarder{context, network, [](const std::string& /*payload*/) {}};
+  DatagramForwarder datagrams{context};
+  TeDatabase ted{context, settings, graph, ledger, datagrams};
   const HopTable hops;
-  InventoryReporter reporter{context, network, hops, forwarder};
+  InventoryReporter reporter{context, ted, hops};
 
   reporter.schedule_check();
   std::size_t slice_count = 0;

@@ -1,8 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "core/datagram/datagram_forwarder.h"
 #include "core/restoration/compact_route.h"
-#include "core/restoration/crankback.h"
 #include "core/restoration/srlg_planning.h"
+#include "core/restoration/ted_transit_router.h"
 
 namespace pomona {
 namespace {
@@ -40,15 +41,15 @@ class RestorationTest : public testing::Test {
   }
 
   // Returns the link of b's detour, or "none".
-  std::string find_crankback_route(Mbps bandwidth_mbps, const ResolvedConstraints& constraints) {
+  std::string find_detour(Mbps bandwidth_mbps, const ResolvedConstraints& constraints) {
     PathMessage path{.head_end = make_router_id("a"),
                      .tail_end = make_router_id("c"),
                      .bandwidth_mbps = bandwidth_mbps,
                      .hop_index = 1,
                      .explicit_route = blocked_route,
                      .constraints = std::make_shared<ResolvedConstraints>(constraints)};
-    return detours.replace_route(path)
-               ? network.get_link_names(network.resolve_route(path.head_end, path.explicit_route)).back()
+    return detours.route_detour(path)
+               ? ted.get_link_names(ted.resolve_route(path.head_end, path.explicit_route)).back()
                : "none";
   }
 
@@ -57,24 +58,25 @@ class RestorationTest : public testing::Test {
   Context context;
   Graph graph;
   Ledger ledger{context};
-  TeDatabase network{context, settings, graph, ledger};
-  Crankback detours{network};
+  DatagramForwarder datagrams{context};
+  TeDatabase ted{context, settings, graph, ledger, datagrams};
+  TedTransitRouter detours{ted};
 };
 
 TEST_F(RestorationTest, DetourSearchesOfOneSliceAreBounded) {
-  ASSERT_NE(find_crankback_route(0, {}), "none");
-  int crankback_count = 1;
-  while (crankback_count < 100'000 && find_crankback_route(0, {}) != "none") {
-    ++crankback_count;
+  ASSERT_NE(find_detour(0, {}), "none");
+  int detour_count = 1;
+  while (detour_count < 100'000 && find_detour(0, {}) != "none") {
+    ++detour_count;
   }
-  EXPECT_GT(crankback_count, 1000);
-  EXPECT_LT(crankback_count, 100'000);
+  EXPECT_GT(detour_count, 1000);
+  EXPECT_LT(detour_count, 100'000);
   context.budget.begin_slice();
-  EXPECT_NE(find_crankback_route(0, {}), "none");
+  EXPECT_NE(find_detour(0, {}), "none");
 }
 
 TEST_F(RestorationTest, CompactRouteTakesOneByteForALink) {
-  const EdgeList edges = network.resolve_route(make_router_id("a"), blocked_route);
+  const EdgeList edges = ted.resolve_route(make_router_id("a"), blocked_route);
   CompactRoute route;
   encode_compact_route(graph, edges, route);
 
@@ -91,22 +93,22 @@ TEST_F(RestorationTest, CompactRouteDistinguishesMoreLinksThanOneByteHolds) {
   }
   set_router("b", links);
 
-  for (const EdgeIndex edge : graph.get_node(network.get_own_node()).out_edges) {
+  for (const EdgeIndex edge : graph.get_node(ted.get_own_node()).out_edges) {
     CompactRoute route;
     encode_compact_route(graph, EdgeList{edge}, route);
-    EXPECT_THAT(decode_compact_route(graph, network.get_own_node(), route), ElementsAre(edge));
+    EXPECT_THAT(decode_compact_route(graph, ted.get_own_node(), route), ElementsAre(edge));
   }
 }
 
 TEST_F(RestorationTest, DetourTakesTheBestOtherLink) {
-  EXPECT_EQ(find_crankback_route(100, {}), "near");
+  EXPECT_EQ(find_detour(100, {}), "near");
 }
 
 TEST_F(RestorationTest, DetourObeysWhatRemainsOfTheConstraints) {
-  EXPECT_EQ(find_crankback_route(100, {.max_delay = Duration(599)}), "far");
-  EXPECT_EQ(find_crankback_route(100, {.exclude_srlgs = {make_group_id("near")}}), "far");
-  EXPECT_EQ(find_crankback_route(100, {.max_hops = 1}), "none");
-  EXPECT_EQ(find_crankback_route(1001, {}), "none");
+  EXPECT_EQ(find_detour(100, {.max_delay = Duration(599)}), "far");
+  EXPECT_EQ(find_detour(100, {.exclude_srlgs = {make_group_id("near")}}), "far");
+  EXPECT_EQ(find_detour(100, {.max_hops = 1}), "none");
+  EXPECT_EQ(find_detour(1001, {}), "none");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "core/datagram/datagram_forwarder.h"
 #include "core/restoration/compact_route.h"
 #include "core/restoration/planner_election.h"
 
@@ -34,7 +35,7 @@ class SrlgPlannerTest : public testing::Test {
     }
   }
 
-  void SetUp() override { ASSERT_EQ(elect_planner(network, srlg), make_router_id(settings.name)); }
+  void SetUp() override { ASSERT_EQ(elect_planner(ted, srlg), make_router_id(settings.name)); }
 
   // Reports `tunnel_count` tunnels from r0 that cross `hop_count` links, and lets the plan become due.
   void report_tunnels(std::uint64_t tunnel_count, int hop_count, std::string_view reporter = "r0") {
@@ -45,9 +46,9 @@ class SrlgPlannerTest : public testing::Test {
     wire::LinkInventory::Tunnel tunnel;
     tunnel.set_head_end(to_integer(make_router_id("r0")));
     tunnel.set_bandwidth_mbps(1);
-    encode_compact_route(graph, network.resolve_route(make_router_id("r0"), route), *tunnel.mutable_route());
+    encode_compact_route(graph, ted.resolve_route(make_router_id("r0"), route), *tunnel.mutable_route());
 
-    wire::PlanPayload payload;
+    wire::DatagramPayload payload;
     wire::LinkInventory& inventory = *payload.mutable_inventory();
     inventory.set_owner(to_integer(make_router_id(reporter)));
     inventory.set_link(to_integer(route.front()));
@@ -76,16 +77,16 @@ class SrlgPlannerTest : public testing::Test {
   Context context;
   Graph graph;
   Ledger ledger{context};
-  TeDatabase network{context, settings, graph, ledger};
-  PlanForwarder forwarder{context, network, [](const std::string& /*payload*/) {}};
-  SrlgPlanner planner{context, network, forwarder};
+  DatagramForwarder datagrams{context};
+  TeDatabase ted{context, settings, graph, ledger, datagrams};
+  SrlgPlanner planner{context, ted};
 };
 
 TEST_F(SrlgPlannerTest, SmallPlanRunsWithoutAPause) {
   report_tunnels(1000, 1);
 
   EXPECT_EQ(complete_plan(), Duration{});
-  EXPECT_EQ(network.get_finder().get_search_count(), 1000 + kReplySearchCount);
+  EXPECT_EQ(ted.get_finder().get_search_count(), 1000 + kReplySearchCount);
 }
 
 TEST_F(SrlgPlannerTest, NextPlanSearchesOnlyForTheNewTunnels) {
@@ -95,14 +96,14 @@ TEST_F(SrlgPlannerTest, NextPlanSearchesOnlyForTheNewTunnels) {
   report_tunnels(1050, 1, "r1");
   complete_plan();
 
-  EXPECT_EQ(network.get_finder().get_search_count(), 1050);
+  EXPECT_EQ(ted.get_finder().get_search_count(), 1050);
 }
 
 TEST_F(SrlgPlannerTest, SearchesBeyondTheBurstArePaced) {
   report_tunnels(20'000, 1);
 
   EXPECT_GT(complete_plan(), std::chrono::milliseconds(333));
-  EXPECT_EQ(network.get_finder().get_search_count(), 20'000 + kReplySearchCount);
+  EXPECT_EQ(ted.get_finder().get_search_count(), 20'000 + kReplySearchCount);
 }
 
 TEST_F(SrlgPlannerTest, PlanWaitsForTokensBeforeItStartsAndThenRunsWithoutAPause) {
@@ -120,7 +121,7 @@ TEST_F(SrlgPlannerTest, SrlgWithTooManyHopsIsNotSearched) {
   report_tunnels(4000, 100);
 
   complete_plan();
-  EXPECT_EQ(network.get_finder().get_search_count(), kReplySearchCount);
+  EXPECT_EQ(ted.get_finder().get_search_count(), kReplySearchCount);
 }
 
 }  // namespace

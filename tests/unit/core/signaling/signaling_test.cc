@@ -13,9 +13,10 @@ using testing::IsEmpty;
 const LinkId link_ab = make_link_id("ab");
 const LinkId link_bc = make_link_id("bc");
 
-class NoDetours : public CrankbackRouter {
+class NoDetours : public TransitRouter {
  public:
-  bool replace_route(PathMessage& /*path*/) override { return false; }
+  bool route_detour(PathMessage& /*path*/) override { return false; }
+  [[nodiscard]] Duration estimate_round_trip(const PathMessage& /*path*/) const override { return {}; }
 };
 
 struct TestRouter {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/datagram/datagram_forwarder.h"
+
 namespace pomona {
 namespace {
 
@@ -27,7 +29,8 @@ class TunnelTableTest : public testing::Test {
   RouterSettings settings{.name = "a"};
   Graph graph;
   Ledger ledger{context};
-  TeDatabase network{context, settings, graph, ledger};
+  DatagramForwarder datagrams{context};
+  TeDatabase network{context, settings, graph, ledger, datagrams};
   TunnelTable table{context, settings, network};
 };
 

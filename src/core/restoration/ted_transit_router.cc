@@ -1,4 +1,4 @@
-#include "core/restoration/crankback.h"
+#include "core/restoration/ted_transit_router.h"
 
 #include <algorithm>
 
@@ -30,18 +30,22 @@ std::optional<ResolvedConstraints> compute_remaining_constraints(const PathMessa
 
 }  // namespace
 
-bool Crankback::replace_route(PathMessage& path) {
-  if (network_.get_budget().is_exhausted(kMaxBudgetMultiple)) {
+Duration TedTransitRouter::estimate_round_trip(const PathMessage& path) const {
+  return 2 * ted_.measure_path(ted_.resolve_route(path.head_end, path.explicit_route)).delay;
+}
+
+bool TedTransitRouter::route_detour(PathMessage& path) {
+  if (ted_.get_budget().is_exhausted(kMaxBudgetMultiple)) {
     return false;
   }
-  const Graph& graph = network_.get_graph();
-  const EdgeList edges = network_.resolve_route(path.head_end, path.explicit_route);
+  const Graph& graph = ted_.get_graph();
+  const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
   if (edges.size() != path.explicit_route.size() ||
-      graph.get_edge(edges[path.hop_index]).from != network_.get_own_node()) {
+      graph.get_edge(edges[path.hop_index]).from != ted_.get_own_node()) {
     return false;
   }
   const auto passed_edges = std::span(edges).first(path.hop_index);
-  const PathCost passed = network_.measure_path(passed_edges);
+  const PathCost passed = ted_.measure_path(passed_edges);
   const std::optional<ResolvedConstraints> constraints = compute_remaining_constraints(path, passed.delay);
   if (!constraints) {
     return false;
@@ -51,25 +55,25 @@ bool Crankback::replace_route(PathMessage& path) {
   for (const EdgeIndex edge : passed_edges) {
     passed_nodes.push_back(graph.get_edge(edge).from);
   }
-  const auto failed_edges = network_.get_failed_edges();
+  const auto failed_edges = ted_.get_failed_edges();
   absl::InlinedVector<EdgeIndex, 32> excluded_edges(failed_edges.begin(), failed_edges.end());
   excluded_edges.push_back(edges[path.hop_index]);
   const PathQuery query{
-      .source = network_.get_own_node(),
+      .source = ted_.get_own_node(),
       .destination = graph.find_node(path.tail_end),
       .bandwidth_mbps = path.bandwidth_mbps,
       .priority = path.priority,
       .constraints = path.constraints ? &*constraints : nullptr,
       .excluded_edges = excluded_edges,
       .excluded_nodes = passed_nodes,
-      .max_metric = network_.measure_path(edges).metric * (100 + kMaxStretchPercent) / 100 - passed.metric,
+      .max_metric = ted_.measure_path(edges).metric * (100 + kMaxStretchPercent) / 100 - passed.metric,
       .honors_avoided = true};
-  const std::optional<Path> detour = network_.get_finder().find_path(network_.get_bandwidth(), query);
+  const std::optional<Path> detour = ted_.get_finder().find_path(ted_.get_bandwidth(), query);
   if (!detour || detour->edges.empty() || path.hop_index + detour->edges.size() > kMaxHopCount) {
     return false;
   }
-  network_.assume_reserved(detour->edges, path.bandwidth_mbps);
-  const Route suffix = network_.make_route(detour->edges);
+  ted_.assume_reserved(detour->edges, path.bandwidth_mbps);
+  const Route suffix = ted_.make_route(detour->edges);
   path.explicit_route.resize(path.hop_index);
   path.explicit_route.insert(path.explicit_route.end(), suffix.begin(), suffix.end());
   return true;

@@ -1,4 +1,4 @@
-#include "core/feedback/low_bandwidth_reports.h"
+#include "core/feedback/scarcity_reports.h"
 
 #include <algorithm>
 
@@ -23,25 +23,24 @@ constexpr Mbps kNegligibleFraction = 5000;
 
 }  // namespace
 
-LowBandwidthReports::LowBandwidthReports(Context& context, const RouterSettings& settings,
-                                         TeDatabase& network)
-    : context_(context), settings_(settings), network_(network), own_id_(make_router_id(settings.name)) {}
+ScarcityReports::ScarcityReports(Context& context, const RouterSettings& settings, TeDatabase& ted)
+    : context_(context), settings_(settings), ted_(ted), own_id_(make_router_id(settings.name)) {}
 
-void LowBandwidthReports::handle_link_changed(const LinkLedger& link) {
+void ScarcityReports::handle_link_changed(const LinkLedger& link) {
   drop_old_reports();
   if (find_latest({own_id_, link.get_id()}) != nullptr) {
     report_if_changed(link);
   }
 }
 
-void LowBandwidthReports::handle_refusal(const LinkLedger& link) {
+void ScarcityReports::handle_refusal(const LinkLedger& link) {
   drop_old_reports();
   report_if_changed(link);
 }
 
-void LowBandwidthReports::report_if_changed(const LinkLedger& link) {
-  const Graph& graph = network_.get_graph();
-  const EdgeIndex edge = graph.find_edge(network_.get_own_node(), link.get_id());
+void ScarcityReports::report_if_changed(const LinkLedger& link) {
+  const Graph& graph = ted_.get_graph();
+  const EdgeIndex edge = graph.find_edge(ted_.get_own_node(), link.get_id());
   if (!settings_.restoration.feedback || edge == kNoEdge || !graph.get_edge(edge).is_usable) {
     return;
   }
@@ -55,7 +54,7 @@ void LowBandwidthReports::report_if_changed(const LinkLedger& link) {
   }
 }
 
-bool LowBandwidthReports::handle_reports(const wire::ScarcityReports& reports) {
+bool ScarcityReports::handle_reports(const wire::ScarcityReports& reports) {
   drop_old_reports();
   bool has_more_capacity = false;
   const int count = std::min({reports.owners_size(), reports.links_size(), reports.sequences_size(),
@@ -69,17 +68,17 @@ bool LowBandwidthReports::handle_reports(const wire::ScarcityReports& reports) {
       continue;
     }
     append_report(report);
-    has_more_capacity |= network_.record_report(report.owner, report.link, report.free_mbps);
+    has_more_capacity |= ted_.record_report(report.owner, report.link, report.free_mbps);
   }
   return has_more_capacity;
 }
 
-bool LowBandwidthReports::has_reports_for(LinkId link) {
+bool ScarcityReports::has_reports_for(LinkId link) {
   drop_old_reports();
   return !log_.empty() && unsent_indexes_[link] < get_end_index();
 }
 
-void LowBandwidthReports::fill_reports(LinkId link, wire::ScarcityReports& reports, std::size_t max_bytes) {
+void ScarcityReports::fill_reports(LinkId link, wire::ScarcityReports& reports, std::size_t max_bytes) {
   constexpr std::size_t kReportBytes = 24;
   const std::uint64_t max_count = std::min<std::uint64_t>(log_.size(), max_bytes / kReportBytes);
   const std::uint64_t start_index =
@@ -98,7 +97,7 @@ void LowBandwidthReports::fill_reports(LinkId link, wire::ScarcityReports& repor
   }
 }
 
-void LowBandwidthReports::drop_old_reports() {
+void ScarcityReports::drop_old_reports() {
   while (!log_.empty() &&
          (log_.size() > kMaxLogSize || log_.front().origin_time + kMemoryTime <= context_.now.monotonic)) {
     const Direction direction{log_.front().owner, log_.front().link};
@@ -110,12 +109,12 @@ void LowBandwidthReports::drop_old_reports() {
   }
 }
 
-void LowBandwidthReports::append_report(const Report& report) {
+void ScarcityReports::append_report(const Report& report) {
   latest_indexes_[{report.owner, report.link}] = get_end_index();
   log_.push_back(report);
 }
 
-const LowBandwidthReports::Report* LowBandwidthReports::find_latest(Direction direction) const {
+const ScarcityReports::Report* ScarcityReports::find_latest(Direction direction) const {
   const auto latest = latest_indexes_.find(direction);
   return latest == latest_indexes_.end() ? nullptr : &log_[latest->second - first_index_];
 }

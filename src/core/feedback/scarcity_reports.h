@@ -1,8 +1,8 @@
-// Spreads the news that a link has filled up, at the speed of signaling and without a frame of its own.
+// Reports that a link has filled up, at the speed of signaling and without a frame of its own.
 //
-// A report rides once on each link, in frames that carry signaling anyway. So it reaches the routers that are
-// choosing paths right now, and wakes nobody else. Without it, each head-end finds the full links around a
-// cut one refusal at a time.
+// A report travels once on each link, in frames that carry signaling anyway. So it reaches the routers that
+// are choosing paths right now, and wakes nobody else. Without it, each head-end finds the full links around
+// a cut one refusal at a time.
 #pragma once
 
 #include <deque>
@@ -12,15 +12,15 @@
 
 namespace pomona {
 
-class LowBandwidthReports {
+class ScarcityReports {
  public:
-  LowBandwidthReports(Context& context, const RouterSettings& settings, TeDatabase& network);
+  ScarcityReports(Context& context, const RouterSettings& settings, TeDatabase& ted);
 
   // Only a refusal starts the reports of a link: the links that a plan fills need none.
   void handle_refusal(const LinkLedger& link);
   // Corrects a report of an own link that other routers still remember.
   void handle_link_changed(const LinkLedger& link);
-  // Returns whether a report showed more room than this router had assumed.
+  // Returns whether a report showed more free bandwidth than this router had assumed.
   bool handle_reports(const wire::ScarcityReports& reports);
 
   [[nodiscard]] bool has_reports_for(LinkId link);
@@ -47,7 +47,7 @@ class LowBandwidthReports {
 
   Context& context_;
   const RouterSettings& settings_;
-  TeDatabase& network_;
+  TeDatabase& ted_;
   const RouterId own_id_;
   std::deque<Report> log_;         // In the order of arrival.
   std::uint64_t first_index_ = 0;  // The index of log_.front().

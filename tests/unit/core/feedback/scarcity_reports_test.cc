@@ -1,6 +1,8 @@
-#include "core/feedback/low_bandwidth_reports.h"
+#include "core/feedback/scarcity_reports.h"
 
 #include <gmock/gmock.h>
+
+#include "core/datagram/datagram_forwarder.h"
 
 namespace pomona {
 namespace {
@@ -9,9 +11,9 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 // Router a, with one link of 1000 Mbit/s.
-class LowBandwidthReportsTest : public testing::Test {
+class ScarcityReportsTest : public testing::Test {
  protected:
-  LowBandwidthReportsTest() {
+  ScarcityReportsTest() {
     const auto make_link = [](const std::string& neighbor) {
       return LinkSettings{.name = "ab", .neighbor = neighbor, .capacity_mbps = 1000, .reservable_mbps = 1000};
     };
@@ -38,17 +40,18 @@ class LowBandwidthReportsTest : public testing::Test {
   Context context;
   Graph graph;
   Ledger ledger{context};
-  TeDatabase network{context, settings, graph, ledger};
-  LowBandwidthReports reports{context, settings, network};
+  DatagramForwarder datagrams{context};
+  TeDatabase ted{context, settings, graph, ledger, datagrams};
+  ScarcityReports reports{context, settings, ted};
 };
 
-TEST_F(LowBandwidthReportsTest, LinkThatFillsWithoutARefusalIsNotReported) {
+TEST_F(ScarcityReportsTest, LinkThatFillsWithoutARefusalIsNotReported) {
   fill_link();
 
   EXPECT_THAT(take_reported_free_mbps(), IsEmpty());
 }
 
-TEST_F(LowBandwidthReportsTest, RefusalsAreReportedOnceAndSoIsTheRecovery) {
+TEST_F(ScarcityReportsTest, RefusalsAreReportedOnceAndSoIsTheRecovery) {
   fill_link();
   reports.handle_refusal(ledger.get_link(link));
   EXPECT_THAT(take_reported_free_mbps(), ElementsAre(10));
