@@ -20,20 +20,20 @@ std::string_view get_printable_name(std::string_view name) {
   return is_valid_name(name) ? name : "(invalid name)";
 }
 
-}  // namespace
-
+// Returns a message if the sender of `hello` supports none of this router's protocol versions.
 std::optional<std::string> find_version_error(const wire::Hello& hello) {
   const int min_version = hello.min_version();
   const int max_version = hello.max_version();
   if (std::max<int>(min_version, kMinProtocolVersion) <= std::min<int>(max_version, kMaxProtocolVersion)) {
     return std::nullopt;
   }
-  return fmt::format("router {} offers protocol versions {} to {}{}; expected one of {} to {}: upgrade {}",
-                     get_printable_name(hello.router()), min_version, max_version,
-                     max_version == wire::PROTOCOL_VERSION_0_1 ? " (Pomona 0.1.0)" : "",
-                     int{kMinProtocolVersion}, int{kMaxProtocolVersion},
+  return fmt::format("router {} offers protocol versions {} to {}; expected one of {} to {}: upgrade {}",
+                     get_printable_name(hello.router()), min_version, max_version, int{kMinProtocolVersion},
+                     int{kMaxProtocolVersion},
                      max_version < kMinProtocolVersion ? "that router" : "this router");
 }
+
+}  // namespace
 
 Adjacency::Adjacency(std::string router, const LinkSettings& link, const Timers& timers)
     : link_(make_link_id(link.name)),
@@ -75,11 +75,18 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
                                                         TimePoint arrival_time,
                                                         std::ptrdiff_t network_link_count) {
   Connection& connection = *connection_;
+  if (connection.is_peer_incompatible) {
+    return {};
+  }
   if (frame.has_hello() == connection.peer_nonce.has_value()) {
     return tl::unexpected<std::string>(frame.has_hello() ? "the peer sent a second hello"
                                                          : "the first frame has no hello");
   }
   if (frame.has_hello()) {
+    if (auto error = find_version_error(frame.hello())) {
+      connection.is_peer_incompatible = true;
+      return tl::unexpected(std::move(*error));
+    }
     if (auto result = check_hello(frame.hello()); !result) {
       return result;
     }
@@ -201,7 +208,6 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
     hello.set_link(link_name_);
     hello.set_nonce(connection.nonce);
     hello.set_boot_id(connection.boot_id);
-    hello.set_accepts_signaling_fragments(true);
   }
   connection.lease.fill_message(*frame.mutable_lease(), now);
   if (!std::exchange(connection.has_sent_timers, true)) {
@@ -280,9 +286,6 @@ void Adjacency::apply_peer_timers(const wire::Lease& message) {
 }
 
 tl::expected<void, std::string> Adjacency::check_hello(const wire::Hello& hello) const {
-  if (auto error = find_version_error(hello)) {
-    return tl::unexpected(std::move(*error));
-  }
   if (hello.router() != neighbor_ || hello.neighbor() != router_ || hello.link() != link_name_) {
     return tl::unexpected(
         fmt::format("the hello is from {} to {} on link {}; expected from {} to {} on link {}",

@@ -15,11 +15,8 @@
 
 namespace pomona {
 
-inline constexpr wire::ProtocolVersion kMinProtocolVersion = wire::PROTOCOL_VERSION_0_2;
-inline constexpr wire::ProtocolVersion kMaxProtocolVersion = wire::PROTOCOL_VERSION_0_2;
-
-// Returns a message if the sender of `hello` supports none of these versions.
-std::optional<std::string> find_version_error(const wire::Hello& hello);
+inline constexpr wire::ProtocolVersion kMinProtocolVersion = wire::PROTOCOL_VERSION_0_3;
+inline constexpr wire::ProtocolVersion kMaxProtocolVersion = wire::PROTOCOL_VERSION_0_3;
 
 class Adjacency {
  public:
@@ -29,7 +26,8 @@ class Adjacency {
 
   void open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id = 0);
   void close_connection(TimePoint now);
-  // Adds the parts that the frame's fragments complete. After an error the caller closes the connection.
+  // Adds the parts that the frame's fragments complete. After an error the caller closes the connection,
+  // unless is_peer_incompatible().
   // `arrival_time` is that of a frame that waited.
   tl::expected<void, std::string> handle_frame(wire::Frame& frame, TimePoint now,
                                                TimePoint arrival_time = kNever,
@@ -57,6 +55,9 @@ class Adjacency {
   [[nodiscard]] const std::string& get_neighbor() const { return neighbor_; }
   [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
   [[nodiscard]] bool is_up() const { return connection_ && connection_->is_up; }
+  // Such a connection ignores all frames. It stays open until the peer closes it or the handshake times out,
+  // so that the peer gets this end's hello and reports the cause too.
+  [[nodiscard]] bool is_peer_incompatible() const { return connection_ && connection_->is_peer_incompatible; }
   [[nodiscard]] SendBudgets get_send_budgets() const;
   // Returns 0 unless the adjacency is up.
   [[nodiscard]] std::uint64_t get_id() const;
@@ -65,7 +66,7 @@ class Adjacency {
   [[nodiscard]] bool is_keepalive_due() const { return connection_ && connection_->is_keepalive_due; }
   // Requires a connection.
   [[nodiscard]] LinkTiming get_timing() const;
-  // Returns 0 until the peer's hello has arrived.
+  // The highest version that both ends support, or 0 until the peer's hello has arrived.
   [[nodiscard]] std::uint32_t get_protocol_version() const {
     return connection_ ? connection_->protocol_version : 0;
   }
@@ -88,6 +89,7 @@ class Adjacency {
     Duration peak_renewal_age{};  // The recent peak of how much of its term the lease had used at a renewal.
     Duration renewal_grace{};     // What that peak asks to add to the term. It may be negative.
     std::ptrdiff_t blocked_age_bytes = 0;  // Sent since the socket stopped being writable.
+    bool is_peer_incompatible = false;
     bool has_sent_timers = false;
     bool has_sent_hello = false;
     bool has_sent_ready = false;

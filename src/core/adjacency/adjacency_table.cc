@@ -64,10 +64,9 @@ void AdjacencyTable::handle_closed(LinkId link, std::string_view cause) {
   }
 }
 
-void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause, std::string alarm_code) {
+void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause) {
   if (Adjacency* adjacency = find_adjacency(link); adjacency != nullptr && adjacency->is_connected()) {
-    context_.raise_alarm(std::move(alarm_code),
-                         fmt::format("link {}: {}", adjacency->get_link_name(), cause));
+    context_.raise_alarm("protocol_error", fmt::format("link {}: {}", adjacency->get_link_name(), cause));
     abort_connection(*adjacency, cause);
   }
 }
@@ -82,8 +81,12 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
   if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic, arrival_time,
                                                   std::max(network_link_count, std::ssize(links_)));
       !result) {
-    const bool is_incompatible = frame.has_hello() && find_version_error(frame.hello());
-    handle_protocol_error(link, result.error(), is_incompatible ? "incompatible_version" : "protocol_error");
+    if (adjacency->is_peer_incompatible()) {
+      context_.raise_alarm("incompatible_version",
+                           fmt::format("link {}: {}", adjacency->get_link_name(), result.error()));
+    } else {
+      handle_protocol_error(link, result.error());
+    }
     return false;
   }
   if (adjacency->detect_duplicate_neighbor(frame, context_.now.monotonic)) {

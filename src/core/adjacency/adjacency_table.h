@@ -18,7 +18,7 @@ class AdjacencyTable {
   // These ignore a link that is not configured.
   void handle_connected(LinkId link);
   void handle_closed(LinkId link, std::string_view cause);
-  void handle_protocol_error(LinkId link, std::string_view cause, std::string alarm_code = "protocol_error");
+  void handle_protocol_error(LinkId link, std::string_view cause);
   // Returns whether the adjacency is up after `frame`.
   bool handle_frame(LinkId link, wire::Frame& frame, TimePoint arrival_time,
                     std::ptrdiff_t network_link_count);

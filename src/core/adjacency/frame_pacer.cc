@@ -41,7 +41,6 @@ tl::expected<void, std::string> FramePacer::handle_frame(wire::Frame& frame, Tim
        Duration(std::min<std::uint64_t>(lease.echo_delay_us(), kMaxHoldTime.count())),
        Duration(std::min<std::uint64_t>(lease.timestamp_us(), Duration::max().count() / 2))},
       now, conditions);
-  may_fragment_signaling_ |= frame.hello().accepts_signaling_fragments();
   if (frame.has_signaling_fragment()) {
     return signaling_stream_.fragments.handle_fragment(frame.signaling_fragment(), frame);
   }
@@ -128,8 +127,7 @@ void FramePacer::remove_oversized_parts(wire::Frame& frame) {
 
 void FramePacer::remove_oversized_signaling(wire::Frame& frame) {
   // The sender's count of bytes omits each message's tag and length, which add up to an eighth.
-  if (!may_fragment_signaling_ ||
-      measure_signaling_bytes(frame) <= get_free_bytes(signaling_stream_) * 9 / 8 + SendWindow::kMinBytes) {
+  if (measure_signaling_bytes(frame) <= get_free_bytes(signaling_stream_) * 9 / 8 + SendWindow::kMinBytes) {
     return;
   }
   fragmented_labels_.clear();

@@ -61,7 +61,6 @@ class FramePacer {
   PayloadStream plan_stream_{&wire::Frame::mutable_plan_fragment};
   std::uint64_t received_frame_count_ = 0;
   bool is_ack_due_ = false;
-  bool may_fragment_signaling_ = false;
   std::vector<std::uint32_t> fragmented_labels_;  // Of the Resvs in the last signaling part, sorted.
 };
 

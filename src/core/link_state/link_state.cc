@@ -287,11 +287,6 @@ TimePoint LinkState::get_next_deadline() const {
        modules_->is_updating_reachability ? modules_->reachability_schedule.get_start_time() : kNever});
 }
 
-std::uint32_t LinkState::get_protocol_version(LinkId link) const {
-  const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
-  return adjacency == nullptr ? 0 : adjacency->get_protocol_version();
-}
-
 bool LinkState::is_link_unstable(LinkId link) const {
   const EdgeIndex edge = get_graph().find_edge(get_own_node(), link);
   return edge != kNoEdge && get_graph().get_edge(edge).is_unstable;

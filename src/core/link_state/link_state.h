@@ -64,9 +64,6 @@ class LinkState {
   [[nodiscard]] bool is_adjacency_up(LinkId link) const;
   // Returns 0 while the adjacency is down.
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
-  // The highest version that both ends support, or 0 before the hello. A module sends a message of a later
-  // version only if this allows it.
-  [[nodiscard]] std::uint32_t get_protocol_version(LinkId link) const;
   // Whether either end reports that the link keeps failing.
   [[nodiscard]] bool is_link_unstable(LinkId link) const;
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/adjacency/adjacency_table.h"
+
 namespace pomona {
 namespace {
 
@@ -113,6 +115,28 @@ TEST_F(AdjacencyTest, AgesThatKeepASocketFullDoNotStarvePayload) {
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
   EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(kLaterVersion); }), "");
   EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);
+}
+
+TEST_F(AdjacencyTest, IncompatiblePeerStillGetsTheHello) {
+  Context context;
+  AdjacencyTable table(context, {.name = "a", .links = {{.name = "ab", .neighbor = "b"}}});
+  const LinkId link = make_link_id("ab");
+  table.handle_connected(link);
+  wire::Frame frame = take_frame(far_end);
+  frame.mutable_hello()->set_min_version(kLaterVersion);
+  frame.mutable_hello()->set_max_version(kLaterVersion);
+
+  EXPECT_FALSE(table.handle_frame(link, frame, kNever, 1));
+  frame.clear_hello();
+  EXPECT_FALSE(table.handle_frame(link, frame, kNever, 1));
+
+  ASSERT_EQ(context.output.events.size(), 1);
+  EXPECT_EQ(std::get<AlarmEvent>(context.output.events[0]).code, "incompatible_version");
+  EXPECT_TRUE(table.find_adjacency(link)->needs_frame(context.now.monotonic));
+  EXPECT_THAT(context.output.link_closes, testing::IsEmpty());
+  context.now.monotonic += Timers{}.hold_time;
+  table.expire_leases();
+  EXPECT_THAT(context.output.link_closes, testing::ElementsAre(link));
 }
 
 TEST_F(AdjacencyTest, RefusesDisjointVersionRange) {

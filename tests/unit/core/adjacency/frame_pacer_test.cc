@@ -12,9 +12,8 @@ using namespace std::chrono_literals;
 // A sender whose frames are each acknowledged once a link of `kbit_per_s` has delivered them.
 class FramePacerTest : public testing::Test {
  protected:
-  void exchange_hellos(bool accepts_signaling_fragments) {
+  void exchange_hellos() {
     wire::Frame hello;
-    hello.mutable_hello()->set_accepts_signaling_fragments(accepts_signaling_fragments);
     ASSERT_TRUE(sender.handle_frame(hello, now, {}));
     deliver_frame({}, false);
   }
@@ -75,7 +74,7 @@ class FramePacerTest : public testing::Test {
 
 TEST_F(FramePacerTest, WindowOfABusyLinkFollowsItsRate) {
   kbit_per_s = 512;
-  exchange_hellos(true);
+  exchange_hellos();
   fill_window_for(500ms);
   EXPECT_GT(sender.get_budgets().signaling_bytes, 4000);
   EXPECT_LT(sender.get_budgets().signaling_bytes, 10'000);
@@ -87,7 +86,7 @@ TEST_F(FramePacerTest, WindowOfABusyLinkFollowsItsRate) {
 
 TEST_F(FramePacerTest, ShortHoldTimeLimitsOnlyTheSignalingInFlight) {
   kbit_per_s = 1'000'000;
-  exchange_hellos(true);
+  exchange_hellos();
   fill_window_for(100ms);
   EXPECT_EQ(sender.get_budgets().signaling_bytes, SendWindow::kMaxBytes);
 
@@ -108,7 +107,7 @@ TEST_F(FramePacerTest, ShortHoldTimeLimitsOnlyTheSignalingInFlight) {
 }
 
 TEST_F(FramePacerTest, RecordsAndPlansGetAShareOfAWindowThatOtherPayloadKeepsFull) {
-  exchange_hellos(true);
+  exchange_hellos();
   fill_window_for(1s);
 
   send_full_signaling_frame();
@@ -119,7 +118,7 @@ TEST_F(FramePacerTest, RecordsAndPlansGetAShareOfAWindowThatOtherPayloadKeepsFul
 }
 
 TEST_F(FramePacerTest, LargeResvTravelsInFragmentsAndGivesNoNewerEvidenceThanItHas) {
-  exchange_hellos(true);
+  exchange_hellos();
   const TimePoint start = now;
   TimePoint last_send_time;
   wire::Frame keepalive;
@@ -138,13 +137,8 @@ TEST_F(FramePacerTest, LargeResvTravelsInFragmentsAndGivesNoNewerEvidenceThanItH
   EXPECT_EQ(received.signaling().resvs(0).age_ms(), 11 + (last_send_time - start) / 1ms);
 }
 
-TEST_F(FramePacerTest, PeerThatCannotReassembleSignalingGetsItWhole) {
-  exchange_hellos(false);
-  EXPECT_TRUE(deliver_frame(make_large_resv()).has_signaling());
-}
-
 TEST_F(FramePacerTest, LargeUrgentMessageTravelsInPlanFragments) {
-  exchange_hellos(false);
+  exchange_hellos();
   wire::Frame frame;
   frame.add_datagrams()->set_is_urgent(true);
   frame.mutable_datagrams(0)->mutable_payload()->resize(10'000);

@@ -191,11 +191,11 @@ TEST_F(LivenessTest, TimersChangeRouterByRouterWithoutLoss) {
   EXPECT_FALSE(is_up(0) || is_up(1));
 }
 
-TEST_F(LivenessTest, PeerOfFirstReleaseIsRefusedWithAlarm) {
+TEST_F(LivenessTest, PeerOfOlderProtocolIsRefusedWithAlarm) {
   network.frame_hook = [](int router, LinkId /*link*/, wire::Frame& frame) {
     if (router == 1 && frame.has_hello()) {
-      frame.mutable_hello()->set_min_version(wire::PROTOCOL_VERSION_0_1);
-      frame.mutable_hello()->set_max_version(wire::PROTOCOL_VERSION_0_1);
+      frame.mutable_hello()->set_min_version(static_cast<wire::ProtocolVersion>(2));
+      frame.mutable_hello()->set_max_version(static_cast<wire::ProtocolVersion>(2));
     }
   };
   network.stop_router(1);
@@ -204,7 +204,9 @@ TEST_F(LivenessTest, PeerOfFirstReleaseIsRefusedWithAlarm) {
   EXPECT_FALSE(is_up(0) || is_up(1));
   const AlarmEvent& alarm = network.get_router(0).alarms.at(0);
   EXPECT_EQ(alarm.code, "incompatible_version");
-  EXPECT_THAT(alarm.message, HasSubstr("router r1 offers protocol versions 1 to 1 (Pomona 0.1.0)"));
+  EXPECT_THAT(
+      alarm.message,
+      HasSubstr("router r1 offers protocol versions 2 to 2; expected one of 3 to 3: upgrade that router"));
 }
 
 TEST(LongLinkTest, LongestValidDelayKeepsAdjacency) {

@@ -277,8 +277,8 @@ void TestNetwork::send_frame(int router, LinkId id) {
                 is_from_up_end = get_link_state(router).is_adjacency_up(id)](LinkState& receiver) {
     POMONA_CHECK(frame_.ParseFromString(bytes), "a frame of {} bytes does not parse", bytes.size());
     const bool is_accepted = receiver.handle_frame(id, frame_);
-    unaccepted_payload_count +=
-        is_from_up_end && !is_accepted && receiver.get_protocol_version(id) != 0 ? 1 : 0;
+    const bool is_connected = receiver.is_lease_expiring(id, kNever - Duration(1));
+    unaccepted_payload_count += is_from_up_end && !is_accepted && is_connected ? 1 : 0;
   };
   transmit(router, id, [this, input = std::move(input)](LinkEnd& end) mutable {
     queue_input(end.router, std::move(input));
