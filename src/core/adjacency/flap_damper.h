@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/model/decaying_penalty.h"
 #include "core/model/link_state_timing.h"
@@ -12,7 +13,8 @@ namespace pomona {
 
 class FlapDamper {
  public:
-  // The third loss within a few minutes makes a link unstable, for at least one half-life.
+  // The second loss within kRepeatInterval makes a link unstable, and so does the third within a few minutes.
+  static constexpr Duration kRepeatInterval = std::chrono::minutes(1);
   static constexpr double kUnstablePenalty = 2.5;
   static constexpr double kStablePenalty = kUnstablePenalty / 2;
 
@@ -22,7 +24,8 @@ class FlapDamper {
     released_at_ = now + delay_;
     resets_at_ = now + kFlapResetInterval;
     penalty_.add_event(now);
-    if (now < stable_at_ || penalty_.get_value(now) > kUnstablePenalty) {
+    const bool is_repeat = std::exchange(last_loss_at_, now) + kRepeatInterval > now;
+    if (is_repeat || now < stable_at_ || penalty_.get_value(now) > kUnstablePenalty) {
       stable_at_ = penalty_.get_decay_time(kStablePenalty);
     }
   }
@@ -35,6 +38,7 @@ class FlapDamper {
   Duration delay_{};
   TimePoint released_at_ = TimePoint::min();
   TimePoint resets_at_ = TimePoint::min();
+  TimePoint last_loss_at_ = TimePoint::min();
   DecayingPenalty penalty_;
   TimePoint stable_at_ = TimePoint::min();
 };

@@ -26,13 +26,25 @@ class Damping : public Scenario {
 
 TEST_F(Damping, TunnelAvoidsFlappingLinkUntilThePenaltyHasDecayed) {
   flap_link("bd", 12);
-  EXPECT_EQ(std::ranges::count(get_events("a/t"), ChangeCause::kRestoration, &TunnelEvent::cause), 3);
+  EXPECT_EQ(std::ranges::count(get_events("a/t"), ChangeCause::kRestoration, &TunnelEvent::cause), 2);
   EXPECT_TRUE(get_link("bd").is_unstable);
 
   run_for(13min);
   EXPECT_EQ(get_path("a/t"), long_path);
   run_for(1min);
   EXPECT_FALSE(get_link("bd").is_unstable);
+  EXPECT_EQ(get_path("a/t"), short_path);
+}
+
+TEST_F(Damping, TunnelReturnsToALinkAfterOneFailureButNotSoonAfterTwo) {
+  flap_link("bd", 1);
+  run_for(50s);
+  ASSERT_EQ(get_path("a/t"), short_path);
+
+  flap_link("bd", 1);
+  run_for(2min);
+  EXPECT_EQ(get_path("a/t"), long_path);
+  run_for(2min);
   EXPECT_EQ(get_path("a/t"), short_path);
 }
 

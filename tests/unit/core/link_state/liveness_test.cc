@@ -157,6 +157,7 @@ TEST_F(LivenessTest, OwnGraphLosesLinkInSameCall) {
 
 TEST_F(LivenessTest, LinkThatKeepsFailingIsUnstableAtBothEndsForMinutes) {
   for (int restart = 0; restart < 3; ++restart) {
+    network.run_for(restart == 0 ? 0s : 41s);
     EXPECT_FALSE(network.get_link_state(0).is_link_unstable(link));
     network.stop_router(1);
     network.start_router(1);
