@@ -1,7 +1,10 @@
 # new_link_refuses_request_at_once
-Status: open for previews, and for links that are slower than they declare
+Status: fixed
 - **Found by:** the tester `journeys`, a model.
 - **Symptom:** A request got 409 `max_hops` at once, although both ends of the new link that it needed reported it up. The head-end was 450 ms away.
 - **Cause:** A request that no empty path could hold was refused as soon as the owners of the rejected links had replied. A link that the database lacks has no owner to ask.
-- **Fix:** That refusal first waits until a record could have arrived from the farthest router: the declared delays plus 32 ms a link, at most 2 s. That is its cost. The same wait for previews was undone: see [refused_previews_slow_dry_run](refused_previews_slow_dry_run.md). If records travel more slowly than that, the 409 remains possible. Only a query to every router on one side of the obstacles would exclude it, and there was no time to try that. It would make each refusal depend on hundreds of replies.
-- **Test:** `LongLinks.NewLinkAdmitsARequestBeforeItsRecordsArrive` in `tests/scenarios/admission/stale_database_test.cc`. Two tests in `requests_test.cc` demanded the refusal within 1 ms, and now demand it within 1 ms of that wait. `tests/known_issues/scripts/new_link_refuses_request_at_once.py` shows both open cases.
+- **First fix:** That refusal waited until a record could have arrived from the farthest router, by the declared delays. The same wait for previews was undone: see [refused_previews_slow_dry_run](refused_previews_slow_dry_run.md). It also failed on links that are slower than they declare, and missed that a router holds back the record of a new link for up to 1 s while another of its links is down.
+- **Fix:** A link that opens a path has an end on each side of the obstacles. So a refusal, also of a preview, queries every router of the smaller side, and each reply's digest covers the owner's live adjacencies instead of its record. No wait remains: the refusal of a request above the capacity of a diamond takes 0.09 ms in the simulator instead of 66 ms.
+- **Rejected:** Querying all routers, which is about 600 multi-hop messages for each refusal. Comparing the digest of the whole topology with the tail-end alone, which misses a link that is far from both.
+- **Limit:** If the smaller side has over 64 routers, as for a bound on hops or delay in a large network, the head-end queries the tail-end and up to 64 routers with a down link, and also waits for the declared flooding delay, now for previews too. There a link that is slower than it declares can still outlast both.
+- **Test:** `NewLink.*` in `tests/scenarios/admission/stale_database_test.cc`, and `tests/unit/core/paths/obstacles_test.cc`. Two tests in `requests_test.cc` demand the refusal within 1 ms again.

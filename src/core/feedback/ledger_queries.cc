@@ -77,6 +77,14 @@ const LedgerReport* LedgerQueries::find_report(EdgeIndex edge, TimePoint since) 
 }
 
 std::uint64_t LedgerQueries::compute_topology_digest(EdgeIndex edge) const {
+  std::uint64_t digest = compute_edge_digest(edge);
+  for (const EdgeIndex sibling : graph_.get_node(graph_.get_edge(edge).from).out_edges) {
+    digest += graph_.get_edge(sibling).is_usable ? to_integer(graph_.get_details(sibling).link) : 0;
+  }
+  return digest;
+}
+
+std::uint64_t LedgerQueries::compute_edge_digest(EdgeIndex edge) const {
   const Edge& fields = graph_.get_edge(edge);
   // Its other fields may come from the record of an unreachable far end, on which routers do not agree.
   if (!fields.is_usable) {
@@ -97,6 +105,11 @@ void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
   wire::LedgerReply& reply = *payload.mutable_ledger_reply();
   reply.set_owner(to_integer(own_id_));
   reply.set_query_time_us(query.time_us());
+  // A link that is up counts before its records do.
+  std::uint64_t links_digest = 0;
+  for (const LinkLedger& ledger : ledger_.get_links()) {
+    links_digest += is_adjacency_up_(ledger.get_id()) ? to_integer(ledger.get_id()) : 0;
+  }
   for (const EdgeIndex edge : graph_.get_node(graph_.find_node(own_id_)).out_edges) {
     const LinkId id = graph_.get_details(edge).link;
     const LinkLedger* ledger = ledger_.find_link(id);
@@ -112,7 +125,8 @@ void LedgerQueries::handle_query(const wire::LedgerQuery& query) {
     for (const Mbps gain_mbps : ledger->compute_claim_gains()) {
       link.add_claimed_mbps(static_cast<std::uint32_t>(gain_mbps));
     }
-    link.set_topology_digest(are_drains_known_ ? compute_topology_digest(edge) : kUnknownDrainsDigest);
+    link.set_topology_digest(are_drains_known_ ? compute_edge_digest(edge) + links_digest
+                                               : kUnknownDrainsDigest);
   }
   sender_(RouterId{query.sender()}, payload);
 }

@@ -40,6 +40,10 @@ class LedgerQueries {
                 Sender sender)
       : context_(context), own_id_(own_id), graph_(graph), ledger_(ledger), sender_(std::move(sender)) {}
 
+  // `is_adjacency_up` tells the state of an own link, which the own record may not show yet.
+  void set_adjacency_source(std::function<bool(LinkId)> is_adjacency_up) {
+    is_adjacency_up_ = std::move(is_adjacency_up);
+  }
   // While its drains are unknown, this router confirms no other router's view of its links.
   void set_drains_known(bool are_known) { are_drains_known_ = are_known; }
 
@@ -53,7 +57,8 @@ class LedgerQueries {
   [[nodiscard]] TimePoint get_unanswered_since(EdgeIndex edge) const;
   // Returns nullptr unless a query that left at `since` or later has been answered.
   [[nodiscard]] const LedgerReport* find_report(EdgeIndex edge, TimePoint since) const;
-  // Of everything but the bandwidth that a search reads about `edge` and its owner.
+  // Of everything but the bandwidth that a search reads about `edge` and its owner, and of the owner's usable
+  // links.
   [[nodiscard]] std::uint64_t compute_topology_digest(EdgeIndex edge) const;
 
   void handle_query(const wire::LedgerQuery& query);
@@ -70,12 +75,14 @@ class LedgerQueries {
   };
 
   [[nodiscard]] EdgeKey make_key(EdgeIndex edge) const;
+  [[nodiscard]] std::uint64_t compute_edge_digest(EdgeIndex edge) const;
 
   const Context& context_;
   const RouterId own_id_;
   const Graph& graph_;
   const Ledger& ledger_;
   Sender sender_;
+  std::function<bool(LinkId)> is_adjacency_up_;
   bool are_drains_known_ = true;
   std::map<EdgeKey, EdgeState> edges_;
   std::map<RouterId, std::vector<LinkId>> queued_links_;

@@ -50,6 +50,8 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       head_end(context, settings, network, signaling, log, boot_id),
       congestion(context, ledger),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
+  network.get_ledger_queries().set_adjacency_source(
+      [this](LinkId link) { return link_state.is_adjacency_up(link); });
   propagate_log_changes();
   apply_drains();
 }

@@ -55,6 +55,10 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& network, const PathQuery& que
       edges.push_back(reverse);
     }
   }
+  if (is_refusal) {
+    std::ranges::remove_copy_if(list_side_edges(view, query).edges, std::back_inserter(edges),
+                                has_confirmed_topology);
+  }
   return edges;
 }
 

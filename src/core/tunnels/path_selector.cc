@@ -6,6 +6,7 @@
 
 #include "core/paths/edge_filter.h"
 #include "core/paths/failure_explanation.h"
+#include "core/paths/obstacles.h"
 #include "core/paths/path_check.h"
 
 namespace pomona {
@@ -174,6 +175,16 @@ bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) const
   query.get().limits_path_length = false;
   return !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get()) &&
          !may_gain_path(query.get());
+}
+
+TimePoint PathSelector::get_refusal_time(const Tunnel& tunnel, const Setup& setup) const {
+  TunnelQuery query(network_, tunnel, *setup.demand);
+  add_diversity(query, tunnel);
+  apply_purpose(query, tunnel, setup);
+  query.get().level = AdmissionLevel::kPreempt;
+  return setup.started + (list_side_edges(network_.get_bandwidth(), query.get()).is_complete
+                              ? Duration{}
+                              : network_.estimate_flooding_delay());
 }
 
 bool PathSelector::can_fit_without_partners(const Tunnel& tunnel, const Setup& setup) const {

@@ -52,6 +52,10 @@ class PathSelector {
   // Whether no path could hold the request even when empty, and no returning link is likely to change that.
   [[nodiscard]] bool can_never_fit(const Tunnel& tunnel, const Setup& setup) const;
 
+  // Returns when the record of a link that came up before `setup` started has arrived, or else its start if
+  // ledger queries reveal such a link.
+  [[nodiscard]] TimePoint get_refusal_time(const Tunnel& tunnel, const Setup& setup) const;
+
   // Whether a path would meet the constraints of `setup` if there were no partners and no reservations.
   [[nodiscard]] bool can_fit_without_partners(const Tunnel& tunnel, const Setup& setup) const;
 

@@ -24,8 +24,6 @@ constexpr Duration kSetupTimeout = std::chrono::seconds(6);
 // Late routers each hold a message for their batching delay, so a retry would take just as long.
 constexpr Duration kMaxLateSetupTime = std::chrono::seconds(60);
 constexpr Duration kPartnerMoveTimeout = std::chrono::seconds(2);
-// Two round trips of the longest permitted path, since the partner's first attempt may break the diversity.
-constexpr Duration kBusyPartnerTimeout = std::chrono::seconds(3);
 constexpr Duration kPostponementCheckInterval = milliseconds(100);
 // Setups that need the same report within this time share one query.
 constexpr Duration kQuerySharingTime = milliseconds(100);
@@ -82,10 +80,10 @@ bool is_making_way(const Tunnel* tunnel) {
   return tunnel != nullptr && tunnel->reroute && tunnel->reroute->cause == ChangeCause::kDiversity;
 }
 
-// Whether `tunnel` has an active LSP, and another one that is about to replace it.
-bool has_pending_lsp(const Tunnel* tunnel) {
-  return tunnel->active && (tunnel->uncommitted || tunnel->find_lsp(LspRole::kChange) != nullptr ||
-                            tunnel->find_lsp(LspRole::kReroute) != nullptr);
+// Whether `tunnel` has an active LSP that a client's change or a signaled move may replace.
+bool may_change_path(const Tunnel* tunnel) {
+  return tunnel->active &&
+         (tunnel->uncommitted || tunnel->change || tunnel->find_lsp(LspRole::kReroute) != nullptr);
 }
 
 void record_outage_reason(Tunnel& tunnel, Reason reason) {
@@ -144,9 +142,7 @@ SetupResult SetupEngine::finish_setup(Tunnel& tunnel, SetupPurpose purpose) {
   if (tunnel.change && tunnel.change->phase == SetupPhase::kAwaitingMove) {
     set_phase(tunnel, get_setup(tunnel, LspRole::kChange), SetupPhase::kQueued);
   }
-  if (!setup->lsp) {
-    move_partners_back(*setup);
-  }
+
   const bool has_pending_siblings = remove_unblocked_request(*setup);
   return {.tunnel = tunnel.id,
           .goal = std::move(static_cast<SetupGoal&>(*setup)),
@@ -242,10 +238,16 @@ void SetupEngine::start_partner_move(Tunnel& partner, Route route) {
 }
 
 // Nothing holds the bandwidth of `path` while the partners move, so its owners first confirm that it is
-// there.
+// there. The same round of queries confirms that a preemption is needed, which saves a round trip after the
+// moves.
 void SetupEngine::displace_partners(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
+  const bool preempts = path.admission == ReserveMode::kPreempt;
   if (begin_confirmation(setup)) {
     setup.unconfirmed_edges = list_unconfirmed_room(network_, path.edges, setup.confirmation_start);
+    if (preempts) {
+      std::ranges::copy(selector_.list_unconfirmed_edges(tunnel, setup, Consequence::kOutage),
+                        std::back_inserter(setup.unconfirmed_edges));
+    }
     if (request_reports(tunnel, setup)) {
       return;
     }
@@ -262,7 +264,9 @@ void SetupEngine::displace_partners(Tunnel& tunnel, Setup& setup, const Selected
   } else {
     setup.displacements.clear();  // Only a request moves its partners back.
   }
-  setup.confirmation_start = kNever;
+  if (!preempts) {
+    setup.confirmation_start = kNever;
+  }
   start_partner_moves(setup, path.partner_moves, /*is_recorded=*/true);
   set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
 }
@@ -559,14 +563,6 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
     return std::nullopt;
   }
-  if (const TimePoint end = setup.started + kBusyPartnerTimeout;
-      setup.cause == ChangeCause::kConstraintViolation && setup.cursor.stage == SearchStage::kPartnerMove &&
-      context_.now.monotonic < end && std::ranges::any_of(table_.find_partners(tunnel.id), has_pending_lsp) &&
-      selector_.can_fit_without_partners(tunnel, setup)) {
-    // The tunnel would go down, although that partner may be able to move once its LSP is active or gone.
-    set_phase(tunnel, setup, SetupPhase::kAwaitingPartner, end);
-    return std::nullopt;
-  }
   setup.needs_topology_change = false;
   if (setup.cursor.stage == SearchStage::kUnreserved && postpone_search(tunnel, setup)) {
     return std::nullopt;
@@ -611,7 +607,7 @@ void SetupEngine::handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPat
       setup.purpose == SetupPurpose::kRequest && claim_delay > Duration{} &&
       context_.now.monotonic + claim_delay > setup.started + settings_.timers.request_timeout;
   if (path.admission == ReserveMode::kPreempt && context_.now.monotonic < setup.preempt_from) {
-    prepare_preemption(tunnel, setup, 2 * network_.measure_path(path.edges).delay);
+    prepare_preemption(tunnel, setup, path);
   } else if (path.admission == ReserveMode::kPreempt && is_too_late) {
     set_phase(tunnel, setup, SetupPhase::kBackingOff,
               context_.now.monotonic + settings_.timers.request_timeout);
@@ -736,10 +732,12 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   if (setup.purpose == SetupPurpose::kMove && setup.cause != ChangeCause::kConstraintViolation) {
     return true;
   }
+  if (setup.purpose == SetupPurpose::kMove && await_busy_partners(tunnel, setup)) {
+    return false;
+  }
   TimePoint end = std::min(setup.deadline, setup.explain_at);
   if (setup.purpose == SetupPurpose::kRequest && now < end && selector_.can_never_fit(tunnel, setup)) {
-    // No owner can be asked about a new link whose records are still on their way.
-    end = std::min(end, setup.started + network_.estimate_flooding_delay());
+    end = std::min(end, selector_.get_refusal_time(tunnel, setup));
   }
   if (setup.purpose == SetupPurpose::kMove || now >= end) {
     const Consequence consequence =
@@ -756,9 +754,33 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
   return false;
 }
 
-void SetupEngine::prepare_preemption(Tunnel& tunnel, Setup& setup, Duration round_trip) {
-  if (const TimePoint query_time = setup.preempt_from - round_trip; context_.now.monotonic < query_time) {
+// The wait lasts as long as a partner's request may.
+bool SetupEngine::await_busy_partners(Tunnel& tunnel, Setup& setup) {
+  const TimePoint end = setup.started + settings_.timers.request_timeout;
+  const std::vector<Tunnel*> partners = table_.find_partners(tunnel.id);
+  if (end <= context_.now.monotonic || std::ranges::none_of(partners, may_change_path) ||
+      !selector_.can_fit_without_partners(tunnel, setup)) {
+    return false;
+  }
+  for (Tunnel* partner : partners) {
+    partner->has_waiting_partner |= may_change_path(partner);
+  }
+  set_phase(tunnel, setup, SetupPhase::kAwaitingPartner, end);
+  return true;
+}
+
+void SetupEngine::prepare_preemption(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
+  Duration move_delay{};
+  for (const PartnerMove& move : path.partner_moves) {
+    move_delay = std::max(
+        move_delay, network_.measure_path(network_.resolve_route(table_.get_own_id(), move.route)).delay);
+  }
+  if (const TimePoint query_time =
+          setup.preempt_from - 2 * (network_.measure_path(path.edges).delay + move_delay);
+      context_.now.monotonic < query_time) {
     block_setup(tunnel, setup, query_time);
+  } else if (path.must_precede_signaling) {
+    displace_partners(tunnel, setup, path);
   } else if (!await_owners(tunnel, setup, Consequence::kOutage)) {
     set_phase(tunnel, setup, SetupPhase::kBlocked, setup.preempt_from);
   }
@@ -772,6 +794,11 @@ bool SetupEngine::await_owners(Tunnel& tunnel, Setup& setup, Consequence consequ
     setup.confirmation_start = now;
     setup.unconfirmed_edges = std::exchange(setup.refusing_edges, {});
   } else {
+    if (is_refusal && setup.displacement_time != kNever &&
+        setup.confirmation_start <= setup.displacement_time) {
+      setup.confirmation_start =
+          kNever;  // Those reports count the bandwidth that the partners have released.
+    }
     // The restore of a backup's tunnel, which allows drained links, is saved instead of refused.
     if (!begin_confirmation(setup) && (!is_refusal || setup.allows_drained)) {
       return false;

@@ -118,8 +118,11 @@ class SetupEngine {
   void set_postponed_since(Setup& setup, TimePoint time);
   // Returns whether `setup` must wait, because `path` may take the room of a postponed restoration.
   [[nodiscard]] bool await_restorations(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
-  // Queries the owners one `round_trip` before `preempt_from`, so that their replies arrive by then.
-  void prepare_preemption(Tunnel& tunnel, Setup& setup, Duration round_trip);
+  // For a tunnel that would go down. Returns whether `setup` first waits for a partner that may leave its
+  // way.
+  [[nodiscard]] bool await_busy_partners(Tunnel& tunnel, Setup& setup);
+  // Queries the owners and moves the partners of `path` so early that both are done by `preempt_from`.
+  void prepare_preemption(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
   // Returns whether `setup` must first wait for the owners of the links that are in its way.
   [[nodiscard]] bool await_owners(Tunnel& tunnel, Setup& setup, Consequence consequence);
   // Returns false once the owners have had their time to reply.
@@ -134,7 +137,8 @@ class SetupEngine {
   [[nodiscard]] bool is_in_effect(const Displacement& displacement) const;
   // Returns the latest release_time of the displacements of `setup` that are in effect, if any is.
   [[nodiscard]] std::optional<TimePoint> get_release_time(const Setup& setup) const;
-  // For a request that fails. Returns whether a move has started.
+  // Before a refusal. A request that times out leaves its partners moved, so that its repeat is faster.
+  // Returns whether a move has started.
   bool move_partners_back(Setup& setup);
   void start_partner_move(Tunnel& partner, Route route);
   void wake_answered_setups();

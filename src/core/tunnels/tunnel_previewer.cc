@@ -145,6 +145,15 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
   if (query_owners(preview, selection)) {
     return std::nullopt;
   }
+  if (std::holds_alternative<NoPath>(selection) && !setup.allows_drained) {
+    const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
+    setup.search_from = std::min(selector_.get_refusal_time(*choose_saved(unsaved), setup),
+                                 setup.started + get_refusal_delay(settings_.timers));
+    if (context_.now.monotonic < setup.search_from) {
+      setup.cursor = make_first_cursor(setup);
+      return std::nullopt;
+    }
+  }
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {
     const PathCost cost = network_.measure_path(path->edges);
     return PathPreview{network_.get_link_names(path->edges), cost.metric, cost.delay,

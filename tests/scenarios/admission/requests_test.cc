@@ -7,9 +7,6 @@ namespace {
 using testing::ElementsAre;
 using testing::Field;
 
-// Two links of 1 ms, before each of which a topology record may wait 32 ms.
-constexpr Duration kDiamondFloodingDelay = 66ms;
-
 class Requests : public Scenario {
  protected:
   void SetUp() override { start_network(make_diamond()); }
@@ -52,13 +49,12 @@ TEST_F(Requests, EveryWriteHonorsTheExpectedRevision) {
   EXPECT_EQ(get_outcome(run_command("a", DeleteTunnel{"t", revision})), "ok");
 }
 
-TEST_F(Requests, RequestThatNoEmptyPathCouldHoldIsRefusedAfterTheFloodingDelay) {
+TEST_F(Requests, RequestThatNoEmptyPathCouldHoldIsRefusedAtOnce) {
   const UnixTime start = get_simulator().get_time();
 
   EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1001})),
             "refused: exceeds_capacity");
-  EXPECT_THAT(get_simulator().get_time() - start,
-              testing::AllOf(testing::Ge(kDiamondFloodingDelay), testing::Lt(kDiamondFloodingDelay + 1ms)));
+  EXPECT_LT(get_simulator().get_time() - start, 1ms);
 }
 
 TEST_F(Requests, RequestWithoutRoomIsRefusedAfterTwoPacingIntervalsWithItsBlockingLinks) {
@@ -118,8 +114,7 @@ TEST_F(Requests, LinkThatStaysDownDelaysNoRefusal) {
 
   EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 1001})),
             "refused: exceeds_capacity");
-  EXPECT_THAT(get_simulator().get_time() - start,
-              testing::AllOf(testing::Ge(kDiamondFloodingDelay), testing::Lt(kDiamondFloodingDelay + 1ms)));
+  EXPECT_LT(get_simulator().get_time() - start, 1ms);
 }
 
 TEST_F(Requests, DecreaseKeepsThePath) {

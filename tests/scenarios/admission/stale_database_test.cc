@@ -354,23 +354,74 @@ TEST_F(LongLinks, SrlgThatTheFarEndHasRemovedRefusesNothing) {
   EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
 }
 
-TEST_F(LongLinks, NewLinkAdmitsARequestBeforeItsRecordsArrive) {
-  start_network({{.name = "ab", .delay = 150ms}, {.name = "bc", .delay = 150ms}, {"cd"}, {"dz"}, {"cz"}});
-  const std::map<std::string, RouterSettings> settings{{"c", get_simulator().get_settings("c")},
-                                                       {"z", get_simulator().get_settings("z")}};
-  for (auto [router, reduced] : settings) {
-    std::erase_if(reduced.links, [](const LinkSettings& link) { return link.name == "cz"; });
-    ASSERT_EQ(get_outcome(run_command(router, Reconfigure{reduced})), "ok");
+// Only the new link "cy" gives a path of 4 links from a to z. Its ends are 300 ms from a.
+class NewLink : public Scenario {
+ protected:
+  void start_without_new_link(std::vector<ScenarioLink> links = {}) {
+    links.insert(
+        links.end(),
+        {{.name = "ab", .delay = 150ms}, {.name = "bc", .delay = 150ms}, {"cd"}, {"dy"}, {"cy"}, {"yz"}});
+    start_network(links);
+    for (const char* router : {"c", "y"}) {
+      RouterSettings reduced = complete_settings[router] = get_simulator().get_settings(router);
+      std::erase_if(reduced.links, [](const LinkSettings& link) { return link.name == "cy"; });
+      ASSERT_EQ(get_outcome(run_command(router, Reconfigure{reduced})), "ok");
+    }
+    run_for(15s);
   }
-  run_for(15s);
-  for (const auto& [router, complete] : settings) {
-    ASSERT_EQ(get_outcome(run_command(router, Reconfigure{complete})), "ok");
+
+  void add_new_link() {
+    for (const auto& [router, complete] : complete_settings) {
+      ASSERT_EQ(get_outcome(run_command(router, Reconfigure{complete})), "ok");
+    }
+    run_for(20ms);
+    ASSERT_TRUE(get_link("cy").is_up);
   }
-  run_for(50ms);
-  ASSERT_TRUE(get_link("cz").is_up);
-  const TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 10, .constraints = {.max_hops = 3}};
+
+  std::map<std::string, RouterSettings> complete_settings;
+  const TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 10, .constraints = {.max_hops = 4}};
+};
+
+TEST_F(NewLink, AdmitsARequestBeforeItsRecordsArrive) {
+  start_without_new_link();
+  add_new_link();
 
   EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+TEST_F(NewLink, AdmitsAPreviewBeforeItsRecordsArrive) {
+  start_without_new_link();
+  add_new_link();
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
+}
+
+TEST_F(NewLink, AdmitsARequestAcrossLinksThatAreSlowerThanTheyDeclare) {
+  start_without_new_link();
+  for (const char* router : {"a", "b", "c"}) {
+    RouterSettings settings = get_simulator().get_settings(router);
+    std::ranges::for_each(settings.links, [](LinkSettings& link) { link.delay = {}; });
+    ASSERT_EQ(get_outcome(run_command(router, Reconfigure{settings})), "ok");
+  }
+  std::ranges::for_each(complete_settings["c"].links, [](LinkSettings& link) { link.delay = {}; });
+  run_for(2s);
+  add_new_link();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+// While another link of a router is down, its record of a new link waits for that one.
+TEST_F(NewLink, AdmitsAPreviewBeforeItsRecordsAreOriginated) {
+  start_without_new_link({{"cd2"}, {"dy2"}, {"yz2"}});
+  cut_link("cd2");
+  cut_link("yz2");
+  run_for(5s);
+  add_new_link();
+
+  EXPECT_EQ(
+      get_outcome(run_command(
+          "b", PreviewTunnel{"t", {.tail_end = "z", .bandwidth_mbps = 10, .constraints = {.max_hops = 3}}})),
+      "ok");
 }
 
 TEST_F(LongLinks, ConcurrentRequestsSpreadOverParallelLinksInTime) {
@@ -445,6 +496,75 @@ TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheSecondAttemptOfItsPartn
   EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
   EXPECT_EQ(get_down_count("a/q"), 0);
   ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+// The name of each of `routes` lists its routers. Its first link has its delay and SRLGs, and the others take
+// 150 ms.
+std::vector<ScenarioLink> make_long_links(std::initializer_list<ScenarioLink> routes) {
+  std::vector<ScenarioLink> links;
+  for (const ScenarioLink& route : routes) {
+    for (std::size_t index = 0; index + 1 < route.name.size(); ++index) {
+      links.push_back({.name = route.name.substr(index, 2),
+                       .metric = route.metric,
+                       .delay = index == 0 ? route.delay : 150ms,
+                       .srlgs = index == 0 ? route.srlgs : std::vector<std::string>()});
+    }
+  }
+  return links;
+}
+
+TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForThePreemptionOfItsPartner) {
+  start_network(make_long_links(
+      {{"abefgz"}, {.name = "achijz", .metric = 20, .srlgs = {"duct"}}, {.name = "adklmz", .metric = 50}}));
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100, .priority = 3});
+  add_tunnel("a/victim",
+             {.tail_end = "z", .bandwidth_mbps = 950, .constraints = {.explicit_hops = {{"d", false}}}});
+  add_tunnel("a/q", {.tail_end = "z",
+                     .bandwidth_mbps = 100,
+                     .constraints = {.explicit_hops = {{"c", false}}, .diverse_from = "p"}});
+  wait_for_convergence();
+  const PendingReply resize = submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200, .priority = 3});
+  run_for(50ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(6s);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_down_count("a/q"), 0);
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+// "diverse" needs the path of "partner", and the bandwidth of "victim".
+class PreemptionWithPartnerMove : public Scenario {
+ protected:
+  void start_with_timeout(Duration request_timeout) {
+    start_network(make_long_links({{.name = "abcdt", .delay = 150ms},
+                                   {.name = "axyzt", .metric = 50, .delay = 150ms, .srlgs = {"s"}}}),
+                  {.timers = {.request_timeout = request_timeout}});
+    add_tunnel("a/partner", {.tail_end = "t", .bandwidth_mbps = 100, .priority = 0});
+    add_tunnel("a/victim", {.tail_end = "t", .bandwidth_mbps = 800, .constraints = {.exclude_srlgs = {"s"}}});
+    wait_for_convergence();
+  }
+
+  const TunnelSpec spec{.tail_end = "t",
+                        .bandwidth_mbps = 500,
+                        .priority = 1,
+                        .constraints = {.exclude_srlgs = {"s"}, .diverse_from = "partner"}};
+};
+
+TEST_F(PreemptionWithPartnerMove, FitsIntoOneRequestOnLongLinks) {
+  start_with_timeout(5s);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/diverse", spec)), "ok");
+}
+
+TEST_F(PreemptionWithPartnerMove, KeepsThePartnersMoveForTheRepeatOfARequestThatTimedOut) {
+  start_with_timeout(4100ms);
+  ASSERT_EQ(get_outcome(put_tunnel("a/diverse", spec)), "timeout");
+  run_for(5s);
+
+  EXPECT_THAT(get_path("a/partner"), ElementsAre("ax", "xy", "yz", "zt"));
+  EXPECT_EQ(get_outcome(put_tunnel("a/diverse", spec)), "ok");
 }
 
 TEST_F(LongLinks, TunnelThatIsPreemptedDuringItsResizeReturnsOnAnotherPath) {
