@@ -30,12 +30,10 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 DETERMINISTIC_BUGS = {
     "lab_apply_waits_for_new_replica_of_later_host",
     "offline_host_removal_leaves_copies_on_one_host",
-    "rollback_to_old_release_drops_down_tunnels",
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
     "disk_from_before_upgrade_reads_as_other_network": [OLD_POMONA],
-    "rollback_to_old_release_drops_down_tunnels": [OLD_POMONA],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],
     "wrong_clock_outranks_log_rebuilt_under_old_release": ["faketime", OLD_POMONAD],
 }

@@ -1,11 +1,18 @@
 """`export --replace` keeps what it could not read, and `apply BACKUP` restores all that the backup has."""
+import csv
 import fcntl
+import hashlib
+import json
 import os
+import shutil
+from pathlib import Path
 
 import pytest
 
 from lab_harness import make_link, make_ring, make_topology, wait_until
 from test_import_export import list_tunnels
+
+ROOT = Path(__file__).resolve().parents[2]
 
 
 def make_parallel_ring(first_link_name):
@@ -192,3 +199,31 @@ def test_restore_swaps_tunnels_that_hold_each_others_paths(create_lab, tmp_path)
     restore_tunnel(lab, "large", 8000, ["first"])
     assert lab.run_json("apply", tmp_path / "backup")["down"] == 0
     assert get_paths(lab) == expected_paths
+
+
+def read_rows(path):
+    with path.open(newline="", encoding="utf-8") as file:
+        return list(csv.DictReader(file))
+
+
+def test_a_fresh_export_has_what_release_0_2_1_restores(create_lab, tmp_path):
+    """Release 0.2.1 exported the fixture, with every field of a tunnel, a preempted tunnel and a drain."""
+    old_backup = shutil.copytree(ROOT / "tests/fixtures/backup-0.2.1", tmp_path / "old")
+    lab = create_lab(json.loads((old_backup / "topology.json").read_text()))
+    assert lab.run_json("apply", old_backup)["down"] == 1
+    fresh_backup = tmp_path / "fresh"
+    lab.run("export", fresh_backup)
+
+    # Release 0.2.1 needs the checksum of each of its files, and skips only the columns that it does not know.
+    checksums = set((fresh_backup / "SHA256SUMS").read_text().splitlines())
+    for line in (old_backup / "SHA256SUMS").read_text().splitlines():
+        name = line.split()[1]
+        digest = hashlib.sha256((fresh_backup / name).read_bytes()).hexdigest()
+        assert f"{digest}  {name}" in checksums
+    assert (fresh_backup / "missing-routers.csv").read_text() == "router,error\n"
+    instructions = (ROOT / "docs/operations.md").read_text().split("### Back to 0.2.1")[1].split("\n#")[0]
+    for name in ("tunnels.csv", "paths.csv", "drains.csv"):
+        old_rows, fresh_rows = read_rows(old_backup / name), read_rows(fresh_backup / name)
+        assert [{column: row[column] for column in old_rows[0]} for row in fresh_rows] == old_rows
+        for column in fresh_rows[0].keys() - old_rows[0].keys():
+            assert f"`{column}`" in instructions, f"the manual must say that 0.2.1 lacks {column}"

@@ -45,6 +45,15 @@ Reply decode_done(const ApiResponse& response) {
   return check_status(response).map([] { return CommandResult(Done{}); });
 }
 
+ApiResult<UnixTime> decode_applied_time(const ApiResponse& response) {
+  return check_status(response).and_then([&]() -> ApiResult<UnixTime> {
+    if (!response.applied_time) {
+      return tl::unexpected(describe_invalid_response(fmt::format("no header {}", kAppliedTimeHeader)));
+    }
+    return *response.applied_time;
+  });
+}
+
 template <typename Result>
 Reply decode_result(const ApiResponse& response) {
   return decode_body<Result>(response).map([&](Result result) {
@@ -149,10 +158,8 @@ CommandCall make_ping_call() {
   return {{"GET", "/v1/ping"}, decode_done};
 }
 
-ApiCall<std::optional<UnixTime>> make_emulation_call(const std::vector<LinkEmulation>& changes) {
-  return {{"PUT", "/v1/emulation", format_as_json(EmulationsBody{changes})}, [](const ApiResponse& response) {
-            return check_status(response).map([&] { return response.applied_time; });
-          }};
+ApiCall<UnixTime> make_emulation_call(const std::vector<LinkEmulation>& changes) {
+  return {{"PUT", "/v1/emulation", format_as_json(EmulationsBody{changes})}, decode_applied_time};
 }
 
 ApiCall<StatusView> make_status_call() {

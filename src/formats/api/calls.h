@@ -44,7 +44,7 @@ ApiCall<CommandResult> make_reload_call();
 ApiCall<CommandResult> make_ping_call();
 // Applies all of `changes` in one step.
 // The result is when the router set the states.
-ApiCall<std::optional<UnixTime>> make_emulation_call(const std::vector<LinkEmulation>& changes);
+ApiCall<UnixTime> make_emulation_call(const std::vector<LinkEmulation>& changes);
 
 ApiCall<StatusView> make_status_call();
 ApiCall<std::vector<TunnelView>> make_tunnels_call();

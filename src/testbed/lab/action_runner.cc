@@ -31,8 +31,9 @@ ActionHandler join_results(std::size_t count, ActionHandler handler) {
   };
 }
 
-// `changes` holds either states or loads.
-ApiCall<std::optional<UnixTime>> make_changes_call(const LinkChanges& changes) {
+// `changes` holds either states or loads. `handler` gets the time at which the router set the states.
+void send_changes(ApiClient& client, const std::string& router, const LinkChanges& changes,
+                  const std::function<void(const ApiResult<std::optional<UnixTime>>&)>& handler) {
   std::vector<LinkEmulation> states;
   states.reserve(changes.states.size());
   for (const auto& [link, state] : changes.states) {
@@ -42,11 +43,15 @@ ApiCall<std::optional<UnixTime>> make_changes_call(const LinkChanges& changes) {
   for (const auto& [link, load_mbps] : changes.loads_mbps) {
     loads.loads.push_back({link, load_mbps});
   }
-  auto call = make_emulation_call(states);
   if (states.empty()) {
-    call.request = make_command_call(loads).request;
+    client.send_call(router, make_command_call(loads), [handler](const Reply& reply) {
+      handler(reply.map([](const CommandResult&) { return std::optional<UnixTime>(); }));
+    });
+  } else {
+    client.send_call(router, make_emulation_call(states), [handler](const ApiResult<UnixTime>& reply) {
+      handler(reply.map([](UnixTime time) { return std::optional(time); }));
+    });
   }
-  return call;
 }
 
 }  // namespace
@@ -206,29 +211,27 @@ void ActionRunner::send_link_changes(const std::string& router, const LinkChange
     save_router_changes(router, true, handler);
     return;
   }
-  client_->send_call(
-      router, make_changes_call(changes), [=, this](const ApiResult<std::optional<UnixTime>>& reply) {
-        if (reply) {
-          // An attempt that failed may have taken effect.
-          reported_time_ = is_retry ? std::nullopt : *reply;
-          handler({});
-          reported_time_.reset();
-        } else if (reply.error().code != ErrorCode::kUnavailable ||
-                   (read_monotonic_clock() >= deadline &&
-                    (!is_local || processes_.probe_state(router) == ProcessState::kRunning))) {
-          handler(tl::unexpected(
-              fmt::format("the router {} did not take the change: {}", router, reply.error().message)));
-        } else {
-          const auto timer = std::make_shared<boost::asio::steady_timer>(*io_, kRetryInterval);
-          timer->async_wait(
-              [timer, this, is_local, router, changes, deadline, handler](const auto& /*error*/) {
-                if (is_local) {
-                  processes_.probe_state(router);
-                }
-                send_link_changes(router, changes, deadline, /*is_retry=*/true, handler);
-              });
+  send_changes(*client_, router, changes, [=, this](const ApiResult<std::optional<UnixTime>>& reply) {
+    if (reply) {
+      // An attempt that failed may have taken effect.
+      reported_time_ = is_retry ? std::nullopt : *reply;
+      handler({});
+      reported_time_.reset();
+    } else if (reply.error().code != ErrorCode::kUnavailable ||
+               (read_monotonic_clock() >= deadline &&
+                (!is_local || processes_.probe_state(router) == ProcessState::kRunning))) {
+      handler(tl::unexpected(
+          fmt::format("the router {} did not take the change: {}", router, reply.error().message)));
+    } else {
+      const auto timer = std::make_shared<boost::asio::steady_timer>(*io_, kRetryInterval);
+      timer->async_wait([timer, this, is_local, router, changes, deadline, handler](const auto& /*error*/) {
+        if (is_local) {
+          processes_.probe_state(router);
         }
+        send_link_changes(router, changes, deadline, /*is_retry=*/true, handler);
       });
+    }
+  });
 }
 
 void ActionRunner::save_router_changes(const std::string& router, bool requests_reload,

@@ -87,8 +87,8 @@ TEST_F(Client, CommandsArriveUnchanged) {
   const UnixTime sent = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   const auto applied = client->call_router("r0", make_emulation_call({{"ab", EmulationState::kSilent}}));
   ASSERT_TRUE(applied);
-  EXPECT_GE(applied->value(), sent);
-  EXPECT_LE(applied->value(), std::chrono::system_clock::now());
+  EXPECT_GE(*applied, sent);
+  EXPECT_LE(*applied, std::chrono::system_clock::now());
   EXPECT_EQ(backend.emulation.at(0).state, EmulationState::kSilent);
 }
 
