@@ -80,16 +80,16 @@ void Daemon::serve_until_stopped() {
       LogLevel::kInfo, "started",
       fmt::format("router {}, version {}, links on {}, API on {}", config_.settings.name, POMONA_VERSION,
                   format_endpoint(config_.listen), format_endpoint(config_.api.listen)));
-  notify_service_manager("READY=1");
+  notify_readiness();
   request_precise_timeouts();
   while (!is_stopping_) {
     host_.run_ready_work();
     http_->set_load_shedding(loop_.get_lag() > kMaxWakeupDelay);
     loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline(), host_.get_batching_end());
   }
-  notify_service_manager("STOPPING=1");
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");
   limit_exit_time(EXIT_SUCCESS);
+  notify_stopping();
 }
 
 void Daemon::handle_signal(ReceivedSignal signal) {

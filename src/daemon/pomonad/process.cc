@@ -3,9 +3,8 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
-#include <sys/un.h>
+#include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -67,19 +66,12 @@ void limit_exit_time(int exit_status) {
   }).detach();
 }
 
-void notify_service_manager(std::string_view state) {
-  const char* path = std::getenv("NOTIFY_SOCKET");
-  if (path == nullptr) {
-    return;
-  }
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t path_size = std::string_view(path).copy(address.sun_path, sizeof(address.sun_path));
-  if (address.sun_path[0] == '@') {
-    address.sun_path[0] = '\0';  // An abstract socket.
-  }
-  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sendto(sender.get(), state.data(), state.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address),
-         offsetof(sockaddr_un, sun_path) + path_size);
+void notify_readiness() {
+  std::thread([] { sd_notify(0, "READY=1"); }).detach();
+}
+
+void notify_stopping() {
+  sd_notify(0, "STOPPING=1");
 }
 
 }  // namespace pomona

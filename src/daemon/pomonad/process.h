@@ -1,8 +1,6 @@
 // What the daemon needs from the operating system and the service manager.
 #pragma once
 
-#include <string_view>
-
 #include "core/model/units.h"
 #include "formats/files/file_descriptor.h"
 
@@ -41,7 +39,9 @@ void request_precise_timeouts();
 // log or disk blocks without limit. No acknowledged write depends on a destructor.
 void limit_exit_time(int exit_status);
 
-// Sends a state such as "READY=1" as in sd_notify(3), if systemd started this process.
-void notify_service_manager(std::string_view state);
+// These tell systemd, if it started this process. sd_notify blocks while systemd's queue is full, so the
+// first waits in a thread of its own, and the second must follow limit_exit_time.
+void notify_readiness();
+void notify_stopping();
 
 }  // namespace pomona
