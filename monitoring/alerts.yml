@@ -44,9 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has lost {{ $labels.neighbor }} on {{ $labels.link }}"
 
-      # The counter also sees the losses that begin and end between two scrapes.
+      # The counter also sees the losses that begin and end between two scrapes. increase() extrapolates, so
+      # it decides alone only across a restart.
       - alert: PomonaAdjacencyFlapping
-        expr: increase(pomona_adjacency_losses_total[15m]) > 10
+        expr: |
+          increase(pomona_adjacency_losses_total[15m]) >= 11
+          and (max_over_time(pomona_adjacency_losses_total[15m]) - min_over_time(pomona_adjacency_losses_total[15m]) > 10
+               or resets(pomona_adjacency_losses_total[15m]) > 0)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has lost more than 10 adjacencies in 15 minutes"

@@ -74,6 +74,23 @@ tests:
           - exp_labels: {severity: warning, instance: r1}
             exp_annotations: {summary: r1 has lost more than 10 adjacencies in 15 minutes}
 
+  - name: 10 lost adjacencies are no flapping and 11 are, also across a restart and in a new series
+    interval: 15s
+    input_series:
+      - {series: 'pomona_adjacency_losses_total{instance="ten"}', values: 5x30 15x30}
+      - {series: 'pomona_adjacency_losses_total{instance="ten_restarted"}', values: 50x20 55x20 0x5 5x20}
+      - {series: 'pomona_adjacency_losses_total{instance="ten_new"}', values: _x58 20 20 30}
+      - {series: 'pomona_adjacency_losses_total{instance="eleven"}', values: 5x30 16x30}
+      - {series: 'pomona_adjacency_losses_total{instance="eleven_restarted"}', values: 0x20 6x20 0x5 5x20}
+    alert_rule_test:
+      - alertname: PomonaAdjacencyFlapping
+        eval_time: 15m7s
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: eleven}
+            exp_annotations: {summary: eleven has lost more than 10 adjacencies in 15 minutes}
+          - exp_labels: {severity: warning, instance: eleven_restarted}
+            exp_annotations: {summary: eleven_restarted has lost more than 10 adjacencies in 15 minutes}
+
   - name: a link that keeps failing, and a load feed that stops
     interval: 1m
     input_series:
