@@ -27,11 +27,12 @@ def client(ring):
 
 @pytest.fixture
 def open_socket(client):
-    """A function that connects to r0 and sends bytes, in which TOKEN stands for the Authorization header."""
+    """A function that connects to r0 and sends bytes, in which TOKEN stands for Host and Authorization."""
     with contextlib.ExitStack() as sockets:
         def connect(data=b""):
             connection = sockets.enter_context(socket.create_connection(client.address, timeout=30))
-            connection.sendall(data.replace(b"TOKEN", f"Authorization: Bearer {client.token}".encode()))
+            fields = f"Host: r0\r\nAuthorization: Bearer {client.token}".encode()
+            connection.sendall(data.replace(b"TOKEN", fields))
             return connection
         yield connect
 
@@ -129,10 +130,12 @@ def test_connections_without_a_token_cannot_lock_out_the_operator(ring, open_soc
 
 def test_read_only_streams_lock_out_only_their_own_kind(ring, open_socket):
     token = ring.read_inventory()["read_only_token"].encode()
-    follow = b"GET /v1/events?follow=true HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n" % token
+    follow = b"GET /v1/events?follow=true HTTP/1.1\r\nHost: r0\r\nAuthorization: Bearer %s\r\n\r\n" % token
     for _ in range(MAX_CONNECTIONS + 1):
         status_line = open_socket(follow).recv(100)
     assert status_line.startswith(b"HTTP/1.1 503")
+    for path in ("/v1/status", "/metrics"):
+        CheckedClient(ring, "r0", token.decode()).call("GET", path, expected_status=200)
     assert ring.add_tunnel("r0", "t", "r2", 100)["state"] == "up"
     wait_until(lambda: "closed one for an admin" in ring.read_log("r0"))
 

@@ -54,6 +54,10 @@ class HttpServer::Service : public HttpService {
     }
   }
 
+  [[nodiscard]] bool is_health_check(std::string_view target) const override {
+    return target == "/v1/status" || target == "/v1/ping" || target == "/metrics";
+  }
+
   void report_problem(ClientProblem problem, std::string_view message) override {
     if (problem == ClientProblem::kMemoryLimit) {
       ++services_.counters.shed_requests;

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <malloc.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include <boost/asio/co_spawn.hpp>
@@ -29,6 +30,8 @@ constexpr std::size_t kMaxHeaderBytes = 8192;
 // Closing a socket with unread input resets the connection, and the client may then lose the response (RFC
 // 9112, section 9.6). So the last response is followed by this much time in which input is discarded.
 constexpr Duration kLingerTime = std::chrono::seconds(2);
+// An admin's connection that has been idle for less than this is in use. It equals Retry-After.
+constexpr Duration kMaxRequestGap = std::chrono::seconds(1);
 // For each kind of access: the bytes of large bodies and snapshots at which further ones are refused.
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20U;
 // After a request or a response of this size, freed memory is returned to the system.
@@ -54,6 +57,11 @@ std::size_t get_connection_limit(const ListenerSettings& settings) {
   return std::max<std::size_t>(std::min<rlim_t>(settings.max_connections, descriptors.rlim_cur / 4), 1);
 }
 
+bool has_accept_backlog(ServerState& server) {
+  pollfd request{.fd = server.acceptor.native_handle(), .events = POLLIN};
+  return ::poll(&request, 1, 0) > 0;
+}
+
 std::string describe_connection_limit(const ListenerSettings& settings) {
   return fmt::format("the server has reached its limit of {} connections", get_connection_limit(settings));
 }
@@ -64,6 +72,25 @@ Credentials read_credentials(const RequestHeader& header) {
   const bool has_token = iequals(authorization.substr(0, scheme.size()), scheme);
   return {.host = std::string(header[http::field::host]),
           .token = has_token ? std::string(authorization.substr(scheme.size())) : ""};
+}
+
+// See RFC 9112, section 3.2. The value is a host of RFC 3986, which may be empty, and an optional port.
+bool has_valid_host(const RequestHeader& header) {
+  if (header.count(http::field::host) != 1) {
+    return header.count(http::field::host) == 0 && header.version() < kHttp11;
+  }
+  std::string_view host(header[http::field::host].data(), header[http::field::host].size());
+  if (const std::size_t index = host.find_last_not_of("0123456789");
+      index < host.size() && host[index] == ':') {
+    host = host.substr(0, index);
+  }
+  const bool is_ip_literal = host.starts_with('[') && host.ends_with(']');
+  return std::ranges::all_of(
+      is_ip_literal ? host.substr(1, host.size() - 2) : host, [&](unsigned char character) {
+        return std::isalnum(character) != 0 || (is_ip_literal && character == ':') ||
+               std::string_view("-._~%!$&'()*+,;=").find(static_cast<char>(character)) !=
+                   std::string_view::npos;
+      });
 }
 
 // Beast would take the body of any other transfer coding for the next request (RFC 9112, section 6.3).
@@ -145,7 +172,22 @@ void HttpConnection::close() {
   }
 }
 
-HttpConnection::EvictionRank HttpConnection::get_eviction_rank() const {
+std::size_t HttpConnection::count_free_slots(const ServerState& server) {
+  const std::size_t limit = get_connection_limit(server.settings);
+  const std::size_t used_count =
+      std::ranges::count_if(server.connections, [](const HttpConnection* connection) {
+        return connection->access_ == Access::kNone && connection->activity_ != Activity::kClosing;
+      });
+  return limit - std::min(used_count, limit);
+}
+
+HttpConnection::EvictionRank HttpConnection::get_eviction_rank(Clock::time_point active_since) const {
+  if (activity_ == Activity::kClosing) {
+    return EvictionRank::kClosing;
+  }
+  if (access_ == Access::kAdmin && activity_ == Activity::kIdle && idle_time_ > active_since) {
+    return EvictionRank::kAdminRequest;
+  }
   if (access_ == Access::kNone || activity_ == Activity::kIdle) {
     return EvictionRank::kIdleOrAnonymous;
   }
@@ -163,15 +205,22 @@ bool HttpConnection::admit_connection(Access access) {
     return (other->access_ == Access::kNone) != (access == Access::kNone);
   });
   while (competitors.size() >= get_connection_limit(server_->settings)) {
-    const std::string cause = describe_connection_limit(server_->settings);
-    const auto victim = std::ranges::min_element(competitors, {}, &HttpConnection::get_eviction_rank);
-    if (access == Access::kReadOnly || (*victim)->get_eviction_rank() == EvictionRank::kAdminRequest) {
-      report_problem(ClientProblem::kConnectionLimit, cause + "; refused a request");
+    // A displacement admits a request, which takes far longer than a refusal. So while connections wait to be
+    // accepted, an admin's connection between two requests counts as in progress.
+    const Clock::time_point active_since = access == Access::kAdmin && has_accept_backlog(*server_)
+                                               ? Clock::now() - kMaxRequestGap
+                                               : Clock::time_point::max();
+    const auto get_rank = [&](const HttpConnection* other) { return other->get_eviction_rank(active_since); };
+    const auto victim = std::ranges::min_element(competitors, {}, get_rank);
+    if (access == Access::kReadOnly || get_rank(*victim) == EvictionRank::kAdminRequest) {
       return false;
     }
-    report_problem(ClientProblem::kConnectionLimit,
-                   cause + (access == Access::kNone ? " without a token; closed the oldest"
-                                                    : "; closed one for an admin"));
+    if ((*victim)->activity_ != Activity::kClosing) {
+      const std::string cause = describe_connection_limit(server_->settings);
+      report_problem(ClientProblem::kConnectionLimit,
+                     cause + (access == Access::kNone ? " without a token; closed the oldest"
+                                                      : "; closed one for an admin"));
+    }
     (*victim)->close();
     competitors.erase(victim);
   }
@@ -202,11 +251,12 @@ HttpConnection::Task<> HttpConnection::serve_requests() {
     keeps_alive = co_await serve_request();
     release_request_memory();
     activity_ = Activity::kIdle;
+    idle_time_ = Clock::now();
     timeout_timer_.set_timeout(server_->settings.idle_timeout);
   }
   // It no longer counts among the connections with a token.
   access_ = Access::kNone;
-  activity_ = Activity::kBusy;
+  activity_ = Activity::kClosing;
   timeout_timer_.set_timeout(kLingerTime);
   stream_.shut_down_sending([self = shared_from_this()](error_code /*error*/) {});
   co_await discard_input();
@@ -235,13 +285,13 @@ HttpConnection::Task<bool> HttpConnection::serve_request() {
   if (!response_ && !parser.is_done()) {
     response_ = co_await read_body(parser);
   }
-  if (!response_ && access_ == Access::kReadOnly) {
+  if (!response_ && health_check_access_.value_or(access_) == Access::kReadOnly) {
     co_await wait_for_turn();
   }
   // After a refusal the rest of the request is unread, so the connection cannot carry another.
   if (!response_ && !is_closed_) {
     framing.allows_chunks = parser.get().version() >= kHttp11;
-    framing.keeps_alive = framing.allows_chunks && parser.keep_alive();
+    framing.keeps_alive = framing.allows_chunks && parser.keep_alive() && !health_check_access_;
     request.body = std::move(parser.get().body());
     dispatch_request(std::move(request));
   }
@@ -299,6 +349,9 @@ HttpConnection::Refusal HttpConnection::admit_request(const RequestParser& parse
   if (!has_known_body_length(parser.get())) {
     return make_error_response(400, "invalid_request", "the only Transfer-Encoding is chunked, in HTTP/1.1");
   }
+  if (!has_valid_host(parser.get())) {
+    return make_error_response(400, "invalid_request", "the request needs exactly one valid Host field");
+  }
   credentials_ = read_credentials(parser.get());
   auto granted = server_->service->authorize(credentials_);
   if (!granted) {
@@ -306,6 +359,14 @@ HttpConnection::Refusal HttpConnection::admit_request(const RequestParser& parse
     return std::move(granted.error());
   }
   if (access_ == Access::kNone && *granted != Access::kNone && !admit_connection(*granted)) {
+    const boost::beast::string_view target = parser.get().target();
+    if (parser.get().method() == http::verb::get && parser.is_done() &&
+        server_->service->is_health_check({target.data(), target.size()})) {
+      health_check_access_ = *granted;
+      return std::nullopt;
+    }
+    report_problem(ClientProblem::kConnectionLimit,
+                   describe_connection_limit(server_->settings) + "; refused a request");
     return make_retry_response("too_many_connections", describe_connection_limit(server_->settings));
   }
   access_ = *granted == Access::kNone ? access_ : *granted;

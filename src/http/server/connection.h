@@ -29,6 +29,7 @@ struct ServerState {
   std::vector<HttpConnection*> connections;  // Oldest first.
   // The first has its turn, and the others wait for theirs. See HttpConnection::wait_for_turn.
   std::deque<std::weak_ptr<HttpConnection>> read_only_queue;
+  std::size_t pending_accept_count = 0;
 };
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
@@ -41,6 +42,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   // Ends an endless response whose credentials the service no longer accepts.
   void recheck_credentials();
 
+  // Returns how many more connections `server` can accept without closing one that has had no response.
+  static std::size_t count_free_slots(const ServerState& server);
+
  private:
   using Clock = std::chrono::steady_clock;
   using RequestParser = boost::beast::http::request_parser<boost::beast::http::string_body>;
@@ -49,9 +53,16 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   template <typename Result = void>
   using Task = boost::asio::awaitable<Result, SocketStream::executor_type>;
 
-  enum class Activity : std::uint8_t { kIdle, kBusy, kStreaming };
+  enum class Activity : std::uint8_t { kIdle, kBusy, kStreaming, kClosing };
   // The connection with the lowest rank is closed first. An admin's request in progress ends by itself.
-  enum class EvictionRank : std::uint8_t { kIdleOrAnonymous, kReadOnly, kAdminStream, kAdminRequest };
+  enum class EvictionRank : std::uint8_t {
+    kClosing,
+    kIdleOrAnonymous,
+
+    kReadOnly,
+    kAdminStream,
+    kAdminRequest
+  };
 
   // What the request allows its response.
   struct Framing {
@@ -60,7 +71,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     bool omits_body = false;
   };
 
-  [[nodiscard]] EvictionRank get_eviction_rank() const;
+  // An admin's connection that became idle after `active_since` ranks as a request in progress.
+  [[nodiscard]] EvictionRank get_eviction_rank(Clock::time_point active_since) const;
   bool admit_connection(Access access);
   [[nodiscard]] bool is_memory_exhausted() const;
 
@@ -97,9 +109,12 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool has_turn_ = false;
   Access access_ = Access::kNone;  // Of the last request that had a token.
   Activity activity_ = Activity::kBusy;
+  Clock::time_point idle_time_;  // When it last became idle.
 
   // Of the current request.
   Credentials credentials_;
+  // Set for a health check that is served beyond the limit. It counts as a connection without a token.
+  std::optional<Access> health_check_access_;
   std::optional<HttpResponse> response_;
   std::size_t held_bytes_ = 0;
   std::size_t handled_bytes_ = 0;

@@ -19,6 +19,7 @@ using TlsContext = std::unique_ptr<asio::ssl::context>;
 
 // An accept error, such as a lack of descriptors, would repeat at once.
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
+constexpr std::size_t kMaxAcceptBatchSize = 64;
 
 tl::expected<TlsContext, std::string> load_tls_context(const ListenerSettings& settings) {
   auto context = std::make_unique<asio::ssl::context>(SSL_CTX_new(TLS_server_method()));
@@ -60,19 +61,32 @@ tl::expected<TlsContext, std::string> check_settings(const ListenerSettings& set
   return nullptr;
 }
 
-void accept_connection(const std::shared_ptr<ServerState>& server) {
-  server->acceptor.async_accept([server](error_code error, SocketStream::Socket socket) {
-    if (!server->acceptor.is_open()) {
-      return;
-    }
-    if (error) {
-      server->accept_retry_timer.expires_after(kAcceptRetryInterval);
-      server->accept_retry_timer.async_wait([server](error_code /*error*/) { accept_connection(server); });
-      return;
-    }
+void accept_connections(const std::shared_ptr<ServerState>& server);
+
+void handle_accept(const std::shared_ptr<ServerState>& server, error_code error,
+                   SocketStream::Socket socket) {
+  --server->pending_accept_count;
+  if (!server->acceptor.is_open()) {
+    return;
+  }
+  if (!error) {
     std::make_shared<HttpConnection>(std::move(socket), server)->start();
-    accept_connection(server);
-  });
+    accept_connections(server);
+  } else if (server->pending_accept_count == 0) {
+    server->accept_retry_timer.expires_after(kAcceptRetryInterval);
+    server->accept_retry_timer.async_wait([server](error_code /*error*/) { accept_connections(server); });
+  }
+}
+
+// Asio runs its handlers in order, so each accept waits for one step of every connection. Several are
+// therefore pending at once, each with its own short handler. Only a lone one may displace a connection that
+// has had no response, or a flood would close every connection before the end of its handshake.
+void accept_connections(const std::shared_ptr<ServerState>& server) {
+  const std::size_t batch_size =
+      std::clamp<std::size_t>(HttpConnection::count_free_slots(*server), 1, kMaxAcceptBatchSize);
+  for (; server->pending_accept_count < batch_size; ++server->pending_accept_count) {
+    server->acceptor.async_accept(std::bind_front(handle_accept, server));
+  }
 }
 
 }  // namespace
@@ -99,7 +113,7 @@ tl::expected<std::unique_ptr<HttpListener>, std::string> HttpListener::listen(
     return tl::unexpected(
         fmt::format("cannot listen on {} port {}: {}", settings.address, settings.port, error.message()));
   }
-  accept_connection(server);
+  accept_connections(server);
   return std::unique_ptr<HttpListener>(new HttpListener(std::move(server)));
 }
 

@@ -89,6 +89,9 @@ class HttpService {
       const Credentials& credentials) const = 0;
   // Calls `respond` exactly once, before or after it returns. `request` lives as long as a copy of `respond`.
   virtual void handle_request(const HttpRequest& request, const ResponseHandler& respond) = 0;
+  // Whether a GET of `target` is small and quick. It is then served beyond the limit of connections with a
+  // token.
+  [[nodiscard]] virtual bool is_health_check(std::string_view /*target*/) const { return false; }
   // For the operator's log.
   virtual void report_problem(ClientProblem /*problem*/, std::string_view /*message*/) {}
 };

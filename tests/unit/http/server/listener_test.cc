@@ -11,6 +11,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <list>
+#include <ranges>
 
 namespace pomona {
 namespace {
@@ -51,6 +52,8 @@ struct EchoService : HttpService {
     }
   }
 
+  [[nodiscard]] bool is_health_check(std::string_view target) const override { return target == "/health"; }
+
   void report_problem(ClientProblem problem, std::string_view /*message*/) override {
     problems.push_back(problem);
   }
@@ -61,7 +64,8 @@ struct EchoService : HttpService {
 
 std::string make_header(std::string_view method_and_target, std::string_view token,
                         std::string_view fields = "") {
-  return fmt::format("{} HTTP/1.1\r\nAuthorization: Bearer {}\r\n{}\r\n", method_and_target, token, fields);
+  return fmt::format("{} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}\r\n{}\r\n", method_and_target, token,
+                     fields);
 }
 
 class Listener : public testing::Test {
@@ -74,6 +78,14 @@ class Listener : public testing::Test {
     socket.connect({asio::ip::address_v4::loopback(), listener->get_port()});
     socket.set_option(tcp::no_delay(true));
     send_bytes(socket, bytes);
+    return socket;
+  }
+
+  // The server does not run meanwhile.
+  tcp::socket& add_to_backlog(std::string_view bytes) {
+    tcp::socket& socket = sockets.emplace_back(io);
+    socket.connect({asio::ip::address_v4::loopback(), listener->get_port()});
+    asio::write(socket, asio::buffer(bytes));
     return socket;
   }
 
@@ -191,6 +203,68 @@ TEST_F(Listener, AnAdminDisplacesStreamsAndAReadOnlyClientDoesNot) {
   EXPECT_EQ(service->requests.size(), 4);
   EXPECT_THAT(receive_header(open_socket(make_header("PUT /", "admin"))), StartsWith("HTTP/1.1 503"));
   EXPECT_EQ(std::ranges::count(service->problems, ClientProblem::kConnectionLimit), 4);
+}
+
+TEST_F(Listener, ServesAHealthCheckWithATokenBeyondTheLimit) {
+  settings.max_connections = 1;
+  open_socket(make_header("PUT /hold", "admin"));
+  run_until([&] { return service->requests.size() == 1; });
+  for (const char* token : {"admin", "reader"}) {
+    EXPECT_THAT(receive_bytes(open_socket(make_header("GET /health", token))),
+                testing::AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("Connection: close")));
+  }
+  EXPECT_THAT(receive_header(open_socket(make_header("GET /health", ""))), StartsWith("HTTP/1.1 401"));
+  EXPECT_THAT(receive_header(open_socket(make_header("PUT /health", "admin"))), StartsWith("HTTP/1.1 503"));
+}
+
+// A pass serves each busy connection at most once, so their requests count the passes.
+TEST_F(Listener, AcceptsABacklogInFewPassesAndAnswersAllOfIt) {
+  constexpr std::size_t kBacklogSize = 200;
+  settings.max_connections = 64;
+  tcp::socket& busy_socket = open_socket(make_header("GET /", "admin"));
+  receive_header(busy_socket);
+  std::string pipelined_requests;
+  for (std::size_t count = 0; count < kBacklogSize; ++count) {
+    pipelined_requests += make_header("GET /busy", "admin");
+    add_to_backlog(make_header("GET /", "admin", "Connection: close\r\n"));
+  }
+  asio::write(busy_socket, asio::buffer(pipelined_requests));
+  receive_header(sockets.back());
+  EXPECT_LT(std::ranges::count(service->requests, "/busy", &HttpRequest::target), kBacklogSize / 10);
+  for (tcp::socket& socket : sockets | std::views::drop(1) | std::views::take(kBacklogSize - 1)) {
+    EXPECT_THAT(receive_header(socket), StartsWith("HTTP/1.1 "));
+  }
+}
+
+TEST_F(Listener, ABacklogDisplacesNoAdminBetweenTwoRequests) {
+  settings.max_connections = 16;
+  const std::string request = make_header("GET /", "admin");
+  for (std::size_t count = 0; count < settings.max_connections; ++count) {
+    receive_header(open_socket(request));
+  }
+  tcp::socket& first_socket = add_to_backlog(request);
+  for (int count = 0; count < 100; ++count) {
+    add_to_backlog(request);
+  }
+  EXPECT_THAT(receive_header(first_socket), StartsWith("HTTP/1.1 503"));
+  EXPECT_THAT(receive_header(sockets.back()), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Listener, RequiresExactlyOneValidHostInHttp11) {
+  const auto get_status_code = [&](std::string_view version, std::string_view fields) {
+    return receive_header(open_socket(fmt::format("GET / HTTP/{}\r\nAuthorization: Bearer admin\r\n{}\r\n",
+                                                  version, fields)))
+        .substr(9, 3);
+  };
+  for (const char* host : {"", "a.example", "10.0.0.1:80", "[::1]", "[::1]:80", "12"}) {
+    EXPECT_EQ(get_status_code("1.1", fmt::format("Host: {}\r\n", host)), "200") << host;
+  }
+  for (const char* host : {"a b", "a/b", "user@a", "a:b", "::1", "[::1", "a\r\nHost: a"}) {
+    EXPECT_EQ(get_status_code("1.1", fmt::format("Host: {}\r\n", host)), "400") << host;
+    EXPECT_EQ(get_status_code("1.0", fmt::format("Host: {}\r\n", host)), "400") << host;
+  }
+  EXPECT_EQ(get_status_code("1.1", ""), "400");
+  EXPECT_EQ(get_status_code("1.0", ""), "200");
 }
 
 TEST_F(Listener, ASilentStreamHasHeartbeats) {
