@@ -1,5 +1,5 @@
 # offline_host_removal_leaves_copies_on_one_host
-Status: open for plans with routers outside a group of four
+Status: fixed: three copies on one host need consent, and two are reported
 - **Found by:** a developer, a model, with the script `copies_on_one_host`.
 - **Symptom:** While no router answers, 60 routers go from 6 hosts to 5, and then to 4. Their copies share hosts until the further rollouts that the
   command asks for. 0.2.0 spread all copies at once.
@@ -18,9 +18,11 @@ Status: open for plans with routers outside a group of four
 
   With 61, 62, 63, 64 and 600 routers, 1, 2, 0, 0 and 0 share a host on four (before: 31, 29, 34, 31, 320). Cost: failures are less often harmful, but then
   to more logs. Two dead members stop the writes of both others, and three lost disks of one group can affect four logs.
-- **Open:** Plans of earlier releases, the routers that fit in no group, and groups that later replacements have dissolved. No choice of hosts helps a displaced
+- **Consent:** Only three copies on one host can lose a write with it. A run that newly causes that first tries the hosts that the replica sets suggest, also while
+  routers answer, and otherwise needs `--accept-data-loss`. So does `router replace-replica`. A network that never had a second host is exempt, and so is a log that already has three there.
+- **Two copies can still share a host:** Plans of earlier releases, the routers that fit in no group, and groups that later replacements have dissolved. No choice of hosts helps a displaced
   router whose logs have copies on every remaining host. Only a replacement would, and a restarted owner refuses that while a replica moves. See
   [deployment-consent.md](../deployment-consent.md#a-network-that-never-ran).
   Members of a group are also replicas of ungrouped routers, so they can share a host too: the tester `origins`, a model, saw 2 of 5 groups with the weights 4, 1, 1, 1, 1.
 - **Test:** `test_removal_of_two_hosts_while_no_router_answers_keeps_the_copies_apart` and `test_removal_of_hosts_while_no_router_answers_leaves_no_three_copies_on_one`
-  in tests/lab/test_regeneration.py. `tests/known_issues/scripts/offline_host_removal_leaves_copies_on_one_host.py`, with 62 routers, is expected to fail.
+  in tests/lab/test_regeneration.py. `test_three_copies_on_one_host_need_consent` covers the consent.

@@ -1,5 +1,5 @@
 # undeployed_network_needs_data_loss_consent
-Status: fixed, at the cost of the open `offline_host_removal_leaves_copies_on_one_host`
+Status: fixed, at the cost of `offline_host_removal_leaves_copies_on_one_host`
 - **Found by:** a developer, a model, with the script `copies_on_one_host`.
 - **Symptom:** Before any deployment, removing a second host in a second run needed `--accept-data-loss`.
 - **Cause:** Since the fix of `two_offline_runs_abandon_copies_without_consent`, every earlier plan may be in force. The first removal also replaced a

@@ -70,6 +70,33 @@ def test_removal_of_hosts_while_no_router_answers_leaves_no_three_copies_on_one(
             assert max(map(copy_hosts.count, copy_hosts)) <= 2, (host_count, name)
 
 
+def test_three_copies_on_one_host_need_consent(network):
+    def generate(host_count, *arguments, **options):
+        hosts = [(f"h{index}", index + 1, "") for index in range(host_count)]
+        return generate_with_hosts(network, make_ring(4), hosts, "--base-port", network.base_port, *arguments,
+                                   **options)
+
+    generate(2)
+    files = read_directory(network)
+    assert "on the same host h0" in generate(1, expected_status=2).stderr
+    assert read_directory(network) == files
+    generate(1, "--accept-data-loss")
+    generate(1)
+
+
+@pytest.mark.parametrize("router_count", [7, 11, 62])
+def test_no_removal_of_hosts_puts_three_copies_on_one_without_consent(network, router_count):
+    for host_count in (4, 3, 2):
+        hosts = [(f"h{index}", index + 1, "") for index in range(host_count)]
+        result = generate_with_hosts(network, make_ring(router_count), hosts,
+                                     "--base-port", network.base_port, expected_status=None)
+        assert result.returncode == 0 or "--accept-data-loss" in result.stderr
+        routers = json.loads((network.directory / "plan.json").read_text())["routers"]
+        for name, placement in routers.items():
+            copy_hosts = [routers[holder]["host"] for holder in [name, *placement["replicas"]]]
+            assert max(map(copy_hosts.count, copy_hosts)) <= 2, (host_count, name)
+
+
 @pytest.mark.parametrize("removed_hosts", [(5, 4), (0, 3), (2, 1)])
 def test_removal_of_two_hosts_while_no_router_answers_keeps_the_copies_apart(network, removed_hosts):
     for removed_count in range(3):

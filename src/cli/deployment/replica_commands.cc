@@ -25,6 +25,7 @@ struct ReplaceOptions {
   std::string new_replica;
   std::string config_file;
   std::string address;
+  bool accepts_data_loss = false;
 };
 
 // Polls until `is_done` accepts the router's status or --api-timeout expires, and returns the last status.
@@ -169,8 +170,16 @@ void record_replacement(Deployment& deployment, const StatusView& status,
   if (!exists(deployment.directory.get_settings_file())) {
     add_planned_state(plan, options.router);
   }
+  const DeploymentPlan previous = plan;
   RouterPlacement& placement = plan.routers.at(options.router);
   placement.replicas = replicas;
+  if (find_concentrated_copies(previous, plan) && !options.accepts_data_loss) {
+    throw CliError(
+        ExitStatus::kUsage,
+        fmt::format("with {}, one host would store three copies of the saved requests of {}; choose a "
+                    "router on another host, or give --accept-data-loss",
+                    options.new_replica, options.router));
+  }
   std::erase(placement.replaced_replicas, options.new_replica);
   std::erase(placement.replaced_replicas, options.old_replica);
   placement.replaced_replicas.push_back(options.old_replica);
@@ -395,6 +404,7 @@ void add_replica_commands(Application& application) {
       ->type_name("FILE");
   replace.add_option("--address", options->address, "The listen address of NEW (default: as in the plan)")
       ->type_name("HOST:PORT");
+  replace.add_flag("--accept-data-loss", options->accepts_data_loss, "Permit three copies on one host");
 
   add_lossy_command(application, group, "recover",
                     "Start a router's saved requests without their replica quorum",

@@ -243,6 +243,18 @@ std::set<std::string> list_silent_routers(const DeploymentPlan& plan, const Rout
   return routers;
 }
 
+// Returns the largest group of the holders of `owner`'s log that share a host.
+std::vector<std::string> list_colocated_holders(const DeploymentPlan& plan, const std::string& owner) {
+  std::map<std::string, std::vector<std::string>> holders_by_address;
+  for (const auto& [holder, address] : list_planned_copies(plan, owner)) {
+    if (!address.empty()) {
+      holders_by_address[address].push_back(holder);
+    }
+  }
+  const auto count_holders = [](const auto& entry) { return entry.second.size(); };
+  return std::ranges::max_element(holders_by_address, {}, count_holders)->second;
+}
+
 std::string describe_remedy(const DeploymentPlan& before, const DeploymentPlan& after) {
   const auto renamed_hosts = list_renamed_hosts(before.hosts, after.hosts);
   for (const Host& host : after.hosts) {
@@ -276,7 +288,8 @@ tl::expected<PlanChange, std::string> make_plan_change(const DeploymentPlan& pre
   if (previous.routers.empty() || std::ranges::all_of(updated->routers, [&](const auto& entry) {
         return keeps_planned_copies(previous, *updated, entry.first);
       })) {
-    return PlanChange{remove_planned_states(std::move(*updated))};
+    return PlanChange{.plan = remove_planned_states(*updated),
+                      .data_loss = find_concentrated_copies(previous, *updated)};
   }
 
   RouterApis apis = list_former_apis(plan);
@@ -305,6 +318,15 @@ tl::expected<PlanChange, std::string> make_plan_change(const DeploymentPlan& pre
   if (!updated) {
     return tl::unexpected(updated.error());
   }
+  // Choosing the hosts of the displaced routers by their replica sets may keep the copies apart.
+  if (find_concentrated_copies(previous, *updated)) {
+    auto rehosted = update_plan(plan, topology, /*max_replacement_count=*/0, previous, silent_routers,
+                                /*is_network_silent=*/true);
+    if (rehosted && !find_concentrated_copies(previous, *rehosted) &&
+        list_unsafe_changes(previous, *rehosted, reports).empty()) {
+      updated = std::move(rehosted);
+    }
+  }
 
   PlanChange change{remove_planned_states(*updated), list_returning_routers(plan, topology)};
   if (const auto messages = list_unsafe_changes(previous, *updated, reports); !messages.empty()) {
@@ -316,7 +338,32 @@ tl::expected<PlanChange, std::string> make_plan_change(const DeploymentPlan& pre
         "router of that name erases",
         change.reused_names.front());
   }
+  // The operator's consent covers every cause, so the message names each.
+  if (const auto concentration = find_concentrated_copies(previous, *updated)) {
+    change.data_loss =
+        change.data_loss ? fmt::format("{}. Also, {}", *change.data_loss, *concentration) : concentration;
+  }
   return change;
+}
+
+std::optional<std::string> find_concentrated_copies(const DeploymentPlan& before,
+                                                    const DeploymentPlan& after) {
+  if (before.hosts.size() == 1 && after.hosts.size() == 1) {
+    return std::nullopt;
+  }
+  for (const auto& [owner, placement] : after.routers) {
+    const std::vector<std::string> holders = list_colocated_holders(after, owner);
+    if (holders.size() > kMaxAbandonedCopyCount &&
+        (!before.routers.contains(owner) ||
+         list_colocated_holders(before, owner).size() <= kMaxAbandonedCopyCount)) {
+      return fmt::format(
+          "{} would store the saved requests of {} on the same host {}, whose loss could then lose an "
+          "acknowledged "
+          "write. Spread the routers over more hosts, or remove one host at a time while the routers run",
+          fmt::join(holders, ", "), owner, after.routers.at(holders.front()).host);
+    }
+  }
+  return std::nullopt;
 }
 
 void add_planned_state(DeploymentPlan& plan, const std::string& owner) {

@@ -38,6 +38,11 @@ tl::expected<PlanChange, std::string> make_plan_change(const DeploymentPlan& pre
                                                        const std::map<std::string, std::size_t>& link_counts,
                                                        const ReportFetcher& fetch_reports);
 
+// Returns a message if `after` newly puts three copies of a log on one host, whose loss can then lose an
+// acknowledged write. A network that has never had a second host is exempt.
+std::optional<std::string> find_concentrated_copies(const DeploymentPlan& before,
+                                                    const DeploymentPlan& after);
+
 // Call this before the replicas of `owner` are changed in another way.
 void add_planned_state(DeploymentPlan& plan, const std::string& owner);
 
