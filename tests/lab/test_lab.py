@@ -132,3 +132,28 @@ def test_status_reports_a_router_that_exited_by_itself(ring):
     assert [router["process"] for router in status["routers"]] == ["running", "stopped", "paused", "exited"]
     assert ring.read_log("r3").splitlines()[-1] in status["unexpected_exits"][0]
     assert Path(ring.get_router("r1")["data_dir"]).is_dir()
+
+
+@pytest.mark.parametrize("deleted_path", [".", "routers/r1/process.lock"])
+def test_down_stops_the_routers_of_deleted_files(ring, deleted_path):
+    subprocess.run(["rm", "-r", (ring.directory / deleted_path).resolve()], check=True)
+    assert "`lab down`" in ring.start(make_ring(), expected_status=1).stderr
+    if deleted_path == ".":
+        shutil.rmtree(ring.directory)
+    assert ring.run_json("lab", "down") == {"routers": 4}
+    assert ring.list_process_ids() == []
+    ring.start(make_ring())
+
+
+def test_commands_fail_if_a_router_exits_at_its_start(ring):
+    ring.run("lab", "kill", "r0")
+    assert "was not running" in ring.run("lab", "kill", "r0").stderr
+    with socket.create_server(("127.0.0.1", ring.base_port)):
+        assert "cannot listen" in ring.run("lab", "start", "r0", expected_status=1).stderr
+    data_directory = Path(ring.get_router("r0")["data_dir"])
+    (data_directory / "state.db-wal").unlink()
+    (data_directory / "state.db").write_text("not a database" * 100)
+    assert "the database is corrupt" in ring.run("lab", "start", "r0", expected_status=1).stderr
+    ring.run("lab", "down")
+    assert "the database is corrupt" in ring.start(make_ring(), "--timeout", "0", expected_status=1).stderr
+    assert ring.list_process_ids() == []

@@ -138,6 +138,61 @@ def test_new_router_with_a_retired_name_is_ready_and_empty(create_lab):
     assert (status["ready"], status["drains"], lab.fetch("x", "tunnels")["tunnels"]) == (True, [], [])
 
 
+def test_consent_to_data_loss_takes_no_other_tunnel_down(create_lab):
+    lab = create_lab(make_topology([*make_ring(5)["links"], make_link("x", "r0")]))
+    lab.add_tunnel("x", "deleted", "r0", 100)
+    lab.add_tunnel("r1", "inbound", "x", 100)
+    path = lab.write_topology(make_ring(5))
+    error = lab.run_json("lab", "apply", path, "--accept-data-loss", expected_status=1)["error"]
+    assert error["blocking_tunnels"] == [{"head_end": "r1", "name": "inbound"}]
+    assert lab.fetch("r1", "tunnels/inbound")["state"] == "up"
+    lab.run("lab", "apply", path, "--accept-data-loss", "--force")
+
+
+def test_deleted_tunnel_blocks_no_change_of_a_link_that_it_uses(create_lab):
+    lab = create_lab(make_topology([*make_ring(5)["links"], make_link("x", "r0"), make_link("r1", "spur")]))
+    lab.add_tunnel("x", "deleted", "spur", 100)
+    topology = make_topology([*make_ring(5)["links"], make_link("r1", "spur", reservable_mbps=10)])
+    lab.run("lab", "apply", lab.write_topology(topology), "--accept-data-loss")
+
+
+def make_named_topology(suffix):
+    """Return a topology in which `suffix` ends the names of two SRLGs, two groups and a router."""
+    return make_topology([
+        make_link("a", "b", srlgs=["river" + suffix]), make_link("a", "d", srlgs=["bridge" + suffix]),
+        make_link("a", "c", admin_groups=["gold" + suffix]), make_link("c", "b"), make_link("c", "d"),
+        make_link("b", "d", admin_groups=["slow" + suffix]),
+        make_link("a", "hop" + suffix, name="a_hop"), make_link("c", "hop" + suffix, name="c_hop")])
+
+
+def test_rename_that_voids_a_constraint_or_a_drain_needs_force_and_check_names_it(create_lab):
+    lab = create_lab(make_named_topology(""))
+    for name, *options in [("river", "--exclude-srlgs", "river"), ("slow", "--exclude-admin-groups", "slow"),
+                           ("gold", "--include-admin-groups", "gold"), ("hop", "--explicit-hops", "hop")]:
+        lab.run("tunnel", "add", f"a/via-{name}", "--to", "c", "--bandwidth", "1G", *options)
+    lab.run("drain", "srlg", "bridge", "--wait")
+    lab.run("check")
+    names = ['"river"', '"bridge"', '"gold"', '"slow"', '"hop"']
+    path = lab.write_topology(make_named_topology("-1"))
+    for command in [("config", "check"), ("lab", "apply"), ("lab", "apply", "--accept-data-loss")]:
+        message = lab.run(*command, path, expected_status=1).stderr
+        assert all(name in message for name in names), message
+
+    lab.run("lab", "apply", path, "--force")
+    violations = lab.run_json("check", "--wait", expected_status=1)["violations"]
+    assert [sum(name in violation["message"] for violation in violations) for name in names] == [1] * 5
+    lab.run("config", "check", path)  # Earlier orphans block no later change.
+
+
+def test_links_of_a_drained_srlg_can_be_removed_but_not_renamed_with_it(create_lab):
+    links = make_ring()["links"]
+    lab = create_lab(make_topology([*links, make_link("r0", "r2", srlgs=["old"])]))
+    lab.run("drain", "srlg", "old", "--wait")
+    renamed = make_topology([*links, make_link("r0", "r2", name="renamed", srlgs=["new"])])
+    assert '"old"' in lab.run("config", "check", lab.write_topology(renamed), expected_status=1).stderr
+    apply_topology(lab, make_ring())
+
+
 def test_router_that_lab_up_left_out_resumes_with_its_tunnels(create_lab):
     with_router = make_topology([*make_ring(5)["links"], make_link("x", "r0")])
     lab = create_lab(with_router)
@@ -219,7 +274,7 @@ def test_backup_that_excludes_a_retired_srlg_is_a_workload(create_lab, tmp_path)
     topology["links"][0]["srlgs"] = ["duct"]
     lab = create_lab(topology)
     lab.add_tunnel("r0", "t", "r1", 100, exclude_srlgs=["duct"])
-    lab.run("lab", "apply", lab.write_topology(make_ring()))
+    lab.run("lab", "apply", lab.write_topology(make_ring()), "--force")
     backup = tmp_path / "backup"
     lab.run("export", backup)
     assert 'ignored the retired SRLG "duct"' in lab.run("sim", "run", backup).stderr

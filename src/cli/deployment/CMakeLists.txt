@@ -1,3 +1,3 @@
 pomona_add_module(cli_deployment
-  DEPENDS cli_common deployment
-  PRIVATE_DEPENDS cli_network config files topology_import units)
+  DEPENDS cli_common cli_network deployment
+  PRIVATE_DEPENDS config files topology_import units)

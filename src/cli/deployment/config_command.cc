@@ -217,13 +217,16 @@ void add_config_command(Application& application) {
                               kDefaultDataRoot))
       ->type_name("DIR");
   add_plan_options(command, options->plan);
-  command.add_flag("--accept-data-loss", options->accepts_data_loss,
-                   "Permit a change that leaves saved requests behind");
+  command.add_flag(
+      "--accept-data-loss", options->accepts_data_loss,
+      "Permit a change that leaves saved requests behind, or puts three copies of them on one host");
   command.add_flag("--prune-certificates", options->prunes_certificates,
                    "Stop trusting the generated certificates that were replaced");
 
   application
-      .add_command(group, "check", "Name the tunnels that a new topology would take down or delete",
+      .add_command(group, "check",
+                   "Name the tunnels that a new topology would take down or delete, and the constraints and "
+                   "drains that it would void",
                    [&application, options] { return check_topology(application, *options); })
       .add_option("TOPOLOGY", options->topology_path, "A topology file")
       ->required();

@@ -1,6 +1,6 @@
 #include "cli/deployment/topology_impact.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/network/live_network.h"
 #include "prediction/change_prediction.h"
@@ -50,19 +50,35 @@ TopologyImpact predict_topology_impact(Application& application, const Topology&
         "it may help to roll out first what adds a path or lifts a restriction");
   }
   return {std::move(prediction.failing_tunnels), std::move(prediction.deleted_tunnels),
-          std::move(unanswered)};
+          list_new_orphans(current, unanswered.empty(), topology), std::move(unanswered)};
 }
 
 void require_no_impact(const TopologyImpact& impact, std::string_view remedy) {
   CommandError error{.code = ErrorCode::kRefused, .blocking_tunnels = impact.deleted_tunnels};
   std::ranges::copy(impact.failing_tunnels, std::back_inserter(error.blocking_tunnels));
-  if (!error.blocking_tunnels.empty()) {
-    error.message =
-        fmt::format("the change would take {} tunnel(s) down, and delete {} with their head-end{}",
-                    impact.failing_tunnels.size(), impact.deleted_tunnels.size(), remedy);
-    print_unanswered_routers(impact.unanswered);
-    throw CliError(std::move(error));
+  if (error.blocking_tunnels.empty() && impact.orphans.empty()) {
+    return;
   }
+  std::set<TunnelName> listed_tunnels(error.blocking_tunnels.begin(), error.blocking_tunnels.end());
+  std::vector<std::string_view> orphan_messages;
+  for (const Orphan& orphan : impact.orphans) {
+    if (orphan.tunnel && listed_tunnels.insert(*orphan.tunnel).second) {
+      error.blocking_tunnels.push_back(*orphan.tunnel);
+    }
+    orphan_messages.emplace_back(orphan.message);
+  }
+  error.message = fmt::format("the change would take {} tunnel(s) down, and delete {} with their head-end",
+                              impact.failing_tunnels.size(), impact.deleted_tunnels.size());
+  if (!impact.orphans.empty()) {
+    error.message += fmt::format(
+        ". It would void {} saved constraint(s) or drain(s): {}. To rename an SRLG or a group, add the new "
+        "name "
+        "beside the old one, change the tunnels and drains, and then remove the old name",
+        impact.orphans.size(), fmt::join(orphan_messages, "; "));
+  }
+  error.message += remedy;
+  print_unanswered_routers(impact.unanswered);
+  throw CliError(std::move(error));
 }
 
 }  // namespace pomona

@@ -2,20 +2,21 @@
 #pragma once
 
 #include "cli/common/router_query.h"
-#include "formats/workload/topology.h"
+#include "cli/network/orphaned_names.h"
 
 namespace pomona {
 
 struct TopologyImpact {
   std::vector<TunnelName> failing_tunnels;  // Up now, and down at least briefly during the change.
   std::vector<TunnelName> deleted_tunnels;  // Saved by a router that the topology lacks.
-  RouterErrors unanswered;                  // Their tunnels are missing from both lists.
+  std::vector<Orphan> orphans;              // Saved constraints and drains whose names the topology lacks.
+  RouterErrors unanswered;                  // Their tunnels are missing from the lists.
 };
 
 TopologyImpact predict_topology_impact(Application& application, const Topology& topology);
 
-// Ends the command with an error that lists the tunnels of `impact`, if it has any. `remedy` ends the
-// message.
+// Ends the command with an error that lists the tunnels and orphans of `impact`, if it has any. `remedy`
+// ends the message.
 void require_no_impact(const TopologyImpact& impact, std::string_view remedy);
 
 }  // namespace pomona

@@ -59,8 +59,11 @@ ExitStatus run_check(Application& application, const CheckOptions& options) {
   if (!deployment.shared_copies.empty()) {
     document["shared_copies"] = deployment.shared_copies;
   }
+  if (!deployment.possible_orphans.empty()) {
+    document["possible_orphans"] = deployment.possible_orphans;
+  }
   print_document(application.get_options().is_json, document, [&](const Json&) {
-    print_shared_copies(deployment);
+    print_audit_notes(deployment);
     print_result(audit);
   });
   return audit.violations.empty() ? ExitStatus::kDone : ExitStatus::kFailed;

@@ -6,6 +6,8 @@
 
 #include "cli/common/router_query.h"
 #include "cli/network/generated_file_audit.h"
+#include "cli/network/live_network.h"
+#include "cli/network/orphaned_names.h"
 #include "cli/network/router_reports.h"
 #include "formats/placement/replica_placement.h"
 
@@ -67,6 +69,36 @@ std::vector<verify::Violation> audit_rollout(Application& application, const Dep
   return violations;
 }
 
+void audit_orphans(Application& application, const std::vector<std::string>& routers,
+                   DeploymentAudit& audit) {
+  RouterErrors unanswered;
+  const ReportedNetwork network = read_live_routers(
+      application, query_routers(application, routers, make_links_call(false), unanswered), unanswered);
+  const auto is_read = [&](const LinkView& link) { return network.links.contains(link.neighbor); };
+  const bool has_all_links = network.links.size() == application.get_inventory().routers.size() &&
+                             std::ranges::all_of(network.links, [&](const auto& entry) {
+                               return std::ranges::all_of(entry.second, is_read);
+                             });
+  for (const Orphan& orphan : list_orphans(network)) {
+    if (has_all_links) {
+      audit.violations.push_back({"configuration", orphan.message});
+    } else {
+      audit.possible_orphans.push_back(orphan.message + " on the routers that were read");
+    }
+  }
+}
+
+void print_notes(std::span<const std::string> messages) {
+  constexpr std::size_t kMaxPrintedCount = 10;
+  const std::size_t printed_count = std::min(messages.size(), kMaxPrintedCount);
+  for (const std::string& message : messages.first(printed_count)) {
+    print_line("note: " + message);
+  }
+  if (printed_count < messages.size()) {
+    print_line(fmt::format("note: --json lists {} more", messages.size() - printed_count));
+  }
+}
+
 }  // namespace
 
 DeploymentAudit audit_deployment(Application& application, const std::vector<std::string>& skipped_routers,
@@ -97,6 +129,7 @@ DeploymentAudit audit_deployment(Application& application, const std::vector<std
       std::ranges::move(list_shared_domains(plan, router, list_replica_names(status)),
                         std::back_inserter(audit.shared_copies));
     }
+    audit_orphans(application, routers, audit);
     if (requires_redundancy) {
       record_rollout(application);
     }
@@ -104,15 +137,9 @@ DeploymentAudit audit_deployment(Application& application, const std::vector<std
   }
 }
 
-void print_shared_copies(const DeploymentAudit& audit) {
-  constexpr std::size_t kMaxPrintedCount = 10;
-  const std::size_t printed_count = std::min(audit.shared_copies.size(), kMaxPrintedCount);
-  for (const std::string& message : std::span(audit.shared_copies).first(printed_count)) {
-    print_line("note: " + message);
-  }
-  if (printed_count < audit.shared_copies.size()) {
-    print_line(fmt::format("note: --json lists {} more", audit.shared_copies.size() - printed_count));
-  }
+void print_audit_notes(const DeploymentAudit& audit) {
+  print_notes(audit.possible_orphans);
+  print_notes(audit.shared_copies);
 }
 
 }  // namespace pomona

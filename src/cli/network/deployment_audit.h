@@ -1,4 +1,5 @@
-// The part of `check` that concerns the deployment: refused configurations, and the copies of saved requests.
+// The part of `check` that concerns the deployment: refused configurations, orphans, and the copies of saved
+// requests.
 #pragma once
 
 #include "cli/common/application.h"
@@ -8,6 +9,8 @@ namespace pomona {
 
 struct DeploymentAudit {
   std::vector<verify::Violation> violations;
+  std::vector<std::string>
+      possible_orphans;                    // Their names may be on the links of routers that were not read.
   std::vector<std::string> shared_copies;  // A message for each site or host with several copies of one log.
 };
 
@@ -16,6 +19,6 @@ struct DeploymentAudit {
 DeploymentAudit audit_deployment(Application& application, const std::vector<std::string>& skipped_routers,
                                  bool requires_redundancy, Duration timeout);
 
-void print_shared_copies(const DeploymentAudit& audit);
+void print_audit_notes(const DeploymentAudit& audit);
 
 }  // namespace pomona

@@ -3,12 +3,12 @@
 namespace pomona {
 
 ReportedNetwork read_live_network(Application& application, RouterErrors& unanswered) {
-  ReportedNetwork state{.links = query_network_links(application, unanswered)};
-  std::vector<std::string> routers;
-  routers.reserve(state.links.size());
-  for (const auto& [router, links] : state.links) {
-    routers.push_back(router);
-  }
+  return read_live_routers(application, query_network_links(application, unanswered), unanswered);
+}
+
+ReportedNetwork read_live_routers(Application& application, LinksByRouter links, RouterErrors& unanswered) {
+  ReportedNetwork state{.links = std::move(links)};
+  const std::vector<std::string> routers = list_answering_routers(state.links);
   for (auto& [head_end, tunnels] : query_routers(application, routers, make_tunnels_call(), unanswered)) {
     std::ranges::move(tunnels, std::back_inserter(state.tunnels));
   }

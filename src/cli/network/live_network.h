@@ -11,5 +11,7 @@ inline constexpr std::string_view kIncompleteNetworkNote =
 
 // Adds the routers that do not answer, are not ready or are not in the inventory to `unanswered`.
 ReportedNetwork read_live_network(Application& application, RouterErrors& unanswered);
+// The same for only the routers that `links` has.
+ReportedNetwork read_live_routers(Application& application, LinksByRouter links, RouterErrors& unanswered);
 
 }  // namespace pomona

@@ -8,6 +8,7 @@
 #include "formats/units/quantities.h"
 #include "testbed/interface/action_commands.h"
 #include "testbed/lab/lab_testbed.h"
+#include "testbed/lab/startup.h"
 
 namespace pomona {
 namespace {
@@ -49,6 +50,16 @@ void require_effect(const Lab& lab, const WorkloadAction& action) {
   };
   if (const auto* start = std::get_if<StartRouterAction>(&action)) {
     require_liveness(start->router, false);
+    // The daemon names the error of an invalid file, or starts with its last accepted one.
+    if (const auto config = read_router_config(lab.directory.get_router_files(start->router).config);
+        config && is_local_router(lab, start->router)) {
+      require_free_ports(*config);
+    }
+  } else if (const auto* kill = std::get_if<KillRouterAction>(&action)) {
+    // The router is to be dead, so this is no failure.
+    if (is_local_router(lab, kill->router) && probe_process_state(lab, kill->router) == ProcessState::kDead) {
+      print_error_line(fmt::format("pomona: warning: the router {} was not running", kill->router));
+    }
   } else if (const auto* pause = std::get_if<PauseRouterAction>(&action)) {
     require_liveness(pause->router, true);
   } else if (const auto* resume = std::get_if<ResumeRouterAction>(&action)) {
@@ -89,6 +100,9 @@ ExitStatus run_event(const Application& application, const EventOptions& options
     run_until_done(testbed, [&] { return result.has_value(); });
     testbed.finish_actions();
     require_value(*result, ExitStatus::kFailed);
+    if (const auto* started = std::get_if<StartRouterAction>(&action)) {
+      wait_until_started(lab.directory, {started->router});
+    }
   }
   return print_result(application, {{"started_unix_us", start.time_since_epoch().count()}},
                       "Applied at {started_unix_us}.");

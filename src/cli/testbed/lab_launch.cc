@@ -16,7 +16,9 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   command.add_flag("--delay,!--no-delay", options.settings.has_link_delay, "Emulate each link's delay_us");
   command.add_flag("--fresh", options.clears_data, "First delete the routers' data directories and logs");
   add_data_loss_option(command, options);
-  command.add_option("--timeout", options.timeout_s, "Seconds to wait for convergence; 0 does not wait")
+  command
+      .add_option("--timeout", options.timeout_s,
+                  "Seconds to wait for convergence; 0 waits only until the routers answer")
       ->check(CLI::Range(0.0, 86'400.0))
       ->capture_default_str();
   add_policy_options(command, options.settings.router_defaults);
@@ -33,6 +35,11 @@ LabLaunch::LabLaunch(const LabDirectory& directory, Topology topology, const Lau
   start_lab(*lab_, options.clears_data);
   if (options.timeout_s > 0) {
     wait_for_convergence(*lab_, convert_seconds(options.timeout_s));
+  } else {
+    wait_until_started(directory, list_local_routers(*lab_));
+    if (is_interrupted()) {
+      throw CliError(ExitStatus::kFailed, "interrupted");
+    }
   }
   duration_ = std::chrono::steady_clock::now() - start;
 }

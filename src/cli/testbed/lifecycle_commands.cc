@@ -57,17 +57,18 @@ void require_consent_for_unread_routers(const Lab& lab, const Topology& topology
     const bool was_never_ready =
         lab.settings.joining_routers.contains(router) &&
         (error.code == ErrorCode::kNotReady || !exists(lab.directory.get_router_files(router).log));
-    if (options.accepts_data_loss || !is_local_router(lab, router) || was_never_ready) {
+    if (!is_local_router(lab, router) || was_never_ready) {
       continue;
     }
-    if (!index.find_router(router)) {
+    const bool is_removed = !index.find_router(router);
+    if (is_removed && !options.accepts_data_loss) {
       throw CliError(
           ExitStatus::kFailed,
           fmt::format("the change would delete {}, whose saved tunnels are unknown: {}; start it, or give "
                       "--accept-data-loss",
                       router, error.message));
     }
-    if (!options.is_forced && probe_process_state(lab, router) == ProcessState::kRunning) {
+    if (!is_removed && !options.is_forced && probe_process_state(lab, router) == ProcessState::kRunning) {
       throw CliError(ExitStatus::kFailed,
                      fmt::format("the effect on the tunnels of {} is unknown: {}; --force permits that",
                                  router, error.message));
@@ -93,15 +94,21 @@ ExitStatus run_apply(Application& application, const LifecycleOptions& options) 
   const FileDescriptor lock = lock_existing_lab(application);
   const Lab lab = load_lab(application);
   const TopologyImpact impact = predict_topology_impact(application, topology);
-  require_no_impact(
-      {options.is_forced || options.accepts_data_loss ? std::vector<TunnelName>() : impact.failing_tunnels,
-       options.accepts_data_loss ? std::vector<TunnelName>() : impact.deleted_tunnels, impact.unanswered},
-      "; --force permits the first, and --accept-data-loss both");
+  TopologyImpact unpermitted = impact;
+  if (options.is_forced) {
+    unpermitted.failing_tunnels.clear();
+    unpermitted.orphans.clear();
+  }
+  if (options.accepts_data_loss) {
+    unpermitted.deleted_tunnels.clear();
+  }
+  require_no_impact(unpermitted, ". --accept-data-loss permits a deletion, and --force the rest");
   require_consent_for_unread_routers(lab, topology, impact.unanswered, options);
   // An interrupt takes effect where the change can be undone, or else not at all.
   catch_interrupts();
   const ReconfigurationResult result =
-      reconfigure_lab(lab, std::move(topology), options.is_forced || options.accepts_data_loss);
+      reconfigure_lab(lab, std::move(topology),
+                      {.permits_outages = options.is_forced, .permits_deletions = options.accepts_data_loss});
   if (result.refusals.empty()) {
     if (options.accepts_data_loss) {
       erase_removed_logs(application, lab.plan, result.removed_routers);
@@ -122,10 +129,11 @@ ExitStatus run_apply(Application& application, const LifecycleOptions& options) 
 
 ExitStatus run_down(const Application& application) {
   const LabDirectory directory(application.get_lab_directory());
-  if (!is_directory(directory.get_root())) {
+  const std::size_t router_count = stop_lab(directory);
+  if (router_count == 0 && !is_directory(directory.get_root())) {
     throw CliError(ExitStatus::kUsage, directory.get_root().string() + " is not a directory");
   }
-  return print_result(application, {{"routers", stop_lab(directory)}}, "Stopped {routers} routers.");
+  return print_result(application, {{"routers", router_count}}, "Stopped {routers} routers.");
 }
 
 }  // namespace
@@ -146,9 +154,10 @@ void add_lifecycle_commands(Application& application, CLI::App& group) {
   add_plan_options(prepare, options->launch.plan);
   add_data_loss_option(prepare, options->launch);
   CLI::App& apply = add_topology_command("apply", "Change the topology of the running lab", run_apply);
-  apply.add_flag("--force", options->is_forced, "Apply a change that takes tunnels down");
+  apply.add_flag("--force", options->is_forced,
+                 "Permit taking tunnels down, and voiding constraints and drains");
   apply.add_flag("--accept-data-loss", options->accepts_data_loss,
-                 "Like --force, and also remove routers that have saved tunnels");
+                 "Permit removing routers that have saved tunnels");
   add_lab_command(application, group, "down", "Stop the routers; their data directories stay",
                   [&application] { return run_down(application); });
 }

@@ -8,42 +8,17 @@ NetworkNames read_network_names(Application& application, const LinksByRouter& l
                                 const std::string& router) {
   const std::vector<std::string> routers = select_routers(application);
   NetworkNames names{.routers = {routers.begin(), routers.end()}};
-  const auto add_groups = [&](const auto& link) {
-    names.srlgs.insert(link.srlgs.begin(), link.srlgs.end());
-    names.admin_groups.insert(link.admin_groups.begin(), link.admin_groups.end());
-  };
   for (const DatabaseLinkView& link :
        query_one_router(application, router, make_database_call()).second.links) {
     names.routers.insert(link.from);
-    add_groups(link);
+    names.add_link_groups(link);
   }
   for (const auto& [owner, own_links] : links) {
-    std::ranges::for_each(own_links, add_groups);
+    for (const LinkView& link : own_links) {
+      names.add_link_groups(link);
+    }
   }
   return names;
-}
-
-std::string format_unknown_name(std::string_view field, std::string_view name) {
-  return fmt::format("{} names \"{}\", which the network does not have", field, name);
-}
-
-std::vector<std::string> list_unknown_names(const NetworkNames& names, const Constraints& constraints) {
-  std::vector<std::string> messages;
-  const auto check_names = [&](std::string_view field, const std::vector<std::string>& used_names,
-                               const std::set<std::string>& known_names) {
-    for (const std::string& name : used_names) {
-      if (!known_names.contains(name)) {
-        messages.push_back(format_unknown_name(field, name));
-      }
-    }
-  };
-  for (const ExplicitHop& hop : constraints.explicit_hops) {
-    check_names("explicit_hops", {hop.router}, names.routers);
-  }
-  check_names("exclude_srlgs", constraints.exclude_srlgs, names.srlgs);
-  check_names("include_admin_groups", constraints.include_admin_groups, names.admin_groups);
-  check_names("exclude_admin_groups", constraints.exclude_admin_groups, names.admin_groups);
-  return messages;
 }
 
 void require_known_names(Application& application, const std::string& head_end, Constraints constraints) {

@@ -74,7 +74,7 @@ void restart_routers(Lab& lab, const RouterConfigs& configs) {
     save_lab(lab);
     stop_routers(lab.directory, lab.settings.starting_routers);
     start_routers(lab.directory, configs);
-    lab.settings.starting_routers.clear();
+    wait_until_started(lab.directory, std::exchange(lab.settings.starting_routers, {}));
     save_lab(lab);
   }
 }
@@ -88,24 +88,35 @@ Lab finish_interrupted_starts(Lab lab) {
   return lab;
 }
 
-Refusals reload_or_restart(Lab& lab, const RouterConfigs& configs, bool is_forced) {
-  Refusals refusals = reload_routers(lab, configs);
-  if (is_forced && !is_interrupted()) {
-    RouterConfigs restarted;
-    std::erase_if(refusals, [&](const ReloadRefusal& refusal) {
-      return !refusal.error.blocking_tunnels.empty() &&
-             restarted.insert(*configs.find(refusal.router)).second;
-    });
-    restart_routers(lab, restarted);
-    wait_until_ready(lab, list_names(restarted));
-  }
-  return refusals;
+bool is_restart_permitted(const ReloadRefusal& refusal, const Lab& next, ChangeConsent consent) {
+  const auto is_removed = [&](const std::string& router) { return !next.plan.routers.contains(router); };
+  const std::vector<TunnelName>& tunnels = refusal.error.blocking_tunnels;
+  return !tunnels.empty() && !is_interrupted() &&
+         (consent.permits_outages || (consent.permits_deletions && is_removed(refusal.router) &&
+                                      std::ranges::all_of(tunnels, is_removed, &TunnelName::head_end)));
 }
 
-enum class ChangeMode : std::uint8_t { kNormal, kForced, kRollback };
+Refusals reload_or_restart(Lab& lab, const Lab& next, const RouterConfigs& configs, ChangeConsent consent) {
+  Refusals refusals = reload_routers(lab, configs);
+  RouterConfigs restarted;
+  RouterConfigs refused;
+  for (const ReloadRefusal& refusal : refusals) {
+    (is_restart_permitted(refusal, next, consent) ? restarted : refused)
+        .insert(*configs.find(refusal.router));
+  }
+  if (restarted.empty()) {
+    return refusals;
+  }
+  restart_routers(lab, restarted);
+  wait_until_ready(lab, list_names(restarted));
+  // The tunnels that the restarts have taken down may have blocked the other routers too.
+  return reload_routers(lab, refused);
+}
 
-Refusals change_links(Lab& lab, const Lab& next, const ConfigDifference& difference, ChangeMode mode) {
-  const bool is_forced = mode == ChangeMode::kForced;
+enum class ChangeMode : std::uint8_t { kForward, kRollback };
+
+Refusals change_links(Lab& lab, const Lab& next, const ConfigDifference& difference, ChangeMode mode,
+                      ChangeConsent consent = {}) {
   restart_routers(lab, difference.added);
   // The tunnels of the links to remove may need the new ones.
   const RouterConfigs extending_configs = make_extending_configs(difference);
@@ -114,12 +125,12 @@ Refusals change_links(Lab& lab, const Lab& next, const ConfigDifference& differe
   }
   wait_for_new_links(lab, difference.changed_before, extending_configs);
   const RouterConfigs emptying_configs = make_emptying_configs(difference, next);
-  Refusals refusals = reload_or_restart(lab, emptying_configs, is_forced);
+  Refusals refusals = reload_or_restart(lab, next, emptying_configs, consent);
   if (mode != ChangeMode::kRollback && is_interrupted()) {
     throw LabError("interrupted; the topology is unchanged");
   }
   return refusals.empty() && emptying_configs != difference.changed
-             ? reload_or_restart(lab, difference.changed, is_forced)
+             ? reload_or_restart(lab, next, difference.changed, consent)
              : refusals;
 }
 
@@ -155,7 +166,7 @@ std::vector<std::string> list_startable_routers(const Lab& lab, const RouterConf
 
 }  // namespace
 
-ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, bool is_forced) {
+ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, ChangeConsent consent) {
   const Lab lab = finish_interrupted_starts(saved_lab);
   Lab next = make_next_lab(lab, std::move(topology));
   const FaultState faults = read_faults(next);
@@ -165,8 +176,7 @@ ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, b
   save_lab(transition);
   Refusals refusals;
   try {
-    refusals =
-        change_links(transition, next, difference, is_forced ? ChangeMode::kForced : ChangeMode::kNormal);
+    refusals = change_links(transition, next, difference, ChangeMode::kForward, consent);
   } catch (const std::exception&) {
     roll_back(transition, lab, difference);
     throw;

@@ -12,12 +12,16 @@ struct ReconfigurationResult {
   std::vector<ReloadRefusal> refusals;  // If there is one, every router is back at the previous topology.
 };
 
+struct ChangeConsent {
+  bool permits_outages = false;    // A router whose tunnels cannot move is restarted with its new links.
+  bool permits_deletions = false;  // So is a removed router, if those tunnels all go with their head-ends.
+};
+
 // Starts the new local routers, reloads the changed ones, moves replicas, and then stops the removed ones,
-// whose data directories stay. Cuts and loads stay in force. With `is_forced`, a router whose tunnels cannot
-// move is restarted with its new links.
+// whose data directories stay. Cuts and loads stay in force.
 //
 // Meanwhile the directory records the routers and links of both topologies, and LabSettings::is_changing. So
 // after a failure at any step, a call with any topology completes the change or undoes it.
-ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, bool is_forced);
+ReconfigurationResult reconfigure_lab(const Lab& saved_lab, Topology topology, ChangeConsent consent);
 
 }  // namespace pomona

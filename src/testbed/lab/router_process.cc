@@ -1,5 +1,6 @@
 #include "testbed/lab/router_process.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -34,6 +35,30 @@ std::string read_process_field(pid_t id, std::string_view file, std::string_view
   while (input >> word && word != key) {
   }
   return input >> word ? word : std::string();
+}
+
+// Returns whether the process `id` was started for a router of `directory`, and has that router's deleted
+// lock file open. Only the lab passes that descriptor.
+bool holds_deleted_lock(pid_t id, const LabDirectory& directory) {
+  std::ifstream command_line(fmt::format("/proc/{}/cmdline", id));
+  std::string last_argument;
+  for (std::string argument; std::getline(command_line, argument, '\0');) {
+    last_argument = argument;
+  }
+  const RouterFiles files =
+      directory.get_router_files(std::filesystem::path(last_argument).parent_path().filename());
+  if (last_argument != files.config.string()) {
+    return false;
+  }
+  // The process may exit at any time, so no step throws.
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", id), error); entry != end(entry);
+       entry.increment(error)) {
+    if (read_symlink(entry->path(), error) == files.process_lock.string() + " (deleted)") {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Runs in the child of vfork, which shares the parent's memory, so it makes system calls only.
@@ -112,6 +137,20 @@ std::optional<RouterProcess> RouterProcess::find(const RouterFiles& files) {
                             fmt::format("cannot open the process {}", id));
   }
   return RouterProcess(id, std::move(handle));
+}
+
+std::vector<RouterProcess> RouterProcess::list_with_deleted_lock(const LabDirectory& directory) {
+  std::vector<RouterProcess> processes;
+  for (const std::filesystem::path& entry : std::filesystem::directory_iterator("/proc")) {
+    if (pid_t id = 0; absl::SimpleAtoi(entry.filename().string(), &id) && holds_deleted_lock(id, directory)) {
+      FileDescriptor handle(static_cast<int>(syscall(SYS_pidfd_open, id, 0)));
+      // If `id` still holds the file, it did when the handle was opened.
+      if (handle.is_open() && holds_deleted_lock(id, directory)) {
+        processes.push_back(RouterProcess(id, std::move(handle)));
+      }
+    }
+  }
+  return processes;
 }
 
 pid_t RouterProcess::spawn(const std::filesystem::path& daemon, const RouterFiles& files) {

@@ -21,6 +21,8 @@ constexpr std::size_t kSpawnThreadCount = 8;
 class RouterProcess {
  public:
   static std::optional<RouterProcess> find(const RouterFiles& files);
+  // Returns the routers of `directory` whose lock files were deleted while they ran, which find() misses.
+  static std::vector<RouterProcess> list_with_deleted_lock(const LabDirectory& directory);
 
   // Starts `daemon` in a process group of its own, and returns its ID once it holds the lock. No other thread
   // may call find() with `files` meanwhile: the child would inherit that descriptor, and unlock by closing

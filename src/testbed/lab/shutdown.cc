@@ -44,9 +44,8 @@ void remove_exited(std::vector<RouterProcess>& processes) {
   _exit(0);
 }
 
-}  // namespace
-
-std::size_t stop_routers(const LabDirectory& directory, const std::vector<std::string>& routers) {
+std::vector<RouterProcess> find_processes(const LabDirectory& directory,
+                                          const std::vector<std::string>& routers) {
   raise_descriptor_limit();
   std::vector<RouterProcess> processes;
   for (const std::string& router : routers) {
@@ -54,6 +53,10 @@ std::size_t stop_routers(const LabDirectory& directory, const std::vector<std::s
       processes.push_back(std::move(*process));
     }
   }
+  return processes;
+}
+
+std::size_t stop_processes(std::vector<RouterProcess> processes) {
   const std::size_t process_count = processes.size();
   // All routers are paused first, or the survivors would restore the tunnels of those that have exited.
   for (const int signal_number : {SIGSTOP, SIGTERM, SIGCONT}) {
@@ -69,9 +72,17 @@ std::size_t stop_routers(const LabDirectory& directory, const std::vector<std::s
   return process_count;
 }
 
+}  // namespace
+
+std::size_t stop_routers(const LabDirectory& directory, const std::vector<std::string>& routers) {
+  return stop_processes(find_processes(directory, routers));
+}
+
 std::size_t stop_lab(const LabDirectory& directory) {
   const std::vector<std::string> routers = directory.list_router_directories();
-  const std::size_t process_count = stop_routers(directory, routers);
+  std::vector<RouterProcess> processes = find_processes(directory, routers);
+  std::ranges::move(RouterProcess::list_with_deleted_lock(directory), std::back_inserter(processes));
+  const std::size_t process_count = stop_processes(std::move(processes));
   if (exists(directory.get_inventory_file())) {
     ProcessIds cleared_ids;
     for (const std::string& router : routers) {

@@ -4,6 +4,7 @@
 #include <netdb.h>
 
 #include <future>
+#include <thread>
 
 #include "formats/config/refused_reload.h"
 #include "formats/deployment/secrets_directory.h"
@@ -14,6 +15,10 @@
 namespace pomona {
 namespace {
 
+constexpr Duration kStartTimeout = std::chrono::seconds(30);  // Since the latest answer of any router.
+constexpr Duration kStartProbeTimeout = std::chrono::seconds(2);
+constexpr Duration kStartProbeInterval = std::chrono::milliseconds(5);
+
 void require_stopped_lab(const LabDirectory& directory) {
   for (const std::string& router : directory.list_router_directories()) {
     if (const auto process = RouterProcess::find(directory.get_router_files(router))) {
@@ -21,6 +26,11 @@ void require_stopped_lab(const LabDirectory& directory) {
           fmt::format("the lab in {} is already up ({} runs as process {}); use `lab down` or `lab apply`",
                       directory.get_root().string(), router, process->get_id()));
     }
+  }
+  if (const auto processes = RouterProcess::list_with_deleted_lock(directory); !processes.empty()) {
+    throw LabError(fmt::format(
+        "{} routers of a deleted lab in {} still run, such as process {}; stop them with `lab down`",
+        processes.size(), directory.get_root().string(), processes.front().get_id()));
   }
 }
 
@@ -145,14 +155,48 @@ void start_lab(Lab& lab, bool clears_data) {
   lab.inventory = get_or_throw(read_inventory(lab.directory.get_inventory_file()));
 }
 
+void require_free_ports(const RouterConfig& config) {
+  require_free_port(config.settings.name, config.api.listen);
+  require_free_port(config.settings.name, config.listen);
+}
+
+void wait_until_started(const LabDirectory& directory, std::vector<std::string> routers) {
+  const Inventory inventory = get_or_throw(read_inventory(directory.get_inventory_file()));
+  const auto client = get_or_throw(ApiClient::create(inventory, {.timeout = kStartProbeTimeout}));
+  auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
+  while (!routers.empty() && !is_interrupted()) {
+    const auto statuses = client->call_routers(routers, make_status_call());
+    std::vector<std::string> silent_routers;
+    for (std::size_t index = 0; index < routers.size(); ++index) {
+      const std::string& router = routers[index];
+      const RouterFiles files = directory.get_router_files(router);
+      if (!RouterProcess::find(files)) {
+        const auto id = std::ranges::find(inventory.routers, router, &InventoryRouter::name)->pid;
+        throw LabError(describe_unexpected_exit(router, static_cast<pid_t>(id.value_or(0)), files));
+      }
+      // A refusal, as of a token that was rotated, also shows that the router has started.
+      if (statuses[index] || statuses[index].error().code != ErrorCode::kUnavailable) {
+        deadline = std::chrono::steady_clock::now() + kStartTimeout;
+      } else if (std::chrono::steady_clock::now() > deadline) {
+        throw LabError(fmt::format("the router {} runs, but does not answer: {}", router,
+                                   statuses[index].error().message));
+      } else {
+        silent_routers.push_back(router);
+      }
+    }
+    if (routers = std::move(silent_routers); !routers.empty()) {
+      std::this_thread::sleep_for(kStartProbeInterval);
+    }
+  }
+}
+
 void start_routers(const LabDirectory& directory, const RouterConfigs& configs, bool is_interruptible) {
   if (configs.empty()) {
     return;
   }
   const std::filesystem::path daemon = find_daemon_executable();
   for (const auto& [name, config] : configs) {
-    require_free_port(name, config.api.listen);
-    require_free_port(name, config.listen);
+    require_free_ports(config);
   }
   run_in_parallel(configs, is_interruptible, [&](const RouterConfig& config) {
     const RouterFiles files = directory.get_router_files(config.settings.name);

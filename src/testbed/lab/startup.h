@@ -15,6 +15,13 @@ Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOpti
 // deletes those directories first.
 void start_lab(Lab& lab, bool clears_data);
 
+// Throws if another process listens on a port of `config`. Its answers would pass for those of the router.
+void require_free_ports(const RouterConfig& config);
+
+// Waits until each of `routers`, whose processes were just spawned, answers on its API, or until an
+// interrupt. Throws, with the end of its log, if one exits.
+void wait_until_started(const LabDirectory& directory, std::vector<std::string> routers);
+
 // Checks that the ports of `configs` are free, writes the files, and starts the processes. They apply
 // the files even if a reload has refused them.
 void start_routers(const LabDirectory& directory, const RouterConfigs& configs,
