@@ -1,9 +1,15 @@
 # wrong_clock_outranks_log_rebuilt_under_old_release
-Status: open, with no possible fix
+Status: fixed: the right log cannot be chosen, but nothing is lost
 - **Found by:** a developer, a model, while fixing `first_start_under_wrong_clock_outranks_rebuilt_log`.
 - **Symptom:** 0.2.0 wrote a log under a clock that was ahead, and later rebuilt it. After the upgrade, disks from before the rebuild overwrite the rebuilt log.
 - **Cause:** 0.2.0 stored no origin, so the two logs look like one, whose highest epoch wins.
-- **Fix:** None. Every header was written by 0.2.0, and they equal those of one log whose two other disks were rolled back. There the same choice is the only
-  right one, and a stop would also stop every start after a rollback. The risk ends once the owner has started at a time later than the wrong one, if the
-  old log was never recovered.
-- **Test:** `tests/known_issues/scripts/wrong_clock_outranks_log_rebuilt_under_old_release.py`, expected to fail.
+- **Fix:** The headers equal those of one log whose two other disks were rolled back, so no rule can choose. The first conclusion, that no fix exists, was wrong: it only asked which log wins.
+  - While the winning epoch is ahead of the clock and a copy without an origin differs, the start stops. The test has no tolerance, since the stop ends by itself when the clock passes the epoch.
+    Caught-up replicas of the winner alone lift it. Otherwise a log whose clock was once years ahead would stop at every start with an outdated replica.
+  - Afterwards, and in a recovery, each holder saves the differing requests as a backup before the transaction that replaces them, and raises `log_entries_overwritten`. If the backup cannot be written, neither is the state.
+    A backup, unlike one table, also holds drains. It is marked as partial, so that `apply --prune` refuses it.
+  - A replica that merely lags would raise that alarm at each restart of its owner, with deleted tunnels to restore. So the owner sends the position that its epoch began with, and a prefix of that saves nothing.
+    A copy that is two starts old still gets a needless backup.
+  - Giving these logs an origin now was rejected: their own disks from before the upgrade would then read as another log, and stop starts that repair themselves today.
+- **Test:** `RebuildWithoutOriginTest` in tests/unit/core/request_log/copy_identity_test.cc, and `StoreTest.OverwrittenEntriesBecomeABackupBeforeTheirRowsChange`. Once with the programs of 0.2.0 under
+  faketime: the start stopped, and after `recover`, `apply` restored the tunnel and the drain from the backup.

@@ -40,6 +40,7 @@ data_directory = "data"
 listen = "{HOST}:{self.link_address[1]}"
 network_key_file = "network.key"
 emulation = true
+replicas = []
 [api]
 listen = "{HOST}:{self.api_address[1]}"
 admin_token_file = "admin.token"

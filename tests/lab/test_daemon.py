@@ -69,6 +69,28 @@ def send_as_router_a(router, content):
     return subprocess.run(command, input=content, capture_output=True, timeout=20).stdout
 
 
+def test_a_file_without_replicas_restores_tunnels_but_refuses_writes(pair):
+    b, c = pair
+    tunnel = {"tail_end": "c", "bandwidth_mbps": 10}
+    assert b.call("PUT", "/v1/tunnels/saved", tunnel)[0] == 201
+    b.stop()
+    b.edit_config("replicas = []", "# No replicas.")
+    assert "replicas = []" in b.run_to_completion("--check").stderr
+    b.start()
+    wait_until(lambda: b.call("GET", "/v1/tunnels/saved")[1].get("state") == "up")
+    for call in [("PUT", "/v1/tunnels/new", tunnel), ("DELETE", "/v1/tunnels/saved"),
+                 ("PUT", "/v1/drains/link/b-c")]:
+        status, body = b.call(*call)
+        assert status == 503 and "replicas = []" in body["error"]["message"], call
+
+    replica = '[[replicas]]\nname = "c"\naddress = "{}:{}"'.format(*c.link_address)
+    b.edit_config("# No replicas.", replica)
+    assert reload_router(b)[0] == 204
+    assert b.call("PUT", "/v1/tunnels/new", tunnel)[0] == 201
+    b.edit_config(replica, "")
+    assert reload_router(b)[0] == 409
+
+
 def test_check_accepts_a_valid_file_and_creates_nothing(create_router):
     router = create_router("a", {"a-b": "b"})
     assert router.run_to_completion("--check").returncode == 0
@@ -76,13 +98,13 @@ def test_check_accepts_a_valid_file_and_creates_nothing(create_router):
 
 
 @pytest.mark.parametrize("old_text, new_text, message", [
-    ("capacity_mbps", "capacity", "router.toml:13: links[0].capacity: unknown key"),
-    ("[api]", "[api", "router.toml:6: "),
+    ("capacity_mbps", "capacity", "router.toml:14: links[0].capacity: unknown key"),
+    ("[api]", "[api", "router.toml:7: "),
     ("[api]", "tls_group = 'none'\n[api]", "tls_group: OpenSSL has no group"),
     ("[api]", "[timers]\nhold_time_ms = 5000\n[api]", "hold_time"),
     ('"network.key"', '"absent.key"', "absent.key: No such file"),
-    pytest.param("[api]", "a." * 200_000 + "a = 1\n[api]", "router.toml:6: a key", id="deep_key"),
-    pytest.param("[api]", "[" + '",#".' * 200_000 + "a]\n[api]", "router.toml:6: a key", id="deep_table"),
+    pytest.param("[api]", "a." * 200_000 + "a = 1\n[api]", "router.toml:7: a key", id="deep_key"),
+    pytest.param("[api]", "[" + '",#".' * 200_000 + "a]\n[api]", "router.toml:7: a key", id="deep_table"),
 ])
 def test_an_invalid_file_gives_status_2_and_names_the_cause(create_router, old_text, new_text, message):
     router = create_router("a", {"a-b": "b"})
@@ -329,7 +351,7 @@ def test_a_crash_before_the_verdict_does_not_apply_the_file(pair, adds_replica):
     b, c = pair
     lower_capacity_below_tunnel(b)
     if adds_replica:
-        b.edit_config("[api]", '[[replicas]]\nname = "c"\naddress = "{}:{}"\n[api]'.format(*c.link_address))
+        b.edit_config("replicas = []", '[[replicas]]\nname = "c"\naddress = "{}:{}"'.format(*c.link_address))
     b.process.send_signal(signal.SIGHUP)
     wait_until((b.directory / "data" / "refused-reload.toml").exists)
     assert_restart_keeps_capacity(b)

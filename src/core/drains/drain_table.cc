@@ -20,13 +20,6 @@ std::string make_key(const Drain& drain) {
   return fmt::format("{}{}/{}", kKeyPrefix, get_enum_name(drain.kind), drain.name);
 }
 
-std::optional<Drain> parse_key(std::string_view key) {
-  key.remove_prefix(kKeyPrefix.size());
-  const std::size_t separator = key.find('/');
-  const std::optional<DrainKind> kind = parse_enum<DrainKind>(key.substr(0, separator));
-  return kind ? std::optional(Drain{*kind, std::string(key.substr(separator + 1))}) : std::nullopt;
-}
-
 DrainId make_drain_id(const Drain& drain) {
   return DrainId{to_integer(make_group_id(make_key(drain)))};
 }
@@ -41,6 +34,16 @@ bool concerns_router(const Drain& drain, const RouterSettings& settings) {
 }
 
 }  // namespace
+
+std::optional<Drain> parse_drain_key(std::string_view key) {
+  if (!key.starts_with(kKeyPrefix)) {
+    return std::nullopt;
+  }
+  key.remove_prefix(kKeyPrefix.size());
+  const std::size_t separator = key.find('/');
+  const std::optional<DrainKind> kind = parse_enum<DrainKind>(key.substr(0, separator));
+  return kind ? std::optional(Drain{*kind, std::string(key.substr(separator + 1))}) : std::nullopt;
+}
 
 DrainTable::DrainTable(Context& context, const RouterSettings& settings, RequestLog& log)
     : context_(context), settings_(settings), log_(log) {
@@ -117,7 +120,7 @@ void DrainTable::load_drains() {
   const LogEntries& entries = log_.get_entries();
   for (auto entry = entries.lower_bound(kKeyPrefix);
        entry != entries.end() && entry->first.starts_with(kKeyPrefix); ++entry) {
-    if (std::optional<Drain> drain = parse_key(entry->first)) {
+    if (std::optional<Drain> drain = parse_drain_key(entry->first)) {
       if (drain->kind == DrainKind::kLink) {
         link_identities_.emplace(drain->name, absl::StrSplit(entry->second.value, ','));
       } else if (drain->kind == DrainKind::kRouter && drain->name != settings_.name) {

@@ -14,6 +14,9 @@
 
 namespace pomona {
 
+// Returns the drain that the request log saves under `key`, or nullopt.
+std::optional<Drain> parse_drain_key(std::string_view key);
+
 class DrainTable {
  public:
   DrainTable(Context& context, const RouterSettings& settings, RequestLog& log);

@@ -60,6 +60,8 @@ struct RouterSettings {
   std::uint64_t generation = 0;  // Exceeds that of every retired router of this name.
   std::vector<LinkSettings> links;
   std::vector<std::string> replicas;  // The routers that store a copy of this router's request log.
+  // The file neither lists replicas nor says that there are none, so the router saves no request.
+  bool is_replica_list_missing = false;
   Timers timers;
   FloodingPolicy flooding = FloodingPolicy::kTree;
   RestorationPolicy restoration;
@@ -67,6 +69,11 @@ struct RouterSettings {
 
   bool operator==(const RouterSettings&) const = default;
 };
+
+inline constexpr std::string_view kMissingReplicaListError =
+    "its file lists no replicas, so a lost disk would lose its saved requests; add three [[replicas]] "
+    "tables, or "
+    "accept that risk with `replicas = []` in the file's first line, and reload";
 
 // The largest frame that a router sends or accepts, on a link or on a replica session.
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{1} << 20U;

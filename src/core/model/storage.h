@@ -19,10 +19,19 @@ struct StorageMutation {
   std::optional<std::string> value;  // nullopt removes the row.
 };
 
+// The entries of a request log that a later write replaces, although they may be the current ones. The host
+// saves them for the operator, outside the StoredState.
+struct OverwrittenEntries {
+  std::string owner;
+  std::string directory_name;  // Within the data directory. Other entries get another name.
+  StoredTable values;          // By key.
+};
+
 // Applied atomically, and in the order of `sequence`. Several writes may share one transaction.
 struct StorageWrite {
   std::uint64_t sequence = 0;
   std::vector<StorageMutation> mutations;
+  std::optional<OverwrittenEntries> overwritten_entries;  // Durable before any later mutation is applied.
 };
 
 // Defines the meaning of a write, for hosts that keep the state in memory.

@@ -116,7 +116,9 @@ void CatchUp::restart_rounds() {
 
 // The copy of another generation counts as empty.
 ReadCopies CatchUp::read_copies() const {
-  ReadCopies copies{.own = own_copy_.get_stored_header(), .advertised_replicas = advertised_replicas_};
+  ReadCopies copies{.own = own_copy_.get_stored_header(),
+                    .advertised_replicas = advertised_replicas_,
+                    .clock_epoch = get_clock_epoch(context_.now.wall)};
   for (const ReplicaSession& session : sessions_) {
     if (const ReplicaStatus* status = session.find_status()) {
       const bool is_own_generation = status->header.generation == generation_;
@@ -145,7 +147,8 @@ void CatchUp::stage_best_state() {
   if (const auto source = copies.replicas.find(staged_source_);
       source != copies.replicas.end() &&
       (own_copy_.get_header().origin_epoch != source->second.origin_epoch ||
-       (!source->second.has_state() && find_tied_logs(copies, own_copy_.get_header())))) {
+       (!source->second.has_state() && (find_tied_logs(copies, own_copy_.get_header()) ||
+                                        find_future_epoch_conflict(copies, own_copy_.get_header()))))) {
     staged_source_.clear();
     own_copy_.discard_staged_state();
     std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);
@@ -224,6 +227,7 @@ void CatchUp::run_promise_round() {
       count_sessions(sessions_, std::bind_front(&CatchUp::has_promised, this)) >= get_write_quorum()) {
     is_changing_replica_set_ = false;
     last_store_epoch_ = epoch_;
+    predecessor_ = own_copy_.get_header().position;
     recovery_index_ = kMaxLogCounter;
     recovery_time_ = kNever;
     phase_ = Phase::kStoring;
@@ -290,10 +294,8 @@ void CatchUp::choose_epoch() {
   }
   // Safety does not depend on the clock. It only lets an epoch that was chosen without a quorum exceed those
   // of the replicas that were not read.
-  const auto wall_ms = std::chrono::floor<std::chrono::milliseconds>(context_.now.wall.time_since_epoch());
-  epoch_ =
-      std::max(highest_promise + 1, static_cast<std::uint64_t>(std::max<std::int64_t>(wall_ms.count(), 0)) +
-                                        (is_quorum_waived_ ? kRecoveryEpochOffset : 0));
+  epoch_ = std::max(highest_promise + 1,
+                    get_clock_epoch(context_.now.wall) + (is_quorum_waived_ ? kRecoveryEpochOffset : 0));
   own_copy_.write_promise(epoch_);
 }
 
@@ -303,7 +305,7 @@ void CatchUp::send_state_to_new_sessions() {
   for (ReplicaSession& session : sessions_) {
     if (!is_quorum_waived_ && !session.has_sent_state(epoch_) && is_writable(session) &&
         !has_higher_promise(session)) {
-      session.send_state(make_state_header(), own_copy_.get_written_entries());
+      session.send_state(make_state_header(), predecessor_, own_copy_.get_written_entries());
     }
   }
 }

@@ -140,6 +140,39 @@ void CopyStorage::write_entries(const LogCopy& copy, const LogChanges& changed_k
   write_mutations(copy.header, std::move(mutations));
 }
 
+void CopyStorage::save_overwritten_entries(const LogHeader& header, LogPosition predecessor,
+                                           const LogChanges& changed_keys, const LogView& old_entries,
+                                           const LogView& new_entries) {
+  const bool is_prefix = header.position.epoch == predecessor.epoch && header.position <= predecessor;
+  if (!header.has_state() || header.origin_epoch != 0 || is_prefix) {
+    return;
+  }
+  OverwrittenEntries overwritten{.owner = owner_};
+  std::uint64_t digest = 0;
+  for (const auto& [key, unused_entry] : changed_keys) {
+    const LogEntry* old_entry = old_entries.find_entry(key);
+    const LogEntry* new_entry = new_entries.find_entry(key);
+    if (old_entry != nullptr && (new_entry == nullptr || new_entry->value != old_entry->value) &&
+        !key.starts_with(kPathKeyPrefix)) {
+      overwritten.values.emplace(key, old_entry->value);
+      digest += hash_entry(key, old_entry);
+    }
+  }
+  if (overwritten.values.empty()) {
+    return;
+  }
+  overwritten.directory_name = fmt::format("overwritten-{}-{:016x}", owner_, digest);
+  context_.raise_alarm(
+      "log_entries_overwritten",
+      fmt::format(
+          "replaced {} saved requests of {} in a copy at epoch {}, and saved them as {} in the data "
+          "directory of {}. If that copy was outdated, delete them. If disks from before a rebuild of "
+          "the network have returned, restore them with `pomona apply`",
+          overwritten.values.size(), owner_, header.position.epoch, overwritten.directory_name, holder_));
+  last_sequence_ = context_.write_storage({});
+  context_.output.storage_writes.back().overwritten_entries = std::move(overwritten);
+}
+
 void CopyStorage::erase_entries(LogCopy& copy, LogHeader header) {
   copy = {.header = std::move(header)};
   write_mutations(copy.header, {{.table = entry_table_}});

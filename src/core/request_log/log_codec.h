@@ -9,7 +9,7 @@
 
 namespace pomona {
 
-// Version 1 is that of release 0.1.0. A session of version N carries copies of formats up to N.
+// A session of version N carries copies of formats up to N.
 inline constexpr std::uint32_t kMinLogProtocolVersion = 2;
 inline constexpr std::uint32_t kMaxLogProtocolVersion = 2;
 

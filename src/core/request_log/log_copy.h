@@ -101,6 +101,11 @@ inline std::uint64_t get_clock_index(UnixTime wall_time) {
   return static_cast<std::uint64_t>(std::max<Duration::rep>(wall_time.time_since_epoch().count(), 0));
 }
 
+// Returns the lowest epoch that a start at `wall_time` chooses: the time in milliseconds.
+inline std::uint64_t get_clock_epoch(UnixTime wall_time) {
+  return get_clock_index(wall_time) / 1000;
+}
+
 // Returns how many of `replica_count` replicas are a majority, which is 0 if there are none.
 constexpr std::size_t get_majority_count(std::size_t replica_count) {
   return replica_count == 0 ? 0 : replica_count / 2 + 1;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 
 namespace pomona {
 
@@ -16,6 +17,9 @@ struct LogEntry {
 };
 
 using LogEntries = std::map<std::string, LogEntry, std::less<>>;
+
+// The keys of the tunnels' last paths, which are hints and no requests.
+inline constexpr std::string_view kPathKeyPrefix = "path/";
 
 // The largest key and value together. Any entry fits in one frame.
 inline constexpr std::size_t kMaxLogEntryBytes = std::size_t{64} << 10U;

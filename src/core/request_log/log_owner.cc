@@ -325,6 +325,10 @@ std::optional<CommandError> LogOwner::find_reconfigure_error(
   if (std::ranges::is_permutation(replicas, configured_replicas_)) {
     return std::nullopt;
   }
+  if (settings.is_replica_list_missing) {
+    return CommandError{ErrorCode::kRefused,
+                        fmt::format("cannot change the replicas of {}: {}", name_, kMissingReplicaListError)};
+  }
   const bool cannot_record = storage_error && own_copy_.needs_acceptance_record(replicas);
   if (const auto cause = cannot_record ? storage_error : find_unsafe_change(replicas)) {
     return CommandError{ErrorCode::kRefused,

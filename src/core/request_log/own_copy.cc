@@ -77,6 +77,10 @@ void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
 }
 
 void OwnCopy::write_state(LogHeader header) {
+  if (staged_) {
+    storage_.save_overwritten_entries(staged_->header, copy_.header.position, staged_->changes,
+                                      LogView(copy_.entries, &staged_->changes), LogView(copy_.entries));
+  }
   copy_.header = std::move(header);
   storage_.write_entries(copy_, std::exchange(staged_, std::nullopt).value_or(ReceivedState()).changes);
   track_last_write();

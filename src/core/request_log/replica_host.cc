@@ -111,11 +111,9 @@ Decoded<void> ReplicaHost::handle_hello(const Request& request, const wire::LogH
   }
   if (version < std::max(hello.min_protocol_version(), kMinLogProtocolVersion)) {
     refuse_hello(request, wire::LogRefusal::CAUSE_PROTOCOL_VERSION,
-                 version == 1
-                     ? "it runs release 0.1.0, whose protocol version 1 is not supported: upgrade it"
-                     : fmt::format("it needs protocol versions {} to {}, and this router has {} to {}",
-                                   hello.min_protocol_version(), hello.max_protocol_version(),
-                                   kMinLogProtocolVersion, kMaxLogProtocolVersion));
+                 fmt::format("it needs protocol versions {} to {}, and this router has {} to {}",
+                             hello.min_protocol_version(), hello.max_protocol_version(),
+                             kMinLogProtocolVersion, kMaxLogProtocolVersion));
     return {};
   }
   if (is_other_network(request.hosted, hello.network_id())) {
@@ -180,6 +178,12 @@ Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogC
   }
   return check_epoch(state.header.position.epoch, hosted.copy.header).map([&] {
     notice_version_ += is_advertised(hosted.copy.header) || is_advertised(state.header) ? 1 : 0;
+    if (const LogHeader& header = hosted.copy.header; header.position.epoch != state.header.position.epoch &&
+                                                      header.generation == state.header.generation) {
+      hosted.storage.save_overwritten_entries(header, {chunk.predecessor_epoch(), chunk.predecessor_index()},
+                                              state.changes, LogView(hosted.copy.entries),
+                                              LogView(hosted.copy.entries, &state.changes));
+    }
     hosted.copy.header = std::move(state.header);
     hosted.storage.write_changes(hosted.copy.header, state.changes);
     apply_changes(hosted.copy.entries, std::move(state.changes));

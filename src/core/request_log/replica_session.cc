@@ -3,22 +3,6 @@
 #include <fmt/core.h>
 
 namespace pomona {
-namespace {
-
-// Release 0.1.0 closes the connection on a hello of another version. A restart does so once.
-constexpr int kMaxRejectedHelloCount = 3;
-
-}  // namespace
-
-void ReplicaSession::handle_closed() {
-  const std::optional<Connection> closed = std::exchange(connection_, std::nullopt);
-  if (!closed || closed->completed_count != 0 || rejected_hello_count_ == kMaxRejectedHelloCount) {
-    return;
-  }
-  if (++rejected_hello_count_ == kMaxRejectedHelloCount) {
-    report_changes();
-  }
-}
 
 Decoded<void> ReplicaSession::handle_frame(std::string_view bytes, const LogCopy& own_copy) {
   if (!connection_) {
@@ -34,7 +18,6 @@ Decoded<void> ReplicaSession::handle_frame(std::string_view bytes, const LogCopy
     return tl::unexpected(fmt::format("request_number {} is not outstanding", number));
   }
   connection_->last_response_time = context_->now.monotonic;
-  rejected_hello_count_ = 0;
   switch (frame.response_case()) {
     case wire::ReplicaFrame::kStatus:
     case wire::ReplicaFrame::kSyncedIndex:
@@ -257,7 +240,7 @@ void ReplicaSession::begin_transfer(const LogHeader& header) {
   }
 }
 
-void ReplicaSession::send_state(const LogHeader& header, const LogView& entries) {
+void ReplicaSession::send_state(const LogHeader& header, LogPosition predecessor, const LogView& entries) {
   Connection& connection = *connection_;
   if (!connection.transfer) {
     begin_transfer(header);
@@ -271,11 +254,13 @@ void ReplicaSession::send_state(const LogHeader& header, const LogView& entries)
   while (connection.transfer && connection.backlog_bytes < kTransferWindowBytes) {
     wire::OwnerFrame frame;
     *frame.mutable_state() = connection.transfer->sender->take_chunk(header, entries);
-    connection.last_state_chunk_number = send_request(frame.SerializeAsString());
     if (frame.state().has_header()) {
+      frame.mutable_state()->set_predecessor_epoch(predecessor.epoch);
+      frame.mutable_state()->set_predecessor_index(predecessor.index);
       connection.sent_state_epoch = header.position.epoch;
       connection.transfer.reset();
     }
+    connection.last_state_chunk_number = send_request(frame.SerializeAsString());
   }
 }
 
@@ -316,9 +301,6 @@ const ReplicaStatus* ReplicaSession::find_status() const {
 }
 
 std::string ReplicaSession::describe_failure() const {
-  if (rejected_hello_count_ == kMaxRejectedHelloCount) {
-    return "closes each session without an answer, as release 0.1.0 does: upgrade it";
-  }
   if (!connection_) {
     return "not connected";
   }

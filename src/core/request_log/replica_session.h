@@ -35,7 +35,7 @@ class ReplicaSession {
   ReplicaSession(Context& context, SessionId id) : context_(&context), id_(std::move(id)) {}
 
   void handle_connected() { connection_ = Connection(); }
-  void handle_closed();
+  void handle_closed() { connection_.reset(); }
   // `own_copy` is the one that begin_fetch() has summarized. On an error the caller closes the session.
   Decoded<void> handle_frame(std::string_view bytes, const LogCopy& own_copy);
   // Closes the session if a response is overdue or the backlog is too large, and probes an idle one.
@@ -50,7 +50,8 @@ class ReplicaSession {
   void send_promise_once(std::uint64_t epoch);
   void begin_fetch(const LogCopy& own_copy);
   // Begins or continues the transfer of a state under `header.position.epoch`, as far as the window allows.
-  void send_state(const LogHeader& header, const LogView& entries);
+  // That epoch began with the state at `predecessor`.
+  void send_state(const LogHeader& header, LogPosition predecessor, const LogView& entries);
 
   // Sends `frames`, which encode `updates`, or leaves the updates to a transfer under `epoch` that has not
   // ended.
@@ -138,7 +139,6 @@ class ReplicaSession {
   // For the alarms and the status only.
   LogPosition acknowledged_position_;
   std::string reported_failure_;
-  int rejected_hello_count_ = 0;  // The consecutive connections that the replica closed without an answer.
   std::uint64_t timeout_count_ = 0;
   std::uint64_t repair_count_ = 0;
 };

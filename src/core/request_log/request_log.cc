@@ -14,6 +14,10 @@ void discard_session_output(Output& output, const SessionId& session) {
   std::erase(output.session_closes, session);
 }
 
+std::string describe_missing_replica_list(const std::string& router) {
+  return fmt::format("{} refuses writes: {}", router, kMissingReplicaListError);
+}
+
 }  // namespace
 
 RequestLog::RequestLog(Context& context, const RouterSettings& settings, const StoredState& stored_state)
@@ -21,7 +25,12 @@ RequestLog::RequestLog(Context& context, const RouterSettings& settings, const S
       owner_(std::make_unique<LogOwner>(context, settings, stored_state)),
       replica_host_(std::make_unique<ReplicaHost>(context, settings, stored_state)),
       storage_monitor_(context),
-      stall_timeout_(settings.timers.request_timeout) {}
+      stall_timeout_(settings.timers.request_timeout),
+      is_replica_list_missing_(settings.is_replica_list_missing) {
+  if (is_replica_list_missing_) {
+    context_.raise_alarm("replicas_not_configured", describe_missing_replica_list(settings.name));
+  }
+}
 
 RequestLog::~RequestLog() = default;
 
@@ -61,7 +70,7 @@ void RequestLog::append_due_hints() {
   if (hint_deadline_ > context_.now.monotonic) {
     return;
   }
-  if (find_write_error() || !owner_->get_catch_up().is_established()) {
+  if (find_commit_error() || !owner_->get_catch_up().is_established()) {
     hint_deadline_ = context_.now.monotonic + kHintDelay;
     return;
   }
@@ -95,6 +104,14 @@ std::optional<CommandError> RequestLog::find_read_error() const {
 }
 
 std::optional<CommandError> RequestLog::find_write_error() const {
+  std::optional<CommandError> error = find_commit_error();
+  if (!error && is_replica_list_missing_) {
+    error = {ErrorCode::kNotReady, describe_missing_replica_list(owner_->get_name())};
+  }
+  return error;
+}
+
+std::optional<CommandError> RequestLog::find_commit_error() const {
   if (const auto& error = storage_monitor_.get_error()) {
     return CommandError{ErrorCode::kStorageFailure,
                         fmt::format("{} cannot save requests: {}", owner_->get_name(), *error)};
@@ -209,6 +226,7 @@ bool RequestLog::store_accepted_replicas(const std::vector<std::string>& replica
 
 void RequestLog::reconfigure(const RouterSettings& settings) {
   stall_timeout_ = settings.timers.request_timeout;
+  is_replica_list_missing_ = settings.is_replica_list_missing;
   replica_host_->set_network_id(settings.network_id);
   owner_->reconfigure(settings);
 }

@@ -60,7 +60,8 @@ class RequestLog {
   // Returns why get_entries() may differ from the committed entries, or nullopt: the log has not caught up,
   // or another router of this name has taken it over.
   [[nodiscard]] std::optional<CommandError> find_read_error() const;
-  // Returns why an entry appended now could not commit, or nullopt. Callers refuse new requests meanwhile.
+  // Returns why an entry appended now could not commit, or would be on one disk without the operator's
+  // consent, or nullopt. Callers refuse new requests meanwhile.
   [[nodiscard]] std::optional<CommandError> find_write_error() const;
 
   // The inputs of the same names in Router.
@@ -106,6 +107,7 @@ class RequestLog {
 
  private:
   [[nodiscard]] bool is_owned(const SessionId& session) const;
+  [[nodiscard]] std::optional<CommandError> find_commit_error() const;
   void append_due_hints();
 
   Context& context_;
@@ -113,6 +115,7 @@ class RequestLog {
   std::unique_ptr<ReplicaHost> replica_host_;
   StorageMonitor storage_monitor_;
   Duration stall_timeout_;
+  bool is_replica_list_missing_;
   std::map<std::string, std::optional<std::string>> hints_;
   TimePoint hint_deadline_ = kNever;
 };

@@ -55,7 +55,7 @@ std::optional<std::string> find_content_conflict(const ReadCopies& copies, const
     if (header->position > selected.position) {
       return fmt::format(
           "{} is ahead of the others but lacks their format or network_id, so its data directory is that of "
-          "another network",
+          "another network, or an earlier release has continued it",
           description);
     }
     if (header->has_state() && header->position == selected.position && header->digest != selected.digest &&
@@ -229,12 +229,17 @@ std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const 
   });
   for (const auto& [description, header] : list_headers(copies)) {
     const bool is_own = header == &copies.own;
-    const bool is_other_log = header->origin_epoch != 0 ? header->origin_epoch != selected.origin_epoch
-                                                        : !is_own && is_own_epoch_ahead;
+    // A log that had no origin takes the epoch of its last state as one.
+    const bool is_last_state_before_upgrade = header->position.epoch == selected.origin_epoch;
+    const bool is_other_log = header->origin_epoch != 0
+                                  ? header->origin_epoch != selected.origin_epoch
+                                  : !is_own && is_own_epoch_ahead && !is_last_state_before_upgrade;
     if (header->has_state() && is_other_log && (is_own || is_stored_on_majority(copies, *header))) {
       return fmt::format(
-          "{} does not continue the log of {}, so one of the two data directories is that of another network",
-          describe_source(copies, selected), description);
+          "{} does not continue the log of {}, so one of the two data directories is that of another "
+          "network{}",
+          describe_source(copies, selected), description,
+          header->origin_epoch == 0 ? ", or the second is an old disk from before an upgrade" : "");
     }
   }
   return std::nullopt;
@@ -354,6 +359,32 @@ std::optional<std::string> find_tied_logs(const ReadCopies& copies, const LogHea
   return std::nullopt;
 }
 
+std::optional<std::string> find_future_epoch_conflict(const ReadCopies& copies, const LogHeader& selected) {
+  const std::uint64_t start_time_ms = selected.position.epoch % kRecoveryEpochOffset;
+  if (start_time_ms <= copies.clock_epoch) {
+    return std::nullopt;
+  }
+  // A replica on an old disk is not caught up.
+  const auto has_caught_up_copy = [&](const LogHeader& header) {
+    return std::ranges::any_of(copies.caught_up_replicas, [&](const std::string& name) {
+      return copies.replicas.at(name).position.epoch == header.position.epoch;
+    });
+  };
+  for (const auto& [description, header] : list_headers(copies)) {
+    const std::uint64_t epoch = header->position.epoch;
+    const bool is_same_log = epoch == selected.position.epoch || epoch == selected.origin_epoch;
+    if (header->has_state() && header->origin_epoch == 0 && !is_same_log &&
+        header->digest != selected.digest && (!has_caught_up_copy(selected) || has_caught_up_copy(*header))) {
+      return fmt::format(
+          "{} has the highest epoch, but that is {} s ahead of this router's clock, and {} differs from it: "
+          "the "
+          "clock is wrong, or one of the two data directories is old and must be moved away",
+          describe_source(copies, selected), (start_time_ms - copies.clock_epoch + 999) / 1000, description);
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const LogHeader& selected,
                                               const std::vector<std::string>& replicas,
                                               const std::string& network_id) {
@@ -372,6 +403,9 @@ std::optional<std::string> find_adoption_risk(const ReadCopies& copies, const Lo
     return risk;
   }
   if (auto risk = find_origin_conflict(copies, selected)) {
+    return risk;
+  }
+  if (auto risk = find_future_epoch_conflict(copies, selected)) {
     return risk;
   }
   return find_lost_quorum(copies, selected, replicas);

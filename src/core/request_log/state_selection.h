@@ -18,6 +18,7 @@ struct ReadCopies {
   // The routers whose topology records say that they have a copy, with its replica_set_epoch.
   std::map<std::string, std::uint64_t> advertised_replicas;
   std::vector<std::string> caught_up_replicas;  // Among `replicas`.
+  std::uint64_t clock_epoch = 0;                // get_clock_epoch() at the time of the read.
 };
 
 // How much of its origin a copy proves. Once a majority has stored it, a log's provenance only grows, so a
@@ -43,6 +44,10 @@ std::optional<std::vector<std::string>> find_latest_replica_set(const ReadCopies
 
 // Returns a message if the copies are of two logs, and only clocks could order them.
 std::optional<std::string> find_tied_logs(const ReadCopies& copies, const LogHeader& selected);
+
+// Returns a message if `selected` has an epoch that the clock has not reached, and a copy without an origin
+// differs from it. That copy may be of a log that was rebuilt after the clock was corrected.
+std::optional<std::string> find_future_epoch_conflict(const ReadCopies& copies, const LogHeader& selected);
 
 // Returns why adopting `selected` could undo a committed entry although `copies` are a read quorum of
 // `replicas`, or nullopt. `network_id` is the configured one.

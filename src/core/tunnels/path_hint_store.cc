@@ -8,7 +8,6 @@ namespace pomona {
 namespace {
 
 // An entry's key is this prefix and the tunnel's name.
-constexpr std::string_view kPathKeyPrefix = "path/";
 constexpr Duration kOutageQuietTime = std::chrono::seconds(1);
 // A link that keeps failing does not keep all hints stale.
 constexpr Duration kMaxSaveDelay = std::chrono::seconds(30);

@@ -182,6 +182,9 @@ tl::expected<Configuration, std::string> load_start_configuration(const std::fil
     kept.listen = configuration->router.listen;
     kept.api = kept.api.listen == configuration->router.api.listen ? kept.api : configuration->router.api;
   }
+  // A record of release 0.2.1 has an empty list of replicas where the file had none.
+  kept.settings.is_replica_list_missing |= kept.settings.replicas.empty() && configuration &&
+                                           configuration->router.settings.is_replica_list_missing;
   return complete_configuration(kept, file).map([&](Configuration accepted) {
     accepted.file_error = configuration ? record->refusal.cause : configuration.error();
     accepted.refusal = record->refusal;

@@ -70,6 +70,10 @@ int run_daemon(const Options& options) {
     if (const auto warning = find_chain_warning(*configuration)) {
       fmt::print(stderr, "pomonad: warning: {}\n", *warning);
     }
+    if (const RouterSettings& settings = configuration->router.settings; settings.is_replica_list_missing) {
+      fmt::print(stderr, "pomonad: warning: {} will refuse writes: {}\n", settings.name,
+                 kMissingReplicaListError);
+    }
     fmt::print("{}: valid\n", options.config_file.string());
     return 0;
   }

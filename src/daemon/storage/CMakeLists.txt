@@ -1,1 +1,3 @@
-pomona_add_module(storage DEPENDS model Threads::Threads PRIVATE_DEPENDS files SQLite::SQLite3 PkgConfig::xxhash)
+pomona_add_module(storage DEPENDS model Threads::Threads
+                  PRIVATE_DEPENDS backup drains files tunnels SQLite::SQLite3 PkgConfig::xxhash
+                  TEST_DEPENDS backup tunnels)

@@ -11,6 +11,7 @@
 #include <tuple>
 #include <utility>
 
+#include "daemon/storage/overwritten_entries.h"
 #include "daemon/storage/sqlite_connection.h"
 #include "formats/files/file_descriptor.h"
 
@@ -221,6 +222,11 @@ class Store::Implementation {
   void commit_writes(std::span<const StorageWrite> writes) {
     connection_.roll_back_transaction();
     checkpoint_recovered_frames();
+    for (const StorageWrite& write : writes) {
+      if (write.overwritten_entries) {
+        save_overwritten_entries(*write.overwritten_entries);
+      }
+    }
     begin_.execute_with({});
     // Opening needs no write, so that a router starts on a full disk. Earlier releases refuse the file from
     // here on.
@@ -283,6 +289,16 @@ class Store::Implementation {
       throw SqliteError(SQLITE_BUSY, "the checkpoint of the write-ahead log was blocked");
     }
     has_recovered_frames_ = false;
+  }
+
+  void save_overwritten_entries(const OverwrittenEntries& entries) const {
+    const fs::path directory = database_path_.parent_path() / entries.directory_name;
+    fs::create_directory(directory);
+    fs::permissions(directory, fs::perms::owner_all);
+    if (const auto result = write_overwritten_entries(entries, directory); !result) {
+      throw std::runtime_error(result.error());
+    }
+    sync_file(locked_directory_);
   }
 
   void apply_mutation(const StorageMutation& mutation) {

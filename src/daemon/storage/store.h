@@ -32,7 +32,8 @@ class Store {
   tl::expected<StoredState, std::string> load_state();
 
   // Applies `writes` in one transaction, which is durable on success. After a failure the transaction may or
-  // may not be on disk, and the next call must start with the same writes. It includes check_files().
+  // may not be on disk, and the next call must start with the same writes. It first saves their
+  // overwritten entries, and includes check_files().
   tl::expected<void, std::string> commit_writes(std::span<const StorageWrite> writes);
 
   // Fails if the database or its write-ahead log was deleted or replaced since it was opened.

@@ -31,7 +31,7 @@ struct OverrideTable {
 struct RootTable {
   RouterConfig config;
   std::vector<LinkTable> links;
-  std::vector<ReplicaTable> replicas;
+  std::optional<std::vector<ReplicaTable>> replicas;  // An absent key differs from an empty list.
 };
 
 void bind_fields(auto& binder, LinkTable& link) {

@@ -67,6 +67,15 @@ tl::expected<void, std::string> overwrite_record(const std::filesystem::path& fi
 
 }  // namespace
 
+bool RefusedReload::refuses_settings(const RouterSettings& settings) const {
+  // A record of release 0.2.1 has an empty list of replicas where the file had none.
+  const auto matches = [&](RouterSettings recorded) {
+    recorded.is_replica_list_missing |= settings.is_replica_list_missing && recorded.replicas.empty();
+    return recorded == settings;
+  };
+  return is_spare ? !matches(accepted.settings) : refusal.refused && matches(refusal.refused->settings);
+}
+
 tl::expected<void, std::string> store_refused_reload(const std::filesystem::path& data_directory,
                                                      const RouterConfig& accepted,
                                                      const std::optional<FileRefusal>& refusal) {

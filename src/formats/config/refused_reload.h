@@ -18,10 +18,7 @@ struct RefusedReload {
   RouterConfig accepted;  // What the router ran at that time.
   bool is_spare = false;  // It was written before the reload, so it does not know the file.
 
-  [[nodiscard]] bool refuses_settings(const RouterSettings& settings) const {
-    return is_spare ? settings != accepted.settings
-                    : refusal.refused && refusal.refused->settings == settings;
-  }
+  [[nodiscard]] bool refuses_settings(const RouterSettings& settings) const;
 };
 
 // Writes the record to `data_directory`, or deletes it if `refusal` is nullopt. It also writes the spare

@@ -19,7 +19,8 @@ RouterConfig convert_to_config(RootTable root) {
     config.links.emplace(link.settings.name, std::move(link.config));
     config.settings.links.push_back(std::move(link.settings));
   }
-  for (ReplicaTable& replica : root.replicas) {
+  config.settings.is_replica_list_missing = !root.replicas;
+  for (ReplicaTable& replica : root.replicas.value_or(std::vector<ReplicaTable>())) {
     config.replica_addresses.emplace(replica.name, std::move(replica.address));
     config.settings.replicas.push_back(std::move(replica.name));
   }
@@ -31,8 +32,13 @@ RootTable convert_to_tables(const RouterConfig& config) {
   for (const LinkSettings& link : config.settings.links) {
     root.links.push_back({link, config.links.at(link.name), link.reservable_mbps});
   }
+  std::vector<ReplicaTable> replicas;
+  replicas.reserve(config.settings.replicas.size());
   for (const std::string& replica : config.settings.replicas) {
-    root.replicas.push_back({replica, config.replica_addresses.at(replica)});
+    replicas.push_back({replica, config.replica_addresses.at(replica)});
+  }
+  if (!replicas.empty() || !config.settings.is_replica_list_missing) {
+    root.replicas = std::move(replicas);
   }
   return root;
 }

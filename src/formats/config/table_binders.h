@@ -49,6 +49,13 @@ class TableReader {
     }
   }
 
+  template <typename Element>
+  void bind_tables(std::string_view key, std::optional<std::vector<Element>>& elements) {
+    if (find_node(key) != nullptr) {
+      bind_tables(key, elements.emplace());
+    }
+  }
+
   // An unknown key takes precedence, because a misspelled key also causes a missing one.
   [[nodiscard]] std::optional<std::string> find_error() const {
     for (const auto& [key, node] : table_) {
@@ -126,6 +133,13 @@ class TableWriter {
       array.push_back(write_table(element));
     }
     table_.insert(key, std::move(array));
+  }
+
+  template <typename Element>
+  void bind_tables(std::string_view key, std::optional<std::vector<Element>>& elements) {
+    if (elements) {
+      bind_tables(key, *elements);
+    }
   }
 
  private:

@@ -17,6 +17,7 @@ RouterConfig merge_planned_values(RouterConfig existing, RouterConfig planned) {
   existing.settings.network_id = planned.settings.network_id;
   existing.settings.generation = planned.settings.generation;
   existing.settings.replicas = planned.settings.replicas;
+  existing.settings.is_replica_list_missing = false;
   existing.replica_addresses = planned.replica_addresses;
   existing.listen = planned.listen;
   existing.api.listen = planned.api.listen;

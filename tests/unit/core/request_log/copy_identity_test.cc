@@ -342,6 +342,92 @@ TEST_F(RebuildTest, TwoDisksFromBeforeARebuildAreRefilled) {
   }
 }
 
+// Release 0.2.0 has begun a log under a clock that was 7 h ahead, and has rebuilt it. It stores no origin.
+class RebuildWithoutOriginTest : public RebuildTest {
+ protected:
+  RebuildWithoutOriginTest() {
+    rebuild_log(std::chrono::hours(9));
+    commit_entry("old");
+    commit_entry("changed", "old");
+    commit_entry("equal");
+    clear_origins();
+    rebuild_log(std::chrono::hours(2));
+    commit_entry("added");
+    commit_entry("changed", "new");
+    commit_entry("equal");
+    commit_entry("path/added");
+    clear_origins();
+    restart_all();
+  }
+
+  void clear_origins() {
+    for (const std::string& name : copy_holders) {
+      edit_header(name, [](wire::LogHeader& header) { header.clear_origin_epoch(); });
+    }
+  }
+
+  void expect_saved_entries(const Names& holders) {
+    for (const std::string& name : copy_holders) {
+      const std::size_t expected_count = std::ranges::count(holders, name);
+      EXPECT_EQ(std::ranges::count(list_alarm_codes(name), "log_entries_overwritten"), expected_count)
+          << name;
+      ASSERT_EQ(get_node(name).overwritten_entries.size(), expected_count) << name;
+      for (const OverwrittenEntries& entries : get_node(name).overwritten_entries) {
+        EXPECT_EQ(entries.owner, kOwner);
+        EXPECT_EQ(entries.values, (StoredTable{{"added", "value"}, {"changed", "new"}}));
+      }
+    }
+  }
+};
+
+TEST_F(RebuildWithoutOriginTest, FutureEpochBlocksTheStartUntilTheOldDisksAreMovedAway) {
+  for (const Names& old_names : {Names{kOwner}, Names{"a"}, Names{kOwner, "a"}, Names{"a", "b"}}) {
+    stop_node(kOwner);
+    std::ranges::for_each(get_replicas(), [this](const std::string& name) { restart_node(name); });
+    roll_back_disks(old_names);
+    for (const std::string& name : old_names) {
+      EXPECT_THAT(get_write_error(), HasSubstr("s ahead of this router's clock"));
+      restart_node_on_disk(name, {});
+      run_until_idle();
+    }
+    expect_committed_keys({"added", "changed", "equal", "path/added"});
+  }
+  expect_saved_entries({});
+}
+
+TEST_F(RebuildWithoutOriginTest, RecoverySavesTheEntriesThatItOverwrites) {
+  roll_back_disks({kOwner, "a"});
+  ASSERT_FALSE(get_owner().is_ready());
+  recover_owner();
+  expect_committed_keys({"changed", "equal", "old"});
+  expect_saved_entries({"b", "c"});
+}
+
+TEST_F(RebuildWithoutOriginTest, StartAfterTheWrongTimeSavesTheEntriesThatItOverwrites) {
+  stop_node(kOwner);
+  get_node("a").disk = old_disks["a"];
+  restart_all_at(std::chrono::hours(10));
+  expect_committed_keys({"changed", "equal", "old"});
+  expect_saved_entries({kOwner, "b", "c"});
+}
+
+TEST_F(RebuildWithoutOriginTest, ReplicaThatLagsInTheSameLogSavesNothingAndBlocksNoStart) {
+  for (const bool restarts_owner : {false, true}) {
+    commit_entry("deleted");
+    stop_node("c");
+    commit_entry("deleted", std::nullopt);
+    if (restarts_owner) {
+      get_node(kOwner).wall_time = UnixTime(std::chrono::hours(1));
+      restart_node(kOwner);
+    }
+    start_node("c");
+    run_until_idle();
+    EXPECT_EQ(get_write_error(), "");
+    EXPECT_FALSE(load_stored_copy("c").entries.contains("deleted"));
+  }
+  expect_saved_entries({});
+}
+
 // The history of a log and of its predecessor.
 struct RebuildHistory {
   Names replicas;
@@ -562,6 +648,31 @@ TEST_F(MigrationTest, CopyKeepsItsFormatUntilTheOthersAreRead) {
     EXPECT_EQ(load_stored_copy(name).header.network_id, "");
   }
   EXPECT_THAT(get_owner().get_entries(), ElementsAre(Key("t1")));
+}
+
+TEST_F(MigrationTest, ReplicasOnTheirLastDisksBeforeTheUpgradeAreRefilledWithoutANetworkId) {
+  std::map<std::string, StoredState> format_1_disks;
+  for (const std::string& name : get_replicas()) {
+    format_1_disks[name] = get_node(name).disk;
+  }
+  restart_all("");
+  for (const auto& [name, disk] : format_1_disks) {
+    get_node(name).disk = disk;
+  }
+  restart_all("");
+  expect_intact_copies();
+}
+
+TEST_F(MigrationTest, ReplicasOnEarlierDisksAreNotBlamedOnAnotherNetworkAlone) {
+  restart_all("");
+  for (const std::string& name : get_replicas()) {
+    get_node(name).disk = old_disks[name];
+    convert_to_format_1(name);
+  }
+  edit_header(kOwner, [](wire::LogHeader& header) { header.set_origin_epoch(header.epoch()); });
+  restart_all("");
+  EXPECT_THAT(get_write_error(),
+              HasSubstr("another network, or the second is an old disk from before an upgrade"));
 }
 
 TEST_F(MigrationTest, ConfigurationNeedsNoNetworkId) {

@@ -132,17 +132,17 @@ TEST_F(FrameValidationTest, ReplicaNegotiatesTheHighestCommonVersion) {
   EXPECT_EQ(send_hello(2, 9).status().protocol_version(), kMaxLogProtocolVersion);
   EXPECT_EQ(send_hello(8, 9).refusal().cause(), wire::LogRefusal::CAUSE_PROTOCOL_VERSION);
   EXPECT_TRUE(send_hello(0, 1).has_refusal());
-  EXPECT_THAT(get_node("a").alarms.back().message, HasSubstr("it runs release 0.1.0"));
+  EXPECT_THAT(get_node("a").alarms.back().message, HasSubstr("it needs protocol versions 0 to 1"));
 }
 
-TEST_F(FrameValidationTest, OwnerNamesAReplicaThatRejectsEveryHello) {
+TEST_F(FrameValidationTest, RepeatedSessionResetsRaiseNoAlarm) {
   for (int attempt = 0; attempt < 5; ++attempt) {
     get_owner().handle_session_connected({kOwner, "a"});
     get_owner().handle_session_closed({kOwner, "a"});
   }
   finish_slice(kOwner);
-  EXPECT_THAT(get_node(kOwner).alarms,
-              testing::ElementsAre(testing::Field(&AlarmEvent::message, HasSubstr("release 0.1.0"))));
+  EXPECT_THAT(get_node(kOwner).alarms, testing::IsEmpty());
+  EXPECT_EQ(get_owner_status().replicas[0].failure, "not connected");
 }
 
 TEST_F(FrameValidationTest, SessionsOfOtherRoutersAreClosed) {

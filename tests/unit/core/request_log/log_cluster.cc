@@ -148,6 +148,9 @@ bool LogCluster::sync_oldest_write(const std::string& name) {
     return false;
   }
   const StorageWrite write = take_front(node.unsynced_writes);
+  if (write.overwritten_entries) {
+    node.overwritten_entries.push_back(*write.overwritten_entries);
+  }
   apply_storage_write(node.disk, write);
   node.log->handle_storage_synced(write.sequence);
   finish_slice(name);

@@ -18,6 +18,7 @@ struct LogNode {
   StoredState disk;
   std::deque<StorageWrite> unsynced_writes;
   std::vector<AlarmEvent> alarms;
+  std::vector<OverwrittenEntries> overwritten_entries;  // Those of the synced writes.
   UnixTime wall_time;
   std::string network_id;
   std::uint64_t generation = 0;

@@ -1,7 +1,9 @@
 #include <fstream>
 #include <random>
 
+#include "core/tunnels/saved_tunnel.h"
 #include "daemon/storage/sqlite_connection.h"
+#include "formats/backup/backup.h"
 #include "storage_fixture.h"
 
 namespace pomona {
@@ -136,6 +138,30 @@ TEST_F(StoreTest, WriteFailsOnceTheOpenDatabaseIsMovedAndLinked) {
   ASSERT_TRUE(commit_mutations(store, {{"table", "key", "before"}}));
   replace_database_by_link();
   EXPECT_FALSE(commit_mutations(store, {{"table", "key", "after"}}));
+}
+
+TEST_F(StoreTest, OverwrittenEntriesBecomeABackupBeforeTheirRowsChange) {
+  const TunnelSpec spec{.tail_end = "b", .bandwidth_mbps = 10, .constraints = {.exclude_srlgs = {"river"}}};
+  const std::array writes{
+      StorageWrite{.overwritten_entries = OverwrittenEntries{"a",
+                                                             "overwritten",
+                                                             {{"tunnel/video", encode_saved_tunnel(spec)},
+                                                              {"drain/srlg/river", ""}}}},
+      StorageWrite{.mutations = {{"table", "key", "new"}}}};
+  Store store = open_store(data_directory);
+  std::ofstream(data_directory / "overwritten").flush();
+  EXPECT_FALSE(store.commit_writes(writes));
+  EXPECT_EQ(store.load_state(), StoredState());
+
+  fs::remove(data_directory / "overwritten");
+  ASSERT_TRUE(store.commit_writes(writes));
+  ASSERT_TRUE(store.commit_writes(writes));  // As after a failed transaction.
+  const auto backup = read_backup_requests(data_directory / "overwritten");
+  ASSERT_TRUE(backup) << backup.error();
+  ASSERT_EQ(backup->tunnels.rows.size(), 1U);
+  EXPECT_EQ(backup->tunnels.rows[0].request, (TunnelRequest{"video", "a", spec}));
+  EXPECT_EQ(backup->drains, (std::set{Drain{DrainKind::kSrlg, "river"}}));
+  EXPECT_FALSE(backup->missing_routers.empty());  // So that `apply --prune` refuses it.
 }
 
 TEST_F(StoreTest, DatabaseOfAnotherProgramIsRefused) {

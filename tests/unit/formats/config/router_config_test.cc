@@ -45,6 +45,14 @@ TEST(RouterConfig, ReadsAFileWithAByteOrderMarkAndCrlf) {
   EXPECT_EQ(parse_router_config(text, kFile).value(), parse_router_config(kMinimalText, kFile).value());
 }
 
+TEST(RouterConfig, MissingListOfReplicasDiffersFromAnEmptyOneAlsoWhenWritten) {
+  for (const std::string first_line : {"", "replicas = []\n"}) {
+    const RouterConfig config = parse_router_config(first_line + kMinimalText, kFile).value();
+    EXPECT_EQ(config.settings.is_replica_list_missing, first_line.empty());
+    EXPECT_EQ(parse_router_config(format_router_config(config), kFile).value(), config);
+  }
+}
+
 TEST(RouterConfig, DotsInStringsAndCommentsAreNoKeyParts) {
   for (const char* value : {R"("a\".........b" # ".........)", R"('.........\')",
                             R"(""".........".........""")", R"('''.........'''' # '.........)"}) {
@@ -64,6 +72,7 @@ TEST(RouterConfig, ReadsBackEveryFieldThatItWrites) {
   config.limits = {1000, 2, 3, 4000};
   config.settings.links[0] = {"lax-phx", "phx-1", 400, 0, 31, 3ms, {"conduit-1", "conduit-2"}, {"long-haul"}};
   config.links["lax-phx"] = {{"2001:db8::1", 1}, 0, 2ms, EmulationState::kSilent};
+  config.settings.is_replica_list_missing = false;
   config.settings.replicas = {"sea-1", "den-1"};
   config.replica_addresses = {{"sea-1", {"sea", 1}}, {"den-1", {"den", 2}}};
   config.settings.timers = {100ms, 700ms, 500ms, 90'000ms, 4000ms};
