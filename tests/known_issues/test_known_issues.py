@@ -18,7 +18,6 @@ ROOT = Path(__file__).resolve().parents[2]
 SCRIPT_DIRECTORY = Path(__file__).resolve().with_name("scripts")
 POMONA = Path(os.environ.get("POMONA_BIN", ROOT / "build/bin")) / "pomona"
 OLD_POMONA = os.environ.get("OLD_POMONA", "OLD_POMONA")  # The path of the `pomona` of 0.1.0.
-OLD_POMONAD = os.environ.get("OLD_POMONAD", "OLD_POMONAD")  # The path of the `pomonad` of 0.2.0.
 BUG_NAMES = sorted(path.stem for path in SCRIPT_DIRECTORY.glob("*.py") if not path.stem.endswith("_support"))
 CORES_PER_SCRIPT = 4
 SCRIPT_TIMEOUT_S = 300
@@ -29,13 +28,10 @@ ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"
 # The triggers of the others are races, so their scripts can pass.
 DETERMINISTIC_BUGS = {
     "lab_apply_waits_for_new_replica_of_later_host",
-    "offline_host_removal_leaves_copies_on_one_host",
 }
 # Beyond those of ISOLATION_COMMAND.
 REQUIRED_PROGRAMS = {
-    "disk_from_before_upgrade_reads_as_other_network": [OLD_POMONA],
     "upgrade_leaves_tunnel_down_in_full_network": [OLD_POMONA],
-    "wrong_clock_outranks_log_rebuilt_under_old_release": ["faketime", OLD_POMONAD],
 }
 
 
