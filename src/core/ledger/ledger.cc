@@ -92,7 +92,7 @@ std::vector<LinkId> Ledger::take_changed_links() {
 std::vector<GrantedClaim> Ledger::take_granted_claims() {
   std::erase_if(granted_claims_, [this](const GrantedClaim& claim) {
     const LinkLedger* link = find_link(claim.link);
-    return link == nullptr || std::ranges::count(link->get_lsps(claim.lsp.tunnel), claim.lsp) == 0;
+    return link == nullptr || !link->has_reservation(claim.lsp);
   });
   return std::exchange(granted_claims_, {});
 }

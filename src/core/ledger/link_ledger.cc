@@ -170,6 +170,11 @@ std::vector<LspId> LinkLedger::get_lsps(TunnelId tunnel) const {
   return lsps;
 }
 
+bool LinkLedger::has_reservation(const LspId& lsp) const {
+  const auto entry = entries_.find(lsp.tunnel);
+  return entry != entries_.end() && std::ranges::count(entry->second.lsps, lsp.lsp_id, &Lsp::lsp_id) > 0;
+}
+
 const TunnelName& LinkLedger::get_tunnel_name(TunnelId tunnel) const {
   return entries_.at(tunnel).name;
 }

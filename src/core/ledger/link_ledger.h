@@ -65,6 +65,7 @@ class LinkLedger {
   [[nodiscard]] std::vector<TunnelShare> get_shares() const;
   // The LSPs that hold a reservation, oldest first.
   [[nodiscard]] std::vector<LspId> get_lsps(TunnelId tunnel) const;
+  [[nodiscard]] bool has_reservation(const LspId& lsp) const;
   // Requires a share or a claim of `tunnel`.
   [[nodiscard]] const TunnelName& get_tunnel_name(TunnelId tunnel) const;
   [[nodiscard]] std::optional<MoveRecord> get_last_move(TunnelId tunnel) const;

@@ -83,32 +83,24 @@ void InventoryReporter::start_check() {
   const Graph& graph = ted_.get_graph();
   for (const EdgeIndex edge : graph.get_node(ted_.get_own_node()).out_edges) {
     if (is_reported(edge)) {
-      unchecked_links_.try_emplace(graph.get_details(edge).link);
+      unchecked_links_.insert(graph.get_details(edge).link);
     }
   }
   std::erase_if(reports_, [this](const auto& entry) { return !unchecked_links_.contains(entry.first); });
-  for (std::size_t slot = 0; const Hop& hop : hops_.get_slots()) {
-    if (const auto link = unchecked_links_.find(hop.in_link); link != unchecked_links_.end()) {
-      link->second.push_back(slot);
-    }
-    ++slot;
-  }
 }
 
 // Whatever has changed since start_check has scheduled another check.
 void InventoryReporter::check_next_link() {
-  const auto entry = unchecked_links_.extract(unchecked_links_.begin());
-  const LinkId link = entry.key();
+  const LinkId link = unchecked_links_.extract(unchecked_links_.begin()).value();
   const EdgeIndex edge = ted_.get_graph().find_edge(ted_.get_own_node(), link);
   if (!is_reported(edge)) {
     reports_.erase(link);
     return;
   }
   std::vector<const PathMessage*> paths;
-  for (const std::size_t slot : entry.mapped()) {
-    if (const Hop& hop = hops_.get_slots()[slot];
-        hop.phase == HopPhase::kEstablished && hop.in_link == link) {
-      paths.push_back(&hop.path);
+  for (const Hop* hop : hops_.list_incoming_hops(link)) {
+    if (hop->is_established()) {
+      paths.push_back(&hop->path);
     }
   }
   check_link(edge, std::move(paths), reports_[link]);

@@ -2,6 +2,8 @@
 // only when a noticeable share of its tunnels has changed, so churn costs little and idleness nothing.
 #pragma once
 
+#include <set>
+
 #include "core/datagram/datagram_forwarder.h"
 #include "core/feedback/te_database.h"
 #include "core/signaling/hop_table.h"
@@ -43,8 +45,7 @@ class InventoryReporter {
   TeDatabase& ted_;
   const HopTable& hops_;
   std::map<LinkId, LinkReport> reports_;
-  // A check takes several slices. These are its remaining links, each with the slots of its hops.
-  std::map<LinkId, std::vector<std::size_t>> unchecked_links_;
+  std::set<LinkId> unchecked_links_;  // A check takes several slices.
   wire::DatagramPayload unsent_payload_;
   SrlgList unsent_srlgs_;  // Those whose planners still lack `unsent_payload_`.
   TimePoint first_change_ = kNever;

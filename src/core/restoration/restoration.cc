@@ -9,17 +9,17 @@
 namespace pomona {
 namespace {
 
-// What a repair may take beyond the delay of its links.
-constexpr Duration kRepairQueueingTime = kMaxWakeupDelay / 2;
-// After this, a message of a repair counts as lost. It may pass two routers that wake up late.
-constexpr Duration kRepairTimeout = 2 * kMaxWakeupDelay;
+// Most repairs are over by then.
+constexpr Duration kWithdrawalDelay = std::chrono::microseconds(37'500);
 constexpr std::uint32_t kMaxRepairAttemptCount = 4;
 // A search looks near the failure first, which is faster and keeps more of the path.
 constexpr std::array kSearchWindows{BypassWindow{3, 3}, BypassWindow{}};
 constexpr WorkUnits kPlannedRepairUnits = 2;
-constexpr std::size_t kMaxExpiriesPerSlice = 4096;
-// Of hops that await a repair: about 25 ms of work.
-constexpr std::size_t kMaxChecksPerSlice = 20'000;
+
+// Returns the index of the link that has failed, in the route that `hop` had before its first bypass.
+std::uint32_t get_lost_index(const Hop& hop) {
+  return hop.find_merge() != nullptr ? hop.find_merge()->lost_index : hop.path.hop_index - 1;
+}
 
 }  // namespace
 
@@ -29,6 +29,7 @@ Restoration::Restoration(Context& context, const RouterSettings& settings, TeDat
       settings_(settings),
       ted_(ted),
       signaling_(signaling),
+      repair_(signaling.get_segment_repair()),
       plans_(plans),
       notifier_(ted) {
   datagrams.add_handler(wire::DatagramPayload::kAbandoned, [this](const auto& payload, auto&& /*bytes*/) {
@@ -39,6 +40,8 @@ Restoration::Restoration(Context& context, const RouterSettings& settings, TeDat
 void Restoration::handle_adjacency_down(LinkId link, bool is_silent) {
   if (is_silent) {
     silence_ends_at_ = context_.now.monotonic + settings_.timers.keepalive_interval;
+    // The lease at the other end of the link may expire that much later.
+    repair_.postpone_timeouts(silence_ends_at_);
   }
   if (settings_.restoration.repairs_segments()) {
     notifier_.handle_adjacency_down(link);
@@ -47,41 +50,35 @@ void Restoration::handle_adjacency_down(LinkId link, bool is_silent) {
 
 Duration Restoration::get_withdrawal_delay() const {
   return settings_.restoration.repairs_segments() && signaling_.get_evidence().has_entries()
-             ? kRepairQueueingTime * 3 / 4
+             ? kWithdrawalDelay
              : Duration{};
 }
 
 void Restoration::run_due_work() {
-  signaling_.release_lost_hops();
-  take_changes();
+  repair_.release_lost_hops();
+  take_detached_hops();
   for (const wire::AbandonedLsps& list : std::exchange(received_abandoned_lsps_, {})) {
     for (const wire::AbandonedLsps::Lsp& lsp : list.lsps()) {
-      if (Hop* hop = signaling_.find_broken_hop(decode_lsp(lsp))) {
-        signaling_.fail_hop(*hop, decode_planned_route(lsp));
-      }
+      repair_.handle_abandoned_lsp(decode_lsp(lsp), decode_planned_route(lsp));
     }
   }
   if (!detached_hops_.empty() || !unplanned_hops_.empty()) {
     repair_detached_hops();
-    take_changes();
+    signaling_.resume_waiting_hops();
+    take_detached_hops();
   }
-  expire_broken_hops();
-  while (!merged_lsps_.empty() && merged_lsps_.begin()->first <= context_.now.monotonic) {
-    const auto due = merged_lsps_.extract(merged_lsps_.begin());
-    std::ranges::for_each(due.mapped(), [this](LspId lsp) { signaling_.finish_merge(lsp); });
-  }
+  repair_.run_due_work();
 }
 
 TimePoint Restoration::get_next_deadline() const {
-  if (signaling_.has_repair_changes() || signaling_.has_lost_hops() || !received_abandoned_lsps_.empty() ||
-      !unplanned_hops_.empty() || !expired_lsps_.empty()) {
+  if (!received_abandoned_lsps_.empty() || !unplanned_hops_.empty()) {
     return context_.now.monotonic;
   }
-  return std::min({detached_hops_.empty()
-                       ? kNever
-                       : std::min(diagnosis_deadline_, ted_.get_diagnosis().evidence_deadline),
-                   broken_lsps_.empty() ? kNever : broken_lsps_.begin()->first,
-                   merged_lsps_.empty() ? kNever : merged_lsps_.begin()->first});
+  return std::min(repair_.get_next_deadline(), detached_hops_.empty() ? kNever : get_diagnosis_deadline());
+}
+
+TimePoint Restoration::get_diagnosis_deadline() const {
+  return std::min(diagnosis_deadline_, ted_.get_diagnosis().evidence_deadline);
 }
 
 void Restoration::fill_status(StatusView& status) const {
@@ -89,17 +86,11 @@ void Restoration::fill_status(StatusView& status) const {
   status.counters["repairs_planned"] = planned_repair_count_;
   status.counters["repairs_searched"] = searched_repair_count_;
   status.counters["repairs_abandoned"] = abandoned_count_;
-  status.counters["repair_timeouts"] = timeout_count_;
 }
 
-void Restoration::take_changes() {
-  if (!signaling_.has_repair_changes()) {
-    return;
-  }
-  const TimePoint now = context_.now.monotonic;
-  RepairChanges changes = signaling_.take_repair_changes();
+void Restoration::take_detached_hops() {
   const bool was_waiting = !detached_hops_.empty();
-  for (const DetachedHop& detached : changes.detached_hops) {
+  for (const DetachedHop& detached : repair_.take_detached_hops()) {
     if (detached.refusal) {
       learn_from_refusal(*detached.refusal);
     }
@@ -108,25 +99,11 @@ void Restoration::take_changes() {
   if (!was_waiting && !detached_hops_.empty()) {
     diagnosis_deadline_ = ted_.get_diagnosis().evidence_deadline;
   }
-  if (!changes.broken_lsps.empty()) {
-    // The lease at the other end of the link may expire up to a keepalive interval later.
-    const TimePoint start = std::max(now, silence_ends_at_);
-    const auto shared_start = std::make_shared<TimePoint>(start);
-    for (std::span<const LspId> rest = changes.broken_lsps; !rest.empty();) {
-      const auto lsps = rest.first(std::min(rest.size(), kMaxChecksPerSlice));
-      broken_lsps_.emplace(start + kRepairQueueingTime / 2, Wait{shared_start, {lsps.begin(), lsps.end()}});
-      rest = rest.subspan(lsps.size());
-    }
-  }
-  if (!changes.merged_lsps.empty()) {
-    merged_lsps_.emplace(now + kRepairTimeout, std::move(changes.merged_lsps));
-  }
 }
 
 // Planned repairs go first, since their plan has counted their bandwidth.
 void Restoration::repair_detached_hops() {
-  const bool is_diagnosed =
-      std::min(diagnosis_deadline_, ted_.get_diagnosis().evidence_deadline) <= context_.now.monotonic;
+  const bool is_diagnosed = get_diagnosis_deadline() <= context_.now.monotonic;
   if (!is_diagnosed && unplanned_hops_.empty()) {
     return;
   }
@@ -135,8 +112,7 @@ void Restoration::repair_detached_hops() {
   for (WorkShare share(context_.budget, kPlannedRepairUnits);
        is_diagnosed && !detached_hops_.empty() && share.take_step(); detached_hops_.pop_front()) {
     const DetachedHop& detached = detached_hops_.front();
-    if (Hop* hop = signaling_.find_detached_hop(detached);
-        hop != nullptr && !follow_plan(*hop, detached.lost_link)) {
+    if (Hop* hop = repair_.find_detached_hop(detached); hop != nullptr && !follow_plan(*hop)) {
       unplanned_hops_.push_back(detached);
     }
   }
@@ -150,7 +126,7 @@ void Restoration::repair_detached_hops() {
   const bool has_sent_repairs = planned_repair_count_ > earlier_repair_count;
   for (WorkShare share(context_.budget); !has_sent_repairs && !unplanned_hops_.empty() && share.take_step();
        unplanned_hops_.pop_front()) {
-    if (Hop* hop = signaling_.find_detached_hop(unplanned_hops_.front())) {
+    if (Hop* hop = repair_.find_detached_hop(unplanned_hops_.front())) {
       search_bypass(*hop, unplanned_hops_.front());
     }
   }
@@ -172,7 +148,8 @@ std::vector<EdgeIndex> Restoration::list_excluded_edges() {
   return edges;
 }
 
-bool Restoration::follow_plan(Hop& hop, LinkId lost_link) {
+bool Restoration::follow_plan(Hop& hop) {
+  const LinkId lost_link = hop.find_state<upstream::Detached>()->lost_link;
   const FailureDiagnosis& diagnosis = ted_.get_diagnosis();
   const bool is_guess = diagnosis.suspects.empty() && context_.now.monotonic < silence_ends_at_;
   const Route& route = hop.path.explicit_route;
@@ -238,20 +215,20 @@ void Restoration::search_bypass(Hop& hop, const DetachedHop& detached) {
   const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
   const bool is_retry_exhausted =
       (detached.refusal && detached.refusal->reason == ReasonCode::kUnreachable) ||
-      (hop.merge && hop.merge->attempt_count >= kMaxRepairAttemptCount);
+      (hop.find_merge() != nullptr && hop.find_merge()->attempt_count >= kMaxRepairAttemptCount);
   if (!settings_.restoration.detours || edges.size() != path.explicit_route.size() || is_retry_exhausted) {
     abandon_lsp(hop, std::nullopt);
     return;
   }
   const auto suffix = std::span(edges).subspan(path.hop_index);
   if (std::ranges::any_of(suffix, [this](EdgeIndex edge) { return ted_.has_failed(edge); })) {
-    signaling_.abandon_hop(hop);  // The router beyond that failure repairs the LSP.
+    repair_.abandon_hop(hop);  // The router beyond that failure repairs the LSP.
     return;
   }
   const BandwidthView& bandwidth = ted_.get_bandwidth();
   LostRange lost = find_lost_range(bandwidth, excluded_edges_, edges);
   // A merge point that no notification has reached knows only that the hops before it are gone.
-  const std::uint32_t lost_index = detached.refusal && hop.merge ? hop.merge->lost_index : path.hop_index - 1;
+  const std::uint32_t lost_index = detached.refusal ? get_lost_index(hop) : path.hop_index - 1;
   lost = {lost.end > 0 ? std::min(lost.begin, lost_index) : lost_index, std::max(lost.end, path.hop_index)};
   const PathQuery query{.bandwidth_mbps = path.bandwidth_mbps,
                         .priority = path.priority,
@@ -282,7 +259,7 @@ void Restoration::learn_from_refusal(const RepairErrMessage& refusal) {
 Duration Restoration::compute_undeclared_round_trip(const Hop& hop) const {
   const PathMessage& path = hop.path;
   const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
-  if (hop.merge || edges.size() < path.hop_index) {
+  if (hop.find_merge() != nullptr || edges.size() < path.hop_index) {
     return {};
   }
   const Duration declared_delay = ted_.measure_path(std::span(edges).first(path.hop_index)).delay;
@@ -296,7 +273,9 @@ void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays dela
   SpliceMessage splice{.lsp = hop.path.lsp,
                        .branch_index = bypass.branch_index,
                        .merge_index = static_cast<std::uint32_t>(bypass.branch_index + bypass.edges.size()),
-                       .is_planned = is_planned};
+                       .is_planned = is_planned,
+                       .lost_index = get_lost_index(hop),
+                       .lost_link = hop.find_state<upstream::Detached>()->lost_link};
   if (splice.merge_index + suffix_size > kMaxHopCount) {
     abandon_lsp(hop, std::nullopt);
     return;
@@ -310,9 +289,8 @@ void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays dela
   splice.age_limit = AgeLimit::compute_for_tail_end(splice.route.size(),
                                                     2 * delays.total + compute_undeclared_round_trip(hop))
                          .extend(2 * delays.suffix, suffix_size);
-  splice.lost_index = hop.merge ? hop.merge->lost_index : hop.path.hop_index - 1;
   ++(is_planned ? planned_repair_count_ : searched_repair_count_);
-  signaling_.splice_hop(hop, std::move(splice));
+  repair_.splice_hop(hop, std::move(splice));
 }
 
 void Restoration::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
@@ -320,8 +298,7 @@ void Restoration::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
   const PathMessage& path = hop.path;
   const EdgeList edges = ted_.resolve_route(path.head_end, path.explicit_route);
   const LostRange lost = find_lost_range(ted_.get_bandwidth(), excluded_edges_, edges);
-  const std::size_t index = std::min<std::size_t>(lost.end > 0 ? lost.begin : SIZE_MAX,
-                                                  hop.merge ? hop.merge->lost_index : path.hop_index - 1);
+  const std::size_t index = std::min<std::size_t>(lost.end > 0 ? lost.begin : SIZE_MAX, get_lost_index(hop));
   if (index < edges.size()) {
     const Graph& graph = ted_.get_graph();
     wire::AbandonedLsps::Lsp& entry = *abandoned_lsps_[graph.get_node(graph.get_edge(edges[index]).from).id]
@@ -330,50 +307,7 @@ void Restoration::abandon_lsp(Hop& hop, const PlannedRoute& planned_route) {
     encode_lsp(path.lsp, entry);
     encode_planned_route(planned_route, entry);
   }
-  signaling_.abandon_hop(hop);
-}
-
-// Most repairs are over at the first check, so only the others pay for measuring their routes.
-void Restoration::expire_broken_hops() {
-  const TimePoint now = context_.now.monotonic;
-  for (std::size_t check_count = 0;
-       check_count < kMaxChecksPerSlice && !broken_lsps_.empty() && broken_lsps_.begin()->first <= now;) {
-    Wait wait = std::move(broken_lsps_.extract(broken_lsps_.begin()).mapped());
-    check_count += wait.lsps.size();
-    // While repairs keep arriving, the others are more likely queued than lost.
-    if (std::erase_if(wait.lsps, [this](LspId lsp) { return signaling_.find_broken_hop(lsp) == nullptr; }) >
-            0 &&
-        wait.has_been_checked) {
-      *wait.start = std::max(*wait.start, now - kRepairQueueingTime / 2);
-    }
-    wait.has_been_checked = true;
-    TimePoint next_check = kNever;
-    std::erase_if(wait.lsps, [&](LspId lsp) {
-      Hop* hop = signaling_.find_broken_hop(lsp);
-      const TimePoint deadline = hop != nullptr ? *wait.start + get_repair_timeout(*hop) : now;
-      if (deadline > now) {
-        next_check = std::min(next_check, deadline);
-      } else if (hop != nullptr) {
-        expired_lsps_.push_back(lsp);
-      }
-      return deadline <= now;
-    });
-    if (!wait.lsps.empty()) {
-      broken_lsps_.emplace(std::max(next_check, now + kRepairQueueingTime / 4), std::move(wait));
-    }
-  }
-  for (std::size_t count = 0; count < kMaxExpiriesPerSlice && !expired_lsps_.empty(); ++count) {
-    if (Hop* hop = signaling_.find_broken_hop(expired_lsps_.front())) {
-      ++timeout_count_;
-      signaling_.fail_hop(*hop);
-    }
-    expired_lsps_.pop_front();
-  }
-}
-
-Duration Restoration::get_repair_timeout(const Hop& hop) const {
-  return kRepairTimeout +
-         2 * ted_.measure_path(ted_.resolve_route(hop.path.head_end, hop.path.explicit_route)).delay;
+  repair_.abandon_hop(hop);
 }
 
 }  // namespace pomona

@@ -1,11 +1,11 @@
-// What happens to an LSP after one of its links has failed. docs/protocol/restoration.md has the sequence.
+// Chooses the bypasses of the hops that a failure has detached. core/signaling/segment_repair.h signals them,
+// and docs/protocol/restoration.md has the sequence.
 //
-// 1. The router upstream of the link keeps the prefix, and waits. The router downstream keeps the suffix.
-// 2. The routers near the failure exchange notifications until they can name the failed SRLG.
-// 3. The downstream router takes the LSP's bypass from the plan of that SRLG, or searches one, and starts a
-//    repair (core/signaling/signaling_repair.cc). A refusal returns to the merge point, which searches again.
-// 4. Without a bypass it releases the suffix, and tells the upstream router. That router then sends a
-//    PathErr, as it does after its timeout, and the head-end signals a new LSP (core/tunnels/setup_engine.h).
+// 1. The routers near the failure exchange notifications until they can name the failed SRLG.
+// 2. The router after the failure takes the LSP's bypass from the plan of that SRLG, or searches one. A
+// refusal
+//    detaches the hop of the merge point, which searches again.
+// 3. Without a bypass it abandons the LSP, and tells the router before the failure, which sends a PathErr.
 #pragma once
 
 #include <deque>
@@ -34,17 +34,11 @@ class Restoration {
   void fill_status(StatusView& status) const;
 
  private:
-  // LSPs that began to wait together.
-  struct Wait {
-    std::shared_ptr<TimePoint> start;  // Common to the waits of one failure.
-    std::vector<LspId> lsps;
-    bool has_been_checked = false;
-  };
-
-  void take_changes();
+  void take_detached_hops();
+  [[nodiscard]] TimePoint get_diagnosis_deadline() const;
   void repair_detached_hops();
   // Returns false if no plan has a usable entry for the hop.
-  bool follow_plan(Hop& hop, LinkId lost_link);
+  bool follow_plan(Hop& hop);
   bool admit_planned_route(const PathMessage& path, const PlanEntry& entry);
   void search_bypass(Hop& hop, const DetachedHop& detached);
   void learn_from_refusal(const RepairErrMessage& refusal);
@@ -52,14 +46,12 @@ class Restoration {
   void start_repair(Hop& hop, const Bypass& bypass, RepairDelays delays, bool is_planned);
   void abandon_lsp(Hop& hop, const PlannedRoute& planned_route);
   [[nodiscard]] std::vector<EdgeIndex> list_excluded_edges();
-  void expire_broken_hops();
-  // How long a repair of `hop` may take before it counts as lost.
-  [[nodiscard]] Duration get_repair_timeout(const Hop& hop) const;
 
   Context& context_;
   const RouterSettings& settings_;
   TeDatabase& ted_;
   Signaling& signaling_;
+  SegmentRepair& repair_;
   const PlanTable& plans_;
   FailureNotifier notifier_;
 
@@ -71,14 +63,10 @@ class Restoration {
   std::vector<const LinkPlan*> used_plans_;  // In this slice.
   std::map<RouterId, wire::DatagramPayload> abandoned_lsps_;
   std::vector<wire::AbandonedLsps> received_abandoned_lsps_;
-  std::multimap<TimePoint, Wait> broken_lsps_;  // By the time of their next check.
-  std::deque<LspId> expired_lsps_;              // Their repair has timed out, and their PathErr is due.
-  std::multimap<TimePoint, std::vector<LspId>> merged_lsps_;
 
   std::uint64_t planned_repair_count_ = 0;
   std::uint64_t searched_repair_count_ = 0;
   std::uint64_t abandoned_count_ = 0;
-  std::uint64_t timeout_count_ = 0;
 };
 
 }  // namespace pomona

@@ -26,6 +26,11 @@ void ContentionTable::remove(LinkId link, const PathMessage& path) {
   }
 }
 
+void ContentionTable::handle_release(LinkId link, const PathMessage& path) {
+  remove(link, path);
+  std::ranges::copy(std::exchange(links_[link].deferred_claims, {}), std::back_inserter(due_claims_));
+}
+
 bool ContentionTable::can_wait(LinkId link, const PathMessage& path, Mbps missing_mbps) const {
   const auto contention = links_.find(link);
   return missing_mbps > 0 && contention != links_.end() &&

@@ -20,6 +20,11 @@ class ContentionTable {
   void add_waiting(LinkId link, const PathMessage& path);
   // Ends either state of `path`. Does nothing if it has neither.
   void remove(LinkId link, const PathMessage& path);
+  // The claim of `lsp` is ClaimState::kDeferred until the next handle_release of `link`.
+  void add_deferred_claim(LinkId link, LspId lsp) { links_[link].deferred_claims.push_back(lsp); }
+  // Like remove, for an LSP that has left `link`.
+  void handle_release(LinkId link, const PathMessage& path);
+  [[nodiscard]] std::vector<LspId> take_due_claims() { return std::exchange(due_claims_, {}); }
 
   // Whether `path` outranks an unconfirmed LSP of `link`, and all of them hold at least `missing_mbps`.
   [[nodiscard]] bool can_wait(LinkId link, const PathMessage& path, Mbps missing_mbps) const;
@@ -36,10 +41,12 @@ class ContentionTable {
     absl::btree_set<Rank> unconfirmed;
     Mbps unconfirmed_mbps = 0;
     absl::btree_set<Rank> waiting;
+    std::vector<LspId> deferred_claims;
   };
 
   absl::flat_hash_map<LinkId, LinkContention> links_;
   std::vector<LinkId> changed_links_;
+  std::vector<LspId> due_claims_;
 };
 
 }  // namespace pomona

@@ -129,6 +129,16 @@ AgeLimit EvidenceTable::get_limit(Label label) const {
   return {milliseconds(entries_[label].age_limit_ms), milliseconds(entries_[label].hop_allowance_ms)};
 }
 
+// The allowance shrinks if the remaining links would leave the tail-end less than a keepalive interval.
+AgeLimit EvidenceTable::compute_next_limit(Label label, LinkId out_link, std::size_t link_count) const {
+  AgeLimit limit = get_limit(label);
+  const Duration round_trip = get_round_trip(out_link);
+  const Duration budget = limit.age - round_trip - (kTargetEvidenceAge - kPathAgeBudget);
+  limit.hop_allowance =
+      std::clamp(budget / static_cast<Duration::rep>(link_count), kMinHopAllowance, limit.hop_allowance);
+  return limit.extend(-round_trip, -1);
+}
+
 bool EvidenceTable::is_pacing_list(LinkId in_link, TimePoint now) const {
   const auto match = links_.find(in_link);
   return match != links_.end() && match->second.is_list_partial && match->second.tick_time != kNever &&

@@ -12,12 +12,9 @@
 #include <span>
 #include <vector>
 
-#include "core/model/evidence_limits.h"
-#include "core/model/identifiers.h"
+#include "core/signaling/messages.h"
 
 namespace pomona {
-
-using Label = std::uint32_t;
 
 class EvidenceTable {
  public:
@@ -61,6 +58,8 @@ class EvidenceTable {
   // The time of the last evidence for the route with which a watched hop was last reported.
   [[nodiscard]] TimePoint get_evidence_time(Label label) const;
   [[nodiscard]] AgeLimit get_limit(Label label) const;
+  // Returns the limit of the next hop, for a hop that has `link_count` links left from `out_link` on.
+  [[nodiscard]] AgeLimit compute_next_limit(Label label, LinkId out_link, std::size_t link_count) const;
 
   // Whether `in_link` is too slow for a whole list, and its next part is not due yet.
   [[nodiscard]] bool is_pacing_list(LinkId in_link, TimePoint now) const;

@@ -1,41 +1,136 @@
 #include "core/signaling/hop_table.h"
 
+#include <algorithm>
+
 #include "core/model/invariant.h"
 
 namespace pomona {
+namespace {
 
-Hop& HopTable::insert(PathMessage path, LinkId in_link, LinkId out_link) {
-  if (free_slot_indexes_.empty()) {
-    free_slot_indexes_.push_back(static_cast<std::uint32_t>(slots_.size()));
+template <typename State, typename... States>
+concept OneOf = (std::same_as<State, States> || ...);
+
+template <typename From, typename To>
+constexpr bool is_transition() {
+  using namespace downstream;
+  using upstream::Detached, upstream::Merging;
+  return (OneOf<From, upstream::Bound, Detached, Merging> && OneOf<To, Merging>) ||
+         (OneOf<From, upstream::Bound, Merging> && OneOf<To, Detached>) ||
+         (OneOf<From, Merging> && OneOf<To, upstream::Bound>) ||
+         (OneOf<From, PathQueued> && OneOf<To, PathSent>) || (OneOf<From, PathSent> && OneOf<To, ResvHeld>) ||
+         (OneOf<From, PathSent, ResvHeld, Bound, Broken> && OneOf<To, Bound>) ||
+         (OneOf<From, Bound> && OneOf<To, Broken>);
+}
+
+template <typename States>
+void apply_transition(const Hop& hop, States& state, States next_state) {
+  const auto is_allowed = []<typename From, typename To>(const From&, const To&) {
+    return is_transition<From, To>();
+  };
+  const char* side = std::same_as<States, Upstream> ? "upstream" : "downstream";
+  POMONA_CHECK(std::visit(is_allowed, state, next_state),
+               "the hop of {}/{} cannot change from {} state {} to {}", hop.path.name.head_end,
+               hop.path.name.name, side, state.index(), next_state.index());
+  state = std::move(next_state);
+  // A repair continues an established LSP, and needs one side of the hop to reach a neighbor or the tail-end.
+  POMONA_CHECK((hop.is_established() || !hop.has_state<upstream::Merging, upstream::Detached>()) &&
+                   !(hop.has_state<upstream::Detached>() && hop.has_state<downstream::Broken>()),
+               "the hop of {}/{} cannot be repaired in {} state {}", hop.path.name.head_end,
+               hop.path.name.name, side, state.index());
+}
+
+void move_label(absl::flat_hash_map<LinkId, absl::btree_set<Label>>& labels_by_link, Label label,
+                LinkId old_link, LinkId new_link) {
+  if (old_link != new_link && old_link != kNoLink) {
+    labels_by_link.at(old_link).erase(label);
+  }
+  if (old_link != new_link && new_link != kNoLink) {
+    labels_by_link[new_link].insert(label);
+  }
+}
+
+}  // namespace
+
+Hop& HopTable::insert(PathMessage path, Upstream upstream, Downstream downstream) {
+  if (free_labels_.empty()) {
+    free_labels_.push_back(static_cast<Label>(kFirstLabel + slots_.size()));
     slots_.emplace_back();
   }
-  const std::uint32_t slot_index = free_slot_indexes_.front();
-  free_slot_indexes_.pop_front();
-  const bool is_new = slot_indexes_.emplace(path.lsp, slot_index).second;
-  POMONA_CHECK(is_new, "LSP {} of {}/{} already has a hop", path.lsp.lsp_id, path.name.head_end,
-               path.name.name);
-  return slots_[slot_index] = {.phase = HopPhase::kPathQueued,
-                               .in_label = slot_index + kFirstLabel,
-                               .in_link = in_link,
-                               .out_link = out_link,
-                               .path = std::move(path)};
+  const Label label = free_labels_.front();
+  free_labels_.pop_front();
+  const bool is_new = !is_full() && labels_.emplace(path.lsp, label).second;
+  POMONA_CHECK(is_new, "LSP {} of {}/{} already has one of the {} hops", path.lsp.lsp_id, path.name.head_end,
+               path.name.name, size());
+  Hop& hop = slots_[label - kFirstLabel];
+  hop.in_label = label;
+  hop.path = std::move(path);
+  hop.upstream_ = std::move(upstream);
+  hop.downstream_ = std::move(downstream);
+  move_label(labels_by_in_link_, label, kNoLink, hop.get_in_link());
+  move_label(labels_by_out_link_, label, kNoLink, hop.get_out_link());
+  return hop;
 }
 
 void HopTable::erase(Hop& hop) {
-  slot_indexes_.erase(hop.path.lsp);
-  free_slot_indexes_.push_back(hop.in_label - kFirstLabel);
+  move_label(labels_by_in_link_, hop.in_label, hop.get_in_link(), kNoLink);
+  move_label(labels_by_out_link_, hop.in_label, hop.get_out_link(), kNoLink);
+  labels_.erase(hop.path.lsp);
+  free_labels_.push_back(hop.in_label);
   hop = {};
 }
 
-Hop* HopTable::find(LspId lsp) {
-  const auto match = slot_indexes_.find(lsp);
-  return match == slot_indexes_.end() ? nullptr : &slots_[match->second];
+void HopTable::set_upstream(Hop& hop, Upstream state) {
+  const LinkId old_link = hop.get_in_link();
+  apply_transition(hop, hop.upstream_, std::move(state));
+  move_label(labels_by_in_link_, hop.in_label, old_link, hop.get_in_link());
 }
 
-Hop* HopTable::find_by_label(std::uint32_t in_label) {
+void HopTable::set_downstream(Hop& hop, Downstream state) {
+  const LinkId old_link = hop.get_out_link();
+  apply_transition(hop, hop.downstream_, std::move(state));
+  move_label(labels_by_out_link_, hop.in_label, old_link, hop.get_out_link());
+}
+
+Hop* HopTable::find(LspId lsp) {
+  const auto match = labels_.find(lsp);
+  return match == labels_.end() ? nullptr : &slots_[match->second - kFirstLabel];
+}
+
+Hop* HopTable::find_by_label(Label in_label) {
   const std::size_t slot_index = in_label - kFirstLabel;  // A reserved label wraps to a large index.
-  return slot_index < slots_.size() && slots_[slot_index].phase != HopPhase::kUnused ? &slots_[slot_index]
-                                                                                     : nullptr;
+  return slot_index < slots_.size() && slots_[slot_index].in_label != 0 ? &slots_[slot_index] : nullptr;
+}
+
+Hop* HopTable::find_at_head_end(LspId lsp) {
+  Hop* hop = find(lsp);
+  return hop != nullptr && hop->has_state<upstream::HeadEnd>() ? hop : nullptr;
+}
+
+Hop* HopTable::find_by_in_link(LspId lsp, LinkId link, Label in_label) {
+  Hop* hop = find(lsp);
+  return hop != nullptr && hop->get_in_link() == link && (in_label == 0 || in_label == hop->in_label)
+             ? hop
+             : nullptr;
+}
+
+Hop* HopTable::find_by_out_link(LspId lsp, LinkId link) {
+  Hop* hop = find(lsp);
+  return hop != nullptr && hop->get_out_link() == link ? hop : nullptr;
+}
+
+std::vector<const Hop*> HopTable::list_incoming_hops(LinkId link) const {
+  std::vector<const Hop*> hops;
+  if (const auto labels = labels_by_in_link_.find(link); labels != labels_by_in_link_.end()) {
+    std::ranges::transform(labels->second, std::back_inserter(hops),
+                           [this](Label label) { return &slots_[label - kFirstLabel]; });
+  }
+  return hops;
+}
+
+std::vector<Label> HopTable::list_labels(LinkId link) {
+  std::vector<Label> labels;
+  std::ranges::set_union(labels_by_in_link_[link], labels_by_out_link_[link], std::back_inserter(labels));
+  return labels;
 }
 
 }  // namespace pomona

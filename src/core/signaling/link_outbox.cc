@@ -1,5 +1,6 @@
 #include "core/signaling/link_outbox.h"
 
+#include "core/model/overloaded.h"
 #include "core/signaling/message_codec.h"
 
 namespace pomona {
@@ -51,28 +52,25 @@ std::size_t encode_and_measure(const Message& message, Encoded* encoded) {
   return encoded->ByteSizeLong();
 }
 
-void encode_repair_resv(const Hop& hop, wire::RepairResv& encoded) {
+void encode_repair_resv(const Hop& hop, const QueuedRepair& repair, wire::RepairResv& encoded) {
   encode_lsp(hop.path.lsp, encoded);
   encoded.set_label(hop.in_label);
-  encoded.set_is_planned(hop.is_planned);
-  if (hop.path.hop_index > hop.branch_index) {
+  encoded.set_is_planned(repair.is_planned);
+  if (hop.path.hop_index > repair.branch_index) {
     encode_message(hop.path, *encoded.mutable_path());
     encoded.mutable_path()->clear_lsp_id();
     encoded.mutable_path()->set_hop_index(hop.path.hop_index - 1);
-    encoded.set_branch_index(hop.branch_index);
-    encoded.set_lost_link(to_integer(hop.lost_link));
+    encoded.set_branch_index(repair.branch_index);
+    encoded.set_lost_link(to_integer(repair.lost_link));
   } else {
-    encode_ids(std::span(hop.path.explicit_route).subspan(hop.path.hop_index),
-               *encoded.mutable_downstream_route());
+    encode_ids(hop.get_downstream_route(), *encoded.mutable_downstream_route());
   }
 }
 
 }  // namespace
 
 bool LinkOutbox::empty() const {
-  return path_tears_.empty() && splices_.empty() && repair_errors_.empty() && repair_resvs_.empty() &&
-         route_updates_.empty() && path_errors_.empty() && resvs_.empty() && paths_.empty() &&
-         notices_.empty() && probes_.empty() && victim_lists_.empty() && limit_updates_.empty();
+  return std::apply([](const auto&... queues) { return (queues.empty() && ...); }, queues_);
 }
 
 std::size_t LinkOutbox::add_claim_list(const PathMessage& path, TimePoint now, wire::SignalingBatch& batch,
@@ -100,66 +98,58 @@ std::size_t LinkOutbox::add_claim_list(const PathMessage& path, TimePoint now, w
 std::size_t LinkOutbox::fill_batch(HopTable& hops, EvidenceTable& evidence, TimePoint now,
                                    wire::SignalingBatch& batch, std::size_t max_bytes) {
   BatchFiller filler(max_bytes);
-  filler.drain(path_tears_, [&](const PathTearMessage& tear) {
-    batch.add_path_tears(to_integer(tear.lsp.tunnel));
-    batch.add_path_tears(tear.lsp.lsp_id);
-    batch.add_path_tears(tear.label);
-    return 3 * sizeof(std::uint64_t);
-  });
-  filler.drain(splices_,
-               [&](const SpliceMessage& splice) { return encode_and_measure(splice, batch.add_splices()); });
-  filler.drain(repair_errors_, [&](const RepairErrMessage& error) {
-    return encode_and_measure(error, batch.add_repair_errors());
-  });
-  filler.drain(path_errors_, [&](const PathErrMessage& error) {
-    return encode_and_measure(error, batch.add_path_errors());
-  });
-  filler.drain(resvs_, [&](ResvMessage& resv) -> std::size_t {
-    const Hop* hop = hops.find(resv.lsp);
-    if (hop == nullptr || hop->in_label != resv.label || hop->in_link != link_) {
-      return 0;
-    }
-    resv.age_ms = evidence.start_listing(hop->in_label, hop->in_link, now);
-    resv.age_limit = evidence.get_limit(hop->in_label);
-    return encode_and_measure(resv, batch.add_resvs());
-  });
-  filler.drain(repair_resvs_, [&](Label label) -> std::size_t {
-    Hop* hop = hops.find_by_label(label);
-    if (hop == nullptr || hop->in_link != link_ || !std::exchange(hop->has_queued_repair, false)) {
-      return 0;
-    }
-    wire::RepairResv& encoded = *batch.add_repair_resvs();
-    encode_repair_resv(*hop, encoded);
-    encoded.set_age_ms(evidence.start_listing(label, link_, now));
-    encode_age_limit(evidence.get_limit(label), encoded);
-    return encoded.ByteSizeLong();
-  });
-  filler.drain(route_updates_, [&](const RouteUpdateMessage& update) {
-    return encode_and_measure(update, batch.add_route_updates());
-  });
-  filler.drain(limit_updates_, [&](const LimitUpdateMessage& update) {
-    return encode_and_measure(update, batch.add_limit_updates());
-  });
-  filler.drain(paths_, [&](LspId lsp) -> std::size_t {
-    Hop* hop = hops.find(lsp);
-    if (hop == nullptr || hop->phase != HopPhase::kPathQueued) {
-      return 0;
-    }
-    if (const std::size_t list_bytes = add_claim_list(hop->path, now, batch, filler.get_free_bytes())) {
-      filler.keep_item();
-      return list_bytes;
-    }
-    hop->phase = HopPhase::kPathSent;
-    hop->path.round_trip += evidence.get_round_trip(hop->out_link);
-    return encode_and_measure(hop->path, batch.add_paths());
-  });
-  filler.drain(notices_,
-               [&](const NoticeMessage& notice) { return encode_and_measure(notice, batch.add_notices()); });
-  filler.drain(probes_,
-               [&](const ProbeMessage& probe) { return encode_and_measure(probe, batch.add_probes()); });
-  filler.drain(victim_lists_, [&](const VictimListMessage& list) -> std::size_t {
-    return hops.find(list.lsp) == nullptr ? 0 : encode_and_measure(list, batch.add_victim_lists());
-  });
+  const Overloaded encode{
+      [&](const PathTearMessage& tear) {
+        batch.add_path_tears(to_integer(tear.lsp.tunnel));
+        batch.add_path_tears(tear.lsp.lsp_id);
+        batch.add_path_tears(tear.label);
+        return 3 * sizeof(std::uint64_t);
+      },
+      [&](ResvMessage& resv) -> std::size_t {
+        if (hops.find_by_in_link(resv.lsp, link_, resv.label) == nullptr) {
+          return 0;
+        }
+        resv.age_ms = evidence.start_listing(resv.label, link_, now);
+        resv.age_limit = evidence.get_limit(resv.label);
+        return encode_and_measure(resv, batch.add_resvs());
+      },
+      [&](QueuedRepairResv queued) -> std::size_t {
+        Hop* hop = hops.find_by_label(queued.label);
+        auto* bound = hop != nullptr ? hop->find_state<upstream::Bound>() : nullptr;
+        if (bound == nullptr || bound->link != link_ || !bound->queued_repair) {
+          return 0;
+        }
+        wire::RepairResv& encoded = *batch.add_repair_resvs();
+        encode_repair_resv(*hop, *std::exchange(bound->queued_repair, std::nullopt), encoded);
+        encoded.set_age_ms(evidence.start_listing(queued.label, link_, now));
+        encode_age_limit(evidence.get_limit(queued.label), encoded);
+        return encoded.ByteSizeLong();
+      },
+      [&](QueuedPath queued) -> std::size_t {
+        Hop* hop = hops.find_by_out_link(queued.lsp, link_);
+        if (hop == nullptr || !hop->has_state<downstream::PathQueued>()) {
+          return 0;
+        }
+        if (const std::size_t list_bytes = add_claim_list(hop->path, now, batch, filler.get_free_bytes())) {
+          filler.keep_item();
+          return list_bytes;
+        }
+        hops.set_downstream(*hop,
+                            downstream::PathSent{std::move(*hop->find_state<downstream::Unconfirmed>())});
+        hop->path.round_trip += evidence.get_round_trip(link_);
+        return encode_and_measure(hop->path, batch.add_paths());
+      },
+      [&](const VictimListMessage& list) -> std::size_t {
+        return hops.find(list.lsp) == nullptr ? 0 : encode_and_measure(list, batch.add_victim_lists());
+      },
+      [&](const SpliceMessage& splice) { return encode_and_measure(splice, batch.add_splices()); },
+      [&](const RepairErrMessage& error) { return encode_and_measure(error, batch.add_repair_errors()); },
+      [&](const PathErrMessage& error) { return encode_and_measure(error, batch.add_path_errors()); },
+      [&](const RouteUpdateMessage& update) { return encode_and_measure(update, batch.add_route_updates()); },
+      [&](const LimitUpdateMessage& update) { return encode_and_measure(update, batch.add_limit_updates()); },
+      [&](const NoticeMessage& notice) { return encode_and_measure(notice, batch.add_notices()); },
+      [&](const ProbeMessage& probe) { return encode_and_measure(probe, batch.add_probes()); }};
+  std::apply([&](auto&... queues) { (filler.drain(queues, encode), ...); }, queues_);
   return filler.get_message_count();
 }
 

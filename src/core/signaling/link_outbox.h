@@ -5,6 +5,7 @@
 // history of messages.
 #pragma once
 
+#include <tuple>
 #include <vector>
 
 #include "core/signaling/evidence_table.h"
@@ -13,22 +14,22 @@
 
 namespace pomona {
 
+struct QueuedPath {
+  LspId lsp;
+};
+
+struct QueuedRepairResv {
+  Label label = 0;
+};
+
 class LinkOutbox {
  public:
   explicit LinkOutbox(LinkId link) : link_(link) {}
 
-  void add_path(LspId lsp) { paths_.push_back(lsp); }
-  void add_repair_resv(const Hop& hop) { repair_resvs_.push_back(hop.in_label); }
-  void add(PathTearMessage message) { path_tears_.push_back(message); }
-  void add(SpliceMessage message) { splices_.push_back(std::move(message)); }
-  void add(RepairErrMessage message) { repair_errors_.push_back(message); }
-  void add(RouteUpdateMessage message) { route_updates_.push_back(std::move(message)); }
-  void add(LimitUpdateMessage message) { limit_updates_.push_back(message); }
-  void add(ResvMessage message) { resvs_.push_back(std::move(message)); }
-  void add(VictimListMessage message) { victim_lists_.push_back(std::move(message)); }
-  void add(PathErrMessage message) { path_errors_.push_back(std::move(message)); }
-  void add(NoticeMessage message) { notices_.push_back(std::move(message)); }
-  void add(ProbeMessage message) { probes_.push_back(std::move(message)); }
+  template <typename Message>
+  void add(Message message) {
+    std::get<std::vector<Message>>(queues_).push_back(std::move(message));
+  }
 
   [[nodiscard]] bool empty() const;
 
@@ -37,7 +38,10 @@ class LinkOutbox {
                          std::size_t max_bytes);
 
  private:
-  // The ClaimLists of the Path at the front of `paths_`.
+  template <typename... Messages>
+  using Queues = std::tuple<std::vector<Messages>...>;
+
+  // The ClaimLists of the Path at the front of its queue.
   struct ClaimListProgress {
     LspId lsp;
     std::size_t next_index = 0;
@@ -49,18 +53,10 @@ class LinkOutbox {
                              std::size_t max_bytes);
 
   LinkId link_;
-  std::vector<PathTearMessage> path_tears_;
-  std::vector<SpliceMessage> splices_;
-  std::vector<RepairErrMessage> repair_errors_;
-  std::vector<PathErrMessage> path_errors_;
-  std::vector<ResvMessage> resvs_;
-  std::vector<Label> repair_resvs_;
-  std::vector<RouteUpdateMessage> route_updates_;
-  std::vector<LimitUpdateMessage> limit_updates_;
-  std::vector<LspId> paths_;
-  std::vector<NoticeMessage> notices_;
-  std::vector<ProbeMessage> probes_;
-  std::vector<VictimListMessage> victim_lists_;
+  // In the order in which they fill a batch.
+  Queues<PathTearMessage, SpliceMessage, RepairErrMessage, PathErrMessage, ResvMessage, QueuedRepairResv,
+         RouteUpdateMessage, LimitUpdateMessage, QueuedPath, NoticeMessage, ProbeMessage, VictimListMessage>
+      queues_;
   ClaimListProgress claim_list_;
 };
 

@@ -14,6 +14,8 @@
 
 namespace pomona {
 
+using Label = std::uint32_t;
+
 // The links of a path, from the head-end to the tail-end.
 using Route = std::vector<LinkId>;
 
@@ -56,7 +58,7 @@ inline constexpr std::size_t kMaxVictimBytes = 256;
 
 struct ResvMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   std::uint32_t crankback_count = 0;
   BandwidthSamples samples;
   Route recorded_route;
@@ -80,12 +82,12 @@ struct PathErrMessage {
 
 struct PathTearMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
 };
 
 struct SpliceMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   Route route;
   std::uint32_t branch_index = 0;
   std::uint32_t merge_index = 0;
@@ -97,7 +99,7 @@ struct SpliceMessage {
 
 struct RepairErrMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   ReasonCode reason = ReasonCode::kUnreachable;
   RouterId router{};
   LinkId link{};
@@ -106,14 +108,14 @@ struct RepairErrMessage {
 
 struct RouteUpdateMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   Route upstream_route;
   AgeLimit age_limit;
 };
 
 struct LimitUpdateMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   AgeLimit age_limit;
 };
 
@@ -138,15 +140,15 @@ struct NoticeMessage {
 
 struct ProbeHop {
   std::string router;
-  std::uint32_t in_label = 0;
+  Label in_label = 0;
   LinkId out_link = kNoLink;
-  std::uint32_t out_label = 0;
+  Label out_label = 0;
 };
 
 struct ProbeMessage {
   LspId lsp;
   std::uint64_t probe_id = 0;
-  std::uint32_t label = 0;
+  Label label = 0;
   bool is_returning = false;
   bool is_complete = false;
   std::vector<ProbeHop> hops;

@@ -33,36 +33,37 @@ void append_resv_victims(std::span<const TunnelName> names, std::vector<TunnelNa
 
 }  // namespace
 
-void Signaling::record_claim(Hop& hop) {
-  std::vector<TunnelId>& victims = hop.path.victims;
-  hop.claim_state = ClaimState::kOpen;
-  hop.preemption = std::make_unique<PreemptionState>();
-  hop.preemption->upstream_victim_count = victims.size();
+// Adds the own victims to those that `path` carries downstream.
+std::unique_ptr<Claim> Signaling::record_claim(PathMessage& path) const {
+  std::vector<TunnelId>& victims = path.victims;
+  auto claim = std::make_unique<Claim>(Claim{.upstream_victim_count = victims.size()});
   const absl::flat_hash_set<TunnelId> upstream_victims(victims.begin(), victims.end());
-  for (const TunnelId victim : ledger_.get_link(hop.out_link).get_victim_ids(hop.path.lsp)) {
+  for (const TunnelId victim :
+       ledger_.get_link(path.explicit_route[path.hop_index]).get_victim_ids(path.lsp)) {
     if (victims.size() < kMaxVictimCount && !upstream_victims.contains(victim)) {
       victims.push_back(victim);
     }
   }
+  return claim;
 }
 
 void Signaling::handle_message(VictimListMessage list, LinkId link) {
-  Hop* hop = find_hop_by_out_link(list.lsp, link);
+  Hop* hop = hops_.find_by_out_link(list.lsp, link);
   if (hop == nullptr) {
     return;
   }
-  if (hop->claim_state != ClaimState::kOpen) {
-    list.is_complete &= hop->claim_state == ClaimState::kNone;
-    send_upstream(hop->in_link, std::move(list));
+  if (hop->get_claim_state() != ClaimState::kOpen) {
+    list.is_complete &= hop->get_claim_state() == ClaimState::kNone;
+    lifecycle_.send_upstream(*hop, std::move(list));
     return;
   }
-  absl::btree_set<TunnelId>& downstream_victims = hop->preemption->downstream_victims;
+  absl::btree_set<TunnelId>& downstream_victims = hop->find_claim()->downstream_victims;
   for (const TunnelName& victim : list.victims) {
     downstream_victims.insert(make_tunnel_id(make_router_id(victim.head_end), victim.name));
   }
   const bool is_complete = std::exchange(list.is_complete, false);
   if (!list.victims.empty()) {
-    send_upstream(hop->in_link, std::move(list));
+    lifecycle_.send_upstream(*hop, std::move(list));
   }
   // The bandwidth of a victim that another claim holds here is available only once that victim has left.
   const auto is_held_by_other_claim = [&](TunnelId victim) {
@@ -75,45 +76,37 @@ void Signaling::handle_message(VictimListMessage list, LinkId link) {
 
 // Every link has admitted the LSP, so only now do the victims learn of the claim.
 void Signaling::decide_claim(Hop& hop) {
-  const PreemptionState& preemption = *hop.preemption;
-  const std::vector<TunnelId> downstream_victims(preemption.downstream_victims.begin(),
-                                                 preemption.downstream_victims.end());
-  ReserveRequest request = make_reserve_request(hop.path, preemption.upstream_victim_count);
+  Claim& claim = *hop.find_claim();
+  const std::vector<TunnelId> downstream_victims(claim.downstream_victims.begin(),
+                                                 claim.downstream_victims.end());
+  ReserveRequest request = make_reserve_request(hop.path, claim.upstream_victim_count);
   request.downstream_victims = downstream_victims;
-  hop.claim_state = ledger_.revise_claim(hop.out_link, request);
-  if (hop.claim_state == ClaimState::kDeferred) {
-    deferred_claims_[hop.out_link].push_back(hop.path.lsp);
-  } else if (hop.claim_state == ClaimState::kFinal) {
+  claim.state = ledger_.revise_claim(hop.get_out_link(), request);
+  if (claim.state == ClaimState::kDeferred) {
+    contention_.add_deferred_claim(hop.get_out_link(), hop.path.lsp);
+  } else if (claim.state == ClaimState::kFinal) {
     notify_victims(hop, 0);
-  } else if (hop.phase == HopPhase::kResvHeld) {
+  } else if (hop.has_state<downstream::ResvHeld>()) {
     finish_claim(hop);
   } else {
-    send_upstream(hop.in_link, VictimListMessage{.lsp = hop.path.lsp, .is_complete = true});
-  }
-}
-
-void Signaling::review_deferred_claims() {
-  for (const LspId lsp : std::exchange(due_claims_, {})) {
-    if (Hop* hop = hops_.find(lsp); hop != nullptr && hop->claim_state == ClaimState::kDeferred) {
-      decide_claim(*hop);
-    }
+    lifecycle_.send_upstream(hop, VictimListMessage{.lsp = hop.path.lsp, .is_complete = true});
   }
 }
 
 void Signaling::notify_victims(Hop& hop, std::size_t first_index) {
-  const LinkLedger& link = ledger_.get_link(hop.out_link);
-  PreemptionState& preemption = *hop.preemption;
+  const LinkLedger& link = ledger_.get_link(hop.get_out_link());
+  Claim& claim = *hop.find_claim();
   std::vector<TunnelName> names;
   const auto send_list = [&](bool is_complete) {
-    append_resv_victims(names, preemption.first_victims);
-    preemption.listed_victim_count += static_cast<std::uint32_t>(names.size());
-    send_upstream(hop.in_link, VictimListMessage{hop.path.lsp, std::exchange(names, {}), is_complete});
+    append_resv_victims(names, claim.first_victims);
+    claim.listed_victim_count += static_cast<std::uint32_t>(names.size());
+    lifecycle_.send_upstream(hop, VictimListMessage{hop.path.lsp, std::exchange(names, {}), is_complete});
   };
   for (Victim& victim : link.get_victims(hop.path.lsp, first_index, kMaxNotifiedVictimsPerStep)) {
     for (const LspId lsp : victim.lsps) {
-      send_notice(*hops_.find(lsp), {lsp, NoticeKind::kPreempted, hop.out_link, hop.path.name});
+      send_notice(*hops_.find(lsp), {lsp, NoticeKind::kPreempted, hop.get_out_link(), hop.path.name});
     }
-    if (!preemption.downstream_victims.contains(victim.lsps.front().tunnel)) {
+    if (!claim.downstream_victims.contains(victim.lsps.front().tunnel)) {
       if (measure_name_bytes(names) >= kMaxVictimBytes) {
         send_list(false);
       }
@@ -131,22 +124,20 @@ void Signaling::notify_further_victims(WorkBudget& budget) {
   for (WorkShare share(budget, kMaxNotifiedVictimsPerStep); has_unnotified_victims() && share.take_step();) {
     const auto [claimant, first_index] = unnotified_victims_.front();
     unnotified_victims_.pop_front();
-    if (Hop* hop = hops_.find(claimant); hop != nullptr && hop->claim_state == ClaimState::kFinal) {
+    if (Hop* hop = hops_.find(claimant); hop != nullptr && hop->get_claim_state() == ClaimState::kFinal) {
       notify_victims(*hop, first_index);
     }
   }
 }
 
 void Signaling::finish_claim(Hop& hop) {
-  hop.claim_state = ClaimState::kNone;
-  if (hop.phase != HopPhase::kResvHeld) {
-    return;
+  Claim& claim = *hop.find_claim();
+  claim.state = ClaimState::kNone;
+  if (auto* held = hop.find_state<downstream::ResvHeld>()) {
+    held->resv->victim_count += claim.listed_victim_count;
+    append_resv_victims(claim.first_victims, held->resv->victims);
+    confirm_hop(hop, std::move(*held->resv));
   }
-  const std::unique_ptr<PreemptionState> preemption = std::move(hop.preemption);
-  ResvMessage& resv = *preemption->held_resv;
-  resv.victim_count += preemption->listed_victim_count;
-  append_resv_victims(preemption->first_victims, resv.victims);
-  confirm_hop(hop, std::move(resv));
 }
 
 }  // namespace pomona

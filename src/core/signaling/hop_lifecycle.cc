@@ -1,0 +1,126 @@
+#include "core/signaling/hop_lifecycle.h"
+
+#include <algorithm>
+
+#include "core/model/invariant.h"
+
+namespace pomona {
+
+ReserveRequest make_reserve_request(const PathMessage& path, std::size_t upstream_victim_count) {
+  return {.lsp = path.lsp,
+          .head_end = path.name.head_end,
+          .name = path.name.name,
+          .bandwidth_mbps = path.bandwidth_mbps,
+          .priority = path.priority,
+          .mode = path.admission,
+          .upstream_victims = std::span(path.victims).first(upstream_victim_count)};
+}
+
+void HopLifecycle::add_adjacency(LinkId link) {
+  evidence_.set_timing(link, {});
+  outboxes_.try_emplace(link, link);
+}
+
+void HopLifecycle::remove_adjacency(LinkId link) {
+  POMONA_CHECK(hops_.list_labels(link).empty(), "{} hops outlast the adjacency on link {}",
+               hops_.list_labels(link).size(), ledger_.get_link(link).get_name());
+  outboxes_.erase(link);
+  evidence_.remove_link(link);
+}
+
+bool HopLifecycle::has_messages_for(LinkId link) const {
+  const auto outbox = outboxes_.find(link);
+  return outbox != outboxes_.end() && !outbox->second.empty();
+}
+
+void HopLifecycle::send_limit_update(const Hop& hop) {
+  if (hop.has_state<downstream::Bound>()) {
+    const AgeLimit limit =
+        evidence_.compute_next_limit(hop.in_label, hop.get_out_link(), hop.get_downstream_route().size());
+    send_downstream(hop, LimitUpdateMessage{.lsp = hop.path.lsp, .age_limit = limit});
+  }
+}
+
+tl::expected<Admission, ReasonCode> HopLifecycle::reserve_link(LinkId link, const PathMessage& path,
+                                                               ReserveMode mode) {
+  ReserveRequest request = make_reserve_request(path, path.victims.size());
+  request.mode = mode;
+  auto admission = ledger_.reserve(link, request);
+  if (!admission && std::ranges::count(refusing_links_, link) == 0) {
+    refusing_links_.push_back(link);
+  }
+  return admission;
+}
+
+void HopLifecycle::append_sample(BandwidthSamples& samples, LinkId link) const {
+  if (samples.size() < kMaxHopCount) {
+    samples.push_back(static_cast<std::uint32_t>(ledger_.get_link(link).get_free_mbps()));
+  }
+}
+
+void HopLifecycle::bind_downstream(Hop& hop, downstream::Bound state) {
+  const LinkLedger& link = ledger_.get_link(state.link);
+  POMONA_CHECK(link.has_reservation(hop.path.lsp), "link {} has not admitted LSP {} of {}/{}",
+               link.get_name(), hop.path.lsp.lsp_id, hop.path.name.head_end, hop.path.name.name);
+  hops_.set_downstream(hop, state);
+}
+
+void HopLifecycle::release_out_link(const Hop& hop) {
+  if (const LinkId link = hop.get_out_link(); link != kNoLink) {
+    ledger_.release(link, hop.path.lsp);
+    contention_.handle_release(link, hop.path);
+    evidence_.unbind_hop(hop.in_label, link, hop.get_out_label());
+  }
+}
+
+void HopLifecycle::break_hop(Hop& hop) {
+  lost_reservations_.emplace_back(hop.get_out_link(), hop.path.lsp);
+  hops_.set_downstream(hop, downstream::Broken{});
+}
+
+LspId HopLifecycle::release_lost_reservation() {
+  const auto [link, lsp] = lost_reservations_.front();
+  lost_reservations_.pop_front();
+  ledger_.release(link, lsp);
+  return lsp;
+}
+
+void HopLifecycle::release_hop(Hop& hop) {
+  release_out_link(hop);
+  erase_hop(hop);
+}
+
+void HopLifecycle::tear_down_hop(Hop& hop) {
+  if (!hop.has_state<downstream::Waiting, downstream::PathQueued>()) {
+    send_downstream(hop, PathTearMessage{hop.path.lsp});
+  }
+  release_hop(hop);
+}
+
+void HopLifecycle::forward_error(Hop& hop, PathErrMessage error) {
+  release_out_link(hop);
+  if (!error.samples.empty()) {
+    append_sample(error.samples, hop.get_out_link());
+  }
+  if (hop.is_established()) {
+    error.evidence_time = evidence_.get_evidence_time(hop.in_label);
+  }
+  send_upstream(hop, std::move(error));
+  erase_hop(hop);
+}
+
+// After a detour or a repair, the head-end's route may differ from this hop's.
+void HopLifecycle::fail_hop(Hop& hop, PlannedRoute planned_route) {
+  forward_error(hop, {.lsp = hop.path.lsp,
+                      .reason = ReasonCode::kLinkDown,
+                      .hop_index = hop.path.hop_index,
+                      .recorded_route = hop.path.explicit_route,
+                      .planned_route = std::move(planned_route)});
+}
+
+void HopLifecycle::erase_hop(Hop& hop) {
+  evidence_.stop_listing(hop.in_label, hop.get_in_link());
+  hops_.erase(hop);
+}
+
+}  // namespace pomona

@@ -1,0 +1,106 @@
+// Segment repair (RFC 4873): an LSP keeps its hops before and after a failure, and a bypass joins them.
+//
+//   head-end ... branch point ... Broken x Detached ... Merging ... tail-end
+//                                          Splice -->
+//   <-------------- RepairResv (reserves the bypass) -----
+//
+// This class handles the messages, and owns the timeouts of Broken and of Merging hops. core/restoration ends
+// each Detached state with splice_hop or abandon_hop. So a lost or outdated message costs time, and leaks
+// nothing.
+#pragma once
+
+#include <map>
+
+#include "core/signaling/hop_lifecycle.h"
+#include "core/signaling/transit_router.h"
+
+namespace pomona {
+
+// A hop has become Detached.
+struct DetachedHop {
+  Label label = 0;
+  LspId lsp;
+  std::optional<RepairErrMessage> refusal;  // Of its last bypass. Otherwise its incoming link has failed.
+};
+
+// After each call that can release a hop, Signaling::resume_waiting_hops passes the bandwidth on.
+class SegmentRepair {
+ public:
+  SegmentRepair(Context& context, const RouterSettings& settings, const Ledger& ledger, HopTable& hops,
+                EvidenceTable& evidence, HopLifecycle& lifecycle, const TransitRouter& transit_router);
+
+  // Keeps each hop of `link` for a repair, or ends it.
+  void handle_adjacency_down(LinkId link);
+  void release_lost_hops(std::size_t max_count = 4096);
+  void handle_message(SpliceMessage splice, LinkId link);
+  void handle_message(const wire::RepairResv& resv, LinkId link);
+  void handle_message(const RepairErrMessage& error, LinkId link);
+  void handle_message(RouteUpdateMessage update, LinkId link);
+  // Reports the repairs of own LSPs whose evidence has become recent enough.
+  void report_repairs();
+
+  [[nodiscard]] std::vector<DetachedHop> take_detached_hops() { return std::exchange(detached_hops_, {}); }
+  // Returns nullptr unless the hop is still Detached.
+  [[nodiscard]] Hop* find_detached_hop(const DetachedHop& detached);
+  // Continues the LSP of `hop` along splice.route. The merge point is this router or lies downstream.
+  void splice_hop(Hop& hop, SpliceMessage splice);
+  void abandon_hop(Hop& hop) { lifecycle_.tear_down_hop(hop); }
+  // A router downstream has abandoned `lsp`. Does nothing unless its hop is Broken.
+  void handle_abandoned_lsp(LspId lsp, PlannedRoute planned_route);
+  // The timeouts of Broken hops count from `time` at the earliest.
+  void postpone_timeouts(TimePoint time) { wait_start_ = std::max(wait_start_, time); }
+
+  void run_due_work();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  void fill_status(StatusView& status) const;
+
+ private:
+  // LSPs that began to wait together.
+  struct Wait {
+    std::shared_ptr<TimePoint> start;  // Common to the waits of one failure.
+    std::vector<LspId> lsps;
+    bool has_been_checked = false;
+  };
+
+  [[nodiscard]] bool is_repairable(const Hop& hop) const;
+  void detach_hop(Hop& hop, LinkId lost_link, std::optional<RepairErrMessage> refusal = {});
+  void merge_hop(Hop& hop, SpliceMessage splice);
+  void retry_merge(Hop& hop, const RepairErrMessage& refusal);
+  void finish_merge(Hop& hop);
+
+  void extend_bypass(const wire::RepairResv& resv, LinkId link);
+  void join_bypass(const wire::RepairResv& resv, LinkId link);
+  void update_prefix(const wire::RepairResv& resv, LinkId link);
+  [[nodiscard]] bool admit_repair(const PathMessage& path, const wire::RepairResv& resv, LinkId link);
+  void refuse_repair(const wire::RepairResv& resv, LinkId link, ReasonCode reason,
+                     LinkId refusing_link = kNoLink);
+  // Takes the label and the evidence of `resv`, which has arrived on `link`, and passes it on.
+  void accept_repair(Hop& hop, const wire::RepairResv& resv, LinkId link, std::uint32_t branch_index);
+  void send_repair_resv(Hop& hop, const QueuedRepair& repair);
+  void report_repair(const Hop& hop, TimePoint evidence_time);
+  void send_route_update(const Hop& hop);
+
+  [[nodiscard]] Hop* find_broken_hop(LspId lsp);
+  void expire_broken_hops();
+
+  Context& context_;
+  const RouterSettings& settings_;
+  const RouterId own_id_;
+  const Ledger& ledger_;
+  HopTable& hops_;
+  EvidenceTable& evidence_;
+  HopLifecycle& lifecycle_;
+  const TransitRouter& transit_router_;
+
+  std::vector<DetachedHop> detached_hops_;
+  std::vector<LspId> new_broken_lsps_;
+  std::multimap<TimePoint, Wait> broken_lsps_;  // By the time of their next check.
+  std::deque<LspId> expired_lsps_;              // Their repair has timed out, and their PathErr is due.
+  std::map<TimePoint, std::vector<LspId>> merged_lsps_;
+  TimePoint wait_start_;
+
+  std::uint64_t refusal_count_ = 0;
+  std::uint64_t timeout_count_ = 0;
+};
+
+}  // namespace pomona
