@@ -33,8 +33,8 @@ def get_title(page):
 
 def read_time(text):
     """Return the Unix time of the first timestamp in `text`."""
-    [timestamp] = re.search(r"(\d{4}-[-\d]+ [:.\d]+) UTC", text).groups()
-    return datetime.datetime.fromisoformat(timestamp + "Z").timestamp()
+    [timestamp] = re.search(r"(\d{4}-[-\d]+ [:.\d]+Z)", text).groups()
+    return datetime.datetime.fromisoformat(timestamp).timestamp()
 
 
 def test_taps_open_and_close_the_panel_and_stop_no_update(lab, page):

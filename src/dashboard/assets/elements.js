@@ -82,5 +82,5 @@ export function formatDelay(microseconds) {
 
 /** Every time is in UTC, as in the routers' logs and in the commands' output. */
 export function formatTime(unixMs) {
-  return new Date(unixMs).toISOString().replace("T", " ").replace("Z", " UTC");
+  return new Date(unixMs).toISOString().replace("T", " ");
 }
