@@ -646,6 +646,8 @@ components:
               description: Assumed to be saved first, as the tunnel that diverse_from names.
               allOf:
                 - $ref: "#/components/schemas/TunnelFields"
+              required: [tail_end, bandwidth_mbps]
+              unevaluatedProperties: false
       unevaluatedProperties: false
 
     Tunnel:

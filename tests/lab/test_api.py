@@ -177,6 +177,14 @@ def test_an_invalid_request_names_the_cause_and_saves_nothing(client):
     assert client.call("GET", "/v1/tunnels", expected_status=200) == {"tunnels": []}
 
 
+def test_the_description_and_the_router_agree_on_the_partner_of_a_preview(client):
+    for partner, expected_status in ((REQUEST, 200), ({"tail_end": "r2"}, 400), ({"bandwidth_mbps": 1}, 400),
+                                     (REQUEST | {"colour": "red"}, 400)):
+        body = REQUEST | {"diverse_from": "primary", "partner": partner}
+        assert is_valid_request("POST", TUNNEL + "/preview", body) == (expected_status == 200)
+        client.call("POST", TUNNEL + "/preview", body, expected_status=expected_status, name="backup")
+
+
 def test_loads_apply_all_or_none_and_expire(ring, client):
     def set_loads(second_load, expected_status, **fields):
         client.call("PUT", "/v1/loads", {"loads": [{"link": "r0_r1", "load_mbps": 5}, second_load], **fields},
