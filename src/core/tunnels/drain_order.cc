@@ -29,7 +29,7 @@ TimePoint DrainOrder::get_start_time(Priority priority) {
   }
   if (next_check_time_ <= now) {
     const std::vector<EdgeIndex> edges = list_drained_edges();
-    LedgerQueries& queries = network_.get_ledger_queries();
+    LedgerQueries& queries = ted_.get_ledger_queries();
     if (query_time_ == kNever && edges.size() <= kMaxQueriedDrainedEdges) {
       std::ranges::for_each(edges, [&](EdgeIndex edge) { queries.request_report(edge, drain_time_); });
     }
@@ -46,21 +46,21 @@ TimePoint DrainOrder::get_start_time(Priority priority) {
 }
 
 std::vector<EdgeIndex> DrainOrder::list_drained_edges() const {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   std::vector<EdgeIndex> edges;
   for (const Node& node : graph.get_nodes()) {
     std::ranges::copy_if(node.out_edges, std::back_inserter(edges), [&](EdgeIndex edge) {
       return graph.get_edge(edge).is_usable && (node.is_drained || graph.get_edge(edge).is_drained);
     });
   }
-  network_.get_budget().charge(graph.get_nodes().size() * kNodeVisitUnits);
+  ted_.get_budget().charge(graph.get_nodes().size() * kNodeVisitUnits);
   return edges;
 }
 
 // The one-way delay from the router that is farthest from here to the one that is farthest from there.
 Duration DrainOrder::estimate_diameter() const {
-  const Graph& graph = network_.get_graph();
-  NodeIndex farthest = network_.get_own_node();
+  const Graph& graph = ted_.get_graph();
+  NodeIndex farthest = ted_.get_own_node();
   Duration delay{};
   for (int sweep = 0; sweep < 2; ++sweep) {
     auto delays_us = compute_best_values(graph, farthest, 0, [&](std::int64_t delay_us, EdgeIndex edge) {
@@ -69,7 +69,7 @@ Duration DrainOrder::estimate_diameter() const {
     std::ranges::replace(delays_us, kNotReached, -1);
     farthest = static_cast<NodeIndex>(std::ranges::max_element(delays_us) - delays_us.begin());
     delay = Duration(delays_us[farthest]);
-    network_.get_budget().charge(delays_us.size() * kNodeVisitUnits);
+    ted_.get_budget().charge(delays_us.size() * kNodeVisitUnits);
   }
   return delay;
 }
@@ -78,7 +78,7 @@ void DrainOrder::compute_start_times(std::span<const EdgeIndex> drained_edges) {
   // A record may lack a new tunnel. A report may lack one that has left one drained link for another.
   std::array<bool, kLowestPriority> is_reserved{};
   for (const EdgeIndex edge : drained_edges) {
-    const EdgeDetails& details = network_.get_graph().get_details(edge);
+    const EdgeDetails& details = ted_.get_graph().get_details(edge);
     const auto add_priorities = [&](const auto& unreserved_mbps) {
       Mbps previous_mbps = details.reservable_mbps;
       for (Priority priority = 0; priority < kLowestPriority; ++priority) {
@@ -87,7 +87,7 @@ void DrainOrder::compute_start_times(std::span<const EdgeIndex> drained_edges) {
       }
     };
     add_priorities(details.unreserved_mbps);
-    if (const LedgerReport* report = network_.get_ledger_queries().find_report(edge, drain_time_)) {
+    if (const LedgerReport* report = ted_.get_ledger_queries().find_report(edge, drain_time_)) {
       add_priorities(report->unreserved_mbps);
     }
   }

@@ -10,7 +10,7 @@ namespace pomona {
 
 class DrainOrder {
  public:
-  DrainOrder(const Context& context, TeDatabase& network) : context_(context), network_(network) {}
+  DrainOrder(const Context& context, TeDatabase& ted) : context_(context), ted_(ted) {}
 
   void handle_new_drain();
   // While the owners of the drained links are being asked, returns an upper bound. The caller then asks again
@@ -24,7 +24,7 @@ class DrainOrder {
   void compute_start_times(std::span<const EdgeIndex> drained_edges);
 
   const Context& context_;
-  TeDatabase& network_;
+  TeDatabase& ted_;
   TimePoint drain_time_;
   TimePoint query_time_ = kNever;
   TimePoint next_check_time_ = kNever;  // kNever once `start_times_` are valid.

@@ -30,7 +30,7 @@ void GroupCatalog::run_due_work() {
     unreachable_groups_.clear();
   }
   const auto distances = compute_best_values(
-      graph_, network_.get_own_node(), 0,
+      graph_, ted_.get_own_node(), 0,
       [&](std::int64_t, EdgeIndex edge) { return graph_.get_edge(edge).is_usable ? 0 : kNotReached; });
   context_.budget.charge(distances.size() * kNodeVisitUnits);
   for (NodeIndex index = 0; index < distances.size(); ++index) {

@@ -16,23 +16,24 @@ bool is_repair_overdue(const Lsp& lsp, TimePoint time) {
 
 }  // namespace
 
-HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
+HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling,
                  RequestLog& log, std::uint64_t boot_id)
     : context_(context),
       settings_(settings),
-      network_(network),
+      ted_(ted),
       signaling_(signaling),
-      table_(context, settings, network),
-      groups_(context, network),
-      selector_(context, settings, network, table_),
-      engine_(context, settings, network, signaling, table_, selector_, boot_id),
-      path_hints_(context, network, log, table_),
-      lifecycle_(context, settings, network, signaling, table_, engine_, path_hints_),
-      loader_(context, settings, log, table_, engine_, lifecycle_, path_hints_),
-      moves_(context, settings, network, signaling, table_, selector_, engine_, lifecycle_),
-      requests_(context, settings, network, log, table_, groups_, engine_, lifecycle_, path_hints_),
-      previewer_(context, settings, network, table_, groups_, selector_),
-      tracer_(context, network, signaling) {}
+      table_(context, settings, ted),
+      part_(context, settings, ted, table_),
+      groups_(context, ted),
+      selector_(part_),
+      engine_(part_, signaling, selector_, boot_id),
+      path_hints_(part_, log),
+      lifecycle_(part_, signaling, engine_, path_hints_),
+      loader_(part_, log, engine_, lifecycle_, path_hints_),
+      moves_(part_, signaling, selector_, engine_, lifecycle_),
+      requests_(part_, log, groups_, engine_, lifecycle_, path_hints_),
+      previewer_(part_, groups_, selector_),
+      tracer_(part_, signaling) {}
 
 void HeadEnd::trace_tunnel(RequestId request, const std::string& name) {
   if (const Tunnel* tunnel = table_.find_saved(name)) {
@@ -55,7 +56,7 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
     engine_.handle_links_lost();
   }
   // The index of an edge that has left the graph may be reused.
-  if (const std::uint64_t version = network_.get_graph().get_structure_version();
+  if (const std::uint64_t version = ted_.get_graph().get_structure_version();
       std::exchange(structure_version_, version) != version) {
     expire_repairs(kNever);
   }
@@ -86,7 +87,7 @@ void HeadEnd::run_due_work() {
   lifecycle_.take_down_lost_tunnels();
   groups_.run_due_work();
   loader_.run_due_steps();
-  if (!loader_.has_due_step() && network_.get_loading_end_time() <= context_.now.monotonic) {
+  if (!loader_.has_due_step() && ted_.get_loading_end_time() <= context_.now.monotonic) {
     moves_.run_due_work();
     for (WorkShare share(context_.budget); engine_.has_due_step() && share.take_step();) {
       finish_setup(engine_.run_next_step());
@@ -96,7 +97,7 @@ void HeadEnd::run_due_work() {
       previewer_.run_next_step();
     }
   }
-  network_.get_ledger_queries().send_queries();
+  ted_.get_ledger_queries().send_queries();
   for (const TunnelId id : engine_.take_explained_tunnels()) {
     path_hints_.schedule_save(id, /*follows_outage=*/true);
   }
@@ -109,7 +110,7 @@ TimePoint HeadEnd::get_next_deadline() const {
   }
   const TimePoint search_time =
       std::min({previewer_.get_next_deadline(), engine_.get_next_deadline(), moves_.get_next_deadline()});
-  return std::min({std::max(search_time, network_.get_loading_end_time()), tracer_.get_next_deadline(),
+  return std::min({std::max(search_time, ted_.get_loading_end_time()), tracer_.get_next_deadline(),
                    repair_deadlines_.empty() ? kNever : repair_deadlines_.begin()->first,
                    requests_.get_next_deadline(), path_hints_.get_next_deadline(),
                    groups_.get_next_deadline()});
@@ -176,7 +177,7 @@ void HeadEnd::handle_message(const PathErrMessage& error) {
   if (is_attempt(role)) {
     engine_.handle_path_error(*tunnel, role, error);
   } else {
-    handle_link_failure(*tunnel, role, network_.record_path_error(tunnel->find_lsp(role)->edges, error),
+    handle_link_failure(*tunnel, role, ted_.record_path_error(tunnel->find_lsp(role)->edges, error),
                         error.planned_route);
   }
 }
@@ -195,7 +196,7 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
     handle_lsp_lost(*tunnel, role, ChangeCause::kPreemption,
                     {ReasonCode::kPreempted,
                      fmt::format("preempted by {}/{} on {}", notice.preemptor.head_end, notice.preemptor.name,
-                                 network_.describe_link(edge)),
+                                 ted_.describe_link(edge)),
                      {},
                      notice.preemptor});
   } else {
@@ -227,7 +228,7 @@ void HeadEnd::handle_message(RepairedMessage repaired) {
     return;
   }
   Lsp lsp{repaired.lsp, tunnel->find_lsp(role)->demand,
-          network_.resolve_route(table_.get_own_id(), repaired.route)};
+          ted_.resolve_route(table_.get_own_id(), repaired.route)};
   // The bypass is from another router's TED, and the tunnel may have gained a diverse partner since its
   // setup.
   if (role == LspRole::kActive && lsp.edges.size() == repaired.route.size() &&
@@ -255,7 +256,7 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
           handle_link_failure(tunnel, role, *edge);
         } else if (std::exchange(tunnel.active->lost_edge, *edge) == kNoEdge) {
           tunnel.active->repair_deadline = context_.now.monotonic + settings_.timers.keepalive_interval +
-                                           kMaxWakeupDelay + 2 * network_.measure_path(lsp.edges).delay;
+                                           kMaxWakeupDelay + 2 * ted_.measure_path(lsp.edges).delay;
           repair_deadlines_.emplace(tunnel.active->repair_deadline, tunnel.id);
         }
       }
@@ -264,7 +265,7 @@ void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
 }
 
 void HeadEnd::expire_repairs(TimePoint time) {
-  const auto is_usable = [this](EdgeIndex edge) { return network_.get_graph().get_edge(edge).is_usable; };
+  const auto is_usable = [this](EdgeIndex edge) { return ted_.get_graph().get_edge(edge).is_usable; };
   // With kNever, no tunnel may keep the index of a lost edge.
   const std::size_t max_count = time == kNever ? SIZE_MAX : kMaxRepairExpiriesPerSlice;
   for (std::size_t count = 0;
@@ -299,8 +300,7 @@ void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, R
 
 void HeadEnd::handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge, PlannedRoute planned_route) {
   handle_lsp_lost(tunnel, role, ChangeCause::kLinkFailure,
-                  {ReasonCode::kLinkDown, network_.describe_link(edge) + " failed"},
-                  std::move(planned_route));
+                  {ReasonCode::kLinkDown, ted_.describe_link(edge) + " failed"}, std::move(planned_route));
 }
 
 }  // namespace pomona

@@ -11,7 +11,7 @@ namespace pomona {
 
 class HeadEnd {
  public:
-  HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
+  HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling,
           RequestLog& log, std::uint64_t boot_id);
 
   // Takes on the tunnels of the request log, and drops all others. Called with the own disk's entries if
@@ -72,9 +72,10 @@ class HeadEnd {
 
   Context& context_;
   const RouterSettings& settings_;
-  TeDatabase& network_;
+  TeDatabase& ted_;
   Signaling& signaling_;
   TunnelTable table_;
+  const HeadEndPart part_;
   GroupCatalog groups_;
   PathSelector selector_;
   SetupEngine engine_;

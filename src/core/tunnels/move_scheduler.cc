@@ -39,19 +39,6 @@ constexpr Duration kMinPenaltyRetryInterval = DecayingPenalty::kHalfLife / 5;
 
 }  // namespace
 
-MoveScheduler::MoveScheduler(Context& context, const RouterSettings& settings, TeDatabase& network,
-                             Signaling& signaling, TunnelTable& table, PathSelector& selector,
-                             SetupEngine& engine, TunnelLifecycle& lifecycle)
-    : context_(context),
-      settings_(settings),
-      network_(network),
-      signaling_(signaling),
-      table_(table),
-      selector_(selector),
-      engine_(engine),
-      lifecycle_(lifecycle),
-      drain_order_(context, network) {}
-
 void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
   if (changes.has_set_drain || changes.has_attribute_change) {
     for (const auto& [id, tunnel] : table_.get_all()) {
@@ -69,7 +56,7 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
                             changes.relieved_edges.empty());
   }
   if (!changes.gained_edges.empty() && unvisited_count_ > 0) {
-    postponement_end_ = get_postponement_end(first_trigger_time_, context_.now.monotonic);
+    postponement_end_ = get_postponement_end(first_trigger_time_, get_now());
     if (const TimePoint time = postponement_end_ + 2 * kReturnOrderInterval; next_pass_step_ < time) {
       next_pass_step_ = time + context_.draw_jitter(kPassJitter);
     }
@@ -97,7 +84,7 @@ void MoveScheduler::handle_move_request(Tunnel& tunnel, MoveRequest request) {
 
 // No request expires while reviews or setups wait for CPU time.
 bool MoveScheduler::has_expired(TimePoint expiry) const {
-  return expiry <= std::min(context_.now.monotonic, backlog_since_);
+  return expiry <= std::min(get_now(), backlog_since_);
 }
 
 void MoveScheduler::remove_expired_requests(Tunnel& tunnel) const {
@@ -108,10 +95,10 @@ void MoveScheduler::remove_expired_requests(Tunnel& tunnel) const {
 // A trigger during a pass extends it by one full cycle from where it stands.
 void MoveScheduler::schedule_reoptimization(bool is_cancellable) {
   is_pass_cancellable_ = is_cancellable && (is_pass_cancellable_ || unvisited_count_ == 0);
-  last_trigger_time_ = context_.now.monotonic;
+  last_trigger_time_ = get_now();
   if (unvisited_count_ == 0 && !table_.get_all().empty()) {
-    first_trigger_time_ = context_.now.monotonic;
-    next_pass_step_ = context_.now.monotonic + kPassDelay + context_.draw_jitter(kPassJitter);
+    first_trigger_time_ = get_now();
+    next_pass_step_ = get_now() + kPassDelay + context_.draw_jitter(kPassJitter);
   }
   scheduled_visit_count_ += table_.get_all().size() - std::min(unvisited_count_, table_.get_all().size());
   unvisited_count_ = table_.get_all().size();
@@ -160,7 +147,7 @@ void MoveScheduler::retry_unsignaled_drain_moves() {
 }
 
 void MoveScheduler::run_due_work() {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   backlog_since_ =
       !due_reviews_.empty() || engine_.has_queued_setups() ? std::min(backlog_since_, now) : kNever;
   if (drain_blocked_tunnels_.empty()) {
@@ -193,7 +180,7 @@ void MoveScheduler::run_due_work() {
 
 TimePoint MoveScheduler::get_next_deadline() const {
   if (!due_reviews_.empty() || lifecycle_.has_settled_tunnels()) {
-    return context_.now.monotonic;
+    return get_now();
   }
   return std::min({unvisited_count_ > 0 ? next_pass_step_ : kNever, get_drain_retry_time(),
                    penalty_retry_time_,
@@ -206,7 +193,7 @@ void MoveScheduler::fill_status(StatusView& status) const {
 }
 
 void MoveScheduler::start_drain_move(Tunnel& tunnel) {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   if (now < tunnel.earliest_drain_move) {
     deferred_reviews_.emplace(tunnel.earliest_drain_move, tunnel.id);
     return;
@@ -241,27 +228,27 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
            std::ranges::count(tunnel.active->route, request.link) == 0;
   });
   update_age_limits(tunnel);
-  const bool is_on_drain = network_.count_drained(tunnel.active->edges) > 0;
+  const bool is_on_drain = ted_.count_drained(tunnel.active->edges) > 0;
   if (!is_on_drain) {
     tunnel.latest_drain_move = kNever;
   }
-  const bool needs_replacement = get_replacement_time(tunnel) <= context_.now.monotonic;
+  const bool needs_replacement = get_replacement_time(tunnel) <= get_now();
   if (needs_replacement && !context_.overload.is_admitted(WorkClass::kMove)) {
     // The evidence is late for lack of CPU time, and replacements would take the rest of that time.
-    deferred_reviews_.emplace(context_.now.monotonic + settings_.timers.hold_time, tunnel.id);
+    deferred_reviews_.emplace(get_now() + settings_.timers.hold_time, tunnel.id);
   } else if (needs_replacement) {
     start_move(tunnel, ChangeCause::kUnconfirmed);
   } else if (!selector_.is_permitted(tunnel, *tunnel.active)) {
     handle_violation(tunnel);
   } else if (!tunnel.is_idle()) {
     if (tunnel.change) {
-      deferred_reviews_.emplace(context_.now.monotonic + kBusyReviewInterval, tunnel.id);
+      deferred_reviews_.emplace(get_now() + kBusyReviewInterval, tunnel.id);
     }
   } else if (!tunnel.move_requests.empty()) {
     start_requested_move(tunnel);
   } else if (is_on_drain && !drain_blocked_tunnels_.contains(tunnel.id)) {
     start_drain_move(tunnel);
-  } else if (tunnel.reoptimization_time <= context_.now.monotonic) {
+  } else if (tunnel.reoptimization_time <= get_now()) {
     start_reoptimization(tunnel);
   }
 }
@@ -269,16 +256,16 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
 // The limits follow the round trips that the hops know. Those may lag behind a reload, hence the repeat.
 void MoveScheduler::update_age_limits(Tunnel& tunnel) {
   Lsp& lsp = *tunnel.active;
-  if (const std::uint64_t digest = network_.compute_delay_digest(lsp.edges);
+  if (const std::uint64_t digest = ted_.compute_delay_digest(lsp.edges);
       std::exchange(lsp.delay_digest, digest) != digest) {
-    lsp.limit_update_time = context_.now.monotonic + settings_.timers.hold_time;
+    lsp.limit_update_time = get_now() + settings_.timers.hold_time;
     deferred_reviews_.emplace(lsp.limit_update_time, tunnel.id);
-  } else if (lsp.limit_update_time <= context_.now.monotonic) {
+  } else if (lsp.limit_update_time <= get_now()) {
     lsp.limit_update_time = kNever;
   } else {
     return;
   }
-  signaling_.assign_age_limits(lsp.id, 2 * network_.measure_path(lsp.edges).delay);
+  signaling_.assign_age_limits(lsp.id, 2 * ted_.measure_path(lsp.edges).delay);
 }
 
 // Of two partners that share a risk, the one that names the other moves, moves the other, or goes down.
@@ -295,7 +282,7 @@ void MoveScheduler::handle_violation(Tunnel& tunnel) {
     start_move(tunnel, ChangeCause::kConstraintViolation);
     return;
   }
-  deferred_reviews_.emplace(context_.now.monotonic + kBusyReviewInterval, tunnel.id);
+  deferred_reviews_.emplace(get_now() + kBusyReviewInterval, tunnel.id);
 }
 
 void MoveScheduler::start_requested_move(Tunnel& tunnel) {
@@ -312,8 +299,8 @@ void MoveScheduler::start_requested_move(Tunnel& tunnel) {
   const Duration window = most_urgent.cause == MoveCause::kLoadNoise ? kMoveHoldTime : kCongestionMoveWindow;
   if (is_mandatory(most_urgent)) {
     start_move(tunnel, ChangeCause::kCapacityChange, std::move(links));
-  } else if (context_.now.monotonic < tunnel.congestion_move_times.front() + window ||
-             tunnel.congestion_move_penalty.get_value(context_.now.monotonic) > kMaxCongestionMovePenalty) {
+  } else if (get_now() < tunnel.congestion_move_times.front() + window ||
+             tunnel.congestion_move_penalty.get_value(get_now()) > kMaxCongestionMovePenalty) {
     std::ranges::for_each(links, [&](LinkId link) { decline_move(tunnel, link); });
     due_reviews_.insert(tunnel.id);
   } else {
@@ -339,7 +326,7 @@ void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<Li
       tunnel, {.purpose = SetupPurpose::kMove,
                .cause = cause,
                .demand = tunnel.saved,
-               .deadline = std::min(deadline, context_.now.monotonic + kMoveTimeout),
+               .deadline = std::min(deadline, get_now() + kMoveTimeout),
                .links_to_leave = std::move(links_to_leave),
                .links_to_avoid = std::move(links_to_avoid),
                .allows_drained = cause == ChangeCause::kDrain || cause == ChangeCause::kConstraintViolation ||
@@ -353,7 +340,7 @@ void MoveScheduler::continue_reoptimization() {
         context_.overload.is_sustained_after(last_trigger_time_ + kMaxReoptimizationDelay)) {
       unvisited_count_ = 0;
     }
-    next_pass_step_ = context_.now.monotonic + kPassDelay;
+    next_pass_step_ = get_now() + kPassDelay;
     return;
   }
   std::map<TunnelId, Tunnel>& tunnels = table_.get_all();
@@ -369,16 +356,16 @@ void MoveScheduler::continue_reoptimization() {
     // The trigger has not counted the tunnels that were added after it.
     if (Tunnel& tunnel = entry->second; tunnel.creation_time <= last_trigger_time_) {
       count += tunnel.creation_time < last_trigger_time_ ? 1 : 0;
-      tunnel.reoptimization_time = context_.now.monotonic;
+      tunnel.reoptimization_time = get_now();
       due_reviews_.insert(tunnel.id);
     }
   }
   unvisited_count_ -= step_size;
-  next_pass_step_ = context_.now.monotonic + kPassStepInterval;
+  next_pass_step_ = get_now() + kPassStepInterval;
 }
 
 void MoveScheduler::start_reoptimization(Tunnel& tunnel) {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   // A router that runs late also visits its tunnels late.
   const TimePoint deadline = std::max(last_trigger_time_ + kMaxReoptimizationDelay,
                                       std::exchange(tunnel.reoptimization_time, kNever) + kPassDelay);

@@ -10,10 +10,16 @@
 
 namespace pomona {
 
-class MoveScheduler {
+class MoveScheduler : HeadEndPart {
  public:
-  MoveScheduler(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-                TunnelTable& table, PathSelector& selector, SetupEngine& engine, TunnelLifecycle& lifecycle);
+  MoveScheduler(const HeadEndPart& part, Signaling& signaling, PathSelector& selector, SetupEngine& engine,
+                TunnelLifecycle& lifecycle)
+      : HeadEndPart(part),
+        signaling_(signaling),
+        selector_(selector),
+        engine_(engine),
+        lifecycle_(lifecycle),
+        drain_order_(context_, ted_) {}
 
   void handle_graph_changes(const GraphChanges& changes);
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
@@ -50,11 +56,7 @@ class MoveScheduler {
   void continue_reoptimization();
   void start_reoptimization(Tunnel& tunnel);
 
-  Context& context_;
-  const RouterSettings& settings_;
-  const TeDatabase& network_;
   Signaling& signaling_;
-  TunnelTable& table_;
   PathSelector& selector_;
   SetupEngine& engine_;
   TunnelLifecycle& lifecycle_;

@@ -9,13 +9,14 @@ namespace pomona {
 namespace {
 
 // With `accepts_unknown_drains`, a router that may be drained confirms its links like any other.
-std::vector<EdgeIndex> check_obstacles(TeDatabase& network, const PathQuery& query, Consequence consequence,
-                                       TimePoint since, bool accepts_unknown_drains) {
-  const BandwidthView& view = network.get_bandwidth();
-  const Graph& graph = network.get_graph();
-  const LedgerQueries& queries = network.get_ledger_queries();
+std::vector<EdgeIndex> check_obstacles(TeDatabase& ted, const PathQuery& query,
+                                       LedgerQueryReason query_reason, TimePoint since,
+                                       bool accepts_unknown_drains) {
+  const BandwidthView& view = ted.get_bandwidth();
+  const Graph& graph = ted.get_graph();
+  const LedgerQueries& queries = ted.get_ledger_queries();
   const EdgeFilter filter(view, query);
-  const bool is_refusal = consequence == Consequence::kRefusal;
+  const bool is_refusal = query_reason == LedgerQueryReason::kRefusal;
   const Priority priority = query.level == AdmissionLevel::kPreempt ? query.priority : kLowestPriority;
 
   const auto has_confirmed_topology = [&](EdgeIndex edge) {
@@ -39,7 +40,7 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& network, const PathQuery& que
   };
 
   std::vector<EdgeIndex> edges;
-  network.get_finder().record_other_search(2 * graph.get_nodes().size());
+  ted.get_finder().record_other_search(2 * graph.get_nodes().size());
   for (const EdgeIndex edge : list_obstacles(view, query)) {
     const std::optional<ReasonCode> rejection = filter.assess_edge(edge).rejection;
     if ((rejection == ReasonCode::kInsufficientBandwidth && !has_confirmed_shortage(edge)) ||
@@ -64,52 +65,52 @@ std::vector<EdgeIndex> check_obstacles(TeDatabase& network, const PathQuery& que
 
 }  // namespace
 
-std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& network, const PathQuery& query,
-                                                  Consequence consequence, TimePoint since) {
-  std::vector<EdgeIndex> edges = check_obstacles(network, query, consequence, since, false);
+std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQuery& query,
+                                                  LedgerQueryReason query_reason, TimePoint since) {
+  std::vector<EdgeIndex> edges = check_obstacles(ted, query, query_reason, since, false);
   const auto has_unknown_drains = [&](EdgeIndex edge) {
-    const LedgerReport* report = network.get_ledger_queries().find_report(edge, since);
+    const LedgerReport* report = ted.get_ledger_queries().find_report(edge, since);
     return report != nullptr && report->topology_digest == kUnknownDrainsDigest;
   };
   // Unknown drains do not matter to a query that has no path even without drains.
   PathQuery undrained = query;
   undrained.allows_drained = true;
   if (std::ranges::any_of(edges, has_unknown_drains) &&
-      !network.get_finder().find_path(network.get_bandwidth(), undrained)) {
-    return check_obstacles(network, undrained, consequence, since, true);
+      !ted.get_finder().find_path(ted.get_bandwidth(), undrained)) {
+    return check_obstacles(ted, undrained, query_reason, since, true);
   }
   return edges;
 }
 
-std::vector<EdgeIndex> list_unconfirmed_room(TeDatabase& network, std::span<const EdgeIndex> path,
-                                             TimePoint since) {
-  const BandwidthView& view = network.get_bandwidth();
+std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::span<const EdgeIndex> path,
+                                                       TimePoint since) {
+  const BandwidthView& view = ted.get_bandwidth();
   std::vector<EdgeIndex> edges;
   std::ranges::copy_if(path, std::back_inserter(edges), [&](EdgeIndex edge) {
-    const LedgerReport* report = network.get_ledger_queries().find_report(edge, since);
+    const LedgerReport* report = ted.get_ledger_queries().find_report(edge, since);
     return report == nullptr || report->unreserved_mbps.back() < view.get_free_mbps(edge);
   });
   return edges;
 }
 
-void request_owner_reports(TeDatabase& network, Setup& setup, TimePoint now) {
+void request_owner_reports(TeDatabase& ted, Setup& setup, TimePoint now) {
   for (const EdgeIndex edge : setup.unconfirmed_edges) {
-    network.get_ledger_queries().request_report(edge, setup.confirmation_start);
+    ted.get_ledger_queries().request_report(edge, setup.confirmation_start);
   }
   setup.last_query_time = now;
 }
 
-bool is_awaiting_reports(const TeDatabase& network, const Setup& setup) {
+bool is_awaiting_reports(const TeDatabase& ted, const Setup& setup) {
   return std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
-    return network.get_ledger_queries().is_awaiting_report(edge, setup.last_query_time);
+    return ted.get_ledger_queries().is_awaiting_report(edge, setup.last_query_time);
   });
 }
 
-CommandError make_confirmation_error(const TeDatabase& network, std::span<const EdgeIndex> edges,
+CommandError make_confirmation_error(const TeDatabase& ted, std::span<const EdgeIndex> edges,
                                      TimePoint since) {
-  const Graph& graph = network.get_graph();
+  const Graph& graph = ted.get_graph();
   for (const EdgeIndex edge : edges) {
-    if (const LedgerReport* report = network.get_ledger_queries().find_report(edge, since);
+    if (const LedgerReport* report = ted.get_ledger_queries().find_report(edge, since);
         report != nullptr && report->topology_digest == kUnknownDrainsDigest) {
       return CommandError{
           ErrorCode::kNotReady,
@@ -119,17 +120,17 @@ CommandError make_confirmation_error(const TeDatabase& network, std::span<const 
   }
   // The oldest unanswered query is the likeliest cause: the reply to a recent one may be in transit.
   const EdgeIndex named_edge = std::ranges::min(
-      edges, {}, [&](EdgeIndex edge) { return network.get_ledger_queries().get_unanswered_since(edge); });
+      edges, {}, [&](EdgeIndex edge) { return ted.get_ledger_queries().get_unanswered_since(edge); });
   return CommandError{
       ErrorCode::kTimeout,
       fmt::format("request timed out: no path is known, but router {}, the owner of {}, has not confirmed "
                   "that it has no room",
-                  graph.get_router_name(graph.get_edge(named_edge).from), network.describe_link(named_edge))};
+                  graph.get_router_name(graph.get_edge(named_edge).from), ted.describe_link(named_edge))};
 }
 
-void record_truncation(TeDatabase& network, Setup& setup, std::uint64_t old_truncation_count) {
+void record_truncation(TeDatabase& ted, Setup& setup, std::uint64_t old_truncation_count) {
   setup.has_truncated_search |= setup.cursor.stage != SearchStage::kExplanation &&
-                                network.get_finder().get_truncation_count() != old_truncation_count;
+                                ted.get_finder().get_truncation_count() != old_truncation_count;
 }
 
 CommandError make_no_path_error(const Reason& reason, bool has_truncated_search) {

@@ -11,7 +11,7 @@ namespace pomona {
 inline constexpr Duration kConfirmationTimeout = std::chrono::seconds(1);
 
 // What a setup is about to do because a search has failed.
-enum class Consequence : std::uint8_t {
+enum class LedgerQueryReason : std::uint8_t {
   kOutage,       // It preempts, or takes its own tunnel down. Only free bandwidth could avoid that.
   kDrainedPath,  // It takes a drained path. Only free bandwidth on another could avoid that.
   kRefusal,      // Whatever could give the request a path counts.
@@ -19,23 +19,23 @@ enum class Consequence : std::uint8_t {
 
 // Returns the edges whose owners have not confirmed, in reply to a query from `since` on, that `query` has no
 // path.
-std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& network, const PathQuery& query,
-                                                  Consequence consequence, TimePoint since);
+std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQuery& query,
+                                                  LedgerQueryReason query_reason, TimePoint since);
 
 // Returns the edges of `path` whose owners have not confirmed the free bandwidth that the TED shows.
-std::vector<EdgeIndex> list_unconfirmed_room(TeDatabase& network, std::span<const EdgeIndex> path,
-                                             TimePoint since);
+std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::span<const EdgeIndex> path,
+                                                       TimePoint since);
 
 // These concern setup.unconfirmed_edges.
-void request_owner_reports(TeDatabase& network, Setup& setup, TimePoint now);
-bool is_awaiting_reports(const TeDatabase& network, const Setup& setup);
+void request_owner_reports(TeDatabase& ted, Setup& setup, TimePoint now);
+bool is_awaiting_reports(const TeDatabase& ted, const Setup& setup);
 
 // The answer to a request whose refusal the owners of `edges` have not confirmed in time.
-CommandError make_confirmation_error(const TeDatabase& network, std::span<const EdgeIndex> edges,
+CommandError make_confirmation_error(const TeDatabase& ted, std::span<const EdgeIndex> edges,
                                      TimePoint since);
 
 // Call it after a step of the selection of `setup`, before which the finder had `old_truncation_count`.
-void record_truncation(TeDatabase& network, Setup& setup, std::uint64_t old_truncation_count);
+void record_truncation(TeDatabase& ted, Setup& setup, std::uint64_t old_truncation_count);
 // The answer to a request or a preview without a path. Only complete searches justify a refusal.
 CommandError make_no_path_error(const Reason& reason, bool has_truncated_search);
 

@@ -8,7 +8,7 @@ namespace pomona {
 namespace {
 
 // An entry's key is this prefix and the tunnel's name.
-constexpr Duration kOutageQuietTime = std::chrono::seconds(1);
+constexpr Duration kSaveDelayAfterOutage = std::chrono::seconds(1);
 // A link that keeps failing does not keep all hints stale.
 constexpr Duration kMaxSaveDelay = std::chrono::seconds(30);
 
@@ -21,7 +21,7 @@ std::string make_path_key(std::string_view name) {
 std::string PathHintStore::encode_path_hint(const Route& route) const {
   wire::SavedPath saved;
   encode_ids(route, *saved.mutable_links());
-  for (std::string& name : network_.find_route_names(route)) {
+  for (std::string& name : ted_.find_route_names(route)) {
     saved.add_link_names(std::move(name));
   }
   return saved.SerializeAsString();
@@ -56,17 +56,16 @@ void PathHintStore::append_hint(const std::string& name, const Route& route, Dur
 
 void PathHintStore::schedule_save(TunnelId tunnel, bool follows_outage) {
   if (unsaved_.empty()) {
-    unsaved_since_ = context_.now.monotonic;
+    unsaved_since_ = get_now();
   }
   unsaved_.insert(tunnel);
   if (follows_outage) {
-    quiet_time_ = context_.now.monotonic + kOutageQuietTime;
+    earliest_save_time_ = get_now() + kSaveDelayAfterOutage;
   }
 }
 
 void PathHintStore::run_due_work() {
-  for (WorkShare share(context_.budget);
-       get_next_deadline() <= context_.now.monotonic && share.take_step();) {
+  for (WorkShare share(context_.budget); get_next_deadline() <= get_now() && share.take_step();) {
     const Tunnel* tunnel = table_.find(unsaved_.extract(unsaved_.begin()).value());
     if (tunnel == nullptr || !tunnel->saved) {
       continue;
@@ -80,7 +79,7 @@ void PathHintStore::run_due_work() {
 }
 
 TimePoint PathHintStore::get_next_deadline() const {
-  return unsaved_.empty() ? kNever : std::min(quiet_time_, unsaved_since_ + kMaxSaveDelay);
+  return unsaved_.empty() ? kNever : std::min(earliest_save_time_, unsaved_since_ + kMaxSaveDelay);
 }
 
 }  // namespace pomona

@@ -5,14 +5,13 @@
 #include <absl/container/btree_set.h>
 
 #include "core/request_log/request_log.h"
-#include "core/tunnels/tunnel_table.h"
+#include "core/tunnels/head_end_part.h"
 
 namespace pomona {
 
-class PathHintStore {
+class PathHintStore : HeadEndPart {
  public:
-  PathHintStore(Context& context, const TeDatabase& network, RequestLog& log, TunnelTable& table)
-      : context_(context), network_(network), log_(log), table_(table) {}
+  PathHintStore(const HeadEndPart& part, RequestLog& log) : HeadEndPart(part), log_(log) {}
 
   // Returns an empty route if the tunnel has no hint.
   [[nodiscard]] LastPath load_hint(const std::string& name) const;
@@ -31,13 +30,10 @@ class PathHintStore {
  private:
   [[nodiscard]] std::string encode_path_hint(const Route& route) const;
 
-  Context& context_;
-  const TeDatabase& network_;
   RequestLog& log_;
-  TunnelTable& table_;
   absl::btree_set<TunnelId> unsaved_;
   TimePoint unsaved_since_;
-  TimePoint quiet_time_;
+  TimePoint earliest_save_time_;
 };
 
 }  // namespace pomona

@@ -52,10 +52,6 @@ std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, P
   return credits;
 }
 
-PathSelector::PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network,
-                           TunnelTable& table)
-    : context_(context), settings_(settings), network_(network), table_(table) {}
-
 Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) const {
   const SearchStage stage = setup.cursor.stage;
   if (stage == SearchStage::kExhausted) {
@@ -75,13 +71,13 @@ Selection PathSelector::select_path(const Tunnel& tunnel, const Setup& setup) co
     return stage == SearchStage::kPartnerMove ? skip_to_preemption(tunnel, setup)
                                               : SearchCursor{SearchStage::kExhausted};
   }
-  TunnelQuery query(network_, tunnel, *setup.demand);
+  TunnelQuery query(ted_, tunnel, *setup.demand);
   add_diversity(query, tunnel);
   apply_purpose(query, tunnel, setup);
   if (stage == SearchStage::kSuggestion) {
-    EdgeList edges = network_.resolve_route(table_.get_own_id(), setup.keeps_path && tunnel.active
-                                                                     ? tunnel.active->route
-                                                                     : setup.suggested_route);
+    EdgeList edges =
+        ted_.resolve_route(table_.get_own_id(),
+                           setup.keeps_path && tunnel.active ? tunnel.active->route : setup.suggested_route);
     // The path in a backup may be that of a tunnel that could not leave a drain.
     query.get().allows_drained =
         setup.purpose == SetupPurpose::kRequest && setup.allows_drained && !setup.keeps_path;
@@ -121,7 +117,7 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
   }
   if (std::optional<Path> path = search_path(setup, query)) {
     if (setup.cause == ChangeCause::kDrain &&
-        network_.count_drained(path->edges) >= network_.count_drained(tunnel.active->edges)) {
+        ted_.count_drained(path->edges) >= ted_.count_drained(tunnel.active->edges)) {
       return NoPath{};
     }
     if (path->is_drained && query.allows_drained && setup.cursor.index == 0 &&
@@ -136,7 +132,7 @@ Selection PathSelector::select_unreserved_path(const Tunnel& tunnel, const Setup
 
 bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp,
                                 std::span<const TunnelId> ignored) const {
-  TunnelQuery query(network_, tunnel, *lsp.demand);
+  TunnelQuery query(ted_, tunnel, *lsp.demand);
   const bool is_active = &lsp == tunnel.find_lsp(LspRole::kActive);
   for (const Tunnel* partner : find_partners(tunnel, query)) {
     partner->for_each_lsp([&](const Lsp& other, LspRole role) {
@@ -151,7 +147,7 @@ bool PathSelector::is_permitted(const Tunnel& tunnel, const Lsp& lsp,
 
 bool PathSelector::meets_own_constraints(const Tunnel& tunnel) const {
   const Demand& demand = *tunnel.active->demand;
-  TunnelQuery query(network_, tunnel, demand);
+  TunnelQuery query(ted_, tunnel, demand);
   if (const Tunnel* partner = demand.diverse_from ? table_.find(*demand.diverse_from) : nullptr;
       partner != nullptr && partner->active) {
     query.require_diversity(*partner->active);
@@ -166,44 +162,43 @@ bool PathSelector::may_keep_lsp(PathQuery query, const Lsp& lsp) const {
 }
 
 bool PathSelector::can_never_fit(const Tunnel& tunnel, const Setup& setup) const {
-  TunnelQuery query(network_, tunnel, *setup.demand);
+  TunnelQuery query(ted_, tunnel, *setup.demand);
   query.get().excluded_edges = {};
   // A lower delay may be on its way from any router, so no owner can confirm that a path is too long.
   ResolvedConstraints constraints = get_constraints(query.get());
   constraints.max_delay.reset();
   query.get().constraints = &constraints;
   query.get().limits_path_length = false;
-  return !can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get()) &&
-         !may_gain_path(query.get());
+  return !can_ever_fit(ted_.get_finder(), ted_.get_bandwidth(), query.get()) && !may_gain_path(query.get());
 }
 
 TimePoint PathSelector::get_refusal_time(const Tunnel& tunnel, const Setup& setup) const {
-  TunnelQuery query(network_, tunnel, *setup.demand);
+  TunnelQuery query(ted_, tunnel, *setup.demand);
   add_diversity(query, tunnel);
   apply_purpose(query, tunnel, setup);
   query.get().level = AdmissionLevel::kPreempt;
-  return setup.started + (list_side_edges(network_.get_bandwidth(), query.get()).is_complete
+  return setup.started + (list_side_edges(ted_.get_bandwidth(), query.get()).is_complete
                               ? Duration{}
-                              : network_.estimate_flooding_delay());
+                              : ted_.estimate_flooding_delay());
 }
 
 bool PathSelector::can_fit_without_partners(const Tunnel& tunnel, const Setup& setup) const {
-  TunnelQuery query(network_, tunnel, *setup.demand);
-  return can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get());
+  TunnelQuery query(ted_, tunnel, *setup.demand);
+  return can_ever_fit(ted_.get_finder(), ted_.get_bandwidth(), query.get());
 }
 
 std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Tunnel& tunnel, const Setup& setup,
-                                                            Consequence consequence) const {
-  TunnelQuery query(network_, tunnel, *setup.demand);
+                                                            LedgerQueryReason query_reason) const {
+  TunnelQuery query(ted_, tunnel, *setup.demand);
   add_diversity(query, tunnel);
   apply_purpose(query, tunnel, setup);
-  if (consequence == Consequence::kRefusal) {
+  if (query_reason == LedgerQueryReason::kRefusal) {
     query.get().level = AdmissionLevel::kPreempt;
-  } else if (consequence == Consequence::kDrainedPath) {
+  } else if (query_reason == LedgerQueryReason::kDrainedPath) {
     query.get().allows_drained = query.get().allows_credited_drained = false;
   }
   std::vector<EdgeIndex> edges =
-      list_unconfirmed_obstacles(network_, query.get(), consequence, setup.confirmation_start);
+      list_unconfirmed_obstacles(ted_, query.get(), query_reason, setup.confirmation_start);
   if (!may_move_partner(setup, query.get())) {
     return edges;
   }
@@ -212,9 +207,9 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Tunnel& tunnel
   for (const Tunnel* partner : find_partners(tunnel, query)) {
     if (partner->active && query.must_be_diverse(*partner->active) &&
         partner_count++ < kMaxConfirmedPartners) {
-      TunnelQuery partner_query(network_, *partner, *partner->saved);
+      TunnelQuery partner_query(ted_, *partner, *partner->saved);
       partner_query.get().ignores_pending = setup.ignores_pending;
-      std::ranges::copy(list_unconfirmed_obstacles(network_, partner_query.get(), Consequence::kOutage,
+      std::ranges::copy(list_unconfirmed_obstacles(ted_, partner_query.get(), LedgerQueryReason::kOutage,
                                                    setup.confirmation_start),
                         std::back_inserter(edges));
     }
@@ -223,15 +218,15 @@ std::vector<EdgeIndex> PathSelector::list_unconfirmed_edges(const Tunnel& tunnel
 }
 
 bool PathSelector::has_shorter_path(const Tunnel& tunnel) const {
-  TunnelQuery query(network_, tunnel, *tunnel.saved);
+  TunnelQuery query(ted_, tunnel, *tunnel.saved);
   add_diversity(query, tunnel);
   query.get().excluded_edges = {};
   query.get().max_metric = get_max_reoptimized_metric(tunnel);
-  return can_ever_fit(network_.get_finder(), network_.get_bandwidth(), query.get());
+  return can_ever_fit(ted_.get_finder(), ted_.get_bandwidth(), query.get());
 }
 
 std::uint64_t PathSelector::get_max_reoptimized_metric(const Tunnel& tunnel) const {
-  const std::uint64_t metric = network_.measure_path(tunnel.active->edges).metric;
+  const std::uint64_t metric = ted_.measure_path(tunnel.active->edges).metric;
   return metric - 1 - metric * kHysteresisPercent / 100;
 }
 
@@ -239,7 +234,7 @@ std::uint64_t PathSelector::get_max_reoptimized_metric(const Tunnel& tunnel) con
 // A router that was cut off, or a link that the request needs, may return at any time: no record announces
 // it.
 bool PathSelector::may_gain_path(const PathQuery& query) const {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   const auto has_down_link = [&](const Node& node) {
     return std::ranges::any_of(node.out_edges,
                                [&](EdgeIndex edge) { return !graph.get_edge(edge).is_usable; });
@@ -247,14 +242,14 @@ bool PathSelector::may_gain_path(const PathQuery& query) const {
   if (std::ranges::none_of(graph.get_nodes(), has_down_link)) {
     return false;
   }
-  return context_.now.monotonic < network_.get_last_link_change_time() + kTopologySettlingTime ||
-         !can_ever_fit(network_.get_finder(), network_.get_bandwidth(),
+  return get_now() < ted_.get_last_link_change_time() + kTopologySettlingTime ||
+         !can_ever_fit(ted_.get_finder(), ted_.get_bandwidth(),
                        {.source = query.source, .destination = query.destination}) ||
-         may_fit_after_repairs(network_.get_bandwidth(), query);
+         may_fit_after_repairs(ted_.get_bandwidth(), query);
 }
 
 Selection PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup) const {
-  TunnelQuery query(network_, tunnel, *setup.demand);
+  TunnelQuery query(ted_, tunnel, *setup.demand);
   if (query.get().destination == kNoNode) {
     return Reason{ReasonCode::kUnreachable,
                   fmt::format("the database has no router {}", setup.demand->spec.tail_end)};
@@ -264,7 +259,7 @@ Selection PathSelector::explain_failure(const Tunnel& tunnel, const Setup& setup
   query.get().allows_drained = setup.allows_drained;
   query.get().ignores_pending = setup.ignores_pending;
   ExplanationStep step =
-      run_explanation_step(network_.get_finder(), network_.get_bandwidth(), query.get(), setup.cursor.index);
+      run_explanation_step(ted_.get_finder(), ted_.get_bandwidth(), query.get(), setup.cursor.index);
   if (step.reason) {
     return std::move(*step.reason);
   }
@@ -287,9 +282,9 @@ void PathSelector::add_diversity(TunnelQuery& query, const Tunnel& tunnel,
 }
 
 const Risks& PathSelector::get_partner_risks(Tunnel& tunnel) const {
-  const std::uint64_t structure_version = network_.get_graph().get_structure_version();
+  const std::uint64_t structure_version = ted_.get_graph().get_structure_version();
   if (!tunnel.partner_risks || tunnel.partner_risks->structure_version != structure_version) {
-    TunnelQuery query(network_, tunnel, *tunnel.saved);
+    TunnelQuery query(ted_, tunnel, *tunnel.saved);
     add_diversity(query, tunnel);
     tunnel.partner_risks = std::make_unique<PartnerRisks>(PartnerRisks{query.get_risks(), structure_version});
   }
@@ -303,11 +298,11 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
   fields.ignores_pending = setup.ignores_pending;
   // Only a move for a constraint displaces a partner, and the rest does not apply to it.
   if (setup.purpose != SetupPurpose::kMove || setup.displacement_time != kNever) {
-    for (const Credit& credit : tunnel.released.get_credits(context_.now.monotonic)) {
+    for (const Credit& credit : tunnel.released.get_credits(get_now())) {
       // A credit would admit the tunnel to a drained element that it has left.
-      const Edge& edge = network_.get_graph().get_edge(credit.edge);
+      const Edge& edge = ted_.get_graph().get_edge(credit.edge);
       if (edge.is_usable &&
-          (setup.allows_drained || !is_drained(network_.get_graph(), edge, fields.destination))) {
+          (setup.allows_drained || !is_drained(ted_.get_graph(), edge, fields.destination))) {
         query.add_credit(credit);
       }
     }
@@ -322,7 +317,7 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
   }
   // The operator may already have been told that another drained element carries no tunnel.
   if (setup.cause == ChangeCause::kDrain) {
-    query.exclude_edges(list_other_drained_edges(network_.get_graph(), active.edges));
+    query.exclude_edges(list_other_drained_edges(ted_.get_graph(), active.edges));
   }
   if (is_optional(setup)) {
     fields.level = AdmissionLevel::kUncongested;
@@ -334,8 +329,8 @@ void PathSelector::apply_purpose(TunnelQuery& query, const Tunnel& tunnel, const
 }
 
 std::optional<Path> PathSelector::search_path(const Setup& setup, PathQuery query) const {
-  const auto find_path = [&] { return network_.get_finder().find_path(network_.get_bandwidth(), query); };
-  if (network_.has_avoided_edges()) {
+  const auto find_path = [&] { return ted_.get_finder().find_path(ted_.get_bandwidth(), query); };
+  if (ted_.has_avoided_edges()) {
     query.honors_avoided = true;
     if (std::optional<Path> path = find_path(); path || is_optional(setup)) {
       return path;
@@ -347,9 +342,9 @@ std::optional<Path> PathSelector::search_path(const Setup& setup, PathQuery quer
 
 Selection PathSelector::select_paired_path(const Tunnel& tunnel, const Setup& setup, const Tunnel& partner,
                                            const Demand& partner_demand) const {
-  TunnelQuery own_query(network_, tunnel, *setup.demand);
+  TunnelQuery own_query(ted_, tunnel, *setup.demand);
   add_diversity(own_query, tunnel, {&partner.id, 1});
-  TunnelQuery partner_query(network_, partner, partner_demand);
+  TunnelQuery partner_query(ted_, partner, partner_demand);
   add_diversity(partner_query, partner, {&tunnel.id, 1});
   own_query.get().allows_drained = partner_query.get().allows_drained = setup.allows_drained;
   // The partner may preempt in its own request, and not in its move.
@@ -361,7 +356,7 @@ Selection PathSelector::select_paired_path(const Tunnel& tunnel, const Setup& se
   }
   for (const AdmissionLevel level : {AdmissionLevel::kUnreservedOnly, AdmissionLevel::kPreempt}) {
     own_query.get().level = level;
-    if (auto pair = find_diverse_pair(network_.get_finder(), network_.get_bandwidth(), own_query.get(),
+    if (auto pair = find_diverse_pair(ted_.get_finder(), ted_.get_bandwidth(), own_query.get(),
                                       partner_query.get())) {
       return make_selected(tunnel, setup, std::move(pair->first.edges), get_reserve_mode(level));
     }
@@ -389,7 +384,7 @@ std::vector<TunnelId> PathSelector::list_movable_partners(const Tunnel& tunnel, 
 std::optional<SelectedPath> PathSelector::select_partner_moves(const Tunnel& tunnel,
                                                                const Setup& setup) const {
   const bool preempts = setup.cursor.stage == SearchStage::kPreemptionWithPartnerMove;
-  TunnelQuery query(network_, tunnel, *setup.demand);
+  TunnelQuery query(ted_, tunnel, *setup.demand);
   const std::vector<TunnelId> ids = list_movable_partners(tunnel, setup, query);
   if (ids.empty()) {
     return std::nullopt;
@@ -408,7 +403,7 @@ std::optional<SelectedPath> PathSelector::select_partner_moves(const Tunnel& tun
   std::optional<TunnelQuery> partner_query;
   const auto make_query = [&](std::size_t index) {
     Tunnel& partner = *table_.find(ids[index]);
-    partner_query.emplace(network_, partner, *partner.saved).exclude_risks(get_partner_risks(partner));
+    partner_query.emplace(ted_, partner, *partner.saved).exclude_risks(get_partner_risks(partner));
     PartnerQuery result{partner_query->get()};
     for (const Tunnel* other : ids.size() > 1 ? table_.find_partners(partner.id) : std::vector<Tunnel*>()) {
       if (const auto match = std::ranges::equal_range(ids, other->id); !match.empty()) {
@@ -418,8 +413,7 @@ std::optional<SelectedPath> PathSelector::select_partner_moves(const Tunnel& tun
     return result;
   };
   const auto find_set = [&] {
-    return find_diverse_set(network_.get_finder(), network_.get_bandwidth(), query.get(), present_paths,
-                            make_query);
+    return find_diverse_set(ted_.get_finder(), ted_.get_bandwidth(), query.get(), present_paths, make_query);
   };
   std::optional<DiverseSet> set = find_set();
   // A victim could take a partner's new route, so the partners also move before a preemption.
@@ -427,14 +421,14 @@ std::optional<SelectedPath> PathSelector::select_partner_moves(const Tunnel& tun
   // A request makes room only once. Any other setup waits until the TED shows its last displacement.
   if (must_precede_signaling && setup.displacement_time != kNever &&
       (setup.purpose == SetupPurpose::kRequest ||
-       context_.now.monotonic < setup.displacement_time + get_refusal_delay(settings_.timers))) {
+       get_now() < setup.displacement_time + get_refusal_delay(settings_.timers))) {
     return std::nullopt;
   }
   if (!set) {
     if (tunnel.active) {
       holders.push_back(&tunnel);
     }
-    const BandwidthView& bandwidth = network_.get_bandwidth();
+    const BandwidthView& bandwidth = ted_.get_bandwidth();
     bool needs_credit = false;
     for (const Credit& credit : make_joint_credits(holders, setup.demand->spec.priority)) {
       query.add_credit(credit);
@@ -449,7 +443,7 @@ std::optional<SelectedPath> PathSelector::select_partner_moves(const Tunnel& tun
   SelectedPath path =
       make_selected(tunnel, setup, std::move(set->first.edges), get_reserve_mode(query.get().level));
   for (const auto& [index, partner_path] : set->partner_paths) {
-    path.partner_moves.push_back({ids[index], network_.make_route(partner_path.edges)});
+    path.partner_moves.push_back({ids[index], ted_.make_route(partner_path.edges)});
   }
   path.must_precede_signaling = must_precede_signaling;
   return path;
@@ -457,7 +451,7 @@ std::optional<SelectedPath> PathSelector::select_partner_moves(const Tunnel& tun
 
 bool PathSelector::is_permitted(PathQuery query, std::span<const EdgeIndex> edges) const {
   query.level = AdmissionLevel::kIgnoreBandwidth;
-  return !check_path(network_.get_bandwidth(), query, edges);
+  return !check_path(ted_.get_bandwidth(), query, edges);
 }
 
 SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setup, EdgeList edges,
@@ -466,7 +460,7 @@ SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setu
       !setup.demand->spec.constraints.explicit_hops.empty() || table_.has_partner(tunnel.id, *setup.demand);
   // The losers of a race all choose the same next path, so on long paths few requests would win in time.
   const bool is_late_retry = setup.purpose == SetupPurpose::kRequest && setup.consecutive_failure_count > 0 &&
-                             setup.preempt_from <= context_.now.monotonic;
+                             setup.preempt_from <= get_now();
   const bool allows_crankback = settings_.restoration.detours &&
                                 (setup.purpose == SetupPurpose::kRestore || is_late_retry) &&
                                 admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&
@@ -478,7 +472,7 @@ SelectedPath PathSelector::make_selected(const Tunnel& tunnel, const Setup& setu
 // A request searches before `preempt_from`, to learn how early it must query the owners.
 bool PathSelector::may_preempt(const Tunnel& tunnel, const Setup& setup) const {
   return setup.demand->spec.priority < kLowestPriority &&
-         (setup.purpose == SetupPurpose::kRequest || setup.preempt_from <= context_.now.monotonic) &&
+         (setup.purpose == SetupPurpose::kRequest || setup.preempt_from <= get_now()) &&
          (table_.is_publishing() || tunnel.revision <= table_.get_loaded_commit_index());
 }
 

@@ -6,6 +6,7 @@
 
 #include <variant>
 
+#include "core/tunnels/head_end_part.h"
 #include "core/tunnels/obstacle_check.h"
 #include "core/tunnels/tunnel_query.h"
 
@@ -30,9 +31,9 @@ using Selection = std::variant<SelectedPath, NoPath, SearchCursor, Reason>;
 // only the largest credit of an edge counts. `priority` is that of the query.
 std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, Priority priority);
 
-class PathSelector {
+class PathSelector : HeadEndPart {
  public:
-  PathSelector(Context& context, const RouterSettings& settings, TeDatabase& network, TunnelTable& table);
+  explicit PathSelector(const HeadEndPart& part) : HeadEndPart(part) {}
 
   // Runs the step at setup.cursor.
   [[nodiscard]] Selection select_path(const Tunnel& tunnel, const Setup& setup) const;
@@ -60,7 +61,7 @@ class PathSelector {
   [[nodiscard]] bool can_fit_without_partners(const Tunnel& tunnel, const Setup& setup) const;
 
   [[nodiscard]] std::vector<EdgeIndex> list_unconfirmed_edges(const Tunnel& tunnel, const Setup& setup,
-                                                              Consequence consequence) const;
+                                                              LedgerQueryReason query_reason) const;
 
   // Whether a reoptimization would move `tunnel` if no link had reservations or load.
   [[nodiscard]] bool has_shorter_path(const Tunnel& tunnel) const;
@@ -87,11 +88,6 @@ class PathSelector {
   [[nodiscard]] bool may_preempt(const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] Selection skip_to_preemption(const Tunnel& tunnel, const Setup& setup) const;
   [[nodiscard]] bool may_gain_path(const PathQuery& query) const;
-
-  Context& context_;
-  const RouterSettings& settings_;
-  TeDatabase& network_;
-  TunnelTable& table_;
 };
 
 }  // namespace pomona

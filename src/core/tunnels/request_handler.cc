@@ -51,28 +51,15 @@ std::optional<CommandError> find_revision_error(const TunnelWrite& write, const 
 
 }  // namespace
 
-RequestHandler::RequestHandler(Context& context, const RouterSettings& settings, const TeDatabase& network,
-                               RequestLog& log, TunnelTable& table, GroupCatalog& groups, SetupEngine& engine,
-                               TunnelLifecycle& lifecycle, PathHintStore& path_hints)
-    : context_(context),
-      settings_(settings),
-      network_(network),
-      log_(log),
-      table_(table),
-      groups_(groups),
-      engine_(engine),
-      lifecycle_(lifecycle),
-      path_hints_(path_hints) {}
-
 void RequestHandler::submit_write(RequestId request, TunnelWrite write) {
   const TunnelId id = table_.make_id(get_name(write));
-  start_timeout(queues_[id].emplace_back(Operation{
-                    .request = request, .write = std::move(write), .waiting_since = context_.now.monotonic}),
+  start_timeout(queues_[id].emplace_back(
+                    Operation{.request = request, .write = std::move(write), .waiting_since = get_now()}),
                 id);
   start_queued_operations(id);
 }
 
-bool RequestHandler::is_room_undecided() const {
+bool RequestHandler::is_quota_held_by_pending_creations() const {
   const std::size_t tunnel_count = table_.get_all().size();
   return tunnel_count >= settings_.max_tunnels && tunnel_count - creation_count_ < settings_.max_tunnels;
 }
@@ -80,7 +67,7 @@ bool RequestHandler::is_room_undecided() const {
 void RequestHandler::start_timeout(Operation& operation, TunnelId id) {
   operation.number = ++last_operation_number_;
   timeouts_.emplace_hint(timeouts_.end(), operation.number,
-                         PendingTimeout{context_.now.monotonic + settings_.timers.request_timeout, id});
+                         PendingTimeout{get_now() + settings_.timers.request_timeout, id});
 }
 
 void RequestHandler::start_queued_operations(TunnelId id) {
@@ -109,16 +96,16 @@ std::optional<Reply> RequestHandler::start_operation(Operation& operation) {
     return tl::unexpected(std::move(*error));
   }
   if (const TimePoint time = operation.waiting_since + get_max_ted_lag(settings_.timers);
-      context_.now.monotonic < time && must_await_group(operation.write, saved)) {
+      get_now() < time && must_await_group(operation.write, saved)) {
     operation.phase = Phase::kAwaitingGroup;
     group_waiters_.emplace(operation.number, time);
     return std::nullopt;
   }
   if (auto* put = std::get_if<PutTunnel>(&operation.write)) {
-    const bool has_earlier_waiter = !room_waiters_.empty() && *room_waiters_.begin() < operation.number;
-    if (saved == nullptr && (is_room_undecided() || has_earlier_waiter)) {
-      operation.phase = Phase::kAwaitingRoom;
-      room_waiters_.insert(operation.number);
+    const bool has_earlier_waiter = !quota_waiters_.empty() && *quota_waiters_.begin() < operation.number;
+    if (saved == nullptr && (is_quota_held_by_pending_creations() || has_earlier_waiter)) {
+      operation.phase = Phase::kAwaitingTunnelQuota;
+      quota_waiters_.insert(operation.number);
       return std::nullopt;
     }
     operation.restore = std::move(put->restore);
@@ -207,13 +194,13 @@ void RequestHandler::start_return_to_path(Tunnel& tunnel, std::span<const std::s
     engine_.start_setup(tunnel, {.purpose = SetupPurpose::kMove,
                                  .cause = ChangeCause::kRequest,
                                  .demand = tunnel.saved,
-                                 .deadline = context_.now.monotonic + kMoveTimeout,
+                                 .deadline = get_now() + kMoveTimeout,
                                  .suggested_route = std::move(route)});
   }
 }
 
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
-  const TimePoint start = std::min(std::exchange(operation.waiting_since, kNever), context_.now.monotonic);
+  const TimePoint start = std::min(std::exchange(operation.waiting_since, kNever), get_now());
   SetupGoal goal{.purpose = SetupPurpose::kRequest,
                  .cause = ChangeCause::kRequest,
                  .demand = operation.demand,
@@ -253,7 +240,7 @@ RequestHandler::Operation* RequestHandler::find_partner_creation(const TunnelSpe
                          : queues_.end();
   // A new tunnel has got its room in the order of arrival, so a partner that waits for room is a later entry.
   if (queue == queues_.end() || queue->second.front().phase == Phase::kAwaitingGroup ||
-      (existing == nullptr && queue->second.front().phase == Phase::kAwaitingRoom)) {
+      (existing == nullptr && queue->second.front().phase == Phase::kAwaitingTunnelQuota)) {
     return nullptr;
   }
   return &queue->second.front();
@@ -337,7 +324,7 @@ void RequestHandler::save_signaled_request(TunnelId id, Duration max_write_delay
     abandon_change(id, tl::unexpected(std::move(*error)));
   } else if (Operation& operation = queues_.at(id).front();
              operation.victims.count_pending_names() > 0 &&
-             context_.now.monotonic < get_victim_deadline(operation.number)) {
+             get_now() < get_victim_deadline(operation.number)) {
     operation.phase = Phase::kAwaitingVictims;
     victim_waiters_.insert(operation.number);
   } else {
@@ -426,9 +413,9 @@ void RequestHandler::apply_change(TunnelId id) {
     table_.record_change(tunnel, ChangeCause::kRequest,
                          is_unchanged ? "a change without a path was reverted" : "description changed");
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
-    if (operation.restore && network_.count_drained(lsp->edges) > 0) {
+    if (operation.restore && ted_.count_drained(lsp->edges) > 0) {
       // Its move would take the bandwidth of the backup's other tunnels before they have arrived.
-      tunnel.earliest_drain_move = context_.now.monotonic + settings_.timers.request_timeout;
+      tunnel.earliest_drain_move = get_now() + settings_.timers.request_timeout;
     }
     lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
   } else {
@@ -443,7 +430,7 @@ std::optional<CommandError> RequestHandler::find_confirmation_error(const Tunnel
   if (!tunnel.change || tunnel.change->lsp || tunnel.change->unconfirmed_edges.empty()) {
     return std::nullopt;
   }
-  return make_confirmation_error(network_, tunnel.change->unconfirmed_edges, tunnel.change->started);
+  return make_confirmation_error(ted_, tunnel.change->unconfirmed_edges, tunnel.change->started);
 }
 
 void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
@@ -460,8 +447,8 @@ void RequestHandler::expire_operation(std::uint64_t number, TunnelId id) {
       send_reply(*operation, make_timeout("an earlier write to this tunnel has not finished"));
       queue.erase(operation);
       break;
-    case Phase::kAwaitingRoom:
-      room_waiters_.erase(number);
+    case Phase::kAwaitingTunnelQuota:
+      quota_waiters_.erase(number);
       finish_operation(id, make_timeout("requests that may reach max_tunnels have not finished"));
       break;
     case Phase::kAwaitingGroup:
@@ -507,7 +494,7 @@ void RequestHandler::finish_operation(TunnelId id, Reply reply) {
 
 void RequestHandler::finish_writes() {
   for (WorkShare share(context_.budget, kFinishUnits);
-       get_next_deadline() <= context_.now.monotonic && share.take_step();) {
+       get_next_deadline() <= get_now() && share.take_step();) {
     if (has_finished_commit()) {
       const PendingCommit commit = commits_.front();
       commits_.pop_front();
@@ -516,12 +503,11 @@ void RequestHandler::finish_writes() {
       const PartnerVerdict verdict = std::move(partner_verdicts_.front());
       partner_verdicts_.pop_front();
       handle_partner_verdict(verdict);
-    } else if (has_due_room_waiter()) {
-      restart_operation(room_waiters_.extract(room_waiters_.begin()).value());
-    } else if (get_group_deadline() <= context_.now.monotonic) {
+    } else if (has_due_quota_waiter()) {
+      restart_operation(quota_waiters_.extract(quota_waiters_.begin()).value());
+    } else if (get_group_deadline() <= get_now()) {
       restart_operation(group_waiters_.extract(group_waiters_.begin()).key());
-    } else if (!victim_waiters_.empty() &&
-               get_victim_deadline(*victim_waiters_.begin()) <= context_.now.monotonic) {
+    } else if (!victim_waiters_.empty() && get_victim_deadline(*victim_waiters_.begin()) <= get_now()) {
       save_signaled_request(timeouts_.at(victim_waiters_.extract(victim_waiters_.begin()).value()).tunnel,
                             {});
     } else {
@@ -541,8 +527,8 @@ bool RequestHandler::has_finished_commit() const {
 }
 
 TimePoint RequestHandler::get_next_deadline() const {
-  if (has_finished_commit() || !partner_verdicts_.empty() || has_due_room_waiter()) {
-    return context_.now.monotonic;
+  if (has_finished_commit() || !partner_verdicts_.empty() || has_due_quota_waiter()) {
+    return get_now();
   }
   return std::min({get_group_deadline(), timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline,
                    victim_waiters_.empty() ? kNever : get_victim_deadline(*victim_waiters_.begin())});

@@ -17,11 +17,16 @@ namespace pomona {
 
 using TunnelWrite = std::variant<PutTunnel, PatchTunnel, DeleteTunnel>;
 
-class RequestHandler {
+class RequestHandler : HeadEndPart {
  public:
-  RequestHandler(Context& context, const RouterSettings& settings, const TeDatabase& network, RequestLog& log,
-                 TunnelTable& table, GroupCatalog& groups, SetupEngine& engine, TunnelLifecycle& lifecycle,
-                 PathHintStore& path_hints);
+  RequestHandler(const HeadEndPart& part, RequestLog& log, GroupCatalog& groups, SetupEngine& engine,
+                 TunnelLifecycle& lifecycle, PathHintStore& path_hints)
+      : HeadEndPart(part),
+        log_(log),
+        groups_(groups),
+        engine_(engine),
+        lifecycle_(lifecycle),
+        path_hints_(path_hints) {}
 
   void submit_write(RequestId request, TunnelWrite write);
 
@@ -41,7 +46,7 @@ class RequestHandler {
   enum class Phase : std::uint8_t {
     kQueued,
     kAwaitingGroup,  // The record that has a new group may still be on its way.
-    kAwaitingRoom,
+    kAwaitingTunnelQuota,
     kSignaling,
     kAwaitingPartner,
     kAwaitingVictims,
@@ -96,8 +101,10 @@ class RequestHandler {
   // Saves the request of an operation whose setup has ended, if the log accepts writes.
   void save_signaled_request(TunnelId id, Duration max_write_delay);
   // Whether max_tunnels is reached with tunnels that may yet be refused.
-  [[nodiscard]] bool is_room_undecided() const;
-  [[nodiscard]] bool has_due_room_waiter() const { return !room_waiters_.empty() && !is_room_undecided(); }
+  [[nodiscard]] bool is_quota_held_by_pending_creations() const;
+  [[nodiscard]] bool has_due_quota_waiter() const {
+    return !quota_waiters_.empty() && !is_quota_held_by_pending_creations();
+  }
   // The wait for the names of victims leaves a part of the request's timeout for the commit.
   [[nodiscard]] TimePoint get_victim_deadline(std::uint64_t number) const;
   void start_timeout(Operation& operation, TunnelId id);
@@ -114,11 +121,7 @@ class RequestHandler {
   void send_reply(Operation& operation, Reply reply);
   void finish_operation(TunnelId id, Reply reply);
 
-  Context& context_;
-  const RouterSettings& settings_;
-  const TeDatabase& network_;
   RequestLog& log_;
-  TunnelTable& table_;
   GroupCatalog& groups_;
   SetupEngine& engine_;
   TunnelLifecycle& lifecycle_;
@@ -128,7 +131,7 @@ class RequestHandler {
   std::deque<PendingCommit> commits_;
   std::deque<PartnerVerdict> partner_verdicts_;
   std::size_t creation_count_ = 0;          // Of the tunnels in the table that are not saved yet.
-  std::set<std::uint64_t> room_waiters_;    // The numbers of the operations in phase kAwaitingRoom.
+  std::set<std::uint64_t> quota_waiters_;   // The numbers of the operations in phase kAwaitingTunnelQuota.
   std::set<std::uint64_t> victim_waiters_;  // The same for kAwaitingVictims.
   std::map<std::uint64_t, TimePoint>
       group_waiters_;  // The same for kAwaitingGroup, with the end of the wait.

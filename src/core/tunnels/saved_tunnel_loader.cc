@@ -6,17 +6,6 @@
 
 namespace pomona {
 
-SavedTunnelLoader::SavedTunnelLoader(Context& context, const RouterSettings& settings, const RequestLog& log,
-                                     TunnelTable& table, SetupEngine& engine, TunnelLifecycle& lifecycle,
-                                     PathHintStore& path_hints)
-    : context_(context),
-      settings_(settings),
-      log_(log),
-      table_(table),
-      engine_(engine),
-      lifecycle_(lifecycle),
-      path_hints_(path_hints) {}
-
 void SavedTunnelLoader::start_loading() {
   phase_ = Phase::kRemoving;
   is_log_ready_ = log_.is_ready();

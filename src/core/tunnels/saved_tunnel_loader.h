@@ -6,11 +6,11 @@
 
 namespace pomona {
 
-class SavedTunnelLoader {
+class SavedTunnelLoader : HeadEndPart {
  public:
-  SavedTunnelLoader(Context& context, const RouterSettings& settings, const RequestLog& log,
-                    TunnelTable& table, SetupEngine& engine, TunnelLifecycle& lifecycle,
-                    PathHintStore& path_hints);
+  SavedTunnelLoader(const HeadEndPart& part, const RequestLog& log, SetupEngine& engine,
+                    TunnelLifecycle& lifecycle, PathHintStore& path_hints)
+      : HeadEndPart(part), log_(log), engine_(engine), lifecycle_(lifecycle), path_hints_(path_hints) {}
 
   // Replaces a load in progress. If the log is ready, the load ends with an event for each tunnel.
   void start_loading();
@@ -30,10 +30,7 @@ class SavedTunnelLoader {
   void load_tunnel(const std::string& name, const LogEntry& entry);
   void publish_next_tunnel();
 
-  Context& context_;
-  const RouterSettings& settings_;
   const RequestLog& log_;
-  TunnelTable& table_;
   SetupEngine& engine_;
   TunnelLifecycle& lifecycle_;
   PathHintStore& path_hints_;

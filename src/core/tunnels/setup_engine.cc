@@ -59,13 +59,13 @@ bool has_move_expired(const Setup& setup, TimePoint now) {
 
 // Returns why the owners must confirm that `path` is needed. The first attempts after a cut do not wait for
 // them to avoid a drain.
-std::optional<Consequence> find_consequence(const TeDatabase& network, const Setup& setup,
-                                            const SelectedPath& path) {
+std::optional<LedgerQueryReason> find_query_reason(const TeDatabase& ted, const Setup& setup,
+                                                   const SelectedPath& path) {
   if (path.admission == ReserveMode::kPreempt) {
-    return Consequence::kOutage;
+    return LedgerQueryReason::kOutage;
   }
-  if (setup.purpose == SetupPurpose::kRestore && setup.was_blocked && network.count_drained(path.edges) > 0) {
-    return Consequence::kDrainedPath;
+  if (setup.purpose == SetupPurpose::kRestore && setup.was_blocked && ted.count_drained(path.edges) > 0) {
+    return LedgerQueryReason::kDrainedPath;
   }
   return std::nullopt;
 }
@@ -76,7 +76,7 @@ bool is_mandatory_move(const Setup& setup) {
 }
 
 // Whether `tunnel`, which may be null, is moving for one of its partners.
-bool is_making_way(const Tunnel* tunnel) {
+bool is_moving_for_partner(const Tunnel* tunnel) {
   return tunnel != nullptr && tunnel->reroute && tunnel->reroute->cause == ChangeCause::kDiversity;
 }
 
@@ -96,28 +96,17 @@ void record_outage_reason(Tunnel& tunnel, Reason reason) {
 
 }  // namespace
 
-SetupEngine::SetupEngine(Context& context, const RouterSettings& settings, TeDatabase& network,
-                         Signaling& signaling, TunnelTable& table, const PathSelector& selector,
-                         std::uint64_t boot_id)
-    : context_(context),
-      settings_(settings),
-      network_(network),
-      signaling_(signaling),
-      table_(table),
-      selector_(selector),
-      last_lsp_id_(boot_id) {}
-
 void SetupEngine::start_setup(Tunnel& tunnel, SetupGoal goal) {
   std::unique_ptr<Setup>& slot = get_slot(tunnel, goal.purpose);
   slot = std::make_unique<Setup>(Setup{std::move(goal)});
   table_.update_diversity(tunnel);
-  slot->started = context_.now.monotonic;
+  slot->started = get_now();
   slot->cursor = make_first_cursor(*slot);
   queue_.insert(make_key(tunnel, *slot));
   if (slot->purpose == SetupPurpose::kRequest) {
     unblocked_requests_.insert(slot->started);
   }
-  if (slot->search_from > context_.now.monotonic) {
+  if (slot->search_from > get_now()) {
     set_phase(tunnel, *slot, SetupPhase::kBackingOff, slot->search_from);
   }
 }
@@ -170,19 +159,19 @@ std::optional<SetupResult> SetupEngine::handle_resv(Tunnel& tunnel, LspRole role
   clear_pending(setup);
   if (!resv.recorded_route.empty()) {
     lsp.route = std::move(resv.recorded_route);
-    lsp.edges = network_.resolve_route(table_.get_own_id(), lsp.route);
-    lsp.delay_digest = network_.compute_delay_digest(lsp.edges);
+    lsp.edges = ted_.resolve_route(table_.get_own_id(), lsp.route);
+    lsp.delay_digest = ted_.compute_delay_digest(lsp.edges);
   }
   // A crankback used another router's database, which may have links that this one lacks.
   if (lsp.edges.size() != lsp.route.size()) {
     retry_setup(tunnel, setup);
     return std::nullopt;
   }
-  network_.record_samples(lsp.edges, resv.samples);
+  ted_.record_samples(lsp.edges, resv.samples);
   setup.trace.crankback_count += resv.crankback_count;
   setup.trace.queueing = setup.first_attempt - setup.started;
   setup.trace.retrying = setup.last_attempt - setup.first_attempt;
-  setup.trace.signaling = context_.now.monotonic - setup.last_attempt;
+  setup.trace.signaling = get_now() - setup.last_attempt;
   if (!check_diversity(tunnel, setup)) {
     return std::nullopt;
   }
@@ -205,7 +194,7 @@ bool SetupEngine::check_diversity(Tunnel& tunnel, Setup& setup) {
     // A request may lose its LSP during the moves.
     start_partner_moves(setup, setup.partner_moves, /*is_recorded=*/setup.purpose == SetupPurpose::kRequest);
   }
-  if (std::ranges::any_of(ids, [this](TunnelId id) { return is_making_way(table_.find(id)); })) {
+  if (std::ranges::any_of(ids, [this](TunnelId id) { return is_moving_for_partner(table_.find(id)); })) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
   } else {
     retry_setup(tunnel, setup);
@@ -223,7 +212,7 @@ void SetupEngine::start_partner_moves(Setup& setup, std::span<const PartnerMove>
       });
       setup.displacements.push_back(
           {move, earlier == setup.displacements.end() ? partner.active->route : earlier->old_route});
-      setup.displacement_time = context_.now.monotonic;
+      setup.displacement_time = get_now();
     }
     start_partner_move(partner, move.route);
   }
@@ -233,7 +222,7 @@ void SetupEngine::start_partner_move(Tunnel& partner, Route route) {
   start_setup(partner, {.purpose = SetupPurpose::kMove,
                         .cause = ChangeCause::kDiversity,
                         .demand = partner.saved,
-                        .deadline = context_.now.monotonic + kPartnerMoveTimeout,
+                        .deadline = get_now() + kPartnerMoveTimeout,
                         .suggested_route = std::move(route)});
 }
 
@@ -243,9 +232,9 @@ void SetupEngine::start_partner_move(Tunnel& partner, Route route) {
 void SetupEngine::displace_partners(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
   const bool preempts = path.admission == ReserveMode::kPreempt;
   if (begin_confirmation(setup)) {
-    setup.unconfirmed_edges = list_unconfirmed_room(network_, path.edges, setup.confirmation_start);
+    setup.unconfirmed_edges = list_unconfirmed_free_bandwidth(ted_, path.edges, setup.confirmation_start);
     if (preempts) {
-      std::ranges::copy(selector_.list_unconfirmed_edges(tunnel, setup, Consequence::kOutage),
+      std::ranges::copy(selector_.list_unconfirmed_edges(tunnel, setup, LedgerQueryReason::kOutage),
                         std::back_inserter(setup.unconfirmed_edges));
     }
     if (request_reports(tunnel, setup)) {
@@ -257,7 +246,7 @@ void SetupEngine::displace_partners(Tunnel& tunnel, Setup& setup, const Selected
     partners.push_back(table_.find(move.partner));
   }
   for (const Credit& credit : make_joint_credits(partners, setup.demand->spec.priority)) {
-    tunnel.released.add_credit(credit, context_.now.monotonic, settings_.timers);
+    tunnel.released.add_credit(credit, get_now(), settings_.timers);
   }
   if (setup.purpose == SetupPurpose::kRequest) {
     ++setup.partner_move_count;
@@ -272,7 +261,7 @@ void SetupEngine::displace_partners(Tunnel& tunnel, Setup& setup, const Selected
 }
 
 void SetupEngine::record_partner_move(const Tunnel& partner, bool has_moved) {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   const auto is_pending = [&](const Displacement& displacement) {
     return displacement.move.partner == partner.id && displacement.release_time == kNever;
   };
@@ -283,8 +272,7 @@ void SetupEngine::record_partner_move(const Tunnel& partner, bool has_moved) {
       }
       const auto displacement = std::ranges::find_if(setup->displacements, is_pending);
       if (has_moved) {
-        displacement->release_time =
-            now + network_.measure_path(partner.active->edges).delay + kMaxWakeupDelay;
+        displacement->release_time = now + ted_.measure_path(partner.active->edges).delay + kMaxWakeupDelay;
       } else {
         tunnel->released.clear();
         setup->displacements.erase(displacement);
@@ -329,7 +317,7 @@ bool SetupEngine::move_partners_back(Setup& setup) {
 
 void SetupEngine::handle_path_error(Tunnel& tunnel, LspRole role, const PathErrMessage& error) {
   Setup& setup = get_setup(tunnel, role);
-  const EdgeIndex edge = network_.record_path_error(setup.lsp->edges, error);
+  const EdgeIndex edge = ted_.record_path_error(setup.lsp->edges, error);
   // The Path may have overtaken the teardown of a displaced partner.
   if (setup.last_attempt < get_release_time(setup)) {
     retry_setup(tunnel, setup);
@@ -373,19 +361,18 @@ void SetupEngine::wake_partners(Tunnel& tunnel) {
 }
 
 bool SetupEngine::has_due_step() {
-  if (network_.take_feedback_expiry()) {
+  if (ted_.take_feedback_expiry()) {
     handle_bandwidth_improved();
   }
   if (blocked_.empty()) {
     is_bandwidth_improved_ = is_topology_changed_ = has_lost_links_ = false;
     wake_round_.reset();
   }
-  return has_new_replies() ||
-         std::min({get_timer_time(), get_wake_time(), get_search_time()}) <= context_.now.monotonic;
+  return has_new_replies() || std::min({get_timer_time(), get_wake_time(), get_search_time()}) <= get_now();
 }
 
 std::optional<SetupResult> SetupEngine::run_next_step() {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   if (has_new_replies()) {
     wake_answered_setups();
     return std::nullopt;
@@ -420,14 +407,15 @@ SetupEngine::SetupKey SetupEngine::select_next_setup() {
   if (retry_queue_.empty()) {
     return *queue_.begin();
   }
-  const bool takes_turns = retry_step_count_ > kMaxOrderedRetrySteps;
+  const bool uses_round_robin = retry_step_count_ > kMaxOrderedRetrySteps;
   const auto next =
-      takes_turns && next_retry_key_ ? retry_queue_.lower_bound(*next_retry_key_) : retry_queue_.end();
+      uses_round_robin && next_retry_key_ ? retry_queue_.lower_bound(*next_retry_key_) : retry_queue_.end();
   const SetupKey retry_key = *(next == retry_queue_.end() ? retry_queue_.begin() : next);
   if (!can_serve_queue()) {
     return retry_key;
   }
-  return takes_turns && retry_step_count_ % 2 == 0 ? *queue_.begin() : std::min(*queue_.begin(), retry_key);
+  return uses_round_robin && retry_step_count_ % 2 == 0 ? *queue_.begin()
+                                                        : std::min(*queue_.begin(), retry_key);
 }
 
 // The first searches after a cut are never postponed.
@@ -436,7 +424,7 @@ bool SetupEngine::postpone_search(Tunnel& tunnel, Setup& setup) {
   if (setup.purpose != SetupPurpose::kRestore || (setup.cause != ChangeCause::kStart && !follows_return)) {
     return false;
   }
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   const TimePoint since = std::min(setup.postponed_since, now);
   const TimePoint end = get_postponement_end(since, std::max(last_link_return_time_, setup.started));
   if (end <= now) {
@@ -461,20 +449,20 @@ void SetupEngine::set_postponed_since(Setup& setup, TimePoint time) {
 // A request does not wait for a lower priority, which it would then preempt. A drain move keeps its turn.
 bool SetupEngine::await_restorations(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
   const bool is_request = setup.purpose == SetupPurpose::kRequest;
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   const TimePoint start = is_request ? setup.deadline - get_refusal_delay(settings_.timers) : setup.started;
   const TunnelSpec& spec = setup.demand->spec;
   const auto outranking = std::span(postponed_mbps_).first(is_request ? spec.priority + 1 : kPriorityCount);
   const Mbps postponed_mbps = std::reduce(outranking.begin(), outranking.end());
-  const auto takes_needed_room = [&](EdgeIndex edge) {
+  const auto consumes_restoration_bandwidth = [&](EdgeIndex edge) {
     const bool is_own = tunnel.active && std::ranges::count(tunnel.active->edges, edge) > 0;
     const Mbps growth_mbps = spec.bandwidth_mbps - (is_own ? tunnel.active->demand->spec.bandwidth_mbps : 0);
-    return growth_mbps > 0 && network_.get_bandwidth().get_free_mbps(edge) - growth_mbps < postponed_mbps;
+    return growth_mbps > 0 && ted_.get_bandwidth().get_free_mbps(edge) - growth_mbps < postponed_mbps;
   };
   const bool can_wait =
       is_request || setup.cause == ChangeCause::kCongestion || setup.cause == ChangeCause::kReoptimization;
   if (!can_wait || setup.displacement_time != kNever || postponed_mbps == 0 ||
-      now >= start + kMaxPostponement || std::ranges::none_of(path.edges, takes_needed_room)) {
+      now >= start + kMaxPostponement || std::ranges::none_of(path.edges, consumes_restoration_bandwidth)) {
     return false;
   }
   remove_unblocked_request(setup);
@@ -486,10 +474,10 @@ bool SetupEngine::await_restorations(Tunnel& tunnel, Setup& setup, const Selecte
 
 TimePoint SetupEngine::get_next_deadline() const {
   if (has_new_replies()) {
-    return context_.now.monotonic;
+    return get_now();
   }
   const TimePoint timer = std::min(get_search_time(), get_timer_time());
-  return blocked_.empty() ? timer : std::min({timer, get_wake_time(), network_.get_next_expiry()});
+  return blocked_.empty() ? timer : std::min({timer, get_wake_time(), ted_.get_next_expiry()});
 }
 
 void SetupEngine::fill_status(StatusView& status) const {
@@ -553,12 +541,12 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
   }
   // A queued write may start after its deadline.
   if (const TimePoint end = std::max(setup.deadline, setup.started + kMoveTimeout);
-      purpose == SetupPurpose::kRequest && tunnel.is_moving() && context_.now.monotonic < end) {
+      purpose == SetupPurpose::kRequest && tunnel.is_moving() && get_now() < end) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingMove, end);
     return std::nullopt;
   }
   if (std::ranges::any_of(setup.displacements, [this](const Displacement& displacement) {
-        return is_making_way(table_.find(displacement.move.partner));
+        return is_moving_for_partner(table_.find(displacement.move.partner));
       })) {
     set_phase(tunnel, setup, SetupPhase::kAwaitingPartner);
     return std::nullopt;
@@ -572,14 +560,12 @@ std::optional<SetupResult> SetupEngine::run_search_step(Tunnel& tunnel, SetupPur
     setup.first_step_version = improvement_count_;
     setup.has_truncated_search = false;
   }
-  const std::uint64_t truncation_count = network_.get_finder().get_truncation_count();
-  const std::uint64_t search_count = network_.get_finder().get_search_count();
-  Selection selection = is_first_step && has_move_expired(setup, context_.now.monotonic)
-                            ? NoPath{}
-                            : selector_.select_path(tunnel, setup);
-  setup.trace.search_count +=
-      static_cast<std::uint32_t>(network_.get_finder().get_search_count() - search_count);
-  record_truncation(network_, setup, truncation_count);
+  const std::uint64_t truncation_count = ted_.get_finder().get_truncation_count();
+  const std::uint64_t search_count = ted_.get_finder().get_search_count();
+  Selection selection =
+      is_first_step && has_move_expired(setup, get_now()) ? NoPath{} : selector_.select_path(tunnel, setup);
+  setup.trace.search_count += static_cast<std::uint32_t>(ted_.get_finder().get_search_count() - search_count);
+  record_truncation(ted_, setup, truncation_count);
 
   if (auto* path = std::get_if<SelectedPath>(&selection)) {
     handle_selected_path(tunnel, setup, std::move(*path));
@@ -603,18 +589,16 @@ void SetupEngine::handle_selected_path(Tunnel& tunnel, Setup& setup, SelectedPat
   // delay on average, and then the commit. A claim that outlasts its request would take the victim down in
   // vain.
   const Duration claim_delay = (2 * std::ssize(path.edges) + 3) * context_.overload.get_batching_delay();
-  const bool is_too_late =
-      setup.purpose == SetupPurpose::kRequest && claim_delay > Duration{} &&
-      context_.now.monotonic + claim_delay > setup.started + settings_.timers.request_timeout;
-  if (path.admission == ReserveMode::kPreempt && context_.now.monotonic < setup.preempt_from) {
+  const bool is_too_late = setup.purpose == SetupPurpose::kRequest && claim_delay > Duration{} &&
+                           get_now() + claim_delay > setup.started + settings_.timers.request_timeout;
+  if (path.admission == ReserveMode::kPreempt && get_now() < setup.preempt_from) {
     prepare_preemption(tunnel, setup, path);
   } else if (path.admission == ReserveMode::kPreempt && is_too_late) {
-    set_phase(tunnel, setup, SetupPhase::kBackingOff,
-              context_.now.monotonic + settings_.timers.request_timeout);
+    set_phase(tunnel, setup, SetupPhase::kBackingOff, get_now() + settings_.timers.request_timeout);
   } else if (path.must_precede_signaling) {
     displace_partners(tunnel, setup, path);
-  } else if (const auto consequence = find_consequence(network_, setup, path);
-             !consequence || !await_owners(tunnel, setup, *consequence)) {
+  } else if (const auto query_reason = find_query_reason(ted_, setup, path);
+             !query_reason || !await_ledger_reports(tunnel, setup, *query_reason)) {
     send_path(tunnel, setup, std::move(path));
   }
 }
@@ -647,7 +631,7 @@ Duration SetupEngine::get_attempt_timeout(const Setup& setup, const SelectedPath
   if (path.admission != ReserveMode::kPreempt) {
     return kSetupTimeout;
   }
-  const BandwidthView& bandwidth = network_.get_bandwidth();
+  const BandwidthView& bandwidth = ted_.get_bandwidth();
   const auto claim_count = std::ranges::count_if(path.edges, [&](EdgeIndex edge) {
     return setup.has_timed_out || bandwidth.get_free_mbps(edge) < setup.demand->spec.bandwidth_mbps;
   });
@@ -655,7 +639,7 @@ Duration SetupEngine::get_attempt_timeout(const Setup& setup, const SelectedPath
 }
 
 void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   const Demand& demand = *setup.demand;
   const Duration timeout = get_attempt_timeout(setup, path);
   ++attempt_count_;
@@ -667,7 +651,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   setup.admission = path.admission;
   setup.partner_moves = std::move(path.partner_moves);
   setup.partner_move_count += setup.partner_moves.empty() ? 0 : 1;
-  setup.trace.used_plan = setup.is_planned && network_.make_route(path.edges) == setup.suggested_route;
+  setup.trace.used_plan = setup.is_planned && ted_.make_route(path.edges) == setup.suggested_route;
 
   // The own link needs no estimate, and a link shared with another own LSP takes little or nothing more.
   setup.pending_edges.assign(path.edges.begin() + 1, path.edges.end());
@@ -677,15 +661,15 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
     setup.pending_edges.erase(shared_edges.begin(), shared_edges.end());
   });
   pending_edge_count_ += setup.pending_edges.size();
-  network_.add_pending(setup.pending_edges, demand.spec.bandwidth_mbps);
+  ted_.add_pending(setup.pending_edges, demand.spec.bandwidth_mbps);
 
-  const Duration round_trip = 2 * network_.measure_path(path.edges).delay;
+  const Duration round_trip = 2 * ted_.measure_path(path.edges).delay;
   setup.lsp = {{tunnel.id, ++last_lsp_id_},
                setup.demand,
                path.edges,
-               network_.make_route(path.edges),
+               ted_.make_route(path.edges),
                !path.is_head_end_routed};
-  setup.lsp->delay_digest = network_.compute_delay_digest(path.edges);
+  setup.lsp->delay_digest = ted_.compute_delay_digest(path.edges);
   for (Tunnel* partner : table_.find_partners(tunnel.id)) {
     partner->partner_risks.reset();
   }
@@ -694,7 +678,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
   // alternative.
   const bool may_wait = setup.purpose == SetupPurpose::kRequest || setup.was_blocked ||
                         setup.consecutive_failure_count > kMaxImmediateRetries;
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   EdgeList drained_edges;
   std::vector<RouterId> drained_routers;
   for (const EdgeIndex index : path.edges) {
@@ -723,12 +707,12 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                           .crankback_budget = path.crankback_budget,
                           .explicit_route = setup.lsp->route,
                           .constraints = demand.constraints,
-                          .known_drained_links = network_.make_route(drained_edges),
+                          .known_drained_links = ted_.make_route(drained_edges),
                           .known_drained_routers = std::move(drained_routers)});
 }
 
 bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   if (setup.purpose == SetupPurpose::kMove && setup.cause != ChangeCause::kConstraintViolation) {
     return true;
   }
@@ -740,9 +724,9 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
     end = std::min(end, selector_.get_refusal_time(tunnel, setup));
   }
   if (setup.purpose == SetupPurpose::kMove || now >= end) {
-    const Consequence consequence =
-        setup.purpose == SetupPurpose::kRequest ? Consequence::kRefusal : Consequence::kOutage;
-    if (setup.purpose == SetupPurpose::kRestore || !await_owners(tunnel, setup, consequence)) {
+    const LedgerQueryReason query_reason =
+        setup.purpose == SetupPurpose::kRequest ? LedgerQueryReason::kRefusal : LedgerQueryReason::kOutage;
+    if (setup.purpose == SetupPurpose::kRestore || !await_ledger_reports(tunnel, setup, query_reason)) {
       setup.cursor = {SearchStage::kExplanation};
     }
     return false;
@@ -758,7 +742,7 @@ bool SetupEngine::handle_search_failure(Tunnel& tunnel, Setup& setup) {
 bool SetupEngine::await_busy_partners(Tunnel& tunnel, Setup& setup) {
   const TimePoint end = setup.started + settings_.timers.request_timeout;
   const std::vector<Tunnel*> partners = table_.find_partners(tunnel.id);
-  if (end <= context_.now.monotonic || std::ranges::none_of(partners, may_change_path) ||
+  if (end <= get_now() || std::ranges::none_of(partners, may_change_path) ||
       !selector_.can_fit_without_partners(tunnel, setup)) {
     return false;
   }
@@ -772,23 +756,23 @@ bool SetupEngine::await_busy_partners(Tunnel& tunnel, Setup& setup) {
 void SetupEngine::prepare_preemption(Tunnel& tunnel, Setup& setup, const SelectedPath& path) {
   Duration move_delay{};
   for (const PartnerMove& move : path.partner_moves) {
-    move_delay = std::max(
-        move_delay, network_.measure_path(network_.resolve_route(table_.get_own_id(), move.route)).delay);
+    move_delay =
+        std::max(move_delay, ted_.measure_path(ted_.resolve_route(table_.get_own_id(), move.route)).delay);
   }
   if (const TimePoint query_time =
-          setup.preempt_from - 2 * (network_.measure_path(path.edges).delay + move_delay);
-      context_.now.monotonic < query_time) {
+          setup.preempt_from - 2 * (ted_.measure_path(path.edges).delay + move_delay);
+      get_now() < query_time) {
     block_setup(tunnel, setup, query_time);
   } else if (path.must_precede_signaling) {
     displace_partners(tunnel, setup, path);
-  } else if (!await_owners(tunnel, setup, Consequence::kOutage)) {
+  } else if (!await_ledger_reports(tunnel, setup, LedgerQueryReason::kOutage)) {
     set_phase(tunnel, setup, SetupPhase::kBlocked, setup.preempt_from);
   }
 }
 
-bool SetupEngine::await_owners(Tunnel& tunnel, Setup& setup, Consequence consequence) {
-  const TimePoint now = context_.now.monotonic;
-  const bool is_refusal = consequence == Consequence::kRefusal;
+bool SetupEngine::await_ledger_reports(Tunnel& tunnel, Setup& setup, LedgerQueryReason query_reason) {
+  const TimePoint now = get_now();
+  const bool is_refusal = query_reason == LedgerQueryReason::kRefusal;
   if (is_refusal && !setup.refusing_edges.empty() &&
       setup.refusal_confirmation_count++ < kMaxRefusalConfirmations) {
     setup.confirmation_start = now;
@@ -803,7 +787,7 @@ bool SetupEngine::await_owners(Tunnel& tunnel, Setup& setup, Consequence consequ
     if (!begin_confirmation(setup) && (!is_refusal || setup.allows_drained)) {
       return false;
     }
-    setup.unconfirmed_edges = selector_.list_unconfirmed_edges(tunnel, setup, consequence);
+    setup.unconfirmed_edges = selector_.list_unconfirmed_edges(tunnel, setup, query_reason);
   }
   if (request_reports(tunnel, setup)) {
     return true;
@@ -818,38 +802,37 @@ bool SetupEngine::await_owners(Tunnel& tunnel, Setup& setup, Consequence consequ
 bool SetupEngine::begin_confirmation(Setup& setup) const {
   if (setup.confirmation_start == kNever) {
     setup.confirmation_start =
-        std::max(setup.started,
-                 context_.now.monotonic - (setup.displacements.empty() ? kQuerySharingTime : Duration{}));
+        std::max(setup.started, get_now() - (setup.displacements.empty() ? kQuerySharingTime : Duration{}));
   }
-  return context_.now.monotonic < setup.confirmation_start + kConfirmationTimeout;
+  return get_now() < setup.confirmation_start + kConfirmationTimeout;
 }
 
 bool SetupEngine::request_reports(Tunnel& tunnel, Setup& setup) {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   if (setup.unconfirmed_edges.empty()) {
     return false;
   }
-  request_owner_reports(network_, setup, now);
+  request_owner_reports(ted_, setup, now);
   set_phase(tunnel, setup, SetupPhase::kAwaitingOwners, now + LedgerQueries::kMinQueryInterval);
   return true;
 }
 
 // The timers of any further setups wake those.
 void SetupEngine::wake_answered_setups() {
-  ledger_reply_count_ = network_.get_ledger_reply_count();
+  ledger_reply_count_ = ted_.get_ledger_reply_count();
   const std::vector<SetupKey> keys(
       awaiting_.begin(), std::ranges::next(awaiting_.begin(), kMaxWakeCountPerStep, awaiting_.end()));
   context_.budget.charge(keys.size());
   for (const SetupKey& key : keys) {
     Tunnel& tunnel = *table_.find(key.tunnel);
-    if (Setup& setup = *get_slot(tunnel, key.purpose); !is_awaiting_reports(network_, setup)) {
+    if (Setup& setup = *get_slot(tunnel, key.purpose); !is_awaiting_reports(ted_, setup)) {
       set_phase(tunnel, setup, SetupPhase::kQueued);
     }
   }
 }
 
 void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time) {
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   remove_unblocked_request(setup);
   setup.was_blocked = true;
   set_postponed_since(setup, kNever);
@@ -883,7 +866,7 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time)
 
 void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
   release_lsp(tunnel, setup);
-  if (setup.purpose == SetupPurpose::kRequest && setup.deadline <= context_.now.monotonic) {
+  if (setup.purpose == SetupPurpose::kRequest && setup.deadline <= get_now()) {
     setup.confirmation_start = kNever;
   }
   const std::uint32_t failure_count = ++setup.consecutive_failure_count;
@@ -899,22 +882,20 @@ void SetupEngine::retry_setup(Tunnel& tunnel, Setup& setup) {
   if (backoff == Duration{}) {
     set_phase(tunnel, setup, SetupPhase::kQueued);
   } else {
-    set_phase(tunnel, setup, SetupPhase::kBackingOff, context_.now.monotonic + backoff);
+    set_phase(tunnel, setup, SetupPhase::kBackingOff, get_now() + backoff);
   }
 }
 
 void SetupEngine::handle_timer(Tunnel& tunnel, Setup& setup) {
   if (setup.phase == SetupPhase::kSignaling && setup.admission != ReserveMode::kPreempt &&
-      !context_.overload.allows_retransmission() &&
-      context_.now.monotonic < setup.last_attempt + kMaxLateSetupTime) {
-    set_phase(tunnel, setup, SetupPhase::kSignaling, context_.now.monotonic + kSetupTimeout);
+      !context_.overload.allows_retransmission() && get_now() < setup.last_attempt + kMaxLateSetupTime) {
+    set_phase(tunnel, setup, SetupPhase::kSignaling, get_now() + kSetupTimeout);
   } else if (setup.phase == SetupPhase::kSignaling) {
     ++timeout_count_;
     setup.has_timed_out = true;
     retry_setup(tunnel, setup);
-  } else if (setup.phase == SetupPhase::kAwaitingOwners && is_awaiting_reports(network_, setup)) {
-    set_phase(tunnel, setup, SetupPhase::kAwaitingOwners,
-              context_.now.monotonic + LedgerQueries::kMinQueryInterval);
+  } else if (setup.phase == SetupPhase::kAwaitingOwners && is_awaiting_reports(ted_, setup)) {
+    set_phase(tunnel, setup, SetupPhase::kAwaitingOwners, get_now() + LedgerQueries::kMinQueryInterval);
   } else {
     set_phase(tunnel, setup, SetupPhase::kQueued);
   }
@@ -930,7 +911,7 @@ void SetupEngine::release_lsp(Tunnel& tunnel, Setup& setup) {
 }
 
 void SetupEngine::clear_pending(Setup& setup) {
-  network_.add_pending(setup.pending_edges, -setup.demand->spec.bandwidth_mbps);
+  ted_.add_pending(setup.pending_edges, -setup.demand->spec.bandwidth_mbps);
   pending_edge_count_ -= setup.pending_edges.size();
   setup.pending_edges.clear();
   handle_bandwidth_improved();
@@ -941,7 +922,7 @@ void SetupEngine::clear_pending(Setup& setup) {
 TimePoint SetupEngine::get_search_time() const {
   return !can_serve_queue() && retry_queue_.empty()
              ? kNever
-             : std::max(context_.now.monotonic, network_.get_diagnosis().evidence_deadline);
+             : std::max(get_now(), ted_.get_diagnosis().evidence_deadline);
 }
 
 TimePoint SetupEngine::get_wake_time() const {
@@ -949,22 +930,22 @@ TimePoint SetupEngine::get_wake_time() const {
     return kNever;
   }
   if (wake_round_) {
-    return context_.now.monotonic;
+    return get_now();
   }
-  const bool has_news = is_bandwidth_improved_ || is_topology_changed_ || has_lost_links_;
-  return next_wake_time_ + (has_news ? Duration{} : kReasonReviewInterval);
+  const bool has_pending_ted_change = is_bandwidth_improved_ || is_topology_changed_ || has_lost_links_;
+  return next_wake_time_ + (has_pending_ted_change ? Duration{} : kReasonReviewInterval);
 }
 
 // One widest-path search tells which of the blocked setups of one priority need a search of their own.
 void SetupEngine::wake_blocked_setups() {
-  const Graph& graph = network_.get_graph();
+  const Graph& graph = ted_.get_graph();
   if (!wake_round_) {
     wake_round_ = {*blocked_.begin(), std::exchange(is_topology_changed_, false),
                    std::exchange(is_bandwidth_improved_, false), std::exchange(has_lost_links_, false)};
     reachability_.clear();
-    next_wake_time_ = context_.now.monotonic +
-                      std::max({kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(graph.get_nodes()),
-                                kWakeIntervalPerSetup * std::ssize(blocked_)});
+    next_wake_time_ =
+        get_now() + std::max({kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(graph.get_nodes()),
+                              kWakeIntervalPerSetup * std::ssize(blocked_)});
   }
   std::vector<SetupKey> keys;
   auto next = blocked_.lower_bound(wake_round_->next_key);
@@ -980,7 +961,7 @@ void SetupEngine::wake_blocked_setups() {
     wake_round_->next_key = *next;
   }
 
-  FitFilter filter(network_.get_bandwidth(), network_.get_own_node());
+  FitFilter filter(ted_.get_bandwidth(), ted_.get_own_node());
   context_.budget.charge(keys.size() + graph.get_nodes().size());
   for (const SetupKey& key : keys) {
     Tunnel& tunnel = *table_.find(key.tunnel);
@@ -1003,9 +984,8 @@ void SetupEngine::review_outage_reason(Tunnel& tunnel, Setup& setup, bool is_top
   Reason& reason = *tunnel.reason;
   if ((is_topology_changed && reason.code != ReasonCode::kUnreachable) ||
       (!setup.needs_topology_change &&
-       !update_blocking_links(network_.get_bandwidth(), setup.demand->spec.priority,
-                              reason.blocking_links))) {
-    setup.explain_at = context_.now.monotonic + kExplanationDelay;
+       !update_blocking_links(ted_.get_bandwidth(), setup.demand->spec.priority, reason.blocking_links))) {
+    setup.explain_at = get_now() + kExplanationDelay;
     set_phase(tunnel, setup, SetupPhase::kBlocked, setup.explain_at);
   }
 }
@@ -1013,7 +993,7 @@ void SetupEngine::review_outage_reason(Tunnel& tunnel, Setup& setup, bool is_top
 // A link that comes up during a wake round starts another one.
 bool SetupEngine::is_reachable(NodeIndex node) {
   if (reachability_.empty()) {
-    reachability_ = compute_widest_paths(network_.get_bandwidth(), network_.get_own_node(), kLowestPriority,
+    reachability_ = compute_widest_paths(ted_.get_bandwidth(), ted_.get_own_node(), kLowestPriority,
                                          AdmissionLevel::kIgnoreBandwidth, 1);
   }
   return node < reachability_.size() && reachability_[node] > 0;

@@ -25,10 +25,11 @@ struct SetupResult {
 };
 
 // The owner of every Setup. It calls no other part of the head-end back: a setup that ends is returned.
-class SetupEngine {
+class SetupEngine : HeadEndPart {
  public:
-  SetupEngine(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-              TunnelTable& table, const PathSelector& selector, std::uint64_t boot_id);
+  SetupEngine(const HeadEndPart& part, Signaling& signaling, const PathSelector& selector,
+              std::uint64_t boot_id)
+      : HeadEndPart(part), signaling_(signaling), selector_(selector), last_lsp_id_(boot_id) {}
 
   // Requires that the tunnel has no setup in the slot of goal.purpose.
   void start_setup(Tunnel& tunnel, SetupGoal goal);
@@ -52,7 +53,7 @@ class SetupEngine {
   }
   // The same, but restorations try only their last paths until links have stopped returning.
   void handle_links_returned() {
-    last_link_return_time_ = context_.now.monotonic;
+    last_link_return_time_ = get_now();
     handle_topology_changed();
   }
   // Blocked restorations may now have other reasons.
@@ -124,7 +125,7 @@ class SetupEngine {
   // Queries the owners and moves the partners of `path` so early that both are done by `preempt_from`.
   void prepare_preemption(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
   // Returns whether `setup` must first wait for the owners of the links that are in its way.
-  [[nodiscard]] bool await_owners(Tunnel& tunnel, Setup& setup, Consequence consequence);
+  [[nodiscard]] bool await_ledger_reports(Tunnel& tunnel, Setup& setup, LedgerQueryReason query_reason);
   // Returns false once the owners have had their time to reply.
   [[nodiscard]] bool begin_confirmation(Setup& setup) const;
   // Asks for the reports on setup.unconfirmed_edges. Returns whether there are any.
@@ -143,7 +144,7 @@ class SetupEngine {
   void start_partner_move(Tunnel& partner, Route route);
   void wake_answered_setups();
   [[nodiscard]] bool has_new_replies() const {
-    return !awaiting_.empty() && ledger_reply_count_ != network_.get_ledger_reply_count();
+    return !awaiting_.empty() && ledger_reply_count_ != ted_.get_ledger_reply_count();
   }
   [[nodiscard]] Duration get_attempt_timeout(const Setup& setup, const SelectedPath& path);
   [[nodiscard]] std::optional<SetupResult> run_search_step(Tunnel& tunnel, SetupPurpose purpose);
@@ -164,11 +165,7 @@ class SetupEngine {
   [[nodiscard]] TimePoint get_search_time() const;
   [[nodiscard]] TimePoint get_wake_time() const;
 
-  Context& context_;
-  const RouterSettings& settings_;
-  TeDatabase& network_;
   Signaling& signaling_;
-  TunnelTable& table_;
   const PathSelector& selector_;
 
   absl::btree_set<SetupKey> queue_;        // In phase kQueued, except for:

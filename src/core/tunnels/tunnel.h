@@ -211,8 +211,8 @@ inline constexpr Duration kMaxPostponement = std::chrono::seconds(3);
 // bandwidth from last paths that are about to return, also from those of other head-ends. So it waits for a
 // quiet time, which exceeds the 1 s after which a starting router without a quorum signals its tunnels.
 inline TimePoint get_postponement_end(TimePoint postponed_since, TimePoint last_link_return_time) {
-  constexpr Duration kQuietTime = std::chrono::milliseconds(1250);
-  return std::min(last_link_return_time + kQuietTime, postponed_since + kMaxPostponement);
+  constexpr Duration kLinkUpHoldDown = std::chrono::milliseconds(1250);
+  return std::min(last_link_return_time + kLinkUpHoldDown, postponed_since + kMaxPostponement);
 }
 
 struct LastPath {

@@ -12,17 +12,6 @@ constexpr std::size_t kMaxTakeDownsPerSlice = 1024;
 
 }  // namespace
 
-TunnelLifecycle::TunnelLifecycle(Context& context, const RouterSettings& settings, TeDatabase& network,
-                                 Signaling& signaling, TunnelTable& table, SetupEngine& engine,
-                                 PathHintStore& path_hints)
-    : context_(context),
-      settings_(settings),
-      network_(network),
-      signaling_(signaling),
-      table_(table),
-      engine_(engine),
-      path_hints_(path_hints) {}
-
 void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision) {
   Tunnel& tunnel = table_.find_or_insert(name);
   tunnel.revision = revision;
@@ -57,7 +46,7 @@ void TunnelLifecycle::release_change(Tunnel& tunnel) {
   engine_.cancel_setup(tunnel, SetupPurpose::kRequest);
   if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
     signaling_.tear_down(lsp->id);
-    tunnel.released.add_lsp(*lsp, context_.now.monotonic, settings_.timers);
+    tunnel.released.add_lsp(*lsp, get_now(), settings_.timers);
     engine_.wake_partners(tunnel);
   }
   table_.update_diversity(tunnel);
@@ -84,7 +73,7 @@ void TunnelLifecycle::cancel_replacement(Tunnel& tunnel) {
 }
 
 void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed) {
-  tunnel.unconfirmed_since = is_confirmed ? kNever : context_.now.monotonic;
+  tunnel.unconfirmed_since = is_confirmed ? kNever : get_now();
   tunnel.path_changed = context_.now.wall;
   if (is_confirmed) {
     tunnel.reason.reset();
@@ -107,7 +96,7 @@ void TunnelLifecycle::handle_active_lost(Tunnel& tunnel, ChangeCause cause, Reas
     return;
   }
   tunnel.active->is_lost = true;
-  tunnel.unconfirmed_since = context_.now.monotonic;
+  tunnel.unconfirmed_since = get_now();
   tunnel.path_changed = context_.now.wall;
   tunnel.reason = std::move(reason);
   lost_lsps_.push_back({tunnel.active->id, cause, std::move(planned_route)});
@@ -130,15 +119,14 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
   const bool is_failure = cause == ChangeCause::kLinkFailure || cause == ChangeCause::kUnconfirmed;
   ++take_down_count_;
   // After a restart, the TED shows this head-end's old reservations until the link owners advertise again.
-  SetupGoal goal{
-      .purpose = SetupPurpose::kRestore,
-      .cause = is_start ? ChangeCause::kStart : ChangeCause::kRestoration,
-      .demand = tunnel.saved,
-      .preempt_from = context_.now.monotonic + (is_start ? get_refusal_delay(settings_.timers) : Duration{}),
-      .allows_drained = true,
-      .follows_link_failure = is_failure};
+  SetupGoal goal{.purpose = SetupPurpose::kRestore,
+                 .cause = is_start ? ChangeCause::kStart : ChangeCause::kRestoration,
+                 .demand = tunnel.saved,
+                 .preempt_from = get_now() + (is_start ? get_refusal_delay(settings_.timers) : Duration{}),
+                 .allows_drained = true,
+                 .follows_link_failure = is_failure};
   if (tunnel.active) {
-    tunnel.last_path = {tunnel.active->route, network_.find_route_names(tunnel.active->route)};
+    tunnel.last_path = {tunnel.active->route, ted_.find_route_names(tunnel.active->route)};
   }
   // Tunnels that go down together fit together on their last routes, which new searches may not repeat.
   if (is_start || is_failure) {
@@ -147,7 +135,7 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
   const bool has_no_capacity = planned_route && planned_route->empty();
   if (has_no_capacity) {
     // Until the next bandwidth records, it would try every link that the planned tunnels have just filled.
-    goal.search_from = context_.now.monotonic + get_restoration_time(settings_.timers);
+    goal.search_from = get_now() + get_restoration_time(settings_.timers);
   } else if (planned_route) {
     goal.suggested_route = std::move(*planned_route);
     goal.follows_link_failure = false;
@@ -172,7 +160,7 @@ void TunnelLifecycle::hold_down(Tunnel& tunnel, bool is_changed) {
   if (is_changed || tunnel.active) {
     take_down(tunnel, ChangeCause::kRequest, {ReasonCode::kHeldDown, "a restore holds the tunnel down"});
   }
-  restart_restoration(tunnel, {}, context_.now.monotonic + kHoldDownTime);
+  restart_restoration(tunnel, {}, get_now() + kHoldDownTime);
 }
 
 void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint search_from) {
@@ -183,7 +171,7 @@ void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint
   engine_.start_setup(tunnel, {.purpose = SetupPurpose::kRestore,
                                .cause = ChangeCause::kRestoration,
                                .demand = tunnel.saved,
-                               .preempt_from = context_.now.monotonic,
+                               .preempt_from = get_now(),
                                .suggested_route = std::move(route),
                                .allows_drained = true,
                                .search_from = search_from});
@@ -195,8 +183,8 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
     tunnel.path_changed = context_.now.wall;
   }
   if (cause == ChangeCause::kCongestion) {
-    tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), context_.now.monotonic};
-    tunnel.congestion_move_penalty.add_event(context_.now.monotonic);
+    tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), get_now()};
+    tunnel.congestion_move_penalty.add_event(get_now());
   }
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel, cause);
@@ -212,7 +200,7 @@ void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, Route route,
   tunnel.active->edges = std::move(edges);
   tunnel.active->route = std::move(route);
   tunnel.active->lost_edge = kNoEdge;
-  tunnel.active->delay_digest = network_.compute_delay_digest(tunnel.active->edges);
+  tunnel.active->delay_digest = ted_.compute_delay_digest(tunnel.active->edges);
   tunnel.unconfirmed_since = kNever;
   cancel_replacement(tunnel);
   tunnel.path_changed = context_.now.wall;
@@ -225,7 +213,7 @@ void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const
   table_.update_diversity(tunnel);
   tunnel.last_path = {};
   tunnel.reason.reset();
-  const PathCost cost = network_.measure_path(tunnel.active->edges);
+  const PathCost cost = ted_.measure_path(tunnel.active->edges);
   table_.record_change(
       tunnel, cause,
       fmt::format("{} Mbit/s over {} links, metric {}, delay {} us", tunnel.saved->spec.bandwidth_mbps,
@@ -241,7 +229,7 @@ void TunnelLifecycle::release_active(Tunnel& tunnel, ChangeCause cause) {
         cause == ChangeCause::kCapacityChange) {
       tunnel.released.clear();
     } else {
-      tunnel.released.add_lsp(*tunnel.active, context_.now.monotonic, settings_.timers);
+      tunnel.released.add_lsp(*tunnel.active, get_now(), settings_.timers);
     }
     signaling_.tear_down(tunnel.active->id);
     tunnel.active.reset();

@@ -9,10 +9,11 @@
 
 namespace pomona {
 
-class TunnelLifecycle {
+class TunnelLifecycle : HeadEndPart {
  public:
-  TunnelLifecycle(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-                  TunnelTable& table, SetupEngine& engine, PathHintStore& path_hints);
+  TunnelLifecycle(const HeadEndPart& part, Signaling& signaling, SetupEngine& engine,
+                  PathHintStore& path_hints)
+      : HeadEndPart(part), signaling_(signaling), engine_(engine), path_hints_(path_hints) {}
 
   // Takes on a request that the log holds at the start.
   // Lists a saved tunnel that cannot be signaled as down, until a client replaces or deletes it.
@@ -66,11 +67,7 @@ class TunnelLifecycle {
   void record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace);
   void release_active(Tunnel& tunnel, ChangeCause cause);
 
-  Context& context_;
-  const RouterSettings& settings_;
-  TeDatabase& network_;
   Signaling& signaling_;
-  TunnelTable& table_;
   SetupEngine& engine_;
   PathHintStore& path_hints_;
   std::vector<TunnelId> settled_tunnels_;

@@ -12,15 +12,6 @@ constexpr Duration kReportCheckInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
-TunnelPreviewer::TunnelPreviewer(Context& context, const RouterSettings& settings, TeDatabase& network,
-                                 const TunnelTable& table, GroupCatalog& groups, const PathSelector& selector)
-    : context_(context),
-      settings_(settings),
-      network_(network),
-      table_(table),
-      groups_(groups),
-      selector_(selector) {}
-
 void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
   if (auto message = find_spec_error(settings_.name, command.name, command.spec)) {
     context_.send_reply(request, make_error(ErrorCode::kInvalidRequest, std::move(*message)));
@@ -45,7 +36,7 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
     context_.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   SetupGoal goal{.purpose = SetupPurpose::kRequest,
                  .demand = make_demand(table_.get_own_id(), std::move(command.spec)),
                  .preempt_from = now,
@@ -66,16 +57,16 @@ void TunnelPreviewer::run_next_step() {
   if (std::optional<Reply> reply = advance_preview(preview)) {
     context_.send_reply(preview.request, std::move(*reply));
     previews_.erase(previews_.begin());
-  } else if (const TimePoint time = preview.setup.search_from; time > context_.now.monotonic) {
+  } else if (const TimePoint time = preview.setup.search_from; time > get_now()) {
     auto node = previews_.extract(previews_.begin());
     node.key() = time;
     previews_.insert(std::move(node));
   }
 }
 
-bool TunnelPreviewer::query_owners(Preview& preview, const Selection& selection) {
+bool TunnelPreviewer::await_ledger_reports(Preview& preview, const Selection& selection) {
   Setup& setup = preview.setup;
-  const TimePoint now = context_.now.monotonic;
+  const TimePoint now = get_now();
   const auto* path = std::get_if<SelectedPath>(&selection);
   const bool is_refusal = std::holds_alternative<NoPath>(selection);
   if (!is_refusal && (path == nullptr || path->admission != ReserveMode::kPreempt)) {
@@ -86,13 +77,13 @@ bool TunnelPreviewer::query_owners(Preview& preview, const Selection& selection)
   }
   const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
   setup.unconfirmed_edges = selector_.list_unconfirmed_edges(
-      *choose_saved(unsaved), setup, is_refusal ? Consequence::kRefusal : Consequence::kOutage);
+      *choose_saved(unsaved), setup, is_refusal ? LedgerQueryReason::kRefusal : LedgerQueryReason::kOutage);
   // The reports may already count the head-end's unanswered Paths.
   if (std::exchange(setup.ignores_pending, true) && setup.unconfirmed_edges.empty()) {
     return false;
   }
   if (!setup.unconfirmed_edges.empty()) {
-    request_owner_reports(network_, setup, now);
+    request_owner_reports(ted_, setup, now);
     setup.search_from = now + kReportCheckInterval;
   }
   setup.cursor = make_first_cursor(setup);
@@ -118,9 +109,9 @@ Selection TunnelPreviewer::select_path(const Preview& preview) const {
 
 std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
   Setup& setup = preview.setup;
-  if (setup.deadline <= context_.now.monotonic) {
+  if (setup.deadline <= get_now()) {
     if (!setup.unconfirmed_edges.empty()) {
-      return tl::unexpected(make_confirmation_error(network_, setup.unconfirmed_edges, setup.started));
+      return tl::unexpected(make_confirmation_error(ted_, setup.unconfirmed_edges, setup.started));
     }
     return make_error(
         ErrorCode::kTimeout,
@@ -131,32 +122,31 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
           groups_.find_exclusion_error(setup.demand->spec.constraints, table_.find_saved(preview.name))) {
     // The record that has a new group may still be on its way.
     setup.search_from = std::min(setup.started + get_max_ted_lag(settings_.timers), setup.deadline);
-    return context_.now.monotonic < setup.search_from
-               ? std::nullopt
-               : std::optional<Reply>(tl::unexpected(std::move(*error)));
+    return get_now() < setup.search_from ? std::nullopt
+                                         : std::optional<Reply>(tl::unexpected(std::move(*error)));
   }
-  if (is_awaiting_reports(network_, setup)) {
-    setup.search_from = context_.now.monotonic + kReportCheckInterval;
+  if (is_awaiting_reports(ted_, setup)) {
+    setup.search_from = get_now() + kReportCheckInterval;
     return std::nullopt;
   }
-  const std::uint64_t truncation_count = network_.get_finder().get_truncation_count();
+  const std::uint64_t truncation_count = ted_.get_finder().get_truncation_count();
   const Selection selection = select_path(preview);
-  record_truncation(network_, setup, truncation_count);
-  if (query_owners(preview, selection)) {
+  record_truncation(ted_, setup, truncation_count);
+  if (await_ledger_reports(preview, selection)) {
     return std::nullopt;
   }
   if (std::holds_alternative<NoPath>(selection) && !setup.allows_drained) {
     const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
     setup.search_from = std::min(selector_.get_refusal_time(*choose_saved(unsaved), setup),
                                  setup.started + get_refusal_delay(settings_.timers));
-    if (context_.now.monotonic < setup.search_from) {
+    if (get_now() < setup.search_from) {
       setup.cursor = make_first_cursor(setup);
       return std::nullopt;
     }
   }
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {
-    const PathCost cost = network_.measure_path(path->edges);
-    return PathPreview{network_.get_link_names(path->edges), cost.metric, cost.delay,
+    const PathCost cost = ted_.measure_path(path->edges);
+    return PathPreview{ted_.get_link_names(path->edges), cost.metric, cost.delay,
                        path->admission == ReserveMode::kPreempt, settings_.max_tunnels};
   }
   if (const auto* reason = std::get_if<Reason>(&selection)) {

@@ -8,10 +8,10 @@
 
 namespace pomona {
 
-class TunnelPreviewer {
+class TunnelPreviewer : HeadEndPart {
  public:
-  TunnelPreviewer(Context& context, const RouterSettings& settings, TeDatabase& network,
-                  const TunnelTable& table, GroupCatalog& groups, const PathSelector& selector);
+  TunnelPreviewer(const HeadEndPart& part, GroupCatalog& groups, const PathSelector& selector)
+      : HeadEndPart(part), groups_(groups), selector_(selector) {}
 
   void submit_preview(RequestId request, PreviewTunnel command);
   [[nodiscard]] TimePoint get_next_deadline() const {
@@ -34,13 +34,9 @@ class TunnelPreviewer {
   // Returns the reply once there is one.
   [[nodiscard]] std::optional<Reply> advance_preview(Preview& preview);
   // Returns whether the owners of the links in the way must first confirm a refusal or a preemption.
-  [[nodiscard]] bool query_owners(Preview& preview, const Selection& selection);
+  [[nodiscard]] bool await_ledger_reports(Preview& preview, const Selection& selection);
   [[nodiscard]] const Tunnel* choose_saved(const Tunnel& unsaved) const;
 
-  Context& context_;
-  const RouterSettings& settings_;
-  TeDatabase& network_;
-  const TunnelTable& table_;
   GroupCatalog& groups_;
   const PathSelector& selector_;
   std::multimap<TimePoint, Preview> previews_;  // By the time from which their next step is due.

@@ -4,11 +4,11 @@
 
 namespace pomona {
 
-TunnelQuery::TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand& demand)
-    : graph_(network.get_graph()),
+TunnelQuery::TunnelQuery(TeDatabase& ted, const Tunnel& tunnel, const Demand& demand)
+    : graph_(ted.get_graph()),
       tunnel_(tunnel.id),
       demand_(demand),
-      query_{.source = network.get_own_node(),
+      query_{.source = ted.get_own_node(),
              .destination = graph_.find_node(demand.tail_end),
              .bandwidth_mbps = demand.spec.bandwidth_mbps,
              .priority = demand.spec.priority,
@@ -27,7 +27,7 @@ TunnelQuery::TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand
       }
     }
   });
-  exclude_edges(network.get_failed_edges());
+  exclude_edges(ted.get_failed_edges());
 }
 
 void TunnelQuery::add_credit(Credit credit) {

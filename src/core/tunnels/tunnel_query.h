@@ -11,7 +11,7 @@ namespace pomona {
 class TunnelQuery {
  public:
   // Asks for unreserved bandwidth for `demand`. It credits the tunnel's LSPs, and excludes failed edges.
-  TunnelQuery(TeDatabase& network, const Tunnel& tunnel, const Demand& demand);
+  TunnelQuery(TeDatabase& ted, const Tunnel& tunnel, const Demand& demand);
   TunnelQuery(const TunnelQuery&) = delete;
   TunnelQuery& operator=(const TunnelQuery&) = delete;
 

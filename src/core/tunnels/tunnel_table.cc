@@ -15,8 +15,8 @@ TunnelState get_state(const Tunnel& tunnel) {
 
 }  // namespace
 
-TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& network)
-    : context_(context), settings_(settings), network_(network), own_id_(make_router_id(settings.name)) {}
+TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& ted)
+    : context_(context), settings_(settings), ted_(ted), own_id_(make_router_id(settings.name)) {}
 
 Tunnel* TunnelTable::find(TunnelId id) {
   const auto match = tunnels_by_id_.find(id);
@@ -170,7 +170,7 @@ void TunnelTable::publish_event(const Tunnel& tunnel, TunnelState state, ChangeC
                   .bandwidth_mbps = tunnel.saved->spec.bandwidth_mbps,
                   .priority = tunnel.saved->spec.priority,
                   .revision = tunnel.revision,
-                  .path = state == TunnelState::kUp ? network_.get_link_names(tunnel.active->edges)
+                  .path = state == TunnelState::kUp ? ted_.get_link_names(tunnel.active->edges)
                                                     : std::vector<std::string>{},
                   .setup = trace,
                   .preemptor = tunnel.reason ? tunnel.reason->preemptor : std::nullopt});
@@ -185,10 +185,10 @@ TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) c
                   .path_changed = tunnel.path_changed,
                   .reason = tunnel.reason};
   if (tunnel.is_up()) {
-    view.path = network_.get_link_names(tunnel.active->edges);
-    view.path_delay = network_.measure_path(tunnel.active->edges).delay;
+    view.path = ted_.get_link_names(tunnel.active->edges);
+    view.path_delay = ted_.measure_path(tunnel.active->edges).delay;
   } else if (tunnel.last_path.link_names.empty()) {
-    view.last_path = network_.find_route_names(tunnel.active ? tunnel.active->route : tunnel.last_path.route);
+    view.last_path = ted_.find_route_names(tunnel.active ? tunnel.active->route : tunnel.last_path.route);
   } else {
     view.last_path = tunnel.last_path.link_names;
   }

@@ -14,7 +14,7 @@ namespace pomona {
 
 class TunnelTable {
  public:
-  TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& network);
+  TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& ted);
 
   [[nodiscard]] TunnelId make_id(std::string_view name) const { return make_tunnel_id(own_id_, name); }
   [[nodiscard]] RouterId get_own_id() const { return own_id_; }
@@ -67,7 +67,7 @@ class TunnelTable {
 
   Context& context_;
   const RouterSettings& settings_;
-  const TeDatabase& network_;
+  const TeDatabase& ted_;
   const RouterId own_id_;
   std::map<TunnelId, Tunnel> tunnels_;
   absl::flat_hash_map<TunnelId, Tunnel*> tunnels_by_id_;  // The loss of a link may look up all in one slice.

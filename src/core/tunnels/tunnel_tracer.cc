@@ -9,9 +9,6 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-TunnelTracer::TunnelTracer(Context& context, const TeDatabase& network, Signaling& signaling)
-    : context_(context), network_(network), signaling_(signaling) {}
-
 void TunnelTracer::start_trace(RequestId request, const Tunnel& tunnel) {
   if (!tunnel.is_up()) {
     CommandError error{ErrorCode::kRefused,
@@ -19,7 +16,7 @@ void TunnelTracer::start_trace(RequestId request, const Tunnel& tunnel) {
     context_.send_reply(request, tl::unexpected(std::move(error)));
     return;
   }
-  probes_[++last_probe_id_] = {request, context_.now.monotonic + kProbeTimeout};
+  probes_[++last_probe_id_] = {request, get_now() + kProbeTimeout};
   signaling_.send_probe(tunnel.active->id, last_probe_id_);
 }
 
@@ -30,15 +27,14 @@ void TunnelTracer::handle_probe(const ProbeMessage& probe) {
   }
   TraceResult result{.is_complete = probe.is_complete};
   for (const ProbeHop& hop : probe.hops) {
-    const auto names =
-        network_.get_link_names(network_.resolve_route(make_router_id(hop.router), {hop.out_link}));
+    const auto names = ted_.get_link_names(ted_.resolve_route(make_router_id(hop.router), {hop.out_link}));
     result.hops.push_back({hop.router, hop.in_label, names.empty() ? "" : names.front(), hop.out_label});
   }
   context_.send_reply(pending.mapped().request, std::move(result));
 }
 
 void TunnelTracer::expire_probes() {
-  while (get_next_deadline() <= context_.now.monotonic) {
+  while (get_next_deadline() <= get_now()) {
     context_.send_reply(
         probes_.extract(probes_.begin()).mapped().request,
         make_error(ErrorCode::kTimeout, "the probe did not return; the path may have changed"));

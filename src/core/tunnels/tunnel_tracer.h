@@ -2,13 +2,13 @@
 #pragma once
 
 #include "core/signaling/signaling.h"
-#include "core/tunnels/tunnel_table.h"
+#include "core/tunnels/head_end_part.h"
 
 namespace pomona {
 
-class TunnelTracer {
+class TunnelTracer : HeadEndPart {
  public:
-  TunnelTracer(Context& context, const TeDatabase& network, Signaling& signaling);
+  TunnelTracer(const HeadEndPart& part, Signaling& signaling) : HeadEndPart(part), signaling_(signaling) {}
 
   void start_trace(RequestId request, const Tunnel& tunnel);
   void handle_probe(const ProbeMessage& probe);
@@ -22,8 +22,6 @@ class TunnelTracer {
     TimePoint deadline;
   };
 
-  Context& context_;
-  const TeDatabase& network_;
   Signaling& signaling_;
   std::map<std::uint64_t, PendingProbe> probes_;  // By probe ID, which is the order of their deadlines.
   std::uint64_t last_probe_id_ = 0;
