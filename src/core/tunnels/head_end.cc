@@ -7,11 +7,8 @@
 namespace pomona {
 namespace {
 
-// About 30 ms of work. Until its turn, the evidence of a tunnel decides whether it reads up.
-constexpr std::size_t kMaxRepairExpiriesPerSlice = 20'000;
-
-bool is_repair_overdue(const Lsp& lsp, TimePoint time) {
-  return lsp.lost_edge != kNoEdge && lsp.repair_deadline <= time;
+bool is_repair_overdue(const Tunnel& tunnel, TimePoint now) {
+  return tunnel.state.find_repair() != nullptr && tunnel.state.find_repair()->deadline <= now;
 }
 
 }  // namespace
@@ -55,10 +52,9 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
     handle_lost_edges(changes.lost_edges);
     engine_.handle_links_lost();
   }
-  // The index of an edge that has left the graph may be reused.
   if (const std::uint64_t version = ted_.get_graph().get_structure_version();
       std::exchange(structure_version_, version) != version) {
-    expire_repairs(kNever);
+    fail_repairs_of_removed_edges();
   }
   // A router that starts counts as drained until it has a copy of its request log.
   if (!changes.gained_edges.empty() || changes.has_cleared_drain) {
@@ -83,11 +79,13 @@ void HeadEnd::handle_messages() {
 
 void HeadEnd::run_due_work() {
   tracer_.expire_probes();
-  expire_repairs(context_.now.monotonic);
+  expire_repairs();
   lifecycle_.take_down_lost_tunnels();
   groups_.run_due_work();
   loader_.run_due_steps();
-  if (!loader_.has_due_step() && ted_.get_loading_end_time() <= context_.now.monotonic) {
+  // Restorations start by priority, so the searches wait until all lost tunnels have theirs.
+  if (!loader_.has_due_step() && !lifecycle_.has_lost_tunnels() &&
+      ted_.get_loading_end_time() <= context_.now.monotonic) {
     moves_.run_due_work();
     for (WorkShare share(context_.budget); engine_.has_due_step() && share.take_step();) {
       finish_setup(engine_.run_next_step());
@@ -118,10 +116,10 @@ TimePoint HeadEnd::get_next_deadline() const {
 
 void HeadEnd::fill_status(StatusView& status) const {
   for (const auto& [id, tunnel] : table_.get_all()) {
-    if (tunnel.saved) {
-      ++(tunnel.is_up() ? status.up_tunnel_count : status.down_tunnel_count);
+    if (tunnel->saved) {
+      ++(tunnel->is_up() ? status.up_tunnel_count : status.down_tunnel_count);
     }
-    status.has_pending_moves |= tunnel.is_moving() && engine_.has_pending_work();
+    status.has_pending_moves |= tunnel->is_moving() && engine_.has_pending_work();
   }
   status.has_pending_moves |= moves_.has_pending_work();
   status.has_pending_work |= engine_.has_pending_work() || moves_.has_pending_work() ||
@@ -150,7 +148,8 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
 HeadEnd::LspOwner HeadEnd::find_owner(LspId lsp) {
   Tunnel* tunnel = table_.find(lsp.tunnel);
   const std::optional<LspRole> role = tunnel == nullptr ? std::nullopt : tunnel->find_role(lsp);
-  return role && !tunnel->find_lsp(*role)->is_lost ? LspOwner{tunnel, *role} : LspOwner{};
+  return role && (role != LspRole::kActive || !tunnel->is_teardown_pending()) ? LspOwner{tunnel, *role}
+                                                                              : LspOwner{};
 }
 
 void HeadEnd::handle_message(ResvMessage resv) {
@@ -177,8 +176,10 @@ void HeadEnd::handle_message(const PathErrMessage& error) {
   if (is_attempt(role)) {
     engine_.handle_path_error(*tunnel, role, error);
   } else {
-    handle_link_failure(*tunnel, role, ted_.record_path_error(tunnel->find_lsp(role)->edges, error),
-                        error.planned_route);
+    LspLoss loss = make_link_loss(ted_.record_path_error(tunnel->find_lsp(role)->edges, error));
+    loss.evidence_time = error.evidence_time;
+    loss.planned_route = error.planned_route;
+    handle_lsp_lost(*tunnel, role, std::move(loss));
   }
 }
 
@@ -193,12 +194,14 @@ void HeadEnd::handle_message(const NoticeMessage& notice) {
       static_cast<std::size_t>(std::ranges::find(lsp.route, notice.link) - lsp.route.begin());
   const EdgeIndex edge = hop_index < lsp.edges.size() ? lsp.edges[hop_index] : kNoEdge;
   if (notice.kind == NoticeKind::kPreempted) {
-    handle_lsp_lost(*tunnel, role, ChangeCause::kPreemption,
-                    {ReasonCode::kPreempted,
-                     fmt::format("preempted by {}/{} on {}", notice.preemptor.head_end, notice.preemptor.name,
-                                 ted_.describe_link(edge)),
-                     {},
-                     notice.preemptor});
+    handle_lsp_lost(*tunnel, role,
+                    {ChangeCause::kPreemption,
+                     {ReasonCode::kPreempted,
+                      fmt::format("preempted by {}/{} on {}", notice.preemptor.head_end,
+                                  notice.preemptor.name, ted_.describe_link(edge)),
+                      {},
+                      notice.preemptor},
+                     notice.link});
   } else {
     const auto cause =
         static_cast<MoveCause>(std::ranges::find(kMoveNoticeKinds, notice.kind) - kMoveNoticeKinds.begin());
@@ -212,13 +215,13 @@ void HeadEnd::handle_message(const EvidenceMessage& evidence) {
     return;
   }
   if (role == LspRole::kActive && !evidence.is_confirmed && !has_recent_repair() &&
-      is_repair_overdue(*tunnel->active, context_.now.monotonic)) {
-    handle_link_failure(*tunnel, role, tunnel->active->lost_edge);
+      is_repair_overdue(*tunnel, context_.now.monotonic)) {
+    fail_repair(*tunnel);
   } else if (role == LspRole::kActive) {
     lifecycle_.set_confirmed(*tunnel, evidence.is_confirmed);
     moves_.schedule_replacement(*tunnel);
   } else if (!evidence.is_confirmed) {
-    handle_lsp_lost(*tunnel, role, ChangeCause::kUnconfirmed, {});
+    handle_lsp_lost(*tunnel, role, {ChangeCause::kUnconfirmed});
   }
 }
 
@@ -234,10 +237,11 @@ void HeadEnd::handle_message(RepairedMessage repaired) {
   if (role == LspRole::kActive && lsp.edges.size() == repaired.route.size() &&
       selector_.is_permitted(*tunnel, lsp)) {
     recent_repair_expiry_ = context_.now.monotonic + kMaxEvidenceAge;
-    lifecycle_.finish_repair(*tunnel, std::move(lsp.edges), std::move(repaired.route), repaired.is_planned);
+    lifecycle_.finish_repair(*tunnel, std::move(lsp.edges), std::move(repaired));
   } else {
-    handle_lsp_lost(*tunnel, role, ChangeCause::kLinkFailure,
-                    {ReasonCode::kLinkDown, "a link failed, and the repaired path cannot be used"});
+    handle_lsp_lost(*tunnel, role,
+                    {.reason = {ReasonCode::kLinkDown, "a link failed, and the repaired path cannot be used"},
+                     .evidence_time = repaired.evidence_time});
   }
 }
 
@@ -248,49 +252,66 @@ void HeadEnd::handle_message(RepairedMessage repaired) {
 void HeadEnd::handle_lost_edges(std::vector<EdgeIndex> lost_edges) {
   std::ranges::sort(lost_edges);
   const auto is_lost = [&](EdgeIndex edge) { return std::ranges::binary_search(lost_edges, edge); };
-  for (auto& entry : table_.get_all()) {
-    Tunnel& tunnel = entry.second;
+  for (const TunnelId id : table_.list_tunnels_on(lost_edges)) {
+    Tunnel& tunnel = *table_.find(id);
     tunnel.for_each_lsp([&](const Lsp& lsp, LspRole role) {
-      if (const auto edge = std::ranges::find_if(lsp.edges, is_lost); edge != lsp.edges.end()) {
-        if (role != LspRole::kActive || !lsp.is_repairable || !settings_.restoration.repairs_segments()) {
-          handle_link_failure(tunnel, role, *edge);
-        } else if (std::exchange(tunnel.active->lost_edge, *edge) == kNoEdge) {
-          tunnel.active->repair_deadline = context_.now.monotonic + settings_.timers.keepalive_interval +
-                                           kMaxWakeupDelay + 2 * ted_.measure_path(lsp.edges).delay;
-          repair_deadlines_.emplace(tunnel.active->repair_deadline, tunnel.id);
-        }
+      const auto edge = std::ranges::find_if(lsp.edges, is_lost);
+      if (edge == lsp.edges.end()) {
+        return;
+      }
+      if (role != LspRole::kActive || !lsp.is_repairable || !settings_.restoration.repairs_segments()) {
+        handle_lsp_lost(tunnel, role, make_link_loss(*edge));
+      } else if (tunnel.state.find_repair() == nullptr && !tunnel.is_teardown_pending()) {
+        const TimePoint deadline = context_.now.monotonic + settings_.timers.keepalive_interval +
+                                   kMaxWakeupDelay + 2 * ted_.measure_path(lsp.edges).delay;
+        lifecycle_.await_repair(tunnel, *edge, deadline);
+        repair_deadlines_.emplace(deadline, id);
       }
     });
   }
 }
 
-void HeadEnd::expire_repairs(TimePoint time) {
-  const auto is_usable = [this](EdgeIndex edge) { return ted_.get_graph().get_edge(edge).is_usable; };
-  // With kNever, no tunnel may keep the index of a lost edge.
-  const std::size_t max_count = time == kNever ? SIZE_MAX : kMaxRepairExpiriesPerSlice;
-  for (std::size_t count = 0;
-       count < max_count && !repair_deadlines_.empty() && repair_deadlines_.begin()->first <= time; ++count) {
-    Tunnel* tunnel = table_.find(repair_deadlines_.extract(repair_deadlines_.begin()).mapped());
-    if (tunnel == nullptr || !tunnel->active || !is_repair_overdue(*tunnel->active, time)) {
-      continue;
-    }
-    const TimePoint last_deadline = tunnel->active->repair_deadline + kMaxEvidenceAge;
-    if ((tunnel->is_up() || has_recent_repair()) && time < last_deadline) {
-      repair_deadlines_.emplace(last_deadline, tunnel->id);
-    } else if (tunnel->is_up() && time != kNever && std::ranges::all_of(tunnel->active->edges, is_usable)) {
-      // The evidence is newer than the record, which was thus outdated.
-      tunnel->active->lost_edge = kNoEdge;
-      lifecycle_.mark_settled(tunnel->id);
-    } else {
-      handle_link_failure(*tunnel, LspRole::kActive, tunnel->active->lost_edge);
+// The index of a removed edge may be reused, so no LSP keeps it. Only an LSP that awaits a repair has an
+// unusable edge.
+void HeadEnd::fail_repairs_of_removed_edges() {
+  for (const auto& [deadline, id] : repair_deadlines_) {
+    if (Tunnel* tunnel = table_.find(id);
+        tunnel != nullptr && tunnel->state.find_repair() != nullptr &&
+        ted_.resolve_route(table_.get_own_id(), tunnel->active->route) != tunnel->active->edges) {
+      fail_repair(*tunnel);
     }
   }
 }
 
-void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason,
-                              PlannedRoute planned_route) {
+void HeadEnd::expire_repairs() {
+  const TimePoint now = context_.now.monotonic;
+  const auto is_usable = [this](EdgeIndex edge) { return ted_.get_graph().get_edge(edge).is_usable; };
+  // Until its turn, the evidence of a tunnel decides whether it reads up.
+  for (WorkShare share(context_.budget, 2);
+       !repair_deadlines_.empty() && repair_deadlines_.begin()->first <= now && share.take_step();) {
+    Tunnel* tunnel = table_.find(repair_deadlines_.extract(repair_deadlines_.begin()).mapped());
+    if (tunnel == nullptr || !is_repair_overdue(*tunnel, now)) {
+      continue;
+    }
+    const TimePoint last_deadline = tunnel->state.find_repair()->deadline + kMaxEvidenceAge;
+    if ((tunnel->is_up() || has_recent_repair()) && now < last_deadline) {
+      repair_deadlines_.emplace(last_deadline, tunnel->id);
+    } else if (tunnel->is_up() && std::ranges::all_of(tunnel->active->edges, is_usable)) {
+      lifecycle_.cancel_repair(*tunnel);  // The evidence is newer than the record.
+    } else {
+      fail_repair(*tunnel);
+    }
+  }
+}
+
+void HeadEnd::fail_repair(Tunnel& tunnel) {
+  lifecycle_.handle_active_lost(
+      tunnel, make_link_loss(ted_.get_graph().resolve_edge(tunnel.state.find_repair()->edge)));
+}
+
+void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, LspLoss loss) {
   if (role == LspRole::kActive) {
-    lifecycle_.handle_active_lost(tunnel, cause, std::move(reason), std::move(planned_route));
+    lifecycle_.handle_active_lost(tunnel, std::move(loss));
   } else if (role == LspRole::kUncommitted) {
     lifecycle_.release_change(tunnel);
   } else {
@@ -298,9 +319,9 @@ void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, R
   }
 }
 
-void HeadEnd::handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge, PlannedRoute planned_route) {
-  handle_lsp_lost(tunnel, role, ChangeCause::kLinkFailure,
-                  {ReasonCode::kLinkDown, ted_.describe_link(edge) + " failed"}, std::move(planned_route));
+LspLoss HeadEnd::make_link_loss(EdgeIndex edge) const {
+  return {.reason = {ReasonCode::kLinkDown, ted_.describe_link(edge) + " failed"},
+          .link = edge == kNoEdge ? std::nullopt : std::optional(ted_.get_graph().get_details(edge).link)};
 }
 
 }  // namespace pomona

@@ -63,11 +63,11 @@ class HeadEnd {
   void handle_message(RepairedMessage repaired);
   void handle_message(const ProbeMessage& probe) { tracer_.handle_probe(probe); }
   void handle_lost_edges(std::vector<EdgeIndex> lost_edges);
-  void handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason,
-                       PlannedRoute planned_route = {});
-  void handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge, PlannedRoute planned_route = {});
-  // Takes down the tunnels that have awaited a repair up to `time`.
-  void expire_repairs(TimePoint time);
+  void handle_lsp_lost(Tunnel& tunnel, LspRole role, LspLoss loss);
+  [[nodiscard]] LspLoss make_link_loss(EdgeIndex edge) const;
+  void expire_repairs();
+  void fail_repairs_of_removed_edges();
+  void fail_repair(Tunnel& tunnel);
   [[nodiscard]] bool has_recent_repair() const { return context_.now.monotonic < recent_repair_expiry_; }
 
   Context& context_;

@@ -111,17 +111,18 @@ void MoveScheduler::schedule_replacement(const Tunnel& tunnel) {
 }
 
 TimePoint MoveScheduler::get_replacement_time(const Tunnel& tunnel) const {
-  return tunnel.unconfirmed_since == kNever ? kNever : tunnel.unconfirmed_since + settings_.timers.hold_time;
+  const auto* unconfirmed = tunnel.state.find<tunnel_state::Unconfirmed>();
+  return unconfirmed == nullptr ? kNever : unconfirmed->since + settings_.timers.hold_time;
 }
 
 void MoveScheduler::handle_move_failed(Tunnel& tunnel, SetupResult result) {
   const ChangeCause cause = result.goal.cause;
   if (cause == ChangeCause::kConstraintViolation && !selector_.meets_own_constraints(tunnel)) {
-    lifecycle_.take_down(tunnel, cause, std::move(*result.reason));
+    lifecycle_.take_down(tunnel, {cause, std::move(*result.reason)});
     return;
   }
   if (cause == ChangeCause::kUnconfirmed) {
-    lifecycle_.take_down(tunnel, cause, *tunnel.reason);
+    lifecycle_.take_down(tunnel, {cause, *tunnel.state.make_reason()});
     return;
   }
   const std::vector<LinkId>& links = result.goal.links_to_leave;
@@ -343,7 +344,7 @@ void MoveScheduler::continue_reoptimization() {
     next_pass_step_ = get_now() + kPassDelay;
     return;
   }
-  std::map<TunnelId, Tunnel>& tunnels = table_.get_all();
+  const auto& tunnels = table_.get_all();
   unvisited_count_ = std::min(unvisited_count_, tunnels.size());
   const std::size_t step_size =
       std::min(unvisited_count_, std::max(kMinTunnelsPerStep, tunnels.size() / kPassStepCount + 1));
@@ -354,7 +355,7 @@ void MoveScheduler::continue_reoptimization() {
     }
     last_visited_ = entry->first;
     // The trigger has not counted the tunnels that were added after it.
-    if (Tunnel& tunnel = entry->second; tunnel.creation_time <= last_trigger_time_) {
+    if (Tunnel& tunnel = *entry->second; tunnel.creation_time <= last_trigger_time_) {
       count += tunnel.creation_time < last_trigger_time_ ? 1 : 0;
       tunnel.reoptimization_time = get_now();
       due_reviews_.insert(tunnel.id);

@@ -66,13 +66,13 @@ void PathHintStore::schedule_save(TunnelId tunnel, bool follows_outage) {
 
 void PathHintStore::run_due_work() {
   for (WorkShare share(context_.budget); get_next_deadline() <= get_now() && share.take_step();) {
-    const Tunnel* tunnel = table_.find(unsaved_.extract(unsaved_.begin()).value());
+    Tunnel* tunnel = table_.find(unsaved_.extract(unsaved_.begin()).value());
     if (tunnel == nullptr || !tunnel->saved) {
       continue;
     }
     if (tunnel->active) {
       log_.save_hint(make_path_key(tunnel->name), encode_path_hint(tunnel->active->route));
-    } else if (tunnel->reason->code != ReasonCode::kUnreachable) {
+    } else if (tunnel->state.get_down_reason().code != ReasonCode::kUnreachable) {
       remove_hint(tunnel->name);  // After a restart it must not take the bandwidth of a tunnel that was up.
     }
   }

@@ -406,12 +406,13 @@ void RequestHandler::apply_change(TunnelId id) {
   const bool is_unchanged = tunnel.saved == operation.demand;
   const bool is_creation = !tunnel.saved;
   creation_count_ -= is_creation ? 1 : 0;
-  lifecycle_.commit_change(tunnel, operation.demand, *operation.revision);
+  tunnel.saved = operation.demand;
+  tunnel.revision = *operation.revision;
   if (holds_down(operation.restore)) {
     lifecycle_.hold_down(tunnel, /*is_changed=*/true);
   } else if (!operation.needs_lsp) {
-    table_.record_change(tunnel, ChangeCause::kRequest,
-                         is_unchanged ? "a change without a path was reverted" : "description changed");
+    lifecycle_.report_saved_change(
+        tunnel, is_unchanged ? "a change without a path was reverted" : "description changed");
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
     if (operation.restore && ted_.count_drained(lsp->edges) > 0) {
       // Its move would take the bandwidth of the backup's other tunnels before they have arrived.
@@ -419,8 +420,8 @@ void RequestHandler::apply_change(TunnelId id) {
     }
     lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
   } else {
-    lifecycle_.take_down(tunnel, tunnel.active ? ChangeCause::kRequest : ChangeCause::kRestoration,
-                         std::move(*operation.failure));
+    lifecycle_.take_down(tunnel, {tunnel.active ? ChangeCause::kRequest : ChangeCause::kRestoration,
+                                  std::move(*operation.failure)});
   }
   finish_operation(id, TunnelResult{table_.make_view(tunnel, false), is_creation,
                                     operation.victims.list_names(), operation.victims.count_pending_names()});

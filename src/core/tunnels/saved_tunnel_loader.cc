@@ -35,7 +35,7 @@ const Tunnel* SavedTunnelLoader::take_next_tunnel() {
     return nullptr;
   }
   last_tunnel_ = next->first;
-  return &next->second;
+  return next->second.get();
 }
 
 void SavedTunnelLoader::remove_next_tunnel() {
@@ -78,7 +78,7 @@ void SavedTunnelLoader::load_tunnel(const std::string& name, const LogEntry& ent
 
 void SavedTunnelLoader::publish_next_tunnel() {
   if (const Tunnel* tunnel = take_next_tunnel()) {
-    table_.publish_state(*tunnel);
+    table_.publish_event(*tunnel, ChangeCause::kStart);
   } else {
     phase_ = Phase::kIdle;
     engine_.handle_topology_changed();  // Blocked setups may now preempt.

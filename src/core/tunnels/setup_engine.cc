@@ -86,11 +86,11 @@ bool may_change_path(const Tunnel* tunnel) {
          (tunnel->uncommitted || tunnel->change || tunnel->find_lsp(LspRole::kReroute) != nullptr);
 }
 
-void record_outage_reason(Tunnel& tunnel, Reason reason) {
-  if (tunnel.reason->code == ReasonCode::kPreempted && reason.code == ReasonCode::kInsufficientBandwidth) {
-    tunnel.reason->blocking_links = std::move(reason.blocking_links);
+void refine_reason(Reason& current, Reason reason) {
+  if (current.code == ReasonCode::kPreempted && reason.code == ReasonCode::kInsufficientBandwidth) {
+    current.blocking_links = std::move(reason.blocking_links);
   } else {
-    tunnel.reason = std::move(reason);
+    current = std::move(reason);
   }
 }
 
@@ -161,6 +161,7 @@ std::optional<SetupResult> SetupEngine::handle_resv(Tunnel& tunnel, LspRole role
     lsp.route = std::move(resv.recorded_route);
     lsp.edges = ted_.resolve_route(table_.get_own_id(), lsp.route);
     lsp.delay_digest = ted_.compute_delay_digest(lsp.edges);
+    table_.update_edge_index(tunnel);
   }
   // A crankback used another router's database, which may have links that this one lacks.
   if (lsp.edges.size() != lsp.route.size()) {
@@ -616,10 +617,10 @@ std::optional<SetupResult> SetupEngine::handle_explanation(Tunnel& tunnel, Setup
   // The move of a partner needs bandwidth too.
   setup.needs_topology_change =
       is_independent_of_bandwidth(reason.code) && !table_.has_partner(tunnel.id, *setup.demand);
-  if (reason.code != tunnel.reason->code) {
+  if (reason.code != tunnel.state.get_down_reason().code) {
     explained_tunnels_.push_back(tunnel.id);
   }
-  record_outage_reason(tunnel, std::move(reason));
+  refine_reason(tunnel.state.get_down_reason(), std::move(reason));
   setup.explain_at = kNever;
   block_setup(tunnel, setup);
   return std::nullopt;
@@ -670,6 +671,7 @@ void SetupEngine::send_path(Tunnel& tunnel, Setup& setup, SelectedPath path) {
                ted_.make_route(path.edges),
                !path.is_head_end_routed};
   setup.lsp->delay_digest = ted_.compute_delay_digest(path.edges);
+  table_.update_edge_index(tunnel);
   for (Tunnel* partner : table_.find_partners(tunnel.id)) {
     partner->partner_risks.reset();
   }
@@ -841,7 +843,7 @@ void SetupEngine::block_setup(Tunnel& tunnel, Setup& setup, TimePoint wake_time)
   setup.consecutive_failure_count = 0;
   setup.partner_move_count = 0;
   if (std::exchange(setup.is_planned, false)) {
-    setup.suggested_route = tunnel.last_path.route;
+    setup.suggested_route = tunnel.state.find<tunnel_state::Down>()->last_path.route;
     setup.follows_link_failure = true;
     setup.has_tried_suggestion = false;
   }
@@ -981,7 +983,7 @@ void SetupEngine::wake_blocked_setups() {
 }
 
 void SetupEngine::review_outage_reason(Tunnel& tunnel, Setup& setup, bool is_topology_changed) {
-  Reason& reason = *tunnel.reason;
+  Reason& reason = tunnel.state.get_down_reason();
   if ((is_topology_changed && reason.code != ReasonCode::kUnreachable) ||
       (!setup.needs_topology_change &&
        !update_blocking_links(ted_.get_bandwidth(), setup.demand->spec.priority, reason.blocking_links))) {

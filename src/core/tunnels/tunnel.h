@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "core/model/decaying_penalty.h"
-#include "core/model/events.h"
+
 #include "core/model/move_cause.h"
 #include "core/paths/path_query.h"
-#include "core/signaling/messages.h"
+#include "core/tunnels/tunnel_state.h"
 
 namespace pomona {
 
@@ -24,16 +24,13 @@ struct Demand {
 
 std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec);
 
-// A path that has been signaled. Its edges are usable, unless it awaits a repair or is lost.
+// A path that has been signaled. Its edges are usable, unless its tunnel awaits a repair or a teardown.
 struct Lsp {
   LspId id;
   std::shared_ptr<const Demand> demand;
   EdgeList edges;
   Route route;
   bool is_repairable = false;
-  bool is_lost = false;           // Its tunnel is reported down, and its teardown is queued.
-  EdgeIndex lost_edge = kNoEdge;  // Set while it awaits a repair.
-  TimePoint repair_deadline = kNever;
   std::uint64_t delay_digest = 0;        // Of the declared delays for which its age limits were assigned.
   TimePoint limit_update_time = kNever;  // When to assign them once more.
 };
@@ -215,11 +212,6 @@ inline TimePoint get_postponement_end(TimePoint postponed_since, TimePoint last_
   return std::min(last_link_return_time + kLinkUpHoldDown, postponed_since + kMaxPostponement);
 }
 
-struct LastPath {
-  Route route;
-  std::vector<std::string> link_names;  // Empty if they are unknown.
-};
-
 // The links and SRLGs of all partners of a tunnel.
 struct PartnerRisks {
   Risks risks;
@@ -234,11 +226,11 @@ struct Tunnel {
   std::shared_ptr<const Demand> saved;  // Null until the first request is committed.
   std::uint64_t revision = 0;
 
-  std::optional<Lsp> active;
-  TimePoint unconfirmed_since = kNever;  // When the evidence for `active` expired.
-  std::unique_ptr<Lsp> uncommitted;      // Reserved for a client's request that is being saved.
-  SetupSlot reroute;                     // A restoration or a move, for `saved`.
-  SetupSlot change;                      // A client's request.
+  TunnelStateSlot state;
+  std::optional<Lsp> active;         // In every state but Unsaved and Down.
+  std::unique_ptr<Lsp> uncommitted;  // Reserved for a client's request that is being saved.
+  SetupSlot reroute;                 // A restoration or a move, for `saved`.
+  SetupSlot change;                  // A client's request.
   ReleasedBandwidth released;
   std::vector<MoveRequest> move_requests;
   // Of its last two moves away from congestion, oldest first.
@@ -252,15 +244,17 @@ struct Tunnel {
   std::unique_ptr<PartnerRisks> partner_risks;
   bool has_waiting_partner = false;  // A partner could not move it, because it was not idle.
 
-  LastPath last_path;  // While it has no active LSP.
   UnixTime path_changed;
-  std::optional<Reason> reason;
-  std::vector<HistoryEntry> history;
+  std::vector<TunnelTransition> transitions;  // The latest reported ones, oldest first.
+  EdgeList indexed_edges;                     // See TunnelTable::update_edge_index.
 
-  [[nodiscard]] bool is_up() const { return active && unconfirmed_since == kNever; }
+  [[nodiscard]] bool is_up() const { return tunnel_state::is_up(state.get_kind()); }
   // Whether it has an active LSP that nothing repairs or replaces, except for a client's change.
   [[nodiscard]] bool can_move() const {
-    return active && active->lost_edge == kNoEdge && !active->is_lost && !reroute;
+    return active && state.find_repair() == nullptr && !is_teardown_pending() && !reroute;
+  }
+  [[nodiscard]] bool is_teardown_pending() const {
+    return state.get_kind() == tunnel_state::Kind::kTeardownPending;
   }
   [[nodiscard]] bool is_moving() const { return reroute && reroute->purpose == SetupPurpose::kMove; }
   // Whether it can move, and no other LSP is on its way.

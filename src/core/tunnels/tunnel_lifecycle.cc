@@ -2,15 +2,60 @@
 
 #include <fmt/core.h>
 
+#include "core/model/invariant.h"
 #include "core/model/link_state_timing.h"
 
 namespace pomona {
 namespace {
 
-// About 10 ms of work.
-constexpr std::size_t kMaxTakeDownsPerSlice = 1024;
+using namespace tunnel_state;
+
+constexpr WorkUnits kTakeDownUnits = 40;
+// Within the budget of this many slices, about 100 tunnels, a lost tunnel goes down as its notice arrives.
+constexpr WorkUnits kImmediateTakeDownSlices = 4;
+
+bool is_path_failure(ChangeCause cause) {
+  return cause == ChangeCause::kLinkFailure || cause == ChangeCause::kUnconfirmed;
+}
 
 }  // namespace
+
+void TunnelLifecycle::apply_transition(Tunnel& tunnel, Variant state, ChangeCause cause, std::string message,
+                                       const SetupTrace& trace) {
+  TunnelTransition transition{
+      context_.now.wall,    tunnel.state.get_kind(), static_cast<Kind>(state.index()), cause,
+      tunnel.state.outage_, std::move(message)};
+  const bool needs_lsp = transition.to != Kind::kUnsaved && transition.to != Kind::kDown;
+  POMONA_CHECK(is_valid_transition(transition.from, transition.to) && tunnel.saved &&
+                   tunnel.active.has_value() == needs_lsp,
+               "tunnel {} goes from state {} to state {} with saved={} and active={}", tunnel.name,
+               static_cast<int>(transition.from), static_cast<int>(transition.to), tunnel.saved != nullptr,
+               tunnel.active.has_value());
+  tunnel.state.state_ = std::move(state);
+  if (transition.to == Kind::kUp) {
+    tunnel.state.outage_.reset();
+  }
+  if (is_up(transition.from) != is_up(transition.to)) {
+    tunnel.path_changed = transition.time;
+  }
+  if (transition.is_reported()) {
+    table_.record_transition(tunnel, std::move(transition), trace);
+  }
+}
+
+void TunnelLifecycle::record_loss(Tunnel& tunnel, const LspLoss& loss) const {
+  std::optional<Outage>& outage = tunnel.state.outage_;
+  if (!outage) {
+    // The evidence of a tunnel that reads up is younger than kMaxEvidenceAge.
+    outage = {loss.link, context_.now.wall - (is_path_failure(loss.cause) ? kMaxEvidenceAge : Duration{}),
+              context_.now.wall};
+  }
+  outage->link = outage->link ? outage->link : loss.link;
+  if (loss.evidence_time != TimePoint::min()) {
+    outage->failure_time =
+        std::min(context_.now.wall - (get_now() - loss.evidence_time), outage->detection_time);
+  }
+}
 
 void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision) {
   Tunnel& tunnel = table_.find_or_insert(name);
@@ -19,9 +64,10 @@ void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec
     return;
   }
   tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
-  tunnel.last_path = path_hints_.load_hint(name);
-  take_down(tunnel, ChangeCause::kStart,
-            {ReasonCode::kStarting, "the head-end has started and has not signaled the tunnel yet"});
+  take_down(tunnel,
+            {ChangeCause::kStart,
+             {ReasonCode::kStarting, "the head-end has started and has not signaled the tunnel yet"}},
+            path_hints_.load_hint(name));
 }
 
 void TunnelLifecycle::load_invalid_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision,
@@ -32,14 +78,13 @@ void TunnelLifecycle::load_invalid_tunnel(const std::string& name, TunnelSpec sp
   tunnel.revision = revision;
   tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
   tunnel.path_changed = context_.now.wall;
-  tunnel.reason = {ReasonCode::kInvalidSavedTunnel, "the saved request is invalid: " + error};
-  table_.record_change(tunnel, ChangeCause::kStart, tunnel.reason->message);
+  const Reason reason{ReasonCode::kInvalidSavedTunnel, "the saved request is invalid: " + error};
+  record_loss(tunnel, {ChangeCause::kStart});
+  apply_transition(tunnel, Down{reason}, ChangeCause::kStart, reason.message);
 }
 
-void TunnelLifecycle::commit_change(Tunnel& tunnel, std::shared_ptr<const Demand> demand,
-                                    std::uint64_t revision) {
-  tunnel.saved = std::move(demand);
-  tunnel.revision = revision;
+void TunnelLifecycle::report_saved_change(Tunnel& tunnel, std::string message) {
+  apply_transition(tunnel, tunnel.state.state_, ChangeCause::kRequest, std::move(message));
 }
 
 void TunnelLifecycle::release_change(Tunnel& tunnel) {
@@ -59,7 +104,7 @@ void TunnelLifecycle::remove_tunnel(TunnelId id) {
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
   release_active(tunnel, ChangeCause::kRequest);
   if (tunnel.saved) {
-    table_.record_deletion(tunnel);
+    apply_transition(tunnel, Unsaved{}, ChangeCause::kRequest);
     path_hints_.remove_hint(tunnel.name);
   }
   table_.erase(id);
@@ -73,51 +118,67 @@ void TunnelLifecycle::cancel_replacement(Tunnel& tunnel) {
 }
 
 void TunnelLifecycle::set_confirmed(Tunnel& tunnel, bool is_confirmed) {
-  tunnel.unconfirmed_since = is_confirmed ? kNever : get_now();
-  tunnel.path_changed = context_.now.wall;
+  const AwaitingRepair* repair = tunnel.state.find_repair();
   if (is_confirmed) {
-    tunnel.reason.reset();
     cancel_replacement(tunnel);
+    apply_transition(tunnel, repair == nullptr ? Variant(Up{}) : *repair, ChangeCause::kUnconfirmed,
+                     "the path is confirmed again");
   } else {
-    tunnel.reason = {ReasonCode::kUnconfirmed, fmt::format("the path has not been confirmed for {} ms",
-                                                           kMaxEvidenceAge / std::chrono::milliseconds(1))};
+    record_loss(tunnel, {ChangeCause::kUnconfirmed});
+    apply_transition(tunnel,
+                     Unconfirmed{get_now(), repair == nullptr ? std::nullopt : std::optional(*repair)},
+                     ChangeCause::kUnconfirmed, make_unconfirmed_reason().message);
   }
-  table_.record_change(tunnel, ChangeCause::kUnconfirmed,
-                       is_confirmed ? "the path is confirmed again" : tunnel.reason->message);
 }
 
-void TunnelLifecycle::handle_active_lost(Tunnel& tunnel, ChangeCause cause, Reason reason,
-                                         PlannedRoute planned_route) {
-  if (tunnel.active->is_lost) {
+void TunnelLifecycle::await_repair(Tunnel& tunnel, EdgeIndex edge, TimePoint deadline) {
+  const AwaitingRepair repair{ted_.get_graph().make_edge_ref(edge), deadline};
+  const auto* unconfirmed = tunnel.state.find<Unconfirmed>();
+  record_loss(tunnel, {.link = ted_.get_graph().get_details(edge).link});
+  apply_transition(tunnel, unconfirmed == nullptr ? Variant(repair) : Unconfirmed{unconfirmed->since, repair},
+                   ChangeCause::kLinkFailure);
+}
+
+void TunnelLifecycle::cancel_repair(Tunnel& tunnel) {
+  apply_transition(tunnel, Up{}, ChangeCause::kLinkFailure);
+  mark_settled(tunnel.id);
+}
+
+void TunnelLifecycle::handle_active_lost(Tunnel& tunnel, LspLoss loss) {
+  if (tunnel.is_teardown_pending()) {
     return;
   }
-  if (lost_lsps_.empty() && take_down_count_ < kMaxTakeDownsPerSlice) {
-    take_down(tunnel, cause, std::move(reason), std::move(planned_route));
+  if (lost_tunnels_.empty() && !context_.budget.is_exhausted(kImmediateTakeDownSlices)) {
+    context_.budget.charge(kTakeDownUnits);
+    take_down(tunnel, std::move(loss));
     return;
   }
-  tunnel.active->is_lost = true;
-  tunnel.unconfirmed_since = get_now();
-  tunnel.path_changed = context_.now.wall;
-  tunnel.reason = std::move(reason);
-  lost_lsps_.push_back({tunnel.active->id, cause, std::move(planned_route)});
+  const ChangeCause cause = loss.cause;
+  record_loss(tunnel, loss);
+  apply_transition(tunnel, TeardownPending{std::move(loss)}, cause);
+  lost_tunnels_.push_back(tunnel.id);
 }
 
 void TunnelLifecycle::take_down_lost_tunnels() {
-  for (; !lost_lsps_.empty() && take_down_count_ < kMaxTakeDownsPerSlice; lost_lsps_.pop_front()) {
-    LostLsp& lost = lost_lsps_.front();
-    if (Tunnel* tunnel = table_.find(lost.id.tunnel);
-        tunnel != nullptr && tunnel->active && tunnel->active->id == lost.id) {
-      take_down(*tunnel, lost.cause, *tunnel->reason, std::move(lost.planned_route));
+  for (WorkShare share(context_.budget, kTakeDownUnits); !lost_tunnels_.empty() && share.take_step();
+       lost_tunnels_.pop_front()) {
+    if (Tunnel* tunnel = table_.find(lost_tunnels_.front());
+        tunnel != nullptr && tunnel->is_teardown_pending()) {
+      take_down(*tunnel, tunnel->state.find<TeardownPending>()->loss);
     }
   }
-  take_down_count_ = 0;
 }
 
-void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason,
-                                PlannedRoute planned_route) {
-  const bool is_start = cause == ChangeCause::kStart;
-  const bool is_failure = cause == ChangeCause::kLinkFailure || cause == ChangeCause::kUnconfirmed;
-  ++take_down_count_;
+void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss) {
+  const auto* down = tunnel.state.find<Down>();
+  take_down(tunnel, std::move(loss), down == nullptr ? LastPath() : down->last_path);
+}
+
+// `last_path` counts only if the tunnel has no active LSP.
+void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path) {
+  const bool is_start = loss.cause == ChangeCause::kStart;
+  const bool is_failure = is_path_failure(loss.cause);
+
   // After a restart, the TED shows this head-end's old reservations until the link owners advertise again.
   SetupGoal goal{.purpose = SetupPurpose::kRestore,
                  .cause = is_start ? ChangeCause::kStart : ChangeCause::kRestoration,
@@ -126,30 +187,30 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
                  .allows_drained = true,
                  .follows_link_failure = is_failure};
   if (tunnel.active) {
-    tunnel.last_path = {tunnel.active->route, ted_.find_route_names(tunnel.active->route)};
+    last_path = {tunnel.active->route, ted_.find_route_names(tunnel.active->route)};
   }
   // Tunnels that go down together fit together on their last routes, which new searches may not repeat.
   if (is_start || is_failure) {
-    goal.suggested_route = tunnel.last_path.route;
+    goal.suggested_route = last_path.route;
   }
-  const bool has_no_capacity = planned_route && planned_route->empty();
+  const bool has_no_capacity = loss.planned_route && loss.planned_route->empty();
   if (has_no_capacity) {
     // Until the next bandwidth records, it would try every link that the planned tunnels have just filled.
     goal.search_from = get_now() + get_restoration_time(settings_.timers);
-  } else if (planned_route) {
-    goal.suggested_route = std::move(*planned_route);
+  } else if (loss.planned_route) {
+    goal.suggested_route = std::move(*loss.planned_route);
     goal.follows_link_failure = false;
     goal.is_planned = true;
   }
   engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
-  release_active(tunnel, cause);
+  release_active(tunnel, loss.cause);
   if (has_no_capacity) {
     tunnel.released.clear();
   }
   tunnel.move_requests.clear();
   tunnel.path_changed = context_.now.wall;
-  tunnel.reason = std::move(reason);
-  table_.record_change(tunnel, cause, tunnel.reason->message);
+  record_loss(tunnel, loss);
+  apply_transition(tunnel, Down{loss.reason, std::move(last_path)}, loss.cause, loss.reason.message);
   engine_.start_setup(tunnel, std::move(goal));
   if (!is_start) {
     path_hints_.schedule_save(tunnel.id, /*follows_outage=*/true);
@@ -158,7 +219,7 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, ChangeCause cause, Reason reason
 
 void TunnelLifecycle::hold_down(Tunnel& tunnel, bool is_changed) {
   if (is_changed || tunnel.active) {
-    take_down(tunnel, ChangeCause::kRequest, {ReasonCode::kHeldDown, "a restore holds the tunnel down"});
+    take_down(tunnel, {ChangeCause::kRequest, {ReasonCode::kHeldDown, "a restore holds the tunnel down"}});
   }
   restart_restoration(tunnel, {}, get_now() + kHoldDownTime);
 }
@@ -179,7 +240,7 @@ void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint
 
 // Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
 void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace) {
-  if (!tunnel.is_up() || tunnel.active->route != lsp.route) {
+  if (tunnel.active && tunnel.active->route != lsp.route) {
     tunnel.path_changed = context_.now.wall;
   }
   if (cause == ChangeCause::kCongestion) {
@@ -192,30 +253,24 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
   record_activation(tunnel, cause, trace);
 }
 
-// The tunnel has not been reported down, so only its history records the outage.
-void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, Route route, bool is_planned) {
-  table_.add_history_entry(
-      tunnel, false, ChangeCause::kLinkFailure,
-      "a link failed; its repair was the first notice, so this time is the end of the outage");
+void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, RepairedMessage repaired) {
+  record_loss(tunnel, {.evidence_time = repaired.evidence_time});
   tunnel.active->edges = std::move(edges);
-  tunnel.active->route = std::move(route);
-  tunnel.active->lost_edge = kNoEdge;
+  tunnel.active->route = std::move(repaired.route);
   tunnel.active->delay_digest = ted_.compute_delay_digest(tunnel.active->edges);
-  tunnel.unconfirmed_since = kNever;
   cancel_replacement(tunnel);
   tunnel.path_changed = context_.now.wall;
-  record_activation(tunnel, ChangeCause::kRestoration, {.used_plan = is_planned});
+  record_activation(tunnel, ChangeCause::kRestoration, {.used_plan = repaired.is_planned});
 }
 
 void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace) {
   path_hints_.schedule_save(tunnel.id, cause == ChangeCause::kRestoration);
   engine_.wake_partners(tunnel);
   table_.update_diversity(tunnel);
-  tunnel.last_path = {};
-  tunnel.reason.reset();
+  table_.update_edge_index(tunnel);
   const PathCost cost = ted_.measure_path(tunnel.active->edges);
-  table_.record_change(
-      tunnel, cause,
+  apply_transition(
+      tunnel, Up{}, cause,
       fmt::format("{} Mbit/s over {} links, metric {}, delay {} us", tunnel.saved->spec.bandwidth_mbps,
                   tunnel.active->edges.size(), cost.metric, cost.delay.count()),
       trace);
@@ -233,7 +288,7 @@ void TunnelLifecycle::release_active(Tunnel& tunnel, ChangeCause cause) {
     }
     signaling_.tear_down(tunnel.active->id);
     tunnel.active.reset();
-    tunnel.unconfirmed_since = kNever;
+
     engine_.wake_partners(tunnel);
   }
 }

@@ -16,14 +16,13 @@ class TunnelLifecycle : HeadEndPart {
       : HeadEndPart(part), signaling_(signaling), engine_(engine), path_hints_(path_hints) {}
 
   // Takes on a request that the log holds at the start.
+  void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
   // Lists a saved tunnel that cannot be signaled as down, until a client replaces or deletes it.
   void load_invalid_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision,
                            const std::string& error);
-  void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
 
-  // The log has committed `demand`. Unless only the description differs, the caller goes on with
-  // activate_lsp or take_down.
-  void commit_change(Tunnel& tunnel, std::shared_ptr<const Demand> demand, std::uint64_t revision);
+  // Reports that tunnel.saved or tunnel.revision has changed in a way that needs no other LSP.
+  void report_saved_change(Tunnel& tunnel, std::string message);
   // Ends the setup and the LSP of a client's request.
   void release_change(Tunnel& tunnel);
   // Erases the tunnel from the table.
@@ -32,23 +31,27 @@ class TunnelLifecycle : HeadEndPart {
   // Reports the tunnel up on `lsp`, which every hop has admitted for tunnel.saved. It replaces the active
   // LSP, and ends a restoration or a move that is still running.
   void activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace);
-  // The active LSP has been repaired, and now takes `edges`.
-  void finish_repair(Tunnel& tunnel, EdgeList edges, Route route, bool is_planned);
+  // Requires an active LSP that awaits no repair or teardown.
+  void await_repair(Tunnel& tunnel, EdgeIndex edge, TimePoint deadline);
+  // The record that reported the loss of the edge was outdated.
+  void cancel_repair(Tunnel& tunnel);
+  // `edges` are those of repaired.route.
+  void finish_repair(Tunnel& tunnel, EdgeList edges, RepairedMessage repaired);
 
   // The evidence for the active LSP has expired or returned. The reservation stays in both cases.
   void set_confirmed(Tunnel& tunnel, bool is_confirmed);
   // Reports the tunnel down, releases its path and starts its restoration.
-  void take_down(Tunnel& tunnel, ChangeCause cause, Reason reason, PlannedRoute planned_route = {});
+  void take_down(Tunnel& tunnel, LspLoss loss);
   // Like take_down, but the restoration starts after kHoldDownTime. For a down tunnel, it restarts that time.
   void hold_down(Tunnel& tunnel, bool is_changed);
   // For a down tunnel: replaces its restoration with one that first tries `route`, at `search_from`.
   void restart_restoration(Tunnel& tunnel, Route route, TimePoint search_from = TimePoint::min());
   // Like take_down. If many tunnels lose their LSPs at once, only their views change now, and their events,
   // teardowns and restorations follow in later slices.
-  void handle_active_lost(Tunnel& tunnel, ChangeCause cause, Reason reason, PlannedRoute planned_route);
-  // Call it once in each slice.
+  void handle_active_lost(Tunnel& tunnel, LspLoss loss);
+
   void take_down_lost_tunnels();
-  [[nodiscard]] bool has_lost_tunnels() const { return !lost_lsps_.empty(); }
+  [[nodiscard]] bool has_lost_tunnels() const { return !lost_tunnels_.empty(); }
 
   void mark_settled(TunnelId id) { settled_tunnels_.push_back(id); }
   // Returns the tunnels whose setups have ended since the last call, which may now need a move.
@@ -56,12 +59,12 @@ class TunnelLifecycle : HeadEndPart {
   [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }
 
  private:
-  struct LostLsp {
-    LspId id;
-    ChangeCause cause;
-    PlannedRoute planned_route;
-  };
-
+  // Replaces the state of `tunnel`, whose active LSP is already that of `state`, and records the transition.
+  void apply_transition(Tunnel& tunnel, tunnel_state::Variant state, ChangeCause cause,
+                        std::string message = {}, const SetupTrace& trace = {});
+  // Starts the outage that the next transitions of `tunnel` record, or adds to it what `loss` tells.
+  void record_loss(Tunnel& tunnel, const LspLoss& loss) const;
+  void take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path);
   // Ends the move, if any, that would replace an unconfirmed LSP.
   void cancel_replacement(Tunnel& tunnel);
   void record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace);
@@ -71,8 +74,8 @@ class TunnelLifecycle : HeadEndPart {
   SetupEngine& engine_;
   PathHintStore& path_hints_;
   std::vector<TunnelId> settled_tunnels_;
-  std::deque<LostLsp> lost_lsps_;
-  std::size_t take_down_count_ = 0;  // In this slice.
+
+  std::deque<TunnelId> lost_tunnels_;  // In the state TeardownPending, unless they have left it since.
 };
 
 }  // namespace pomona

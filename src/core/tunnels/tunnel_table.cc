@@ -5,28 +5,18 @@
 #include <algorithm>
 
 namespace pomona {
-namespace {
-
-constexpr std::size_t kMaxHistorySize = 16;
-
-TunnelState get_state(const Tunnel& tunnel) {
-  return tunnel.is_up() ? TunnelState::kUp : TunnelState::kDown;
-}
-
-}  // namespace
 
 TunnelTable::TunnelTable(Context& context, const RouterSettings& settings, const TeDatabase& ted)
     : context_(context), settings_(settings), ted_(ted), own_id_(make_router_id(settings.name)) {}
 
-Tunnel* TunnelTable::find(TunnelId id) {
-  const auto match = tunnels_by_id_.find(id);
-  return match == tunnels_by_id_.end() ? nullptr : match->second;
+Tunnel* TunnelTable::find(TunnelId id) const {
+  const auto match = tunnels_.find(id);
+  return match == tunnels_.end() ? nullptr : match->second.get();
 }
 
 const Tunnel* TunnelTable::find_saved(std::string_view name) const {
-  const auto match = tunnels_.find(make_id(name));
-  return match != tunnels_.end() && match->second.saved && match->second.name == name ? &match->second
-                                                                                      : nullptr;
+  const Tunnel* tunnel = find(make_id(name));
+  return tunnel != nullptr && tunnel->saved && tunnel->name == name ? tunnel : nullptr;
 }
 
 std::optional<CommandError> TunnelTable::find_partner_error(const TunnelSpec& spec,
@@ -51,13 +41,12 @@ tl::unexpected<CommandError> TunnelTable::make_not_found(std::string_view name) 
 
 std::optional<CommandError> TunnelTable::find_insertion_error(const std::string& name,
                                                               std::size_t assumed_count) const {
-  const auto existing = tunnels_.find(make_id(name));
-  if (existing != tunnels_.end() && existing->second.name != name) {
-    return CommandError{
-        ErrorCode::kInvalidRequest,
-        fmt::format(R"(name "{}" has the same identifier as "{}")", name, existing->second.name)};
+  const Tunnel* existing = find(make_id(name));
+  if (existing != nullptr && existing->name != name) {
+    return CommandError{ErrorCode::kInvalidRequest,
+                        fmt::format(R"(name "{}" has the same identifier as "{}")", name, existing->name)};
   }
-  if (existing == tunnels_.end() && tunnels_.size() + assumed_count >= settings_.max_tunnels) {
+  if (existing == nullptr && tunnels_.size() + assumed_count >= settings_.max_tunnels) {
     return CommandError{ErrorCode::kLimitExceeded,
                         fmt::format("{} has reached max_tunnels, {}", settings_.name, settings_.max_tunnels)};
   }
@@ -66,23 +55,55 @@ std::optional<CommandError> TunnelTable::find_insertion_error(const std::string&
 
 Tunnel& TunnelTable::find_or_insert(const std::string& name) {
   const TunnelId id = make_id(name);
-  const auto [entry, is_new] = tunnels_.try_emplace(id);
-  if (is_new) {
-    entry->second.id = id;
-    entry->second.name = name;
-    entry->second.creation_time = context_.now.monotonic;
-    tunnels_by_id_.emplace(id, &entry->second);
-    tunnels_by_name_.emplace(entry->second.name, &entry->second);
+  std::unique_ptr<Tunnel>& tunnel = tunnels_[id];
+  if (!tunnel) {
+    tunnel = std::make_unique<Tunnel>(Tunnel{id, name, context_.now.monotonic});
+    tunnels_by_name_.emplace(tunnel->name, tunnel.get());
   }
-  return entry->second;
+  return *tunnel;
 }
 
 void TunnelTable::erase(TunnelId id) {
   if (const auto node = tunnels_.extract(id)) {
-    tunnels_by_id_.erase(id);
-    tunnels_by_name_.erase(node.mapped().name);
+    tunnels_by_name_.erase(node.mapped()->name);
+    set_indexed_edges(*node.mapped(), {});
   }
   remove_named_partners(id);
+}
+
+void TunnelTable::update_edge_index(Tunnel& tunnel) {
+  EdgeList edges;
+  tunnel.for_each_lsp([&](const Lsp& lsp, LspRole /*role*/) {
+    std::ranges::copy_if(lsp.edges, std::back_inserter(edges),
+                         [&](EdgeIndex edge) { return std::ranges::count(edges, edge) == 0; });
+  });
+  set_indexed_edges(tunnel, std::move(edges));
+}
+
+void TunnelTable::set_indexed_edges(Tunnel& tunnel, EdgeList edges) {
+  for (const EdgeIndex edge : tunnel.indexed_edges) {
+    if (std::ranges::count(edges, edge) == 0) {
+      tunnels_by_edge_[edge].erase(tunnel.id);
+    }
+  }
+  for (const EdgeIndex edge : edges) {
+    if (std::ranges::count(tunnel.indexed_edges, edge) == 0) {
+      tunnels_by_edge_[edge].insert(tunnel.id);
+    }
+  }
+  tunnel.indexed_edges = std::move(edges);
+}
+
+std::vector<TunnelId> TunnelTable::list_tunnels_on(std::span<const EdgeIndex> edges) const {
+  std::vector<TunnelId> ids;
+  for (const EdgeIndex edge : edges) {
+    if (const auto users = tunnels_by_edge_.find(edge); users != tunnels_by_edge_.end()) {
+      ids.insert(ids.end(), users->second.begin(), users->second.end());
+    }
+  }
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return ids;
 }
 
 void TunnelTable::remove_named_partners(TunnelId tunnel) {
@@ -136,44 +157,33 @@ std::vector<Tunnel*> TunnelTable::find_partners(TunnelId tunnel, std::optional<T
   return partners;
 }
 
-void TunnelTable::record_change(Tunnel& tunnel, ChangeCause cause, std::string message,
-                                const SetupTrace& trace) {
-  add_history_entry(tunnel, tunnel.is_up(), cause, std::move(message));
-  publish_event(tunnel, get_state(tunnel), cause, trace);
-}
-
-void TunnelTable::add_history_entry(Tunnel& tunnel, bool is_up, ChangeCause cause,
-                                    std::string message) const {
-  if (tunnel.history.size() == kMaxHistorySize) {
-    tunnel.history.erase(tunnel.history.begin());
+void TunnelTable::record_transition(Tunnel& tunnel, TunnelTransition transition, const SetupTrace& trace) {
+  publish_event(tunnel, transition.cause, trace);
+  if (tunnel.transitions.size() == kMaxHistorySize) {
+    tunnel.transitions.erase(tunnel.transitions.begin());
   }
-  tunnel.history.push_back({context_.now.wall, is_up, cause, std::move(message)});
+  tunnel.transitions.push_back(std::move(transition));
 }
 
-void TunnelTable::record_deletion(const Tunnel& tunnel) {
-  publish_event(tunnel, TunnelState::kDeleted, ChangeCause::kRequest, {});
-}
-
-void TunnelTable::publish_state(const Tunnel& tunnel) {
-  publish_event(tunnel, get_state(tunnel), ChangeCause::kStart, {});
-}
-
-void TunnelTable::publish_event(const Tunnel& tunnel, TunnelState state, ChangeCause cause,
-                                const SetupTrace& trace) {
+void TunnelTable::publish_event(const Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace) {
   if (!is_publishing_) {
     return;
   }
-  context_.output.events.emplace_back(
-      TunnelEvent{.name = tunnel.name,
-                  .state = state,
-                  .cause = cause,
-                  .bandwidth_mbps = tunnel.saved->spec.bandwidth_mbps,
-                  .priority = tunnel.saved->spec.priority,
-                  .revision = tunnel.revision,
-                  .path = state == TunnelState::kUp ? ted_.get_link_names(tunnel.active->edges)
-                                                    : std::vector<std::string>{},
-                  .setup = trace,
-                  .preemptor = tunnel.reason ? tunnel.reason->preemptor : std::nullopt});
+  const std::optional<Reason> reason = tunnel.state.make_reason();
+  const TunnelState state = tunnel.is_up() ? TunnelState::kUp
+                            : reason       ? TunnelState::kDown
+                                           : TunnelState::kDeleted;
+  context_.output.events.emplace_back(TunnelEvent{.name = tunnel.name,
+                                                  .state = state,
+                                                  .cause = cause,
+                                                  .bandwidth_mbps = tunnel.saved->spec.bandwidth_mbps,
+                                                  .priority = tunnel.saved->spec.priority,
+                                                  .revision = tunnel.revision,
+                                                  .path = state == TunnelState::kUp
+                                                              ? ted_.get_link_names(tunnel.active->edges)
+                                                              : std::vector<std::string>{},
+                                                  .setup = trace,
+                                                  .preemptor = reason ? reason->preemptor : std::nullopt});
 }
 
 TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) const {
@@ -183,17 +193,18 @@ TunnelView TunnelTable::make_view(const Tunnel& tunnel, bool includes_history) c
                   .revision = tunnel.revision,
                   .is_up = tunnel.is_up(),
                   .path_changed = tunnel.path_changed,
-                  .reason = tunnel.reason};
+                  .reason = tunnel.state.make_reason()};
   if (tunnel.is_up()) {
     view.path = ted_.get_link_names(tunnel.active->edges);
     view.path_delay = ted_.measure_path(tunnel.active->edges).delay;
-  } else if (tunnel.last_path.link_names.empty()) {
-    view.last_path = ted_.find_route_names(tunnel.active ? tunnel.active->route : tunnel.last_path.route);
+  } else if (tunnel.active) {
+    view.last_path = ted_.find_route_names(tunnel.active->route);
   } else {
-    view.last_path = tunnel.last_path.link_names;
+    const LastPath& path = tunnel.state.find<tunnel_state::Down>()->last_path;
+    view.last_path = path.link_names.empty() ? ted_.find_route_names(path.route) : path.link_names;
   }
   if (includes_history) {
-    view.history = tunnel.history;
+    view.history = make_history(tunnel.transitions);
   }
   return view;
 }

@@ -1,7 +1,9 @@
 // The tunnels of one head-end, and everything that clients learn about them: views, histories and events.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <set>
@@ -19,7 +21,7 @@ class TunnelTable {
   [[nodiscard]] TunnelId make_id(std::string_view name) const { return make_tunnel_id(own_id_, name); }
   [[nodiscard]] RouterId get_own_id() const { return own_id_; }
 
-  [[nodiscard]] Tunnel* find(TunnelId id);
+  [[nodiscard]] Tunnel* find(TunnelId id) const;
   [[nodiscard]] const Tunnel* find_saved(std::string_view name) const;
   [[nodiscard]] tl::unexpected<CommandError> make_not_found(std::string_view name) const;
   // Refuses a diverse_from that names no saved tunnel, unless `existing`, which may be null, already has it.
@@ -31,8 +33,12 @@ class TunnelTable {
                                                                  std::size_t assumed_count = 0) const;
   Tunnel& find_or_insert(const std::string& name);
   void erase(TunnelId id);
-  [[nodiscard]] std::map<TunnelId, Tunnel>& get_all() { return tunnels_; }
-  [[nodiscard]] const std::map<TunnelId, Tunnel>& get_all() const { return tunnels_; }
+  [[nodiscard]] const absl::btree_map<TunnelId, std::unique_ptr<Tunnel>>& get_all() const { return tunnels_; }
+
+  // Call this after an LSP of `tunnel` has got a path. The index keeps the edges of an ended LSP until then.
+  void update_edge_index(Tunnel& tunnel);
+  // Returns, in ascending order, a superset of the tunnels that have an LSP on any of `edges`.
+  [[nodiscard]] std::vector<TunnelId> list_tunnels_on(std::span<const EdgeIndex> edges) const;
 
   // Diversity is mutual. Call this after `tunnel` has taken on or dropped a demand.
   void update_diversity(const Tunnel& tunnel);
@@ -41,16 +47,13 @@ class TunnelTable {
   // Returns every tunnel that one of `tunnel`'s demands names, or that names `tunnel`, and `named`.
   [[nodiscard]] std::vector<Tunnel*> find_partners(TunnelId tunnel, std::optional<TunnelId> named = {});
 
-  // Records the tunnel's present state in its history, and as an event.
-  void record_change(Tunnel& tunnel, ChangeCause cause, std::string message, const SetupTrace& trace = {});
-  // Publishes no event.
-  void add_history_entry(Tunnel& tunnel, bool is_up, ChangeCause cause, std::string message) const;
-  void record_deletion(const Tunnel& tunnel);
+  // Adds `transition`, which `tunnel` has just made, to its history, and publishes it as an event.
+  void record_transition(Tunnel& tunnel, TunnelTransition transition, const SetupTrace& trace);
 
   // Events start when the request log has caught up: before that, a tunnel may never have been committed.
   void start_publishing() { is_publishing_ = true; }
-  // Publishes the state that `tunnel` had reached before that.
-  void publish_state(const Tunnel& tunnel);
+  // Publishes the present state of `tunnel`.
+  void publish_event(const Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace = {});
   [[nodiscard]] bool is_publishing() const { return is_publishing_; }
   // The loaded tunnels up to this revision are known to be committed, also before catch-up.
   void set_loaded_commit_index(std::uint64_t index) { loaded_commit_index_ = index; }
@@ -63,14 +66,14 @@ class TunnelTable {
 
  private:
   void remove_named_partners(TunnelId tunnel);
-  void publish_event(const Tunnel& tunnel, TunnelState state, ChangeCause cause, const SetupTrace& trace);
+  void set_indexed_edges(Tunnel& tunnel, EdgeList edges);
 
   Context& context_;
   const RouterSettings& settings_;
   const TeDatabase& ted_;
   const RouterId own_id_;
-  std::map<TunnelId, Tunnel> tunnels_;
-  absl::flat_hash_map<TunnelId, Tunnel*> tunnels_by_id_;  // The loss of a link may look up all in one slice.
+  absl::btree_map<TunnelId, std::unique_ptr<Tunnel>> tunnels_;
+  absl::flat_hash_map<EdgeIndex, absl::flat_hash_set<TunnelId>> tunnels_by_edge_;
   std::map<std::string_view, const Tunnel*> tunnels_by_name_;
   // Each diverse_from of a present demand, by the tunnel that has it, and by the one that it names. The
   // latter need not exist, because a new tunnel of that name must be diverse again.

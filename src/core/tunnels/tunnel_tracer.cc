@@ -11,8 +11,9 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
 void TunnelTracer::start_trace(RequestId request, const Tunnel& tunnel) {
   if (!tunnel.is_up()) {
-    CommandError error{ErrorCode::kRefused,
-                       fmt::format("{} is down: {}", tunnel.name, tunnel.reason->message), tunnel.reason};
+    const std::optional<Reason> reason = tunnel.state.make_reason();
+    CommandError error{ErrorCode::kRefused, fmt::format("{} is down: {}", tunnel.name, reason->message),
+                       reason};
     context_.send_reply(request, tl::unexpected(std::move(error)));
     return;
   }

@@ -51,6 +51,64 @@ TEST_F(Repair, KeepsPrefixAndSuffixInOneTraversal) {
   EXPECT_EQ(get_outcome(trace), "ok");
 }
 
+// The tunnel runs over ab, bc and cd. The bypass of bc takes 120 ms, and "ez" concerns neither. The hold time
+// outlasts the evidence, as between late routers.
+class SlowRepair : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network({{"ab"},
+                   {"bc"},
+                   {"cd"},
+                   {.name = "bx", .delay = 60ms},
+                   {.name = "xc", .delay = 60ms},
+                   {"ae"},
+                   {"ez"}},
+                  {.timers = {.hold_time = 2200ms}});
+    add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 100});
+    wait_for_convergence();
+  }
+
+  std::vector<HistoryEntry> list_down_entries() {
+    std::vector<HistoryEntry> history = get_tunnel("a/t").history;
+    std::erase_if(history, std::mem_fn(&HistoryEntry::is_up));
+    return history;
+  }
+};
+
+TEST_F(SlowRepair, OutlastsAChangeOfAnotherLink) {
+  cut_link("bc");
+  const UnixTime cut_time = get_simulator().get_time();
+  run_for(45ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ez", [](LinkSettings& link) { link.metric = 11; })), "ok");
+  run_for(1s);
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bx", "xc", "cd"));
+  EXPECT_EQ(get_down_count("a/t"), 0);
+  ASSERT_EQ(list_down_entries().size(), 1);
+  EXPECT_LT(list_down_entries().front().time, cut_time + 45ms);
+  ASSERT_EQ(get_outcome(reconfigure_link("ez", [](LinkSettings& link) { link.metric = 10; })), "ok");
+}
+
+TEST_F(SlowRepair, OfAnUnconfirmedTunnelAddsNoSecondOutageToItsHistory) {
+  cut_link("bc", CutMode::kSilent);
+  run_for(3s);
+
+  ASSERT_EQ(get_events("a/t").at(1).cause, ChangeCause::kUnconfirmed);
+  ASSERT_EQ(get_events("a/t").back().setup.attempt_count, 0);
+  EXPECT_EQ(list_down_entries().size(), 1);
+}
+
+TEST_F(SlowRepair, ThatFailsAddsNoSecondOutageToTheHistoryOfAnUnconfirmedTunnel) {
+  cut_link("bx");
+  cut_link("bc", CutMode::kSilent);
+  run_for(3s);
+
+  ASSERT_EQ(get_down_count("a/t"), 2);
+  EXPECT_THAT(list_down_entries(),
+              ElementsAre(testing::Field(&HistoryEntry::cause, ChangeCause::kLinkFailure)));
+}
+
 TEST_F(Repair, IsNotReportedBeforeTheBypassHasAdmittedIt) {
   start_line();
   apply_action(PauseRouterAction{"x"});
