@@ -84,6 +84,21 @@ def test_three_copies_on_one_host_need_consent(network):
     generate(1)
 
 
+def test_replacement_that_puts_three_copies_on_one_host_needs_consent(network):
+    hosts = [("h0", 1, "r0 r1 r2"), ("h1", 2, "r3 r4")]
+    generate_with_hosts(network, make_ring(5), hosts, "--data-root", network.root / "data",
+                        "--base-port", network.base_port)
+    for path in network.directory.glob("hosts/*/*.toml"):
+        network.processes[path.stem] = subprocess.Popen([POMONAD, "--config", path])
+    network.wait_for_redundancy()
+    [spare] = {"r1", "r2"} - network.fetch_replicas("r0")
+    files = read_directory(network)
+    command = ["router", "replace-replica", "r0", "r3", spare]
+    assert "three copies" in network.run(*command, expected_status=2).stderr
+    assert read_directory(network) == files
+    network.run(*command, "--accept-data-loss")
+
+
 @pytest.mark.parametrize("router_count", [7, 11, 62])
 def test_no_removal_of_hosts_puts_three_copies_on_one_without_consent(network, router_count):
     for host_count in (4, 3, 2):

@@ -270,6 +270,27 @@ std::string describe_remedy(const DeploymentPlan& before, const DeploymentPlan& 
   return ". Change one host or router at a time, roll each change out, and pass `check --wait --redundant`";
 }
 
+// The operator's consent covers every cause, so the message names each. `unconfirmed_names` are those of new
+// routers whose retired namesakes may still be in use.
+std::optional<std::string> find_data_loss(const DeploymentPlan& before, const DeploymentPlan& after,
+                                          const RouterReports& reports,
+                                          const std::vector<std::string>& unconfirmed_names) {
+  std::vector<std::string> causes;
+  if (const auto messages = list_unsafe_changes(before, after, reports); !messages.empty()) {
+    causes.push_back(messages.begin()->second + describe_remedy(before, after));
+  }
+  if (!unconfirmed_names.empty()) {
+    causes.push_back(fmt::format(
+        "{} does not answer, and its removal may not be rolled out. Start it to keep its saved requests, "
+        "which a new router of that name erases",
+        unconfirmed_names.front()));
+  }
+  if (auto concentration = find_concentrated_copies(before, after)) {
+    causes.push_back(std::move(*concentration));
+  }
+  return causes.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(causes, ". Also, ")));
+}
+
 }  // namespace
 
 tl::expected<PlanChange, std::string> make_plan_change(const DeploymentPlan& previous,
@@ -329,20 +350,8 @@ tl::expected<PlanChange, std::string> make_plan_change(const DeploymentPlan& pre
   }
 
   PlanChange change{remove_planned_states(*updated), list_returning_routers(plan, topology)};
-  if (const auto messages = list_unsafe_changes(previous, *updated, reports); !messages.empty()) {
-    change.data_loss = messages.begin()->second + describe_remedy(previous, *updated);
-  } else if (!change.reused_names.empty() && !is_complete) {
-    change.data_loss = fmt::format(
-        "{} does not answer, and its removal may not be rolled out. Start it to keep its saved requests, "
-        "which a new "
-        "router of that name erases",
-        change.reused_names.front());
-  }
-  // The operator's consent covers every cause, so the message names each.
-  if (const auto concentration = find_concentrated_copies(previous, *updated)) {
-    change.data_loss =
-        change.data_loss ? fmt::format("{}. Also, {}", *change.data_loss, *concentration) : concentration;
-  }
+  change.data_loss = find_data_loss(previous, *updated, reports,
+                                    is_complete ? std::vector<std::string>() : change.reused_names);
   return change;
 }
 

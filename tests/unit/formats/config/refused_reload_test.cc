@@ -27,5 +27,12 @@ TEST(RefusedReload, AcceptedReloadReusesTheBlocksOfTheSpareRecord) {
   }
 }
 
+// Release 0.2.1 records an empty list where the file has none.
+TEST(RefusedReload, RecordWithAnEmptyListOfReplicasStillRefusesItsFile) {
+  const RefusedReload record{.refusal = {.refused = RouterConfig{.settings = {.name = "a"}}}};
+  EXPECT_TRUE(record.refuses_settings({.name = "a", .is_replica_list_missing = true}));
+  EXPECT_FALSE(record.refuses_settings({.name = "a", .replicas = {"b"}}));
+}
+
 }  // namespace
 }  // namespace pomona
