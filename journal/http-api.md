@@ -59,7 +59,7 @@ lines that the framing had. What Beast 1.74 does not do remains ours:
 - Its header limit applies to each read, and it limits neither chunk extensions nor trailers. The stream's read limit and the buffer's size bound them.
 - With `eager(true)`, `async_read_some` returns only at the end of the message, so an event stream delivered nothing. Without it, each chunk takes a turn of
   the event loop. `parse_buffered_input` parses what has arrived.
-- It has no connection pool. libcurl has one, but repeats a request on a dead reused connection; it was not built.
+- It has no connection pool. libcurl has one, but [costs twice the CPU time](#libcurl-as-the-client).
 
 CPU time of client and server together, from `http_benchmark` built with Clang at `-O1`. Old and new took turns, three runs each, on a busy machine.
 
@@ -86,3 +86,26 @@ The least CPU time was 23.8 and 23.4 µs for a PUT, 19.7 and 20.6 µs for an emu
 
 Parsing a page of 2,000 events, 419 kB, took 4.7 to 4.9 ms with nlohmann and 0.18 to 0.19 ms with simdjson (g++ 12, `-O2`, three runs). The whole
 exchange of such a page takes 2 to 4 ms, so nlohmann alone would more than double what the driver spends on events. simdjson alone cannot build or edit a document.
+
+## libcurl as the client
+
+The client's own connection pool, resolver and staggered connect take 710 lines, of which libcurl's multi interface would save about 400. It had to meet two conditions:
+it never repeats a write, and the workload driver costs no more with 600 routers. [A prototype](../experiments/libcurl-client.patch) with libcurl 7.88.1 met only the first.
+
+**Repeats can be prevented.** We had taken them for the obstacle, since libcurl has no option against them. A server that read a request on a reused connection and then closed it
+received each PUT and each DELETE twice, and the caller saw success. `CURLOPT_PREREQFUNCTION` runs before each attempt, so it can abort the second. The server then received
+each request once, and the call failed. libcurl still opens a needless connection first.
+
+**It costs twice as much.** The table has the client thread's CPU time for one PUT without TLS, in µs, from three alternating runs of 30,000 requests on four cores of a busy machine.
+The comparison favors libcurl: our client was built at `-O1`, and the prototype reuses its handles, calls `epoll` directly, and has no timeouts or connection limits.
+
+| Routers, pending requests, open event streams | Our client | libcurl |
+| --- | --- | --- |
+| 1, 1, 0 | 14.5, 16.7, 17.6 | 26.9, 28.1, 28.1 |
+| 600, 1, 600 | 22.0, 24.9, 27.1 | 71.0, 52.7, 56.3 |
+| 600, 64, 600 | 24.4, 21.7, 24.2 | 51.5, 52.9, 41.6 |
+
+Debian's libcurl also brings 27 more shared libraries, for LDAP, Kerberos, SSH and a second TLS library. Preloading it into `pomona --version` of 0.2.1 raised the CPU time from 7.9, 7.0 and 7.7 ms
+to 12.9, 13.1 and 13.9 ms (three alternating means of 100 starts). Every command would pay that, also if it used only `curl_url`.
+
+The driver shares its cores with the routers whose replies it times ([driver.md](driver.md)), so the client stays. The driver itself was not run on libcurl.
