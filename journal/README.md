@@ -1,0 +1,79 @@
+# Journal
+
+Each entry records a design decision: the problem, the options with their numbers, and what failed. Its figures belong to the commit at which it was written.
+[The manual](../docs) describes the current product. [bugs/](bugs/) has one file for each bug, with its cause, its fix and its test.
+[experiments/](../experiments) holds rejected alternatives as patches.
+
+## Protocol and links
+
+| Entry | Question |
+| --- | --- |
+| [protocol](protocol.md) | Why not IS-IS and RSVP-TE? |
+| [flooding](flooding.md) | How do topology and bandwidth records reach 600 routers in few frames? |
+| [whole-graph-searches](whole-graph-searches.md) | How does a router avoid searching the whole graph after each change? |
+| [send-window](send-window.md) | How do keepalives pass a slow link that is full? |
+| [evidence](evidence.md) | How does a head-end notice a failure that nobody reports? |
+| [damping](damping.md) | How do tunnels avoid links that keep failing, and loads that mislead? |
+
+## Tunnels and restoration
+
+| Entry | Question |
+| --- | --- |
+| [restoration](restoration.md) | How do 3,000 tunnels reroute at once without competing for the same links? |
+| [repair-races](repair-races.md) | How does a segment repair survive a second failure? |
+| [path-search](path-search.md) | Which search is fast enough for a restoration? |
+| [competing-setups](competing-setups.md) | Which of two setups wins, and when may one preempt? |
+| [needless-refusals](needless-refusals.md) | Why did an overloaded network refuse requests that fit? |
+| [congestion](congestion.md) | Which tunnels leave a congested link? |
+| [predictions](predictions.md) | How does `plan` predict a cut or a drain? |
+
+## CPU time and scale
+
+| Entry | Question |
+| --- | --- |
+| [event-loop](event-loop.md) | How does the daemon wait, and emulate link delays? |
+| [wakeups](wakeups.md) | What does a wake-up cost? |
+| [overload](overload.md) | How do adjacencies survive a lack of CPU time? |
+| [scale](scale.md) | What changes on several machines, and with 6,000 routers? |
+
+## Saved requests and deployment
+
+| Entry | Question |
+| --- | --- |
+| [replication](replication.md) | How do requests survive the loss of two disks? |
+| [stored-format-2](stored-format-2.md) | How does a copy prove that it is whole and current? |
+| [replica-placement](replica-placement.md) | Which routers hold the copies? |
+| [deployment-consent](deployment-consent.md) | When does `config generate` need consent to lose data? |
+| [backup-completeness](backup-completeness.md) | How is a truncated backup detected? |
+
+## Interfaces
+
+| Entry | Question |
+| --- | --- |
+| [http-api](http-api.md) | How does the API share a thread with the router, and why does the client not use libcurl? |
+| [dashboard](dashboard.md) | How does the page get live data without the API token? |
+| [import-ambiguity](import-ambiguity.md) | When does an import stop instead of guessing? |
+
+## Build and test tools
+
+| Entry | Question |
+| --- | --- |
+| [build-time](build-time.md) | What keeps a rebuild, a clean build and CI short? |
+| [fault-exploration](fault-exploration.md) | How are the promises checked under random faults? |
+| [checker-mutations](checker-mutations.md) | Can the checkers fail? |
+| [one-set-of-checks](one-set-of-checks.md) | How do the simulator, the lab and `check` share their checks? |
+| [fuzzing](fuzzing.md) | How does a fuzzer reach the code behind the handshake? |
+| [cpu-model](cpu-model.md) | How does the simulator model shared cores? |
+| [driver](driver.md) | How does `lab run` time replies while it checks them? |
+| [lab-processes](lab-processes.md) | How does the lab find and stop its processes? |
+
+## Measurements and reviews
+
+| Entry | Question |
+| --- | --- |
+| [baseline](baseline.md) | How fast was the first complete version? |
+| [peers](peers.md) | How does Pomona compare with FRR and BIRD? |
+| [measurement-check](measurement-check.md) | Does the lab flatter a figure? |
+| [promise-check](promise-check.md) | Does an independent client see the promises kept? |
+| [operator-trial](operator-trial.md) | Does the manual suffice to operate a network? |
+| [review](review.md) | Do the libraries behave as the code assumes? |
