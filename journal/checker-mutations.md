@@ -67,7 +67,7 @@ The overload patch removes one of that bug's five fixes. Only the scenarios of `
 - One mutation was not detected in 4,000 seeds: letting a frame renew the lease from its arrival and not from its
   echoed timestamp. It adds at most one short pause to a detection, so it breaks P3's 2 s only in a chain of a silent
   cut, a pause and a second silent failure, each at its worst moment. The scenario
-  `Pitfalls.FramesBufferedDuringAPauseDoNotRenewTheLease` checks the lease's own bound instead.
+  `FailureDetection.FramesBufferedDuringAPauseDoNotRenewTheLease` checks the lease's own bound instead.
 - The simulator replaces SQLite, so the fsync mutation is in the protocol. A lab cannot detect a missing fsync either,
   because SIGKILL keeps the page cache. `SyncFailureTest` intercepts `fsync` to check the real store.
 - The mutations ran in the simulator only. `lab run` uses the same checkers, from `verify/checks`.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A preview accepted a tunnel beyond `max_tunnels`.
 - **Cause:** Only the request checked the limit.
 - **Fix:** Both run one check. A preview also counts its assumed partner.
-- **Test:** `Verdicts.PreviewCountsTheTunnelAndItsAssumedPartnerAgainstMaxTunnels` in `tests/scenarios/admission/verdicts_test.cc`.
+- **Test:** `MaxTunnels.PreviewCountsTheTunnelAndItsAssumedPartnerAgainstMaxTunnels` in `tests/scenarios/admission/requests_test.cc`.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** Excluding a group that a down link had just joined got 400.
 - **Cause:** That change did not invalidate the cache of groups.
 - **Fix:** The check reads the graph, without a cache.
-- **Test:** `ExcludedGroups.IncludeOneThatALinkJoinedWhileItWasDown` in `tests/scenarios/admission/verdicts_test.cc`.
+- **Test:** `ExcludedGroups.IncludeOneThatALinkJoinedWhileItWasDown` in `tests/scenarios/admission/constraints_test.cc`.

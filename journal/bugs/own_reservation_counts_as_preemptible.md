@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** For a change that raised priority and bandwidth, the preview promised a preemption, and the refusal had no blocking link.
 - **Cause:** The search counted the tunnel's own reservation as its credit, and again as preemptible.
 - **Fix:** A credit has a priority, and is subtracted from the preemptible bandwidth if that includes it.
-- **Test:** `Verdicts.OwnReservationIsNotPreemptible` in `tests/scenarios/admission/verdicts_test.cc`.
+- **Test:** `Preemption.OwnReservationIsNotPreemptible` in `tests/scenarios/admission/preemption_test.cc`.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** The preview of a decrease named the best path, and the request kept the present one.
 - **Cause:** Only the request suggested the present path.
 - **Fix:** Both start their selection with it.
-- **Test:** `Verdicts.PreviewOfADecreaseKeepsThePath` in `tests/scenarios/admission/verdicts_test.cc`.
+- **Test:** `PathPreviews.PreviewOfADecreaseKeepsThePath` in `tests/scenarios/admission/requests_test.cc`.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A head-end without tunnels answered `limit_exceeded`.
 - **Cause:** Requests that were about to be refused counted.
 - **Fix:** A new tunnel waits while such requests decide whether there is room. Its 2 s for a path run from its arrival: with a full wait after the first, fault exploration found timeouts.
-- **Test:** `Verdicts.OnlyAdmittedRequestsCountAgainstMaxTunnels` in `tests/scenarios/admission/verdicts_test.cc`.
+- **Test:** `MaxTunnels.OnlyAdmittedRequestsCountAgainstMaxTunnels` in `tests/scenarios/admission/requests_test.cc`.

@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** A tunnel that ended at a drained router was extended through it.
 - **Cause:** Its reservation on the link into that router exempted it from the drain.
 - **Fix:** The last link of an LSP gives no exemption from the drain of the router that it enters.
-- **Test:** `Verdicts.NewTailEndAddsNoTransitToADrainedRouter` in `tests/scenarios/admission/verdicts_test.cc`.
+- **Test:** `DrainedTailEnd.NewTailEndAddsNoTransitToADrainedRouter` in `tests/scenarios/steering/drain_admission_test.cc`.

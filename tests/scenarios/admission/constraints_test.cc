@@ -4,6 +4,7 @@ namespace pomona {
 namespace {
 
 using testing::ElementsAre;
+using testing::EndsWith;
 
 struct ConstraintCase {
   std::string name;
@@ -106,6 +107,90 @@ TEST_F(ConstrainedPaths, TunnelLeavesALinkThatJoinsAnExcludedSrlg) {
 
   EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
   ASSERT_EQ(get_outcome(reconfigure_link("bd", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+// Seven loose hops would need eight distinct hubs between them, and the search cannot try every assignment of
+// seven.
+TEST_F(ConstrainedPaths, TruncatedSearchIsNoRefusal) {
+  std::vector<ScenarioLink> links;
+  for (const char router : std::string_view("abcdefghi")) {
+    for (const char hub : std::string_view("tuvwxyz")) {
+      links.push_back({.name = {router, hub}});
+    }
+  }
+  start_network(links);
+  TunnelSpec spec{.tail_end = "i", .bandwidth_mbps = 1};
+  for (const char router : std::string_view("bcdefgh")) {
+    spec.constraints.explicit_hops.push_back({{router}, false});
+  }
+  allow_violations("the error timeout");
+
+  for (const Reply& reply : {run_command("a", PreviewTunnel{"t", spec}), put_tunnel("a/t", spec)}) {
+    ASSERT_EQ(get_outcome(reply), "timeout");
+    EXPECT_THAT(reply.error().message, testing::HasSubstr("effort limit"));
+  }
+  spec.bandwidth_mbps = 2000;
+  EXPECT_THAT(get_outcome(put_tunnel("a/t", spec)), testing::StartsWith("refused"));
+}
+
+TEST_F(ConstrainedPaths, LeastPossibleValueOfABoundMeetsTheOtherConstraints) {
+  start_network({{.name = "az", .delay = 9ms},
+                 {.name = "az2", .metric = 1, .delay = 12ms},
+                 {"ab"},
+                 {"bz"},
+                 {"bc"},
+                 {.name = "ac", .delay = 4ms},
+                 {.name = "cz", .delay = 4ms}});
+  const auto get_message = [this](Constraints constraints) {
+    return put_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 1, .constraints = std::move(constraints)})
+        .error()
+        .message;
+  };
+
+  EXPECT_THAT(get_message({.max_delay = 1ms, .explicit_hops = {{"c", false}}}), EndsWith("possible is 6000"));
+  EXPECT_THAT(get_message({.max_delay = 1ms, .max_hops = 1}), EndsWith("possible is 9000"));
+  EXPECT_THAT(get_message({.max_hops = 1, .explicit_hops = {{"c", false}}}), EndsWith("possible is 2"));
+  EXPECT_THAT(get_message({.max_delay = 7ms, .max_hops = 1, .explicit_hops = {{"c", false}}}),
+              EndsWith("possible is 3"));
+}
+
+class ExcludedGroups : public Scenario {
+ protected:
+  void SetUp() override {
+    start_network({{"ab"}, {"bc"}, {.name = "cd", .srlgs = {"duct"}}}, {.timers = {.record_max_age = 10s}});
+    cut_link("bc");
+    run_for(1s);
+  }
+
+  std::string put_excluding(Constraints constraints) {
+    return get_outcome(
+        put_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 1, .constraints = std::move(constraints)}));
+  }
+};
+
+TEST_F(ExcludedGroups, IncludeOneThatALinkJoinedWhileItWasDown) {
+  ASSERT_EQ(put_excluding({.exclude_admin_groups = {"flaky"}}), "invalid_request");
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.admin_groups = {"flaky"}; })),
+            "ok");
+  run_for(1s);
+
+  EXPECT_EQ(put_excluding({.exclude_admin_groups = {"flaky"}}), "ok");
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.admin_groups = {}; })), "ok");
+}
+
+TEST_F(ExcludedGroups, IncludeThoseWhoseRecordsHaveAgedOut) {
+  run_for(20s);
+
+  EXPECT_EQ(put_excluding({.exclude_srlgs = {"dcut"}}), "invalid_request");
+  EXPECT_EQ(put_excluding({.exclude_srlgs = {"duct"}}), "ok");
+}
+
+TEST_F(ExcludedGroups, AreNotDeniedByARouterThatHasNeverSeenTheOtherPartition) {
+  run_for(20s);
+  restart_router("a");
+  wait_for_convergence();
+
+  EXPECT_EQ(put_excluding({.exclude_srlgs = {"duct"}}), "not_ready");
 }
 
 }  // namespace

@@ -155,5 +155,36 @@ TEST_F(Preemption, TakesMoreVictimsThanOneStepNotifies) {
   EXPECT_EQ(get_status("d").down_tunnel_count, kVictimCount);
 }
 
+TEST_F(Preemption, OwnReservationIsNotPreemptible) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 400});
+  add_tunnel("b/other", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 0});
+  wait_for_convergence();
+  const TunnelSpec spec{.tail_end = "c", .bandwidth_mbps = 800, .priority = 1};
+
+  for (const Reply& reply : {run_command("a", PreviewTunnel{"t", spec}), put_tunnel("a/t", spec)}) {
+    ASSERT_EQ(get_outcome(reply), "refused: insufficient_bandwidth");
+    EXPECT_THAT(reply.error().reason->blocking_links,
+                ElementsAre(BlockingLink{"bc", "b", ReasonCode::kInsufficientBandwidth, 800, 500}));
+  }
+}
+
+TEST_F(Preemption, PreemptiblePartnerOnASharedLinkCountsOnce) {
+  start_network({{.name = "ab", .capacity_mbps = 2000},
+                 {"bz"},
+                 {.name = "ac", .capacity_mbps = 400, .metric = 50},
+                 {"cz"}});
+  add_tunnel("b/other", {.tail_end = "z", .bandwidth_mbps = 400, .priority = 0});
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 300, .priority = 0});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 300});
+  wait_for_convergence();
+  const TunnelSpec spec{
+      .tail_end = "z", .bandwidth_mbps = 700, .priority = 0, .constraints = {.diverse_from = "p"}};
+
+  EXPECT_THAT(get_outcome(run_command("a", PreviewTunnel{"t", spec})), testing::StartsWith("refused"));
+  EXPECT_THAT(get_outcome(put_tunnel("a/t", spec)), testing::StartsWith("refused"));
+  EXPECT_EQ(get_events("a/p").size(), 1);
+}
+
 }  // namespace
 }  // namespace pomona

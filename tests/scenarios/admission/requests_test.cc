@@ -188,5 +188,52 @@ TEST_F(Requests, FailingDiskGivesAnErrorAndNoAcknowledgment) {
   EXPECT_EQ(get_outcome(put_tunnel("a/first", spec)), "ok");
 }
 
+using MaxTunnels = Scenario;
+
+TEST_F(MaxTunnels, PreviewCountsTheTunnelAndItsAssumedPartnerAgainstMaxTunnels) {
+  start_network(make_diamond(), {.max_tunnels = 1});
+  const TunnelSpec spec{.tail_end = "d", .bandwidth_mbps = 1};
+  const TunnelSpec diverse{.tail_end = "d", .bandwidth_mbps = 1, .constraints = {.diverse_from = "t"}};
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"new", diverse, spec})), "limit_exceeded");
+
+  add_tunnel("a/t", spec);
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"new", spec})), "limit_exceeded");
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
+}
+
+TEST_F(MaxTunnels, OnlyAdmittedRequestsCountAgainstMaxTunnels) {
+  start_network({{"ab"}}, {.max_tunnels = 1});
+
+  const PendingReply large = submit_put("a/large", {.tail_end = "b", .bandwidth_mbps = 5000});
+  const PendingReply first = submit_put("a/first", {.tail_end = "b", .bandwidth_mbps = 1});
+  const PendingReply second = submit_put("a/second", {.tail_end = "b", .bandwidth_mbps = 1});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(large)), "refused: exceeds_capacity");
+  EXPECT_EQ(get_outcome(wait_for_reply(first)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(second)), "limit_exceeded");
+}
+
+using PathPreviews = Scenario;
+
+TEST_F(PathPreviews, PreviewOfADecreaseKeepsThePath) {
+  start_network({{.name = "az", .capacity_mbps = 500}, {"ab"}, {"bz"}});
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 600});
+
+  const Reply reply = run_command("a", PreviewTunnel{"t", {.tail_end = "z", .bandwidth_mbps = 100}});
+
+  EXPECT_THAT(std::get<PathPreview>(reply.value()).path, ElementsAre("ab", "bz"));
+}
+
+TEST_F(PathPreviews, PreviewIsRefusedAsSoonAsTheOwnersHaveReplied) {
+  start_network({{"ab"}, {.name = "bc", .delay = 150ms}});
+  add_tunnel("a/full", {.tail_end = "b", .bandwidth_mbps = 1000});
+  const UnixTime start = get_simulator().get_time();
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "b", .bandwidth_mbps = 1}})),
+            "refused: insufficient_bandwidth");
+  EXPECT_LT(get_simulator().get_time() - start, 20ms);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -1,4 +1,6 @@
 // What a tunnel reports while it is down, and how it returns.
+#include <fmt/core.h>
+
 #include "scenario.h"
 
 namespace pomona {
@@ -184,6 +186,42 @@ TEST_F(OutageReason, NamesTheLinkThatStillBlocks) {
 
   EXPECT_THAT(get_reason().blocking_links,
               ElementsAre(BlockingLink{"cz", "c", ReasonCode::kInsufficientBandwidth, 600, 300}));
+}
+
+TEST_F(Outages, RerouteOf3000TunnelsTakesFewAttemptsAndExplainsEachLoss) {
+  constexpr int kTunnelCount = 3000;
+  // The three alternatives to hz hold 2,400 of the tunnels together.
+  std::vector<ScenarioLink> links{{.name = "hz", .capacity_mbps = 30'000}};
+  for (const std::uint32_t metric : {20U, 30U, 40U}) {
+    links.push_back({.name = fmt::format("hz{}", metric), .capacity_mbps = 8000, .metric = metric});
+  }
+  std::vector<std::string> tunnels;
+  for (const char head_end : {'a', 'b', 'c'}) {
+    links.push_back({.name = fmt::format("{}h", head_end), .capacity_mbps = 30'000});
+    for (int index = 0; index < kTunnelCount / 3; ++index) {
+      tunnels.push_back(fmt::format("{}/t{}", head_end, index));
+    }
+  }
+  start_network(links);
+  for (const std::string& tunnel : tunnels) {
+    submit_put(tunnel, {.tail_end = "z", .bandwidth_mbps = 10});
+  }
+  wait_for_convergence();
+  ASSERT_EQ(get_link("hz").reserved_mbps, 30'000);
+
+  cut_link("hz");
+  wait_for_convergence();
+
+  int up_count = 0;
+  for (const std::string& tunnel : tunnels) {
+    if (const TunnelView view = get_tunnel(tunnel); view.is_up) {
+      ++up_count;
+      EXPECT_LE(get_events(tunnel).back().setup.attempt_count, 4) << tunnel;
+    } else {
+      EXPECT_EQ(view.reason.value().code, ReasonCode::kInsufficientBandwidth) << tunnel;
+    }
+  }
+  EXPECT_EQ(up_count, 2400);
 }
 
 }  // namespace

@@ -389,5 +389,18 @@ TEST_F(MergedRisks, MoveThePartnerOfATunnelThatFitsNowhereElse) {
   set_srlgs({});
 }
 
+using LeavingPartner = Scenario;
+
+TEST_F(LeavingPartner, GrowthFitsIntoTheOwnReservationAndThatOfThePartnerThatLeaves) {
+  start_network({{"ab"}, {"bz"}, {.name = "ac", .capacity_mbps = 500, .metric = 50}, {"cz"}});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 400});
+  add_tunnel("a/q", {.tail_end = "z", .bandwidth_mbps = 400});
+  wait_for_convergence();
+
+  EXPECT_EQ(get_outcome(put_tunnel(
+                "a/q", {.tail_end = "z", .bandwidth_mbps = 800, .constraints = {.diverse_from = "p"}})),
+            "ok");
+}
+
 }  // namespace
 }  // namespace pomona

@@ -101,5 +101,16 @@ TEST_F(DrainAdmission, DrainedRouterIsATailEnd) {
   EXPECT_EQ(put_after_drain({DrainKind::kRouter, "c"}, "c"), "ok");
 }
 
+using DrainedTailEnd = Scenario;
+
+TEST_F(DrainedTailEnd, NewTailEndAddsNoTransitToADrainedRouter) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("a/t", {.tail_end = "b", .bandwidth_mbps = 100});
+  set_drain({DrainKind::kRouter, "b"}, true);
+  wait_for_convergence();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 100})), "refused: drained");
+}
+
 }  // namespace
 }  // namespace pomona

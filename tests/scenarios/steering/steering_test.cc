@@ -1,4 +1,6 @@
 // The moves that take no tunnel down: drains, capacity changes, congestion relief and reoptimization.
+#include <fmt/core.h>
+
 #include "scenario.h"
 
 namespace pomona {
@@ -295,6 +297,26 @@ TEST_F(Steering, TunnelMovesBackAfterARepair) {
 
   EXPECT_EQ(get_path("a/t"), short_path);
   EXPECT_EQ(get_down_count("a/t"), down_count);
+}
+
+using UnrelievableCongestion = Scenario;
+
+TEST_F(UnrelievableCongestion, MovesStopUnderConstantLoadOnTwoEqualPaths) {
+  start_network({{.name = "ab"}, {.name = "bd"}, {.name = "ac"}, {.name = "cd"}});
+  for (int index = 0; index < 8; ++index) {
+    add_tunnel(fmt::format("a/t{}", index), {.tail_end = "d", .bandwidth_mbps = 100});
+  }
+
+  // The two paths together lack 200 Mbit/s, so one of them stays congested whatever moves.
+  set_load("bd", 700);
+  set_load("cd", 700);
+  run_for(60s);
+
+  for (int index = 0; index < 8; ++index) {
+    const std::string tunnel = fmt::format("a/t{}", index);
+    EXPECT_LE(get_events(tunnel).size(), 2) << tunnel << " moved more than once";
+    EXPECT_EQ(get_down_count(tunnel), 0) << tunnel;
+  }
 }
 
 }  // namespace
