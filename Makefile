@@ -14,6 +14,8 @@ BASE ?= main
 configure_in = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DPOMONA_UNITY_BUILD=ON $(CMAKE_OPTIONS)
 configure = $(call configure_in,$(BUILD_DIRECTORY))
 compile = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+run_ctest = ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --progress --no-tests=error \
+  --timeout 900 --output-junit $(2)-results.xml
 run_pytest = POMONA_BIN=$(abspath $(1))/bin /usr/bin/python3 -m pytest \
   -n $$(( ($(JOBS) + 3) / 4 )) --junit-xml=$(1)/pytest-results.xml $(PYTEST_OPTIONS)
 # Sanitizers provoke false warnings in library headers, so warnings are left to the optimized build.
@@ -23,8 +25,9 @@ dev_options = -DPOMONA_UNITY_BUILD=OFF -DCMAKE_BUILD_TYPE=Dev -DCMAKE_CXX_FLAGS_
   -DCMAKE_CXX_COMPILER_LAUNCHER="env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache" \
   -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
 
-.PHONY: build dev dev-test demo install package test build-tests run-tests configure-asan build-asan test-asan build-tsan \
-  test-tsan fuzz test-known-issues test-mutations lint lint-changed test-packages clean
+.PHONY: build dev dev-test demo install package test build-tests run-tests configure-asan build-asan test-asan \
+  test-asan-virtual-time test-asan-real-time build-tsan test-tsan build-fuzzers fuzz test-known-issues test-mutations lint \
+  lint-changed test-packages clean
 .NOTPARALLEL:
 
 build:
@@ -60,8 +63,7 @@ build-tests: test-packages
 
 # Runs the second suite also if the first one fails.
 run-tests:
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --progress --no-tests=error \
-	  --timeout 900 --output-junit ctest-results.xml; status=$$?; $(call run_pytest,$(BUILD_DIRECTORY)) && exit $$status
+	$(call run_ctest,$(BUILD_DIRECTORY),ctest); status=$$?; $(call run_pytest,$(BUILD_DIRECTORY)) && exit $$status
 
 # One Clang build with ASan, UBSan and coverage counters serves the tests and the fuzzers.
 configure-asan: test-packages
@@ -73,12 +75,21 @@ configure-asan: test-packages
 build-asan: configure-asan
 	cmake --build build-asan --parallel $(JOBS)
 
-test-asan: build-asan
-	$(MAKE) run-tests BUILD_DIRECTORY=build-asan PYTEST_OPTIONS="-m sanitized"
+test-asan: test-asan-virtual-time test-asan-real-time
+
+# These tests have no deadline, so they can share the machine.
+test-asan-virtual-time: build-asan
+	$(call run_ctest,build-asan,virtual-time) --label-exclude real_time
+
+test-asan-real-time: build-asan
+	$(call run_ctest,build-asan,real-time) --label-regex real_time; status=$$?; \
+	  $(call run_pytest,build-asan) -m sanitized && exit $$status
+
+build-fuzzers: configure-asan
+	cmake --build build-asan --parallel $(JOBS) --target fuzzers
 
 # FUZZERS="link_frame config" selects fuzzers.
-fuzz: configure-asan
-	cmake --build build-asan --parallel $(JOBS) --target fuzzers
+fuzz: build-fuzzers
 	scripts/fuzz build-asan $(JOBS) $(FUZZ_OPTIONS)
 
 build-tsan: test-packages

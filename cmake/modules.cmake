@@ -42,11 +42,16 @@ function(pomona_add_module name)
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${module_path}/*.cc)
   if(POMONA_TESTS AND test_sources)
-    pomona_add_test(${name}_test LABEL unit SOURCES ${test_sources} DEPENDS ${name} ${ARG_TEST_DEPENDS})
+    set(label unit)
+    if(module_path MATCHES "^(client|daemon|dashboard|emulation|http|testbed/(driver|lab))")
+      set(label real_time)
+    endif()
+    pomona_add_test(${name}_test LABEL ${label} SOURCES ${test_sources} DEPENDS ${name} ${ARG_TEST_DEPENDS})
   endif()
 endfunction()
 
 # pomona_add_test(NAME LABEL label SOURCES files DEPENDS targets): a GoogleTest program that CTest runs.
+# The label real_time marks tests with clocks, threads or sockets, which CI does not run beside its builds.
 function(pomona_add_test name)
   cmake_parse_arguments(PARSE_ARGV 1 ARG "" "LABEL" "SOURCES;DEPENDS")
   include(GoogleTest)

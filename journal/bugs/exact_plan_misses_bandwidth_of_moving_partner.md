@@ -4,4 +4,4 @@ Status: fixed
 - **Symptom:** An `exact` plan listed a diverse tunnel as down that its head-end restored.
 - **Cause:** The model lacked the head-end's search in which the partner moves first.
 - **Fix:** `HeadEndModel::move_partner` has each stage of the head-end.
-- **Test:** `RandomPredictions.AnswersForKnownSeedsAreRight` (5126, 6378) in tests/scenarios/steering/predictions_test.cc.
+- **Test:** `KnownSeedPredictions.AreRight` (5126, 6378) in tests/scenarios/steering/predictions_test.cc.

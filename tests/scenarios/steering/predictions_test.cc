@@ -698,20 +698,9 @@ bool run_trial(int kind, unsigned seed) {
   return is_definite;
 }
 
-class RandomPredictions : public testing::TestWithParam<int> {
- protected:
-  static void check_seeds(unsigned first_seed) {
-    constexpr unsigned kSeedCount = 150;
-    constexpr std::array kMinDefiniteCounts{kSeedCount / 5, kSeedCount / 2, kSeedCount / 2};
-    unsigned definite_count = 0;
-    for (unsigned seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-      definite_count += run_trial(GetParam(), seed) ? 1 : 0;
-    }
-    EXPECT_GE(definite_count, kMinDefiniteCounts.at(GetParam()));
-  }
-};
+using KnownSeedPredictions = testing::TestWithParam<int>;
 
-TEST_P(RandomPredictions, AnswersForKnownSeedsAreRight) {
+TEST_P(KnownSeedPredictions, AreRight) {
   for (const unsigned seed :
        {35U,        704U,       1747U,      2035U,      3911U,      5110U,      5126U,
         5556U,      6355U,      6378U,      7971U,      8463U,      104'187U,   1'000'997U,
@@ -720,11 +709,36 @@ TEST_P(RandomPredictions, AnswersForKnownSeedsAreRight) {
   }
 }
 
+INSTANTIATE_TEST_SUITE_P(CutDrainAndChange, KnownSeedPredictions, testing::Range(0, 3));
+
 TEST(ReloadedDelay, IsTheDelayThatTheCheckersUse) {
   for (const unsigned seed : {6'300'565U, 6'302'451U}) {
     run_trial(2, seed);
   }
 }
+
+struct TrialSeries {
+  int kind = 0;
+  unsigned seed_offset = 0;
+  unsigned seed_count = 0;
+  unsigned min_definite_count = 0;
+};
+
+void PrintTo(const TrialSeries& series, std::ostream* stream) {
+  *stream << "kind " << series.kind << " from seed " << series.seed_offset;
+}
+
+class RandomPredictions : public testing::TestWithParam<TrialSeries> {
+ protected:
+  static void check_seeds(unsigned first_seed) {
+    const TrialSeries& series = GetParam();
+    unsigned definite_count = 0;
+    for (unsigned index = 0; index < series.seed_count; ++index) {
+      definite_count += run_trial(series.kind, first_seed + series.seed_offset + index) ? 1 : 0;
+    }
+    EXPECT_GE(definite_count, series.min_definite_count);
+  }
+};
 
 TEST_P(RandomPredictions, DefiniteAnswersAreRightAndFrequent) {
   check_seeds(0);
@@ -734,7 +748,11 @@ TEST_P(RandomPredictions, DefiniteAnswersForVariedNetworksAreRightAndFrequent) {
   check_seeds(kFirstVariedSeed);
 }
 
-INSTANTIATE_TEST_SUITE_P(CutDrainAndChange, RandomPredictions, testing::Range(0, 3));
+// A change takes the longest, so its 150 seeds are three cases that can run in parallel.
+INSTANTIATE_TEST_SUITE_P(CutDrainAndChange, RandomPredictions,
+                         testing::Values(TrialSeries{0, 0, 150, 30}, TrialSeries{1, 0, 150, 75},
+                                         TrialSeries{2, 0, 50, 25}, TrialSeries{2, 50, 50, 25},
+                                         TrialSeries{2, 100, 50, 25}));
 
 }  // namespace
 }  // namespace pomona
