@@ -6,23 +6,44 @@ CMAKE_OPTIONS ?=
 DEMO_BASE_PORT ?= 10000
 PYTEST_OPTIONS ?=
 FUZZ_OPTIONS ?= -max_total_time=60
+TARGETS ?= pomona pomonad
+TEST ?= scenario_test
+FILTER ?= *
+BASE ?= main
 
 configure_in = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DPOMONA_UNITY_BUILD=ON $(CMAKE_OPTIONS)
 configure = $(call configure_in,$(BUILD_DIRECTORY))
 compile = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+run_ctest = ctest --test-dir $(1) --parallel $(JOBS) --output-on-failure --progress --no-tests=error \
+  --timeout 900 --output-junit $(2)-results.xml
 run_pytest = POMONA_BIN=$(abspath $(1))/bin /usr/bin/python3 -m pytest \
   -n $$(( ($(JOBS) + 3) / 4 )) --junit-xml=$(1)/pytest-results.xml $(PYTEST_OPTIONS)
 # Sanitizers provoke false warnings in library headers, so warnings are left to the optimized build.
 sanitized_options = -DCMAKE_BUILD_TYPE=Sanitized -DCMAKE_CXX_FLAGS_SANITIZED="-O1 -g1 -w -D_GLIBCXX_ASSERTIONS"
+# Relative paths let several checkouts share one compiler cache.
+dev_options = -DPOMONA_UNITY_BUILD=OFF -DCMAKE_BUILD_TYPE=Dev -DCMAKE_CXX_FLAGS_DEV="-O1 -g1 -DNDEBUG" \
+  -DCMAKE_CXX_COMPILER_LAUNCHER="env;CCACHE_BASEDIR=$(CURDIR);CCACHE_NOHASHDIR=1;ccache" \
+  -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
 
-.PHONY: build demo install package test build-tests run-tests configure-asan build-asan test-asan build-tsan \
-  test-tsan fuzz test-known-issues test-mutations lint test-packages clean
+.PHONY: build dev dev-test demo install package test build-tests run-tests configure-asan build-asan test-asan \
+  test-asan-virtual-time test-asan-real-time build-tsan test-tsan build-fuzzers fuzz test-known-issues test-mutations lint \
+  lint-changed test-packages clean
 .NOTPARALLEL:
 
 build:
 	@scripts/install-packages scripts/packages.txt
 	@test -f $(BUILD_DIRECTORY)/build.ninja || $(configure) -DPOMONA_TESTS=OFF
 	$(compile) --target pomona pomonad
+
+# The quickest rebuild after an edit. TARGETS=all also builds every test.
+dev: test-packages
+	@scripts/install-packages scripts/dev-packages.txt
+	@test -f build-dev/build.ninja || $(call configure_in,build-dev) $(dev_options)
+	cmake --build build-dev --parallel $(JOBS) --target $(TARGETS)
+
+# TEST is a GoogleTest program, or the file or name of a scenario. FILTER narrows a program or file to some cases.
+dev-test:
+	@scripts/dev-test '$(TEST)' '$(FILTER)'
 
 demo: build
 	$(BUILD_DIRECTORY)/bin/pomona demo --base-port $(DEMO_BASE_PORT)
@@ -42,8 +63,7 @@ build-tests: test-packages
 
 # Runs the second suite also if the first one fails.
 run-tests:
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --progress --no-tests=error \
-	  --timeout 900 --output-junit ctest-results.xml; status=$$?; $(call run_pytest,$(BUILD_DIRECTORY)) && exit $$status
+	$(call run_ctest,$(BUILD_DIRECTORY),ctest); status=$$?; $(call run_pytest,$(BUILD_DIRECTORY)) && exit $$status
 
 # One Clang build with ASan, UBSan and coverage counters serves the tests and the fuzzers.
 configure-asan: test-packages
@@ -55,12 +75,21 @@ configure-asan: test-packages
 build-asan: configure-asan
 	cmake --build build-asan --parallel $(JOBS)
 
-test-asan: build-asan
-	$(MAKE) run-tests BUILD_DIRECTORY=build-asan PYTEST_OPTIONS="-m sanitized"
+test-asan: test-asan-virtual-time test-asan-real-time
+
+# These tests have no deadline, so they can share the machine.
+test-asan-virtual-time: build-asan
+	$(call run_ctest,build-asan,virtual-time) --label-exclude real_time
+
+test-asan-real-time: build-asan
+	$(call run_ctest,build-asan,real-time) --label-regex real_time; status=$$?; \
+	  $(call run_pytest,build-asan) -m sanitized && exit $$status
+
+build-fuzzers: configure-asan
+	cmake --build build-asan --parallel $(JOBS) --target fuzzers
 
 # FUZZERS="link_frame config" selects fuzzers.
-fuzz: configure-asan
-	cmake --build build-asan --parallel $(JOBS) --target fuzzers
+fuzz: build-fuzzers
 	scripts/fuzz build-asan $(JOBS) $(FUZZ_OPTIONS)
 
 build-tsan: test-packages
@@ -87,6 +116,12 @@ lint: test-packages
 	@$(call configure_in,build-lint) -DPOMONA_UNITY_BUILD=OFF
 	cmake --build build-lint --parallel $(JOBS) --target wire
 	scripts/lint build-lint $(JOBS)
+
+# Lints what has changed since the commit BASE.
+lint-changed:
+	@scripts/install-packages scripts/lint-packages.txt
+	@$(MAKE) --no-print-directory dev TARGETS=wire
+	scripts/lint build-dev $(JOBS) $(BASE)
 
 test-packages:
 	@scripts/install-packages scripts/packages.txt scripts/packaging-packages.txt scripts/test-packages.txt

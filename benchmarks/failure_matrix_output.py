@@ -60,7 +60,7 @@ def format_compact_cell(row: Row) -> str:
 
 
 def format_compact_table(rows: list[Row]) -> str:
-    lines = ["Each element in turn: p99/by bandwidth, missed guards:tunnels:CPU s:1,000 frames:1,000 messages"]
+    lines = ["By element: p99/by bandwidth, missed guards:tunnels:CPU s:1,000 frames:1,000 messages"]
     for (workload, moment), group in itertools.groupby(rows, lambda row: (row.workload, row.moment)):
         lines.append(" ".join([workload, moment, *map(format_compact_cell, group)]))
     return "\n".join(lines)

@@ -16,3 +16,8 @@ loss-of-signal cuts, with 4.9 MB PSS for each router.
 
 The baseline is not a naive system. The design was known in advance, so it already has feedback in replies, detours
 and SRLG plans. It lacks scarcity reports, the planning budget and the receiver-side link delay.
+
+## The baseline of the failure matrix
+
+The baseline for restoration at any moment is commit `1624ed5`: release 0.2.1 (`6818647`) with only the changes to the measurement.
+[failure-matrix.md](failure-matrix.md) has the method and the figures. Run the same `benchmarks/failure_matrix.py` command in both checkouts.

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from host_faults import make_fault_environment
+from host_faults import make_fault_environment, make_openssl_environment
 from lab_harness import POMONAD, wait_until
 from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter
 
@@ -69,6 +69,28 @@ def send_as_router_a(router, content):
     return subprocess.run(command, input=content, capture_output=True, timeout=20).stdout
 
 
+def test_a_file_without_replicas_restores_tunnels_but_refuses_writes(pair):
+    b, c = pair
+    tunnel = {"tail_end": "c", "bandwidth_mbps": 10}
+    assert b.call("PUT", "/v1/tunnels/saved", tunnel)[0] == 201
+    b.stop()
+    b.edit_config("replicas = []", "# No replicas.")
+    assert "replicas = []" in b.run_to_completion("--check").stderr
+    b.start()
+    wait_until(lambda: b.call("GET", "/v1/tunnels/saved")[1].get("state") == "up")
+    for call in [("PUT", "/v1/tunnels/new", tunnel), ("DELETE", "/v1/tunnels/saved"),
+                 ("PUT", "/v1/drains/link/b-c")]:
+        status, body = b.call(*call)
+        assert status == 503 and "replicas = []" in body["error"]["message"], call
+
+    replica = '[[replicas]]\nname = "c"\naddress = "{}:{}"'.format(*c.link_address)
+    b.edit_config("# No replicas.", replica)
+    assert reload_router(b)[0] == 204
+    assert b.call("PUT", "/v1/tunnels/new", tunnel)[0] == 201
+    b.edit_config(replica, "")
+    assert reload_router(b)[0] == 409
+
+
 def test_check_accepts_a_valid_file_and_creates_nothing(create_router):
     router = create_router("a", {"a-b": "b"})
     assert router.run_to_completion("--check").returncode == 0
@@ -76,13 +98,13 @@ def test_check_accepts_a_valid_file_and_creates_nothing(create_router):
 
 
 @pytest.mark.parametrize("old_text, new_text, message", [
-    ("capacity_mbps", "capacity", "router.toml:13: links[0].capacity: unknown key"),
-    ("[api]", "[api", "router.toml:6: "),
+    ("capacity_mbps", "capacity", "router.toml:14: links[0].capacity: unknown key"),
+    ("[api]", "[api", "router.toml:7: "),
     ("[api]", "tls_group = 'none'\n[api]", "tls_group: OpenSSL has no group"),
     ("[api]", "[timers]\nhold_time_ms = 5000\n[api]", "hold_time"),
     ('"network.key"', '"absent.key"', "absent.key: No such file"),
-    pytest.param("[api]", "a." * 200_000 + "a = 1\n[api]", "router.toml:6: a key", id="deep_key"),
-    pytest.param("[api]", "[" + '",#".' * 200_000 + "a]\n[api]", "router.toml:6: a key", id="deep_table"),
+    pytest.param("[api]", "a." * 200_000 + "a = 1\n[api]", "router.toml:7: a key", id="deep_key"),
+    pytest.param("[api]", "[" + '",#".' * 200_000 + "a]\n[api]", "router.toml:7: a key", id="deep_table"),
 ])
 def test_an_invalid_file_gives_status_2_and_names_the_cause(create_router, old_text, new_text, message):
     router = create_router("a", {"a-b": "b"})
@@ -110,6 +132,21 @@ def test_the_service_manager_is_told_of_readiness(create_router):
         manager.settimeout(20)
         create_router("a", {}).start(os.environ | {"NOTIFY_SOCKET": f"@pomona-test-{os.getpid()}"})
         assert manager.recv(100) == b"READY=1"
+
+
+@pytest.mark.parametrize("setting",
+                         ["MaxProtocol = TLSv1.2", "Protocol = -TLSv1.3", "CipherString = ALL:@SECLEVEL=3"])
+def test_links_come_up_whatever_the_tls_versions_of_the_host(create_router, tmp_path, setting):
+    a, b = create_router("a", {"a-b": "b"}), create_router("b", {"a-b": "a"})
+    for router in (a, b):
+        router.start(make_openssl_environment(tmp_path, setting))
+    wait_until(lambda: a.is_link_up("a-b") and b.is_link_up("a-b"))
+
+
+def test_check_names_a_security_level_that_forbids_links(create_router, tmp_path):
+    environment = make_openssl_environment(tmp_path, "CipherString = ALL:@SECLEVEL=4")
+    result = create_router("a", {"a-b": "b"}).run_to_completion("--check", environment=environment)
+    assert (result.returncode, "openssl.cnf, security level 4" in result.stderr) == (2, True)
 
 
 def test_a_wrong_key_forms_no_adjacency_and_no_secret_is_logged(create_router):
@@ -314,7 +351,7 @@ def test_a_crash_before_the_verdict_does_not_apply_the_file(pair, adds_replica):
     b, c = pair
     lower_capacity_below_tunnel(b)
     if adds_replica:
-        b.edit_config("[api]", '[[replicas]]\nname = "c"\naddress = "{}:{}"\n[api]'.format(*c.link_address))
+        b.edit_config("replicas = []", '[[replicas]]\nname = "c"\naddress = "{}:{}"'.format(*c.link_address))
     b.process.send_signal(signal.SIGHUP)
     wait_until((b.directory / "data" / "refused-reload.toml").exists)
     assert_restart_keeps_capacity(b)

@@ -9,9 +9,9 @@ namespace pomona {
 namespace {
 
 // A busy neighbor on the same machine gets no more CPU time than this router, and so runs far later.
-Duration get_max_renewal_grace(const LagEstimator& lag) {
+Duration get_max_renewal_grace(const OverloadPolicy& overload) {
   constexpr int kRenewalGracePerTimeoutGrace = 3;
-  return kRenewalGracePerTimeoutGrace * lag.get_timeout_grace();
+  return kRenewalGracePerTimeoutGrace * overload.get_timeout_grace();
 }
 
 }  // namespace
@@ -64,10 +64,9 @@ void AdjacencyTable::handle_closed(LinkId link, std::string_view cause) {
   }
 }
 
-void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause, std::string alarm_code) {
+void AdjacencyTable::handle_protocol_error(LinkId link, std::string_view cause) {
   if (Adjacency* adjacency = find_adjacency(link); adjacency != nullptr && adjacency->is_connected()) {
-    context_.raise_alarm(std::move(alarm_code),
-                         fmt::format("link {}: {}", adjacency->get_link_name(), cause));
+    context_.raise_alarm("protocol_error", fmt::format("link {}: {}", adjacency->get_link_name(), cause));
     abort_connection(*adjacency, cause);
   }
 }
@@ -82,8 +81,12 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
   if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic, arrival_time,
                                                   std::max(network_link_count, std::ssize(links_)));
       !result) {
-    const bool is_incompatible = frame.has_hello() && find_version_error(frame.hello());
-    handle_protocol_error(link, result.error(), is_incompatible ? "incompatible_version" : "protocol_error");
+    if (adjacency->is_peer_incompatible()) {
+      context_.raise_alarm("incompatible_version",
+                           fmt::format("link {}: {}", adjacency->get_link_name(), result.error()));
+    } else {
+      handle_protocol_error(link, result.error());
+    }
     return false;
   }
   if (adjacency->detect_duplicate_neighbor(frame, context_.now.monotonic)) {
@@ -107,7 +110,7 @@ void AdjacencyTable::expire_leases() {
   earliest_expiry_ = kNever;
   for (Adjacency& adjacency : adjacencies_) {
     // The lag may have risen since the last tick.
-    adjacency.raise_max_renewal_grace(get_max_renewal_grace(context_.lag));
+    adjacency.raise_max_renewal_grace(get_max_renewal_grace(context_.overload));
     if (adjacency.get_expiry() <= context_.now.monotonic) {
       abort_connection(adjacency, "the lease expired");
     }
@@ -120,10 +123,11 @@ bool AdjacencyTable::run_timers() {
     return false;
   }
   // On a machine that stays saturated, any router may stall for seconds after one long slice.
-  const Duration min_grace =
-      context_.lag.is_overload_sustained() ? context_.lag.get_timeout_grace() : Duration{};
+  const Duration min_grace = context_.overload.get_state() == OverloadState::kSustained
+                                 ? context_.overload.get_timeout_grace()
+                                 : Duration{};
   const Duration lease_grace = std::max(update_lease_grace(), min_grace);
-  const Duration max_renewal_grace = get_max_renewal_grace(context_.lag);
+  const Duration max_renewal_grace = get_max_renewal_grace(context_.overload);
   next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
     adjacency.handle_keepalive_tick(lease_grace, max_renewal_grace);
@@ -149,7 +153,7 @@ Duration AdjacencyTable::update_lease_grace() {
     lost_tick_time_ = std::min(lost_tick_time_ + excess_lag, kMaxLostTime);
   }
   // The first term outlasts the lag, for the next burst. The second applies only while ticks keep slipping.
-  return std::min(hold_time_, std::max(kGracePerLag * tick_lag_, context_.lag.get_timeout_grace())) +
+  return std::min(hold_time_, std::max(kGracePerLag * tick_lag_, context_.overload.get_timeout_grace())) +
          kGracePerLostTime * lost_tick_time_;
 }
 

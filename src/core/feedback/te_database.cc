@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/datagram/datagram_forwarder.h"
 #include "core/model/link_state_timing.h"
 #include "core/paths/best_values.h"
 
@@ -27,26 +28,49 @@ constexpr std::size_t kMaxFailureCount = 128;
 }  // namespace
 
 TeDatabase::TeDatabase(Context& context, const RouterSettings& settings, const Graph& graph,
-                       const Ledger& ledger)
+                       const Ledger& ledger, DatagramForwarder& datagrams)
     : context_(context),
       settings_(settings),
       graph_(graph),
       ledger_(ledger),
+      datagrams_(datagrams),
       own_id_(make_router_id(settings.name)),
       bandwidth_(graph),
       finder_(graph, own_id_, &context.budget),
       srlg_index_(graph),
-      ledger_queries_(context, own_id_, graph, ledger) {}
+      ledger_queries_(context, own_id_, graph, ledger, std::bind_front(&TeDatabase::send_datagram, this)) {
+  datagrams.add_handler(wire::DatagramPayload::kLedgerQuery, [this](const auto& payload, auto&& /*bytes*/) {
+    ledger_queries_.handle_query(payload.ledger_query());
+  });
+  datagrams.add_handler(wire::DatagramPayload::kLedgerReply, [this](const auto& payload, auto&& /*bytes*/) {
+    handle_ledger_reply(payload.ledger_reply());
+  });
+}
 
 const BandwidthView& TeDatabase::get_bandwidth() {
   update_diagnosis();
-  for (const EdgeIndex edge : graph_.get_node(get_own_node()).out_edges) {
+  update_own_edges();
+  return bandwidth_;
+}
+
+void TeDatabase::update_own_edges() {
+  const std::pair versions{graph_.get_structure_version(), ledger_.get_version()};
+  const auto old_versions = std::exchange(own_edge_versions_, versions);
+  if (old_versions == versions) {
+    return;
+  }
+  if (old_versions.first != versions.first) {
+    for (const EdgeIndex edge : std::exchange(own_edges_, graph_.get_node(get_own_node()).out_edges)) {
+      bandwidth_.clear_observed(edge);
+    }
+    // An own edge may have the index of another router's removed edge.
+    std::ranges::for_each(own_edges_, [this](EdgeIndex edge) { observation_expiries_.erase(edge); });
+  }
+  for (const EdgeIndex edge : own_edges_) {
     const LinkLedger* link = ledger_.find_link(graph_.get_details(edge).link);
     bandwidth_.set_observed(edge,
                             link != nullptr ? link->get_unreserved() : std::array<Mbps, kPriorityCount>{});
-    set_observation_lifetime(edge, kFeedbackLifetime);
   }
-  return bandwidth_;
 }
 
 EdgeList TeDatabase::resolve_route(RouterId source, const Route& route) const {
@@ -128,6 +152,30 @@ std::size_t TeDatabase::count_drained(std::span<const EdgeIndex> edges) const {
   return count;
 }
 
+void TeDatabase::send_datagram(RouterId destination, const wire::DatagramPayload& payload) {
+  if (destination == own_id_) {
+    datagrams_.send_payload({}, payload);
+    return;
+  }
+  const auto find_path = [&](bool honors_avoided) {
+    return finder_.find_path(get_bandwidth(), {.source = get_own_node(),
+                                               .destination = graph_.find_node(destination),
+                                               .level = AdmissionLevel::kIgnoreBandwidth,
+                                               .excluded_edges = get_failed_edges(),
+                                               .honors_avoided = honors_avoided,
+                                               .allows_drained = true,
+                                               .limits_path_length = false});
+  };
+  std::optional<Path> path = find_path(is_urgent(payload));
+  // An avoided link is only suspected, and each further failure in its SRLG renews the suspicion.
+  if (!path && (payload.has_ledger_query() || payload.has_ledger_reply()) && has_avoided_edges()) {
+    path = find_path(false);
+  }
+  if (path) {
+    datagrams_.send_payload(make_route(path->edges), payload);
+  }
+}
+
 void TeDatabase::add_pending(std::span<const EdgeIndex> edges, Mbps delta_mbps) {
   for (const EdgeIndex edge : edges) {
     bandwidth_.add_pending(edge, delta_mbps);
@@ -162,6 +210,9 @@ bool TeDatabase::record_report(RouterId owner, LinkId link, Mbps free_mbps) {
 void TeDatabase::handle_ledger_reply(const wire::LedgerReply& reply) {
   ++ledger_reply_count_;
   for (const EdgeIndex edge : ledger_queries_.handle_reply(reply)) {
+    if (is_own_edge(edge)) {
+      continue;
+    }
     const LedgerReport& report = *ledger_queries_.find_report(edge, TimePoint::min());
     bool exceeds_record = false;
     for (Priority priority = 0; priority < kPriorityCount; ++priority) {
@@ -272,8 +323,10 @@ bool TeDatabase::rebuild_index_if_due() {
 }
 
 void TeDatabase::record_observation(EdgeIndex edge, Mbps free_mbps) {
-  bandwidth_.set_observed(edge, free_mbps);
-  set_observation_lifetime(edge, kFeedbackLifetime);
+  if (!is_own_edge(edge)) {
+    bandwidth_.set_observed(edge, free_mbps);
+    set_observation_lifetime(edge, kFeedbackLifetime);
+  }
 }
 
 void TeDatabase::set_observation_lifetime(EdgeIndex edge, Duration lifetime) {

@@ -20,7 +20,7 @@ struct LinkState::Modules {
         originator(context, stored_state, std::move(source), adjacencies, database,
                    flooder.get_synchronizer()),
         timers(settings.timers) {
-    context.lag.reconfigure(settings);
+    context.overload.reconfigure(settings);
     originator.reconfigure(settings);
     own_node = database.get_graph().find_node(database.get_own_router());
   }
@@ -102,7 +102,7 @@ void LinkState::reconfigure(const RouterSettings& settings) {
   POMONA_CHECK(make_router_id(settings.name) == modules_->database.get_own_router(),
                "a running router cannot take the name {}", settings.name);
   modules_->timers = settings.timers;
-  modules_->context.lag.reconfigure(settings);
+  modules_->context.overload.reconfigure(settings);
   modules_->adjacencies.reconfigure(settings);
   modules_->flooder.reconfigure(settings);
   modules_->originator.reconfigure(settings);
@@ -285,11 +285,6 @@ TimePoint LinkState::get_next_deadline() const {
       {modules_->adjacencies.get_next_deadline(), modules_->originator.get_next_deadline(),
        modules_->flooder.get_next_deadline(),
        modules_->is_updating_reachability ? modules_->reachability_schedule.get_start_time() : kNever});
-}
-
-std::uint32_t LinkState::get_protocol_version(LinkId link) const {
-  const Adjacency* adjacency = modules_->adjacencies.find_adjacency(link);
-  return adjacency == nullptr ? 0 : adjacency->get_protocol_version();
 }
 
 bool LinkState::is_link_unstable(LinkId link) const {

@@ -5,7 +5,7 @@
 
 #include "core/feedback/te_database.h"
 #include "core/placement/bypass.h"
-#include "core/wire/plans.pb.h"
+#include "core/wire/datagram.pb.h"
 
 namespace pomona {
 
@@ -18,7 +18,7 @@ struct RepairDelays {
   Duration suffix{};
 };
 
-RepairDelays measure_repair(const TeDatabase& network, std::span<const EdgeIndex> path, const Bypass& bypass);
+RepairDelays measure_repair(const TeDatabase& ted, std::span<const EdgeIndex> path, const Bypass& bypass);
 
 struct PlanEntry {
   std::uint32_t route_hash = 0;
@@ -43,15 +43,20 @@ struct LinkPlan {
 
 class PlanTable {
  public:
-  explicit PlanTable(TeDatabase& network) : network_(network) {}
+  explicit PlanTable(TeDatabase& ted) : ted_(ted) {}
 
   // Ignores a plan that is not for an SRLG of an own link.
   void replace_plan(GroupId srlg, const wire::LinkPlan& plan);
   // Returns nullptr if there is none. The result is valid until the next replace_plan.
   [[nodiscard]] const LinkPlan* find_plan(LinkId link, GroupId srlg) const;
+  // Returns nullptr unless `plan` has an entry for the route of `path`, whose links are as the planner knew
+  // them.
+  [[nodiscard]] const PlanEntry* find_entry(const LinkPlan& plan, const PathMessage& path) const;
 
  private:
-  TeDatabase& network_;
+  [[nodiscard]] bool is_own_srlg(LinkId link, GroupId srlg) const;
+
+  TeDatabase& ted_;
   std::map<std::pair<LinkId, GroupId>, LinkPlan> plans_;
 };
 

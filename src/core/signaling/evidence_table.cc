@@ -13,11 +13,6 @@ constexpr milliseconds kAgeMargin{1};
 // While evidence is overdue, a router looks for newer evidence at least this often.
 constexpr milliseconds kMaxRetryInterval{20};
 
-// The longest waits of the routers on a path are about this many times the average one.
-constexpr int kLimitReductionPerLag = 100;
-// About the longest wait for a core at the start of a burst.
-constexpr Duration kMaxLimitReduction = milliseconds(300);
-
 // A list that takes several keepalives is complete within half of the time that the path has.
 constexpr Duration kMaxListingTime = kPathAgeBudget / 2;
 
@@ -27,9 +22,9 @@ TimePoint compute_confirmation_time(const LinkTiming& timing, std::uint32_t age_
 
 }  // namespace
 
-void EvidenceTable::set_lag(Duration lag, Duration batching_delay) {
+void EvidenceTable::set_overload_limits(Duration limit_reduction, Duration batching_delay) {
   batching_delay_ = batching_delay;
-  limit_reduction_ = std::min(kLimitReductionPerLag * lag, kMaxLimitReduction);
+  limit_reduction_ = limit_reduction;
 }
 
 void EvidenceTable::confirm_tail_end(Label label, const AgeLimit& limit) {
@@ -51,24 +46,30 @@ void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, s
 }
 
 // Evidence that met the old limits may barely survive a long bypass. Newer evidence follows it.
-bool EvidenceTable::take_repair(Label label, TimePoint now) {
+std::optional<TimePoint> EvidenceTable::take_repair(Label label, TimePoint now) {
   const auto old_evidence = old_route_evidence_.find(label);
   const TimePoint confirmed_at = entries_[label].confirmed_at;
   if (old_evidence == old_route_evidence_.end() || confirmed_at + kMaxEvidenceAge <= now ||
       confirmed_at < std::min(old_evidence->second, now - kTargetEvidenceAge)) {
-    return false;
+    return std::nullopt;
   }
-  old_route_evidence_.erase(old_evidence);
-  return start_watching(label, now);
+  start_watching(label, now);
+  return old_route_evidence_.extract(old_evidence).mapped();
 }
 
-std::vector<Label> EvidenceTable::take_repairs(TimePoint now) {
-  std::vector<Label> labels;
-  if (!old_route_evidence_.empty()) {
-    std::ranges::copy_if(watched_labels_, std::back_inserter(labels),
-                         [&](Label label) { return take_repair(label, now); });
+std::vector<std::pair<Label, TimePoint>> EvidenceTable::take_repairs(TimePoint now) {
+  std::vector<std::pair<Label, TimePoint>> repairs;
+  for (std::size_t index = 0; !old_route_evidence_.empty() && index < watched_labels_.size(); ++index) {
+    if (const std::optional<TimePoint> evidence_time = take_repair(watched_labels_[index], now)) {
+      repairs.emplace_back(watched_labels_[index], *evidence_time);
+    }
   }
-  return labels;
+  return repairs;
+}
+
+TimePoint EvidenceTable::get_evidence_time(Label label) const {
+  const auto old_evidence = old_route_evidence_.find(label);
+  return old_evidence == old_route_evidence_.end() ? entries_[label].confirmed_at : old_evidence->second;
 }
 
 void EvidenceTable::set_limit(Label label, const AgeLimit& limit) {
@@ -126,6 +127,16 @@ bool EvidenceTable::start_watching(Label label, TimePoint now) {
 
 AgeLimit EvidenceTable::get_limit(Label label) const {
   return {milliseconds(entries_[label].age_limit_ms), milliseconds(entries_[label].hop_allowance_ms)};
+}
+
+// The allowance shrinks if the remaining links would leave the tail-end less than a keepalive interval.
+AgeLimit EvidenceTable::compute_next_limit(Label label, LinkId out_link, std::size_t link_count) const {
+  AgeLimit limit = get_limit(label);
+  const Duration round_trip = get_round_trip(out_link);
+  const Duration budget = limit.age - round_trip - (kTargetEvidenceAge - kPathAgeBudget);
+  limit.hop_allowance =
+      std::clamp(budget / static_cast<Duration::rep>(link_count), kMinHopAllowance, limit.hop_allowance);
+  return limit.extend(-round_trip, -1);
 }
 
 bool EvidenceTable::is_pacing_list(LinkId in_link, TimePoint now) const {
@@ -249,10 +260,7 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
   change_time_ = kNever;
   for (const Label label : watched_labels_) {
     Entry& entry = entries_[label];
-    const auto old_evidence = old_route_evidence_.find(label);
-    const TimePoint expiry =
-        (old_evidence == old_route_evidence_.end() ? entry.confirmed_at : old_evidence->second) +
-        kMaxEvidenceAge;
+    const TimePoint expiry = get_evidence_time(label) + kMaxEvidenceAge;
     if (std::exchange(entry.is_expired, expiry <= now) != (expiry <= now)) {
       changes.push_back({label, expiry > now});
     }

@@ -8,24 +8,22 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
-#include "core/model/evidence_limits.h"
-#include "core/model/identifiers.h"
+#include "core/signaling/messages.h"
 
 namespace pomona {
-
-using Label = std::uint32_t;
 
 class EvidenceTable {
  public:
   void set_timing(LinkId link, const LinkTiming& timing) { links_[link].timing = timing; }
   // These require a set_timing for `link`.
   [[nodiscard]] Duration get_round_trip(LinkId link) const { return links_.at(link).timing.round_trip; }
-  // A router that waits `lag` for a core lowers its age limits, since its keepalives leave late. With a
+  // A late router lowers its age limits by `limit_reduction`, since its keepalives leave late. With a
   // `batching_delay`, its early keepalives share wake-ups.
-  void set_lag(Duration lag, Duration batching_delay = {});
+  void set_overload_limits(Duration limit_reduction, Duration batching_delay = {});
   void remove_link(LinkId link) { links_.erase(link); }
 
   void confirm_tail_end(Label label, const AgeLimit& limit);
@@ -34,8 +32,9 @@ class EvidenceTable {
   // its old route until take_repair.
   void confirm_hop(Label label, LinkId out_link, Label out_label, std::uint32_t age_ms,
                    const AgeLimit& downstream_limit);
-  // Returns true once, when the evidence for the new route of a watched hop is recent enough to report it.
-  bool take_repair(Label label, TimePoint now);
+  // Succeeds once, when the evidence for the new route of a watched hop is recent enough to report it.
+  // Returns the time of the last evidence for the old route.
+  std::optional<TimePoint> take_repair(Label label, TimePoint now);
   void set_limit(Label label, const AgeLimit& limit);
   // Like set_limit, for a hop that may be listed on `in_link`. A lower limit can make a keepalive due at
   // once.
@@ -56,7 +55,11 @@ class EvidenceTable {
   [[nodiscard]] bool has_evidence_since(Label label, TimePoint time) const {
     return entries_[label].confirmed_at >= time;
   }
+  // The time of the last evidence for the route with which a watched hop was last reported.
+  [[nodiscard]] TimePoint get_evidence_time(Label label) const;
   [[nodiscard]] AgeLimit get_limit(Label label) const;
+  // Returns the limit of the next hop, for a hop that has `link_count` links left from `out_link` on.
+  [[nodiscard]] AgeLimit compute_next_limit(Label label, LinkId out_link, std::size_t link_count) const;
 
   // Whether `in_link` is too slow for a whole list, and its next part is not due yet.
   [[nodiscard]] bool is_pacing_list(LinkId in_link, TimePoint now) const;
@@ -79,8 +82,8 @@ class EvidenceTable {
     Label label = 0;
     bool is_confirmed = false;
   };
-  // Returns the hops for which take_repair succeeds. Call it before take_changes.
-  [[nodiscard]] std::vector<Label> take_repairs(TimePoint now);
+  // Returns the hops for which take_repair succeeds, with its results. Call it before take_changes.
+  [[nodiscard]] std::vector<std::pair<Label, TimePoint>> take_repairs(TimePoint now);
   // Returns the watched hops whose evidence has expired or returned since the last call.
   [[nodiscard]] std::vector<Change> take_changes(TimePoint now);
   // When take_changes next has a result, at the earliest.

@@ -14,6 +14,8 @@
 
 namespace pomona {
 
+using Label = std::uint32_t;
+
 // The links of a path, from the head-end to the tail-end.
 using Route = std::vector<LinkId>;
 
@@ -33,8 +35,7 @@ struct PathMessage {
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
   bool refuses_drained = false;
-  bool forwards_victim_lists = true;  // Every router upstream does.
-  bool may_wait = false;              // See ContentionTable.
+  bool may_wait = false;        // See ContentionTable.
   std::uint32_t hop_index = 0;  // Of the link in `explicit_route` that the holder of this message sends on.
   std::uint32_t crankback_budget = 0;
   std::uint32_t crankback_count = 0;
@@ -57,7 +58,7 @@ inline constexpr std::size_t kMaxVictimBytes = 256;
 
 struct ResvMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   std::uint32_t crankback_count = 0;
   BandwidthSamples samples;
   Route recorded_route;
@@ -74,16 +75,19 @@ struct PathErrMessage {
   BandwidthSamples samples;
   Route recorded_route;
   PlannedRoute planned_route;
+  // For the own head-end only: when every link of the path last worked. The minimum unless it was
+  // established.
+  TimePoint evidence_time = TimePoint::min();
 };
 
 struct PathTearMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
 };
 
 struct SpliceMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   Route route;
   std::uint32_t branch_index = 0;
   std::uint32_t merge_index = 0;
@@ -95,7 +99,7 @@ struct SpliceMessage {
 
 struct RepairErrMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   ReasonCode reason = ReasonCode::kUnreachable;
   RouterId router{};
   LinkId link{};
@@ -104,14 +108,14 @@ struct RepairErrMessage {
 
 struct RouteUpdateMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   Route upstream_route;
   AgeLimit age_limit;
 };
 
 struct LimitUpdateMessage {
   LspId lsp;
-  std::uint32_t label = 0;
+  Label label = 0;
   AgeLimit age_limit;
 };
 
@@ -136,15 +140,15 @@ struct NoticeMessage {
 
 struct ProbeHop {
   std::string router;
-  std::uint32_t in_label = 0;
+  Label in_label = 0;
   LinkId out_link = kNoLink;
-  std::uint32_t out_label = 0;
+  Label out_label = 0;
 };
 
 struct ProbeMessage {
   LspId lsp;
   std::uint64_t probe_id = 0;
-  std::uint32_t label = 0;
+  Label label = 0;
   bool is_returning = false;
   bool is_complete = false;
   std::vector<ProbeHop> hops;
@@ -162,6 +166,7 @@ struct RepairedMessage {
   LspId lsp;
   Route route;
   bool is_planned = false;
+  TimePoint evidence_time;  // When every link of the old route last worked.
 };
 
 // A message that travels upstream, and ends at the head-end.

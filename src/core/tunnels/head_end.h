@@ -11,7 +11,7 @@ namespace pomona {
 
 class HeadEnd {
  public:
-  HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
+  HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& ted, Signaling& signaling,
           RequestLog& log, std::uint64_t boot_id);
 
   // Takes on the tunnels of the request log, and drops all others. Called with the own disk's entries if
@@ -34,7 +34,6 @@ class HeadEnd {
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
 
   void reoptimize_tunnels() { moves_.schedule_reoptimization(); }
-  void suspend_replacements(bool is_suspended) { moves_.suspend_replacements(is_suspended); }
   void handle_graph_changes(const GraphChanges& changes);
   void handle_bandwidth_improved() { engine_.handle_bandwidth_improved(); }
   // Reacts to what signaling has delivered, and to commits. This alone changes what tunnels report.
@@ -64,18 +63,19 @@ class HeadEnd {
   void handle_message(RepairedMessage repaired);
   void handle_message(const ProbeMessage& probe) { tracer_.handle_probe(probe); }
   void handle_lost_edges(std::vector<EdgeIndex> lost_edges);
-  void handle_lsp_lost(Tunnel& tunnel, LspRole role, ChangeCause cause, Reason reason,
-                       PlannedRoute planned_route = {});
-  void handle_link_failure(Tunnel& tunnel, LspRole role, EdgeIndex edge, PlannedRoute planned_route = {});
-  // Takes down the tunnels that have awaited a repair up to `time`.
-  void expire_repairs(TimePoint time);
+  void handle_lsp_lost(Tunnel& tunnel, LspRole role, LspLoss loss);
+  [[nodiscard]] LspLoss make_link_loss(EdgeIndex edge) const;
+  void expire_repairs();
+  void fail_repairs_of_removed_edges();
+  void fail_repair(Tunnel& tunnel);
   [[nodiscard]] bool has_recent_repair() const { return context_.now.monotonic < recent_repair_expiry_; }
 
   Context& context_;
   const RouterSettings& settings_;
-  TeDatabase& network_;
+  TeDatabase& ted_;
   Signaling& signaling_;
   TunnelTable table_;
+  const HeadEndPart part_;
   GroupCatalog groups_;
   PathSelector selector_;
   SetupEngine engine_;

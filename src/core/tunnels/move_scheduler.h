@@ -10,10 +10,16 @@
 
 namespace pomona {
 
-class MoveScheduler {
+class MoveScheduler : HeadEndPart {
  public:
-  MoveScheduler(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-                TunnelTable& table, PathSelector& selector, SetupEngine& engine, TunnelLifecycle& lifecycle);
+  MoveScheduler(const HeadEndPart& part, Signaling& signaling, PathSelector& selector, SetupEngine& engine,
+                TunnelLifecycle& lifecycle)
+      : HeadEndPart(part),
+        signaling_(signaling),
+        selector_(selector),
+        engine_(engine),
+        lifecycle_(lifecycle),
+        drain_order_(context_, ted_) {}
 
   void handle_graph_changes(const GraphChanges& changes);
   void handle_move_request(Tunnel& tunnel, MoveRequest request);
@@ -21,9 +27,6 @@ class MoveScheduler {
   void schedule_reoptimization(bool is_cancellable = false);
   // A tunnel that stays unconfirmed for one hold time gets a new LSP, so no lost release leaves it down.
   void schedule_replacement(const Tunnel& tunnel);
-  // On a saturated machine, evidence is late for lack of CPU time, and replacements would take the rest of
-  // it.
-  void suspend_replacements(bool is_suspended) { are_replacements_suspended_ = is_suspended; }
 
   void handle_move_failed(Tunnel& tunnel, SetupResult result);
   // For when an attempt that may have been in their way has failed. They must precede the next priority.
@@ -53,11 +56,7 @@ class MoveScheduler {
   void continue_reoptimization();
   void start_reoptimization(Tunnel& tunnel);
 
-  Context& context_;
-  const RouterSettings& settings_;
-  const TeDatabase& network_;
   Signaling& signaling_;
-  TunnelTable& table_;
   PathSelector& selector_;
   SetupEngine& engine_;
   TunnelLifecycle& lifecycle_;
@@ -72,7 +71,6 @@ class MoveScheduler {
   std::set<TunnelId> drain_blocked_tunnels_;   // They found no way off a drained element.
   std::set<TunnelId> unsignaled_drain_moves_;  // Those of them that sent no Path.
   std::map<LinkId, TimePoint> closing_links_;  // They are being removed, as far as is known until that time.
-  bool are_replacements_suspended_ = false;
   bool has_ted_improved_ = false;
   TimePoint last_drain_retry_;
 

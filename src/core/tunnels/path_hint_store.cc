@@ -8,8 +8,7 @@ namespace pomona {
 namespace {
 
 // An entry's key is this prefix and the tunnel's name.
-constexpr std::string_view kPathKeyPrefix = "path/";
-constexpr Duration kOutageQuietTime = std::chrono::seconds(1);
+constexpr Duration kSaveDelayAfterOutage = std::chrono::seconds(1);
 // A link that keeps failing does not keep all hints stale.
 constexpr Duration kMaxSaveDelay = std::chrono::seconds(30);
 
@@ -22,7 +21,7 @@ std::string make_path_key(std::string_view name) {
 std::string PathHintStore::encode_path_hint(const Route& route) const {
   wire::SavedPath saved;
   encode_ids(route, *saved.mutable_links());
-  for (std::string& name : network_.find_route_names(route)) {
+  for (std::string& name : ted_.find_route_names(route)) {
     saved.add_link_names(std::move(name));
   }
   return saved.SerializeAsString();
@@ -57,31 +56,30 @@ void PathHintStore::append_hint(const std::string& name, const Route& route, Dur
 
 void PathHintStore::schedule_save(TunnelId tunnel, bool follows_outage) {
   if (unsaved_.empty()) {
-    unsaved_since_ = context_.now.monotonic;
+    unsaved_since_ = get_now();
   }
   unsaved_.insert(tunnel);
   if (follows_outage) {
-    quiet_time_ = context_.now.monotonic + kOutageQuietTime;
+    earliest_save_time_ = get_now() + kSaveDelayAfterOutage;
   }
 }
 
 void PathHintStore::run_due_work() {
-  for (WorkShare share(context_.budget);
-       get_next_deadline() <= context_.now.monotonic && share.take_step();) {
-    const Tunnel* tunnel = table_.find(unsaved_.extract(unsaved_.begin()).value());
+  for (WorkShare share(context_.budget); get_next_deadline() <= get_now() && share.take_step();) {
+    Tunnel* tunnel = table_.find(unsaved_.extract(unsaved_.begin()).value());
     if (tunnel == nullptr || !tunnel->saved) {
       continue;
     }
     if (tunnel->active) {
       log_.save_hint(make_path_key(tunnel->name), encode_path_hint(tunnel->active->route));
-    } else if (tunnel->reason->code != ReasonCode::kUnreachable) {
+    } else if (tunnel->state.get_down_reason().code != ReasonCode::kUnreachable) {
       remove_hint(tunnel->name);  // After a restart it must not take the bandwidth of a tunnel that was up.
     }
   }
 }
 
 TimePoint PathHintStore::get_next_deadline() const {
-  return unsaved_.empty() ? kNever : std::min(quiet_time_, unsaved_since_ + kMaxSaveDelay);
+  return unsaved_.empty() ? kNever : std::min(earliest_save_time_, unsaved_since_ + kMaxSaveDelay);
 }
 
 }  // namespace pomona

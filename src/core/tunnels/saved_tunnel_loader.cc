@@ -6,17 +6,6 @@
 
 namespace pomona {
 
-SavedTunnelLoader::SavedTunnelLoader(Context& context, const RouterSettings& settings, const RequestLog& log,
-                                     TunnelTable& table, SetupEngine& engine, TunnelLifecycle& lifecycle,
-                                     PathHintStore& path_hints)
-    : context_(context),
-      settings_(settings),
-      log_(log),
-      table_(table),
-      engine_(engine),
-      lifecycle_(lifecycle),
-      path_hints_(path_hints) {}
-
 void SavedTunnelLoader::start_loading() {
   phase_ = Phase::kRemoving;
   is_log_ready_ = log_.is_ready();
@@ -46,7 +35,7 @@ const Tunnel* SavedTunnelLoader::take_next_tunnel() {
     return nullptr;
   }
   last_tunnel_ = next->first;
-  return &next->second;
+  return next->second.get();
 }
 
 void SavedTunnelLoader::remove_next_tunnel() {
@@ -89,7 +78,7 @@ void SavedTunnelLoader::load_tunnel(const std::string& name, const LogEntry& ent
 
 void SavedTunnelLoader::publish_next_tunnel() {
   if (const Tunnel* tunnel = take_next_tunnel()) {
-    table_.publish_state(*tunnel);
+    table_.publish_event(*tunnel, ChangeCause::kStart);
   } else {
     phase_ = Phase::kIdle;
     engine_.handle_topology_changed();  // Blocked setups may now preempt.

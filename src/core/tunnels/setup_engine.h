@@ -25,10 +25,11 @@ struct SetupResult {
 };
 
 // The owner of every Setup. It calls no other part of the head-end back: a setup that ends is returned.
-class SetupEngine {
+class SetupEngine : HeadEndPart {
  public:
-  SetupEngine(Context& context, const RouterSettings& settings, TeDatabase& network, Signaling& signaling,
-              TunnelTable& table, const PathSelector& selector, std::uint64_t boot_id);
+  SetupEngine(const HeadEndPart& part, Signaling& signaling, const PathSelector& selector,
+              std::uint64_t boot_id)
+      : HeadEndPart(part), signaling_(signaling), selector_(selector), last_lsp_id_(boot_id) {}
 
   // Requires that the tunnel has no setup in the slot of goal.purpose.
   void start_setup(Tunnel& tunnel, SetupGoal goal);
@@ -52,7 +53,7 @@ class SetupEngine {
   }
   // The same, but restorations try only their last paths until links have stopped returning.
   void handle_links_returned() {
-    last_link_return_time_ = context_.now.monotonic;
+    last_link_return_time_ = get_now();
     handle_topology_changed();
   }
   // Blocked restorations may now have other reasons.
@@ -118,27 +119,32 @@ class SetupEngine {
   void set_postponed_since(Setup& setup, TimePoint time);
   // Returns whether `setup` must wait, because `path` may take the room of a postponed restoration.
   [[nodiscard]] bool await_restorations(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
-  // Queries the owners one `round_trip` before `preempt_from`, so that their replies arrive by then.
-  void prepare_preemption(Tunnel& tunnel, Setup& setup, Duration round_trip);
+  // For a tunnel that would go down. Returns whether `setup` first waits for a partner that may leave its
+  // way.
+  [[nodiscard]] bool await_busy_partners(Tunnel& tunnel, Setup& setup);
+  // Queries the owners and moves the partners of `path` so early that both are done by `preempt_from`.
+  void prepare_preemption(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
   // Returns whether `setup` must first wait for the owners of the links that are in its way.
-  [[nodiscard]] bool await_owners(Tunnel& tunnel, Setup& setup, Consequence consequence);
+  [[nodiscard]] bool await_ledger_reports(Tunnel& tunnel, Setup& setup, LedgerQueryReason query_reason);
   // Returns false once the owners have had their time to reply.
   [[nodiscard]] bool begin_confirmation(Setup& setup) const;
   // Asks for the reports on setup.unconfirmed_edges. Returns whether there are any.
   bool request_reports(Tunnel& tunnel, Setup& setup);
-  void displace_partner(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
+  void displace_partners(Tunnel& tunnel, Setup& setup, const SelectedPath& path);
+  void start_partner_moves(Setup& setup, std::span<const PartnerMove> moves, bool is_recorded);
   // Tells the setup that has displaced `partner` the result. `partner` still has its old LSP.
   void record_partner_move(const Tunnel& partner, bool has_moved);
-  // Other setups then wait for a request as they do for a postponed restoration.
-  void hold_released_room(Setup& setup, const Tunnel& partner);
-  // Returns the partner that is still on the route to which `setup` has displaced it, or nullptr.
-  [[nodiscard]] Tunnel* find_displaced_partner(const Setup& setup);
-  // For a request that fails. Returns whether the move has started.
-  bool move_partner_back(Setup& setup);
+  // Whether the move has succeeded, and the partner is still on its route.
+  [[nodiscard]] bool is_in_effect(const Displacement& displacement) const;
+  // Returns the latest release_time of the displacements of `setup` that are in effect, if any is.
+  [[nodiscard]] std::optional<TimePoint> get_release_time(const Setup& setup) const;
+  // Before a refusal. A request that times out leaves its partners moved, so that its repeat is faster.
+  // Returns whether a move has started.
+  bool move_partners_back(Setup& setup);
   void start_partner_move(Tunnel& partner, Route route);
   void wake_answered_setups();
   [[nodiscard]] bool has_new_replies() const {
-    return !awaiting_.empty() && ledger_reply_count_ != network_.get_ledger_reply_count();
+    return !awaiting_.empty() && ledger_reply_count_ != ted_.get_ledger_reply_count();
   }
   [[nodiscard]] Duration get_attempt_timeout(const Setup& setup, const SelectedPath& path);
   [[nodiscard]] std::optional<SetupResult> run_search_step(Tunnel& tunnel, SetupPurpose purpose);
@@ -159,11 +165,7 @@ class SetupEngine {
   [[nodiscard]] TimePoint get_search_time() const;
   [[nodiscard]] TimePoint get_wake_time() const;
 
-  Context& context_;
-  const RouterSettings& settings_;
-  TeDatabase& network_;
   Signaling& signaling_;
-  TunnelTable& table_;
   const PathSelector& selector_;
 
   absl::btree_set<SetupKey> queue_;        // In phase kQueued, except for:

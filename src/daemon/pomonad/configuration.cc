@@ -4,6 +4,7 @@
 
 #include "core/model/link_state_timing.h"
 #include "daemon/transport/sockets.h"
+#include "daemon/transport/tls_channel.h"
 #include "formats/config/secrets.h"
 #include "formats/config/settings_digest.h"
 #include "formats/config/tls_group.h"
@@ -102,6 +103,9 @@ tl::expected<Configuration, std::string> complete_configuration(
   if (!configuration) {
     return configuration;
   }
+  if (const auto error = find_handshake_error(configuration->transport.tls)) {
+    return tl::unexpected(*error);
+  }
   if (const auto error = find_http_settings_error(configuration->http)) {
     return tl::unexpected(fmt::format("{}: api: {}", file.string(), *error));
   }
@@ -178,6 +182,9 @@ tl::expected<Configuration, std::string> load_start_configuration(const std::fil
     kept.listen = configuration->router.listen;
     kept.api = kept.api.listen == configuration->router.api.listen ? kept.api : configuration->router.api;
   }
+  // A record of release 0.2.1 has an empty list of replicas where the file had none.
+  kept.settings.is_replica_list_missing |= kept.settings.replicas.empty() && configuration &&
+                                           configuration->router.settings.is_replica_list_missing;
   return complete_configuration(kept, file).map([&](Configuration accepted) {
     accepted.file_error = configuration ? record->refusal.cause : configuration.error();
     accepted.refusal = record->refusal;

@@ -11,6 +11,7 @@
 #include <tuple>
 #include <utility>
 
+#include "daemon/storage/overwritten_entries.h"
 #include "daemon/storage/sqlite_connection.h"
 #include "formats/files/file_descriptor.h"
 
@@ -87,7 +88,7 @@ FileDescriptor prepare_data_directory(const fs::path& database_path) {
   lock_directory(directory);
   if (!fs::exists(database_path)) {
     open_file(database_path, O_WRONLY | O_CREAT);
-    sync_file(directory);
+    sync_file(open_file(resolve_database_path(database_path).parent_path(), O_DIRECTORY));
   }
   return directory;
 }
@@ -186,6 +187,10 @@ auto run_guarded(std::string_view verb, const fs::path& database_path, Operation
 
 }  // namespace
 
+fs::path get_wal_path(const fs::path& database_path) {
+  return resolve_database_path(database_path) += "-wal";
+}
+
 class Store::Implementation {
  public:
   explicit Implementation(fs::path database_path)
@@ -217,6 +222,11 @@ class Store::Implementation {
   void commit_writes(std::span<const StorageWrite> writes) {
     connection_.roll_back_transaction();
     checkpoint_recovered_frames();
+    for (const StorageWrite& write : writes) {
+      if (write.overwritten_entries) {
+        save_overwritten_entries(*write.overwritten_entries);
+      }
+    }
     begin_.execute_with({});
     // Opening needs no write, so that a router starts on a full disk. Earlier releases refuse the file from
     // here on.
@@ -257,7 +267,8 @@ class Store::Implementation {
     }
   }
 
-  // Writes to a deleted file succeed, and are lost when the process ends.
+  // Writes to a deleted file succeed, and are lost when the process ends. Both paths are resolved anew, as
+  // the next start will resolve them.
   void check_files() const {
     if (read_inode(database_path_) != database_inode_ ||
         read_inode(get_wal_path(database_path_)) != wal_inode_) {
@@ -278,6 +289,16 @@ class Store::Implementation {
       throw SqliteError(SQLITE_BUSY, "the checkpoint of the write-ahead log was blocked");
     }
     has_recovered_frames_ = false;
+  }
+
+  void save_overwritten_entries(const OverwrittenEntries& entries) const {
+    const fs::path directory = database_path_.parent_path() / entries.directory_name;
+    fs::create_directory(directory);
+    fs::permissions(directory, fs::perms::owner_all);
+    if (const auto result = write_overwritten_entries(entries, directory); !result) {
+      throw std::runtime_error(result.error());
+    }
+    sync_file(locked_directory_);
   }
 
   void apply_mutation(const StorageMutation& mutation) {

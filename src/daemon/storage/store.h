@@ -13,10 +13,9 @@ namespace pomona {
 inline constexpr int kStoredFormatVersion = 2;
 inline constexpr std::string_view kDatabaseFileName = "state.db";
 
-// Returns the path of the write-ahead log (WAL) that SQLite keeps beside a database.
-inline std::filesystem::path get_wal_path(std::filesystem::path database_path) {
-  return database_path += "-wal";
-}
+// Returns the path of the write-ahead log (WAL) that SQLite keeps for a database. If `database_path` is a
+// symbolic link, the WAL is beside the link's present target.
+std::filesystem::path get_wal_path(const std::filesystem::path& database_path);
 
 // One thread at a time may use a Store. Error messages name the file, the cause and the remedy.
 class Store {
@@ -33,7 +32,8 @@ class Store {
   tl::expected<StoredState, std::string> load_state();
 
   // Applies `writes` in one transaction, which is durable on success. After a failure the transaction may or
-  // may not be on disk, and the next call must start with the same writes. It includes check_files().
+  // may not be on disk, and the next call must start with the same writes. It first saves their
+  // overwritten entries, and includes check_files().
   tl::expected<void, std::string> commit_writes(std::span<const StorageWrite> writes);
 
   // Fails if the database or its write-ahead log was deleted or replaced since it was opened.

@@ -32,9 +32,10 @@ ActionHandler join_results(std::size_t count, ActionHandler handler) {
   };
 }
 
-// `changes` holds either states or loads.
-ApiCall<std::optional<UnixTime>> make_changes_call(const LinkChanges& changes,
-                                                   std::optional<UnixTime> due_time = std::nullopt) {
+// `changes` holds either states or loads. `handler` gets the time at which the router set the states.
+void send_changes(ApiClient& client, const std::string& router, const LinkChanges& changes,
+                  const std::function<void(const ApiResult<std::optional<UnixTime>>&)>& handler,
+                  std::optional<UnixTime> due_time = std::nullopt) {
   std::vector<LinkEmulation> states;
   states.reserve(changes.states.size());
   for (const auto& [link, state] : changes.states) {
@@ -44,11 +45,16 @@ ApiCall<std::optional<UnixTime>> make_changes_call(const LinkChanges& changes,
   for (const auto& [link, load_mbps] : changes.loads_mbps) {
     loads.loads.push_back({link, load_mbps});
   }
-  auto call = make_emulation_call(states, due_time);
   if (states.empty()) {
-    call.request = make_command_call(loads).request;
+    client.send_call(router, make_command_call(loads), [handler](const Reply& reply) {
+      handler(reply.map([](const CommandResult&) { return std::optional<UnixTime>(); }));
+    });
+  } else {
+    client.send_call(router, make_emulation_call(states, due_time),
+                     [handler](const ApiResult<UnixTime>& reply) {
+                       handler(reply.map([](UnixTime time) { return std::optional(time); }));
+                     });
   }
-  return call;
 }
 
 }  // namespace
@@ -133,13 +139,15 @@ void ActionRunner::arm_link_ends(const std::shared_ptr<Announcement>& announceme
   std::erase_if(changes, [this](const auto& entry) { return !is_local_router(*lab_, entry.first); });
   for (const auto& [router, router_changes] : changes) {
     ++pending_count_;
-    client_->send_call(router, make_changes_call(router_changes, announcement->time),
-                       [this, announcement, name = router](const ApiResult<std::optional<UnixTime>>& reply) {
-                         --pending_count_;
-                         if (reply) {
-                           announcement->armed_routers.insert(name);
-                         }
-                       });
+    send_changes(
+        *client_, router, router_changes,
+        [this, announcement, name = router](const ApiResult<std::optional<UnixTime>>& reply) {
+          --pending_count_;
+          if (reply) {
+            announcement->armed_routers.insert(name);
+          }
+        },
+        announcement->time);
   }
   announcement->sent_changes = std::move(changes);
   unfinished_announcements_.insert(announcement);
@@ -306,29 +314,27 @@ void ActionRunner::send_link_changes(const std::string& router, const LinkChange
     save_router_changes(router, true, handler);
     return;
   }
-  client_->send_call(
-      router, make_changes_call(changes), [=, this](const ApiResult<std::optional<UnixTime>>& reply) {
-        if (reply) {
-          // An attempt that failed may have taken effect.
-          reported_time_ = is_retry ? std::nullopt : *reply;
-          handler({});
-          reported_time_.reset();
-        } else if (reply.error().code != ErrorCode::kUnavailable ||
-                   (read_monotonic_clock() >= deadline &&
-                    (!is_local || processes_.probe_state(router) == ProcessState::kRunning))) {
-          handler(tl::unexpected(
-              fmt::format("the router {} did not take the change: {}", router, reply.error().message)));
-        } else {
-          const auto timer = std::make_shared<boost::asio::steady_timer>(*io_, kRetryInterval);
-          timer->async_wait(
-              [timer, this, is_local, router, changes, deadline, handler](const auto& /*error*/) {
-                if (is_local) {
-                  processes_.probe_state(router);
-                }
-                send_link_changes(router, changes, deadline, /*is_retry=*/true, handler);
-              });
+  send_changes(*client_, router, changes, [=, this](const ApiResult<std::optional<UnixTime>>& reply) {
+    if (reply) {
+      // An attempt that failed may have taken effect.
+      reported_time_ = is_retry ? std::nullopt : *reply;
+      handler({});
+      reported_time_.reset();
+    } else if (reply.error().code != ErrorCode::kUnavailable ||
+               (read_monotonic_clock() >= deadline &&
+                (!is_local || processes_.probe_state(router) == ProcessState::kRunning))) {
+      handler(tl::unexpected(
+          fmt::format("the router {} did not take the change: {}", router, reply.error().message)));
+    } else {
+      const auto timer = std::make_shared<boost::asio::steady_timer>(*io_, kRetryInterval);
+      timer->async_wait([timer, this, is_local, router, changes, deadline, handler](const auto& /*error*/) {
+        if (is_local) {
+          processes_.probe_state(router);
         }
+        send_link_changes(router, changes, deadline, /*is_retry=*/true, handler);
       });
+    }
+  });
 }
 
 void ActionRunner::save_router_changes(const std::string& router, bool requests_reload,

@@ -13,9 +13,10 @@ using testing::IsEmpty;
 const LinkId link_ab = make_link_id("ab");
 const LinkId link_bc = make_link_id("bc");
 
-class NoDetours : public CrankbackRouter {
+class NoDetours : public TransitRouter {
  public:
-  bool replace_route(PathMessage& /*path*/) override { return false; }
+  bool route_detour(PathMessage& /*path*/) override { return false; }
+  [[nodiscard]] Duration estimate_round_trip(const PathMessage& /*path*/) const override { return {}; }
 };
 
 struct TestRouter {
@@ -144,25 +145,6 @@ TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
   a.signaling->tear_down(victim);
   EXPECT_THAT(std::get<ResvMessage>(deliver_all().at(0)).victims, ElementsAre(TunnelName{"a", "victim"}));
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(300, 300));
-}
-
-TEST_F(SignalingTest, ResvNamesEveryVictimBehindARouterThatDropsVictimLists) {
-  std::vector<LspId> victims(200);
-  std::ranges::generate(victims, [&] { return start_setup("victim" + std::to_string(last_lsp_id), 2); });
-  deliver_all();
-  start_setup("claimant", 500, 0);
-  wire::SignalingBatch batch;
-  a.signaling->fill_batch(link_ab, batch, kMaxFrameBytes / 4);
-  ASSERT_TRUE(batch.paths(0).forwards_victim_lists());
-  batch.mutable_paths(0)->clear_forwards_victim_lists();
-  b.signaling->handle_batch(link_ab, batch);
-  deliver_all();
-
-  for (const LspId victim : victims) {
-    a.signaling->tear_down(victim);
-  }
-
-  EXPECT_EQ(std::get<ResvMessage>(deliver_all().at(0)).victims.size(), victims.size());
 }
 
 TEST_F(SignalingTest, ProbeFollowsTheLabels) {

@@ -45,6 +45,14 @@ TEST(RouterConfig, ReadsAFileWithAByteOrderMarkAndCrlf) {
   EXPECT_EQ(parse_router_config(text, kFile).value(), parse_router_config(kMinimalText, kFile).value());
 }
 
+TEST(RouterConfig, MissingListOfReplicasDiffersFromAnEmptyOneAlsoWhenWritten) {
+  for (const std::string first_line : {"", "replicas = []\n"}) {
+    const RouterConfig config = parse_router_config(first_line + kMinimalText, kFile).value();
+    EXPECT_EQ(config.settings.is_replica_list_missing, first_line.empty());
+    EXPECT_EQ(parse_router_config(format_router_config(config), kFile).value(), config);
+  }
+}
+
 TEST(RouterConfig, DotsInStringsAndCommentsAreNoKeyParts) {
   for (const char* value : {R"("a\".........b" # ".........)", R"('.........\')",
                             R"(""".........".........""")", R"('''.........'''' # '.........)"}) {
@@ -64,6 +72,7 @@ TEST(RouterConfig, ReadsBackEveryFieldThatItWrites) {
   config.limits = {1000, 2, 3, 4000};
   config.settings.links[0] = {"lax-phx", "phx-1", 400, 0, 31, 3ms, {"conduit-1", "conduit-2"}, {"long-haul"}};
   config.links["lax-phx"] = {{"2001:db8::1", 1}, 0, 2ms, EmulationState::kSilent};
+  config.settings.is_replica_list_missing = false;
   config.settings.replicas = {"sea-1", "den-1"};
   config.replica_addresses = {{"sea-1", {"sea", 1}}, {"den-1", {"den", 2}}};
   config.settings.timers = {100ms, 700ms, 500ms, 90'000ms, 4000ms};
@@ -112,6 +121,28 @@ TEST(Endpoint, ParsesNamesAndBothAddressFamilies) {
   for (const char* text :
        {"", "host", ":80", "host:", "host:0", "host:65536", "host:8x", "::1:80", "a b:80"}) {
     EXPECT_FALSE(parse_endpoint(text)) << text;
+  }
+}
+
+TEST(Endpoint, ReadsAnIpv4AddressAsFourDecimalNumbers) {
+  EXPECT_EQ(parse_endpoint("127.0.0.010:80").value().host, "127.0.0.10");
+  EXPECT_EQ(parse_endpoint("010.000.0099.008:80").value().host, "10.0.99.8");
+  EXPECT_FALSE(is_loopback(parse_endpoint("0177.0.0.1:80").value()));
+  for (const char* host : {"127.1", "10.1.2", "2130706433", "0x7f.0.0.1", "0x7F000001", "127.0.0.0x1", "0",
+                           "127.0.0.256", "127.0.0.1.", "127..0.1", "1.2.3.4.5"}) {
+    EXPECT_THAT(parse_host(host).error(), HasSubstr("four decimal numbers")) << host;
+  }
+  for (const char* host : {"010.example", "10.0.0.1.example.", "0xide", "r1"}) {
+    EXPECT_EQ(parse_host(host), host);
+  }
+}
+
+TEST(Endpoint, RequiresAZoneExactlyForALinkLocalAddress) {
+  for (const char* text : {"[fe80::1%eth0]:7470", "[FE80::1%bond0.100]:1", "[fe80::1%2]:1"}) {
+    EXPECT_EQ(format_endpoint(parse_endpoint(text).value()), text);
+  }
+  for (const char* text : {"[fe80::1]:1", "[fe80::1%]:1", "[fe80::1%a b]:1", "[2001:db8::1%eth0]:1"}) {
+    EXPECT_THAT(parse_endpoint(text).error(), HasSubstr("link-local")) << text;
   }
 }
 

@@ -1,0 +1,190 @@
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+using Preemption = Scenario;
+
+TEST_F(Preemption, IsNotUsedWhileALongerPathHasRoom) {
+  start_network(make_diamond());
+  add_tunnel("a/low", {.tail_end = "d", .bandwidth_mbps = 1000});
+
+  const TunnelResult result =
+      get_tunnel_result(put_tunnel("a/high", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 0}));
+
+  EXPECT_THAT(result.tunnel.path, ElementsAre("ac", "cd"));
+  EXPECT_THAT(result.victims, IsEmpty());
+}
+
+TEST_F(Preemption, TakesTheFewestVictimsOfTheLowestPriority) {
+  start_network({{.name = "ab"}, {.name = "bc"}, {.name = "db"}});
+  add_tunnel("d/medium", {.tail_end = "c", .bandwidth_mbps = 400, .priority = 4});
+  add_tunnel("d/small1", {.tail_end = "c", .bandwidth_mbps = 150});
+  add_tunnel("d/small2", {.tail_end = "c", .bandwidth_mbps = 150});
+  add_tunnel("d/large", {.tail_end = "c", .bandwidth_mbps = 300});
+
+  const TunnelResult result =
+      get_tunnel_result(put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 300, .priority = 0}));
+
+  EXPECT_THAT(result.victims, ElementsAre(TunnelName{"d", "large"}));
+  for (const char* tunnel : {"d/medium", "d/small1", "d/small2"}) {
+    EXPECT_EQ(get_down_count(tunnel), 0) << tunnel;
+  }
+}
+
+TEST_F(Preemption, VictimStaysSavedAndItsHistoryNamesThePreemptor) {
+  start_network({{.name = "ab"}, {.name = "bc"}, {.name = "db"}});
+  add_tunnel("d/low", {.tail_end = "c", .bandwidth_mbps = 1000});
+  add_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 1000, .priority = 0});
+  wait_for_convergence();
+
+  const TunnelView victim = get_tunnel("d/low");
+  EXPECT_FALSE(victim.is_up);
+  EXPECT_THAT(victim.history, testing::Contains(testing::AllOf(
+                                  testing::Field(&HistoryEntry::cause, ChangeCause::kPreemption),
+                                  testing::Field(&HistoryEntry::message, testing::HasSubstr("a/high")))));
+
+  ASSERT_EQ(get_outcome(delete_tunnel("a/high")), "ok");
+  run_for(2s);
+  EXPECT_TRUE(get_tunnel("d/low").is_up);
+}
+
+TEST_F(Preemption, NeverTakesAnEqualPriority) {
+  start_network({{.name = "ab"}});
+  add_tunnel("a/first", {.tail_end = "b", .bandwidth_mbps = 1000, .priority = 3});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/second", {.tail_end = "b", .bandwidth_mbps = 1, .priority = 3})),
+            "refused: insufficient_bandwidth");
+}
+
+TEST_F(Preemption, RequestThatFailsDownstreamHarmsNoVictim) {
+  start_network({{.name = "ab"}, {.name = "bc"}, {.name = "cd", .delay = 10us}});
+  add_tunnel("b/low", {.tail_end = "c", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+
+  // The rival fills the last link after the head-end has chosen its path.
+  const PendingReply reply = submit_put("a/high", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 1});
+  add_tunnel("c/rival", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 0});
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: insufficient_bandwidth");
+  EXPECT_EQ(get_down_count("b/low"), 0);
+}
+
+TEST_F(Preemption, RestoresAHigherPriorityAtTheCostOfALowerOne) {
+  start_network(make_diamond());
+  add_tunnel("a/high", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 0});
+  add_tunnel("c/low", {.tail_end = "d", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+
+  cut_link("bd");
+  run_for(500ms);
+
+  EXPECT_THAT(get_path("a/high"), ElementsAre("ac", "cd"));
+  EXPECT_FALSE(get_tunnel("c/low").is_up);
+}
+
+TEST_F(Preemption, RestorationPreemptsATunnelThatWasNotYetAdvertisedAtTheCut) {
+  start_network(make_diamond());
+  add_tunnel("a/high", {.tail_end = "d", .bandwidth_mbps = 700, .priority = 0});
+  wait_for_convergence();
+
+  add_tunnel("a/low", {.tail_end = "c", .bandwidth_mbps = 400});
+  cut_link("bd");
+  run_for(2s);
+
+  EXPECT_THAT(get_path("a/high"), ElementsAre("ac", "cd"));
+}
+
+TEST_F(Preemption, IsNotUsedWhileFreedBandwidthAwaitsItsAdvertisement) {
+  start_network({{.name = "ab", .capacity_mbps = 10'000}, {.name = "bc"}, {.name = "bc2", .metric = 20}});
+  for (Duration phase = 0ms; phase < 1s; phase += 100ms) {
+    add_tunnel("b/first", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 0});
+    add_tunnel("b/low", {.tail_end = "c", .bandwidth_mbps = 600});
+    run_for(3s + phase);
+
+    ASSERT_EQ(get_outcome(delete_tunnel("b/first")), "ok");
+    const Reply reply = put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 800, .priority = 1});
+
+    EXPECT_THAT(get_tunnel_result(reply).victims, IsEmpty()) << "phase " << phase.count() << " us";
+    ASSERT_EQ(get_outcome(delete_tunnel("a/high")), "ok");
+    ASSERT_EQ(get_outcome(delete_tunnel("b/low")), "ok");
+    run_for(3s);
+  }
+}
+
+TEST_F(Preemption, TakesNoVictimOnALinkThatADownstreamVictimFrees) {
+  start_network({{.name = "ab"}, {.name = "bc"}});
+  add_tunnel("a/long", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 6});
+  add_tunnel("a/short", {.tail_end = "b", .bandwidth_mbps = 500});
+  add_tunnel("b/fixed", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 0});
+
+  const Reply reply = put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 1});
+
+  EXPECT_THAT(get_tunnel_result(reply).victims, ElementsAre(TunnelName{"a", "long"}));
+  EXPECT_EQ(get_down_count("a/short"), 0);
+}
+
+TEST_F(Preemption, TakesNoVictimOnALinkThatAnUpstreamVictimFrees) {
+  start_network({{.name = "ab"}, {.name = "bc"}});
+  add_tunnel("a/long", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 6});
+  add_tunnel("a/fixed", {.tail_end = "b", .bandwidth_mbps = 500, .priority = 0});
+  add_tunnel("b/short", {.tail_end = "c", .bandwidth_mbps = 500});
+
+  const Reply reply = put_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 1});
+
+  EXPECT_THAT(get_tunnel_result(reply).victims, ElementsAre(TunnelName{"a", "long"}));
+  EXPECT_EQ(get_down_count("b/short"), 0);
+}
+
+TEST_F(Preemption, TakesMoreVictimsThanOneStepNotifies) {
+  constexpr int kVictimCount = 5000;
+  start_network({{.name = "ab", .capacity_mbps = kVictimCount},
+                 {.name = "bc", .capacity_mbps = kVictimCount},
+                 {.name = "db", .capacity_mbps = kVictimCount}});
+  for (int index = 0; index < kVictimCount; ++index) {
+    submit_put("d/t" + std::to_string(index), {.tail_end = "c", .bandwidth_mbps = 1});
+  }
+  get_network().wait_for_replies();
+  ASSERT_EQ(get_status("d").up_tunnel_count, kVictimCount);
+
+  add_tunnel("a/high", {.tail_end = "c", .bandwidth_mbps = kVictimCount, .priority = 0});
+
+  EXPECT_EQ(get_status("d").down_tunnel_count, kVictimCount);
+}
+
+TEST_F(Preemption, OwnReservationIsNotPreemptible) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 400});
+  add_tunnel("b/other", {.tail_end = "c", .bandwidth_mbps = 500, .priority = 0});
+  wait_for_convergence();
+  const TunnelSpec spec{.tail_end = "c", .bandwidth_mbps = 800, .priority = 1};
+
+  for (const Reply& reply : {run_command("a", PreviewTunnel{"t", spec}), put_tunnel("a/t", spec)}) {
+    ASSERT_EQ(get_outcome(reply), "refused: insufficient_bandwidth");
+    EXPECT_THAT(reply.error().reason->blocking_links,
+                ElementsAre(BlockingLink{"bc", "b", ReasonCode::kInsufficientBandwidth, 800, 500}));
+  }
+}
+
+TEST_F(Preemption, PreemptiblePartnerOnASharedLinkCountsOnce) {
+  start_network({{.name = "ab", .capacity_mbps = 2000},
+                 {"bz"},
+                 {.name = "ac", .capacity_mbps = 400, .metric = 50},
+                 {"cz"}});
+  add_tunnel("b/other", {.tail_end = "z", .bandwidth_mbps = 400, .priority = 0});
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 300, .priority = 0});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 300});
+  wait_for_convergence();
+  const TunnelSpec spec{
+      .tail_end = "z", .bandwidth_mbps = 700, .priority = 0, .constraints = {.diverse_from = "p"}};
+
+  EXPECT_THAT(get_outcome(run_command("a", PreviewTunnel{"t", spec})), testing::StartsWith("refused"));
+  EXPECT_THAT(get_outcome(put_tunnel("a/t", spec)), testing::StartsWith("refused"));
+  EXPECT_EQ(get_events("a/p").size(), 1);
+}
+
+}  // namespace
+}  // namespace pomona

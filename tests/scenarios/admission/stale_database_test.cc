@@ -1,0 +1,627 @@
+// A refusal or a preemption rests on what the owners of the links hold, however stale the database is.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+
+// The parameter shifts the trigger against the pacing interval of bandwidth records.
+class StaleDatabase : public Scenario, public testing::WithParamInterface<Duration> {
+ protected:
+  void wait_for_phase() {
+    wait_for_convergence();
+    run_for(GetParam());
+  }
+
+  // "a/gold" is on "ad". The paths over b and c are full, and that over b is then freed.
+  void free_one_of_two_detours() {
+    std::vector<ScenarioLink> links = make_diamond();
+    links.insert(links.end(), {{"ad"}, {.name = "ax", .srlgs = {"risky"}}});
+    start_network(links);
+    add_tunnel(
+        "a/gold",
+        {.tail_end = "d", .bandwidth_mbps = 600, .priority = 1, .constraints = {.exclude_srlgs = {"risky"}}});
+    add_tunnel("b/old", {.tail_end = "d", .bandwidth_mbps = 1000, .priority = 0});
+    add_tunnel("c/victim", {.tail_end = "d", .bandwidth_mbps = 1000, .constraints = {.max_hops = 1}});
+    wait_for_phase();
+    ASSERT_EQ(get_outcome(delete_tunnel("b/old")), "ok");
+  }
+};
+
+TEST_P(StaleDatabase, RestorationTakesFreedBandwidthInsteadOfPreempting) {
+  free_one_of_two_detours();
+
+  cut_link("ad");
+  run_for(300ms);
+
+  EXPECT_THAT(get_path("a/gold"), ElementsAre("ab", "bd"));
+  EXPECT_EQ(get_down_count("c/victim"), 0);
+}
+
+TEST_P(StaleDatabase, TunnelThatBreaksAConstraintTakesFreedBandwidthInsteadOfGoingDown) {
+  free_one_of_two_detours();
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {"risky"}; })), "ok");
+  run_for(2s);
+
+  EXPECT_EQ(get_down_count("a/gold"), 0);
+  ASSERT_EQ(get_outcome(reconfigure_link("ad", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+TEST_P(StaleDatabase, ClaimOfAnotherRequestRefusesNoneThatFitsBesideIt) {
+  start_network({{"ab"}, {"bc"}, {.name = "vw", .delay = 150ms}, {.name = "wb", .delay = 150ms}});
+  add_tunnel("v/victim", {.tail_end = "c", .bandwidth_mbps = 1000});
+  wait_for_phase();
+  const TunnelSpec spec{.tail_end = "c", .bandwidth_mbps = 300, .priority = 0};
+
+  const PendingReply first = submit_put("a/first", spec);
+  run_for(50ms);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/second", spec)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(first)), "ok");
+}
+
+TEST_P(StaleDatabase, RequestIsNotRefusedWhilePausesDelayTheRecordThatFreesItsPath) {
+  start_network({{"ab"}, {"bc"}, {"cd"}, {"de"}, {"ef"}, {.name = "fg", .delay = 10ms}, {"gh"}});
+  add_tunnel("g/full", {.tail_end = "h", .bandwidth_mbps = 1000});
+  wait_for_phase();
+  const std::uint64_t stale_digest = get_status("a").database_digest;
+  ASSERT_EQ(get_outcome(delete_tunnel("g/full")), "ok");
+  while (get_status("g").database_digest == stale_digest) {
+    run_for(1ms);
+  }
+
+  // The record of g waits at each router in turn, for longer than two pacing intervals in total.
+  const PendingReply reply = submit_put("a/t", {.tail_end = "h", .bandwidth_mbps = 1000});
+  for (const char* router : {"f", "e", "d", "c", "b"}) {
+    apply_action(PauseRouterAction{router});
+    run_for(450ms);
+    EXPECT_EQ(get_status("a").database_digest, stale_digest);
+    apply_action(ResumeRouterAction{router});
+  }
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+}
+
+TEST_P(StaleDatabase, PreviewTakesFreedBandwidthInsteadOfRefusing) {
+  free_one_of_two_detours();
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 600}})),
+            "ok");
+}
+
+TEST_P(StaleDatabase, PreviewTakesFreedBandwidthInsteadOfPreempting) {
+  free_one_of_two_detours();
+
+  const Reply reply =
+      run_command("a", PreviewTunnel{"t", {.tail_end = "d", .bandwidth_mbps = 600, .priority = 1}});
+
+  EXPECT_THAT(std::get<PathPreview>(reply.value()).path, ElementsAre("ab", "bd"));
+}
+
+// The owner of "bc" reports the first tunnel long before its Resv arrives.
+TEST_P(StaleDatabase, PreviewCountsAnUnansweredSetupOnce) {
+  start_network({{"ab"},
+                 {"bc"},
+                 {.name = "cd", .delay = 180ms},
+                 {.name = "de", .delay = 180ms},
+                 {.name = "ef", .delay = 180ms}});
+  wait_for_phase();
+  const PendingReply first = submit_put("a/first", {.tail_end = "f", .bandwidth_mbps = 400});
+  run_for(1010ms);
+  ASSERT_FALSE(first->has_value());
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "c", .bandwidth_mbps = 400}})),
+            "ok");
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "c", .bandwidth_mbps = 601}})),
+            "refused: insufficient_bandwidth");
+}
+
+// The head-end may first learn of the room on the drained link.
+TEST_P(StaleDatabase, DownTunnelTakesFreedBandwidthInsteadOfADrainedLink) {
+  start_network({{"ad"}, {"ad2"}, {"ab"}, {"bd"}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 600});
+  add_tunnel("a/filler", {.tail_end = "d", .bandwidth_mbps = 1000, .constraints = {.max_hops = 1}});
+  add_tunnel("b/filler", {.tail_end = "d", .bandwidth_mbps = 1000});
+  set_drain({DrainKind::kLink, get_path("a/filler").front()}, true);
+  cut_link(get_path("a/t").front());
+  wait_for_phase();
+  ASSERT_FALSE(get_tunnel("a/t").is_up);
+
+  ASSERT_EQ(get_outcome(delete_tunnel("b/filler")), "ok");
+  ASSERT_EQ(get_outcome(delete_tunnel("a/filler")), "ok");
+  run_for(100ms);
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bd"));
+}
+
+TEST_P(StaleDatabase, PreviewMovesThePartnerOntoFreedBandwidth) {
+  start_network({{"az"}, {"ab"}, {"bz"}});
+  add_tunnel("a/partner", {.tail_end = "z", .bandwidth_mbps = 800});
+  add_tunnel("b/filler", {.tail_end = "z", .bandwidth_mbps = 500});
+  wait_for_phase();
+  ASSERT_EQ(get_outcome(delete_tunnel("b/filler")), "ok");
+  const TunnelSpec spec{
+      .tail_end = "z", .bandwidth_mbps = 100, .constraints = {.max_hops = 1, .diverse_from = "partner"}};
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, StaleDatabase, testing::Values(0ms, 250ms, 500ms, 750ms));
+
+using TimeoutOfARefusal = Scenario;
+
+TEST_F(TimeoutOfARefusal, NamesTheOwnerThatDoesNotReply) {
+  start_network({{"az"}, {.name = "ab", .capacity_mbps = 2000}, {"bz"}, {.name = "xa", .delay = 150ms}},
+                {.timers = {.request_timeout = 2100ms}});
+  add_tunnel("x/victim", {.tail_end = "z", .bandwidth_mbps = 1000});
+  add_tunnel("b/full", {.tail_end = "z", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(400ms);
+  // Its claim leaves the room on "az" undecided.
+  submit_put("a/claimant", {.tail_end = "z", .bandwidth_mbps = 100, .priority = 0});
+  run_for(1550ms);
+  apply_action(PauseRouterAction{"b"});
+
+  EXPECT_THAT(wait_for_reply(reply).error().message, testing::HasSubstr("the owner of link bz"));
+  apply_action(ResumeRouterAction{"b"});
+}
+
+TEST_F(TimeoutOfARefusal, DoesNotNameAnOwnerWhoseReplyIsInTransit) {
+  start_network({{"ab"}, {"bz"}, {.name = "ac", .delay = 60ms}, {"cz"}},
+                {.timers = {.request_timeout = 2400ms}});
+  const TunnelSpec full{.tail_end = "z", .bandwidth_mbps = 1000, .constraints = {.max_hops = 1}};
+  add_tunnel("b/full", full);
+  add_tunnel("c/full", full);
+  add_tunnel("a/filler", {.tail_end = "c", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(1950ms);
+  apply_action(PauseRouterAction{"b"});
+  run_for(150ms);
+  // "cz" becomes an obstacle, for which "a" first queries "c" at 2.3 s.
+  ASSERT_EQ(get_outcome(delete_tunnel("a/filler")), "ok");
+
+  EXPECT_THAT(wait_for_reply(reply).error().message, testing::HasSubstr("the owner of link bz"));
+  apply_action(ResumeRouterAction{"b"});
+}
+
+TEST_F(TimeoutOfARefusal, DoesNotFollowFromFailuresInTheSrlgOfTheOnlyPathToTheOwner) {
+  std::vector<ScenarioLink> links{{.name = "ab", .srlgs = {"duct"}}, {"bz"}};
+  const std::string_view routers = "cdefghijklmnopqr";
+  for (const char router : routers) {
+    links.push_back({.name = {'a', router}, .srlgs = {"duct"}});
+  }
+  start_network(links, {.timers = {.request_timeout = 3s}});
+  add_tunnel("b/full", {.tail_end = "z", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  const PendingReply reply = submit_put("a/t", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(1700ms);
+
+  for (const char router : routers) {
+    cut_link({'a', router});
+    run_for(100ms);
+  }
+
+  EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: insufficient_bandwidth");
+}
+
+using LateRecords = Scenario;
+
+TEST_F(LateRecords, OfARaisedCapacityRefuseNothing) {
+  start_network({{.name = "ab", .capacity_mbps = 5000, .delay = 40ms}, {"bc"}});
+
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.reservable_mbps = 100; })),
+            "ok");
+  run_for(5s);
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.reservable_mbps = 1000; })),
+            "ok");
+
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 400});
+}
+
+TEST_F(LateRecords, OfALoweredDelayRefuseNothing) {
+  start_network({{.name = "ab", .delay = 40ms}, {"bc"}});
+
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.delay = 20ms; })), "ok");
+  run_for(5s);
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.delay = 1ms; })), "ok");
+
+  add_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 1, .constraints = {.max_delay = 50ms}});
+}
+
+TEST_F(LateRecords, OfSteadyRequestsVoidNoConfirmedShortage) {
+  const std::string owners = "bcde";
+  std::vector<ScenarioLink> links;
+  for (const char owner : owners) {
+    links.insert(links.end(),
+                 {{.name = {'a', owner}, .capacity_mbps = 5000, .delay = 30ms + 17ms * (owner - 'b')},
+                  {.name = {owner, 'z'}}});
+  }
+  start_network(links);
+  int tunnel_count = 0;
+  const auto submit_over_each_owner = [&](Mbps bandwidth_mbps) {
+    for (const char owner : owners) {
+      submit_put(
+          "a/t" + std::to_string(++tunnel_count),
+          {.tail_end = "z", .bandwidth_mbps = bandwidth_mbps, .constraints = {.explicit_hops = {{{owner}}}}});
+    }
+    run_for(30ms);
+  };
+  submit_over_each_owner(600);
+
+  const PendingReply reply = submit_put("a/excess", {.tail_end = "z", .bandwidth_mbps = 800});
+  while (!*reply) {
+    submit_over_each_owner(1);
+  }
+
+  EXPECT_EQ(get_outcome(**reply), "refused: insufficient_bandwidth");
+}
+
+TEST_F(LateRecords, OfANewGroupMakeNoRequestInvalid) {
+  start_network({{.name = "ab", .delay = 40ms}, {"bc"}});
+  const TunnelSpec spec{.tail_end = "b", .bandwidth_mbps = 1, .constraints = {.exclude_srlgs = {"new"}}};
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.srlgs = {"new"}; })), "ok");
+
+  const PendingReply preview = submit_command("a", PreviewTunnel{"previewed", spec});
+  add_tunnel("a/t", spec);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
+  ASSERT_EQ(get_outcome(reconfigure_link("bc", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+// The flooding tree lacks one link of the ring, whose ends get each other's records after 1.6 s.
+TEST_F(LateRecords, OfFreedBandwidthRefuseNothing) {
+  const std::string ring = "abcdefghija";
+  const std::string leaves = "klmnopqrst";
+  std::vector<ScenarioLink> links;
+  for (std::size_t index = 0; index < leaves.size(); ++index) {
+    links.push_back({.name = ring.substr(index, 2), .delay = 180ms});
+    links.push_back({.name = {ring[index], leaves[index]}});
+  }
+  start_network(links);
+
+  for (std::size_t round = 0; round < 4 * leaves.size(); ++round) {
+    const std::size_t index = round / 4;
+    const std::string old_tunnel = ring.substr(index, 1) + "/old";
+    const std::string new_tunnel = ring.substr(index + 1, 1) + "/new";
+    const TunnelSpec spec{.tail_end = leaves.substr(index, 1), .bandwidth_mbps = 600};
+    add_tunnel(old_tunnel, spec);
+    run_for(4s + 250ms * (round % 4));
+    ASSERT_EQ(get_outcome(delete_tunnel(old_tunnel)), "ok");
+
+    add_tunnel(new_tunnel, spec);
+
+    ASSERT_EQ(get_outcome(delete_tunnel(new_tunnel)), "ok");
+    run_for(1s);
+  }
+}
+
+// The restarted head-end lacks the last record of z, in which "bz" is drained.
+TEST_F(LateRecords, OfADeadRouterDelayNoRefusal) {
+  start_network({{"ab", 2000}, {"bc"}, {"bz"}, {"cz"}, {"ay"}, {"yb"}}, {.timers = {.record_max_age = 40s}});
+  add_tunnel("b/filler", {.tail_end = "c", .bandwidth_mbps = 900});
+  set_drain({DrainKind::kLink, "bz"}, true);
+  apply_action(KillRouterAction{"z"});
+  ASSERT_EQ(get_outcome(run_command("b", SetDrain{{DrainKind::kLink, "bz"}, false})), "ok");
+  run_for(23s);
+  restart_router("a");
+  run_for(5s);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "c", .bandwidth_mbps = 500})),
+            "refused: insufficient_bandwidth");
+}
+
+TEST_F(LateRecords, TransitRouterWithoutItsLogIsNotReportedAsDrained) {
+  start_network({{"at"}, {"tz"}, {"zb"}, {"zc"}, {"zd"}, {"ze"}, {"zf"}, {"zg"}, {"zh"}, {"zi"}, {"zj"}});
+  const std::vector<ReplicaView> replicas = get_status("t").replicas;
+  for (const ReplicaView& replica : replicas) {
+    apply_action(KillRouterAction{replica.name});
+  }
+  restart_router("t", DiskChoice::kEmpty);
+  run_for(10s);
+  ASSERT_TRUE(get_status("a").is_ready);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 1})), "not_ready");
+  EXPECT_EQ(
+      get_outcome(put_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 1, .constraints = {.max_hops = 1}})),
+      "refused: max_hops");
+
+  for (const ReplicaView& replica : replicas) {
+    apply_action(StartRouterAction{replica.name});
+  }
+}
+
+using LongLinks = Scenario;
+
+TEST_F(LongLinks, SrlgThatTheFarEndHasRemovedRefusesNothing) {
+  start_network({{.name = "ab", .delay = 150ms}, {"bc"}, {.name = "cd", .srlgs = {"duct"}}});
+  const auto set_far_end_srlgs = [this](const std::vector<std::string>& srlgs) {
+    RouterSettings settings = get_simulator().get_settings("b");
+    std::ranges::find(settings.links, "ab", &LinkSettings::name)->srlgs = srlgs;
+    ASSERT_EQ(get_outcome(run_command("b", Reconfigure{settings})), "ok");
+  };
+  set_far_end_srlgs({"duct"});
+  wait_for_convergence();
+  set_far_end_srlgs({});
+  const TunnelSpec spec{.tail_end = "c", .bandwidth_mbps = 10, .constraints = {.exclude_srlgs = {"duct"}}};
+
+  const PendingReply preview = submit_command("a", PreviewTunnel{"t", spec});
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(preview)), "ok");
+}
+
+// Only the new link "cy" gives a path of 4 links from a to z. Its ends are 300 ms from a.
+class NewLink : public Scenario {
+ protected:
+  void start_without_new_link(std::vector<ScenarioLink> links = {}) {
+    links.insert(
+        links.end(),
+        {{.name = "ab", .delay = 150ms}, {.name = "bc", .delay = 150ms}, {"cd"}, {"dy"}, {"cy"}, {"yz"}});
+    start_network(links);
+    for (const char* router : {"c", "y"}) {
+      RouterSettings reduced = complete_settings[router] = get_simulator().get_settings(router);
+      std::erase_if(reduced.links, [](const LinkSettings& link) { return link.name == "cy"; });
+      ASSERT_EQ(get_outcome(run_command(router, Reconfigure{reduced})), "ok");
+    }
+    run_for(15s);
+  }
+
+  void add_new_link() {
+    for (const auto& [router, complete] : complete_settings) {
+      ASSERT_EQ(get_outcome(run_command(router, Reconfigure{complete})), "ok");
+    }
+    run_for(20ms);
+    ASSERT_TRUE(get_link("cy").is_up);
+  }
+
+  std::map<std::string, RouterSettings> complete_settings;
+  const TunnelSpec spec{.tail_end = "z", .bandwidth_mbps = 10, .constraints = {.max_hops = 4}};
+};
+
+TEST_F(NewLink, AdmitsARequestBeforeItsRecordsArrive) {
+  start_without_new_link();
+  add_new_link();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+TEST_F(NewLink, AdmitsAPreviewBeforeItsRecordsArrive) {
+  start_without_new_link();
+  add_new_link();
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
+}
+
+TEST_F(NewLink, AdmitsARequestAcrossLinksThatAreSlowerThanTheyDeclare) {
+  start_without_new_link();
+  for (const char* router : {"a", "b", "c"}) {
+    RouterSettings settings = get_simulator().get_settings(router);
+    std::ranges::for_each(settings.links, [](LinkSettings& link) { link.delay = {}; });
+    ASSERT_EQ(get_outcome(run_command(router, Reconfigure{settings})), "ok");
+  }
+  std::ranges::for_each(complete_settings["c"].links, [](LinkSettings& link) { link.delay = {}; });
+  run_for(2s);
+  add_new_link();
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/t", spec)), "ok");
+}
+
+// While another link of a router is down, its record of a new link waits for that one.
+TEST_F(NewLink, AdmitsAPreviewBeforeItsRecordsAreOriginated) {
+  start_without_new_link({{"cd2"}, {"dy2"}, {"yz2"}});
+  cut_link("cd2");
+  cut_link("yz2");
+  run_for(5s);
+  add_new_link();
+
+  EXPECT_EQ(
+      get_outcome(run_command(
+          "b", PreviewTunnel{"t", {.tail_end = "z", .bandwidth_mbps = 10, .constraints = {.max_hops = 3}}})),
+      "ok");
+}
+
+TEST_F(LongLinks, ConcurrentRequestsSpreadOverParallelLinksInTime) {
+  const std::string_view head_ends = "abcdefgh";
+  std::vector<ScenarioLink> links{{.name = "mn", .capacity_mbps = 10'000, .delay = 150ms},
+                                  {.name = "no", .capacity_mbps = 10'000, .delay = 150ms}};
+  for (const char head_end : head_ends) {
+    links.push_back({.name = {head_end, 'm'}, .delay = 150ms});
+    links.push_back({.name = {'o', 'z', head_end}, .metric = 10U + (head_end - 'a')});
+  }
+  start_network(links);
+  wait_for_convergence();
+
+  std::vector<PendingReply> replies;
+  for (const char head_end : head_ends) {
+    replies.push_back(submit_put(head_end + std::string("/t"), {.tail_end = "z", .bandwidth_mbps = 600}));
+  }
+
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(get_outcome(wait_for_reply(reply)), "ok");
+  }
+}
+
+TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheResizeOfItsPartner) {
+  start_network({{"ab"},
+                 {.name = "bz", .delay = 150ms},
+                 {.name = "ac", .metric = 20, .srlgs = {"duct"}},
+                 {.name = "cz", .delay = 150ms},
+                 {.name = "ad", .metric = 50},
+                 {.name = "dz", .delay = 150ms}});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100});
+  add_tunnel("a/q", {.tail_end = "z",
+                     .bandwidth_mbps = 100,
+                     .constraints = {.explicit_hops = {{"c", false}}, .diverse_from = "p"}});
+  wait_for_convergence();
+  const PendingReply resize = submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200});
+  run_for(50ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(2s);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_down_count("a/q"), 0);
+  EXPECT_THAT(get_path("a/p"), ElementsAre("ad", "dz"));
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForTheSecondAttemptOfItsPartner) {
+  start_network({{"ab"},
+                 {.name = "be", .delay = 200ms},
+                 {.name = "ef", .delay = 200ms},
+                 {.name = "fz", .delay = 200ms},
+                 {.name = "ac", .metric = 20, .srlgs = {"duct"}},
+                 {.name = "cg", .delay = 200ms},
+                 {.name = "gh", .delay = 200ms},
+                 {.name = "hz", .delay = 200ms},
+                 {.name = "ad", .metric = 50},
+                 {.name = "di", .delay = 200ms},
+                 {.name = "ij", .delay = 200ms},
+                 {.name = "jz", .delay = 200ms}});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100});
+  add_tunnel("a/q", {.tail_end = "z",
+                     .bandwidth_mbps = 100,
+                     .constraints = {.explicit_hops = {{"c", false}}, .diverse_from = "p"}});
+  wait_for_convergence();
+  const PendingReply resize = submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200});
+  run_for(50ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(4s);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_down_count("a/q"), 0);
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+// The name of each of `routes` lists its routers. Its first link has its delay and SRLGs, and the others take
+// 150 ms.
+std::vector<ScenarioLink> make_long_links(std::initializer_list<ScenarioLink> routes) {
+  std::vector<ScenarioLink> links;
+  for (const ScenarioLink& route : routes) {
+    for (std::size_t index = 0; index + 1 < route.name.size(); ++index) {
+      links.push_back({.name = route.name.substr(index, 2),
+                       .metric = route.metric,
+                       .delay = index == 0 ? route.delay : 150ms,
+                       .srlgs = index == 0 ? route.srlgs : std::vector<std::string>()});
+    }
+  }
+  return links;
+}
+
+TEST_F(LongLinks, TunnelThatBreaksItsDiversityWaitsForThePreemptionOfItsPartner) {
+  start_network(make_long_links(
+      {{"abefgz"}, {.name = "achijz", .metric = 20, .srlgs = {"duct"}}, {.name = "adklmz", .metric = 50}}));
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100, .priority = 3});
+  add_tunnel("a/victim",
+             {.tail_end = "z", .bandwidth_mbps = 950, .constraints = {.explicit_hops = {{"d", false}}}});
+  add_tunnel("a/q", {.tail_end = "z",
+                     .bandwidth_mbps = 100,
+                     .constraints = {.explicit_hops = {{"c", false}}, .diverse_from = "p"}});
+  wait_for_convergence();
+  const PendingReply resize = submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200, .priority = 3});
+  run_for(50ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(6s);
+
+  EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_down_count("a/q"), 0);
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+// "diverse" needs the path of "partner", and the bandwidth of "victim".
+class PreemptionWithPartnerMove : public Scenario {
+ protected:
+  void start_with_timeout(Duration request_timeout) {
+    start_network(make_long_links({{.name = "abcdt", .delay = 150ms},
+                                   {.name = "axyzt", .metric = 50, .delay = 150ms, .srlgs = {"s"}}}),
+                  {.timers = {.request_timeout = request_timeout}});
+    add_tunnel("a/partner", {.tail_end = "t", .bandwidth_mbps = 100, .priority = 0});
+    add_tunnel("a/victim", {.tail_end = "t", .bandwidth_mbps = 800, .constraints = {.exclude_srlgs = {"s"}}});
+    wait_for_convergence();
+  }
+
+  const TunnelSpec spec{.tail_end = "t",
+                        .bandwidth_mbps = 500,
+                        .priority = 1,
+                        .constraints = {.exclude_srlgs = {"s"}, .diverse_from = "partner"}};
+};
+
+TEST_F(PreemptionWithPartnerMove, FitsIntoOneRequestOnLongLinks) {
+  start_with_timeout(5s);
+
+  EXPECT_EQ(get_outcome(put_tunnel("a/diverse", spec)), "ok");
+}
+
+TEST_F(PreemptionWithPartnerMove, KeepsThePartnersMoveForTheRepeatOfARequestThatTimedOut) {
+  start_with_timeout(4100ms);
+  ASSERT_EQ(get_outcome(put_tunnel("a/diverse", spec)), "timeout");
+  run_for(5s);
+
+  EXPECT_THAT(get_path("a/partner"), ElementsAre("ax", "xy", "yz", "zt"));
+  EXPECT_EQ(get_outcome(put_tunnel("a/diverse", spec)), "ok");
+}
+
+TEST_F(LongLinks, TunnelThatIsPreemptedDuringItsResizeReturnsOnAnotherPath) {
+  start_network({{.name = "am", .delay = 150ms},
+                 {.name = "mb", .delay = 150ms},
+                 {"bz"},
+                 {.name = "ac", .metric = 50, .delay = 150ms},
+                 {"cz"}});
+  add_tunnel("a/low", {.tail_end = "z", .bandwidth_mbps = 600});
+  wait_for_convergence();
+  const PendingReply preemption = submit_put(
+      "b/high", {.tail_end = "z", .bandwidth_mbps = 800, .priority = 0, .constraints = {.max_hops = 1}});
+  while (!get_link("bz").claims && !preemption->has_value()) {
+    run_for(10ms);
+  }
+
+  const PendingReply resize = submit_put("a/low", {.tail_end = "z", .bandwidth_mbps = 500});
+  run_for(1500ms);
+
+  EXPECT_THAT(get_path("a/low"), ElementsAre("ac", "cz"));
+  EXPECT_EQ(get_outcome(wait_for_reply(resize)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_reply(preemption)), "ok");
+}
+
+TEST_F(LongLinks, PreviewMovesAPartnerThatIsBeingResized) {
+  start_network({{"ab"},
+                 {.name = "bc", .delay = 150ms},
+                 {.name = "ad", .metric = 50, .srlgs = {"duct"}},
+                 {.name = "dc", .delay = 150ms},
+                 {"bz"}});
+  add_tunnel("a/partner", {.tail_end = "c", .bandwidth_mbps = 100});
+  for (Mbps bandwidth_mbps = 101; bandwidth_mbps < 106; ++bandwidth_mbps) {
+    submit_put("a/partner", {.tail_end = "c", .bandwidth_mbps = bandwidth_mbps});
+  }
+  run_for(50ms);
+  const TunnelSpec spec{.tail_end = "z",
+                        .bandwidth_mbps = 100,
+                        .constraints = {.exclude_srlgs = {"duct"}, .diverse_from = "partner"}};
+
+  EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", spec})), "ok");
+}
+
+TEST_F(LongLinks, TunnelWithoutAnyPermittedPathDoesNotWaitForItsPartner) {
+  start_network(
+      {{"ab"}, {"bz"}, {.name = "ac", .metric = 20, .srlgs = {"duct"}}, {.name = "cz", .delay = 150ms}});
+  add_tunnel("a/t", {.tail_end = "z", .bandwidth_mbps = 100, .constraints = {.exclude_srlgs = {"duct"}}});
+  add_tunnel("a/p", {.tail_end = "z", .bandwidth_mbps = 100, .constraints = {.diverse_from = "t"}});
+  wait_for_convergence();
+  submit_put("a/p", {.tail_end = "z", .bandwidth_mbps = 200, .constraints = {.diverse_from = "t"}});
+  run_for(10ms);
+
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {"duct"}; })), "ok");
+  run_for(100ms);
+
+  EXPECT_FALSE(get_tunnel("a/t").is_up);
+  ASSERT_EQ(get_outcome(reconfigure_link("ab", [](LinkSettings& link) { link.srlgs = {}; })), "ok");
+}
+
+}  // namespace
+}  // namespace pomona
