@@ -32,6 +32,8 @@ constexpr std::size_t kMaxHeaderBytes = 8192;
 constexpr Duration kLingerTime = std::chrono::seconds(2);
 // An admin's connection that has been idle for less than this is in use. It equals Retry-After.
 constexpr Duration kMaxRequestGap = std::chrono::seconds(1);
+// In passes over the handlers. See journal/bugs/busy_api_starves_new_connections.md.
+constexpr int kBacklogYieldCount = 16;
 // For each kind of access: the bytes of large bodies and snapshots at which further ones are refused.
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20U;
 // After a request or a response of this size, freed memory is returned to the system.
@@ -287,6 +289,8 @@ HttpConnection::Task<bool> HttpConnection::serve_request() {
   }
   if (!response_ && health_check_access_.value_or(access_) == Access::kReadOnly) {
     co_await wait_for_turn();
+  } else if (!response_ && access_ == Access::kAdmin) {
+    co_await yield_to_backlog();
   }
   // After a refusal the rest of the request is unread, so the connection cannot carry another.
   if (!response_ && !is_closed_) {
@@ -308,6 +312,16 @@ HttpConnection::Task<> HttpConnection::discard_input() {
   std::vector<char> discarded(kSmallInputBytes);
   for (error_code error; !error;) {
     co_await stream_.get_socket().async_read_some(asio::buffer(discarded), store_error(error));
+  }
+}
+
+// While more admins connect than the limit allows, their requests would take most of each pass over the
+// handlers, and a status request would wait behind the backlog for seconds.
+HttpConnection::Task<> HttpConnection::yield_to_backlog() {
+  if (Clock::now() - server_->refusal_time < kMaxRequestGap && has_accept_backlog(*server_)) {
+    for (int count = 0; count < kBacklogYieldCount; ++count) {
+      co_await asio::post(stream_.get_executor(), asio::use_awaitable_t<SocketStream::executor_type>());
+    }
   }
 }
 
@@ -364,6 +378,9 @@ HttpConnection::Refusal HttpConnection::admit_request(const RequestParser& parse
         server_->service->is_health_check({target.data(), target.size()})) {
       health_check_access_ = *granted;
       return std::nullopt;
+    }
+    if (*granted == Access::kAdmin) {
+      server_->refusal_time = Clock::now();
     }
     report_problem(ClientProblem::kConnectionLimit,
                    describe_connection_limit(server_->settings) + "; refused a request");

@@ -30,6 +30,7 @@ struct ServerState {
   // The first has its turn, and the others wait for theirs. See HttpConnection::wait_for_turn.
   std::deque<std::weak_ptr<HttpConnection>> read_only_queue;
   std::size_t pending_accept_count = 0;
+  std::chrono::steady_clock::time_point refusal_time;  // When the limit of connections last refused an admin.
 };
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
@@ -81,6 +82,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   // Returns whether the connection can carry another request.
   Task<bool> serve_request();
   Task<> discard_input();
+  Task<> yield_to_backlog();
   Task<> wait_for_turn();
   static void schedule_next_turn(const std::shared_ptr<ServerState>& server);
 

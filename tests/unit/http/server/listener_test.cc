@@ -3,7 +3,7 @@
 
 #include <utility>  // Asio 1.74 uses std::exchange without including its header.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <boost/asio/io_context.hpp>
@@ -248,6 +248,25 @@ TEST_F(Listener, ABacklogDisplacesNoAdminBetweenTwoRequests) {
   }
   EXPECT_THAT(receive_header(first_socket), StartsWith("HTTP/1.1 503"));
   EXPECT_THAT(receive_header(sockets.back()), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Listener, BusyAdminsYieldToABacklogThatTheLimitRefuses) {
+  constexpr std::size_t kBacklogSize = 200;
+  settings.max_connections = 16;
+  const std::string request = make_header("GET /", "admin");
+  for (std::size_t count = 0; count < settings.max_connections; ++count) {
+    receive_header(open_socket(request));
+  }
+  for (tcp::socket& socket : sockets) {
+    asio::write(socket, asio::buffer(fmt::format("{}", fmt::join(std::vector(100, request), ""))));
+  }
+  for (std::size_t count = 0; count < kBacklogSize; ++count) {
+    add_to_backlog(request);
+  }
+  service->requests.clear();
+  EXPECT_THAT(receive_header(add_to_backlog(make_header("GET /health", "admin"))),
+              StartsWith("HTTP/1.1 200"));
+  EXPECT_LT(service->requests.size(), kBacklogSize);
 }
 
 TEST_F(Listener, RequiresExactlyOneValidHostInHttp11) {
