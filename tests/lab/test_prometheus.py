@@ -72,6 +72,7 @@ def test_faults_raise_their_alerts_and_repairs_clear_them(lab, query_prometheus)
     wait_for_alert("PomonaTopologyDisagreement")
     for link in ("r0_r1", "r5_r0"):
         lab.run("lab", "repair", link)
+    wait_until(lambda: lab.fetch("r0", "status")["up_link_count"] == 2)
 
     replicas = [replica["name"] for replica in lab.fetch("r0", "status")["replicas"]][:2]
     for replica in replicas:
@@ -80,4 +81,8 @@ def test_faults_raise_their_alerts_and_repairs_clear_them(lab, query_prometheus)
     wait_for_alert("PomonaReplicaQuorumLost", 'instance="r0"')
     for replica in replicas:
         lab.run("lab", "start", replica)
-    wait_until(lambda: query_prometheus("ALERTS") == [], 60, "every alert has cleared")
+    # A link that was cut and then lost its router has failed twice, so it stays unstable for minutes.
+    expected_alerts = {("PomonaLinkUnstable", link) for link in ("r0_r1", "r5_r0")
+                       if set(link.split("_")) & set(replicas)}
+    wait_until(lambda: {(alert["alertname"], alert.get("link")) for alert in query_prometheus("ALERTS")}
+               == expected_alerts, 60, "every other alert has cleared")
