@@ -45,6 +45,7 @@ Each entry records a design decision: the problem, the options with their number
 | [replica-placement](replica-placement.md) | Which routers hold the copies? |
 | [deployment-consent](deployment-consent.md) | When does `config generate` need consent to lose data? |
 | [backup-completeness](backup-completeness.md) | How is a truncated backup detected? |
+| [restore-releases](restore-releases.md) | When does the restore of a backup take a working tunnel down? |
 
 ## Interfaces
 
