@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/datagram/datagram_forwarder.h"
+#include "core/model/invariant.h"
 #include "core/placement/placement.h"
 #include "core/signaling/message_codec.h"
 
@@ -15,6 +16,13 @@ constexpr std::uint32_t kMaxRepairAttemptCount = 4;
 // A search looks near the failure first, which is faster and keeps more of the path.
 constexpr std::array kSearchWindows{BypassWindow{3, 3}, BypassWindow{}};
 constexpr WorkUnits kPlannedRepairUnits = 2;
+
+LinkId get_lost_link(const Hop& hop) {
+  const auto* detached = hop.find_state<upstream::Detached>();
+  POMONA_CHECK(detached != nullptr && hop.path.hop_index > 0, "hop {} of {}/{} needs no bypass",
+               hop.path.hop_index, hop.path.name.head_end, hop.path.name.name);
+  return detached->lost_link;
+}
 
 // Returns the index of the link that has failed, in the route that `hop` had before its first bypass.
 std::uint32_t get_lost_index(const Hop& hop) {
@@ -33,7 +41,9 @@ Restoration::Restoration(Context& context, const RouterSettings& settings, TeDat
       plans_(plans),
       notifier_(ted) {
   datagrams.add_handler(wire::DatagramPayload::kAbandoned, [this](const auto& payload, auto&& /*bytes*/) {
-    received_abandoned_lsps_.push_back(payload.abandoned());
+    for (const wire::AbandonedLsps::Lsp& lsp : payload.abandoned().lsps()) {
+      repair_.handle_abandoned_lsp(decode_lsp(lsp), decode_planned_route(lsp));
+    }
   });
 }
 
@@ -55,23 +65,17 @@ Duration Restoration::get_withdrawal_delay() const {
 }
 
 void Restoration::run_due_work() {
-  repair_.release_lost_hops();
+  repair_.run_due_work();
   take_detached_hops();
-  for (const wire::AbandonedLsps& list : std::exchange(received_abandoned_lsps_, {})) {
-    for (const wire::AbandonedLsps::Lsp& lsp : list.lsps()) {
-      repair_.handle_abandoned_lsp(decode_lsp(lsp), decode_planned_route(lsp));
-    }
-  }
   if (!detached_hops_.empty() || !unplanned_hops_.empty()) {
     repair_detached_hops();
     signaling_.resume_waiting_hops();
     take_detached_hops();
   }
-  repair_.run_due_work();
 }
 
 TimePoint Restoration::get_next_deadline() const {
-  if (!received_abandoned_lsps_.empty() || !unplanned_hops_.empty()) {
+  if (!unplanned_hops_.empty()) {
     return context_.now.monotonic;
   }
   return std::min(repair_.get_next_deadline(), detached_hops_.empty() ? kNever : get_diagnosis_deadline());
@@ -149,7 +153,7 @@ std::vector<EdgeIndex> Restoration::list_excluded_edges() {
 }
 
 bool Restoration::follow_plan(Hop& hop) {
-  const LinkId lost_link = hop.find_state<upstream::Detached>()->lost_link;
+  const LinkId lost_link = get_lost_link(hop);
   const FailureDiagnosis& diagnosis = ted_.get_diagnosis();
   const bool is_guess = diagnosis.suspects.empty() && context_.now.monotonic < silence_ends_at_;
   const Route& route = hop.path.explicit_route;
@@ -275,7 +279,7 @@ void Restoration::start_repair(Hop& hop, const Bypass& bypass, RepairDelays dela
                        .merge_index = static_cast<std::uint32_t>(bypass.branch_index + bypass.edges.size()),
                        .is_planned = is_planned,
                        .lost_index = get_lost_index(hop),
-                       .lost_link = hop.find_state<upstream::Detached>()->lost_link};
+                       .lost_link = get_lost_link(hop)};
   if (splice.merge_index + suffix_size > kMaxHopCount) {
     abandon_lsp(hop, std::nullopt);
     return;

@@ -62,7 +62,6 @@ class Restoration {
   std::vector<EdgeIndex> excluded_edges_;    // For the repairs of this slice.
   std::vector<const LinkPlan*> used_plans_;  // In this slice.
   std::map<RouterId, wire::DatagramPayload> abandoned_lsps_;
-  std::vector<wire::AbandonedLsps> received_abandoned_lsps_;
 
   std::uint64_t planned_repair_count_ = 0;
   std::uint64_t searched_repair_count_ = 0;

@@ -26,6 +26,7 @@ struct Merge {
   std::uint32_t lost_index = 0;  // In `old_route`, of the link that has failed.
   LinkId lost_link = kNoLink;    // The failure that the latest attempt answers.
   std::uint32_t attempt_count = 0;
+  TimePoint deadline;  // No RepairErr for the latest attempt arrives later.
 };
 
 // A RepairResv that waits for its link. Its other fields are encoded from the hop when it leaves.
@@ -86,7 +87,9 @@ struct Bound : OnLink {
 };
 
 // Its link has failed, and it waits for a repair.
-struct Broken {};
+struct Broken {
+  TimePoint since;
+};
 
 }  // namespace downstream
 

@@ -17,6 +17,9 @@ ReserveRequest make_reserve_request(const PathMessage& path, std::size_t upstrea
 }
 
 void HopLifecycle::add_adjacency(LinkId link) {
+  if (const auto lsps = lost_reservations_.extract(link)) {
+    std::ranges::for_each(lsps.mapped(), [&](LspId lsp) { ledger_.release(link, lsp); });
+  }
   evidence_.set_timing(link, {});
   outboxes_.try_emplace(link, link);
 }
@@ -73,16 +76,18 @@ void HopLifecycle::release_out_link(const Hop& hop) {
   }
 }
 
-void HopLifecycle::break_hop(Hop& hop) {
-  lost_reservations_.emplace_back(hop.get_out_link(), hop.path.lsp);
-  hops_.set_downstream(hop, downstream::Broken{});
+void HopLifecycle::break_hop(Hop& hop, TimePoint now) {
+  lost_reservations_[hop.get_out_link()].push_back(hop.path.lsp);
+  hops_.set_downstream(hop, downstream::Broken{now});
 }
 
-LspId HopLifecycle::release_lost_reservation() {
-  const auto [link, lsp] = lost_reservations_.front();
-  lost_reservations_.pop_front();
-  ledger_.release(link, lsp);
-  return lsp;
+void HopLifecycle::release_lost_reservation() {
+  auto& [link, lsps] = *lost_reservations_.begin();
+  ledger_.release(link, lsps.back());
+  lsps.pop_back();
+  if (lsps.empty()) {
+    lost_reservations_.erase(lost_reservations_.begin());
+  }
 }
 
 void HopLifecycle::release_hop(Hop& hop) {

@@ -2,6 +2,8 @@
 // that wait for its bandwidth, and its messages. Setups and repairs share these transitions.
 #pragma once
 
+#include <map>
+
 #include "core/ledger/ledger.h"
 #include "core/signaling/contention_table.h"
 #include "core/signaling/link_outbox.h"
@@ -59,14 +61,10 @@ class HopLifecycle {
   void bind_downstream(Hop& hop, downstream::Bound state);
   // Releases what `hop` holds on its outgoing link, if it has one. The caller changes its state.
   void release_out_link(const Hop& hop);
-  // Makes a Bound hop Broken, and leaves its reservation to release_lost_reservation.
-  void break_hop(Hop& hop);
-  // Returns its LSP. Requires has_lost_reservations().
-  LspId release_lost_reservation();
+  // Makes a Bound hop Broken. Nothing waits for the bandwidth of a failed link, so its release is queued.
+  void break_hop(Hop& hop, TimePoint now);
   [[nodiscard]] bool has_lost_reservations() const { return !lost_reservations_.empty(); }
-  [[nodiscard]] bool has_lost_reservations(LinkId link) const {
-    return std::ranges::count(lost_reservations_, link, &std::pair<LinkId, LspId>::first) > 0;
-  }
+  void release_lost_reservation();
 
   // These end `hop`: with no message, with a PathTear, with `error`, or with a PathErr for its outgoing link.
   void release_hop(Hop& hop);
@@ -84,7 +82,8 @@ class HopLifecycle {
   absl::flat_hash_map<LinkId, LinkOutbox> outboxes_;  // One for each adjacency that is up.
   std::vector<UpstreamMessage> head_end_messages_;
   std::vector<LinkId> refusing_links_;
-  std::deque<std::pair<LinkId, LspId>> lost_reservations_;  // On links without an adjacency.
+  std::map<LinkId, std::vector<LspId>>
+      lost_reservations_;  // On links without an adjacency. No list is empty.
 };
 
 // Only the first `upstream_victim_count` of path.victims count.

@@ -91,7 +91,7 @@ void HopTable::set_downstream(Hop& hop, Downstream state) {
   move_label(labels_by_out_link_, hop.in_label, old_link, hop.get_out_link());
 }
 
-Hop* HopTable::find(LspId lsp) {
+const Hop* HopTable::find(LspId lsp) const {
   const auto match = labels_.find(lsp);
   return match == labels_.end() ? nullptr : &slots_[match->second - kFirstLabel];
 }

@@ -20,7 +20,8 @@ class HopTable {
   void set_upstream(Hop& hop, Upstream state);
   void set_downstream(Hop& hop, Downstream state);
 
-  [[nodiscard]] Hop* find(LspId lsp);
+  [[nodiscard]] const Hop* find(LspId lsp) const;
+  [[nodiscard]] Hop* find(LspId lsp) { return const_cast<Hop*>(std::as_const(*this).find(lsp)); }
   [[nodiscard]] Hop* find_by_label(Label in_label);
   [[nodiscard]] Hop* find_at_head_end(LspId lsp);
   // An LSP keeps its ID through a repair, so an `in_label` other than 0 must match too.

@@ -9,12 +9,14 @@ namespace {
 
 // A limit that is too high by less than this is not worth a LimitUpdate.
 constexpr Duration kAgeLimitTolerance = kMaxWakeupDelay / 2;
-// What a repair may take beyond the delay of its links.
-constexpr Duration kRepairQueueingTime = kMaxWakeupDelay / 2;
-// After this, a message of a repair counts as lost. It may pass two routers that wake up late.
-constexpr Duration kRepairTimeout = 2 * kMaxWakeupDelay;
-constexpr std::size_t kMaxStepsPerSlice = 4096;
-constexpr std::size_t kMaxChecksPerSlice = 20'000;
+// Timers are rounded up to this, so that the messages of one failure's timeouts share wake-ups and frames.
+using TimerInterval = std::chrono::duration<Duration::rep, std::centi>;
+// The router before a failure does not know the bypass. Its timeout covers a traversal of twice as many links
+// as the old route has, plus twice this number.
+constexpr std::size_t kBypassHopAllowance = 4;
+constexpr WorkUnits kHopStepUnits = 1;
+// A tunnel reads up until its PathErr has arrived, so the timers may spend the budget of this many slices.
+constexpr WorkUnits kTimerBudgetMultiple = 8;
 
 // Another repair has arrived first, and avoids the failure too. It may also have bypassed this one's merge
 // point.
@@ -59,7 +61,7 @@ bool SegmentRepair::is_repairable(const Hop& hop) const {
 }
 
 void SegmentRepair::handle_adjacency_down(LinkId link) {
-  std::size_t established_count = 0;
+  const TimePoint now = context_.now.monotonic;
   for (const Label label : hops_.list_labels(link)) {
     Hop& hop = *hops_.find_by_label(label);
     if (hop.get_out_link() != link) {
@@ -67,26 +69,10 @@ void SegmentRepair::handle_adjacency_down(LinkId link) {
                                                                  : lifecycle_.tear_down_hop(hop);
     } else if (!hop.is_established() || hop.has_state<upstream::Detached>() || hop.get_in_link() == link) {
       lifecycle_.fail_hop(hop);
-    } else if (++established_count > kMaxStepsPerSlice) {
-      if (is_repairable(hop)) {
-        new_broken_lsps_.push_back(hop.path.lsp);
-      }
-      lifecycle_.break_hop(hop);
-    } else if (is_repairable(hop)) {
-      new_broken_lsps_.push_back(hop.path.lsp);
-      lifecycle_.release_out_link(hop);
-      hops_.set_downstream(hop, downstream::Broken{});
     } else {
-      lifecycle_.fail_hop(hop);
-    }
-  }
-}
-
-void SegmentRepair::release_lost_hops(std::size_t max_count) {
-  for (std::size_t count = 0; count < max_count && lifecycle_.has_lost_reservations(); ++count) {
-    if (Hop* hop = find_broken_hop(lifecycle_.release_lost_reservation());
-        hop != nullptr && !is_repairable(*hop)) {
-      lifecycle_.fail_hop(*hop);
+      lifecycle_.break_hop(hop, now);
+      // Most repairs are over within the least timeout, so only the others pay for measuring their routes.
+      start_timer(hop, is_repairable(hop) ? now + context_.overload.get_path_timeout(0, {}) : TimePoint());
     }
   }
 }
@@ -103,13 +89,15 @@ Hop* SegmentRepair::find_detached_hop(const DetachedHop& detached) {
                                                                                                  : nullptr;
 }
 
-Hop* SegmentRepair::find_broken_hop(LspId lsp) {
-  Hop* hop = hops_.find(lsp);
-  return hop != nullptr && hop->has_state<downstream::Broken>() ? hop : nullptr;
+void SegmentRepair::record_progress(const Hop& hop) {
+  if (hop.has_state<downstream::Broken>()) {
+    postpone_timeouts(context_.now.monotonic);
+  }
 }
 
 void SegmentRepair::handle_abandoned_lsp(LspId lsp, PlannedRoute planned_route) {
-  if (Hop* hop = find_broken_hop(lsp)) {
+  if (Hop* hop = hops_.find(lsp); hop != nullptr && hop->has_state<downstream::Broken>()) {
+    record_progress(*hop);
     lifecycle_.fail_hop(*hop, std::move(planned_route));
   }
 }
@@ -136,14 +124,19 @@ void SegmentRepair::splice_hop(Hop& hop, SpliceMessage splice) {
 }
 
 void SegmentRepair::merge_hop(Hop& hop, SpliceMessage splice) {
-  const TimePoint now = context_.now.monotonic;
+  // The age limit leaves out the round trip from the head-end, which includes that of the bypass.
+  const Duration round_trip = kTargetEvidenceAge - splice.age_limit.extend({}, splice.merge_index).age;
+  const TimePoint deadline =
+      context_.now.monotonic +
+      context_.overload.get_path_timeout(splice.merge_index - splice.branch_index, round_trip);
+  start_timer(hop, deadline);
   std::unique_ptr<Merge> merge = take_merge(hop);
   if (!merge) {
     merge = std::make_unique<Merge>(Merge{std::move(hop.path.explicit_route), hop.path.hop_index,
                                           std::min(splice.lost_index, hop.path.hop_index - 1)});
-    merged_lsps_[now + kRepairTimeout].push_back(hop.path.lsp);
   }
   merge->lost_link = splice.lost_link;
+  merge->deadline = deadline;
   ++merge->attempt_count;
   const LinkId link = splice.route[splice.merge_index - 1];
   evidence_.stop_listing(hop.in_label, hop.get_in_link());
@@ -155,8 +148,7 @@ void SegmentRepair::merge_hop(Hop& hop, SpliceMessage splice) {
   evidence_.set_limit(hop.in_label, splice.age_limit);
   // The RouteUpdate suffices if the evidence meets the new limit until then.
   const Duration max_age = splice.age_limit.age + kAgeLimitTolerance;
-  if (max_age < old_age_limit &&
-      !evidence_.has_evidence_since(hop.in_label, now + kRepairTimeout - max_age)) {
+  if (max_age < old_age_limit && !evidence_.has_evidence_since(hop.in_label, deadline - max_age)) {
     lifecycle_.send_limit_update(hop);
   }
   if (!lifecycle_.has_adjacency(link)) {
@@ -188,15 +180,6 @@ void SegmentRepair::retry_merge(Hop& hop, const RepairErrMessage& refusal) {
   const Merge& merge = *hop.find_merge();
   replace_upstream_route(hop, {merge.old_route.begin(), merge.old_route.begin() + merge.old_hop_index});
   detach_hop(hop, merge.lost_link, refusal);
-}
-
-void SegmentRepair::finish_merge(Hop& hop) {
-  if (const auto* merging = hop.find_state<upstream::Merging>()) {
-    hops_.set_upstream(hop, upstream::Bound{merging->link, merging->queued_repair});
-    send_route_update(hop);
-  } else {
-    take_merge(hop);
-  }
 }
 
 void SegmentRepair::handle_message(const wire::RepairResv& resv, LinkId link) {
@@ -232,6 +215,7 @@ void SegmentRepair::join_bypass(const wire::RepairResv& resv, LinkId link) {
       !std::ranges::equal(hop->get_upstream_route(), std::span(route).first(resv.branch_index()))) {
     refuse_repair(resv, link, ReasonCode::kUnreachable);
   } else if (admit_repair(hop->path, resv, link)) {
+    record_progress(*hop);
     lifecycle_.send_downstream(*hop, PathTearMessage{hop->path.lsp});
     lifecycle_.release_out_link(*hop);
     hop->path.explicit_route = std::move(route);
@@ -343,72 +327,60 @@ void SegmentRepair::send_route_update(const Hop& hop) {
   }
 }
 
+void SegmentRepair::start_timer(const Hop& hop, TimePoint time) {
+  timers_.emplace(std::chrono::ceil<TimerInterval>(time), hop.in_label);
+}
+
 void SegmentRepair::run_due_work() {
-  const TimePoint now = context_.now.monotonic;
-  if (!new_broken_lsps_.empty()) {
-    const auto start = std::make_shared<TimePoint>(std::max(now, wait_start_));
-    for (std::span<const LspId> rest = new_broken_lsps_; !rest.empty();) {
-      const auto lsps = rest.first(std::min(rest.size(), kMaxChecksPerSlice));
-      broken_lsps_.emplace(*start + kRepairQueueingTime / 2, Wait{start, {lsps.begin(), lsps.end()}});
-      rest = rest.subspan(lsps.size());
+  while (!timers_.empty() && timers_.begin()->first <= context_.now.monotonic) {
+    if (Hop* hop = hops_.find_by_label(timers_.extract(timers_.begin()).value().second)) {
+      expire_timeouts(*hop);
     }
-    new_broken_lsps_ = std::vector<LspId>();
+    context_.budget.charge(kHopStepUnits);
+    if (context_.budget.is_exhausted(kTimerBudgetMultiple)) {
+      break;
+    }
   }
-  expire_broken_hops();
-  while (!merged_lsps_.empty() && merged_lsps_.begin()->first <= now) {
-    const auto due = merged_lsps_.extract(merged_lsps_.begin());
-    for (const LspId lsp : due.mapped()) {
-      if (Hop* hop = hops_.find(lsp)) {
-        finish_merge(*hop);
-      }
-    }
+  for (WorkShare share(context_.budget, kHopStepUnits);
+       lifecycle_.has_lost_reservations() && share.take_step();) {
+    lifecycle_.release_lost_reservation();
   }
 }
 
-// Most repairs are over at the first check, so only the others pay for measuring their routes.
-void SegmentRepair::expire_broken_hops() {
+void SegmentRepair::expire_timeouts(Hop& hop) {
   const TimePoint now = context_.now.monotonic;
-  for (std::size_t check_count = 0;
-       check_count < kMaxChecksPerSlice && !broken_lsps_.empty() && broken_lsps_.begin()->first <= now;) {
-    Wait wait = std::move(broken_lsps_.extract(broken_lsps_.begin()).mapped());
-    check_count += wait.lsps.size();
-    // While repairs keep arriving, the others are more likely queued than lost.
-    if (std::erase_if(wait.lsps, [this](LspId lsp) { return find_broken_hop(lsp) == nullptr; }) > 0 &&
-        wait.has_been_checked) {
-      *wait.start = std::max(*wait.start, now - kRepairQueueingTime / 2);
-    }
-    wait.has_been_checked = true;
-    TimePoint next_check = kNever;
-    std::erase_if(wait.lsps, [&](LspId lsp) {
-      const TimePoint deadline =
-          *wait.start + kRepairTimeout + transit_router_.estimate_round_trip(find_broken_hop(lsp)->path);
-      if (deadline > now) {
-        next_check = std::min(next_check, deadline);
-      } else {
-        expired_lsps_.push_back(lsp);
-      }
-      return deadline <= now;
-    });
-    if (!wait.lsps.empty()) {
-      broken_lsps_.emplace(std::max(next_check, now + kRepairQueueingTime / 4), std::move(wait));
-    }
+  if (const auto* merging = hop.find_state<upstream::Merging>();
+      merging != nullptr && merging->merge->deadline <= now) {
+    hops_.set_upstream(hop, upstream::Bound{merging->link, merging->queued_repair});
+    send_route_update(hop);
   }
-  for (std::size_t count = 0; count < kMaxStepsPerSlice && !expired_lsps_.empty(); ++count) {
-    if (Hop* hop = find_broken_hop(expired_lsps_.front())) {
-      ++timeout_count_;
-      lifecycle_.fail_hop(*hop);
-    }
-    expired_lsps_.pop_front();
+  const auto* broken = hop.find_state<downstream::Broken>();
+  if (broken == nullptr) {
+    return;
   }
+  if (is_repairable(hop)) {
+    if (const TimePoint deadline = std::max(broken->since, wait_start_) + compute_repair_timeout(hop);
+        now < deadline) {
+      start_timer(hop, deadline);
+      return;
+    }
+    ++timeout_count_;
+  }
+  lifecycle_.fail_hop(hop);
+}
+
+// After kMaxEvidenceAge, the head-end no longer waits for the repair either.
+Duration SegmentRepair::compute_repair_timeout(const Hop& hop) const {
+  return std::min(kMaxEvidenceAge,
+                  context_.overload.get_path_timeout(hop.path.explicit_route.size() + kBypassHopAllowance,
+                                                     transit_router_.estimate_round_trip(hop.path)));
 }
 
 TimePoint SegmentRepair::get_next_deadline() const {
-  if (!detached_hops_.empty() || !new_broken_lsps_.empty() || !expired_lsps_.empty() ||
-      lifecycle_.has_lost_reservations()) {
+  if (!detached_hops_.empty() || lifecycle_.has_lost_reservations()) {
     return context_.now.monotonic;
   }
-  return std::min(broken_lsps_.empty() ? kNever : broken_lsps_.begin()->first,
-                  merged_lsps_.empty() ? kNever : merged_lsps_.begin()->first);
+  return timers_.empty() ? kNever : std::max(timers_.begin()->first, context_.now.monotonic);
 }
 
 void SegmentRepair::fill_status(StatusView& status) const {

@@ -9,8 +9,6 @@
 // nothing.
 #pragma once
 
-#include <map>
-
 #include "core/signaling/hop_lifecycle.h"
 #include "core/signaling/transit_router.h"
 
@@ -31,7 +29,6 @@ class SegmentRepair {
 
   // Keeps each hop of `link` for a repair, or ends it.
   void handle_adjacency_down(LinkId link);
-  void release_lost_hops(std::size_t max_count = 4096);
   void handle_message(SpliceMessage splice, LinkId link);
   void handle_message(const wire::RepairResv& resv, LinkId link);
   void handle_message(const RepairErrMessage& error, LinkId link);
@@ -49,24 +46,19 @@ class SegmentRepair {
   void handle_abandoned_lsp(LspId lsp, PlannedRoute planned_route);
   // The timeouts of Broken hops count from `time` at the earliest.
   void postpone_timeouts(TimePoint time) { wait_start_ = std::max(wait_start_, time); }
+  // A message is about to end the state of `hop`. If that is Broken, the repairs of the other Broken hops are
+  // more likely queued than lost.
+  void record_progress(const Hop& hop);
 
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
 
  private:
-  // LSPs that began to wait together.
-  struct Wait {
-    std::shared_ptr<TimePoint> start;  // Common to the waits of one failure.
-    std::vector<LspId> lsps;
-    bool has_been_checked = false;
-  };
-
   [[nodiscard]] bool is_repairable(const Hop& hop) const;
   void detach_hop(Hop& hop, LinkId lost_link, std::optional<RepairErrMessage> refusal = {});
   void merge_hop(Hop& hop, SpliceMessage splice);
   void retry_merge(Hop& hop, const RepairErrMessage& refusal);
-  void finish_merge(Hop& hop);
 
   void extend_bypass(const wire::RepairResv& resv, LinkId link);
   void join_bypass(const wire::RepairResv& resv, LinkId link);
@@ -80,8 +72,9 @@ class SegmentRepair {
   void report_repair(const Hop& hop, TimePoint evidence_time);
   void send_route_update(const Hop& hop);
 
-  [[nodiscard]] Hop* find_broken_hop(LspId lsp);
-  void expire_broken_hops();
+  void start_timer(const Hop& hop, TimePoint time);
+  void expire_timeouts(Hop& hop);
+  [[nodiscard]] Duration compute_repair_timeout(const Hop& hop) const;
 
   Context& context_;
   const RouterSettings& settings_;
@@ -93,10 +86,8 @@ class SegmentRepair {
   const TransitRouter& transit_router_;
 
   std::vector<DetachedHop> detached_hops_;
-  std::vector<LspId> new_broken_lsps_;
-  std::multimap<TimePoint, Wait> broken_lsps_;  // By the time of their next check.
-  std::deque<LspId> expired_lsps_;              // Their repair has timed out, and their PathErr is due.
-  std::map<TimePoint, std::vector<LspId>> merged_lsps_;
+  // When to check which hop. The deadlines are in the hops' states, so an outdated timer is harmless.
+  absl::btree_set<std::pair<TimePoint, Label>> timers_;
   TimePoint wait_start_;
 
   std::uint64_t refusal_count_ = 0;

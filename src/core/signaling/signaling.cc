@@ -49,13 +49,6 @@ void Signaling::set_drains(bool is_router_drained, std::set<LinkId> drained_link
   drained_links_ = std::move(drained_links);
 }
 
-void Signaling::handle_adjacency_up(LinkId link) {
-  if (lifecycle_.has_lost_reservations(link)) {
-    repair_.release_lost_hops(SIZE_MAX);
-  }
-  lifecycle_.add_adjacency(link);
-}
-
 void Signaling::handle_adjacency_down(LinkId link) {
   repair_.handle_adjacency_down(link);
   lifecycle_.remove_adjacency(link);
@@ -77,6 +70,7 @@ void Signaling::handle_batch(LinkId link, const wire::SignalingBatch& batch) {
   for (int index = 0; index < batch.path_tears_size(); index += 3) {
     const LspId lsp{TunnelId{batch.path_tears(index)}, batch.path_tears(index + 1)};
     if (Hop* hop = hops_.find_by_in_link(lsp, link, static_cast<Label>(batch.path_tears(index + 2)))) {
+      repair_.record_progress(*hop);
       lifecycle_.tear_down_hop(*hop);
     }
   }

@@ -49,7 +49,7 @@ class Signaling {
   // Passes released bandwidth on to the claims and the Paths that wait for it.
   void resume_waiting_hops();
 
-  void handle_adjacency_up(LinkId link);
+  void handle_adjacency_up(LinkId link) { lifecycle_.add_adjacency(link); }
   void handle_adjacency_down(LinkId link);
   // Requires an adjacency on `link`, and a batch that find_batch_error accepted.
   void handle_batch(LinkId link, const wire::SignalingBatch& batch);

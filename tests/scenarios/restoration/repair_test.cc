@@ -210,6 +210,29 @@ TEST_F(Repair, LateRepairDoesNotTouchTheNewerLsp) {
   EXPECT_EQ(get_events("a/t").size(), event_count);
 }
 
+// Each router holds the RepairResv until its next turn, so the repair takes longer than an idle one may.
+TEST_F(Repair, OutlastsTheBatchingOfLateRouters) {
+  start_network({{"ab"}, {"bc"}, {"cd"}, {"bv"}, {"vw"}, {"wx"}, {"xy"}, {"yc"}});
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 600});
+  const auto run_late_routers = [this](int turn_count) {
+    const std::vector<std::string> routers{"a", "b", "c", "d", "v", "w", "x", "y"};
+    for (int turn = 0; turn < turn_count; ++turn) {
+      std::ranges::for_each(routers, [this](const auto& router) { apply_action(PauseRouterAction{router}); });
+      run_for(100ms);
+      std::ranges::for_each(routers,
+                            [this](const auto& router) { apply_action(ResumeRouterAction{router}); });
+      run_for(1ms);
+    }
+  };
+  run_late_routers(30);
+  cut_link("bc");
+  run_late_routers(15);
+
+  EXPECT_EQ(get_counter("b", "repair_timeouts"), 0);
+  EXPECT_EQ(get_counter("a", "setup_attempts"), 1);
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ab", "bv", "vw", "wx", "xy", "yc", "cd"));
+}
+
 // The bypass of ab is slow, and leads to bc, which has failed by the time that its RepairResv arrives.
 TEST_F(Repair, LateRepairDoesNotReplaceANewerOne) {
   start_line({{.name = "ab2", .metric = 11, .delay = 20ms}, {.name = "ac", .metric = 30}});

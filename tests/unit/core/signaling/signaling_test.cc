@@ -1,8 +1,4 @@
-#include "core/signaling/signaling.h"
-
-#include <gmock/gmock.h>
-
-#include "core/signaling/message_codec.h"
+#include "signaling_fixture.h"
 
 namespace pomona {
 namespace {
@@ -13,64 +9,27 @@ using testing::IsEmpty;
 const LinkId link_ab = make_link_id("ab");
 const LinkId link_bc = make_link_id("bc");
 
-class NoDetours : public TransitRouter {
- public:
-  bool route_detour(PathMessage& /*path*/) override { return false; }
-  [[nodiscard]] Duration estimate_round_trip(const PathMessage& /*path*/) const override { return {}; }
-};
-
-struct TestRouter {
-  TestRouter(const std::string& name, const std::vector<std::string>& link_names) : settings{.name = name} {
-    for (const std::string& link : link_names) {
-      settings.links.push_back(
-          {.name = link, .capacity_mbps = 1000, .reservable_mbps = link == "ab" ? 1000 : 500});
-    }
-    ledger.configure(settings.links);
-    signaling.emplace(context, settings, ledger, detours);
-    for (const std::string& link : link_names) {
-      signaling->handle_adjacency_up(make_link_id(link));
-    }
-  }
-
-  RouterSettings settings;
-  Context context;
-  Ledger ledger{context};
-  NoDetours detours;
-  std::optional<Signaling> signaling;
-};
-
 // The chain a - b - c. Link ab holds 1000 Mbit/s and link bc 500.
 class SignalingTest : public testing::Test {
  protected:
   LspId start_setup(const std::string& name, Mbps bandwidth_mbps, Priority priority = kLowestPriority) {
     const LspId lsp{make_tunnel_id(make_router_id("a"), name), ++last_lsp_id};
-    a.signaling->start_setup({.lsp = lsp,
-                              .name = {"a", name},
-                              .head_end = make_router_id("a"),
-                              .tail_end = make_router_id("c"),
-                              .bandwidth_mbps = bandwidth_mbps,
-                              .priority = priority,
-                              .admission = ReserveMode::kPreempt,
-                              .explicit_route = {link_ab, link_bc}});
+    a.signaling.start_setup({.lsp = lsp,
+                             .name = {"a", name},
+                             .head_end = make_router_id("a"),
+                             .tail_end = make_router_id("c"),
+                             .bandwidth_mbps = bandwidth_mbps,
+                             .priority = priority,
+                             .admission = ReserveMode::kPreempt,
+                             .explicit_route = {link_ab, link_bc}});
     return lsp;
   }
 
-  static bool deliver(TestRouter& sender, LinkId link, TestRouter& receiver) {
-    if (!sender.signaling->has_messages_for(link)) {
-      return false;
-    }
-    wire::SignalingBatch batch;
-    sender.signaling->fill_batch(link, batch, kMaxFrameBytes / 4);
-    EXPECT_EQ(find_batch_error(batch, link), std::nullopt);
-    receiver.signaling->handle_batch(link, batch);
-    return true;
-  }
-
   std::vector<UpstreamMessage> deliver_all() {
-    while (deliver(a, link_ab, b) || deliver(b, link_bc, c) || deliver(c, link_bc, b) ||
-           deliver(b, link_ab, a)) {
+    while (deliver_batch(a, link_ab, b) || deliver_batch(b, link_bc, c) || deliver_batch(c, link_bc, b) ||
+           deliver_batch(b, link_ab, a)) {
     }
-    return a.signaling->take_head_end_messages();
+    return a.signaling.take_head_end_messages();
   }
 
   [[nodiscard]] std::array<Mbps, 2> get_reserved_mbps() const {
@@ -99,9 +58,9 @@ TEST_F(SignalingTest, RefusalNamesTheLinkAndReleasesUpstream) {
 }
 
 TEST_F(SignalingTest, SetupThatEndsBeforeItsPathLeavesSendsNothing) {
-  a.signaling->tear_down(start_setup("t", 100));
+  a.signaling.tear_down(start_setup("t", 100));
   wire::SignalingBatch batch;
-  a.signaling->fill_batch(link_ab, batch, kMaxFrameBytes / 4);
+  a.signaling.fill_batch(link_ab, batch, kMaxFrameBytes / 4);
   EXPECT_EQ(batch.ByteSizeLong(), 0);
 }
 
@@ -109,11 +68,12 @@ TEST_F(SignalingTest, LostAdjacencyReleasesBothSidesWhereNothingIsRepaired) {
   b.settings.restoration = c.settings.restoration = {.detours = false, .plans = false};
   start_setup("t", 100);
   deliver_all();
-  b.signaling->handle_adjacency_down(link_bc);
-  c.signaling->handle_adjacency_down(link_bc);
+  b.signaling.handle_adjacency_down(link_bc);
+  b.signaling.get_segment_repair().run_due_work();
+  c.signaling.handle_adjacency_down(link_bc);
   EXPECT_EQ(std::get<PathErrMessage>(deliver_all().at(0)).reason, ReasonCode::kLinkDown);
   for (const TestRouter* router : {&a, &b, &c}) {
-    EXPECT_EQ(router->signaling->get_hops().size(), 0);
+    EXPECT_EQ(router->signaling.get_hops().size(), 0);
   }
 }
 
@@ -124,10 +84,10 @@ TEST_F(SignalingTest, MessageOnAnotherAdjacencyChangesNothing) {
   tear.add_path_tears(to_integer(lsp.tunnel));
   tear.add_path_tears(lsp.lsp_id);
   tear.add_path_tears(0);  // Any label.
-  b.signaling->handle_batch(link_bc, tear);
+  b.signaling.handle_batch(link_bc, tear);
   wire::SignalingBatch error;
   encode_message(PathErrMessage{.lsp = lsp}, *error.add_path_errors());
-  b.signaling->handle_batch(link_ab, error);
+  b.signaling.handle_batch(link_ab, error);
   EXPECT_THAT(deliver_all(), IsEmpty());
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(100, 100));
 }
@@ -142,7 +102,7 @@ TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
   EXPECT_EQ(std::get<NoticeMessage>(messages[1]).lsp, victim);
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(700, 400));
 
-  a.signaling->tear_down(victim);
+  a.signaling.tear_down(victim);
   EXPECT_THAT(std::get<ResvMessage>(deliver_all().at(0)).victims, ElementsAre(TunnelName{"a", "victim"}));
   EXPECT_THAT(get_reserved_mbps(), ElementsAre(300, 300));
 }
@@ -150,7 +110,7 @@ TEST_F(SignalingTest, ResvWaitsUntilTheVictimIsTornDown) {
 TEST_F(SignalingTest, ProbeFollowsTheLabels) {
   const LspId lsp = start_setup("t", 100);
   deliver_all();
-  a.signaling->send_probe(lsp, 1);
+  a.signaling.send_probe(lsp, 1);
   const auto probe = std::get<ProbeMessage>(deliver_all().at(0));
   EXPECT_TRUE(probe.is_complete);
   ASSERT_EQ(probe.hops.size(), 3);
