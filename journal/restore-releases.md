@@ -21,5 +21,10 @@ It releases occupants until the tunnel fits, and then places the occupants that 
 the whole attempt is undone. So no tunnel goes down for a path that is cut, or that a tunnel outside the backup fills.
 
 - Tunnels that were down in the backup go first and alone. The others can then often return make-before-break.
-- One with a higher priority is not released for bandwidth: it would preempt again once its hold ends.
+- The first version released no tunnel for one of a lower priority, since it could preempt again once its hold ends. In 48 random restores on 5 full routers, with two
+  thirds of the working tunnels deleted first, that left a tunnel down twice. In one of these, the tunnels that had kept the blocker down in the backup were off their paths, but blocked nothing.
+  So the plan now searches for each tunnel that it leaves down. If one has a path only by preemption, the plan also returns its partners and the tunnels that it cannot preempt. If
+  that does not help, the network has changed since the backup, and the first rule applies.
 - A swap waits 2 s between release and setup, because a head-end checks a suggested path against its TED, and would otherwise search and take a third tunnel's path.
+
+With the second rule, 96 of 96 such restores brought every tunnel up that was up in the backup. They ran as real processes, 12 labs at a time on 4 cores.

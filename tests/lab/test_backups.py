@@ -227,3 +227,35 @@ def test_a_fresh_export_has_what_release_0_2_1_restores(create_lab, tmp_path):
         assert [{column: row[column] for column in old_rows[0]} for row in fresh_rows] == old_rows
         for column in fresh_rows[0].keys() - old_rows[0].keys():
             assert f"`{column}`" in instructions, f"the manual must say that 0.2.1 lacks {column}"
+
+
+def test_restore_returns_the_tunnel_that_kept_a_released_one_from_preempting(create_lab, tmp_path):
+    """a/waiting needs a_c and c_b. In the backup, a/gold has a_c, and c/low has c_b."""
+    lab = create_lab(make_topology([make_link("a", "c"), make_link("c", "b"),
+                                    make_link("a", "c", name="narrow", capacity_mbps=7000)]))
+
+    def restore_gold(link):
+        restore_tunnel(lab, "gold", 7000, [link], tail_end="c", priority=0)
+    restore_gold("a_c")
+    restore_tunnel(lab, "waiting", 8000, [], priority=3)
+    lab.add_tunnel("c", "low", "b", 8000)
+    lab.run("export", tmp_path / "backup")
+    lab.run("tunnel", "delete", "a/gold")
+    restore_gold("narrow")
+    wait_until(lambda: lab.fetch("c", "tunnels/low")["state"] == "down")
+    lab.run("apply", tmp_path / "backup")
+    assert get_paths(lab) == {"gold": ["a_c"], "waiting": []}
+    assert lab.fetch("c", "tunnels/low")["state"] == "up"
+
+
+def test_restore_releases_no_tunnel_that_would_preempt_again(create_lab, tmp_path):
+    lab = create_lab(make_topology([make_link("a", "b"), make_link("b", "c"), make_link("b", "d")]))
+    lab.run("lab", "cut", "b_c")
+    restore_tunnel(lab, "gold", 8000, [], tail_end="c", priority=0)
+    restore_tunnel(lab, "low", 8000, ["a_b"])
+    lab.run("export", tmp_path / "backup")
+    lab.run("lab", "repair", "b_c")
+    wait_until(lambda: get_paths(lab) == {"gold": ["a_b", "b_c"], "low": []})
+    before = lab.fetch("a", "tunnels/gold")
+    assert "1 of the tunnels that were up" in lab.run("apply", tmp_path / "backup", expected_status=1).stderr
+    assert lab.fetch("a", "tunnels/gold") == before

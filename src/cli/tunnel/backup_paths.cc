@@ -16,7 +16,7 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // A head-end learns of released bandwidth within two pacing intervals.
 constexpr Duration kMaxTimeWithoutProgress = std::chrono::seconds(2);
 constexpr Duration kMaxWaitTime = std::chrono::seconds(20);
-constexpr int kMaxReleaseCount = 6;
+constexpr int kMaxReleaseCount = 8;
 
 // A saved tunnel that has the values of its row.
 struct RestoredTunnel {
@@ -136,7 +136,9 @@ class PathRestorer {
   // `must_wait` says that a down tunnel may come up without any request.
   void restore_paths(bool must_wait) {
     return_blockers(must_wait);
-    for (int count = 0; count < kMaxReleaseCount && has_lost_tunnel() && release_blockers(); ++count) {
+    for (int count = 0;
+         count < kMaxReleaseCount && (has_lost_tunnel() || !held_names_.empty()) && release_blockers();
+         ++count) {
       return_blockers(/*must_wait=*/true);
     }
     if (!held_names_.empty()) {
@@ -151,20 +153,30 @@ class PathRestorer {
     return std::ranges::any_of(tunnels_, &RestoredTunnel::is_lost);
   }
 
-  // Moves tunnels make-before-break, until none is lost or none moves.
+  [[nodiscard]] std::set<TunnelName> list_pending_returns() const {
+    std::set<TunnelName> names;
+    for (const RestoredTunnel& tunnel : tunnels_) {
+      if (returning_names_.contains(tunnel.name) && tunnel.view.is_up &&
+          tunnel.view.path != *tunnel.backup_path) {
+        names.insert(tunnel.name);
+      }
+    }
+    return names;
+  }
+
+  // Moves tunnels make-before-break, until none is lost or has to return, or none moves.
   void return_blockers(bool must_wait) {
     const Clock::time_point deadline = Clock::now() + kMaxWaitTime;
     Clock::time_point last_progress = Clock::now();
     std::map<std::size_t, std::vector<std::string>> last_paths;
-    for (read_tunnels(); has_lost_tunnel(); read_tunnels()) {
+    for (read_tunnels(); has_lost_tunnel() || !list_pending_returns().empty(); read_tunnels()) {
       for (const RestoredTunnel& tunnel : tunnels_) {
         if (std::exchange(last_paths[tunnel.row_index], tunnel.view.path) != tunnel.view.path) {
           last_progress = Clock::now();
         }
       }
-      std::erase_if(routers_, [&](const std::string& router) { return unanswered_.contains(router); });
-      state_.links = query_routers(application_, routers_, make_links_call(false), unanswered_);
-      std::set<TunnelName> blockers;
+      read_links();
+      std::set<TunnelName> blockers = list_pending_returns();
       for (const RestoredTunnel* blocker : BlockerFinder(tunnels_, state_.links, groups_).list_blockers()) {
         blockers.insert(blocker->name);
       }
@@ -178,9 +190,10 @@ class PathRestorer {
     }
   }
 
-  // Returns false if no release would let a lost tunnel take its path. A tunnel that was up in the backup is
-  // taken down only if releasing the others has not sufficed.
+  // Returns false if no release would let a lost tunnel take its path, or keep it. A tunnel that was up in
+  // the backup is taken down only after the others, and after it has failed to move make-before-break.
   bool release_blockers() {
+    read_links();
     std::set<TunnelName> restored;
     for (const RestoredTunnel& tunnel : tunnels_) {
       restored.insert(tunnel.name);
@@ -199,15 +212,20 @@ class PathRestorer {
     std::set<TunnelName> down_in_backup;
     std::ranges::set_difference(plan.released, plan.placed,
                                 std::inserter(down_in_backup, down_in_backup.end()));
-    if (down_in_backup.empty()) {
+    if (down_in_backup.empty() && std::ranges::includes(returning_names_, plan.released)) {
       send_requests(plan.placed, /*holds_down=*/true);
       std::this_thread::sleep_for(kMaxTimeWithoutProgress);
       send_requests(plan.placed, /*holds_down=*/false);
-    } else {
-      send_requests(down_in_backup, /*holds_down=*/true);
-      held_names_.merge(down_in_backup);
     }
+    send_requests(down_in_backup, /*holds_down=*/true);
+    held_names_.merge(down_in_backup);
+    returning_names_.insert(plan.placed.begin(), plan.placed.end());
     return true;
+  }
+
+  void read_links() {
+    std::erase_if(routers_, [&](const std::string& router) { return unanswered_.contains(router); });
+    state_.links = query_routers(application_, routers_, make_links_call(false), unanswered_);
   }
 
   // Also updates `results_.down_reasons`.
@@ -281,8 +299,9 @@ class PathRestorer {
   DiversityGroups groups_;
   NetworkState state_;  // The tunnels of the rows' head-ends, and all links, as last read.
   std::vector<RestoredTunnel> tunnels_;
-  std::set<std::size_t> up_rows_;    // Those that some read has shown up.
-  std::set<TunnelName> held_names_;  // Down in the backup, and held down until the end.
+  std::set<std::size_t> up_rows_;         // Those that some read has shown up.
+  std::set<TunnelName> held_names_;       // Down in the backup, and held down until the end.
+  std::set<TunnelName> returning_names_;  // Those that a ReleasePlan has placed.
 };
 
 std::map<std::size_t, std::string> list_unchanged_down_rows(const ChangePlan& plan,

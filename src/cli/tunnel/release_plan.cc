@@ -3,6 +3,7 @@
 #include "cli/tunnel/diversity_groups.h"
 #include "cli/tunnel/present_paths.h"
 #include "cli/tunnel/restore_rounds.h"
+#include "core/paths/path_finder.h"
 
 namespace pomona {
 namespace {
@@ -39,7 +40,7 @@ class ReleasePlanner {
  public:
   ReleasePlanner(const NetworkState& network, const std::set<TunnelName>& restored,
                  const TunnelPaths& backup_paths)
-      : groups_(find_diversity_groups({}, network)) {
+      : network_(network), groups_(find_diversity_groups({}, network)) {
     const PresentPaths assumed_paths(assume_backup_paths(network, backup_paths));
     for (const auto& [name, view] : network.tunnels) {
       PlannedTunnel& tunnel = tunnels_[name];
@@ -64,7 +65,10 @@ class ReleasePlanner {
     }
   }
 
-  ReleasePlan make_plan() {
+  // With `respects_priorities`, no tunnel that was down in the backup is released for one of a lower
+  // priority.
+  void place_down_tunnels(bool respects_priorities) {
+    respects_priorities_ = respects_priorities;
     std::vector<PlannedTunnel*> down_tunnels;
     for (auto& [name, tunnel] : tunnels_) {
       if (tunnel.view->path.empty() && !tunnel.backup_links.empty()) {
@@ -74,6 +78,53 @@ class ReleasePlanner {
     std::ranges::stable_sort(down_tunnels, {},
                              [](const PlannedTunnel* tunnel) { return tunnel->view->spec.priority; });
     std::ranges::for_each(down_tunnels, std::bind_front(&ReleasePlanner::try_placement, this));
+  }
+
+  // Returns the tunnels that were down in the backup, are down in the plan, and have a path only by
+  // preemption.
+  [[nodiscard]] std::vector<TunnelName> list_preempting_tunnels() const {
+    const ReportedNetwork planned = make_planned_network();
+    const NetworkModel model(planned);
+    const BandwidthView view(model.get_graph());
+    PathFinder finder(model.get_graph(), RouterId{});
+    std::vector<TunnelName> names;
+    for (TunnelIndex index = 0; index < model.get_tunnels().size(); ++index) {
+      const ModelTunnel& tunnel = model.get_tunnels()[index];
+      if (!tunnel.edges.empty() || !tunnels_.at(tunnel.get_name()).is_down_in_backup ||
+          tunnel.head_end == kNoNode || tunnel.tail_end == kNoNode) {
+        continue;
+      }
+      ModelQuery query(model, index);
+      const auto has_path = [&](AdmissionLevel level) {
+        query.get().level = level;
+        return finder.find_path(view, query.get()).has_value();
+      };
+      if (has_path(AdmissionLevel::kPreempt) && !has_path(AdmissionLevel::kUnreservedOnly)) {
+        names.push_back(tunnel.get_name());
+      }
+    }
+    return names;
+  }
+
+  // In the backup, their partners and the tunnels that they cannot preempt kept `names` down. This returns
+  // those to their paths.
+  void place_obstacles(std::span<const TunnelName> names) {
+    Priority lowest_priority = 0;
+    std::set<TunnelName> partners;
+    for (const TunnelName& name : names) {
+      lowest_priority = std::max(lowest_priority, tunnels_.at(name).view->spec.priority);
+      partners.insert(groups_.partners.at(name).begin(), groups_.partners.at(name).end());
+    }
+    for (auto& [name, tunnel] : tunnels_) {
+      if (!tunnel.is_down_in_backup && tunnel.can_release() &&
+          (tunnel.view->spec.priority <= lowest_priority || partners.contains(name))) {
+        undo_log_ = {{&tunnel, exchange_links(tunnel, {})}};
+        try_placement(&tunnel);
+      }
+    }
+  }
+
+  [[nodiscard]] ReleasePlan make_plan() const {
     ReleasePlan plan;
     for (const auto& [name, tunnel] : tunnels_) {
       if (!tunnel.backup_links.empty() && tunnel.links == tunnel.backup_links) {
@@ -88,9 +139,25 @@ class ReleasePlanner {
   }
 
  private:
-  // Places `tunnel` and each tunnel that it displaces from a path, or changes nothing.
+  [[nodiscard]] ReportedNetwork make_planned_network() const {
+    ReportedNetwork planned;
+    for (const auto& [router, links] : network_.links) {
+      for (const LinkView& link : links) {
+        const auto delta = deltas_mbps_.find(&link);
+        planned.links[router].emplace_back(link).reserved_mbps +=
+            delta == deltas_mbps_.end() ? 0 : delta->second;
+      }
+    }
+    for (const auto& [name, tunnel] : tunnels_) {
+      TunnelView& view = planned.tunnels.emplace_back(*tunnel.view);
+      view.path.resize(tunnel.links.size());
+      std::ranges::transform(tunnel.links, view.path.begin(), &LinkView::name);
+    }
+    return planned;
+  }
+
+  // Places `tunnel` and each tunnel that it displaces from a path, or else reverts `undo_log_`.
   void try_placement(PlannedTunnel* tunnel) {
-    undo_log_.clear();
     bool has_room = true;
     for (unplaced_ = {tunnel}; has_room && !unplaced_.empty();) {
       PlannedTunnel& next = *unplaced_.back();
@@ -103,6 +170,7 @@ class ReleasePlanner {
     for (; !has_room && !undo_log_.empty(); undo_log_.pop_back()) {
       exchange_links(*undo_log_.back().first, std::move(undo_log_.back().second));
     }
+    undo_log_.clear();
   }
 
   bool release_partners(const PlannedTunnel& blocked) {
@@ -126,9 +194,8 @@ class ReleasePlanner {
       if (has_room()) {
         break;
       }
-      // A tunnel of a higher priority that has no other path would preempt `blocked` again.
-      if (occupant->can_release() &&
-          (!occupant->is_down_in_backup || occupant->view->spec.priority >= blocked.view->spec.priority)) {
+      if (occupant->can_release() && (!respects_priorities_ || !occupant->is_down_in_backup ||
+                                      occupant->view->spec.priority >= blocked.view->spec.priority)) {
         release_tunnel(*occupant);
       }
     }
@@ -152,7 +219,9 @@ class ReleasePlanner {
     return std::exchange(tunnel.links, std::move(links));
   }
 
+  const NetworkState& network_;
   DiversityGroups groups_;
+  bool respects_priorities_ = false;
   std::map<TunnelName, PlannedTunnel> tunnels_;
   std::map<const LinkView*, std::vector<PlannedTunnel*>> occupants_;  // In the order of release.
   std::map<const LinkView*, Mbps> deltas_mbps_;                       // Added to LinkView::reserved_mbps.
@@ -165,7 +234,20 @@ class ReleasePlanner {
 
 ReleasePlan plan_releases(const NetworkState& network, const std::set<TunnelName>& restored,
                           const TunnelPaths& backup_paths) {
-  return ReleasePlanner(network, restored, backup_paths).make_plan();
+  ReleasePlanner planner(network, restored, backup_paths);
+  planner.place_down_tunnels(/*respects_priorities=*/false);
+  const std::vector<TunnelName> preempting_tunnels = planner.list_preempting_tunnels();
+  if (preempting_tunnels.empty()) {
+    return planner.make_plan();
+  }
+  planner.place_obstacles(preempting_tunnels);
+  if (planner.list_preempting_tunnels().empty()) {
+    return planner.make_plan();
+  }
+  // The network has changed since the backup, and the priorities decide.
+  ReleasePlanner cautious_planner(network, restored, backup_paths);
+  cautious_planner.place_down_tunnels(/*respects_priorities=*/true);
+  return cautious_planner.make_plan();
 }
 
 }  // namespace pomona

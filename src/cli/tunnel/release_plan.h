@@ -13,7 +13,8 @@ struct ReleasePlan {
 
 // `restored` are the tunnels of `network` that have the values of the backup, and only those are released.
 // A tunnel is released only if a down tunnel then fits on its path in `backup_paths`, and so does each
-// released tunnel that has one.
+// released tunnel that has one. A tunnel that was down in the backup must not return by preemption, so the
+// tunnels that kept it down may be placed too.
 ReleasePlan plan_releases(const NetworkState& network, const std::set<TunnelName>& restored,
                           const TunnelPaths& backup_paths);
 
