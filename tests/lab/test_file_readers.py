@@ -1,5 +1,8 @@
 """A reader uses a value or names it as ignored, refuses no ordinary file, and needs bounded memory."""
+import gzip
 import json
+import resource
+import zipfile
 
 import pytest
 
@@ -41,6 +44,9 @@ def test_import_reads_an_ordinary_header(import_file, text, options):
     ("from,to\nx,y\nx,TBD\n", 'row 3: the end "TBD" is a placeholder'),
     ("from,to\n#N/A,y\n", 'row 2: the end "#N/A" is a placeholder'),
     ("den,phx\nfrom,to\nlax,phx\n", 'row 1: the link "den, phx" is above the header'),
+    ("from,to,srlgs\nx,y,1.23457E+11\n", "format its column as text"),
+    ("from,to,metric,metric\nx,y,10,20\n", "row 2: two columns with one title have different values"),
+    ("from,to,from,to\nx,y,x,z\n", 'row 2: the second column "to" names a third router'),
     ("from,to,capacty_gbps\nx,y,100\n", "resembles capacity_gbps;"),
     ("from,to,Capacity (GBps)\nx,y,100\n", "if it has that meaning and unit"),
     pytest.param("from,to\n" + "".join(f"hub,r{index}\n" for index in range(257)),
@@ -65,6 +71,59 @@ def test_import_pairs_directions_whatever_their_port_names(import_file):
     links, output = import_file(text, "--directed")
     assert [link["name"] for link in links] == ["et-0", "et-1"]
     assert "the first name (1: row 4 and row 5)" in output and "from their reverse (1: row 5)" in output
+
+
+@pytest.mark.parametrize("title_row, options, expected_delays_us", [
+    (",,A to Z,,,Z to A", (), (490, 980)),
+    (",,east (from a to z),,,west (from z to a)", (), (490, 980)),
+    (",,Z-A,,,A-Z\n# Source: planning", (), (980, 490)),
+    (",,east,,,west", ("--reverse-columns",), (490, 980)),
+])
+def test_import_reads_a_column_for_each_direction(import_file, title_row, options, expected_delays_us):
+    text = (f"{title_row}\nNode A,Node Z" + ",Distance (km),Capacity,SRLG" * 2
+            + "\nx,y,100,1G,river,200,,rail\ny,z,50,1G,,,,\nz,x,50,1G,,5.0E+01,1000M,\n")
+    (asymmetric, *symmetric), output = import_file(text, *options)
+    assert (asymmetric["delay_us"], asymmetric["b_to_a"]["delay_us"]) == expected_delays_us, output
+    assert (asymmetric["b_to_a"]["capacity_mbps"], sorted(asymmetric["srlgs"])) == (1000, ["rail", "river"])
+    assert [(link["delay_us"], "b_to_a" in link) for link in symmetric] == [(245, False)] * 2
+
+
+@pytest.mark.parametrize("name, options", [("links.xlsx", ()), ("links.xlsx", ("--format", "csv")),
+                                           ("links.xml", ())])
+def test_import_names_a_workbook(tmp_path, name, options):
+    with zipfile.ZipFile(tmp_path / name, "w") as archive:
+        archive.writestr("xl/worksheets/sheet1.xml", "<worksheet/>")
+    result = run_pomona("topology", "import", tmp_path / name, "--output", tmp_path / "topology.json",
+                        *options, expected_status=2)
+    assert "is a workbook" in result.stderr and "as CSV" in result.stderr and "--" not in result.stderr
+
+
+TUNNEL_HEADER = "name,from,to,bandwidth,exclude_srlgs\n"
+
+
+@pytest.mark.parametrize("name, prefix, repeated_text, repeat_count, suffix, expected_error", [
+    ("tunnels.csv", TUNNEL_HEADER + "t,a,b,1,", " x", 10_000_000, "", "limit of 1 MiB"),
+    ("tunnels.csv", TUNNEL_HEADER, "t,a,b,x\n", 1_900_000, "", "limit of 1000 invalid rows"),
+    ("links.csv", "", "x", 60_000_000, "", "limit of 1 MiB"),
+    ("links.csv", "from,to\n", "x,y\n", 1_900_000, "", "x has more than 256 links"),
+    ("links.gml", "graph [", "a[", 10_000_000, "", "limit of 32 levels"),
+    ("links.gml", "graph [", "node[]", 4_000_000, "]", "limit of 100000 routers"),
+    ("links.graphml", "<graphml>", "<a>", 10_000_000, "", "limit of 10000000 XML tags"),
+    ("links.graph", "NODES 5000000\nlabel x y\n", "a 0 0\n", 5_000_000, "", "limit of 100000 routers"),
+    ("topology.json", '{"links":[{"srlgs":[', '"x",', 5_000_000, '"x"]}]}', "limit of 1000 values"),
+    ("topology.json", '{"notes":[', '"x",', 5_000_000, '"x"],"links":[]}', "routers: the field is required"),
+], ids=lambda value: str(value)[:12])
+def test_a_limit_applies_while_a_file_is_read(tmp_path, name, prefix, repeated_text, repeat_count, suffix,
+                                              expected_error):
+    def limit_memory():
+        resource.setrlimit(resource.RLIMIT_DATA, (256 << 20, 256 << 20))
+    path = tmp_path / name
+    path.write_bytes(gzip.compress((prefix + repeated_text * repeat_count + suffix).encode(), 1))
+    command = {"tunnels.csv": ("apply", path, "--dry-run"),
+               "topology.json": ("workload", "generate", path, "--output", tmp_path / "output")}.get(
+        name, ("topology", "import", path, "--output", tmp_path / "output"))
+    result = run_pomona(*command, expected_status=2, preexec_fn=limit_memory)
+    assert expected_error in result.stderr
 
 
 def test_import_ignores_planar_coordinates(import_file):

@@ -48,6 +48,10 @@ void complete_options(ImportCommandOptions& options) {
   const auto format = options.format.empty() ? find_import_format(options.input_path)
                                              : parse_enum<ImportFormat>(options.format);
   if (!format) {
+    if (const auto error = find_import_format_error(read_file(options.input_path).value_or(""));
+        error && options.format.empty()) {
+      throw CliError(ExitStatus::kUsage, fmt::format("{}: {}", options.input_path, *error));
+    }
     throw CliError(ExitStatus::kUsage,
                    fmt::format("the format of {} is unknown; pass --format with one of {}",
                                options.input_path, fmt::join(get_enum_names(ImportFormat{}), ", ")));
@@ -149,6 +153,8 @@ void add_import_command(Application& application) {
       .add_option("--group-spaces", options->group_spaces,
                   "Whether a space among SRLGs or groups is part of a name")
       ->check(CLI::IsMember({"name", "separator"}));
+  command.add_flag("--reverse-columns", import.has_reverse_columns,
+                   "The second of two columns with one title is for the reverse direction");
   add_decimal_mark_option(command, import.decimal_mark);
   command.add_flag_function(
       "--directed,!--undirected", [&import](std::int64_t count) { import.is_directed = count > 0; },

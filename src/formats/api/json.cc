@@ -32,6 +32,9 @@ class StructureChecker final : public nlohmann::json_sax<Json> {
   bool end_array() override { return leave_container(); }
 
   bool key(string_t& name) override {
+    if (keys_by_depth_.back().size() >= limits_.max_field_count) {
+      return report_problem(fmt::format("an object has more than {} fields", limits_.max_field_count));
+    }
     return check_length(name) && (keys_by_depth_.back().insert(name).second ||
                                   report_problem(fmt::format("the field \"{:.80}\" appears twice", name)));
   }
@@ -86,6 +89,10 @@ Decoded<Json> parse_json(std::string_view text) {
 }
 
 Decoded<Json> parse_limited_json(std::string_view text, const JsonLimits& limits) {
+  return check_json(text, limits).and_then([&] { return Decoded<Json>(tl::in_place, Json::parse(text)); });
+}
+
+Decoded<void> check_json(std::string_view text, const JsonLimits& limits) {
   // The library takes a null byte for the end of the text, and would ignore the rest.
   if (const std::size_t index = text.find('\0'); index != std::string_view::npos) {
     return tl::unexpected(fmt::format("invalid JSON: byte {} is a null byte", index + 1));
@@ -94,7 +101,7 @@ Decoded<Json> parse_limited_json(std::string_view text, const JsonLimits& limits
   if (!Json::sax_parse(text, &checker)) {
     return tl::unexpected(checker.get_problem());
   }
-  return Decoded<Json>(tl::in_place, Json::parse(text));
+  return {};
 }
 
 std::string format_json(const Json& json, int indent) {

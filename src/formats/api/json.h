@@ -19,11 +19,14 @@ using Decoded = tl::expected<Value, std::string>;
 struct JsonLimits {
   std::size_t max_value_count = SIZE_MAX;
   std::size_t max_string_bytes = SIZE_MAX;
+  std::size_t max_field_count = SIZE_MAX;  // Of one object.
 };
 
 // Refuses invalid syntax, a repeated key, and nesting deeper than any document of this project has.
 Decoded<Json> parse_json(std::string_view text);
 Decoded<Json> parse_limited_json(std::string_view text, const JsonLimits& limits);
+// Makes the same checks, and builds no tree.
+Decoded<void> check_json(std::string_view text, const JsonLimits& limits);
 
 // Replaces invalid UTF-8 instead of throwing. A negative `indent` gives one line.
 std::string format_json(const Json& json, int indent = -1);

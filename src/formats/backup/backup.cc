@@ -70,6 +70,15 @@ Status add_drains(const CsvTable& table, std::set<Drain>& drains) {
   return {};
 }
 
+Status add_path(const CsvRow& row, TunnelPaths& paths) {
+  std::vector<std::string> links = split_csv_list(row.cells[2]);
+  if (links.size() > kMaxHopCount) {
+    return tl::unexpected(fmt::format("path has {} links; the limit is {}", links.size(), kMaxHopCount));
+  }
+  paths.emplace(TunnelName{row.cells[0], row.cells[1]}, std::move(links));
+  return {};
+}
+
 Status read_files(const BackupDirectory& directory, std::initializer_list<std::string_view> names,
                   FileContents& files) {
   for (const std::string_view name : names) {
@@ -151,11 +160,10 @@ tl::expected<BackupRequests, std::string> parse_backup_files(const FileContents&
     });
   };
   const auto parse_paths = [&](std::string_view text) {
-    return parse_csv_table(text, kPathColumns).map([&](const CsvTable& table) {
-      for (const CsvRow& row : table.rows) {
-        requests.paths.emplace(TunnelName{row.cells[0], row.cells[1]}, split_csv_list(row.cells[2]));
-      }
-    });
+    return parse_csv_table(
+               text, kPathColumns,
+               [&](const CsvTable& /*table*/, const CsvRow& row) { return add_path(row, requests.paths); })
+        .map([](const CsvTable& /*table*/) {});
   };
   const auto parse_tunnels = [&](std::string_view text) {
     return parse_tunnel_table(text).map([&](TunnelRequestTable table) {

@@ -1,5 +1,6 @@
 #include "formats/csv/column_names.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <unicode/normalizer2.h>
 #include <unicode/uchar.h>
@@ -89,7 +90,13 @@ std::string normalize_column_name(std::string_view name) {
   name = name.substr(0, kMaxTitleBytes);
   // A capital B means bytes, which must survive the folding of letter case.
   const std::string title = absl::StrReplaceAll(std::string(name), {{"B/s", "byteps"}, {"Bps", "byteps"}});
-  std::string normalized = select_characters(fold_title(title), is_significant_character);
+  std::string normalized;
+  if (std::ranges::all_of(title, absl::ascii_isascii)) {  // An import looks up 60 such names for each link.
+    std::ranges::copy_if(absl::AsciiStrToLower(title), std::back_inserter(normalized),
+                         is_significant_character);
+  } else {
+    normalized = select_characters(fold_title(title), is_significant_character);
+  }
   normalize_final_unit(normalized);
   return normalized.empty() ? title : normalized;
 }

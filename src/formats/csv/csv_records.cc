@@ -17,11 +17,21 @@ struct RecordState {
   std::vector<std::string> fields;
   std::size_t row_number = 1;
   int previous_terminator = 0;
+  std::size_t row_bytes = 0;  // Of `fields`.
   tl::expected<void, std::string> result;
 };
 
+void check_row_size(RecordState& state, std::size_t open_field_bytes) {
+  if (state.result && state.row_bytes + open_field_bytes > kMaxCsvRowBytes) {
+    state.result = tl::unexpected(fmt::format(
+        "the row exceeds the limit of {} MiB, or has a quote that is not closed", kMaxCsvRowBytes >> 20U));
+  }
+}
+
 void handle_field_end(void* bytes, std::size_t size, void* context) {
   RecordState& state = *static_cast<RecordState*>(context);
+  state.row_bytes += size;
+  check_row_size(state, 0);
   if (state.fields.size() < kMaxCsvColumns) {
     state.fields.emplace_back(std::string_view(static_cast<const char*>(bytes), size));
   } else if (state.result) {
@@ -39,6 +49,7 @@ void handle_record_end(int terminator, void* context) {
     state.row_number += state.result ? 1 : 0;
   }
   state.fields.clear();
+  state.row_bytes = 0;
   // Without the strict options, an unclosed quote would silently absorb the rows after it.
   if (state.is_strict()) {
     csv_set_opts(&state.parser, CSV_REPALL_NL | CSV_STRICT | CSV_STRICT_FINI);
@@ -64,6 +75,7 @@ tl::expected<void, std::string> parse_csv_records(std::string_view text, char de
     is_well_formed =
         csv_parse(&parser, text.data(), size, handle_field_end, handle_record_end, &state) == size;
     text.remove_prefix(size);
+    check_row_size(state, parser.entry_pos);
   }
   is_well_formed = is_well_formed && csv_fini(&parser, handle_field_end, handle_record_end, &state) == 0;
   if (state.result && is_well_formed) {

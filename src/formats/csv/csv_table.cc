@@ -12,6 +12,7 @@
 #include <set>
 
 #include "formats/csv/csv_records.h"
+#include "formats/csv/foreign_formats.h"
 
 namespace pomona {
 namespace {
@@ -22,6 +23,24 @@ constexpr std::size_t kMaxTitleRows = 100;
 
 bool is_word(const std::string& field) {
   return field.size() > 1;
+}
+
+// Markdown and text tables draw such a line below the header.
+bool is_rule(const std::vector<std::string>& fields) {
+  return std::ranges::all_of(fields, [](const std::string& field) {
+    return field.empty() ||
+           (field.find_first_not_of("-:+") == std::string::npos && field.find("---") != std::string::npos);
+  });
+}
+
+// Returns the nearest cell at or before `index`, which is where a spreadsheet saves a merged cell.
+std::string find_merged_cell(const std::vector<std::string>& fields, std::size_t index) {
+  for (std::size_t count = std::min(index + 1, fields.size()); count > 0; --count) {
+    if (!fields[count - 1].empty()) {
+      return fields[count - 1];
+    }
+  }
+  return "";
 }
 
 // Returns whether `cell` starts like a formula, after any apostrophes.
@@ -62,7 +81,8 @@ std::string format_excerpt(const std::vector<std::string>& fields) {
 // Builds a table from the records that one delimiter yields.
 class TableBuilder {
  public:
-  explicit TableBuilder(std::span<const CsvColumn> columns) : columns_(columns) {
+  TableBuilder(std::span<const CsvColumn> columns, CsvRowHandler handle_row)
+      : columns_(columns), handle_row_(std::move(handle_row)) {
     for (const CsvColumn& column : columns) {
       if (column.is_required) {
         missing_columns_.push_back(column.name);
@@ -80,16 +100,21 @@ class TableBuilder {
     while (!fields.empty() && fields.back().empty()) {
       fields.pop_back();
     }
-    if (row_number > (has_header() ? kMaxCsvRows : kMaxTitleRows)) {
+    if (!has_header() && row_number > kMaxTitleRows) {
+      is_past_title_rows_ = true;
+      return tl::make_unexpected("no header");
+    }
+    if (row_number > kMaxCsvRows) {
       return tl::unexpected(fmt::format("the table exceeds the limit of {} rows", kMaxCsvRows));
     }
-    if (fields.empty() || (fields == header_ && std::ranges::any_of(fields, is_word))) {
+    if (is_rule(fields) || (fields == header_ && std::ranges::any_of(fields, is_word))) {
       return {};
     }
     return has_header() ? add_row(row_number, fields) : consider_header(row_number, fields);
   }
 
   [[nodiscard]] bool has_header() const { return !header_.empty(); }
+  [[nodiscard]] bool is_past_title_rows() const { return is_past_title_rows_; }
   // Returns the required columns that the best candidate for a header lacked.
   [[nodiscard]] const std::vector<std::string_view>& get_missing_columns() const { return missing_columns_; }
   // Returns the first of the widest rows that were skipped, which is probably meant as the header.
@@ -131,6 +156,7 @@ class TableBuilder {
     if (missing.size() < missing_columns_.size() && !missing.empty() && !is_data_row(fields)) {
       missing_columns_ = missing;
     }
+    title_rows_.push_back(fields);
     if (fields.size() > widest_title_.cells.size()) {
       widest_title_ = {row_number, fields};
     }
@@ -147,8 +173,10 @@ class TableBuilder {
       const CsvColumn* column = find_column(fields[field]);
       if (column == nullptr) {
         table_.ignored_columns.push_back(fields[field]);
-      } else if (std::exchange(field_indices_[column - columns_.data()], field)) {
-        return tl::unexpected(fmt::format("the header has the column {} twice", column->name));
+      } else if (const std::size_t index = column - columns_.data(); !field_indices_[index]) {
+        field_indices_[index] = field;
+      } else if (Status status = add_repeated_column(index, field); !status) {
+        return status;
       }
     }
     std::erase(table_.ignored_columns, "");
@@ -157,16 +185,39 @@ class TableBuilder {
       table_.header_titles.push_back(field ? fields[*field] : "");
     }
     for (SkippedCsvRow& row : table_.skipped_rows) {
-      row.cells = select_cells(row.cells);
+      row.cells = select_cells(row.cells, field_indices_);
     }
     return check_ignored_columns();
   }
 
-  // Moves the requested columns out of `fields`.
-  std::vector<std::string> select_cells(std::vector<std::string>& fields) const {
+  Status add_repeated_column(std::size_t column, std::size_t field) {
+    const std::size_t first_field = *field_indices_[column];
+    if (repeated_field_indices_.empty()) {
+      repeated_field_indices_.resize(columns_.size());
+      for (const std::vector<std::string>& row : title_rows_) {
+        if (std::array titles{find_merged_cell(row, first_field), find_merged_cell(row, field)};
+            titles[0] != titles[1]) {
+          table_.group_titles = std::move(titles);
+        }
+      }
+    }
+    if (!columns_[column].may_repeat ||
+        normalize_column_name(header_[first_field]) != normalize_column_name(header_[field]) ||
+        std::exchange(repeated_field_indices_[column], field)) {
+      return tl::unexpected(
+          fmt::format("the header has the column {} twice, as \"{:.80}\" and \"{:.80}\"; remove one, or give "
+                      "it an unrelated title",
+                      columns_[column].name, header_[first_field], header_[field]));
+    }
+    return {};
+  }
+
+  // Moves the cells at `indices` out of `fields`.
+  static std::vector<std::string> select_cells(std::vector<std::string>& fields,
+                                               std::span<const std::optional<std::size_t>> indices) {
     std::vector<std::string> cells;
-    cells.reserve(columns_.size());
-    for (const std::optional<std::size_t>& field : field_indices_) {
+    cells.reserve(indices.size());
+    for (const std::optional<std::size_t>& field : indices) {
       cells.push_back(field && *field < fields.size() ? std::move(fields[*field]) : std::string());
     }
     return cells;
@@ -211,31 +262,74 @@ class TableBuilder {
         table_.ignored_columns.push_back(fmt::format("(number {}, without a title)", field + 1));
       }
     }
-    CsvRow& row = table_.rows.emplace_back(CsvRow{row_number, select_cells(fields)});
+    CsvRow row{row_number, select_cells(fields, field_indices_),
+               select_cells(fields, repeated_field_indices_)};
     for (std::size_t column = 0; column < columns_.size(); ++column) {
-      std::string& cell = row.cells[column];
-      if (cell.empty() && columns_[column].is_required) {
+      if (row.cells[column].empty() && columns_[column].is_required) {
         return tl::unexpected(fmt::format("{} is empty", table_.header_titles[column]));
       }
+    }
+    return decode_cells(row.cells).and_then([&] { return decode_cells(row.repeated_cells); }).and_then([&] {
+      if (handle_row_) {
+        return handle_row_(table_, row);
+      }
+      table_.rows.push_back(std::move(row));
+      return Status();
+    });
+  }
+
+  Status decode_cells(std::vector<std::string>& cells) const {
+    for (std::size_t column = 0; column < cells.size(); ++column) {
       // The conversion skips invalid bytes.
-      if (boost::locale::conv::utf_to_utf<char>(cell) != cell) {
+      if (boost::locale::conv::utf_to_utf<char>(cells[column]) != cells[column]) {
         return tl::unexpected(
             fmt::format("{} is not UTF-8; save the file as CSV UTF-8", table_.header_titles[column]));
       }
-      unescape_cell(cell);
+      unescape_cell(cells[column]);
     }
     return {};
   }
 
   std::span<const CsvColumn> columns_;
+  CsvRowHandler handle_row_;
   std::map<std::string, const CsvColumn*> columns_by_name_;  // By normalized name or alias.
   std::vector<std::string_view> missing_columns_;
   CsvRow widest_title_;
+  std::vector<std::vector<std::string>> title_rows_;
+  bool is_past_title_rows_ = false;
   std::vector<std::string> header_;
-  std::vector<std::optional<std::size_t>> field_indices_;  // By column.
-  std::set<std::size_t> untitled_fields_;                  // Those that have a value in some row.
+  std::vector<std::optional<std::size_t>> field_indices_;           // By column.
+  std::vector<std::optional<std::size_t>> repeated_field_indices_;  // Likewise, or empty.
+  std::set<std::size_t> untitled_fields_;                           // Those that have a value in some row.
   CsvTable table_;
 };
+
+Status parse_records(std::string_view text, char delimiter, TableBuilder& builder) {
+  return parse_csv_records(text, delimiter, std::bind_front(&TableBuilder::add_record, &builder),
+                           std::bind_front(&TableBuilder::has_header, &builder));
+}
+
+// For a text in which no separator yields a header.
+std::optional<std::string> find_format_error(std::string_view text, std::span<const CsvColumn> columns) {
+  if (auto error = find_text_format_error(text)) {
+    return error;
+  }
+  // Such a table is not read, since its empty cells and the spaces in its cells are ambiguous.
+  constexpr std::size_t kCheckedBytes = 10'000;
+  const std::vector<std::string> words =
+      absl::StrSplit(std::string(text.substr(0, kCheckedBytes)), ' ', absl::SkipEmpty());
+  bool has_row = false;
+  TableBuilder builder(columns, [&](const CsvTable& table, const CsvRow& row) {
+    has_row = fmt::format("{}{}", fmt::join(table.header_titles, ""), fmt::join(row.cells, ""))
+                  .find_first_of(",;\t|") == std::string::npos;
+    return Status(tl::unexpect, "one row suffices");
+  });
+  std::ignore = parse_records(fmt::to_string(fmt::join(words, " ")), ' ', builder);
+  if (has_row) {
+    return "the columns of the file are separated by spaces; save it as CSV, with commas, semicolons or tabs";
+  }
+  return std::nullopt;
+}
 
 std::string format_csv_cell(const std::string& cell) {
   std::string text = escape_cell(cell);
@@ -255,24 +349,26 @@ std::vector<std::string> list_column_names(const CsvColumn& column) {
   return names;
 }
 
-tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
-                                                    std::span<const CsvColumn> columns) {
+tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text, std::span<const CsvColumn> columns,
+                                                    const CsvRowHandler& handle_row) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) {
     text.remove_prefix(kByteOrderMark.size());
   }
-  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
-    return tl::make_unexpected("the file is UTF-16; save it as CSV UTF-8");
+  if (const auto error = find_binary_format_error(text)) {
+    return tl::unexpected(*error);
   }
+  std::optional<std::string> limit_error;
   std::vector<std::string_view> missing_columns;
   CsvRow widest_title;
   for (const char delimiter : {',', ';', '\t', '|'}) {
-    TableBuilder builder(columns);
-    const Status status =
-        parse_csv_records(text, delimiter, std::bind_front(&TableBuilder::add_record, &builder),
-                          std::bind_front(&TableBuilder::has_header, &builder));
+    TableBuilder builder(columns, handle_row);
+    const Status status = parse_records(text, delimiter, builder);
     if (builder.has_header()) {
       return status.map([&] { return builder.take_table(); });
+    }
+    if (!status && !builder.is_past_title_rows() && !limit_error) {
+      limit_error = status.error();
     }
     if (missing_columns.empty() || builder.get_missing_columns().size() < missing_columns.size()) {
       missing_columns = builder.get_missing_columns();
@@ -280,6 +376,13 @@ tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
     if (builder.get_widest_title().cells.size() > widest_title.cells.size()) {
       widest_title = builder.get_widest_title();
     }
+  }
+  if (text.find_first_not_of(" \t\r\n") == std::string_view::npos) {
+    return tl::unexpected(fmt::format("the file is empty, so it has no header row with the columns {}",
+                                      fmt::join(missing_columns, ", ")));
+  }
+  if (const auto error = find_format_error(text, columns); error || limit_error) {
+    return tl::unexpected(error ? *error : *limit_error);
   }
   return tl::unexpected(fmt::format(
       "{} with the column{} {} in the first {} rows of UTF-8 text{}", kNoHeaderError,

@@ -3,6 +3,8 @@
 // ("Head End" for head_end).
 #pragma once
 
+#include <array>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,12 +20,15 @@ struct CsvColumn {
   bool is_required = false;    // The header must have the column, and each row a value in it.
   std::string_view aliases;    // Other accepted names, separated by spaces.
   bool is_user_title = false;  // The user has said that the file has this name.
+  bool may_repeat = false;     // The header may have the same title a second time.
 };
 
 struct CsvRow {
   std::size_t number = 0;  // As a spreadsheet shows it, counted from 1.
   // One cell for each requested column, without surrounding spaces. It is empty if the file lacks the column.
   std::vector<std::string> cells;
+  // Likewise, those under the second occurrence of each title. Empty if the header repeats no column.
+  std::vector<std::string> repeated_cells;
 };
 
 // A row of several cells above the header. Its `cells` are those that it would have below the header.
@@ -39,10 +44,17 @@ struct CsvTable {
   std::vector<std::string> header_names;
   std::vector<std::string> header_titles;    // The same as the file spells them, for error messages.
   std::vector<std::string> ignored_columns;  // Not requested. Show them, since one may be a misspelling.
+  // The titles above the two occurrences of the first repeated column, from the last row in which they
+  // differ.
+  std::array<std::string, 2> group_titles;
 };
+
+// Gets the table without `rows`, and one row. An error ends the parsing.
+using CsvRowHandler = std::function<tl::expected<void, std::string>(const CsvTable& table, CsvRow& row)>;
 
 inline constexpr std::size_t kMaxCsvRows = 2'000'000;
 inline constexpr std::size_t kMaxCsvColumns = 16'384;
+inline constexpr std::size_t kMaxCsvRowBytes = std::size_t{1} << 20U;
 
 // Starts the error for a text in which no row is a header.
 inline constexpr std::string_view kNoHeaderError = "found no header row";
@@ -52,8 +64,9 @@ std::vector<std::string> list_column_names(const CsvColumn& column);
 
 // The header is the first row that names every required column, unless it looks like data. An unknown column
 // whose name resembles that of a missing one is an error. An error names the row.
-tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text,
-                                                    std::span<const CsvColumn> columns);
+// With `handle_row`, the result has no `rows`.
+tl::expected<CsvTable, std::string> parse_csv_table(std::string_view text, std::span<const CsvColumn> columns,
+                                                    const CsvRowHandler& handle_row = {});
 
 // Splits a cell that holds several names, separated by spaces, commas, semicolons or "|".
 std::vector<std::string> split_csv_list(std::string_view cell);

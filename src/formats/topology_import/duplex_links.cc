@@ -107,6 +107,31 @@ tl::expected<void, std::string> check_link_counts(std::span<const SourceLink> ed
   return {};
 }
 
+tl::expected<std::vector<SourceLink>, std::string> join_repeated_columns(std::vector<SourceLink> edges,
+                                                                         bool are_directions,
+                                                                         Assumptions& assumptions) {
+  std::vector<SourceLink> links;
+  for (SourceLink& edge : edges) {
+    if (!edge.is_reverse_of_previous) {
+      links.push_back(std::move(edge));
+      continue;
+    }
+    SourceLink& link = links.back();
+    merge_reverse_edge(link, std::move(edge), assumptions);
+    if (link.b_to_a && !are_directions) {
+      return tl::unexpected(
+          fmt::format("{}: two columns with one title have different values; pass --reverse-columns if the "
+                      "second is for the "
+                      "direction from {} to {}, or else remove one",
+                      link.location, link.b, link.a));
+    }
+    if (link.b_to_a) {
+      assumptions.add_case("Repeated columns give each direction its own values", link.location);
+    }
+  }
+  return links;
+}
+
 tl::expected<void, std::string> check_table_rows(std::span<const SourceLink> rows,
                                                  const ImportOptions& options, Assumptions& assumptions) {
   EdgesByEnds earlier_rows;
@@ -118,11 +143,15 @@ tl::expected<void, std::string> check_table_rows(std::span<const SourceLink> row
                       "they are parallel links",
                       row.location, rows[reverses.front()].location));
     }
+    if (options.is_directed == true && row.b_to_a) {
+      return tl::unexpected(
+          fmt::format("{} has the values of both directions, so --directed does not apply", row.location));
+    }
     std::vector<std::size_t>& parallels = earlier_rows[{row.a, row.b}];
     for (const std::size_t parallel : parallels) {
       const SourceLink& earlier = rows[parallel];
       const bool is_equal = row.values == earlier.values && row.srlgs == earlier.srlgs &&
-                            row.admin_groups == earlier.admin_groups;
+                            row.admin_groups == earlier.admin_groups && row.b_to_a == earlier.b_to_a;
       if (row.name != earlier.name || !is_equal) {
         continue;
       }

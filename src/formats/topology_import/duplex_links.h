@@ -9,6 +9,12 @@ namespace pomona {
 tl::expected<void, std::string> check_link_counts(std::span<const SourceLink> edges,
                                                   std::size_t edges_per_link);
 
+// Merges each edge that `is_reverse_of_previous` into that one. Unless `are_directions`, their values must
+// agree.
+tl::expected<std::vector<SourceLink>, std::string> join_repeated_columns(std::vector<SourceLink> edges,
+                                                                         bool are_directions,
+                                                                         Assumptions& assumptions);
+
 // Fails if the rows of a table may repeat a link, and `options` does not say whether they do.
 tl::expected<void, std::string> check_table_rows(std::span<const SourceLink> rows,
                                                  const ImportOptions& options, Assumptions& assumptions);

@@ -19,10 +19,64 @@ std::string decode_references(const std::string& text) {
              : text;
 }
 
-// Keeps the open lists on a stack of its own, so that deep nesting cannot overflow the call stack.
+// Reads the file before GraphBuilder does, and stores nothing. Each function returns false past a limit.
+class LimitChecker {
+ public:
+  bool set_key(std::string_view key) {
+    key_ = key;
+    return check_size(key.size());
+  }
+
+  bool open_list() {
+    if (++depth_ == kElementDepth) {
+      node_count_ += key_ == "node" ? 1 : 0;
+      edge_count_ += key_ == "edge" ? 1 : 0;
+      attribute_count_ = 0;
+      error_ = find_graph_size_error(node_count_, edge_count_);
+    } else if (depth_ > kMaxDepth) {
+      error_ = fmt::format("the lists are nested deeper than the limit of {} levels", kMaxDepth);
+    }
+    return !error_ && (depth_ != kElementDepth + 1 || count_attribute());
+  }
+
+  bool close_list() { return depth_-- > 0; }
+  bool set_value(std::string_view text) {
+    return check_size(text.size()) && (depth_ != kElementDepth || count_attribute());
+  }
+  [[nodiscard]] const std::optional<std::string>& get_error() const { return error_; }
+
+ private:
+  static constexpr int kElementDepth = 2;
+  static constexpr int kMaxDepth = 32;
+
+  bool check_size(std::size_t size) {
+    if (size > kMaxAttributeBytes) {
+      error_ = fmt::format("a key or a value exceeds the limit of {} MiB", kMaxAttributeBytes >> 20U);
+    }
+    return !error_;
+  }
+
+  bool count_attribute() {
+    if (++attribute_count_ > kMaxAttributeCount) {
+      error_ = fmt::format("a node or an edge exceeds the limit of {} attributes", kMaxAttributeCount);
+    }
+    return !error_;
+  }
+
+  std::string_view key_;
+  int depth_ = 0;
+  std::size_t node_count_ = 0;
+  std::size_t edge_count_ = 0;
+  std::size_t attribute_count_ = 0;  // Of the open node or edge.
+  std::optional<std::string> error_;
+};
+
 class GraphBuilder {
  public:
-  void set_key(std::string key) { key_ = std::move(key); }
+  bool set_key(std::string_view key) {
+    key_ = key;
+    return true;
+  }
 
   // These two return false if the bracket is not valid in a file of one graph.
   bool open_list() {
@@ -44,9 +98,10 @@ class GraphBuilder {
     return true;
   }
 
-  void set_value(const std::string& value) {
+  bool set_value(std::string_view text) {
+    const std::string value = decode_references(std::string(text));
     if (value == "_networkx_list_start") {  // NetworkX writes this before the element of a list of one.
-      return;
+      return true;
     }
     if (std::vector<SourceElement>* elements = find_open_elements()) {
       // A key that occurs several times is a list.
@@ -56,6 +111,7 @@ class GraphBuilder {
     } else if (is_in_graph(1) && key_ == "label") {
       graph_.name = value;
     }
+    return true;
   }
 
   ParsedGraph take_graph() {
@@ -83,16 +139,14 @@ class GraphBuilder {
   SourceGraph graph_;
 };
 
-}  // namespace
-
-ParsedGraph parse_gml(std::string_view text) {
+// Calls `builder` for each token. Returns the offset at which the syntax is invalid or `builder` has failed.
+std::size_t parse_tokens(std::string_view text, auto& builder) {
   namespace x3 = boost::spirit::x3;
-  GraphBuilder builder;
   const auto get_text = [](auto& context) {
-    return std::string(_attr(context).begin(), _attr(context).end());
+    return std::string_view(_attr(context).begin(), _attr(context).end());
   };
-  const auto handle_key = [&](auto& context) { builder.set_key(get_text(context)); };
-  const auto handle_value = [&](auto& context) { builder.set_value(decode_references(get_text(context))); };
+  const auto handle_key = [&](auto& context) { _pass(context) = builder.set_key(get_text(context)); };
+  const auto handle_value = [&](auto& context) { _pass(context) = builder.set_value(get_text(context)); };
   const auto handle_open = [&](auto& context) { _pass(context) = builder.open_list(); };
   const auto handle_close = [&](auto& context) { _pass(context) = builder.close_list(); };
 
@@ -104,10 +158,23 @@ ParsedGraph parse_gml(std::string_view text) {
 
   std::string_view::const_iterator position = text.begin();
   x3::phrase_parse(position, text.end(), *entry, skipper);
-  if (position != text.end()) {
+  return position - text.begin();
+}
+
+}  // namespace
+
+ParsedGraph parse_gml(std::string_view text) {
+  LimitChecker checker;
+  GraphBuilder builder;
+  std::size_t offset = parse_tokens(text, checker);
+  if (offset == text.size()) {
+    offset = parse_tokens(text, builder);
+  }
+  if (offset != text.size()) {
     return tl::unexpected(fmt::format(
-        "line {}: expected a key with a number, a quoted string or a list, inside one \"graph [ ]\"",
-        1 + std::count(text.begin(), position, '\n')));
+        "line {}: {}", 1 + std::ranges::count(text.substr(0, offset), '\n'),
+        checker.get_error().value_or(
+            "expected a key with a number, a quoted string or a list, inside one \"graph [ ]\"")));
   }
   return builder.take_graph();
 }

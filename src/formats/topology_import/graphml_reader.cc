@@ -52,9 +52,40 @@ SourceElement read_element(const pugi::xml_node& node, const Keys& keys, std::st
   return element;
 }
 
+// Each tag and each attribute becomes a node of the XML tree, whose size this bounds.
+std::optional<std::string> find_markup_size_error(std::string_view text) {
+  constexpr std::ptrdiff_t kMaxMarkupCount = 10'000'000;
+  if (std::ranges::count(text, '<') + std::ranges::count(text, '=') > kMaxMarkupCount) {
+    return fmt::format("the file exceeds the limit of {} XML tags and attributes", kMaxMarkupCount);
+  }
+  return std::nullopt;
+}
+
+std::size_t count_children(const pugi::xml_node& parent, const char* name) {
+  const auto children = parent.children(name);
+  return std::distance(children.begin(), children.end());
+}
+
+std::optional<std::string> find_limit_error(const pugi::xml_node& root, const pugi::xml_node& graph) {
+  if (count_children(root, "key") > kMaxAttributeCount) {
+    return fmt::format("the file exceeds the limit of {} attributes", kMaxAttributeCount);
+  }
+  const auto is_too_long = [](const pugi::xml_node& node) {
+    const std::string_view name = node.name();
+    return (name == "data" || name == "default") && read_text(node).size() > kMaxAttributeBytes;
+  };
+  if (!root.find_node(is_too_long).empty()) {
+    return fmt::format("a value exceeds the limit of {} MiB", kMaxAttributeBytes >> 20U);
+  }
+  return find_graph_size_error(count_children(graph, "node"), count_children(graph, "edge"));
+}
+
 }  // namespace
 
 ParsedGraph parse_graphml(std::string_view text) {
+  if (const auto error = find_markup_size_error(text)) {
+    return tl::unexpected(*error);
+  }
   pugi::xml_document document;
   // White space between two comments or CDATA sections separates the names of a list.
   constexpr unsigned kParseOptions = pugi::parse_default | pugi::parse_ws_pcdata;
@@ -68,6 +99,9 @@ ParsedGraph parse_graphml(std::string_view text) {
   if (graph_node.empty() || !graph_node.next_sibling("graph").empty() ||
       !graph_node.child("hyperedge").empty()) {
     return tl::make_unexpected("expected <graphml> with exactly one <graph>, without <hyperedge>");
+  }
+  if (const auto error = find_limit_error(root, graph_node)) {
+    return tl::unexpected(*error);
   }
   Keys keys;
   for (const pugi::xml_node& key : root.children("key")) {

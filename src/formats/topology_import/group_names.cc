@@ -20,6 +20,10 @@ bool is_ordinal(const std::string& word) {
   return word.size() == 1 || std::ranges::all_of(word, absl::ascii_isdigit);
 }
 
+std::vector<std::string> split_group_label(const std::string& label, const ImportOptions& options) {
+  return options.spaces_separate_groups == false ? std::vector{label} : split_csv_list(label);
+}
+
 // Resolves one kind of group.
 class GroupResolver {
  public:
@@ -32,7 +36,7 @@ class GroupResolver {
       labels_.insert((link.*groups).begin(), (link.*groups).end());
     }
     for (const std::string& label : labels_) {
-      const std::vector<std::string> words = split_csv_list(label);
+      const std::vector<std::string> words = split_group_label(label, options_);
       for (const std::string& word : std::set(words.begin(), words.end())) {
         ++label_counts_by_word_[word];
       }
@@ -62,8 +66,7 @@ class GroupResolver {
 
   std::optional<std::string> add_names(const std::string& label, const std::string& location,
                                        std::vector<std::string>& names) {
-    const std::vector<std::string> words =
-        options_.spaces_separate_groups == false ? std::vector{label} : split_csv_list(label);
+    const std::vector<std::string> words = split_group_label(label, options_);
     if (!options_.spaces_separate_groups && is_ambiguous(words)) {
       return fmt::format(
           "\"{:.80}\" is ambiguous; pass --group-spaces name if it is one {}, or --group-spaces separator if "
@@ -89,9 +92,6 @@ class GroupResolver {
       if (std::ranges::count(names, name) == 0) {
         names.push_back(name);
       }
-      if (names.size() > kMaxLinkGroupCount) {
-        return fmt::format("the link has more than {} {}s", kMaxLinkGroupCount, kind_);
-      }
     }
     return std::nullopt;
   }
@@ -107,22 +107,38 @@ class GroupResolver {
 
 }  // namespace
 
-std::vector<std::string> split_group_labels(const std::string& text) {
+tl::expected<std::vector<std::string>, std::string> split_group_labels(const std::string& text,
+                                                                       std::string_view kind,
+                                                                       const ImportOptions& options) {
+  std::vector<std::string> labels;
+  std::set<std::string> seen_labels;
+  std::set<std::string> names;
   // Brackets and quotes come from a list that Python has converted to text.
-  std::vector<std::string> labels = absl::StrSplit(text, absl::ByAnyChar(",;|\t\r\n[]"));
-  for (std::string& label : labels) {
+  for (const absl::string_view part : absl::StrSplit(text, absl::ByAnyChar(",;|\t\r\n[]"))) {
+    std::string label(part);
     label.erase(0, label.find_first_not_of(" '\""));
     label.erase(label.find_last_not_of(" '\"") + 1);
+    if (label.empty() || !seen_labels.insert(label).second) {
+      continue;
+    }
+    std::ranges::remove_copy_if(split_group_label(label, options), std::inserter(names, names.end()),
+                                is_placeholder);
+    if (names.size() > kMaxLinkGroupCount) {
+      return tl::unexpected(fmt::format("the link has more than {} {}s", kMaxLinkGroupCount, kind));
+    }
+    labels.push_back(std::move(label));
   }
-  std::erase(labels, "");
   return labels;
 }
 
 tl::expected<void, std::string> resolve_group_names(std::span<SourceLink> links, const ImportOptions& options,
                                                     Assumptions& assumptions) {
-  return GroupResolver("SRLG", options, assumptions).resolve_names(links, &SourceLink::srlgs).and_then([&] {
-    return GroupResolver("admin group", options, assumptions).resolve_names(links, &SourceLink::admin_groups);
-  });
+  return GroupResolver(kSrlgKind, options, assumptions)
+      .resolve_names(links, &SourceLink::srlgs)
+      .and_then([&] {
+        return GroupResolver(kAdminGroupKind, options, assumptions)
+            .resolve_names(links, &SourceLink::admin_groups);
+      });
 }
 
 }  // namespace pomona

@@ -5,8 +5,14 @@
 
 namespace pomona {
 
-// Splits at every separator but the space, which may also be part of a label.
-std::vector<std::string> split_group_labels(const std::string& text);
+inline constexpr std::string_view kSrlgKind = "SRLG";
+inline constexpr std::string_view kAdminGroupKind = "admin group";
+
+// Splits at every separator but the space, which may also be part of a label. Each label is listed once. It
+// fails if `text` has more groups than a link may have.
+tl::expected<std::vector<std::string>, std::string> split_group_labels(const std::string& text,
+                                                                       std::string_view kind,
+                                                                       const ImportOptions& options);
 
 // Replaces the labels in the groups of `links` with valid names. It fails where a wrong guess would merge two
 // groups or split one.

@@ -1,6 +1,7 @@
 // A spreadsheet with one link a row. Its routers are the names that the rows mention.
 #include <fmt/core.h>
 
+#include <regex>
 #include <set>
 
 #include "formats/topology_import/link_values.h"
@@ -8,6 +9,8 @@
 
 namespace pomona {
 namespace {
+
+using Status = tl::expected<void, std::string>;
 
 constexpr std::string_view kNearEndAliases =
     "source from src router_a node_a a_end device_a local_node local_router";
@@ -39,13 +42,17 @@ LinkColumns choose_columns(const ColumnTitles& titles, std::string_view far_end_
       chosen.keys.push_back(column.name);
     }
   }
+  for (CsvColumn& column : chosen.columns) {
+    column.may_repeat = true;
+  }
   return chosen;
 }
 
-tl::expected<CsvTable, std::string> parse_link_cells(std::string_view text, const ColumnTitles& titles) {
+tl::expected<CsvTable, std::string> parse_link_cells(std::string_view text, const ColumnTitles& titles,
+                                                     const CsvRowHandler& handle_row) {
   std::optional<std::string> first_error;
   for (const std::string_view aliases : {kFarEndAliases, kSecondaryFarEndAliases}) {
-    auto table = parse_csv_table(text, choose_columns(titles, aliases).columns);
+    auto table = parse_csv_table(text, choose_columns(titles, aliases).columns, handle_row);
     if (table || !table.error().starts_with(kNoHeaderError)) {
       return table;
     }
@@ -56,7 +63,7 @@ tl::expected<CsvTable, std::string> parse_link_cells(std::string_view text, cons
 
 // A row above the header that has two ends, one of which other rows name too, is a link.
 ParsedGraph add_skipped_rows(SourceGraph graph, const CsvTable& table, std::span<const CsvColumn> columns,
-                             const std::set<std::string>& routers) {
+                             const std::map<std::string, std::size_t>& routers) {
   for (const SkippedCsvRow& row : table.skipped_rows) {
     bool has_both_ends = true;
     bool has_known_end = false;
@@ -75,11 +82,116 @@ ParsedGraph add_skipped_rows(SourceGraph graph, const CsvTable& table, std::span
   return graph;
 }
 
+// Returns whether a title above repeated columns says that they are those from b to a.
+bool names_reverse_direction(const std::string& title) {
+  static const std::regex pattern(
+      R"((^|[^A-Za-z])([BZbz] *(to|To|TO|-+>?|>|→) *[Aa]|[BZ]A|[Rr]everse|REVERSE)($|[^A-Za-z]))");
+  constexpr std::size_t kMaxTitleBytes = 100;  // std::regex recurses once for each character.
+  return std::regex_search(title.substr(0, kMaxTitleBytes), pattern);
+}
+
+// Checks each row before it reads the next, so that an invalid table needs little memory.
+class LinkTableBuilder {
+ public:
+  LinkTableBuilder(std::span<const std::string_view> keys, const ImportOptions& options)
+      : keys_(keys), options_(options) {}
+
+  Status add_row(const CsvTable& table, const CsvRow& row) {
+    if (graph_.edges.empty()) {
+      const bool is_second_reverse = names_reverse_direction(table.group_titles[1]);
+      graph_.has_named_directions = names_reverse_direction(table.group_titles[0]) != is_second_reverse;
+      is_first_reverse_ = graph_.has_named_directions && !is_second_reverse;
+    }
+    SourceElement edge(fmt::format("row {}", row.number));
+    set_attributes(edge, row.cells);
+    edge.rename_attribute("a", "source");
+    edge.rename_attribute("b", "target");
+    return add_end(edge, "source")
+        .and_then([&] { return add_end(edge, "target"); })
+        .and_then([&] { return add_reverse_edge(table, row, edge); })
+        .and_then([&] { return add_edge(std::move(edge)); });
+  }
+
+  [[nodiscard]] const std::map<std::string, std::size_t>& get_routers() const { return edge_counts_; }
+  SourceGraph take_graph() { return std::move(graph_); }
+
+ private:
+  void set_attributes(SourceElement& edge, std::span<const std::string> cells) const {
+    for (std::size_t index = 0; index < cells.size(); ++index) {
+      edge.set_attribute(keys_[index], cells[index]);
+    }
+  }
+
+  Status add_end(const SourceElement& edge, const char* attribute) {
+    const std::string& router = edge.get_attribute(attribute);
+    const auto [entry, is_new] = edge_counts_.try_emplace(router);
+    entry->second += edge.get_attribute("source") != edge.get_attribute("target") ? 1 : 0;
+    if (entry->second > 2 * kMaxLinkCount) {
+      return tl::unexpected(fmt::format("{:.80} has more than {} links", router, kMaxLinkCount));
+    }
+    if (!is_new) {
+      return {};
+    }
+    if (const auto error = spellings_.add_label(router)) {
+      return tl::unexpected(*error);
+    }
+    if (is_placeholder(router) && router != "NAN") {  // Programs write NaN or nan, and this is a site code.
+      return tl::unexpected(
+          fmt::format("the end \"{}\" is a placeholder; name its router, or remove the row", router));
+    }
+    graph_.nodes.emplace_back(edge.get_location()).set_attribute("id", router);
+    const auto error = find_graph_size_error(graph_.nodes.size(), 0);
+    return error ? tl::unexpected(*error) : Status();
+  }
+
+  // An empty cell in a repeated column stands for the value in the first one.
+  Status add_reverse_edge(const CsvTable& table, const CsvRow& row, SourceElement& edge) {
+    std::vector<std::string> cells = row.repeated_cells;
+    bool has_other_value = false;
+    for (std::size_t index = 0; index < cells.size(); ++index) {
+      if (keys_[index] == "a" || keys_[index] == "b") {
+        if (const std::string end = normalize_text(std::exchange(cells[index], ""));
+            !end.empty() && end != edge.get_attribute("source") && end != edge.get_attribute("target")) {
+          return tl::unexpected(fmt::format(
+              "the second column \"{}\" names a third router, \"{:.80}\"; give each link a row of its own",
+              table.header_titles[index], end));
+        }
+      }
+      has_other_value = has_other_value || (!cells[index].empty() && cells[index] != row.cells[index]);
+    }
+    if (has_other_value) {
+      SourceElement& reverse = graph_.reverse_edges.emplace(graph_.edges.size(), edge).first->second;
+      set_attributes(is_first_reverse_ ? edge : reverse, cells);
+    }
+    return {};
+  }
+
+  Status add_edge(SourceElement edge) {
+    Assumptions ignored;
+    const auto values = read_link_values(edge, options_, ignored);
+    if (!values) {
+      return tl::unexpected(
+          values.error().substr(edge.get_location().size() + 2));  // The caller adds the row.
+    }
+    graph_.edges.push_back(std::move(edge));
+    return {};
+  }
+
+  std::span<const std::string_view> keys_;
+  const ImportOptions& options_;
+  SourceGraph graph_;
+  bool is_first_reverse_ = false;
+  std::map<std::string, std::size_t> edge_counts_;  // By router.
+  SpellingChecker spellings_{"router"};
+};
+
 }  // namespace
 
-ParsedGraph parse_link_table(std::string_view text, const ColumnTitles& titles) {
+ParsedGraph parse_link_table(std::string_view text, const ImportOptions& options) {
+  const ColumnTitles& titles = options.column_titles;
   const auto [columns, keys] = choose_columns(titles, kFarEndAliases);
-  auto table = parse_link_cells(text, titles);
+  LinkTableBuilder builder(keys, options);
+  auto table = parse_link_cells(text, titles, std::bind_front(&LinkTableBuilder::add_row, &builder));
   if (!table) {
     return tl::unexpected(table.error());
   }
@@ -88,32 +200,9 @@ ParsedGraph parse_link_table(std::string_view text, const ColumnTitles& titles) 
       return tl::unexpected(fmt::format("the header has no column \"{:.80}\"", columns[index].name));
     }
   }
-  SourceGraph graph{.ignored_columns = std::move(table->ignored_columns)};
-  std::set<std::string> routers;
-  SpellingChecker spellings("router");
-  for (const CsvRow& row : table->rows) {
-    SourceElement& edge = graph.edges.emplace_back(fmt::format("row {}", row.number));
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      edge.set_attribute(keys[index], row.cells[index]);
-    }
-    for (const auto& [column, attribute] : {std::pair("a", "source"), std::pair("b", "target")}) {
-      edge.rename_attribute(column, attribute);
-      const std::string& router = edge.get_attribute(attribute);
-      if (!routers.insert(router).second) {
-        continue;
-      }
-      if (const auto error = spellings.add_label(router)) {
-        return tl::unexpected(fmt::format("row {}: {}", row.number, *error));
-      }
-      if (is_placeholder(router) && router != "NAN") {  // Programs write NaN or nan, and this is a site code.
-        return tl::unexpected(
-            fmt::format("row {}: the end \"{}\" is a placeholder; name its router, or remove the row",
-                        row.number, router));
-      }
-      graph.nodes.emplace_back(edge.get_location()).set_attribute("id", router);
-    }
-  }
-  return add_skipped_rows(std::move(graph), *table, columns, routers);
+  SourceGraph graph = builder.take_graph();
+  graph.ignored_columns = std::move(table->ignored_columns);
+  return add_skipped_rows(std::move(graph), *table, columns, builder.get_routers());
 }
 
 }  // namespace pomona

@@ -43,25 +43,24 @@ icu::UnicodeString transliterate_to_ascii(const std::string& label) {
   return text;
 }
 
-std::string decode_entities(std::string text) {
+std::string decode_entities(std::string_view text) {
   constexpr std::size_t kMaxEntityLength = 10;
-  for (std::size_t start = text.find('&'); start != std::string::npos; start = text.find('&', start + 1)) {
-    const std::size_t length = std::string_view(text).substr(start, kMaxEntityLength).find(';');
-    if (length == std::string::npos) {
-      continue;
-    }
-    const std::string name = text.substr(start + 1, length - 1);
-    if (const htmlEntityDesc* entity = htmlEntityLookup(reinterpret_cast<const xmlChar*>(name.c_str()))) {
-      text.replace(start, length + 1, encode_utf8(icu::UnicodeString(static_cast<UChar32>(entity->value))));
-    }
+  std::string decoded;
+  for (std::size_t start = text.find('&'); start != std::string::npos; start = text.find('&')) {
+    const std::size_t length = text.substr(start, kMaxEntityLength).find(';');
+    const std::string name(length == std::string::npos ? "" : text.substr(start + 1, length - 1));
+    const htmlEntityDesc* entity = htmlEntityLookup(reinterpret_cast<const xmlChar*>(name.c_str()));
+    decoded += text.substr(0, start);
+    decoded += entity != nullptr ? encode_utf8(icu::UnicodeString(static_cast<UChar32>(entity->value))) : "&";
+    text.remove_prefix(start + 1 + (entity != nullptr ? length : 0));
   }
-  return text;
+  return decoded += text;
 }
 
 }  // namespace
 
 std::string normalize_text(std::string_view text) {
-  std::string normalized = decode_entities(std::string(text));
+  std::string normalized = decode_entities(text);
   if (!is_ascii(normalized)) {
     UErrorCode status = U_ZERO_ERROR;
     icu::UnicodeString composed =
@@ -78,6 +77,11 @@ std::optional<std::string> find_label_error(const std::string& label) {
   constexpr UChar32 kMaxAscii = 0x7F;
   if (label.starts_with('#') && (label.ends_with('!') || label.ends_with('?'))) {
     return fmt::format("\"{:.80}\" is an error value of a spreadsheet", label);
+  }
+  static const std::regex scientific_number(R"(\d{1,3}(\.\d{1,20})?[eE]\+\d{1,3})");
+  if (std::regex_match(label, scientific_number)) {
+    return fmt::format(
+        "\"{}\" is a name that a spreadsheet has rounded as a number; format its column as text", label);
   }
   const icu::UnicodeString text = transliterate_to_ascii(label);
   for (std::int32_t index = 0; index < text.length(); index = text.moveIndex32(index, 1)) {

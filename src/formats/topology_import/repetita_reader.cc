@@ -1,7 +1,6 @@
 // REPETITA files are sections of columns: a line "NAME COUNT", a line of column names, and COUNT rows.
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -22,9 +21,11 @@ struct SectionColumn {
 
 class SectionReader {
  public:
-  explicit SectionReader(std::string_view text)
-      : lines_(absl::StrSplit(absl::StrReplaceAll(std::string(text), {{"\xEF\xBB\xBF", ""}, {"\r\n", "\n"}}),
-                              absl::ByAnyChar("\r\n"))) {}
+  explicit SectionReader(std::string_view text) : text_(text) {
+    if (constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF"; text.starts_with(kByteOrderMark)) {
+      text_.remove_prefix(kByteOrderMark.size());
+    }
+  }
 
   Status read_section(const std::string& name, const std::vector<SectionColumn>& columns,
                       std::vector<SourceElement>& rows) {
@@ -32,6 +33,10 @@ class SectionReader {
     if (const Fields title = read_fields(); title.size() != 2 || !absl::EqualsIgnoreCase(title[0], name) ||
                                             !absl::SimpleAtoi(title[1], &row_count)) {
       return make_error(fmt::format("expected \"{} COUNT\"", name));
+    }
+    if (const auto error =
+            name == "NODES" ? find_graph_size_error(row_count, 0) : find_graph_size_error(0, row_count)) {
+      return make_error(*error);
     }
     std::vector<std::string> names;
     std::ranges::transform(columns, std::back_inserter(names),
@@ -60,20 +65,34 @@ class SectionReader {
  private:
   using Fields = std::vector<std::string>;
 
-  // Returns the next line that is not empty, or nothing at the end of the file.
+  static constexpr std::size_t kMaxLineBytes = 1000;
+
+  // Returns the next line that is not empty, or nothing at the end of the file. A line past the limit is one
+  // field, which no section has.
   Fields read_fields() {
     Fields fields;
-    while (fields.empty() && line_number_ < lines_.size()) {
-      fields = absl::StrSplit(lines_[line_number_++], absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    while (fields.empty() && !text_.empty()) {
+      const std::string_view line = text_.substr(0, text_.find_first_of("\r\n"));
+      text_.remove_prefix(line.size());
+      text_.remove_prefix(text_.starts_with("\r\n") ? 2 : std::min<std::size_t>(text_.size(), 1));
+      ++line_number_;
+      is_line_too_long_ = line.size() > kMaxLineBytes;
+      if (is_line_too_long_) {
+        return Fields(1);
+      }
+      fields = absl::StrSplit(std::string(line), absl::ByAnyChar(" \t"), absl::SkipEmpty());
     }
     return fields;
   }
 
   [[nodiscard]] Status make_error(std::string_view message) const {
-    return tl::unexpected(fmt::format("line {}: {}", line_number_, message));
+    return tl::unexpected(
+        is_line_too_long_ ? fmt::format("line {} exceeds the limit of {} bytes", line_number_, kMaxLineBytes)
+                          : fmt::format("line {}: {}", line_number_, message));
   }
 
-  std::vector<std::string> lines_;
+  std::string_view text_;  // What follows the line that was last read.
+  bool is_line_too_long_ = false;
   std::size_t line_number_ = 0;
 };
 

@@ -1,9 +1,23 @@
 #include "formats/topology_import/source_graph.h"
 
+#include <fmt/core.h>
+
 #include "formats/csv/csv_table.h"
 #include "formats/topology_import/names.h"
+#include "formats/workload/topology.h"
 
 namespace pomona {
+
+std::optional<std::string> find_graph_size_error(std::size_t node_count, std::size_t edge_count) {
+  if (node_count > kMaxTopologyRouters) {
+    return fmt::format("the file exceeds the limit of {} routers", kMaxTopologyRouters);
+  }
+  if (edge_count > 2 * kMaxTopologyLinks) {
+    return fmt::format("the file exceeds the limit of {} links, with one edge for each direction",
+                       kMaxTopologyLinks);
+  }
+  return std::nullopt;
+}
 
 void SourceElement::set_attribute(std::string_view key, std::string_view value) {
   if (std::string text = normalize_text(value); !text.empty()) {

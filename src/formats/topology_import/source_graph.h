@@ -3,12 +3,19 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
 #include <vector>
 
 namespace pomona {
+
+// The limits of one node or edge. A reader checks them, and the numbers of both, before it stores them.
+inline constexpr std::size_t kMaxAttributeCount = 1000;
+inline constexpr std::size_t kMaxAttributeBytes = std::size_t{1} << 20U;
+
+std::optional<std::string> find_graph_size_error(std::size_t node_count, std::size_t edge_count);
 
 // A node or an edge.
 class SourceElement {
@@ -47,6 +54,9 @@ struct SourceGraph {
   bool is_directed = false;
   std::vector<SourceElement> nodes;
   std::vector<SourceElement> edges;
+  // By index in `edges`: the edge with the values of a table's repeated columns, where those differ.
+  std::map<std::size_t, SourceElement> reverse_edges;
+  bool has_named_directions = false;  // The table says that its repeated columns are those of a direction.
   std::vector<std::string> ignored_columns;
   std::vector<std::string> ignored_rows;
 };
@@ -54,11 +64,13 @@ struct SourceGraph {
 // The title that a file has for a column or an edge attribute, by the name in docs/import-export.md.
 using ColumnTitles = std::map<std::string, std::string>;
 
+struct ImportOptions;
+
 using ParsedGraph = tl::expected<SourceGraph, std::string>;
 
 ParsedGraph parse_graphml(std::string_view text);
 ParsedGraph parse_gml(std::string_view text);
-ParsedGraph parse_link_table(std::string_view text, const ColumnTitles& titles);
+ParsedGraph parse_link_table(std::string_view text, const ImportOptions& options);
 ParsedGraph parse_repetita_graph(std::string_view text);
 // Returns each demand as an edge, and no nodes.
 ParsedGraph parse_repetita_demands(std::string_view text);

@@ -22,9 +22,12 @@ struct SourceLink {
   std::vector<std::string> srlgs;
   std::vector<std::string> admin_groups;
   std::optional<SourceDirection> b_to_a;  // Set if an edge of its own gives that direction other values.
+  bool is_reverse_of_previous =
+      false;  // It has the values of the repeated columns in the previous one's row.
 };
 
-// Returns one SourceLink for each edge between two routers. `router_names` is by node ID.
+// Returns one SourceLink for each edge between two routers, followed by that of its reverse edge.
+// `router_names` is by node ID.
 tl::expected<std::vector<SourceLink>, std::string> read_edges(
     const SourceGraph& graph, const std::map<std::string, std::string>& router_names,
     const ImportOptions& options, Assumptions& assumptions);

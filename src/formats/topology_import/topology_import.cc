@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "formats/csv/foreign_formats.h"
 #include "formats/topology_import/duplex_links.h"
 #include "formats/topology_import/link_completion.h"
 #include "formats/topology_import/names.h"
@@ -29,10 +30,14 @@ ParsedGraph parse_source_graph(std::string_view text, const ImportOptions& optio
     }
   }
   if (options.format == ImportFormat::kCsv) {
-    return parse_link_table(text, options.column_titles);
+    return parse_link_table(text, options);
   }
-  return kGraphParsers.at(static_cast<std::size_t>(options.format))(text).and_then(
-      [&](SourceGraph graph) -> ParsedGraph {
+  const auto choose_error = [&](const std::string& error) {
+    return find_import_format_error(text).value_or(error);
+  };
+  return kGraphParsers.at(static_cast<std::size_t>(options.format))(text)
+      .map_error(choose_error)
+      .and_then([&](SourceGraph graph) -> ParsedGraph {
         for (const auto& [key, title] : options.column_titles) {
           bool is_found = false;
           for (SourceElement& edge : graph.edges) {
@@ -91,11 +96,8 @@ void remove_planar_positions(std::span<TopologyRouter> routers, Assumptions& ass
 }
 
 Status add_routers(const SourceGraph& graph, ImportedNetwork& network, Assumptions& assumptions) {
-  if (graph.nodes.empty() || graph.nodes.size() > kMaxTopologyRouters ||
-      graph.edges.size() > 2 * kMaxTopologyLinks) {
-    return tl::unexpected(
-        fmt::format("the file has {} routers and {} edges; expected 1 to {} routers and up to {} links",
-                    graph.nodes.size(), graph.edges.size(), kMaxTopologyRouters, kMaxTopologyLinks));
+  if (graph.nodes.empty()) {
+    return tl::unexpected(fmt::format("the file has 0 routers; expected 1 to {}", kMaxTopologyRouters));
   }
   std::vector<std::string> labels(graph.nodes.size());
   std::ranges::transform(graph.nodes, labels.begin(), get_node_label);
@@ -161,14 +163,19 @@ tl::expected<ImportedNetwork, std::string> convert_graph(const SourceGraph& grap
                                                          const ImportOptions& options) {
   ImportedNetwork network{.topology = {.name = graph.name}};
   Assumptions assumptions;
-  auto links = add_routers(graph, network, assumptions)
-                   .and_then([&] { return read_edges(graph, network.router_names, options, assumptions); })
-                   .and_then([&](std::vector<SourceLink> edges) {
-                     return make_duplex_links(std::move(edges), graph, options, assumptions);
-                   })
-                   .and_then([&](const std::vector<SourceLink>& sources) {
-                     return complete_links(sources, network.topology.routers, options, assumptions);
-                   });
+  auto links =
+      add_routers(graph, network, assumptions)
+          .and_then([&] { return read_edges(graph, network.router_names, options, assumptions); })
+          .and_then([&](std::vector<SourceLink> edges) {
+            return join_repeated_columns(
+                std::move(edges), graph.has_named_directions || options.has_reverse_columns, assumptions);
+          })
+          .and_then([&](std::vector<SourceLink> edges) {
+            return make_duplex_links(std::move(edges), graph, options, assumptions);
+          })
+          .and_then([&](const std::vector<SourceLink>& sources) {
+            return complete_links(sources, network.topology.routers, options, assumptions);
+          });
   if (!links) {
     return tl::unexpected(links.error());
   }
@@ -201,6 +208,14 @@ void add_tunnels(std::span<const SourceLink> demands, std::vector<TunnelRequest>
 }
 
 }  // namespace
+
+std::optional<std::string> find_import_format_error(std::string_view content) {
+  if (content.find("<graphml") != std::string_view::npos) {
+    return std::nullopt;
+  }
+  const auto error = find_binary_format_error(content);
+  return error ? error : find_text_format_error(content);
+}
 
 std::optional<ImportFormat> find_import_format(const std::filesystem::path& path) {
   static const std::map<std::string, ImportFormat> formats{

@@ -22,6 +22,7 @@ struct ImportOptions {
   std::optional<bool> is_directed;             // An edge is one direction of a link.
   std::optional<bool> spaces_separate_groups;  // Or they are part of the label of an SRLG or admin group.
   std::map<std::string, std::string> column_titles;  // The file's own titles, by the documented names.
+  bool has_reverse_columns = false;  // The columns that a table repeats are those from b to a.
   Mbps default_capacity_mbps = 10'000;
 };
 
@@ -35,6 +36,9 @@ struct ImportedNetwork {
 
 // Goes by the extension, before any ".gz".
 std::optional<ImportFormat> find_import_format(const std::filesystem::path& path);
+
+// Returns the cause and the remedy if `content` has a known format that is not imported, such as a workbook.
+std::optional<std::string> find_import_format_error(std::string_view content);
 
 // The result is a valid topology. An error names the line, row, node or edge.
 tl::expected<ImportedNetwork, std::string> import_topology(std::string_view text, ImportOptions options);

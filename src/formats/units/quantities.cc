@@ -50,7 +50,7 @@ std::optional<char> choose_decimal_mark(const std::smatch& match, double scale, 
 tl::expected<Mbps, std::string> parse_bandwidth_with_unit(std::string_view text, const NumberFormat& format) {
   // "B" would mean bytes, so the unit's "b" is case-sensitive.
   static const std::regex pattern(
-      R"(\s*(-?[\d.,]+(?:[eE]\+?\d+)?)\s*(?:([MGTmgt])(?:b?E|igE|b|bit|bps|b/s|bit/s)?)?\s*)");
+      R"(\s*([-+]?[\d.,]+(?:[eE][-+]?\d+)?)\s*(?:([MGTmgt])(?:b?E|igE|b|bit|bps|b/s|bit/s)?)?\s*)");
   const std::string input = join_digit_groups(text);
   std::smatch match;
   if (text.size() > kMaxQuantityLength || !std::regex_match(input, match, pattern)) {
@@ -84,8 +84,8 @@ std::string join_digit_groups(std::string_view text) {
 
 tl::expected<double, std::string> parse_decimal_number(std::string_view text,
                                                        std::optional<char> decimal_mark) {
-  static const std::regex ambiguous_pattern(R"(-?[1-9]\d{0,2}[.,]\d{3})");
-  static const std::regex grouped_pattern(R"(-?[1-9]\d{0,2}(,\d{3})+(\.\d+)?)");
+  static const std::regex ambiguous_pattern(R"([-+]?[1-9]\d{0,2}[.,]\d{3})");
+  static const std::regex grouped_pattern(R"([-+]?[1-9]\d{0,2}(,\d{3})+(\.\d+)?)");
   std::string number = text.size() > kMaxQuantityLength ? "" : join_digit_groups(text);
   if (!decimal_mark && std::regex_match(number, ambiguous_pattern)) {
     return tl::unexpected(fmt::format("\"{}\" {}", text, kAmbiguousNumberError));
@@ -128,7 +128,7 @@ tl::expected<Mbps, std::string> parse_formatted_bandwidth(std::string_view text,
 }
 
 tl::expected<Duration, std::string> parse_delay(std::string_view text, const NumberFormat& format) {
-  static const std::regex pattern(R"(\s*(-?[\d.,]+(?:[eE]\+?\d+)?)\s*(us|µs|ms|s)?\s*)");
+  static const std::regex pattern(R"(\s*([-+]?[\d.,]+(?:[eE][-+]?\d+)?)\s*(us|µs|ms|s)?\s*)");
   const std::string input = join_digit_groups(text);
   std::smatch match;
   if (text.size() > kMaxQuantityLength || !std::regex_match(input, match, pattern) ||

@@ -7,6 +7,7 @@
 #include "core/model/field_checks.h"
 #include "core/model/settings.h"
 #include "formats/api/codec.h"
+#include "formats/workload/topology_json.h"
 #include "formats/workload/workload_files.h"
 
 namespace pomona {
@@ -94,23 +95,6 @@ void add_nullable_field(auto& fields, std::string_view key, Value& value) {
   }
 }
 
-ErrorMessage find_size_error(std::size_t router_count, std::size_t link_count) {
-  if (router_count > kMaxTopologyRouters) {
-    return fmt::format("routers has {} entries; the limit is {}", router_count, kMaxTopologyRouters);
-  }
-  if (link_count > kMaxTopologyLinks) {
-    return fmt::format("links has {} entries; the limit is {}", link_count, kMaxTopologyLinks);
-  }
-  return std::nullopt;
-}
-
-// A decoded entry can be a hundred times as large as its text, so the sizes are checked first.
-Decoded<Topology> decode_topology(const Json& json) {
-  const auto count_entries = [&](const char* key) { return json.contains(key) ? json[key].size() : 0; };
-  const ErrorMessage error = find_size_error(count_entries("routers"), count_entries("links"));
-  return error ? tl::unexpected(*error) : decode_json<Topology>(json);
-}
-
 nlohmann::ordered_json encode_direction(const LinkDirection& direction) {
   return {{"capacity_mbps", direction.capacity_mbps},
           {"reservable_mbps", direction.reservable_mbps},
@@ -147,7 +131,7 @@ std::string format_link(const TopologyLink& link) {
 
 namespace codec {
 
-// Other fields of a router are annotations, which change no behavior.
+// Other fields of a router are annotations, which change no behavior. topology_json.cc has the same list.
 void visit_fields(auto& fields, TopologyRouter& router) {
   fields.add("name", router.name);
   add_nullable_field(fields, "site", router.site);
@@ -217,11 +201,21 @@ ErrorMessage find_position_error(const TopologyRouter& router) {
   return std::nullopt;
 }
 
+ErrorMessage find_topology_size_error(std::size_t router_count, std::size_t link_count) {
+  if (router_count > kMaxTopologyRouters) {
+    return fmt::format("routers has {} entries; the limit is {}", router_count, kMaxTopologyRouters);
+  }
+  if (link_count > kMaxTopologyLinks) {
+    return fmt::format("links has {} entries; the limit is {}", link_count, kMaxTopologyLinks);
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> find_topology_error(const Topology& topology) {
   if (topology.routers.empty()) {
     return fmt::format("routers has 0 entries; expected 1 to {}", kMaxTopologyRouters);
   }
-  if (ErrorMessage error = find_size_error(topology.routers.size(), topology.links.size())) {
+  if (ErrorMessage error = find_topology_size_error(topology.routers.size(), topology.links.size())) {
     return error;
   }
   NameSet routers;
@@ -252,8 +246,7 @@ std::optional<std::string> find_topology_error(const Topology& topology) {
 }
 
 tl::expected<Topology, std::string> parse_topology(std::string_view text) {
-  Decoded<Topology> topology =
-      parse_limited_json(text, {.max_value_count = kMaxTopologyValues}).and_then(decode_topology);
+  Decoded<Topology> topology = parse_topology_json(text, decode_json<Topology>);
   if (ErrorMessage error = topology ? find_topology_error(*topology) : std::nullopt) {
     return tl::unexpected(std::move(*error));
   }

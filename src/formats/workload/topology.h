@@ -58,7 +58,9 @@ struct Topology {
 
 inline constexpr std::size_t kMaxTopologyRouters = 100'000;
 inline constexpr std::size_t kMaxTopologyLinks = 1'000'000;
-inline constexpr std::size_t kMaxTopologyValues = 20'000'000;  // Of its JSON, whose tree must fit in memory.
+inline constexpr std::size_t kMaxTopologyValues = 20'000'000;  // Of its JSON.
+
+std::optional<std::string> find_topology_size_error(std::size_t router_count, std::size_t link_count);
 
 // Returns the direction of `link` that leaves the router `from`.
 LinkDirection get_link_direction(const TopologyLink& link, std::string_view from);

@@ -175,56 +175,86 @@ bool has_tunnel_cells(std::span<const std::string> cells, std::string_view bandw
          (has_bandwidth('.') || has_bandwidth(','));
 }
 
-tl::expected<TunnelRequestTable, std::string> convert_table(CsvTable cells, std::optional<char> decimal_mark,
-                                                            RouterNamer make_router_name) {
-  std::vector<NumberFormat> formats(cells.header_names.size());
-  std::ranges::transform(cells.header_names, formats.begin(), [&](const std::string& header_name) {
-    return NumberFormat{decimal_mark, find_header_unit(header_name)};
-  });
-  TunnelRequestTable table{.ignored_columns = std::move(cells.ignored_columns)};
-  for (std::size_t index = 0; index < kTunnelColumns.size(); ++index) {
-    if (!cells.header_names[index].empty()) {
-      table.columns.insert(kTunnelColumns.at(index).column.name);
+// Converts the rows while they are read, and keeps none after an invalid one.
+class TableConverter {
+ public:
+  TableConverter(std::optional<char> decimal_mark, RouterNamer make_router_name)
+      : decimal_mark_(decimal_mark), make_router_name_(make_router_name) {}
+
+  Status add_row(const CsvTable& header, CsvRow& row) {
+    for (std::size_t index = formats_.size(); index < header.header_names.size(); ++index) {
+      formats_.push_back({decimal_mark_, find_header_unit(header.header_names[index])});
     }
-  }
-  table.rows.reserve(cells.rows.size());
-  std::map<TunnelName, std::size_t> row_numbers;
-  std::vector<std::string> errors;
-  for (const SkippedCsvRow& row : cells.skipped_rows) {
-    const std::string& label = row.cells[kHeadEndColumnIndex];
-    const bool is_name = make_router_name == nullptr || label.empty() || is_valid_name(label);
-    table.skipped_rows.push_back({row.number,
-                                  row.excerpt,
-                                  {is_name ? label : make_router_name(label), row.cells.front()},
-                                  has_tunnel_cells(row.cells, formats[kBandwidthColumnIndex].default_unit)});
-    if (table.skipped_rows.back().has_tunnel_cells && make_router_name == nullptr) {
-      errors.push_back(format_misplaced_row_error(table.skipped_rows.back()));
-    }
-  }
-  for (CsvRow& row : cells.rows) {
     for (std::string& router : std::span(row.cells).subspan(kHeadEndColumnIndex, 2)) {
-      if (make_router_name != nullptr && !is_valid_name(router)) {
-        router = table.router_names.emplace(router, make_router_name(router)).first->second;
+      if (make_router_name_ != nullptr && !is_valid_name(router)) {
+        router = table_.router_names.emplace(router, make_router_name_(router)).first->second;
       }
     }
-    auto request = parse_tunnel_request(row.cells, formats, cells.header_titles);
+    auto request = parse_tunnel_request(row.cells, formats_, header.header_titles);
     if (!request) {
-      errors.push_back(fmt::format("row {}: {}", row.number, request.error()));
-      continue;
+      errors_.push_back(fmt::format("row {}: {}", row.number, request.error()));
+    } else if (const auto [first, is_new] =
+                   row_numbers_.emplace(TunnelName{request->head_end, request->name}, row.number);
+               !is_new) {
+      errors_.push_back(fmt::format("row {}: the tunnel {}/{} is already in row {}", row.number,
+                                    request->head_end, request->name, first->second));
+    } else if (errors_.empty()) {
+      table_.rows.push_back({row.number, std::move(*request)});
     }
-    const auto [first, is_new] =
-        row_numbers.emplace(TunnelName{request->head_end, request->name}, row.number);
-    if (!is_new) {
-      errors.push_back(fmt::format("row {}: the tunnel {}/{} is already in row {}", row.number,
-                                   request->head_end, request->name, first->second));
+    if (errors_.size() < kMaxInvalidRowCount) {
+      return {};
     }
-    table.rows.push_back({row.number, std::move(*request)});
+    return tl::unexpected(
+        fmt::format("reading ends here, at the limit of {} invalid rows", kMaxInvalidRowCount));
   }
-  if (!errors.empty()) {
-    return tl::unexpected(join_row_errors(errors));
+
+  tl::expected<TunnelRequestTable, std::string> take_table(tl::expected<CsvTable, std::string> header) {
+    if (!header) {
+      return tl::unexpected(errors_.empty() ? header.error()
+                                            : join_row_errors(errors_) + "\n" + header.error());
+    }
+    table_.ignored_columns = std::move(header->ignored_columns);
+    for (std::size_t index = 0; index < kTunnelColumns.size(); ++index) {
+      if (!header->header_names[index].empty()) {
+        table_.columns.insert(kTunnelColumns.at(index).column.name);
+      }
+    }
+    std::vector<std::string> errors = add_skipped_rows(*header);
+    errors.insert(errors.end(), errors_.begin(), errors_.end());
+    if (!errors.empty()) {
+      return tl::unexpected(join_row_errors(errors));
+    }
+    return std::move(table_);
   }
-  return table;
-}
+
+ private:
+  static constexpr std::size_t kMaxInvalidRowCount = 1000;
+
+  // Returns the errors.
+  std::vector<std::string> add_skipped_rows(const CsvTable& header) {
+    std::vector<std::string> errors;
+    for (const SkippedCsvRow& row : header.skipped_rows) {
+      const std::string& label = row.cells[kHeadEndColumnIndex];
+      const bool is_name = make_router_name_ == nullptr || label.empty() || is_valid_name(label);
+      table_.skipped_rows.push_back(
+          {row.number,
+           row.excerpt,
+           {is_name ? label : make_router_name_(label), row.cells.front()},
+           has_tunnel_cells(row.cells, find_header_unit(header.header_names[kBandwidthColumnIndex]))});
+      if (table_.skipped_rows.back().has_tunnel_cells && make_router_name_ == nullptr) {
+        errors.push_back(format_misplaced_row_error(table_.skipped_rows.back()));
+      }
+    }
+    return errors;
+  }
+
+  std::optional<char> decimal_mark_;
+  RouterNamer make_router_name_;
+  std::vector<NumberFormat> formats_;  // By column.
+  TunnelRequestTable table_;
+  std::map<TunnelName, std::size_t> row_numbers_;
+  std::vector<std::string> errors_;
+};
 
 }  // namespace
 
@@ -242,9 +272,9 @@ tl::expected<TunnelRequestTable, std::string> parse_tunnel_table(std::string_vie
                                                                  RouterNamer make_router_name) {
   std::array<CsvColumn, kTunnelColumns.size()> columns;
   std::ranges::transform(kTunnelColumns, columns.begin(), &TunnelColumn::column);
-  return parse_csv_table(text, columns).and_then([&](CsvTable cells) {
-    return convert_table(std::move(cells), decimal_mark, make_router_name);
-  });
+  TableConverter converter(decimal_mark, make_router_name);
+  return converter.take_table(
+      parse_csv_table(text, columns, std::bind_front(&TableConverter::add_row, &converter)));
 }
 
 tl::expected<TunnelRequestTable, std::string> read_tunnel_table(const std::filesystem::path& path,

@@ -1,5 +1,7 @@
 #include "formats/backup/backup.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 #include <sys/fsuid.h>
 #include <sys/resource.h>
@@ -101,7 +103,8 @@ TEST(Backup, RefusesEveryTruncatedOrMissingFile) {
        {"tunnels.csv", "drains.csv", "missing-routers.csv", "paths.csv", "topology.json", "SHA256SUMS"}) {
     const std::filesystem::path path = directory.get_path() / name;
     const std::string content = read_file(path).value();
-    for (std::size_t size = 0; size < content.size(); ++size) {
+    // Without their last line feed, the checksums are complete.
+    for (std::size_t size = name == std::string("SHA256SUMS") ? 1 : 0; size < content.size(); ++size) {
       std::filesystem::resize_file(path, content.size() - size - 1);
       ASSERT_FALSE(read_backup_requests(directory.get_path())) << name << " without " << size + 1 << " bytes";
     }
@@ -110,6 +113,16 @@ TEST(Backup, RefusesEveryTruncatedOrMissingFile) {
     ASSERT_TRUE(write_file(path, content));
     ASSERT_TRUE(read_backup_requests(directory.get_path()));
   }
+}
+
+TEST(Backup, ReadsChecksumsAsWindowsWritesThem) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_backup(make_backup_with_tunnels(), directory.get_path()));
+  const std::filesystem::path path = directory.get_path() / "SHA256SUMS";
+  std::string checksums = absl::StrReplaceAll(read_file(path).value(), {{"  ", " *"}, {"\n", "\r\n"}});
+  checksums.replace(0, 64, absl::AsciiStrToUpper(checksums.substr(0, 64)));
+  ASSERT_TRUE(write_file(path, "\xEF\xBB\xBF" + checksums.substr(0, checksums.size() - 2)));
+  EXPECT_TRUE(read_backup_requests(directory.get_path()).value().is_verified);
 }
 
 TEST(Backup, ReadsABackupWithoutChecksumsEvenIfItReplacedOneWithThem) {

@@ -29,6 +29,8 @@ TEST(CsvTable, ReadsTheFormsThatSpreadsheetsSave) {
            "Orders for \"Pomona\"\nname,head_end\nt1,a\n",
            ",name,head_end\n,t1,a\n",
            "name,head_end\nname,head_end\nt1,a\n",
+           "| name | head_end |\n| --- | :---: |\n| t1 | a |\n",
+           "[Draft] <March>\nname,head_end\nt1,a\n",
        }) {
     const auto table = parse_table(text);
     ASSERT_TRUE(table) << text << table.error();
@@ -69,6 +71,28 @@ TEST(CsvTable, NamesTheRowAndTheCauseOfAnError) {
     ASSERT_FALSE(table) << text;
     EXPECT_THAT(table.error(), HasSubstr(expected_error));
   }
+}
+
+TEST(CsvTable, NamesTheFormatOfAFileThatIsNotCsv) {
+  using namespace std::string_view_literals;
+  for (const auto& [text, format] : std::vector<std::pair<std::string_view, const char*>>{
+           {"PK\x03\x04\nname,head_end\nt1,a\n", "a workbook (.xlsx"},
+           {"\xD0\xCF\x11\xE0\xA1\xB1", "an Excel workbook"},
+           {"%PDF-1.7\n", "a PDF"},
+           {"n\0a\0m\0e\0"sv, "binary or UTF-16"},
+           {"\xEF\xBB\xBF\n<table><tr><td>name</td><td>head_end</td></tr></table>", "XML or HTML"},
+           {R"([{"name": "t1", "head_end": "a"}])", "JSON"},
+           {"NAME   HEAD-END\nt1     a\n", "separated by spaces"}}) {
+    EXPECT_THAT(parse_table(text).error(), testing::AllOf(HasSubstr(format), HasSubstr("CSV"))) << text;
+  }
+  EXPECT_THAT(parse_table("By name and head_end\nid,router\nt1,a\n").error(), HasSubstr(kNoHeaderError));
+}
+
+TEST(CsvTable, RefusesARowPastTheSizeLimit) {
+  const std::string cell(kMaxCsvRowBytes + 1, 'x');
+  EXPECT_THAT(parse_table(cell).error(), HasSubstr("row 1: the row exceeds the limit of 1 MiB"));
+  EXPECT_THAT(parse_table("name,head_end,note\nt1,a," + cell + "\n").error(),
+              HasSubstr("row 2: the row exceeds the limit of 1 MiB"));
 }
 
 TEST(CsvTable, RefusesARowPastTheColumnLimit) {

@@ -34,6 +34,15 @@ TEST(ParseBandwidth, ReadsWhatFormatBandwidthWrites) {
   }
 }
 
+TEST(Quantities, ReadsScientificNotationWithEitherSign) {
+  for (const char* text : {"5E-01", "5.00E-01", "5,00e-1", "+0.5", "0.005E+02", "5.000E-001"}) {
+    EXPECT_EQ(parse_formatted_bandwidth(text, {.default_unit = "G"}), 500) << text;
+    EXPECT_EQ(parse_bandwidth(text + std::string(" Gbit/s")), 500) << text;
+    EXPECT_EQ(parse_delay(text, {.default_unit = "ms"}), Duration(500)) << text;
+  }
+  EXPECT_THAT(parse_bandwidth("+2,500").error(), HasSubstr("ambiguous"));
+}
+
 TEST(ParseWholeNumber, AcceptsAZeroFractionAndNoOther) {
   EXPECT_EQ(parse_whole_number("7"), 7);
   EXPECT_EQ(parse_whole_number("7,00"), 7);
