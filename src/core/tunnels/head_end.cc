@@ -22,13 +22,17 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       table_(context, settings, ted),
       part_(context, settings, ted, table_),
       groups_(context, ted),
-      selector_(part_),
-      engine_(part_, signaling, selector_, boot_id),
+      queue_(part_),
+      hold_down_(part_),
+      diversity_(part_, queue_, hold_down_),
+      selector_(part_, diversity_),
+      signaler_(part_, signaling, queue_, diversity_, boot_id),
+      engine_(part_, queue_, hold_down_, diversity_, selector_, signaler_),
       path_hints_(part_, log),
-      lifecycle_(part_, signaling, engine_, path_hints_),
-      loader_(part_, log, engine_, lifecycle_, path_hints_),
-      moves_(part_, signaling, selector_, engine_, lifecycle_),
-      requests_(part_, log, groups_, engine_, lifecycle_, path_hints_),
+      lifecycle_(part_, signaling, queue_, diversity_, engine_, path_hints_),
+      loader_(part_, log, queue_, lifecycle_, path_hints_),
+      moves_(part_, signaling, selector_, queue_, hold_down_, lifecycle_),
+      requests_(part_, log, groups_, queue_, lifecycle_, path_hints_),
       previewer_(part_, groups_, selector_),
       tracer_(part_, signaling) {}
 
@@ -50,7 +54,7 @@ tl::expected<TunnelView, CommandError> HeadEnd::get_tunnel(std::string_view name
 void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
   if (!changes.lost_edges.empty()) {
     handle_lost_edges(changes.lost_edges);
-    engine_.handle_links_lost();
+    queue_.handle_links_lost();
   }
   if (const std::uint64_t version = ted_.get_graph().get_structure_version();
       std::exchange(structure_version_, version) != version) {
@@ -58,11 +62,12 @@ void HeadEnd::handle_graph_changes(const GraphChanges& changes) {
   }
   // A router that starts counts as drained until it has a copy of its request log.
   if (!changes.gained_edges.empty() || changes.has_cleared_drain) {
-    engine_.handle_links_returned();
+    hold_down_.handle_links_returned();
+    queue_.handle_topology_changed();
   } else if (changes.has_attribute_change) {
-    engine_.handle_topology_changed();
+    queue_.handle_topology_changed();
   } else if (changes.has_bandwidth_increase) {
-    engine_.handle_bandwidth_improved();
+    queue_.handle_bandwidth_improved();
   }
   groups_.handle_graph_changes(changes);
   moves_.handle_graph_changes(changes);
@@ -87,7 +92,7 @@ void HeadEnd::run_due_work() {
   if (!loader_.has_due_step() && !lifecycle_.has_lost_tunnels() &&
       ted_.get_loading_end_time() <= context_.now.monotonic) {
     moves_.run_due_work();
-    for (WorkShare share(context_.budget); engine_.has_due_step() && share.take_step();) {
+    for (WorkShare share(context_.budget); queue_.has_due_step() && share.take_step();) {
       finish_setup(engine_.run_next_step());
     }
     for (WorkShare share(context_.budget);
@@ -107,7 +112,7 @@ TimePoint HeadEnd::get_next_deadline() const {
     return context_.now.monotonic;
   }
   const TimePoint search_time =
-      std::min({previewer_.get_next_deadline(), engine_.get_next_deadline(), moves_.get_next_deadline()});
+      std::min({previewer_.get_next_deadline(), queue_.get_next_deadline(), moves_.get_next_deadline()});
   return std::min({std::max(search_time, ted_.get_loading_end_time()), tracer_.get_next_deadline(),
                    repair_deadlines_.empty() ? kNever : repair_deadlines_.begin()->first,
                    requests_.get_next_deadline(), path_hints_.get_next_deadline(),
@@ -119,12 +124,12 @@ void HeadEnd::fill_status(StatusView& status) const {
     if (tunnel->saved) {
       ++(tunnel->is_up() ? status.up_tunnel_count : status.down_tunnel_count);
     }
-    status.has_pending_moves |= tunnel->is_moving() && engine_.has_pending_work();
+    status.has_pending_moves |= tunnel->is_moving() && queue_.has_pending_work();
   }
   status.has_pending_moves |= moves_.has_pending_work();
-  status.has_pending_work |= engine_.has_pending_work() || moves_.has_pending_work() ||
+  status.has_pending_work |= queue_.has_pending_work() || moves_.has_pending_work() ||
                              requests_.has_pending_work() || lifecycle_.has_lost_tunnels();
-  engine_.fill_status(status);
+  signaler_.fill_status(status);
   moves_.fill_status(status);
 }
 
@@ -132,16 +137,16 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
   if (!result) {
     return;
   }
-  const TunnelId id = result->tunnel;
-  if (result->goal.cause == ChangeCause::kDrain && result->trace.attempt_count > (result->lsp ? 1U : 0U)) {
+  Setup& setup = *result->setup;
+  if (setup.kind == SetupKind::kDrainMove && setup.trace.attempt_count > (setup.lsp ? 1U : 0U)) {
     moves_.retry_unsignaled_drain_moves();
   }
-  if (result->goal.purpose == SetupPurpose::kRequest) {
+  if (setup.is_request()) {
     requests_.finish_setup(std::move(*result));
-  } else if (result->lsp) {
-    lifecycle_.activate_lsp(*table_.find(id), std::move(*result->lsp), result->goal.cause, result->trace);
+  } else if (setup.lsp) {
+    lifecycle_.activate_lsp(*setup.tunnel, std::move(*setup.lsp), setup.get_policy().cause, setup.trace);
   } else {
-    moves_.handle_move_failed(*table_.find(id), std::move(*result));
+    moves_.handle_move_failed(*setup.tunnel, std::move(*result));
   }
 }
 
@@ -157,7 +162,7 @@ void HeadEnd::handle_message(ResvMessage resv) {
     if (role == LspRole::kChange) {
       requests_.record_victims(resv);
     }
-    finish_setup(engine_.handle_resv(*tunnel, role, std::move(resv)));
+    finish_setup(engine_.handle_resv(*tunnel->find_setup(role), std::move(resv)));
   }
 }
 
@@ -174,7 +179,8 @@ void HeadEnd::handle_message(const PathErrMessage& error) {
     return;
   }
   if (is_attempt(role)) {
-    engine_.handle_path_error(*tunnel, role, error);
+    signaler_.record_path_error(*tunnel->find_setup(role), error);
+    engine_.retry_setup(*tunnel->find_setup(role));
   } else {
     LspLoss loss = make_link_loss(ted_.record_path_error(tunnel->find_lsp(role)->edges, error));
     loss.evidence_time = error.evidence_time;
@@ -315,7 +321,7 @@ void HeadEnd::handle_lsp_lost(Tunnel& tunnel, LspRole role, LspLoss loss) {
   } else if (role == LspRole::kUncommitted) {
     lifecycle_.release_change(tunnel);
   } else {
-    engine_.handle_lsp_lost(tunnel, role);
+    engine_.retry_setup(*tunnel.find_setup(role));
   }
 }
 

@@ -35,7 +35,7 @@ class HeadEnd {
 
   void reoptimize_tunnels() { moves_.schedule_reoptimization(); }
   void handle_graph_changes(const GraphChanges& changes);
-  void handle_bandwidth_improved() { engine_.handle_bandwidth_improved(); }
+  void handle_bandwidth_improved() { queue_.handle_bandwidth_improved(); }
   // Reacts to what signaling has delivered, and to commits. This alone changes what tunnels report.
   void handle_messages();
 
@@ -77,7 +77,11 @@ class HeadEnd {
   TunnelTable table_;
   const HeadEndPart part_;
   GroupCatalog groups_;
+  SetupQueue queue_;
+  LinkUpHoldDown hold_down_;
+  DiversityCoordinator diversity_;
   PathSelector selector_;
+  SetupSignaler signaler_;
   SetupEngine engine_;
   PathHintStore path_hints_;
   TunnelLifecycle lifecycle_;

@@ -23,9 +23,6 @@ constexpr Duration kBusyReviewInterval = milliseconds(50);
 constexpr Duration kMinDrainRetryInterval = milliseconds(250);
 constexpr Duration kMaxDrainRetryInterval = milliseconds(2000);
 
-// After a link returns: from the postponed restorations to the drain retry, and from that to the pass.
-constexpr Duration kReturnOrderInterval = milliseconds(75);
-
 // The loads of one hot spot reach their links, and the head-ends, at different times, so each move may end on
 // a link that is asked next. After two moves within this time a tunnel declines, and the owner asks another
 // one.
@@ -56,8 +53,8 @@ void MoveScheduler::handle_graph_changes(const GraphChanges& changes) {
                             changes.relieved_edges.empty());
   }
   if (!changes.gained_edges.empty() && unvisited_count_ > 0) {
-    postponement_end_ = get_postponement_end(first_trigger_time_, get_now());
-    if (const TimePoint time = postponement_end_ + 2 * kReturnOrderInterval; next_pass_step_ < time) {
+    hold_down_.hold_moves(first_trigger_time_);
+    if (const TimePoint time = hold_down_.get_move_time(SetupKind::kReoptimization); next_pass_step_ < time) {
       next_pass_step_ = time + context_.draw_jitter(kPassJitter);
     }
   }
@@ -116,24 +113,25 @@ TimePoint MoveScheduler::get_replacement_time(const Tunnel& tunnel) const {
 }
 
 void MoveScheduler::handle_move_failed(Tunnel& tunnel, SetupResult result) {
-  const ChangeCause cause = result.goal.cause;
-  if (cause == ChangeCause::kConstraintViolation && !selector_.meets_own_constraints(tunnel)) {
+  const Setup& setup = *result.setup;
+  const ChangeCause cause = setup.get_policy().cause;
+  if (setup.kind == SetupKind::kConstraintMove && !selector_.meets_own_constraints(tunnel)) {
     lifecycle_.take_down(tunnel, {cause, std::move(*result.reason)});
     return;
   }
-  if (cause == ChangeCause::kUnconfirmed) {
+  if (setup.kind == SetupKind::kReplacement) {
     lifecycle_.take_down(tunnel, {cause, *tunnel.state.make_reason()});
     return;
   }
-  const std::vector<LinkId>& links = result.goal.links_to_leave;
+  const std::vector<LinkId>& links = setup.links_to_leave;
   lifecycle_.mark_settled(tunnel.id);
-  if (cause == ChangeCause::kDrain) {
+  if (setup.kind == SetupKind::kDrainMove) {
     drain_blocked_tunnels_.insert(tunnel.id);
-    if (result.trace.attempt_count == 0) {
+    if (setup.trace.attempt_count == 0) {
       unsignaled_drain_moves_.insert(tunnel.id);
     }
   } else if (links.size() > 1) {  // It cannot leave them all, so it tries the first alone.
-    start_move(tunnel, cause, {links.front()});
+    start_move(tunnel, setup.kind, {links.front()});
   } else if (links.size() == 1) {
     decline_move(tunnel, links.front());
   }
@@ -150,7 +148,7 @@ void MoveScheduler::retry_unsignaled_drain_moves() {
 void MoveScheduler::run_due_work() {
   const TimePoint now = get_now();
   backlog_since_ =
-      !due_reviews_.empty() || engine_.has_queued_setups() ? std::min(backlog_since_, now) : kNever;
+      !due_reviews_.empty() || queue_.has_queued_setups() ? std::min(backlog_since_, now) : kNever;
   if (drain_blocked_tunnels_.empty()) {
     has_ted_improved_ = false;
   } else if (get_drain_retry_time() <= now) {
@@ -206,7 +204,7 @@ void MoveScheduler::start_drain_move(Tunnel& tunnel) {
                               tunnel.id);
   } else {
     tunnel.latest_drain_move = kNever;
-    start_move(tunnel, ChangeCause::kDrain);
+    start_move(tunnel, SetupKind::kDrainMove);
   }
 }
 
@@ -215,7 +213,7 @@ TimePoint MoveScheduler::get_drain_retry_time() const {
     return kNever;
   }
   return std::max(last_drain_retry_ + (has_ted_improved_ ? kMinDrainRetryInterval : kMaxDrainRetryInterval),
-                  postponement_end_ + kReturnOrderInterval);
+                  hold_down_.get_move_time(SetupKind::kDrainMove));
 }
 
 void MoveScheduler::review_tunnel(Tunnel& tunnel) {
@@ -238,7 +236,7 @@ void MoveScheduler::review_tunnel(Tunnel& tunnel) {
     // The evidence is late for lack of CPU time, and replacements would take the rest of that time.
     deferred_reviews_.emplace(get_now() + settings_.timers.hold_time, tunnel.id);
   } else if (needs_replacement) {
-    start_move(tunnel, ChangeCause::kUnconfirmed);
+    start_move(tunnel, SetupKind::kReplacement);
   } else if (!selector_.is_permitted(tunnel, *tunnel.active)) {
     handle_violation(tunnel);
   } else if (!tunnel.is_idle()) {
@@ -280,7 +278,7 @@ void MoveScheduler::handle_violation(Tunnel& tunnel) {
     }
   } else if (named == nullptr || !named->is_moving() ||
              !selector_.is_permitted(tunnel, *tunnel.active, {&named->id, 1})) {
-    start_move(tunnel, ChangeCause::kConstraintViolation);
+    start_move(tunnel, SetupKind::kConstraintMove);
     return;
   }
   deferred_reviews_.emplace(get_now() + kBusyReviewInterval, tunnel.id);
@@ -299,13 +297,13 @@ void MoveScheduler::start_requested_move(Tunnel& tunnel) {
   }
   const Duration window = most_urgent.cause == MoveCause::kLoadNoise ? kMoveHoldTime : kCongestionMoveWindow;
   if (is_mandatory(most_urgent)) {
-    start_move(tunnel, ChangeCause::kCapacityChange, std::move(links));
+    start_move(tunnel, SetupKind::kCapacityMove, std::move(links));
   } else if (get_now() < tunnel.congestion_move_times.front() + window ||
              tunnel.congestion_move_penalty.get_value(get_now()) > kMaxCongestionMovePenalty) {
     std::ranges::for_each(links, [&](LinkId link) { decline_move(tunnel, link); });
     due_reviews_.insert(tunnel.id);
   } else {
-    start_move(tunnel, ChangeCause::kCongestion, std::move(links));
+    start_move(tunnel, SetupKind::kCongestionMove, std::move(links));
   }
 }
 
@@ -314,24 +312,19 @@ void MoveScheduler::decline_move(Tunnel& tunnel, LinkId link) {
   signaling_.decline_move(tunnel.active->id, link);
 }
 
-void MoveScheduler::start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave,
+void MoveScheduler::start_move(Tunnel& tunnel, SetupKind kind, std::vector<LinkId> links_to_leave,
                                TimePoint deadline) {
   std::erase_if(closing_links_, [this](const auto& entry) { return has_expired(entry.second); });
   std::vector<LinkId> links_to_avoid;
-  if (cause == ChangeCause::kCapacityChange) {
+  if (kind == SetupKind::kCapacityMove) {
     for (const auto& [link, expiry] : closing_links_) {
       links_to_avoid.push_back(link);
     }
   }
-  engine_.start_setup(
-      tunnel, {.purpose = SetupPurpose::kMove,
-               .cause = cause,
-               .demand = tunnel.saved,
-               .deadline = std::min(deadline, get_now() + kMoveTimeout),
-               .links_to_leave = std::move(links_to_leave),
-               .links_to_avoid = std::move(links_to_avoid),
-               .allows_drained = cause == ChangeCause::kDrain || cause == ChangeCause::kConstraintViolation ||
-                                 cause == ChangeCause::kUnconfirmed});
+  queue_.add_setup(tunnel, {.kind = kind,
+                            .deadline = deadline,
+                            .links_to_leave = std::move(links_to_leave),
+                            .links_to_avoid = std::move(links_to_avoid)});
 }
 
 void MoveScheduler::continue_reoptimization() {
@@ -380,12 +373,12 @@ void MoveScheduler::start_reoptimization(Tunnel& tunnel) {
   }
   // The TED may still count what was released before the pass, such as the tunnel's own former path.
   if (const TimePoint time =
-          std::max(last_trigger_time_, postponement_end_) + get_max_ted_lag(settings_.timers);
+          std::max(last_trigger_time_, hold_down_.get_end_time()) + get_max_ted_lag(settings_.timers);
       now < time) {
     tunnel.reoptimization_time = time;
     deferred_reviews_.emplace(time, tunnel.id);
   }
-  start_move(tunnel, ChangeCause::kReoptimization, {}, deadline);
+  start_move(tunnel, SetupKind::kReoptimization, {}, deadline);
 }
 
 }  // namespace pomona

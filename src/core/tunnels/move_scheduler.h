@@ -12,12 +12,13 @@ namespace pomona {
 
 class MoveScheduler : HeadEndPart {
  public:
-  MoveScheduler(const HeadEndPart& part, Signaling& signaling, PathSelector& selector, SetupEngine& engine,
-                TunnelLifecycle& lifecycle)
+  MoveScheduler(const HeadEndPart& part, Signaling& signaling, PathSelector& selector, SetupQueue& queue,
+                LinkUpHoldDown& hold_down, TunnelLifecycle& lifecycle)
       : HeadEndPart(part),
         signaling_(signaling),
         selector_(selector),
-        engine_(engine),
+        queue_(queue),
+        hold_down_(hold_down),
         lifecycle_(lifecycle),
         drain_order_(context_, ted_) {}
 
@@ -51,14 +52,15 @@ class MoveScheduler : HeadEndPart {
   void handle_violation(Tunnel& tunnel);
   void start_requested_move(Tunnel& tunnel);
   void decline_move(Tunnel& tunnel, LinkId link);
-  void start_move(Tunnel& tunnel, ChangeCause cause, std::vector<LinkId> links_to_leave = {},
+  void start_move(Tunnel& tunnel, SetupKind kind, std::vector<LinkId> links_to_leave = {},
                   TimePoint deadline = kNever);
   void continue_reoptimization();
   void start_reoptimization(Tunnel& tunnel);
 
   Signaling& signaling_;
   PathSelector& selector_;
-  SetupEngine& engine_;
+  SetupQueue& queue_;
+  LinkUpHoldDown& hold_down_;
   TunnelLifecycle& lifecycle_;
 
   std::set<TunnelId> due_reviews_;
@@ -80,7 +82,6 @@ class MoveScheduler : HeadEndPart {
   TunnelId last_visited_{};
   TimePoint first_trigger_time_;  // Of the pass.
   TimePoint last_trigger_time_;
-  TimePoint postponement_end_;  // Until then, down tunnels have the first claim on links that have returned.
   TimePoint next_pass_step_;
   TimePoint penalty_retry_time_ = kNever;  // The next pass for the tunnels that a penalty held back.
 };

@@ -93,17 +93,19 @@ std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::spa
   return edges;
 }
 
-void request_owner_reports(TeDatabase& ted, Setup& setup, TimePoint now) {
+bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex> edges) {
+  setup.unconfirmed_edges = std::move(edges);
   for (const EdgeIndex edge : setup.unconfirmed_edges) {
-    ted.get_ledger_queries().request_report(edge, setup.confirmation_start);
+    ted.get_ledger_queries().request_report(edge, setup.round.confirmation_start);
   }
-  setup.last_query_time = now;
+  return !setup.unconfirmed_edges.empty();
 }
 
 bool is_awaiting_reports(const TeDatabase& ted, const Setup& setup) {
-  return std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
-    return ted.get_ledger_queries().is_awaiting_report(edge, setup.last_query_time);
-  });
+  const auto* state = std::get_if<setup_state::AwaitingLedgerReports>(&setup.state);
+  return state != nullptr && std::ranges::any_of(setup.unconfirmed_edges, [&](EdgeIndex edge) {
+           return ted.get_ledger_queries().is_awaiting_report(edge, state->query_time);
+         });
 }
 
 CommandError make_confirmation_error(const TeDatabase& ted, std::span<const EdgeIndex> edges,
@@ -126,11 +128,6 @@ CommandError make_confirmation_error(const TeDatabase& ted, std::span<const Edge
       fmt::format("request timed out: no path is known, but router {}, the owner of {}, has not confirmed "
                   "that it has no room",
                   graph.get_router_name(graph.get_edge(named_edge).from), ted.describe_link(named_edge))};
-}
-
-void record_truncation(TeDatabase& ted, Setup& setup, std::uint64_t old_truncation_count) {
-  setup.has_truncated_search |= setup.cursor.stage != SearchStage::kExplanation &&
-                                ted.get_finder().get_truncation_count() != old_truncation_count;
 }
 
 CommandError make_no_path_error(const Reason& reason, bool has_truncated_search) {

@@ -3,7 +3,7 @@
 
 #include "core/feedback/te_database.h"
 #include "core/model/commands.h"
-#include "core/tunnels/tunnel.h"
+#include "core/tunnels/setup.h"
 
 namespace pomona {
 
@@ -26,16 +26,20 @@ std::vector<EdgeIndex> list_unconfirmed_obstacles(TeDatabase& ted, const PathQue
 std::vector<EdgeIndex> list_unconfirmed_free_bandwidth(TeDatabase& ted, std::span<const EdgeIndex> path,
                                                        TimePoint since);
 
-// These concern setup.unconfirmed_edges.
-void request_owner_reports(TeDatabase& ted, Setup& setup, TimePoint now);
+// Sets setup.unconfirmed_edges to `edges`, and queries their owners. Returns whether there are any.
+bool request_ledger_reports(TeDatabase& ted, Setup& setup, std::vector<EdgeIndex> edges);
+// Whether `setup` is in the state AwaitingLedgerReports, and a report has neither arrived nor is overdue.
 bool is_awaiting_reports(const TeDatabase& ted, const Setup& setup);
+// Whether `setup` waits for its reports beyond kConfirmationTimeout.
+inline bool needs_every_report(const Setup& setup, LedgerQueryReason query_reason) {
+  return query_reason == LedgerQueryReason::kRefusal &&
+         setup.get_policy().failure_action == FailureAction::kRefuse;
+}
 
 // The answer to a request whose refusal the owners of `edges` have not confirmed in time.
 CommandError make_confirmation_error(const TeDatabase& ted, std::span<const EdgeIndex> edges,
                                      TimePoint since);
 
-// Call it after a step of the selection of `setup`, before which the finder had `old_truncation_count`.
-void record_truncation(TeDatabase& ted, Setup& setup, std::uint64_t old_truncation_count);
 // The answer to a request or a preview without a path. Only complete searches justify a refusal.
 CommandError make_no_path_error(const Reason& reason, bool has_truncated_search);
 

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "core/model/move_cause.h"
-#include "core/tunnels/request_preferences.h"
 #include "core/tunnels/saved_tunnel.h"
 
 namespace pomona {
@@ -139,12 +137,12 @@ bool RequestHandler::must_await_group(const TunnelWrite& write, const Tunnel* sa
 
 std::optional<Reply> RequestHandler::start_change(Operation& operation, const std::string& name,
                                                   TunnelSpec spec) {
-  const Tunnel* saved = table_.find_saved(name);
+  Tunnel* saved = table_.find_saved(name);
   if (saved != nullptr && saved->saved->spec == spec) {
     if (holds_down(operation.restore)) {
-      lifecycle_.hold_down(*table_.find(saved->id), /*is_changed=*/false);
+      lifecycle_.hold_down(*saved, /*is_changed=*/false);
     } else if (operation.restore && operation.restore->moves_unchanged.value_or(false)) {
-      start_return_to_path(*table_.find(saved->id), operation.restore->path);
+      start_return_to_path(*saved, operation.restore->path);
     }
     return TunnelResult{.tunnel = table_.make_view(*saved, false)};
   }
@@ -191,24 +189,17 @@ void RequestHandler::start_return_to_path(Tunnel& tunnel, std::span<const std::s
   if (!tunnel.active) {
     lifecycle_.restart_restoration(tunnel, std::move(route));
   } else if (!route.empty() && tunnel.is_up() && tunnel.is_idle() && route != tunnel.active->route) {
-    engine_.start_setup(tunnel, {.purpose = SetupPurpose::kMove,
-                                 .cause = ChangeCause::kRequest,
-                                 .demand = tunnel.saved,
-                                 .deadline = get_now() + kMoveTimeout,
-                                 .suggested_route = std::move(route)});
+    setups_.add_setup(tunnel, {.kind = SetupKind::kReturnMove, .suggested_route = std::move(route)});
   }
 }
 
 void RequestHandler::start_setup(Operation& operation, Tunnel& tunnel) {
   const TimePoint start = std::min(std::exchange(operation.waiting_since, kNever), get_now());
-  SetupGoal goal{.purpose = SetupPurpose::kRequest,
-                 .cause = ChangeCause::kRequest,
-                 .demand = operation.demand,
-                 .preempt_from = start + get_max_ted_lag(settings_.timers),
-                 .deadline = start + get_refusal_delay(settings_.timers)};
-  set_request_preferences(goal, &tunnel, operation.restore);
+  SetupGoal goal = make_request_goal(&tunnel, operation.demand, operation.restore);
+  goal.preempt_from = start + get_max_ted_lag(settings_.timers);
+  goal.deadline = start + get_refusal_delay(settings_.timers);
   operation.phase = Phase::kSignaling;
-  engine_.start_setup(tunnel, std::move(goal));
+  setups_.add_setup(tunnel, std::move(goal));
 }
 
 std::optional<CommandError> RequestHandler::find_admission_error(const std::string& name,
@@ -287,12 +278,13 @@ TimePoint RequestHandler::get_victim_deadline(std::uint64_t number) const {
 }
 
 void RequestHandler::finish_setup(SetupResult result) {
-  const TunnelId id = result.tunnel;
-  Tunnel& tunnel = *table_.find(id);
+  Setup& setup = *result.setup;
+  Tunnel& tunnel = *setup.tunnel;
+  const TunnelId id = tunnel.id;
   Operation& operation = queues_.at(id).front();
-  if (result.lsp) {
-    tunnel.uncommitted = std::make_unique<Lsp>(std::move(*result.lsp));
-    operation.trace = result.trace;
+  if (setup.lsp) {
+    tunnel.uncommitted = std::make_unique<Lsp>(std::move(*setup.lsp));
+    operation.trace = setup.trace;
   }
   if (!tunnel.uncommitted && !operation.restore) {
     if (operation.revision) {
@@ -306,7 +298,7 @@ void RequestHandler::finish_setup(SetupResult result) {
           id, make_error(ErrorCode::kTimeout, "the path was lost while the partner moved out of its way: " +
                                                   result.reason->message));
     } else {
-      abandon_change(id, tl::unexpected(make_no_path_error(*result.reason, result.has_truncated_search)));
+      abandon_change(id, tl::unexpected(make_no_path_error(*result.reason, setup.has_truncated_search)));
     }
     return;
   }
@@ -315,7 +307,7 @@ void RequestHandler::finish_setup(SetupResult result) {
     apply_change(id);
   } else {
     save_signaled_request(
-        id, result.has_pending_siblings ? get_max_group_commit_delay(settings_.timers) : Duration{});
+        id, setups_.has_unblocked_sibling(setup) ? get_max_group_commit_delay(settings_.timers) : Duration{});
   }
 }
 

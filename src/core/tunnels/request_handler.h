@@ -19,12 +19,12 @@ using TunnelWrite = std::variant<PutTunnel, PatchTunnel, DeleteTunnel>;
 
 class RequestHandler : HeadEndPart {
  public:
-  RequestHandler(const HeadEndPart& part, RequestLog& log, GroupCatalog& groups, SetupEngine& engine,
+  RequestHandler(const HeadEndPart& part, RequestLog& log, GroupCatalog& groups, SetupQueue& setups,
                  TunnelLifecycle& lifecycle, PathHintStore& path_hints)
       : HeadEndPart(part),
         log_(log),
         groups_(groups),
-        engine_(engine),
+        setups_(setups),
         lifecycle_(lifecycle),
         path_hints_(path_hints) {}
 
@@ -123,7 +123,7 @@ class RequestHandler : HeadEndPart {
 
   RequestLog& log_;
   GroupCatalog& groups_;
-  SetupEngine& engine_;
+  SetupQueue& setups_;
   TunnelLifecycle& lifecycle_;
   PathHintStore& path_hints_;
   std::map<TunnelId, std::list<Operation>> queues_;   // Only the front operation has started.

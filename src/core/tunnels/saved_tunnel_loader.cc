@@ -81,7 +81,7 @@ void SavedTunnelLoader::publish_next_tunnel() {
     table_.publish_event(*tunnel, ChangeCause::kStart);
   } else {
     phase_ = Phase::kIdle;
-    engine_.handle_topology_changed();  // Blocked setups may now preempt.
+    queue_.handle_topology_changed();  // Blocked setups may now preempt.
   }
 }
 

@@ -8,9 +8,9 @@ namespace pomona {
 
 class SavedTunnelLoader : HeadEndPart {
  public:
-  SavedTunnelLoader(const HeadEndPart& part, const RequestLog& log, SetupEngine& engine,
+  SavedTunnelLoader(const HeadEndPart& part, const RequestLog& log, SetupQueue& queue,
                     TunnelLifecycle& lifecycle, PathHintStore& path_hints)
-      : HeadEndPart(part), log_(log), engine_(engine), lifecycle_(lifecycle), path_hints_(path_hints) {}
+      : HeadEndPart(part), log_(log), queue_(queue), lifecycle_(lifecycle), path_hints_(path_hints) {}
 
   // Replaces a load in progress. If the log is ready, the load ends with an event for each tunnel.
   void start_loading();
@@ -31,7 +31,7 @@ class SavedTunnelLoader : HeadEndPart {
   void publish_next_tunnel();
 
   const RequestLog& log_;
-  SetupEngine& engine_;
+  SetupQueue& queue_;
   TunnelLifecycle& lifecycle_;
   PathHintStore& path_hints_;
   Phase phase_ = Phase::kIdle;

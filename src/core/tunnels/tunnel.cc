@@ -17,12 +17,16 @@ std::shared_ptr<const Demand> make_demand(RouterId head_end, TunnelSpec spec) {
   return demand;
 }
 
-// A route that has just failed is worth a look only after the setup has waited for the TED to change.
-SearchCursor make_first_cursor(const Setup& setup) {
-  const bool tries_suggestion = (setup.keeps_path || !setup.suggested_route.empty()) &&
-                                !setup.has_tried_suggestion &&
-                                (!setup.follows_link_failure || setup.has_waited());
-  return {tries_suggestion ? SearchStage::kSuggestion : SearchStage::kUnreserved};
+SetupGoal make_request_goal(const Tunnel* tunnel, std::shared_ptr<const Demand> demand,
+                            const std::optional<RestoreOptions>& restore) {
+  SetupGoal goal{restore ? SetupKind::kBackupRequest : SetupKind::kRequest, std::move(demand)};
+  if (restore && !restore->path.empty()) {
+    std::ranges::transform(restore->path, std::back_inserter(goal.suggested_route), make_link_id);
+  } else if (tunnel != nullptr && tunnel->active &&
+             goal.demand->spec.bandwidth_mbps <= tunnel->saved->spec.bandwidth_mbps) {
+    goal.route_source = RouteSource::kActiveLsp;
+  }
+  return goal;
 }
 
 void ReleasedBandwidth::add_lsp(const Lsp& lsp, TimePoint now, const Timers& timers) {
@@ -49,8 +53,8 @@ const Lsp* Tunnel::find_lsp(LspRole role) const {
   if (role == LspRole::kUncommitted) {
     return uncommitted.get();
   }
-  const SetupSlot& setup = role == LspRole::kChange ? change : reroute;
-  return setup && setup->lsp ? &*setup->lsp : nullptr;
+  const Setup* setup = find_setup(role);
+  return setup != nullptr && setup->lsp ? &*setup->lsp : nullptr;
 }
 
 std::optional<LspRole> Tunnel::find_role(LspId lsp) const {

@@ -73,7 +73,7 @@ void TunnelLifecycle::load_saved_tunnel(const std::string& name, TunnelSpec spec
 void TunnelLifecycle::load_invalid_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision,
                                           const std::string& error) {
   Tunnel& tunnel = table_.find_or_insert(name);
-  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
+  engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, ChangeCause::kStart);
   tunnel.revision = revision;
   tunnel.saved = make_demand(table_.get_own_id(), std::move(spec));
@@ -88,11 +88,11 @@ void TunnelLifecycle::report_saved_change(Tunnel& tunnel, std::string message) {
 }
 
 void TunnelLifecycle::release_change(Tunnel& tunnel) {
-  engine_.cancel_setup(tunnel, SetupPurpose::kRequest);
+  engine_.cancel_setup(tunnel.change.get());
   if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
     signaling_.tear_down(lsp->id);
     tunnel.released.add_lsp(*lsp, get_now(), settings_.timers);
-    engine_.wake_partners(tunnel);
+    diversity_.wake_partners(tunnel);
   }
   table_.update_diversity(tunnel);
   mark_settled(tunnel.id);
@@ -101,7 +101,7 @@ void TunnelLifecycle::release_change(Tunnel& tunnel) {
 void TunnelLifecycle::remove_tunnel(TunnelId id) {
   Tunnel& tunnel = *table_.find(id);
   release_change(tunnel);
-  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
+  engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, ChangeCause::kRequest);
   if (tunnel.saved) {
     apply_transition(tunnel, Unsaved{}, ChangeCause::kRequest);
@@ -111,8 +111,8 @@ void TunnelLifecycle::remove_tunnel(TunnelId id) {
 }
 
 void TunnelLifecycle::cancel_replacement(Tunnel& tunnel) {
-  if (tunnel.reroute && tunnel.reroute->cause == ChangeCause::kUnconfirmed) {
-    engine_.cancel_setup(tunnel, SetupPurpose::kMove);
+  if (tunnel.reroute && tunnel.reroute->kind == SetupKind::kReplacement) {
+    engine_.cancel_setup(tunnel.reroute.get());
     mark_settled(tunnel.id);
   }
 }
@@ -180,12 +180,9 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path
   const bool is_failure = is_path_failure(loss.cause);
 
   // After a restart, the TED shows this head-end's old reservations until the link owners advertise again.
-  SetupGoal goal{.purpose = SetupPurpose::kRestore,
-                 .cause = is_start ? ChangeCause::kStart : ChangeCause::kRestoration,
-                 .demand = tunnel.saved,
+  SetupGoal goal{.kind = is_start ? SetupKind::kStart : SetupKind::kRestoration,
                  .preempt_from = get_now() + (is_start ? get_refusal_delay(settings_.timers) : Duration{}),
-                 .allows_drained = true,
-                 .follows_link_failure = is_failure};
+                 .route_source = is_failure ? RouteSource::kFailedLsp : RouteSource::kOther};
   if (tunnel.active) {
     last_path = {tunnel.active->route, ted_.find_route_names(tunnel.active->route)};
   }
@@ -199,10 +196,9 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path
     goal.search_from = get_now() + get_restoration_time(settings_.timers);
   } else if (loss.planned_route) {
     goal.suggested_route = std::move(*loss.planned_route);
-    goal.follows_link_failure = false;
-    goal.is_planned = true;
+    goal.route_source = RouteSource::kPlan;
   }
-  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
+  engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, loss.cause);
   if (has_no_capacity) {
     tunnel.released.clear();
@@ -211,7 +207,7 @@ void TunnelLifecycle::take_down(Tunnel& tunnel, LspLoss loss, LastPath last_path
   tunnel.path_changed = context_.now.wall;
   record_loss(tunnel, loss);
   apply_transition(tunnel, Down{loss.reason, std::move(last_path)}, loss.cause, loss.reason.message);
-  engine_.start_setup(tunnel, std::move(goal));
+  queue_.add_setup(tunnel, std::move(goal));
   if (!is_start) {
     path_hints_.schedule_save(tunnel.id, /*follows_outage=*/true);
   }
@@ -228,14 +224,9 @@ void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint
   if (!tunnel.reroute) {
     return;  // The saved request is invalid.
   }
-  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
-  engine_.start_setup(tunnel, {.purpose = SetupPurpose::kRestore,
-                               .cause = ChangeCause::kRestoration,
-                               .demand = tunnel.saved,
-                               .preempt_from = get_now(),
-                               .suggested_route = std::move(route),
-                               .allows_drained = true,
-                               .search_from = search_from});
+  engine_.cancel_setup(tunnel.reroute.get());
+  queue_.add_setup(
+      tunnel, {.preempt_from = get_now(), .search_from = search_from, .suggested_route = std::move(route)});
 }
 
 // Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
@@ -247,7 +238,7 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
     tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), get_now()};
     tunnel.congestion_move_penalty.add_event(get_now());
   }
-  engine_.cancel_setup(tunnel, SetupPurpose::kRestore);
+  engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, cause);
   tunnel.active = std::move(lsp);
   record_activation(tunnel, cause, trace);
@@ -265,7 +256,7 @@ void TunnelLifecycle::finish_repair(Tunnel& tunnel, EdgeList edges, RepairedMess
 
 void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const SetupTrace& trace) {
   path_hints_.schedule_save(tunnel.id, cause == ChangeCause::kRestoration);
-  engine_.wake_partners(tunnel);
+  diversity_.wake_partners(tunnel);
   table_.update_diversity(tunnel);
   table_.update_edge_index(tunnel);
   const PathCost cost = ted_.measure_path(tunnel.active->edges);
@@ -289,7 +280,7 @@ void TunnelLifecycle::release_active(Tunnel& tunnel, ChangeCause cause) {
     signaling_.tear_down(tunnel.active->id);
     tunnel.active.reset();
 
-    engine_.wake_partners(tunnel);
+    diversity_.wake_partners(tunnel);
   }
 }
 

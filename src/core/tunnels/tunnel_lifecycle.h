@@ -11,9 +11,14 @@ namespace pomona {
 
 class TunnelLifecycle : HeadEndPart {
  public:
-  TunnelLifecycle(const HeadEndPart& part, Signaling& signaling, SetupEngine& engine,
-                  PathHintStore& path_hints)
-      : HeadEndPart(part), signaling_(signaling), engine_(engine), path_hints_(path_hints) {}
+  TunnelLifecycle(const HeadEndPart& part, Signaling& signaling, SetupQueue& queue,
+                  DiversityCoordinator& diversity, SetupEngine& engine, PathHintStore& path_hints)
+      : HeadEndPart(part),
+        signaling_(signaling),
+        queue_(queue),
+        diversity_(diversity),
+        engine_(engine),
+        path_hints_(path_hints) {}
 
   // Takes on a request that the log holds at the start.
   void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
@@ -71,6 +76,8 @@ class TunnelLifecycle : HeadEndPart {
   void release_active(Tunnel& tunnel, ChangeCause cause);
 
   Signaling& signaling_;
+  SetupQueue& queue_;
+  DiversityCoordinator& diversity_;
   SetupEngine& engine_;
   PathHintStore& path_hints_;
   std::vector<TunnelId> settled_tunnels_;

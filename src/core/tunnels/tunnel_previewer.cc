@@ -2,8 +2,6 @@
 
 #include <fmt/chrono.h>
 
-#include "core/tunnels/request_preferences.h"
-
 namespace pomona {
 
 namespace {
@@ -23,7 +21,7 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
     context_.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
-  Preview preview{.request = request, .name = std::move(command.name)};
+  Preview preview{request, {table_.make_id(command.name), command.name}};
   if (command.partner) {
     preview.partner_name = std::exchange(command.spec.constraints.diverse_from, "");
     if (auto message = find_spec_error(settings_.name, preview.partner_name, *command.partner)) {
@@ -32,24 +30,21 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
       return;
     }
     preview.partner_demand = make_demand(table_.get_own_id(), std::move(*command.partner));
-  } else if (auto error = table_.find_partner_error(command.spec, table_.find_saved(preview.name))) {
+  } else if (auto error = table_.find_partner_error(command.spec, table_.find_saved(command.name))) {
     context_.send_reply(request, tl::unexpected(std::move(*error)));
     return;
   }
-  const TimePoint now = get_now();
-  SetupGoal goal{.purpose = SetupPurpose::kRequest,
-                 .demand = make_demand(table_.get_own_id(), std::move(command.spec)),
-                 .preempt_from = now,
-                 .deadline = now + settings_.timers.request_timeout,
-                 .is_preview = true};
   if (command.restore) {
     command.restore->path.clear();  // Only signaling shows whether a suggested route has the bandwidth.
   }
-  set_request_preferences(goal, table_.find_saved(preview.name), command.restore);
-  preview.setup = Setup{std::move(goal)};
-  preview.setup.cursor = make_first_cursor(preview.setup);
-  preview.setup.started = preview.setup.confirmation_start = now;
-  previews_.emplace(now, std::move(preview));
+  Setup& setup = preview.setup = {make_request_goal(table_.find_saved(command.name),
+                                                    make_demand(table_.get_own_id(), std::move(command.spec)),
+                                                    command.restore)};
+  setup.is_preview = true;
+  setup.started = setup.preempt_from = setup.round.confirmation_start = get_now();
+  setup.deadline = get_now() + settings_.timers.request_timeout;
+  preview.cursor = setup.make_first_cursor();
+  previews_.emplace(get_now(), std::move(preview));
 }
 
 void TunnelPreviewer::run_next_step() {
@@ -64,51 +59,45 @@ void TunnelPreviewer::run_next_step() {
   }
 }
 
-bool TunnelPreviewer::await_ledger_reports(Preview& preview, const Selection& selection) {
-  Setup& setup = preview.setup;
-  const TimePoint now = get_now();
+bool TunnelPreviewer::await_confirmation(Setup& setup, const Selection& selection) {
   const auto* path = std::get_if<SelectedPath>(&selection);
   const bool is_refusal = std::holds_alternative<NoPath>(selection);
-  if (!is_refusal && (path == nullptr || path->admission != ReserveMode::kPreempt)) {
+  const auto query_reason = is_refusal ? LedgerQueryReason::kRefusal : LedgerQueryReason::kOutage;
+  const bool must_be_confirmed = needs_every_report(setup, query_reason);
+  if ((!is_refusal && (path == nullptr || path->admission != ReserveMode::kPreempt)) ||
+      (!must_be_confirmed && get_now() >= setup.started + kConfirmationTimeout)) {
     return false;
   }
-  if (now >= setup.started + kConfirmationTimeout && (!is_refusal || setup.allows_drained)) {
-    return false;
+  if (request_ledger_reports(ted_, setup, selector_.list_unconfirmed_edges(setup, query_reason))) {
+    setup.state = setup_state::AwaitingLedgerReports{get_now()};
+    setup.search_from = get_now() + kReportCheckInterval;
   }
-  const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
-  setup.unconfirmed_edges = selector_.list_unconfirmed_edges(
-      *choose_saved(unsaved), setup, is_refusal ? LedgerQueryReason::kRefusal : LedgerQueryReason::kOutage);
   // The reports may already count the head-end's unanswered Paths.
-  if (std::exchange(setup.ignores_pending, true) && setup.unconfirmed_edges.empty()) {
-    return false;
+  if (!std::exchange(setup.round.ignores_pending, true) || !setup.unconfirmed_edges.empty()) {
+    return true;
   }
-  if (!setup.unconfirmed_edges.empty()) {
-    request_owner_reports(ted_, setup, now);
-    setup.search_from = now + kReportCheckInterval;
+  if (must_be_confirmed) {
+    setup.search_from =
+        std::min(selector_.get_refusal_time(setup), setup.started + get_refusal_delay(settings_.timers));
   }
-  setup.cursor = make_first_cursor(setup);
-  setup.has_truncated_search = false;
-  return true;
-}
-
-const Tunnel* TunnelPreviewer::choose_saved(const Tunnel& unsaved) const {
-  const Tunnel* saved = table_.find_saved(unsaved.name);
-  return saved != nullptr ? saved : &unsaved;
+  return get_now() < setup.search_from;
 }
 
 Selection TunnelPreviewer::select_path(const Preview& preview) const {
-  const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
-  Selection selection = selector_.select_path(*choose_saved(unsaved), preview.setup);
+  Selection selection = selector_.select_path(preview.setup, preview.cursor);
   if (!preview.partner_demand || !std::holds_alternative<SelectedPath>(selection)) {
     return selection;
   }
-  const Tunnel unsaved_partner{.id = table_.make_id(preview.partner_name), .name = preview.partner_name};
-  return selector_.select_paired_path(*choose_saved(unsaved), preview.setup, *choose_saved(unsaved_partner),
+  const Tunnel unsaved{table_.make_id(preview.partner_name), preview.partner_name};
+  const Tunnel* saved = table_.find_saved(preview.partner_name);
+  return selector_.select_paired_path(preview.setup, saved != nullptr ? *saved : unsaved,
                                       *preview.partner_demand);
 }
 
 std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
   Setup& setup = preview.setup;
+  Tunnel* saved = table_.find_saved(preview.unsaved.name);
+  setup.tunnel = saved != nullptr ? saved : &preview.unsaved;
   if (setup.deadline <= get_now()) {
     if (!setup.unconfirmed_edges.empty()) {
       return tl::unexpected(make_confirmation_error(ted_, setup.unconfirmed_edges, setup.started));
@@ -118,8 +107,7 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
         fmt::format("preview timed out after {}: the head-end is busy with other searches",
                     duration_cast<std::chrono::milliseconds>(settings_.timers.request_timeout)));
   }
-  if (auto error =
-          groups_.find_exclusion_error(setup.demand->spec.constraints, table_.find_saved(preview.name))) {
+  if (auto error = groups_.find_exclusion_error(setup.demand->spec.constraints, saved)) {
     // The record that has a new group may still be on its way.
     setup.search_from = std::min(setup.started + get_max_ted_lag(settings_.timers), setup.deadline);
     return get_now() < setup.search_from ? std::nullopt
@@ -129,20 +117,13 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
     setup.search_from = get_now() + kReportCheckInterval;
     return std::nullopt;
   }
-  const std::uint64_t truncation_count = ted_.get_finder().get_truncation_count();
+  const SearchCounts counts(ted_);
   const Selection selection = select_path(preview);
-  record_truncation(ted_, setup, truncation_count);
-  if (await_ledger_reports(preview, selection)) {
+  counts.record_step(setup, preview.cursor);
+  if (await_confirmation(setup, selection)) {
+    preview.cursor = setup.make_first_cursor();
+    setup.has_truncated_search = false;
     return std::nullopt;
-  }
-  if (std::holds_alternative<NoPath>(selection) && !setup.allows_drained) {
-    const Tunnel unsaved{.id = table_.make_id(preview.name), .name = preview.name};
-    setup.search_from = std::min(selector_.get_refusal_time(*choose_saved(unsaved), setup),
-                                 setup.started + get_refusal_delay(settings_.timers));
-    if (get_now() < setup.search_from) {
-      setup.cursor = make_first_cursor(setup);
-      return std::nullopt;
-    }
   }
   if (const auto* path = std::get_if<SelectedPath>(&selection)) {
     const PathCost cost = ted_.measure_path(path->edges);
@@ -153,7 +134,7 @@ std::optional<Reply> TunnelPreviewer::advance_preview(Preview& preview) {
     return tl::unexpected(make_no_path_error(*reason, setup.has_truncated_search));
   }
   const auto* cursor = std::get_if<SearchCursor>(&selection);
-  preview.setup.cursor = cursor != nullptr ? *cursor : SearchCursor{SearchStage::kExplanation};
+  preview.cursor = cursor != nullptr ? *cursor : SearchCursor{SearchStage::kExplanation};
   return std::nullopt;
 }
 

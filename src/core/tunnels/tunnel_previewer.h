@@ -23,19 +23,19 @@ class TunnelPreviewer : HeadEndPart {
  private:
   struct Preview {
     RequestId request{};
-    std::string name;
-    Setup setup;
+    Tunnel unsaved;  // Stands for the tunnel while none of its name is saved.
+    Setup setup;     // Its `search_from` is when the next step is due.
+    SearchCursor cursor;
     // For an assumed partner. `setup` then lacks diverse_from, and shows whether the tunnel fits alone.
     std::string partner_name;
     std::shared_ptr<const Demand> partner_demand;
   };
 
-  [[nodiscard]] Selection select_path(const Preview& preview) const;
   // Returns the reply once there is one.
   [[nodiscard]] std::optional<Reply> advance_preview(Preview& preview);
-  // Returns whether the owners of the links in the way must first confirm a refusal or a preemption.
-  [[nodiscard]] bool await_ledger_reports(Preview& preview, const Selection& selection);
-  [[nodiscard]] const Tunnel* choose_saved(const Tunnel& unsaved) const;
+  [[nodiscard]] Selection select_path(const Preview& preview) const;
+  // Returns whether a refusal or a preemption is not confirmed yet, so that the selection must be repeated.
+  [[nodiscard]] bool await_confirmation(Setup& setup, const Selection& selection);
 
   GroupCatalog& groups_;
   const PathSelector& selector_;

@@ -2,21 +2,39 @@
 
 #include <algorithm>
 
+#include "core/paths/edge_filter.h"
+
 namespace pomona {
 
-TunnelQuery::TunnelQuery(TeDatabase& ted, const Tunnel& tunnel, const Demand& demand)
-    : graph_(ted.get_graph()),
-      tunnel_(tunnel.id),
-      demand_(demand),
-      query_{.source = ted.get_own_node(),
-             .destination = graph_.find_node(demand.tail_end),
-             .bandwidth_mbps = demand.spec.bandwidth_mbps,
-             .priority = demand.spec.priority,
-             .constraints = demand.constraints.get(),
-             .allows_credited_drained = true} {
-  // An unanswered Path may hold nothing. Two setups that credit each other's would retry a full link in
-  // turns.
-  const auto has_refused = [](const SetupSlot& setup, EdgeIndex edge) {
+std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, Priority priority) {
+  std::vector<Credit> credits;
+  absl::flat_hash_map<EdgeIndex, std::size_t> indexes;
+  for (const Tunnel* holder : holders) {
+    const TunnelSpec& spec = holder->active->demand->spec;
+    for (const EdgeIndex edge : holder->active->edges) {
+      const auto [index, is_new] = indexes.try_emplace(edge, credits.size());
+      Credit& credit = is_new ? credits.emplace_back(Credit{edge, 0, spec.priority}) : credits[index->second];
+      credit.bandwidth_mbps += spec.bandwidth_mbps;
+      credit.priority = std::min(credit.priority, spec.priority);
+      credit.preemptible_mbps += spec.priority > priority ? spec.bandwidth_mbps : 0;
+    }
+  }
+  return credits;
+}
+
+TunnelQuery::TunnelQuery(const HeadEndPart& part, const Tunnel& tunnel, const Demand& demand)
+    : HeadEndPart(part),
+      PathQuery{.source = ted_.get_own_node(),
+                .destination = ted_.get_graph().find_node(demand.tail_end),
+                .bandwidth_mbps = demand.spec.bandwidth_mbps,
+                .priority = demand.spec.priority,
+                .constraints = demand.constraints.get(),
+                .allows_credited_drained = true},
+      tunnel_(tunnel),
+      demand_(demand) {
+  // An unanswered Path may hold nothing. Two setups that credit each other's would retry a full link
+  // alternately.
+  const auto has_refused = [](const std::unique_ptr<Setup>& setup, EdgeIndex edge) {
     return setup && std::ranges::count(setup->full_edges, edge) > 0;
   };
   tunnel.for_each_lsp([&](const Lsp& lsp, LspRole role) {
@@ -27,39 +45,98 @@ TunnelQuery::TunnelQuery(TeDatabase& ted, const Tunnel& tunnel, const Demand& de
       }
     }
   });
-  exclude_edges(ted.get_failed_edges());
+  exclude_edges(ted_.get_failed_edges());
+}
+
+TunnelQuery::TunnelQuery(const HeadEndPart& part, const Setup& setup, std::span<const TunnelId> ignored)
+    : TunnelQuery(part, *setup.tunnel, *setup.demand) {
+  const Graph& graph = ted_.get_graph();
+  add_diversity(ignored);
+  exclude_edges(setup.round.refusing_edges);
+  allows_drained = setup.allows_drained();
+  ignores_pending = setup.round.ignores_pending;
+  // Only a move for a constraint displaces a partner, and the rest does not apply to that move.
+  if (!setup.is_move() || setup.displacement_time != kNever) {
+    for (const Credit& credit : tunnel_.released.get_credits(get_now())) {
+      // A credit would admit the tunnel to a drained element that it has left.
+      const Edge& edge = graph.get_edge(credit.edge);
+      if (edge.is_usable && (allows_drained || !is_drained(graph, edge, destination))) {
+        add_credit(credit);
+      }
+    }
+    return;
+  }
+  exclude_risks({.links = setup.links_to_avoid});
+  const Lsp& active = *tunnel_.active;
+  for (std::size_t index = 0; index < active.route.size(); ++index) {
+    if (std::ranges::count(setup.links_to_leave, active.route[index]) > 0) {
+      exclude_edges(std::span(active.edges).subspan(index, 1));
+    }
+  }
+  // The operator may already have been told that another drained element carries no tunnel.
+  if (setup.get_policy().drain_use == DrainUse::kFewerDrains) {
+    exclude_edges(list_other_drained_edges(graph, active.edges));
+  }
+  level = setup.is_optional() ? AdmissionLevel::kUncongested : level;
+  leaves_congested_links = setup.kind == SetupKind::kCongestionMove;
+  if (setup.kind == SetupKind::kReoptimization) {
+    require_shorter_path();
+  }
 }
 
 void TunnelQuery::add_credit(Credit credit) {
   credits_.push_back(credit);
-  query_.credits = credits_;
+  credits = credits_;
 }
 
 void TunnelQuery::exclude_edges(std::span<const EdgeIndex> edges) {
   excluded_edges_.insert(excluded_edges_.end(), edges.begin(), edges.end());
-  query_.excluded_edges = excluded_edges_;
-}
-
-void TunnelQuery::require_diversity(const Lsp& lsp) {
-  if (!must_be_diverse(lsp)) {
-    return;
-  }
-  for (const EdgeIndex edge : lsp.edges) {
-    if (const LinkId link = graph_.get_details(edge).link; known_links_.insert(link).second) {
-      risks_.links.push_back(link);
-    }
-    std::ranges::copy_if(graph_.get_srlgs(edge), std::back_inserter(risks_.srlgs),
-                         [this](GroupId srlg) { return known_srlgs_.insert(srlg).second; });
-  }
-  query_.diverse_links = risks_.links;
-  query_.diverse_srlgs = risks_.srlgs;
+  excluded_edges = excluded_edges_;
 }
 
 void TunnelQuery::exclude_risks(const Risks& risks) {
   risks_.links.insert(risks_.links.end(), risks.links.begin(), risks.links.end());
   risks_.srlgs.insert(risks_.srlgs.end(), risks.srlgs.begin(), risks.srlgs.end());
-  query_.diverse_links = risks_.links;
-  query_.diverse_srlgs = risks_.srlgs;
+  diverse_links = risks_.links;
+  diverse_srlgs = risks_.srlgs;
+}
+
+// The path must be shorter by more than 1%, so equal paths never trade tunnels.
+void TunnelQuery::require_shorter_path() {
+  const std::uint64_t metric = ted_.measure_path(tunnel_.active->edges).metric;
+  max_metric = metric - 1 - metric / 100;
+}
+
+std::vector<Tunnel*> TunnelQuery::find_partners() const {
+  std::vector<Tunnel*> partners = table_.find_partners(tunnel_.id, demand_.diverse_from);
+  context_.budget.charge(partners.size());
+  return partners;
+}
+
+void TunnelQuery::require_diversity(const Lsp& lsp) {
+  if (!must_be_diverse(tunnel_, demand_, lsp)) {
+    return;
+  }
+  for (const EdgeIndex edge : lsp.edges) {
+    if (const LinkId link = ted_.get_graph().get_details(edge).link; known_links_.insert(link).second) {
+      risks_.links.push_back(link);
+    }
+    std::ranges::copy_if(ted_.get_graph().get_srlgs(edge), std::back_inserter(risks_.srlgs),
+                         [this](GroupId srlg) { return known_srlgs_.insert(srlg).second; });
+  }
+  diverse_links = risks_.links;
+  diverse_srlgs = risks_.srlgs;
+}
+
+void TunnelQuery::add_diversity(std::span<const TunnelId> ignored, bool includes_pending_lsps) {
+  for (const Tunnel* partner : find_partners()) {
+    partner->for_each_lsp([&](const Lsp& lsp, LspRole role) {
+      if (!std::ranges::binary_search(ignored, partner->id) &&
+          (includes_pending_lsps || role == LspRole::kActive)) {
+        require_diversity(lsp);
+      }
+    });
+  }
 }
 
 }  // namespace pomona

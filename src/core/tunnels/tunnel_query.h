@@ -1,43 +1,49 @@
 // The path query of one tunnel, together with the lists that it points to.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include "core/paths/diverse_pair.h"
-#include "core/tunnels/tunnel_table.h"
+#include "core/tunnels/head_end_part.h"
 
 namespace pomona {
 
-class TunnelQuery {
+// Returns one credit for each edge of the active LSPs of `holders`, with the sum of their reservations, since
+// only the largest credit of an edge counts. `priority` is that of the query.
+std::vector<Credit> make_joint_credits(std::span<const Tunnel* const> holders, Priority priority);
+
+class TunnelQuery : HeadEndPart, public PathQuery {
  public:
   // Asks for unreserved bandwidth for `demand`. It credits the tunnel's LSPs, and excludes failed edges.
-  TunnelQuery(TeDatabase& ted, const Tunnel& tunnel, const Demand& demand);
+  TunnelQuery(const HeadEndPart& part, const Tunnel& tunnel, const Demand& demand);
+  // The same with all that `setup` requires, except for diversity from `ignored`.
+  TunnelQuery(const HeadEndPart& part, const Setup& setup, std::span<const TunnelId> ignored = {});
   TunnelQuery(const TunnelQuery&) = delete;
   TunnelQuery& operator=(const TunnelQuery&) = delete;
 
   void add_credit(Credit credit);
   void exclude_edges(std::span<const EdgeIndex> edges);
-  [[nodiscard]] bool must_be_diverse(const Lsp& lsp) const {
-    return demand_.diverse_from == lsp.id.tunnel || lsp.demand->diverse_from == tunnel_;
-  }
-  // Excludes the links and SRLGs of `lsp`, which is a partner's, if it must be diverse from this tunnel.
-  void require_diversity(const Lsp& lsp);
   void exclude_risks(const Risks& risks);
   [[nodiscard]] const Risks& get_risks() const { return risks_; }
+  // Admits only the paths for which a reoptimization would leave the active LSP.
+  void require_shorter_path();
 
-  [[nodiscard]] std::optional<TunnelId> get_diverse_from() const { return demand_.diverse_from; }
-  [[nodiscard]] PathQuery& get() { return query_; }
+  [[nodiscard]] std::vector<Tunnel*> find_partners() const;
+  // Excludes the links and SRLGs of `lsp`, which is a partner's, if it must be diverse from this tunnel.
+  void require_diversity(const Lsp& lsp);
+  // The same for all LSPs of all partners but `ignored`, which is sorted.
+  void add_diversity(std::span<const TunnelId> ignored = {}, bool includes_pending_lsps = true);
 
  private:
-  const Graph& graph_;
-  const TunnelId tunnel_;
+  const Tunnel& tunnel_;
   const Demand& demand_;
-  PathQuery query_;
   absl::InlinedVector<Credit, 16> credits_;
   absl::InlinedVector<EdgeIndex, 32> excluded_edges_;
   Risks risks_;
   absl::flat_hash_set<LinkId> known_links_;
   absl::flat_hash_set<GroupId> known_srlgs_;
 };
+
+// Whether a path for `demand` of `tunnel` must be diverse from the `lsp` of another tunnel.
+inline bool must_be_diverse(const Tunnel& tunnel, const Demand& demand, const Lsp& lsp) {
+  return demand.diverse_from == lsp.id.tunnel || lsp.demand->diverse_from == tunnel.id;
+}
 
 }  // namespace pomona

@@ -14,8 +14,8 @@ Tunnel* TunnelTable::find(TunnelId id) const {
   return match == tunnels_.end() ? nullptr : match->second.get();
 }
 
-const Tunnel* TunnelTable::find_saved(std::string_view name) const {
-  const Tunnel* tunnel = find(make_id(name));
+Tunnel* TunnelTable::find_saved(std::string_view name) const {
+  Tunnel* tunnel = find(make_id(name));
   return tunnel != nullptr && tunnel->saved && tunnel->name == name ? tunnel : nullptr;
 }
 
@@ -137,7 +137,7 @@ bool TunnelTable::has_partner(TunnelId tunnel, const Demand& demand) const {
          (demand.diverse_from && tunnels_.contains(*demand.diverse_from));
 }
 
-std::vector<Tunnel*> TunnelTable::find_partners(TunnelId tunnel, std::optional<TunnelId> named) {
+std::vector<Tunnel*> TunnelTable::find_partners(TunnelId tunnel, std::optional<TunnelId> named) const {
   std::vector<Tunnel*> partners;
   if (const auto naming = naming_partners_.find(tunnel); naming != naming_partners_.end()) {
     std::ranges::transform(naming->second, std::back_inserter(partners),

@@ -22,7 +22,7 @@ class TunnelTable {
   [[nodiscard]] RouterId get_own_id() const { return own_id_; }
 
   [[nodiscard]] Tunnel* find(TunnelId id) const;
-  [[nodiscard]] const Tunnel* find_saved(std::string_view name) const;
+  [[nodiscard]] Tunnel* find_saved(std::string_view name) const;
   [[nodiscard]] tl::unexpected<CommandError> make_not_found(std::string_view name) const;
   // Refuses a diverse_from that names no saved tunnel, unless `existing`, which may be null, already has it.
   [[nodiscard]] std::optional<CommandError> find_partner_error(const TunnelSpec& spec,
@@ -45,7 +45,7 @@ class TunnelTable {
   // Whether `demand` of `tunnel` names an existing tunnel, or another tunnel names `tunnel`.
   [[nodiscard]] bool has_partner(TunnelId tunnel, const Demand& demand) const;
   // Returns every tunnel that one of `tunnel`'s demands names, or that names `tunnel`, and `named`.
-  [[nodiscard]] std::vector<Tunnel*> find_partners(TunnelId tunnel, std::optional<TunnelId> named = {});
+  [[nodiscard]] std::vector<Tunnel*> find_partners(TunnelId tunnel, std::optional<TunnelId> named = {}) const;
 
   // Adds `transition`, which `tunnel` has just made, to its history, and publishes it as an event.
   void record_transition(Tunnel& tunnel, TunnelTransition transition, const SetupTrace& trace);

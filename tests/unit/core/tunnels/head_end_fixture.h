@@ -50,10 +50,14 @@ class HeadEndFixture : public testing::Test, TransitRouter {
   RequestLog log{context, settings, {}};
   TunnelTable table{context, settings, ted};
   HeadEndPart part{context, settings, ted, table};
-  PathSelector selector{part};
-  SetupEngine engine{part, signaling, selector, 0};
+  SetupQueue queue{part};
+  LinkUpHoldDown hold_down{part};
+  DiversityCoordinator diversity{part, queue, hold_down};
+  PathSelector selector{part, diversity};
+  SetupSignaler signaler{part, signaling, queue, diversity, 1};
+  SetupEngine engine{part, queue, hold_down, diversity, selector, signaler};
   PathHintStore path_hints{part, log};
-  TunnelLifecycle lifecycle{part, signaling, engine, path_hints};
+  TunnelLifecycle lifecycle{part, signaling, queue, diversity, engine, path_hints};
 
  private:
   bool route_detour(PathMessage& /*path*/) override { return false; }

@@ -1,0 +1,64 @@
+#include "core/tunnels/link_up_hold_down.h"
+
+#include <numeric>
+
+namespace pomona {
+namespace {
+
+// It exceeds the 1 s after which a starting router without a quorum signals its tunnels.
+constexpr Duration kLinkUpHoldDown = std::chrono::milliseconds(1250);
+constexpr Duration kMaxHoldDown = std::chrono::seconds(3);
+// Head-ends exchange no message about their setups, so only time orders those of different head-ends.
+constexpr Duration kMoveOrderInterval = std::chrono::milliseconds(75);
+
+TimePoint compute_end_time(TimePoint held_since, TimePoint last_return_time) {
+  return std::min(last_return_time + kLinkUpHoldDown, held_since + kMaxHoldDown);
+}
+
+}  // namespace
+
+std::optional<TimePoint> LinkUpHoldDown::hold_search(Setup& setup) {
+  const bool follows_return =
+      setup.is_restoration() && setup.has_waited() && last_return_time_ >= setup.started;
+  const TimePoint since = std::min(setup.claiming_since, get_now());
+  const TimePoint end = compute_end_time(since, std::max(last_return_time_, setup.started));
+  if ((setup.kind != SetupKind::kStart && !follows_return) || end <= get_now()) {
+    return std::nullopt;
+  }
+  set_claim(setup, since);
+  return end;
+}
+
+void LinkUpHoldDown::set_claim(Setup& setup, TimePoint time) {
+  const TunnelSpec& spec = setup.demand->spec;
+  claimed_mbps_[spec.priority] -=
+      std::exchange(setup.claiming_since, time) == kNever ? 0 : spec.bandwidth_mbps;
+  claimed_mbps_[spec.priority] += time == kNever ? 0 : spec.bandwidth_mbps;
+}
+
+// A request does not wait for a lower priority, which it would then preempt. A drain move keeps its turn.
+bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> path) const {
+  const TunnelSpec& spec = setup.demand->spec;
+  const TimePoint start =
+      setup.is_request() ? setup.deadline - get_refusal_delay(settings_.timers) : setup.started;
+  const auto claims = std::span(claimed_mbps_).first(setup.is_request() ? spec.priority + 1 : kPriorityCount);
+  const Mbps claimed_mbps = std::reduce(claims.begin(), claims.end());
+  const auto consumes_claimed_bandwidth = [&, &active = setup.tunnel->active](EdgeIndex edge) {
+    const bool is_own = active && std::ranges::count(active->edges, edge) > 0;
+    const Mbps growth_mbps = spec.bandwidth_mbps - (is_own ? active->demand->spec.bandwidth_mbps : 0);
+    return growth_mbps > 0 && ted_.get_bandwidth().get_free_mbps(edge) - growth_mbps < claimed_mbps;
+  };
+  return (setup.is_request() || setup.is_optional()) && setup.displacement_time == kNever &&
+         claimed_mbps > 0 && get_now() < start + kMaxHoldDown &&
+         std::ranges::any_of(path, consumes_claimed_bandwidth);
+}
+
+void LinkUpHoldDown::hold_moves(TimePoint since) {
+  end_time_ = compute_end_time(since, get_now());
+}
+
+TimePoint LinkUpHoldDown::get_move_time(SetupKind kind) const {
+  return end_time_ + (kind == SetupKind::kDrainMove ? 1 : 2) * kMoveOrderInterval;
+}
+
+}  // namespace pomona

@@ -1,0 +1,37 @@
+// Orders the claims on links that return: the last paths of down tunnels, their searches, drain moves, and
+// then reoptimizations.
+//
+// The links of a conduit, and routers that start together, return one by one. A search in between would take
+// bandwidth from last paths that are about to return, also from those of other head-ends.
+#pragma once
+
+#include "core/tunnels/head_end_part.h"
+
+namespace pomona {
+
+class LinkUpHoldDown : HeadEndPart {
+ public:
+  explicit LinkUpHoldDown(const HeadEndPart& part) : HeadEndPart(part) {}
+
+  void handle_links_returned() { last_return_time_ = get_now(); }
+  // Returns until when `setup` may try only its last path, if it is held. The first searches after a cut
+  // never are.
+  [[nodiscard]] std::optional<TimePoint> hold_search(Setup& setup);
+  // From `time` on, or never, other setups leave enough free bandwidth for `setup`.
+  void set_claim(Setup& setup, TimePoint time);
+  // Whether `setup` must wait, because `path` may take bandwidth that others have claimed.
+  [[nodiscard]] bool must_yield(const Setup& setup, std::span<const EdgeIndex> path) const;
+
+  // A link has returned during a reoptimization pass whose first trigger was at `since`.
+  void hold_moves(TimePoint since);
+  // When the held restorations of all head-ends search, and when moves of `kind` may follow.
+  [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
+  [[nodiscard]] TimePoint get_move_time(SetupKind kind) const;
+
+ private:
+  TimePoint last_return_time_ = TimePoint::min();
+  TimePoint end_time_;
+  std::array<Mbps, kPriorityCount> claimed_mbps_{};  // By priority.
+};
+
+}  // namespace pomona

@@ -1,0 +1,273 @@
+#include "core/tunnels/setup_queue.h"
+
+#include "core/model/invariant.h"
+#include "core/paths/failure_explanation.h"
+#include "core/paths/widest_paths.h"
+#include "core/tunnels/obstacle_check.h"
+
+namespace pomona {
+namespace {
+
+using setup_state::AwaitingLedgerReports;
+using setup_state::Blocked;
+using setup_state::Queued;
+
+constexpr std::size_t kMaxWakeCountPerStep = 1024;
+// Blocked restorations that wake up precede requests and moves, but most of them fail again. After this many
+// steps they are served round-robin, and leave every other step to the other setups.
+constexpr std::size_t kMaxOrderedRetrySteps = 256;
+// Waking blocked setups searches the whole graph, so it is rarer in a large network.
+constexpr Duration kMinWakeInterval = std::chrono::milliseconds(20);
+constexpr Duration kWakeIntervalPerRouter = std::chrono::microseconds(33);
+constexpr Duration kWakeIntervalPerSetup = std::chrono::microseconds(5);
+// Without an improvement, a wake round only keeps the reasons of down tunnels current.
+constexpr Duration kReasonReviewInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+void SetupQueue::add_setup(Tunnel& tunnel, SetupGoal goal) {
+  std::unique_ptr<Setup>& setup = goal.is_request() ? tunnel.change : tunnel.reroute;
+  POMONA_CHECK(!setup && (goal.is_request() || goal.is_move() == tunnel.active.has_value()),
+               "tunnel {} starts a setup of kind {} with has_setup={} and active={}", tunnel.name,
+               static_cast<int>(goal.kind), setup != nullptr, tunnel.active.has_value());
+  setup = std::make_unique<Setup>(Setup{std::move(goal), &tunnel, get_now()});
+  setup->demand = setup->demand ? setup->demand : tunnel.saved;
+  table_.update_diversity(tunnel);
+  if (setup->is_move()) {
+    setup->deadline = std::min(setup->deadline, get_now() + setup->get_policy().move_timeout);
+  } else if (setup->is_request()) {
+    unblocked_requests_.insert(setup->started);
+  }
+  if (setup->search_from > get_now()) {
+    set_state(*setup, setup_state::HoldDown{}, setup->search_from);
+  } else {
+    wake_setup(*setup);
+  }
+}
+
+std::unique_ptr<Setup> SetupQueue::remove_setup(Setup& setup) {
+  unschedule_setup(setup);
+  if (setup.is_request() && !setup.was_blocked) {
+    unblocked_requests_.erase(unblocked_requests_.find(setup.started));
+  }
+  return std::move(setup.is_request() ? setup.tunnel->change : setup.tunnel->reroute);
+}
+
+void SetupQueue::mark_blocked(Setup& setup) {
+  if (!std::exchange(setup.was_blocked, true) && setup.is_request()) {
+    unblocked_requests_.erase(unblocked_requests_.find(setup.started));
+  }
+}
+
+SetupQueue::Key SetupQueue::make_key(const Setup& setup) {
+  const TunnelSpec& spec = setup.demand->spec;
+  return {setup.get_policy().work_class, setup.needs_search, spec.priority, -spec.bandwidth_mbps,
+          setup.tunnel->id};
+}
+
+Setup& SetupQueue::get_setup(const Key& key) const {
+  return *table_.find(key.tunnel)
+              ->find_setup(key.work_class == WorkClass::kRequest ? LspRole::kChange : LspRole::kReroute);
+}
+
+void SetupQueue::unschedule_setup(const Setup& setup) {
+  const Key key = make_key(setup);
+  if (setup.is_in<Queued>()) {
+    queued_.erase(key);
+    retries_.erase(key);
+  } else if (setup.is_in<Blocked>()) {
+    blocked_.erase(key);
+  } else if (setup.is_in<AwaitingLedgerReports>()) {
+    awaiting_reports_.erase(key);
+  } else if (setup.is_in<setup_state::Signaling>() && setup.is_move()) {
+    --unanswered_move_count_;
+  }
+  timers_.erase({setup.timer, key});
+}
+
+void SetupQueue::set_state(Setup& setup, setup_state::Variant state, TimePoint timer) {
+  unschedule_setup(setup);
+  setup.state = std::move(state);
+  setup.timer = timer;
+  const auto* queued = std::get_if<Queued>(&setup.state);
+  const bool is_signaling = setup.is_in<setup_state::Signaling>();
+  POMONA_CHECK(queued != nullptr || setup.is_in<setup_state::AwaitingPartner>() ||
+                   is_signaling == setup.lsp.has_value(),
+               "the setup of tunnel {} enters state {} with lsp={}", setup.tunnel->name, setup.state.index(),
+               setup.lsp.has_value());
+  setup.needs_search =
+      (queued != nullptr ? queued->cursor : setup.make_first_cursor()).stage != SearchStage::kSuggestion;
+  const Key key = make_key(setup);
+  if (queued != nullptr) {
+    (setup.is_restoration() && setup.was_blocked ? retries_ : queued_).insert(key);
+  } else if (setup.is_in<Blocked>()) {
+    blocked_.insert(key);
+  } else if (setup.is_in<AwaitingLedgerReports>()) {
+    awaiting_reports_.insert(key);
+  } else if (is_signaling && setup.is_move()) {
+    ++unanswered_move_count_;
+  }
+  if (timer != kNever) {
+    timers_.emplace(timer, key);
+  }
+}
+
+bool SetupQueue::has_due_step() {
+  if (ted_.take_feedback_expiry()) {
+    handle_bandwidth_improved();
+  }
+  if (blocked_.empty()) {
+    pending_changes_ = {};
+    wake_round_.reset();
+  }
+  return has_new_replies() || std::min({get_timer_time(), get_wake_time(), get_search_time()}) <= get_now();
+}
+
+TimePoint SetupQueue::get_next_deadline() const {
+  if (has_new_replies()) {
+    return get_now();
+  }
+  const TimePoint timer = std::min(get_search_time(), get_timer_time());
+  return blocked_.empty() ? timer : std::min({timer, get_wake_time(), ted_.get_next_expiry()});
+}
+
+void SetupQueue::run_next_step(const std::function<void(Setup&)>& serve) {
+  if (has_new_replies()) {
+    wake_answered_setups();
+  } else if (get_timer_time() <= get_now()) {
+    Setup& setup = get_setup(timers_.begin()->second);
+    if (setup.is_in<setup_state::Signaling>()) {
+      serve(setup);
+    } else if (is_awaiting_reports(ted_, setup)) {
+      set_state(setup, setup.state, get_now() + LedgerQueries::kMinQueryInterval);
+    } else {
+      wake_setup(setup);
+    }
+  } else if (get_wake_time() <= get_now()) {
+    wake_blocked_setups();
+  } else {
+    const Key key = select_next_setup();
+    const bool is_retry = retries_.contains(key);
+    serve(get_setup(key));
+    if (const auto next = retries_.lower_bound(key); is_retry) {
+      next_retry_key_ = next == retries_.end() ? std::nullopt : std::optional(*next);
+    }
+    retry_step_count_ = retries_.empty() ? 0 : retry_step_count_ + 1;
+  }
+}
+
+bool SetupQueue::can_serve_queued() const {
+  return !queued_.empty() && (queued_.begin()->work_class != WorkClass::kMove ||
+                              unanswered_move_count_ < context_.overload.get_move_window());
+}
+
+SetupQueue::Key SetupQueue::select_next_setup() const {
+  if (retries_.empty()) {
+    return *queued_.begin();
+  }
+  const bool uses_round_robin = retry_step_count_ > kMaxOrderedRetrySteps;
+  const auto next =
+      uses_round_robin && next_retry_key_ ? retries_.lower_bound(*next_retry_key_) : retries_.end();
+  const Key retry_key = *(next == retries_.end() ? retries_.begin() : next);
+  if (!can_serve_queued()) {
+    return retry_key;
+  }
+  return uses_round_robin && retry_step_count_ % 2 == 0 ? *queued_.begin()
+                                                        : std::min(*queued_.begin(), retry_key);
+}
+
+// A lone link failure may be the first sign of a cut conduit. A search waits a moment for the others, because
+// a path through the same conduit costs a round trip.
+TimePoint SetupQueue::get_search_time() const {
+  return !can_serve_queued() && retries_.empty()
+             ? kNever
+             : std::max(get_now(), ted_.get_diagnosis().evidence_deadline);
+}
+
+// Checks at most kMaxWakeCountPerStep setups. The others are checked when their query timers expire.
+void SetupQueue::wake_answered_setups() {
+  ledger_reply_count_ = ted_.get_ledger_reply_count();
+  const std::vector<Key> keys(
+      awaiting_reports_.begin(),
+      std::ranges::next(awaiting_reports_.begin(), kMaxWakeCountPerStep, awaiting_reports_.end()));
+  context_.budget.charge(keys.size());
+  for (const Key& key : keys) {
+    if (Setup& setup = get_setup(key); !is_awaiting_reports(ted_, setup)) {
+      wake_setup(setup);
+    }
+  }
+}
+
+TimePoint SetupQueue::get_wake_time() const {
+  if (blocked_.empty()) {
+    return kNever;
+  }
+  return wake_round_
+             ? get_now()
+             : next_wake_time_ + (pending_changes_ == TedChanges{} ? kReasonReviewInterval : Duration{});
+}
+
+// One widest-path search tells which of the blocked setups of one priority need a search of their own.
+void SetupQueue::wake_blocked_setups() {
+  const Graph& graph = ted_.get_graph();
+  if (!wake_round_) {
+    wake_round_ = {*blocked_.begin(), std::exchange(pending_changes_, {})};
+    next_wake_time_ =
+        get_now() + std::max({kMinWakeInterval, kWakeIntervalPerRouter * std::ssize(graph.get_nodes()),
+                              kWakeIntervalPerSetup * std::ssize(blocked_)});
+  }
+  std::vector<Key> keys;
+  auto next = blocked_.lower_bound(wake_round_->next_key);
+  for (; next != blocked_.end() && keys.size() < kMaxWakeCountPerStep &&
+         (keys.empty() || next->priority == keys.front().priority);
+       ++next) {
+    keys.push_back(*next);
+  }
+  const bool is_last_step = next == blocked_.end();
+  wake_round_->next_key = is_last_step ? Key{} : *next;
+
+  const TedChanges changes = wake_round_->changes;
+  FitFilter filter(ted_.get_bandwidth(), ted_.get_own_node());
+  context_.budget.charge(keys.size() + graph.get_nodes().size());
+  for (const Key& key : keys) {
+    Setup& setup = get_setup(key);
+    const NodeIndex tail_end = graph.find_node(setup.demand->tail_end);
+    const bool may_gain =
+        changes.has_topology_change ||
+        (changes.has_more_bandwidth && !std::get<Blocked>(setup.state).needs_topology_change);
+    // The filter knows nothing of a tunnel's credit for its own reservations, or for those of a partner.
+    if (may_gain &&
+        (changes.has_topology_change || setup.tunnel->active || table_.has_partner(key.tunnel, *setup.demand)
+             ? is_reachable(tail_end)
+             : filter.may_fit(tail_end, setup.demand->spec.bandwidth_mbps, key.priority))) {
+      wake_setup(setup);
+    } else if (setup.is_restoration() && setup.timer == kNever) {
+      review_down_reason(setup, changes.has_lost_links || changes.has_topology_change);
+    }
+  }
+  if (is_last_step) {
+    wake_round_.reset();
+  }
+}
+
+void SetupQueue::review_down_reason(Setup& setup, bool has_topology_change) {
+  Reason& reason = setup.tunnel->state.get_down_reason();
+  if ((has_topology_change && reason.code != ReasonCode::kUnreachable) ||
+      (!std::get<Blocked>(setup.state).needs_topology_change &&
+       !update_blocking_links(ted_.get_bandwidth(), setup.demand->spec.priority, reason.blocking_links))) {
+    setup.explain_at = get_now() + kExplanationDelay;
+    set_state(setup, setup.state, setup.explain_at);
+  }
+}
+
+// A link that comes up during a wake round starts another one.
+bool SetupQueue::is_reachable(NodeIndex node) {
+  std::vector<Mbps>& reachability = wake_round_->reachability;
+  if (reachability.empty()) {
+    reachability = compute_widest_paths(ted_.get_bandwidth(), ted_.get_own_node(), kLowestPriority,
+                                        AdmissionLevel::kIgnoreBandwidth, 1);
+  }
+  return node < reachability.size() && reachability[node] > 0;
+}
+
+}  // namespace pomona

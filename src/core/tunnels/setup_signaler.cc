@@ -1,0 +1,171 @@
+#include "core/tunnels/setup_signaler.h"
+
+#include "core/paths/edge_filter.h"
+
+namespace pomona {
+namespace {
+
+// No message is lost while its adjacencies live, so a setup without an answer is either a claim whose victims
+// do not leave, or is slowed by overloaded routers, to whose load a retry would add.
+constexpr Duration kClaimTimeout = std::chrono::seconds(2);  // For each link with victims.
+constexpr Duration kSetupTimeout = std::chrono::seconds(6);
+// Late routers each hold a message for their batching delay, so a retry would take just as long.
+constexpr Duration kMaxLateSetupTime = std::chrono::seconds(60);
+
+bool is_preempting(const Setup& setup) {
+  const auto* state = std::get_if<setup_state::Signaling>(&setup.state);
+  return state != nullptr && state->admission == ReserveMode::kPreempt;
+}
+
+}  // namespace
+
+void SetupSignaler::send_path(Setup& setup, SelectedPath path) {
+  Tunnel& tunnel = *setup.tunnel;
+  const TimePoint timer = get_now() + 2 * ted_.measure_path(path.edges).delay + get_timeout(setup, path);
+  // The own link needs no estimate, and a link shared with another own LSP takes little or nothing more.
+  EdgeList pending_edges(path.edges.begin() + 1, path.edges.end());
+  tunnel.for_each_lsp([&](const Lsp& own, LspRole /*role*/) {
+    const auto is_shared = [&](EdgeIndex edge) { return std::ranges::count(own.edges, edge) > 0; };
+    pending_edges.erase(std::ranges::remove_if(pending_edges, is_shared).begin(), pending_edges.end());
+  });
+  pending_edge_count_ += pending_edges.size();
+  ted_.add_pending(pending_edges, setup.demand->spec.bandwidth_mbps);
+
+  setup.lsp = {{tunnel.id, ++last_lsp_id_},
+               setup.demand,
+               path.edges,
+               ted_.make_route(path.edges),
+               !path.is_head_end_routed,
+               ted_.compute_delay_digest(path.edges)};
+  ++attempt_count_;
+  setup.trace.queueing = setup.trace.attempt_count++ == 0 ? get_now() - setup.started : setup.trace.queueing;
+  setup.trace.used_plan =
+      setup.route_source == RouteSource::kPlan && setup.lsp->route == setup.suggested_route;
+  setup.last_attempt = get_now();
+  setup.has_tried_suggestion |= !setup.needs_search;
+  setup.partner_moves = std::move(path.partner_moves);
+  setup.round.partner_move_count += setup.partner_moves.empty() ? 0 : 1;
+  table_.update_edge_index(tunnel);
+  diversity_.handle_lsp_added(tunnel);
+  queue_.set_state(setup, setup_state::Signaling{path.admission, std::move(pending_edges)}, timer);
+  signaling_.start_setup(make_path_message(setup, path));
+}
+
+// At worst, a Resv waits for the victims of one link after the other. After a timeout, the TED may have
+// missed such links.
+Duration SetupSignaler::get_timeout(const Setup& setup, const SelectedPath& path) const {
+  if (path.admission != ReserveMode::kPreempt) {
+    return kSetupTimeout;
+  }
+  const BandwidthView& bandwidth = ted_.get_bandwidth();
+  const auto claim_count = std::ranges::count_if(path.edges, [&](EdgeIndex edge) {
+    return setup.has_timed_out || bandwidth.get_free_mbps(edge) < setup.demand->spec.bandwidth_mbps;
+  });
+  return kClaimTimeout * std::max<Duration::rep>(claim_count, 1) + context_.overload.get_timeout_grace();
+}
+
+PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedPath& path) const {
+  const DrainUse drain_use = setup.get_policy().drain_use;
+  const std::uint32_t failure_count = setup.round.failure_count;
+  PathMessage message{
+      .lsp = setup.lsp->id,
+      .name = {settings_.name, setup.tunnel->name},
+      .head_end = table_.get_own_id(),
+      .tail_end = setup.demand->tail_end,
+      .bandwidth_mbps = setup.demand->spec.bandwidth_mbps,
+      .priority = setup.demand->spec.priority,
+      .admission = path.admission,
+      .is_head_end_routed = path.is_head_end_routed,
+      .refuses_drained = drain_use == DrainUse::kLastAttempt ? failure_count < kMaxImmediateRetries
+                                                             : drain_use != DrainUse::kLastResort,
+      // Waiting at a full link costs up to a round trip, which a restoration spends only when it has no
+      // alternative.
+      .may_wait = setup.is_request() || setup.was_blocked || failure_count > kMaxImmediateRetries,
+      .crankback_budget = path.detour_budget,
+      .explicit_route = setup.lsp->route,
+      .constraints = setup.demand->constraints};
+  const Graph& graph = ted_.get_graph();
+  for (const EdgeIndex index : path.edges) {
+    const Edge& edge = graph.get_edge(index);
+    if (edge.is_drained) {
+      message.known_drained_links.push_back(graph.get_details(index).link);
+    }
+    if (enters_drained_transit(graph, edge, graph.get_edge(path.edges.back()).to)) {
+      message.known_drained_routers.push_back(graph.get_node(edge.to).id);
+    }
+  }
+  return message;
+}
+
+bool SetupSignaler::record_resv(Setup& setup, ResvMessage resv) {
+  Lsp& lsp = *setup.lsp;
+  clear_pending_edges(setup);
+  if (!resv.recorded_route.empty()) {  // A detour used another router's TED.
+    lsp.route = std::move(resv.recorded_route);
+    lsp.edges = ted_.resolve_route(table_.get_own_id(), lsp.route);
+    lsp.delay_digest = ted_.compute_delay_digest(lsp.edges);
+    table_.update_edge_index(*setup.tunnel);
+  }
+  if (lsp.edges.size() != lsp.route.size()) {
+    return false;
+  }
+  ted_.record_samples(lsp.edges, resv.samples);
+  setup.trace.crankback_count += resv.crankback_count;
+  setup.trace.retrying = setup.last_attempt - setup.started - setup.trace.queueing;
+  setup.trace.signaling = get_now() - setup.last_attempt;
+  return true;
+}
+
+void SetupSignaler::record_path_error(Setup& setup, const PathErrMessage& error) {
+  const EdgeIndex edge = ted_.record_path_error(setup.lsp->edges, error);
+  if (setup.last_attempt < diversity_.get_release_time(setup)) {
+    return;  // The Path may have overtaken the teardown of a displaced partner.
+  }
+  if (error.reason == ReasonCode::kInsufficientBandwidth && std::ranges::count(setup.full_edges, edge) == 0) {
+    setup.full_edges.push_back(edge);
+  }
+  const bool is_explained_by_feedback =
+      error.reason == ReasonCode::kLinkDown ||
+      (!error.samples.empty() && error.samples.front() < setup.demand->spec.bandwidth_mbps &&
+       !is_preempting(setup));
+  const bool is_last_resort =
+      error.reason == ReasonCode::kDrained && setup.get_policy().drain_use == DrainUse::kLastAttempt;
+  if (edge != kNoEdge && !is_explained_by_feedback && !is_last_resort) {
+    setup.round.refusing_edges.push_back(edge);
+  }
+  if (error.reason != ReasonCode::kLinkDown) {
+    setup.tunnel->released.clear();  // Other tunnels have taken that bandwidth.
+  } else if (setup.route_source == RouteSource::kFailedLsp || setup.kind == SetupKind::kStart) {
+    setup.has_tried_suggestion = false;  // The last path may not have returned in full.
+  }
+}
+
+bool SetupSignaler::record_timeout(Setup& setup) {
+  if (!is_preempting(setup) && !context_.overload.allows_retransmission() &&
+      get_now() < setup.last_attempt + kMaxLateSetupTime) {
+    queue_.set_state(setup, setup.state, get_now() + kSetupTimeout);
+    return false;
+  }
+  ++timeout_count_;
+  setup.has_timed_out = true;
+  return true;
+}
+
+void SetupSignaler::release_lsp(Setup& setup) {
+  if (setup.lsp) {
+    clear_pending_edges(setup);
+    signaling_.tear_down(setup.lsp->id);
+    setup.lsp.reset();
+    diversity_.wake_partners(*setup.tunnel);
+  }
+}
+
+void SetupSignaler::clear_pending_edges(Setup& setup) {
+  if (auto* state = std::get_if<setup_state::Signaling>(&setup.state)) {
+    pending_edge_count_ -= state->pending_edges.size();
+    ted_.add_pending(std::exchange(state->pending_edges, {}), -setup.demand->spec.bandwidth_mbps);
+  }
+  queue_.handle_bandwidth_improved();
+}
+
+}  // namespace pomona
