@@ -80,6 +80,7 @@ LinkChange predict_links(const ReportedNetwork& current, const Topology& topolog
       change.before[router].emplace_back(*existing).reserved_mbps = 0;
       after.is_up = existing->is_up;
       after.load_mbps = existing->load_mbps;
+      after.measured_delay = existing->measured_delay;
       after.is_drained = existing->is_drained && existing->srlgs == after.srlgs;
     }
   }

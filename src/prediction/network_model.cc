@@ -21,7 +21,8 @@ AdvertisedLink advertise_link(const LinkView& link, const std::set<Drain>& drain
                        .admin_groups = link.admin_groups},
           .adjacency_id = link.is_up ? 1U : 0U,
           .is_drained = link.is_drained || drains.contains({DrainKind::kLink, link.name}) ||
-                        std::ranges::any_of(link.srlgs, is_srlg_drained)};
+                        std::ranges::any_of(link.srlgs, is_srlg_drained),
+          .measured_delay = link.measured_delay.value_or(Duration{})};
 }
 
 }  // namespace

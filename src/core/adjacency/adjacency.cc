@@ -38,23 +38,26 @@ std::optional<std::string> find_version_error(const wire::Hello& hello) {
 Adjacency::Adjacency(std::string router, const LinkSettings& link, const Timers& timers)
     : link_(make_link_id(link.name)),
       timers_(timers),
-      delay_(link.delay),
       router_(std::move(router)),
       link_name_(link.name),
-      neighbor_(link.neighbor) {}
+      neighbor_(link.neighbor) {
+  delay_monitor_.set_declared_delay(link.delay);
+}
 
 void Adjacency::reconfigure(const LinkSettings& link, const Timers& timers) {
-  if (std::exchange(timers_, timers) != timers && connection_) {
+  if (connection_ && (timers != timers_ || link.delay != delay_monitor_.get_declared_delay())) {
     connection_->has_sent_timers = false;
   }
-  delay_ = link.delay;
+  timers_ = timers;
+  delay_monitor_.set_declared_delay(link.delay);
 }
 
 void Adjacency::open_connection(TimePoint now, std::uint64_t nonce, std::uint64_t boot_id) {
   connection_ = Connection{.lease = Lease(now, {.hold_time = get_handshake_timeout(timers_)}),
-                           .pacer = FramePacer(2 * delay_, nonce),
+                           .pacer = FramePacer(2 * delay_monitor_.get_declared_delay(), nonce),
                            .nonce = nonce,
                            .boot_id = boot_id};
+  delay_monitor_.restart_measurement();
   // A token bucket passes the first probes at once, and the next one would end this adjacency too.
   if (now < probe_lost_at_ + kProbeSuspensionTime) {
     connection_->pacer.get_window().disable_probes();
@@ -107,6 +110,13 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
                                                   {timers, network_link_count, lease_grace_ > Duration{}});
       !result) {
     return result;
+  }
+  if (frame.lease().echo_timestamp_us() != 0) {
+    delay_monitor_.record_sample({.sent_at = connection.lease.get_timing().echoed_at,
+                                  .round_trip = connection.lease.get_last_round_trip(),
+                                  .has_waited = frame.lease().is_backlogged() || is_backlogged(),
+ .transmission_time = connection.pacer.get_window().estimate_transmission_time(timers)},
+                                 now);
   }
   connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
   if (frame.lease().adjacency_id() == 0) {
@@ -214,9 +224,11 @@ bool Adjacency::fill_frame(wire::Frame& frame, TimePoint now) {
     wire::LinkTimers& timers = *frame.mutable_lease()->mutable_timers();
     timers.set_keepalive_interval_us(static_cast<std::uint32_t>(timers_.keepalive_interval.count()));
     timers.set_hold_time_us(static_cast<std::uint32_t>(timers_.hold_time.count()));
+    timers.set_delay_us(static_cast<std::uint32_t>(delay_monitor_.get_declared_delay().count()));
   }
   connection.has_sent_ready = is_ready(now);
   frame.mutable_lease()->set_adjacency_id(connection.has_sent_ready ? compute_id() : 0);
+  frame.mutable_lease()->set_is_backlogged(is_backlogged());
   connection.is_handshake_reply_due = false;
   connection.is_keepalive_due = false;
   return is_keepalive;
@@ -230,7 +242,15 @@ bool Adjacency::finish_frame(wire::Frame& frame, TimePoint now) {
     connection.blocked_age_bytes += measure_age_bytes(frame);
     connection.is_writable = connection.blocked_age_bytes >= connection.pacer.get_window().get_size_bytes();
   }
+  if (is_up() && !is_backlogged() && delay_monitor_.take_probe(now)) {
+    frame.mutable_lease()->set_requests_ack(true);
+    return true;
+  }
   return is_urgent;
+}
+
+bool Adjacency::is_backlogged() const {
+  return is_overloaded_ || connection_->pacer.get_window().is_busy();
 }
 
 // Ages also enter a socket that is not writable: the window bounds them, and a keepalive without them would
@@ -266,7 +286,7 @@ TimePoint Adjacency::get_next_deadline() const {
 
 LinkTiming Adjacency::get_timing() const {
   LinkTiming timing = connection_->lease.get_timing();
-  timing.round_trip = std::max(timing.round_trip, 2 * delay_);
+  timing.round_trip = std::max(timing.round_trip, 2 * delay_monitor_.get_declared_delay());
   return timing;
 }
 
@@ -279,6 +299,7 @@ Timers Adjacency::get_negotiated_timers() const {
 // once, and shorter ones never shorten a term that the lease already has.
 void Adjacency::apply_peer_timers(const wire::Lease& message) {
   if (message.has_timers()) {
+    delay_monitor_.set_reverse_delay(Duration(message.timers().delay_us()));
     connection_->peer_hold_time = std::min(Duration(message.timers().hold_time_us()), kMaxHoldTime);
     connection_->peer_keepalive_interval =
         std::min(Duration(message.timers().keepalive_interval_us()), connection_->peer_hold_time / 2);

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "core/adjacency/delay_monitor.h"
 #include "core/adjacency/flap_damper.h"
 #include "core/adjacency/frame_pacer.h"
 #include "core/adjacency/lease.h"
@@ -41,6 +42,7 @@ class Adjacency {
   // recent renewals were late.
   void handle_keepalive_tick(Duration lease_grace = {}, Duration max_renewal_grace = {});
   void raise_max_renewal_grace(Duration grace) { max_renewal_grace_ = std::max(max_renewal_grace_, grace); }
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   void request_keepalive();
   void set_writable(bool is_writable);
 
@@ -72,6 +74,7 @@ class Adjacency {
   }
   // Each of keepalive_interval and hold_time is the larger of the two ends' values. Requires a connection.
   [[nodiscard]] Timers get_negotiated_timers() const;
+  [[nodiscard]] const DelayMonitor& get_delay_monitor() const { return delay_monitor_; }
   // The link is unstable before this time.
   [[nodiscard]] TimePoint get_stable_time() const { return damper_.get_stable_time(); }
 
@@ -101,6 +104,7 @@ class Adjacency {
 
   [[nodiscard]] tl::expected<void, std::string> check_hello(const wire::Hello& hello) const;
   void apply_peer_timers(const wire::Lease& message);
+  [[nodiscard]] bool is_backlogged() const;
   void record_renewal(TimePoint old_expiry, TimePoint now);
   [[nodiscard]] bool may_send_payload() const { return is_up() && connection_->is_writable; }
   [[nodiscard]] TimePoint get_keepalive_time() const;
@@ -112,7 +116,8 @@ class Adjacency {
   std::optional<Connection> connection_;
   FlapDamper damper_;
   Timers timers_;
-  Duration delay_;
+  DelayMonitor delay_monitor_;
+  bool is_overloaded_ = false;
   Duration lease_grace_{};
   Duration max_renewal_grace_{};
   TimePoint probe_lost_at_ = TimePoint::min();  // When an adjacency last ended behind a probe.

@@ -78,6 +78,7 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
     return false;
   }
   const bool was_up = adjacency->is_up();
+  const Duration old_delay = adjacency->get_delay_monitor().get_measured_delay();
   if (const auto result = adjacency->handle_frame(frame, context_.now.monotonic, arrival_time,
                                                   std::max(network_link_count, std::ssize(links_)));
       !result) {
@@ -89,6 +90,7 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
     }
     return false;
   }
+  report_delay_change(*adjacency, old_delay);
   if (adjacency->detect_duplicate_neighbor(frame, context_.now.monotonic)) {
     context_.raise_alarm(
         "duplicate_router_name",
@@ -101,6 +103,19 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
     context_.output.events.emplace_back(AdjacencyEvent{.link = adjacency->get_link_name(), .is_up = true});
   }
   return adjacency->is_up();
+}
+
+void AdjacencyTable::report_delay_change(const Adjacency& adjacency, Duration old_delay) {
+  const DelayMonitor& monitor = adjacency.get_delay_monitor();
+  has_delay_change_ |= monitor.get_measured_delay() != old_delay;
+  if (monitor.get_measured_delay() > old_delay) {
+    context_.raise_alarm(
+        "link_delay_exceeded",
+        fmt::format("link {} has a measured one-way delay of {} us, but its delay_us is {}; paths "
+                    "now count the measured delay: correct delay_us",
+                    adjacency.get_link_name(), monitor.get_measured_delay().count(),
+                    monitor.get_declared_delay().count()));
+  }
 }
 
 void AdjacencyTable::expire_leases() {
@@ -130,6 +145,7 @@ bool AdjacencyTable::run_timers() {
   const Duration max_renewal_grace = get_max_renewal_grace(context_.overload);
   next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
+    adjacency.set_overloaded(context_.overload.is_batching());
     adjacency.handle_keepalive_tick(lease_grace, max_renewal_grace);
     earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }

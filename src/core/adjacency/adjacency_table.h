@@ -29,6 +29,8 @@ class AdjacencyTable {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   std::vector<AdjacencyChange> take_changes();
+  // Returns whether the measured delay of any link has changed since the last call.
+  bool take_delay_change() { return std::exchange(has_delay_change_, false); }
   // These return nullptr if `link` is not configured.
   [[nodiscard]] Adjacency* find_adjacency(LinkId link);
   [[nodiscard]] const Adjacency* find_adjacency(LinkId link) const;
@@ -40,6 +42,7 @@ class AdjacencyTable {
 
  private:
   Duration update_lease_grace();
+  void report_delay_change(const Adjacency& adjacency, Duration old_delay);
   void end_connection(Adjacency& adjacency, std::string_view cause);
   // Also asks the host to close the connection.
   void abort_connection(Adjacency& adjacency, std::string_view cause);
@@ -54,6 +57,7 @@ class AdjacencyTable {
   std::vector<Adjacency> adjacencies_;  // In the order of the settings.
   std::vector<LinkId> links_;           // The same order. Searching these touches one cache line.
   std::vector<AdjacencyChange> changes_;
+  bool has_delay_change_ = false;
   TimePoint next_tick_ = kNever;
   TimePoint earliest_expiry_ = kNever;  // A lower bound, since only a tick shortens leases.
   std::uint64_t loss_count_ = 0;

@@ -23,6 +23,7 @@ class FramePacer {
 
   [[nodiscard]] SendBudgets get_budgets() const;
   [[nodiscard]] SendWindow& get_window() { return window_; }
+  [[nodiscard]] const SendWindow& get_window() const { return window_; }
 
   // When an acknowledgment, a fragment or a probe needs a frame, or kNever.
   [[nodiscard]] TimePoint get_send_time(bool may_add_payload) const;

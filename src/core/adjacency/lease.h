@@ -29,6 +29,8 @@ class Lease {
   [[nodiscard]] TimePoint get_last_send_time() const { return last_sent_at_; }
   // `round_trip` is the measured one.
   [[nodiscard]] const LinkTiming& get_timing() const { return timing_; }
+  // Of the last message alone, which had an echo.
+  [[nodiscard]] Duration get_last_round_trip() const { return last_round_trip_; }
 
  private:
   [[nodiscard]] std::uint64_t get_timestamp(TimePoint time) const;

@@ -365,7 +365,7 @@ void Database::add_link_views(const Origin& origin, std::vector<DatabaseLinkView
                      .from = content.router,
                      .to = settings.neighbor,
                      .metric = settings.metric,
-                     .delay = settings.delay,
+                     .delay = content.links[index].get_delay(),
                      .capacity_mbps = settings.capacity_mbps,
                      .reservable_mbps = settings.reservable_mbps,
                      .load_mbps = graph_.get_details(edge).load_mbps,

@@ -140,7 +140,7 @@ NodeIndex Graph::set_router(std::string_view name, std::span<const AdvertisedLin
     if (update_labels(edges[index], links[index].settings, new_labels)) {
       needs_indexing[index] = true;
     }
-    update_attributes(edges[index], links[index].settings);
+    update_attributes(edges[index], links[index]);
     update_state(edges[index], links[index]);
   }
   // A copy reuses the old allocation, or makes one without spare capacity.
@@ -256,16 +256,20 @@ void Graph::remove_edge(EdgeIndex edge) {
   record_structural_change(edge);
 }
 
-void Graph::update_attributes(EdgeIndex edge, const LinkSettings& settings) {
+void Graph::update_attributes(EdgeIndex edge, const AdvertisedLink& link) {
+  const LinkSettings& settings = link.settings;
   Edge& fields = edges_[edge];
   EdgeDetails& details = details_[edge];
-  const auto delay_us = static_cast<std::uint32_t>(settings.delay.count());
-  if (fields.metric != settings.metric || fields.delay_us != delay_us) {
+  const auto delay_us = static_cast<std::uint32_t>(link.get_delay().count());
+  const auto declared_delay_us = static_cast<std::uint32_t>(settings.delay.count());
+  if (fields.metric != settings.metric || fields.delay_us != delay_us ||
+      details.declared_delay_us != declared_delay_us) {
     changes_.has_attribute_change |= fields.is_usable;
     routing_version_ += fields.is_usable && fields.metric != settings.metric ? 1 : 0;
     record_structural_change(edge);
     fields.metric = settings.metric;
     fields.delay_us = delay_us;
+    details.declared_delay_us = declared_delay_us;
   }
   if (details.capacity_mbps == settings.capacity_mbps &&
       details.reservable_mbps == settings.reservable_mbps) {

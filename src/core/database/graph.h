@@ -45,7 +45,7 @@ struct Edge {
   NodeIndex to = kNoNode;
   EdgeIndex reverse = kNoEdge;  // kNoEdge until the far end's record lists the link.
   std::uint32_t metric = 0;
-  std::uint32_t delay_us = 0;
+  std::uint32_t delay_us = 0;  // See AdvertisedLink::get_delay.
   std::int32_t free_mbps = 0;  // Unreserved bandwidth at the lowest priority.
   // The congestion threshold minus load minus reservable bandwidth. A reservation leaves the direction
   // uncongested if it is at most free_mbps + congestion_offset_mbps.
@@ -59,6 +59,7 @@ struct Edge {
 struct EdgeDetails {
   LinkId link{};
   std::uint64_t adjacency_id = 0;  // 0 while the link is down.
+  std::uint32_t declared_delay_us = 0;
   std::int32_t capacity_mbps = 0;
   std::int32_t reservable_mbps = 0;
   std::int32_t load_mbps = 0;
@@ -83,7 +84,9 @@ struct AdvertisedLink {
   std::uint64_t adjacency_id = 0;  // 0 while the link is down.
   bool is_drained = false;
   bool is_unstable = false;
+  Duration measured_delay{};  // 0 unless it is far above the declared delay.
 
+  [[nodiscard]] Duration get_delay() const { return std::max(settings.delay, measured_delay); }
   bool operator==(const AdvertisedLink&) const = default;
 };
 
@@ -194,7 +197,7 @@ class Graph {
   EdgeIndex find_or_add_edge(NodeIndex from, const LinkSettings& settings);
   void remove_edge(EdgeIndex edge);
   void record_structural_change(EdgeIndex edge) { details_[edge].structure_version = ++structure_version_; }
-  void update_attributes(EdgeIndex edge, const LinkSettings& settings);
+  void update_attributes(EdgeIndex edge, const AdvertisedLink& link);
   // Returns whether the edge's own SRLGs changed. It has then left the index, and needs add_to_srlg_index.
   bool update_labels(EdgeIndex edge, const LinkSettings& settings, NodeLabels& new_labels);
   [[nodiscard]] std::span<const GroupId> get_own_srlgs(EdgeIndex edge) const;

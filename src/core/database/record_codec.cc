@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/model/evidence_limits.h"
 #include "core/model/field_checks.h"
 
 namespace pomona {
@@ -31,6 +32,7 @@ void encode_link(const AdvertisedLink& link, wire::TopologyLink& message) {
   message.mutable_admin_groups()->Assign(settings.admin_groups.begin(), settings.admin_groups.end());
   message.set_is_drained(link.is_drained);
   message.set_is_unstable(link.is_unstable);
+  message.set_measured_delay_us(static_cast<std::uint32_t>(link.measured_delay.count()));
 }
 
 void decode_link(const wire::TopologyLink& message, AdvertisedLink& link) {
@@ -46,6 +48,7 @@ void decode_link(const wire::TopologyLink& message, AdvertisedLink& link) {
   link.adjacency_id = message.adjacency_id();
   link.is_drained = message.is_drained();
   link.is_unstable = message.is_unstable();
+  link.measured_delay = std::min(Duration(message.measured_delay_us()), kFailureReportDeadline);
 }
 
 ErrorMessage parse_body(const std::string& body, google::protobuf::MessageLite& message) {
@@ -113,7 +116,11 @@ std::size_t compute_max_drain_count(const RouterSettings& settings) {
   constexpr std::size_t kBytesPerReplica = 2;
   TopologyContent largest{.router = settings.name, .is_drained = true, .generation = settings.generation};
   for (const LinkSettings& link : settings.links) {
-    largest.links.push_back({.settings = link, .adjacency_id = 1, .is_drained = true, .is_unstable = true});
+    largest.links.push_back({.settings = link,
+                             .adjacency_id = 1,
+                             .is_drained = true,
+                             .is_unstable = true,
+                             .measured_delay = kFailureReportDeadline});
     largest.links.back().settings.reservable_mbps = kMaxMbps;
   }
   std::size_t byte_count = encode_topology(largest).size() + kFixedBytes;

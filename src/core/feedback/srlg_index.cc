@@ -47,9 +47,10 @@ GroupId SrlgIndex::find_site(NodeIndex node) {
 
 // All routers must name a site alike, so its ID is the complement of its members' smallest router ID.
 void SrlgIndex::add_site(NodeIndex start) {
-  const auto is_internal = [this](const Edge& edge) {
-    return edge.reverse != kNoEdge && edge.delay_us <= kMaxSiteDelayUs &&
-           graph_.get_edge(edge.reverse).delay_us <= kMaxSiteDelayUs;
+  const auto is_internal = [this](EdgeIndex edge) {
+    const EdgeIndex reverse = graph_.get_edge(edge).reverse;
+    return reverse != kNoEdge && graph_.get_details(edge).declared_delay_us <= kMaxSiteDelayUs &&
+           graph_.get_details(reverse).declared_delay_us <= kMaxSiteDelayUs;
   };
   std::vector<NodeIndex> members{start};
   is_visited_[start] = true;
@@ -60,7 +61,7 @@ void SrlgIndex::add_site(NodeIndex start) {
     const Node& member = graph_.get_node(members[head]);
     first_router = std::min(first_router, member.id);
     for (const EdgeIndex index : member.out_edges) {
-      if (const Edge& edge = graph_.get_edge(index); !is_internal(edge)) {
+      if (const Edge& edge = graph_.get_edge(index); !is_internal(index)) {
         long_edges.push_back(index);
       } else if (!is_visited_[edge.to]) {
         is_visited_[edge.to] = true;

@@ -211,6 +211,9 @@ void LinkState::run_timers() {
       modules_->originator.handle_conflicting_version(kind, *version);
     }
   }
+  if (modules_->adjacencies.take_delay_change()) {
+    modules_->originator.handle_delay_changed();
+  }
   modules_->originator.run_timers();
   const Synchronizer::Activity activity = modules_->flooder.get_synchronizer().take_activity();
   if (activity.has_withdrawal) {
@@ -290,6 +293,11 @@ TimePoint LinkState::get_next_deadline() const {
 bool LinkState::is_link_unstable(LinkId link) const {
   const EdgeIndex edge = get_graph().find_edge(get_own_node(), link);
   return edge != kNoEdge && get_graph().get_edge(edge).is_unstable;
+}
+
+std::optional<Duration> LinkState::get_measured_delay(LinkId link) const {
+  const Duration delay = modules_->adjacencies.find_adjacency(link)->get_delay_monitor().get_measured_delay();
+  return delay > Duration{} ? std::optional(delay) : std::nullopt;
 }
 
 const Graph& LinkState::get_graph() const {

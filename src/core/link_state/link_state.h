@@ -66,6 +66,8 @@ class LinkState {
   [[nodiscard]] std::uint64_t get_adjacency_id(LinkId link) const;
   // Whether either end reports that the link keeps failing.
   [[nodiscard]] bool is_link_unstable(LinkId link) const;
+  // The one-way delay that is advertised in place of the declared one, if any. `link` must be configured.
+  [[nodiscard]] std::optional<Duration> get_measured_delay(LinkId link) const;
 
   // May change the graph, but never an adjacency.
   void run_timers();

@@ -161,7 +161,9 @@ void Originator::update_topology() {
     link.settings.reservable_mbps = source_(id).reservable_mbps;
     link.adjacency_id = adjacencies_.get_adjacency_id(id);
     link.is_drained = drained_links_.contains(id);
-    const TimePoint stable_time = adjacencies_.find_adjacency(id)->get_stable_time();
+    const Adjacency& adjacency = *adjacencies_.find_adjacency(id);
+    link.measured_delay = adjacency.get_delay_monitor().get_measured_delay();
+    const TimePoint stable_time = adjacency.get_stable_time();
     link.is_unstable = context_.now.monotonic < stable_time;
     penalty_ends_at_ = std::min(penalty_ends_at_, link.is_unstable ? stable_time : kNever);
   }

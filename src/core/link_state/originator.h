@@ -27,6 +27,7 @@ class Originator {
   // The record of a lost link waits this long.
   void set_withdrawal_delay(Duration delay) { withdrawal_delay_ = delay; }
   void handle_adjacency_change(AdjacencyChange change);
+  void handle_delay_changed() { update_topology(); }
   void handle_bandwidth_changed() { has_unchecked_bandwidth_ = true; }
   // The network holds `version` of an own record, which is newer than the database's.
   void handle_conflicting_version(RecordKind kind, const RecordVersion& version);

@@ -17,7 +17,7 @@ struct LinkSettings {
   Mbps capacity_mbps = 0;
   Mbps reservable_mbps = 0;
   std::uint32_t metric = 10;
-  Duration delay{};  // The declared one-way delay, which routers advertise.
+  Duration delay{};  // The declared one-way delay. Routers advertise a far longer measured one instead.
   std::vector<std::string> srlgs;
   std::vector<std::string> admin_groups;
 

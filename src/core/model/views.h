@@ -82,6 +82,7 @@ struct LinkView {
   bool is_unstable = false;                            // The link keeps failing, so optional moves avoid it.
   std::optional<Duration> load_age;                    // Since the feed's last sample.
   std::optional<std::vector<ReservationView>> claims;  // The setups that wait for victims, if there are any.
+  std::optional<Duration> measured_delay;              // Set while it is advertised in place of `delay`.
 };
 
 enum class RecordKind : std::uint8_t { kTopology, kBandwidth };

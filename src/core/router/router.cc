@@ -140,6 +140,7 @@ std::vector<LinkSummary> Router::get_link_summaries() const {
     view.admin_groups = link.admin_groups;
     view.metric = link.metric;
     view.delay = link.delay;
+    view.measured_delay = modules_->link_state.get_measured_delay(id);
     view.is_up = modules_->link_state.is_adjacency_up(id);
     view.is_unstable = modules_->link_state.is_link_unstable(id);
     view.load_age = modules_->congestion.get_load_age(id);

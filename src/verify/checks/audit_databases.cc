@@ -191,8 +191,8 @@ class DatabaseAudit {
     }
     const LinkView& link = *links_.find_view(direction);
     const LinkView& reverse = *links_.find_view(get_reverse_direction(direction));
-    if (entry.delay != link.delay) {
-      return fmt::format("delay_us {}, expected {}", entry.delay.count(), link.delay.count());
+    if (const Duration delay = link.measured_delay.value_or(link.delay); entry.delay != delay) {
+      return fmt::format("delay_us {}, expected {}", entry.delay.count(), delay.count());
     }
     if (!std::ranges::is_permutation(entry.admin_groups, link.admin_groups)) {
       return fmt::format("admin_groups [{}], expected [{}]", fmt::join(entry.admin_groups, ", "),

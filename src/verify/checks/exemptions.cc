@@ -111,6 +111,11 @@ bool Exemptions::may_report_disk_fault(const std::string& reporter, const std::s
 }
 
 void Exemptions::record_alarm(const std::string& router, const AlarmEvent& alarm) {
+  if (std::int64_t delay_us = 0; alarm.code == "link_delay_exceeded" &&
+      absl::SimpleAtoi(parse_name_after("delay of ", alarm.message), &delay_us)) {
+    measured_delays_[{router, parse_name_after("link ", alarm.message)}] = Duration(delay_us);
+    record_delays(options_.get_settings(router), /*has_converged=*/false);
+  }
   const auto codes = start_alarm_codes_.find(router);
   if (codes != start_alarm_codes_.end() && parse_name_after("replica ", alarm.message).empty()) {
     codes->second.erase(alarm.code);
@@ -161,6 +166,7 @@ void Exemptions::record_reconfiguration(const RouterSettings& settings) {
 void Exemptions::record_convergence() {
   removed_links_.clear();
   links_with_changed_delay_.clear();
+  std::erase_if(measured_delays_, [this](const auto& entry) { return !was_impaired(entry.first.second, now_); });
   raised_limits_mbps_.clear();
   has_changed_groups_ = false;
   has_changed_metrics_ = false;
@@ -193,7 +199,7 @@ void Exemptions::record_replicas(const StatusView& status) {
 
 // No injected fault justifies any other alarm, such as a protocol error or a duplicate router name.
 bool Exemptions::may_raise_alarm(const std::string& router, const AlarmEvent& alarm) const {
-  if (alarm.code == "link_too_slow") {
+  if (alarm.code == "link_too_slow" || alarm.code == "link_delay_exceeded") {
     return was_impaired(parse_name_after("link ", alarm.message), now_);
   }
   // These follow from adjacency losses, each of which needs its own cause, and from the workload's loads.
@@ -368,7 +374,12 @@ void Exemptions::record_delays(const RouterSettings& settings, bool has_converge
   const NetworkGraph& graph = mirror_.get_graph();
   for (const LinkSettings& link : settings.links) {
     const auto direction = graph.find_direction(graph.find_router(settings.name).value(), link.name);
-    if (!direction || (!delay_graphs_ && link.delay == graph.get_direction(*direction).delay)) {
+    Duration max_delay = link.delay;
+    if (const auto measured = measured_delays_.find({settings.name, link.name}); measured != measured_delays_.end()) {
+      max_delay = std::max(max_delay, measured->second);
+      links_with_changed_delay_.insert(link.name);
+    }
+    if (!direction || (!delay_graphs_ && link.delay == graph.get_direction(*direction).delay && max_delay == link.delay)) {
       continue;
     }
     if (!delay_graphs_) {
@@ -377,7 +388,7 @@ void Exemptions::record_delays(const RouterSettings& settings, bool has_converge
     Duration& least = delay_graphs_->least.get_mutable_direction(*direction).delay;
     Duration& greatest = delay_graphs_->greatest.get_mutable_direction(*direction).delay;
     least = has_converged ? link.delay : std::min(least, link.delay);
-    greatest = has_converged ? link.delay : std::max(greatest, link.delay);
+    greatest = has_converged ? max_delay : std::max(greatest, max_delay);
   }
 }
 

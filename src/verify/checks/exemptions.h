@@ -133,6 +133,8 @@ class Exemptions {
   std::set<std::string> removed_links_;
   std::map<std::string, std::vector<Impairment>> impairments_;  // By link, oldest first.
   std::set<std::string> links_with_changed_delay_;
+  // By router and link: what the alarms for impaired links have announced.
+  std::map<std::pair<std::string, std::string>, Duration> measured_delays_;
   std::optional<DelayGraphs> delay_graphs_;  // Set by the first change of a delay.
   std::map<DirectionIndex, Mbps> raised_limits_mbps_;
   bool has_changed_groups_ = false;

@@ -75,5 +75,20 @@ TEST_F(FailureDiagnosisTest, FailuresInDifferentConduitsSuspectTheirCommonRouter
   EXPECT_EQ(diagnosis.suspected_routers.size(), 1);
 }
 
+TEST(SrlgIndexTest, SitesFollowTheDeclaredDelays) {
+  const auto make_link = [](const char* name, const char* neighbor, int delay_us) {
+    return AdvertisedLink{.settings = {.name = name, .neighbor = neighbor, .delay = Duration(delay_us)},
+                          .adjacency_id = 1,
+                          .measured_delay = std::chrono::milliseconds(100)};
+  };
+  Graph graph;
+  graph.set_router("a", std::vector{make_link("ab", "b", 5), make_link("ac", "c", 1000)});
+  graph.set_router("b", std::vector{make_link("ab", "a", 5)});
+  graph.set_router("c", std::vector{make_link("ac", "a", 1000)});
+
+  const EdgeIndex edge = graph.find_edge(graph.find_node(make_router_id("a")), make_link_id("ac"));
+  EXPECT_EQ(SrlgIndex(graph).list_site_srlgs(edge).size(), 1);
+}
+
 }  // namespace
 }  // namespace pomona

@@ -1,0 +1,22 @@
+# A link advertises its measured delay
+
+**Problem.** `delay_us` defaults to 0, and nothing compared it with the link. So `--max-delay 1ms` was accepted over a link of 100 ms.
+
+**Decision.** `DelayMonitor` replaces the declared delay with the least measured one, once that has exceeded twice the declared one plus 5 ms for 10 s.
+The record carries both, because sites must follow the declared delays: a site that depends on measurements would change its plans with every stall.
+The head-ends already review their tunnels after a changed delay, so the moves needed no code.
+
+| Option | Result |
+| --- | --- |
+| The least round trip of the leases | Wrong between machines, by reading the transport: a keepalive waits unread until the receiver's tick and has no arrival time, so a healthy link shows up to 400 ms. The simulator and an emulated link, which have arrival times, would hide that |
+| The send window's least round trip | It rises only by over 200 ms, so it misses a path that grows from 0 to 50 ms |
+| Probes that ask for an answer at once (chosen) | None while the keepalives look short. Otherwise one frame in 5 s for each direction, and two a second during the 10 s |
+| Half of the round trip | Wrong for a link that is declared as 1 ms one way and 100 ms back. Each end now announces its declared delay |
+| Only the local lag as "overload" | A router on an idle machine would blame the link for its neighbor's batching. Frames now carry `is_backlogged` |
+| No allowance for the rate (tried) | 45 links behind one bottleneck of 10 Mbit/s advertised 7 ms instead of 1, and links of 64 kbit/s changed their records. Two scenarios failed their final checks, and passed with the allowance |
+| That allowance alone (tried) | During a restoration over a shared bottleneck of 2 Mbit/s, 4 of 45 links advertised the queue of the others, 13 to 24 ms. A slow link now also needs steady round trips |
+
+**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. An undeclared asymmetry cannot be measured without common clocks.
+
+**A wrong guess.** `LongSlowLinks.EvidenceLeavesRoomForSetups` failed with the first version, and the probes were suspected. The cause was the two bytes of the flag, which shifted the timing.
+That scenario is marginal: of 24 simulator seeds, 2 fail without this change, and 1 with it.

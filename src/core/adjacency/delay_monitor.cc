@@ -1,0 +1,87 @@
+#include "core/adjacency/delay_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/model/evidence_limits.h"
+
+namespace pomona {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kDelayAllowance = milliseconds(5);
+constexpr Duration kExcessTime = seconds(10);
+// A probe wakes both ends, and a link whose keepalives wait unread needs one in every idle interval.
+constexpr Duration kIdleProbeInterval = seconds(5);
+constexpr Duration kExcessProbeInterval = milliseconds(500);
+
+// A new delay makes every head-end review its tunnels, so a smaller change is not advertised.
+Duration get_hysteresis(Duration measured_delay) {
+  return measured_delay / 16 + milliseconds(1);
+}
+
+}  // namespace
+
+void DelayMonitor::set_declared_delay(Duration delay) {
+  if (std::exchange(declared_delay_, delay) != delay) {
+    measured_delay_ = measured_delay_ > get_tolerated_delay() ? measured_delay_ : Duration{};
+    excess_.reset();
+  }
+}
+
+void DelayMonitor::restart_measurement() {
+  excess_.reset();
+  is_unconfirmed_ = false;
+  next_probe_time_ = {};
+  probe_time_ = kNever;
+}
+
+void DelayMonitor::record_sample(const RoundTripSample& sample, TimePoint now) {
+  const bool is_probe = sample.sent_at >= probe_time_;
+  probe_time_ = is_probe ? kNever : probe_time_;
+  // Each direction takes half of the round trip, unless the opposite one is declared to take more.
+  const Duration delay = std::clamp(std::min(sample.round_trip / 2, sample.round_trip - reverse_delay_),
+                                    Duration{}, kFailureReportDeadline);
+  if (delay < measured_delay_ - get_hysteresis(measured_delay_)) {
+    measured_delay_ = delay > get_tolerated_delay() ? delay : Duration{};
+  }
+  const bool is_excessive =
+      delay - sample.transmission_time > std::max(get_tolerated_delay(), measured_delay_ + get_hysteresis(measured_delay_));
+  // Only a probe can show that a measured delay has become too long.
+  is_unconfirmed_ = is_excessive || measured_delay_ > Duration{};
+  if (!is_excessive || sample.has_waited) {
+    excess_.reset();
+  } else if (excess_) {
+    excess_->least_delay = std::min(excess_->least_delay, delay);
+  } else if (is_probe) {
+    excess_ = {now, delay};
+  }
+  if (is_probe && excess_) {
+    excess_->greatest_probe_delay = std::max(excess_->greatest_probe_delay, delay);
+    // A slow link may share its bottleneck. The queues of the other links vary, which a long path does not.
+    if (sample.transmission_time > Duration{} && 2 * excess_->greatest_probe_delay > 3 * excess_->least_delay) {
+      excess_.reset();
+    } else if (now >= excess_->start + kExcessTime) {
+      measured_delay_ = std::exchange(excess_, std::nullopt)->least_delay;
+    }
+  }
+  if (is_probe || !is_unconfirmed_) {
+    next_probe_time_ = now + (excess_ ? kExcessProbeInterval : kIdleProbeInterval);
+  }
+}
+
+bool DelayMonitor::take_probe(TimePoint now) {
+  if (!is_unconfirmed_ || now < next_probe_time_ || probe_time_ != kNever) {
+    return false;
+  }
+  probe_time_ = now;
+  return true;
+}
+
+Duration DelayMonitor::get_tolerated_delay() const {
+  return 2 * declared_delay_ + kDelayAllowance;
+}
+
+}  // namespace pomona

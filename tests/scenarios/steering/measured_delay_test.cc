@@ -1,0 +1,74 @@
+// Delay bounds over links whose real delay is far above the declared one.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+
+class MeasuredDelay : public Scenario {
+ protected:
+  static TunnelSpec make_bounded_spec(const std::string& tail_end) {
+    return {.tail_end = tail_end, .bandwidth_mbps = 1, .constraints = {.max_delay = 10ms}};
+  }
+};
+
+TEST_F(MeasuredDelay, BoundIsRefusedUntilTheLinkIsShortAgain) {
+  start_network({{.name = "ab", .delay = 0ms}});
+  get_network().set_link_conditions("ab", {.queueing_delay = 100ms});
+  run_for(16s);
+
+  const Reply reply = run_command("a", PreviewTunnel{.name = "voice", .spec = make_bounded_spec("b")});
+  EXPECT_EQ(get_outcome(reply), "refused: max_delay");
+  EXPECT_EQ(get_link("ab").delay, 0ms);
+  EXPECT_THAT(get_link("ab").measured_delay,
+              testing::Optional(testing::AllOf(testing::Ge(100ms), testing::Le(101ms))));
+
+  get_network().set_link_conditions("ab", {});
+  run_for(1s);
+  add_tunnel("a/voice", make_bounded_spec("b"));
+}
+
+TEST_F(MeasuredDelay, OnlyATunnelWhoseBoundBreaksMovesAndIsNeverDown) {
+  start_network(make_diamond());
+  add_tunnel("a/voice", make_bounded_spec("d"));
+  add_tunnel("a/bulk", {.tail_end = "d", .bandwidth_mbps = 1});
+
+  get_network().set_link_conditions("bd", {.queueing_delay = 30ms});
+  run_for(9s);
+  EXPECT_THAT(get_path("a/voice"), ElementsAre("ab", "bd"));
+  run_for(8s);
+
+  EXPECT_THAT(get_path("a/voice"), ElementsAre("ac", "cd"));
+  EXPECT_EQ(get_down_count("a/voice"), 0);
+  EXPECT_THAT(get_path("a/bulk"), ElementsAre("ab", "bd"));
+}
+
+TEST_F(MeasuredDelay, LowRateIsNoDelayButDoesNotHideOne) {
+  start_network({{"ab"}, {"ac"}});
+  for (const auto& [link, conditions] : std::map<std::string, LinkConditions>{
+           {"ab", {.rate_kbps = 64}}, {"ac", {.queueing_delay = 100ms, .rate_kbps = 2000}}}) {
+    cut_link(link);
+    get_network().set_link_conditions(link, conditions);
+    repair_link(link);
+  }
+  run_for(30s);
+
+  EXPECT_EQ(get_link("ab").measured_delay, std::nullopt);
+  EXPECT_GE(get_link("ac").measured_delay, 100ms);
+}
+
+// Router b has no lag of its own on an idle machine, so only a's frames tell it of the overload.
+TEST_F(MeasuredDelay, LateRouterMakesNoLinkLong) {
+  start_network({{"ba"}});
+  for (int round = 0; round < 500; ++round) {
+    apply_action(PauseRouterAction{"a"});
+    run_for(60ms);
+    apply_action(ResumeRouterAction{"a"});
+    run_for(1ms);
+    ASSERT_EQ(get_link("ba").measured_delay, std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace pomona
