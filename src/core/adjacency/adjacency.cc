@@ -112,11 +112,17 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
     return result;
   }
   if (frame.lease().echo_timestamp_us() != 0) {
-    delay_monitor_.record_sample({.sent_at = connection.lease.get_timing().echoed_at,
-                                  .round_trip = connection.lease.get_last_round_trip(),
-                                  .has_waited = frame.lease().is_backlogged() || is_backlogged(),
- .transmission_time = connection.pacer.get_window().estimate_transmission_time(timers)},
-                                 now);
+    const TimePoint echoed_at = connection.lease.get_timing().echoed_at;
+    const Duration echo_delay(
+        std::min<std::uint64_t>(frame.lease().echo_delay_us(), (now - echoed_at).count()));
+    connection.is_outbound_broken =
+        connection.pacer.get_window().get_oldest_departure_time() < echoed_at + echo_delay - timers.hold_time;
+    delay_monitor_.record_sample(
+        {.sent_at = echoed_at,
+         .round_trip = connection.lease.get_last_round_trip(),
+         .has_waited = frame.lease().is_backlogged() || is_backlogged(),
+         .transmission_time = connection.pacer.get_window().estimate_transmission_time(timers)},
+        now);
   }
   connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
   if (frame.lease().adjacency_id() == 0) {
@@ -170,6 +176,7 @@ void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
     const Duration hold_time = get_negotiated_timers().hold_time;
     connection.peak_renewal_age = std::max(now - (old_expiry - hold_time),
                                            connection.peak_renewal_age - extension / kRenewalAgeDecayDivisor);
+    connection.is_outbound_broken = false;
     connection.renewal_grace = kTermPerRenewalAge * connection.peak_renewal_age - hold_time;
   }
 }
@@ -177,6 +184,9 @@ void Adjacency::record_renewal(TimePoint old_expiry, TimePoint now) {
 TimePoint Adjacency::get_expiry() const {
   if (!connection_) {
     return kNever;
+  }
+  if (connection_->is_outbound_broken) {
+    return connection_->lease.get_expiry();
   }
   return connection_->lease.get_expiry() +
          std::max(lease_grace_, std::min(connection_->renewal_grace, max_renewal_grace_));

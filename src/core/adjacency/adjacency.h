@@ -93,6 +93,9 @@ class Adjacency {
     Duration renewal_grace{};     // What that peak asks to add to the term. It may be negative.
     std::ptrdiff_t blocked_age_bytes = 0;  // Sent since the socket stopped being writable.
     bool is_peer_incompatible = false;
+    // The peer runs, but has not received a frame that left a hold time earlier. No lack of CPU time explains
+    // that, so the lease gets no grace.
+    bool is_outbound_broken = false;
     bool has_sent_timers = false;
     bool has_sent_hello = false;
     bool has_sent_ready = false;

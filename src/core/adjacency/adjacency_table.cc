@@ -90,6 +90,7 @@ bool AdjacencyTable::handle_frame(LinkId link, wire::Frame& frame, TimePoint arr
     }
     return false;
   }
+  earliest_expiry_ = std::min(earliest_expiry_, adjacency->get_expiry());
   report_delay_change(*adjacency, old_delay);
   if (adjacency->detect_duplicate_neighbor(frame, context_.now.monotonic)) {
     context_.raise_alarm(

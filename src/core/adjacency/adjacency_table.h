@@ -59,7 +59,7 @@ class AdjacencyTable {
   std::vector<AdjacencyChange> changes_;
   bool has_delay_change_ = false;
   TimePoint next_tick_ = kNever;
-  TimePoint earliest_expiry_ = kNever;  // A lower bound, since only a tick shortens leases.
+  TimePoint earliest_expiry_ = kNever;  // A lower bound, since only a tick or a frame shortens leases.
   std::uint64_t loss_count_ = 0;
 };
 

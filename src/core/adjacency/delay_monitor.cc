@@ -48,7 +48,8 @@ void DelayMonitor::record_sample(const RoundTripSample& sample, TimePoint now) {
     measured_delay_ = delay > get_tolerated_delay() ? delay : Duration{};
   }
   const bool is_excessive =
-      delay - sample.transmission_time > std::max(get_tolerated_delay(), measured_delay_ + get_hysteresis(measured_delay_));
+      delay - sample.transmission_time >
+      std::max(get_tolerated_delay(), measured_delay_ + get_hysteresis(measured_delay_));
   // Only a probe can show that a measured delay has become too long.
   is_unconfirmed_ = is_excessive || measured_delay_ > Duration{};
   if (!is_excessive || sample.has_waited) {
@@ -61,7 +62,8 @@ void DelayMonitor::record_sample(const RoundTripSample& sample, TimePoint now) {
   if (is_probe && excess_) {
     excess_->greatest_probe_delay = std::max(excess_->greatest_probe_delay, delay);
     // A slow link may share its bottleneck. The queues of the other links vary, which a long path does not.
-    if (sample.transmission_time > Duration{} && 2 * excess_->greatest_probe_delay > 3 * excess_->least_delay) {
+    if (sample.transmission_time > Duration{} &&
+        2 * excess_->greatest_probe_delay > 3 * excess_->least_delay) {
       excess_.reset();
     } else if (now >= excess_->start + kExcessTime) {
       measured_delay_ = std::exchange(excess_, std::nullopt)->least_delay;

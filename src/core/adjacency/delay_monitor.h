@@ -13,7 +13,7 @@ namespace pomona {
 struct RoundTripSample {
   TimePoint sent_at;
   Duration round_trip{};
-  bool has_waited = false;  // An end was overloaded, or had filled half of its send window.
+  bool has_waited = false;       // An end was overloaded, or had filled half of its send window.
   Duration transmission_time{};  // What a low rate may add to each direction. 0 on a fast link.
 };
 

@@ -57,8 +57,9 @@ std::ptrdiff_t SendWindow::get_signaling_allowance() const {
 Duration SendWindow::estimate_transmission_time(const Timers& timers) const {
   constexpr std::ptrdiff_t kPaddedFrameBytes = 1024;  // The transport pads a frame that must wake the peer.
   const std::ptrdiff_t size_bytes = std::max(size_bytes_, measured_size_bytes_);
-  return size_bytes >= kBurstBytes ? Duration{}
-                                   : get_target_queueing_delay(timers, {}) * (used_bytes_ + kPaddedFrameBytes) / size_bytes;
+  return size_bytes >= kBurstBytes
+             ? Duration{}
+             : get_target_queueing_delay(timers, {}) * (used_bytes_ + kPaddedFrameBytes) / size_bytes;
 }
 
 TimePoint SendWindow::get_probe_time() const {

@@ -61,6 +61,11 @@ class SendWindow {
   [[nodiscard]] std::ptrdiff_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] std::int64_t get_sent_bytes() const { return acknowledged_bytes_ + flight_bytes_; }
   [[nodiscard]] std::int64_t get_acknowledged_bytes() const { return acknowledged_bytes_; }
+  // A time by which the oldest unacknowledged frame had surely left, or kNever. Its own slice may have
+  // stalled.
+  [[nodiscard]] TimePoint get_oldest_departure_time() const {
+    return frames_.size() > 1 ? frames_[1].time : kNever;
+  }
 
   // When a frame should be padded to get_probe_bytes, or kNever.
   [[nodiscard]] TimePoint get_probe_time() const;

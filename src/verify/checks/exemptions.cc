@@ -112,7 +112,7 @@ bool Exemptions::may_report_disk_fault(const std::string& reporter, const std::s
 
 void Exemptions::record_alarm(const std::string& router, const AlarmEvent& alarm) {
   if (std::int64_t delay_us = 0; alarm.code == "link_delay_exceeded" &&
-      absl::SimpleAtoi(parse_name_after("delay of ", alarm.message), &delay_us)) {
+                                 absl::SimpleAtoi(parse_name_after("delay of ", alarm.message), &delay_us)) {
     measured_delays_[{router, parse_name_after("link ", alarm.message)}] = Duration(delay_us);
     record_delays(options_.get_settings(router), /*has_converged=*/false);
   }
@@ -166,7 +166,8 @@ void Exemptions::record_reconfiguration(const RouterSettings& settings) {
 void Exemptions::record_convergence() {
   removed_links_.clear();
   links_with_changed_delay_.clear();
-  std::erase_if(measured_delays_, [this](const auto& entry) { return !was_impaired(entry.first.second, now_); });
+  std::erase_if(measured_delays_,
+                [this](const auto& entry) { return !was_impaired(entry.first.second, now_); });
   raised_limits_mbps_.clear();
   has_changed_groups_ = false;
   has_changed_metrics_ = false;
@@ -375,11 +376,13 @@ void Exemptions::record_delays(const RouterSettings& settings, bool has_converge
   for (const LinkSettings& link : settings.links) {
     const auto direction = graph.find_direction(graph.find_router(settings.name).value(), link.name);
     Duration max_delay = link.delay;
-    if (const auto measured = measured_delays_.find({settings.name, link.name}); measured != measured_delays_.end()) {
+    if (const auto measured = measured_delays_.find({settings.name, link.name});
+        measured != measured_delays_.end()) {
       max_delay = std::max(max_delay, measured->second);
       links_with_changed_delay_.insert(link.name);
     }
-    if (!direction || (!delay_graphs_ && link.delay == graph.get_direction(*direction).delay && max_delay == link.delay)) {
+    if (!direction ||
+        (!delay_graphs_ && link.delay == graph.get_direction(*direction).delay && max_delay == link.delay)) {
       continue;
     }
     if (!delay_graphs_) {

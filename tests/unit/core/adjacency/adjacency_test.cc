@@ -112,6 +112,22 @@ TEST_F(AdjacencyTest, AgesThatKeepASocketFullDoNotStarvePayload) {
   EXPECT_GT(near_end.get_send_budgets().flooding_bytes, 0);
 }
 
+TEST_F(AdjacencyTest, GraceEndsIfThePeerRunsButReceivesNothing) {
+  for (int count = 0; count < 3; ++count) {
+    exchange_frames();
+  }
+  near_end.handle_keepalive_tick(3s);
+  for (int count = 0; count < 8; ++count) {
+    now += 200ms;
+    take_frame(near_end);
+  }
+  EXPECT_GT(near_end.get_expiry(), now);  // A silent peer may be waiting for a core.
+
+  wire::Frame frame = take_frame(far_end);
+  ASSERT_TRUE(near_end.handle_frame(frame, now));
+  EXPECT_LT(near_end.get_expiry(), now);
+}
+
 TEST_F(AdjacencyTest, AcceptsOverlappingVersionRange) {
   EXPECT_EQ(get_error([](wire::Frame& frame) { frame.mutable_hello()->set_max_version(kLaterVersion); }), "");
   EXPECT_EQ(near_end.get_protocol_version(), kMaxProtocolVersion);
