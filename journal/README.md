@@ -11,6 +11,7 @@ Each entry records a design decision: the problem, the options with their number
 | [protocol](protocol.md) | Why not IS-IS and RSVP-TE? |
 | [flooding](flooding.md) | How do topology and bandwidth records reach 600 routers in few frames? |
 | [whole-graph-searches](whole-graph-searches.md) | How does a router avoid searching the whole graph after each change? |
+| [measured-link-delay](measured-link-delay.md) | What if a link is far longer than its `delay_us`? |
 | [send-window](send-window.md) | How do keepalives pass a slow link that is full? |
 | [evidence](evidence.md) | How does a head-end notice a failure that nobody reports? |
 | [damping](damping.md) | How do tunnels avoid links that keep failing, and loads that mislead? |
