@@ -27,4 +27,4 @@ the whole attempt is undone. So no tunnel goes down for a path that is cut, or t
   that does not help, the network has changed since the backup, and the first rule applies.
 - A swap waits 2 s between release and setup, because a head-end checks a suggested path against its TED, and would otherwise search and take a third tunnel's path.
 
-With the second rule, 96 of 96 such restores brought every tunnel up that was up in the backup. They ran as real processes, 12 labs at a time on 4 cores.
+With the second rule, 96 of 96 such restores brought every tunnel up that was up in the backup. Without any release, 23 of the first 24 left one down. They ran as real processes, 12 labs at a time on 4 cores.
