@@ -9,4 +9,5 @@ Status: fixed
   - Refusing every orphaned drain was rejected: draining and then removing is how a conduit or a router is retired. A drain counts only if one of its links stays, by name or
     as a new link between the same routers. A link's own drain already follows a rename.
   - An orphan that exists already blocks no later change.
-- **Test:** `test_rename_that_voids_a_constraint_or_a_drain_needs_force_and_check_names_it` and the next test in tests/lab/test_lab_apply.py.
+  - The first fix read only the routers that answered, so `lab apply` silently voided the exclusion of a dead head-end. While a router is unread, any rename of an SRLG or a group now needs `--force`.
+- **Test:** `test_rename_that_voids_a_constraint_or_a_drain_needs_force_and_check_names_it` and the next two tests in tests/lab/test_lab_apply.py.

@@ -184,6 +184,16 @@ def test_rename_that_voids_a_constraint_or_a_drain_needs_force_and_check_names_i
     lab.run("config", "check", path)  # Earlier orphans block no later change.
 
 
+def test_rename_needs_force_while_a_head_end_is_dead(create_lab):
+    links = make_ring()["links"]
+    lab = create_lab(make_topology([*links, make_link("r1", "r3", srlgs=["old"])]))
+    lab.run("tunnel", "add", "r0/t", "--to", "r2", "--bandwidth", "1G", "--exclude-srlgs", "old")
+    lab.run("lab", "kill", "r0")
+    path = lab.write_topology(make_topology([*links, make_link("r1", "r3", srlgs=["new"])]))
+    assert 'of r0 that names "old"' in lab.run("lab", "apply", path, expected_status=1).stderr
+    lab.run("lab", "apply", path, "--force")
+
+
 def test_links_of_a_drained_srlg_can_be_removed_but_not_renamed_with_it(create_lab):
     links = make_ring()["links"]
     lab = create_lab(make_topology([*links, make_link("r0", "r2", srlgs=["old"])]))

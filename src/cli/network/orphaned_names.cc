@@ -111,4 +111,23 @@ std::vector<Orphan> list_new_orphans(const ReportedNetwork& current, bool is_com
   return orphans;
 }
 
+std::optional<std::string> find_renamed_group(const Topology& current, const Topology& topology) {
+  const NetworkNames names = list_topology_names(topology);
+  std::set<std::pair<std::string_view, std::string_view>> link_ends;
+  for (const TopologyLink& link : topology.links) {
+    link_ends.insert({{link.a, link.b}, {link.b, link.a}});
+  }
+  NetworkNames former_names;
+  for (const TopologyLink& link : current.links) {
+    if (link_ends.contains({link.a, link.b})) {
+      former_names.add_link_groups(link);
+    }
+  }
+  std::vector<std::string> missing_names;
+  std::ranges::set_difference(former_names.srlgs, names.srlgs, std::back_inserter(missing_names));
+  std::ranges::set_difference(former_names.admin_groups, names.admin_groups,
+                              std::back_inserter(missing_names));
+  return missing_names.empty() ? std::nullopt : std::optional(missing_names.front());
+}
+
 }  // namespace pomona

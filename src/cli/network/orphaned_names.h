@@ -21,4 +21,8 @@ std::vector<Orphan> list_orphans(const ReportedNetwork& network);
 std::vector<Orphan> list_new_orphans(const ReportedNetwork& current, bool is_complete,
                                      const Topology& topology);
 
+// Returns an SRLG or a group that `topology` lacks, although it still joins the ends of a link that has that
+// name in `current`. A router that cannot be read may have saved a constraint or a drain with it.
+std::optional<std::string> find_renamed_group(const Topology& current, const Topology& topology);
+
 }  // namespace pomona

@@ -53,6 +53,7 @@ ExitStatus run_up(const Application& application, const LifecycleOptions& option
 void require_consent_for_unread_routers(const Lab& lab, const Topology& topology,
                                         const RouterErrors& unanswered, const LifecycleOptions& options) {
   const TopologyIndex index(topology);
+  const std::optional<std::string> renamed_group = find_renamed_group(lab.topology, topology);
   for (const auto& [router, error] : unanswered) {
     const bool was_never_ready =
         lab.settings.joining_routers.contains(router) &&
@@ -72,6 +73,13 @@ void require_consent_for_unread_routers(const Lab& lab, const Topology& topology
       throw CliError(ExitStatus::kFailed,
                      fmt::format("the effect on the tunnels of {} is unknown: {}; --force permits that",
                                  router, error.message));
+    }
+    if (!is_removed && !options.is_forced && renamed_group) {
+      throw CliError(
+          ExitStatus::kFailed,
+          fmt::format("the change would void any saved constraint or drain of {} that names \"{}\", "
+                      "and those are unknown: {}; start it, or give --force",
+                      router, *renamed_group, error.message));
     }
   }
 }
