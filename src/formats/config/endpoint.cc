@@ -7,6 +7,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 namespace pomona {
@@ -62,7 +63,9 @@ tl::expected<std::string, std::string> parse_ipv6_address(std::string_view text)
         fmt::format("a link-local address needs the name of a local interface, as in {}%eth0, found \"{}\"",
                     address_text, text));
   }
-  return std::string(text);
+  std::array<char, INET6_ADDRSTRLEN> canonical_text{};
+  inet_ntop(AF_INET6, &address, canonical_text.data(), canonical_text.size());
+  return std::string(canonical_text.data()).append(text.substr(address_text.size()));
 }
 
 }  // namespace

@@ -16,8 +16,8 @@ struct Endpoint {
 };
 
 // Parses a DNS name, or an IP address without brackets, to a text that every library reads alike. An IPv4
-// address is four decimal numbers, and loses its leading zeros. A link-local IPv6 address ends with its zone,
-// as "%eth0".
+// address is four decimal numbers, and loses its leading zeros. An IPv6 address gets the spelling of
+// RFC 5952, and a link-local one ends with its zone, as "%eth0".
 tl::expected<std::string, std::string> parse_host(std::string_view text);
 // Returns `host` as a certificate or a Host header names it. A zone has a meaning only on the local machine.
 std::string remove_zone(std::string_view host);

@@ -137,8 +137,15 @@ TEST(Endpoint, ReadsAnIpv4AddressAsFourDecimalNumbers) {
   }
 }
 
+TEST(Endpoint, GivesEverySpellingOfAnIpv6AddressTheSameText) {
+  for (const char* host : {"2001:db8::a", "2001:DB8::A", "2001:0db8:0:0:0:0:0:000a"}) {
+    EXPECT_EQ(parse_host(host), "2001:db8::a") << host;
+  }
+  EXPECT_EQ(parse_host("FE80:0::1%Eth0"), "fe80::1%Eth0");
+}
+
 TEST(Endpoint, RequiresAZoneExactlyForALinkLocalAddress) {
-  for (const char* text : {"[fe80::1%eth0]:7470", "[FE80::1%bond0.100]:1", "[fe80::1%2]:1"}) {
+  for (const char* text : {"[fe80::1%eth0]:7470", "[fe80::1%bond0.100]:1", "[fe80::1%2]:1"}) {
     EXPECT_EQ(format_endpoint(parse_endpoint(text).value()), text);
   }
   for (const char* text : {"[fe80::1]:1", "[fe80::1%]:1", "[fe80::1%a b]:1", "[2001:db8::1%eth0]:1"}) {
