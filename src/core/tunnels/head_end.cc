@@ -29,9 +29,9 @@ HeadEnd::HeadEnd(Context& context, const RouterSettings& settings, TeDatabase& t
       signaler_(part_, signaling, queue_, diversity_, boot_id),
       engine_(part_, queue_, hold_down_, diversity_, selector_, signaler_),
       path_hints_(part_, log),
-      lifecycle_(part_, signaling, queue_, diversity_, engine_, path_hints_),
+      lifecycle_(part_, signaling, queue_, diversity_, engine_, path_hints_, reviews_),
       loader_(part_, log, queue_, lifecycle_, path_hints_),
-      moves_(part_, signaling, selector_, queue_, hold_down_, lifecycle_),
+      moves_(part_, signaling, selector_, queue_, reviews_, hold_down_, lifecycle_),
       requests_(part_, log, groups_, queue_, lifecycle_, path_hints_),
       previewer_(part_, groups_, selector_),
       tracer_(part_, signaling) {}
@@ -138,15 +138,12 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
     return;
   }
   Setup& setup = *result->setup;
-  if (setup.kind == SetupKind::kDrainMove && setup.trace.attempt_count > (setup.lsp ? 1U : 0U)) {
-    moves_.retry_unsignaled_drain_moves();
-  }
   if (setup.is_request()) {
     requests_.finish_setup(std::move(*result));
-  } else if (setup.lsp) {
-    lifecycle_.activate_lsp(*setup.tunnel, std::move(*setup.lsp), setup.get_policy().cause, setup.trace);
+  } else if (setup.is_move()) {
+    moves_.finish_move(std::move(*result));
   } else {
-    moves_.handle_move_failed(*setup.tunnel, std::move(*result));
+    lifecycle_.activate_lsp(*setup.tunnel, std::move(*setup.lsp), setup.get_policy().cause, setup.trace);
   }
 }
 

@@ -78,6 +78,7 @@ class HeadEnd {
   const HeadEndPart part_;
   GroupCatalog groups_;
   SetupQueue queue_;
+  ReviewQueue reviews_;
   LinkUpHoldDown hold_down_;
   DiversityCoordinator diversity_;
   PathSelector selector_;

@@ -95,7 +95,7 @@ void TunnelLifecycle::release_change(Tunnel& tunnel) {
     diversity_.wake_partners(tunnel);
   }
   table_.update_diversity(tunnel);
-  mark_settled(tunnel.id);
+  reviews_.due.insert(tunnel.id);
 }
 
 void TunnelLifecycle::remove_tunnel(TunnelId id) {
@@ -113,7 +113,7 @@ void TunnelLifecycle::remove_tunnel(TunnelId id) {
 void TunnelLifecycle::cancel_replacement(Tunnel& tunnel) {
   if (tunnel.reroute && tunnel.reroute->kind == SetupKind::kReplacement) {
     engine_.cancel_setup(tunnel.reroute.get());
-    mark_settled(tunnel.id);
+    reviews_.due.insert(tunnel.id);
   }
 }
 
@@ -141,7 +141,7 @@ void TunnelLifecycle::await_repair(Tunnel& tunnel, EdgeIndex edge, TimePoint dea
 
 void TunnelLifecycle::cancel_repair(Tunnel& tunnel) {
   apply_transition(tunnel, Up{}, ChangeCause::kLinkFailure);
-  mark_settled(tunnel.id);
+  reviews_.due.insert(tunnel.id);
 }
 
 void TunnelLifecycle::handle_active_lost(Tunnel& tunnel, LspLoss loss) {
@@ -234,10 +234,6 @@ void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, c
   if (tunnel.active && tunnel.active->route != lsp.route) {
     tunnel.path_changed = context_.now.wall;
   }
-  if (cause == ChangeCause::kCongestion) {
-    tunnel.congestion_move_times = {tunnel.congestion_move_times.back(), get_now()};
-    tunnel.congestion_move_penalty.add_event(get_now());
-  }
   engine_.cancel_setup(tunnel.reroute.get());
   release_active(tunnel, cause);
   tunnel.active = std::move(lsp);
@@ -265,7 +261,7 @@ void TunnelLifecycle::record_activation(Tunnel& tunnel, ChangeCause cause, const
       fmt::format("{} Mbit/s over {} links, metric {}, delay {} us", tunnel.saved->spec.bandwidth_mbps,
                   tunnel.active->edges.size(), cost.metric, cost.delay.count()),
       trace);
-  mark_settled(tunnel.id);
+  reviews_.due.insert(tunnel.id);
 }
 
 void TunnelLifecycle::release_active(Tunnel& tunnel, ChangeCause cause) {

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "core/tunnels/path_hint_store.h"
+#include "core/tunnels/review_queue.h"
 #include "core/tunnels/setup_engine.h"
 
 namespace pomona {
@@ -12,13 +13,15 @@ namespace pomona {
 class TunnelLifecycle : HeadEndPart {
  public:
   TunnelLifecycle(const HeadEndPart& part, Signaling& signaling, SetupQueue& queue,
-                  DiversityCoordinator& diversity, SetupEngine& engine, PathHintStore& path_hints)
+                  DiversityCoordinator& diversity, SetupEngine& engine, PathHintStore& path_hints,
+                  ReviewQueue& reviews)
       : HeadEndPart(part),
         signaling_(signaling),
         queue_(queue),
         diversity_(diversity),
         engine_(engine),
-        path_hints_(path_hints) {}
+        path_hints_(path_hints),
+        reviews_(reviews) {}
 
   // Takes on a request that the log holds at the start.
   void load_saved_tunnel(const std::string& name, TunnelSpec spec, std::uint64_t revision);
@@ -58,11 +61,6 @@ class TunnelLifecycle : HeadEndPart {
   void take_down_lost_tunnels();
   [[nodiscard]] bool has_lost_tunnels() const { return !lost_tunnels_.empty(); }
 
-  void mark_settled(TunnelId id) { settled_tunnels_.push_back(id); }
-  // Returns the tunnels whose setups have ended since the last call, which may now need a move.
-  [[nodiscard]] std::vector<TunnelId> take_settled_tunnels() { return std::exchange(settled_tunnels_, {}); }
-  [[nodiscard]] bool has_settled_tunnels() const { return !settled_tunnels_.empty(); }
-
  private:
   // Replaces the state of `tunnel`, whose active LSP is already that of `state`, and records the transition.
   void apply_transition(Tunnel& tunnel, tunnel_state::Variant state, ChangeCause cause,
@@ -80,7 +78,7 @@ class TunnelLifecycle : HeadEndPart {
   DiversityCoordinator& diversity_;
   SetupEngine& engine_;
   PathHintStore& path_hints_;
-  std::vector<TunnelId> settled_tunnels_;
+  ReviewQueue& reviews_;  // A tunnel whose setup or repair has ended may need a move.
 
   std::deque<TunnelId> lost_tunnels_;  // In the state TeardownPending, unless they have left it since.
 };

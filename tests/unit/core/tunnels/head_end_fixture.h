@@ -51,13 +51,14 @@ class HeadEndFixture : public testing::Test, TransitRouter {
   TunnelTable table{context, settings, ted};
   HeadEndPart part{context, settings, ted, table};
   SetupQueue queue{part};
+  ReviewQueue reviews;
   LinkUpHoldDown hold_down{part};
   DiversityCoordinator diversity{part, queue, hold_down};
   PathSelector selector{part, diversity};
   SetupSignaler signaler{part, signaling, queue, diversity, 1};
   SetupEngine engine{part, queue, hold_down, diversity, selector, signaler};
   PathHintStore path_hints{part, log};
-  TunnelLifecycle lifecycle{part, signaling, queue, diversity, engine, path_hints};
+  TunnelLifecycle lifecycle{part, signaling, queue, diversity, engine, path_hints, reviews};
 
  private:
   bool route_detour(PathMessage& /*path*/) override { return false; }

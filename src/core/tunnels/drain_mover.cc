@@ -1,4 +1,4 @@
-#include "core/tunnels/drain_order.h"
+#include "core/tunnels/drain_mover.h"
 
 #include <algorithm>
 
@@ -14,16 +14,72 @@ constexpr Duration kMaxDrainDelay = std::chrono::milliseconds(2400);
 constexpr Duration kDrainReportCheckInterval = std::chrono::milliseconds(10);
 // Routers that start together all count as drained for a moment. Then the records must do.
 constexpr std::size_t kMaxQueriedDrainedEdges = 256;
+// A tunnel that could not leave a drain tries again soon after the TED improves, and also without that: what
+// blocked it may have been a reservation too brief to be advertised.
+constexpr Duration kMinRetryInterval = std::chrono::milliseconds(250);
+constexpr Duration kMaxRetryInterval = std::chrono::seconds(2);
 
 }  // namespace
 
-void DrainOrder::handle_new_drain() {
-  drain_time_ = next_check_time_ = context_.now.monotonic;
-  query_time_ = kNever;
+void DrainMover::handle_graph_changes(const GraphChanges& changes) {
+  if (changes.has_set_drain) {
+    drain_time_ = next_check_time_ = get_now();
+    query_time_ = kNever;
+    blocked_tunnels_.clear();
+  }
+  has_ted_improved_ |= changes.has_external_trigger() || changes.has_bandwidth_increase;
 }
 
-TimePoint DrainOrder::get_start_time(Priority priority) {
-  const TimePoint now = context_.now.monotonic;
+bool DrainMover::schedule_move(Tunnel& tunnel) {
+  if (blocked_tunnels_.contains(tunnel.id)) {
+    return false;
+  }
+  if (get_now() < tunnel.earliest_drain_move) {
+    reviews_.deferred.emplace(tunnel.earliest_drain_move, tunnel.id);
+    return true;
+  }
+  tunnel.latest_drain_move = std::min(tunnel.latest_drain_move, get_start_time(tunnel.saved->spec.priority));
+  if (get_now() < tunnel.latest_drain_move) {
+    reviews_.deferred.emplace(std::min(tunnel.latest_drain_move, next_check_time_), tunnel.id);
+  } else {
+    tunnel.latest_drain_move = kNever;
+    setups_.add_setup(tunnel, {SetupKind::kDrainMove});
+  }
+  return true;
+}
+
+void DrainMover::handle_move_ended(const Setup& move) {
+  // An attempt that has failed may have been in the way of other moves, which must precede the next priority.
+  if (move.trace.attempt_count > (move.lsp ? 1U : 0U)) {
+    for (const TunnelId id : std::exchange(unsignaled_tunnels_, {})) {
+      reviews_.due.insert(blocked_tunnels_.extract(id));
+    }
+  }
+  if (!move.lsp) {
+    blocked_tunnels_.insert(move.tunnel->id);
+  }
+  if (move.trace.attempt_count == 0) {
+    unsignaled_tunnels_.insert(move.tunnel->id);
+  }
+}
+
+void DrainMover::run_due_work() {
+  has_ted_improved_ &= !blocked_tunnels_.empty();
+  if (get_next_deadline() <= get_now()) {
+    has_ted_improved_ = false;
+    last_retry_time_ = get_now();
+    unsignaled_tunnels_.clear();
+    reviews_.due.merge(std::exchange(blocked_tunnels_, {}));
+  }
+}
+
+TimePoint DrainMover::get_next_deadline() const {
+  const TimePoint time = last_retry_time_ + (has_ted_improved_ ? kMinRetryInterval : kMaxRetryInterval);
+  return blocked_tunnels_.empty() ? kNever : std::max(time, hold_down_.get_move_time(SetupKind::kDrainMove));
+}
+
+TimePoint DrainMover::get_start_time(Priority priority) {
+  const TimePoint now = get_now();
   if (priority == 0) {
     return now;
   }
@@ -45,7 +101,7 @@ TimePoint DrainOrder::get_start_time(Priority priority) {
   return next_check_time_ == kNever ? start_times_[priority] : drain_time_ + kMaxDrainDelay;
 }
 
-std::vector<EdgeIndex> DrainOrder::list_drained_edges() const {
+std::vector<EdgeIndex> DrainMover::list_drained_edges() const {
   const Graph& graph = ted_.get_graph();
   std::vector<EdgeIndex> edges;
   for (const Node& node : graph.get_nodes()) {
@@ -53,12 +109,12 @@ std::vector<EdgeIndex> DrainOrder::list_drained_edges() const {
       return graph.get_edge(edge).is_usable && (node.is_drained || graph.get_edge(edge).is_drained);
     });
   }
-  ted_.get_budget().charge(graph.get_nodes().size() * kNodeVisitUnits);
+  context_.budget.charge(graph.get_nodes().size() * kNodeVisitUnits);
   return edges;
 }
 
 // The one-way delay from the router that is farthest from here to the one that is farthest from there.
-Duration DrainOrder::estimate_diameter() const {
+Duration DrainMover::estimate_diameter() const {
   const Graph& graph = ted_.get_graph();
   NodeIndex farthest = ted_.get_own_node();
   Duration delay{};
@@ -69,12 +125,12 @@ Duration DrainOrder::estimate_diameter() const {
     std::ranges::replace(delays_us, kNotReached, -1);
     farthest = static_cast<NodeIndex>(std::ranges::max_element(delays_us) - delays_us.begin());
     delay = Duration(delays_us[farthest]);
-    ted_.get_budget().charge(delays_us.size() * kNodeVisitUnits);
+    context_.budget.charge(delays_us.size() * kNodeVisitUnits);
   }
   return delay;
 }
 
-void DrainOrder::compute_start_times(std::span<const EdgeIndex> drained_edges) {
+void DrainMover::compute_start_times(std::span<const EdgeIndex> drained_edges) {
   // A record may lack a new tunnel. A report may lack one that has left one drained link for another.
   std::array<bool, kLowestPriority> is_reserved{};
   for (const EdgeIndex edge : drained_edges) {
