@@ -16,14 +16,13 @@ constexpr std::uint64_t kPartnerEffort = 100;
 // Stands for the first path among the partner indexes.
 constexpr std::size_t kFirstIndex = SIZE_MAX;
 
-// By partner index, the risks that a path must avoid beyond those of its query.
-using Branch = absl::btree_map<std::size_t, Risks>;
-
-// A further path cannot use any of `risk` while the paths of `indexes` do.
-struct Conflict {
-  Risks risk;
-  std::vector<std::size_t> indexes;
+// What a path must avoid beyond its query.
+struct Exclusions {
+  Risks risks;
+  std::vector<EdgeIndex> edges;
 };
+
+using Branch = absl::btree_map<std::size_t, Exclusions>;  // By partner index.
 
 void append_risks(Risks& risks, std::span<const LinkId> links, std::span<const GroupId> srlgs) {
   risks.links.insert(risks.links.end(), links.begin(), links.end());
@@ -101,10 +100,13 @@ class DiverseSetSearch {
 
   std::optional<Path> find_path(std::size_t index, PathQuery query, const RiskSet* discouraged) {
     Risks avoided;
+    std::vector<EdgeIndex> excluded_edges(query.excluded_edges.begin(), query.excluded_edges.end());
     append_risks(avoided, query.diverse_links, query.diverse_srlgs);
     if (const auto entry = branch_.find(index); entry != branch_.end()) {
-      append_risks(avoided, entry->second.links, entry->second.srlgs);
+      append_risks(avoided, entry->second.risks.links, entry->second.risks.srlgs);
+      std::ranges::copy(entry->second.edges, std::back_inserter(excluded_edges));
     }
+    query.excluded_edges = excluded_edges;
     query.diverse_links = avoided.links;
     query.diverse_srlgs = avoided.srlgs;
     // Copying and hashing the risks counts too.
@@ -135,26 +137,37 @@ class DiverseSetSearch {
       return false;
     }
     const PartnerQuery partner = make_query_(index);
-    const std::vector<Conflict> obstacles = list_obstacles(partner, first_risks);
-    Risks discouraged;
-    for (const Conflict& obstacle : obstacles) {
-      append_risks(discouraged, obstacle.risk.links, obstacle.risk.srlgs);
+    // The paths from which this one must be diverse, and the edges that the other new paths have filled.
+    std::vector<std::pair<std::size_t, Risks>> obstacles{{kFirstIndex, first_risks}};
+    Risks discouraged = first_risks;
+    for (const std::size_t other : partner.diverse_indexes) {
+      if (const auto path = new_paths_.find(other); path != new_paths_.end()) {
+        const Risks& risks = obstacles.emplace_back(other, collect_risks(graph_, path->second.edges)).second;
+        append_risks(discouraged, risks.links, risks.srlgs);
+      }
     }
+    const std::vector<EdgeIndex> full_edges = list_full_edges(partner.query);
+    append_risks(discouraged, collect_risks(graph_, full_edges).links, {});
     const RiskSet discouraged_set(discouraged.links, discouraged.srlgs);
     std::optional<Path> path = find_path(index, partner.query, &discouraged_set);
     if (!path) {
+      // The partner can only stay. With no other partner to move, the caller has tried that.
+      if (present_paths_.size() > 1 && !present_paths_[index].empty()) {
+        add_branches({}, kFirstIndex, {.risks = collect_risks(graph_, present_paths_[index])});
+      }
       return false;
     }
     const Risks risks = collect_risks(graph_, path->edges);
     const RiskSet risk_set(risks.links, risks.srlgs);
-    for (const Conflict& obstacle : obstacles) {
-      if (const std::optional<Risks> risk = find_shared_risk(obstacle.risk, risk_set)) {
-        for (const std::size_t other : obstacle.indexes) {
-          add_branch(other, *risk);
-        }
-        add_branch(index, *risk);
+    for (const auto& [other, other_risks] : obstacles) {
+      if (const std::optional<Risks> risk = find_shared_risk(other_risks, risk_set)) {
+        add_branches({other}, index, {.risks = *risk});
         return false;
       }
+    }
+    if (const auto edge = std::ranges::find_first_of(path->edges, full_edges); edge != path->edges.end()) {
+      add_branches(edge_uses_[*edge].indexes, index, {.edges = {*edge}});
+      return false;
     }
     for (const EdgeIndex edge : path->edges) {
       if (std::ranges::count(present_paths_[index], edge) == 0) {
@@ -166,30 +179,26 @@ class DiverseSetSearch {
     return true;
   }
 
-  // Returns the risks that the paths found so far deny to `partner`, each with the paths that could give way.
-  [[nodiscard]] std::vector<Conflict> list_obstacles(const PartnerQuery& partner,
-                                                     const Risks& first_risks) const {
-    std::vector<Conflict> obstacles{{first_risks, {kFirstIndex}}};
-    for (const std::size_t other : partner.diverse_indexes) {
-      if (const auto path = new_paths_.find(other); path != new_paths_.end()) {
-        obstacles.push_back({collect_risks(graph_, path->second.edges), {other}});
+  [[nodiscard]] std::vector<EdgeIndex> list_full_edges(const PathQuery& query) const {
+    std::vector<EdgeIndex> edges;
+    if (!edge_uses_.empty()) {
+      const EdgeFilter filter(view_, query);
+      for (const auto& [edge, use] : edge_uses_) {
+        if (filter.get_available_mbps(edge) - use.added_mbps < query.bandwidth_mbps) {
+          edges.push_back(edge);
+        }
       }
     }
-    if (edge_uses_.empty()) {
-      return obstacles;
-    }
-    const EdgeFilter filter(view_, partner.query);
-    for (const auto& [edge, use] : edge_uses_) {
-      if (filter.get_available_mbps(edge) - use.added_mbps < partner.query.bandwidth_mbps) {
-        obstacles.push_back({{.links = {graph_.get_details(edge).link}}, use.indexes});
-      }
-    }
-    return obstacles;
+    return edges;
   }
 
-  void add_branch(std::size_t index, const Risks& risk) {
-    if (branches_.size() <= kMaxBranchCount) {
-      append_risks(branches_.emplace_back(branch_)[index], risk.links, risk.srlgs);
+  // In each new branch, one of `indexes` or `last_index` gives up the element in `conflict`.
+  void add_branches(std::vector<std::size_t> indexes, std::size_t last_index, const Exclusions& conflict) {
+    indexes.push_back(last_index);
+    for (std::size_t count = 0; count < indexes.size() && branches_.size() <= kMaxBranchCount; ++count) {
+      Exclusions& exclusions = branches_.emplace_back(branch_)[indexes[count]];
+      append_risks(exclusions.risks, conflict.risks.links, conflict.risks.srlgs);
+      std::ranges::copy(conflict.edges, std::back_inserter(exclusions.edges));
     }
   }
 
