@@ -16,9 +16,11 @@ class HeadEndFixture : public testing::Test, TransitRouter {
     const auto make_link = [](const char* name, const char* neighbor) {
       return AdvertisedLink{{name, neighbor, 1000, 1000}, /*adjacency_id=*/1};
     };
+    ledger.configure(std::array{make_link("ab", "b").settings});
     graph.set_router("a", std::array{make_link("ab", "b")});
     graph.set_router("b", std::array{make_link("ab", "a"), make_link("bc", "c")});
     graph.set_router("c", std::array{make_link("bc", "b")});
+    ted.handle_graph_changes(graph.take_changes());
     table.start_publishing();
     advance_time(1h);
   }

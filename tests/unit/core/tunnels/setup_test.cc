@@ -1,0 +1,237 @@
+// The states of a setup, and the parts of the head-end that change them.
+#include "head_end_fixture.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SetupTest : public HeadEndFixture {
+ protected:
+  pomona::Setup& add_request(const std::string& name, Mbps bandwidth_mbps,
+                             Priority priority = kLowestPriority) {
+    Tunnel& tunnel = table.find_or_insert(name);
+    queue.add_setup(tunnel, {.kind = SetupKind::kRequest,
+                             .demand = make_demand(
+                                 table.get_own_id(),
+                                 {.tail_end = "c", .bandwidth_mbps = bandwidth_mbps, .priority = priority}),
+                             .deadline = context.now.monotonic + get_refusal_delay(settings.timers)});
+    return *tunnel.change;
+  }
+
+  pomona::Setup& add_restoration(const std::string& name, Mbps bandwidth_mbps,
+                                 ChangeCause cause = ChangeCause::kPreemption) {
+    Tunnel& tunnel = table.find_or_insert(name);
+    tunnel.saved = make_demand(table.get_own_id(), {.tail_end = "c", .bandwidth_mbps = bandwidth_mbps});
+    lifecycle.take_down(tunnel, {cause});
+    return *tunnel.reroute;
+  }
+
+  pomona::Setup& add_move(Tunnel& tunnel, SetupKind kind) {
+    queue.add_setup(tunnel, {kind});
+    return *tunnel.reroute;
+  }
+
+  // Returns the setups that have ended.
+  std::vector<SetupResult> run_due_steps() {
+    std::vector<SetupResult> results;
+    while (queue.has_due_step()) {
+      if (std::optional<SetupResult> result = engine.run_next_step()) {
+        results.push_back(std::move(*result));
+      }
+    }
+    return results;
+  }
+
+  // Parks each setup that the queue serves, and returns the names of their tunnels.
+  std::vector<std::string> list_served_tunnels() {
+    std::vector<std::string> names;
+    while (queue.has_due_step()) {
+      queue.run_next_step([&](pomona::Setup& setup) {
+        names.push_back(setup.tunnel->name);
+        queue.set_state(setup, setup_state::AwaitingPartner{});
+      });
+    }
+    return names;
+  }
+
+  void set_free_bandwidth(Mbps free_mbps) {
+    LinkBandwidth bandwidth;
+    bandwidth.unreserved_mbps.fill(free_mbps);
+    graph.set_bandwidth(get_edges().back(), bandwidth);
+  }
+};
+
+TEST_F(SetupTest, QueueServesByWorkClassThenPriorityThenSize) {
+  add_move(add_tunnel("move"), SetupKind::kDrainMove);
+  add_request("small", 1);
+  add_request("large", 2);
+  add_request("urgent", 1, 0);
+  add_restoration("down", 1);
+
+  EXPECT_THAT(list_served_tunnels(), ElementsAre("down", "urgent", "large", "small", "move"));
+}
+
+TEST_F(SetupTest, TimerEndsAWaitUnlessAnotherStateHasReplacedIt) {
+  queue.set_state(add_request("timed", 1), setup_state::Backoff{}, context.now.monotonic + 5ms);
+  pomona::Setup& replaced = add_request("replaced", 1);
+  queue.set_state(replaced, setup_state::Backoff{}, context.now.monotonic + 1ms);
+  queue.set_state(replaced, setup_state::AwaitingPartner{});
+  EXPECT_EQ(queue.get_next_deadline(), context.now.monotonic + 5ms);
+
+  advance_time(5ms);
+
+  EXPECT_THAT(list_served_tunnels(), ElementsAre("timed"));
+  EXPECT_FALSE(queue.has_pending_work());
+}
+
+TEST_F(SetupTest, FreedBandwidthWakesOnlyTheBlockedSetupsThatMayFit) {
+  set_free_bandwidth(500);
+  queue.set_state(add_request("fits", 500), setup_state::Blocked{});
+  queue.set_state(add_request("too_large", 501), setup_state::Blocked{});
+  queue.set_state(add_request("constrained", 1), setup_state::Blocked{.needs_topology_change = true});
+
+  queue.handle_bandwidth_improved();
+  EXPECT_THAT(list_served_tunnels(), ElementsAre("fits"));
+
+  advance_time(100ms);
+  queue.handle_topology_changed();
+  EXPECT_THAT(list_served_tunnels(), ElementsAre("too_large", "constrained"));
+}
+
+TEST_F(SetupTest, ResvEndsTheSetupAndItsPendingBandwidth) {
+  pomona::Setup& setup = add_request("t", 600);
+  EXPECT_THAT(run_due_steps(), IsEmpty());
+  ASSERT_TRUE(setup.is_in<setup_state::Signaling>());
+  EXPECT_EQ(ted.get_bandwidth().get_pending_mbps(get_edges().back()), 600);
+
+  const std::optional<SetupResult> result = engine.handle_resv(setup, {});
+
+  EXPECT_EQ(result->setup->lsp->route, route);
+  EXPECT_FALSE(result->setup->tunnel->change);
+  EXPECT_EQ(ted.get_bandwidth().get_pending_mbps(get_edges().back()), 0);
+  EXPECT_FALSE(queue.has_pending_work());
+}
+
+TEST_F(SetupTest, RetriesAtOnceAndThenBacksOff) {
+  pomona::Setup& setup = add_restoration("t", 1);
+  for (std::uint32_t count = 0; count <= kMaxImmediateRetries; ++count) {
+    ASSERT_TRUE(setup.is_in<setup_state::Queued>());
+    run_due_steps();
+    engine.retry_setup(setup);
+  }
+
+  EXPECT_TRUE(setup.is_in<setup_state::Backoff>());
+}
+
+TEST_F(SetupTest, RestorationWithoutAPathIsBlockedWithANewRoundAndThenExplained) {
+  pomona::Setup& setup = add_restoration("t", 600);
+  run_due_steps();
+  set_free_bandwidth(0);
+  engine.retry_setup(setup);
+
+  run_due_steps();
+  EXPECT_TRUE(setup.is_in<setup_state::Blocked>());
+  EXPECT_EQ(setup.round.failure_count, 0);
+
+  advance_time(kExplanationDelay);
+  run_due_steps();
+  EXPECT_EQ(setup.tunnel->state.make_reason()->code, ReasonCode::kInsufficientBandwidth);
+  EXPECT_TRUE(setup.is_in<setup_state::Blocked>());
+}
+
+TEST_F(SetupTest, RequestWithoutAPathQueriesTheOwnersAtItsDeadline) {
+  set_free_bandwidth(0);
+  const pomona::Setup& setup = add_request("t", 600);
+  run_due_steps();
+  EXPECT_TRUE(setup.is_in<setup_state::Blocked>());
+
+  advance_time(get_refusal_delay(settings.timers));
+
+  EXPECT_THAT(run_due_steps(), IsEmpty());
+  EXPECT_TRUE(setup.is_in<setup_state::AwaitingLedgerReports>());
+  EXPECT_THAT(setup.unconfirmed_edges, testing::Contains(get_edges().back()));
+}
+
+TEST_F(SetupTest, OnlyAReoptimizationExpiresUntried) {
+  add_move(add_tunnel("optional"), SetupKind::kReoptimization);
+  const pomona::Setup& mandatory = add_move(add_tunnel("mandatory"), SetupKind::kReplacement);
+  advance_time(kMoveTimeout + 1ms);
+
+  const std::vector<SetupResult> results = run_due_steps();
+
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results.front().setup->trace.search_count, 0);
+  EXPECT_TRUE(mandatory.is_in<setup_state::Signaling>());
+}
+
+TEST_F(SetupTest, RequestWaitsForTheMoveOfItsTunnel) {
+  pomona::Setup& move = add_move(add_tunnel("t"), SetupKind::kReplacement);
+  const pomona::Setup& request = add_request("t", 1);
+  run_due_steps();
+  EXPECT_TRUE(request.is_in<setup_state::AwaitingMove>());
+
+  engine.cancel_setup(&move);
+
+  EXPECT_TRUE(request.is_in<setup_state::Queued>());
+}
+
+TEST_F(SetupTest, ReturningLinksHoldASearchForAtMostThreeSeconds) {
+  pomona::Setup& setup = add_restoration("t", 1, ChangeCause::kStart);
+  const TimePoint start = context.now.monotonic;
+  EXPECT_EQ(hold_down.hold_search(setup), start + 1250ms);
+
+  for (const Duration end : {2250ms, 3000ms}) {
+    advance_time(1s);
+    hold_down.handle_links_returned();
+    EXPECT_EQ(hold_down.hold_search(setup), start + end);
+  }
+  advance_time(1s);
+  EXPECT_EQ(hold_down.hold_search(setup), std::nullopt);
+  EXPECT_EQ(hold_down.hold_search(add_restoration("after_cut", 1)), std::nullopt);
+}
+
+TEST_F(SetupTest, RequestYieldsOnlyTheBandwidthThatAHeldRestorationNeeds) {
+  add_restoration("held", 600, ChangeCause::kStart);
+  const pomona::Setup& large = add_request("large", 401);
+  const pomona::Setup& urgent = add_request("urgent", 10, 0);
+
+  run_due_steps();
+
+  EXPECT_TRUE(large.is_in<setup_state::HoldDown>());
+  EXPECT_TRUE(urgent.is_in<setup_state::Signaling>());
+  EXPECT_FALSE(hold_down.must_yield(add_request("small", 390), get_edges()));
+}
+
+TEST_F(SetupTest, OnlyTheDisplacedPartnersThatHaveMovedAreSentBack) {
+  add_tunnel("primary");
+  Tunnel& moved = add_tunnel("moved", "primary");
+  Tunnel& stuck = add_tunnel("stuck", "primary");
+  pomona::Setup& setup = add_request("primary", 1);
+  const Route new_route{make_link_id("other")};
+  diversity.displace_partners(setup,
+                              std::array{PartnerMove{moved.id, new_route}, PartnerMove{stuck.id, new_route}});
+  queue.set_state(setup, setup_state::AwaitingPartner{});
+
+  engine.cancel_setup(stuck.reroute.get());
+  EXPECT_TRUE(setup.is_in<setup_state::Queued>());
+  const std::unique_ptr<pomona::Setup> move = queue.remove_setup(*moved.reroute);
+  move->lsp = {{moved.id, 2}, moved.saved, get_edges(), new_route};
+  diversity.handle_setup_ended(*move);
+  lifecycle.activate_lsp(moved, *move->lsp, ChangeCause::kDiversity, {});
+
+  EXPECT_TRUE(diversity.move_partners_back(setup));
+  EXPECT_EQ(moved.reroute->suggested_route, route);
+  EXPECT_FALSE(stuck.reroute);
+  EXPECT_FALSE(diversity.move_partners_back(setup));
+}
+
+TEST_F(SetupTest, SecondSetupInOneSlotBreaksAnInvariant) {
+  add_request("t", 1);
+
+  EXPECT_DEATH(add_request("t", 1), "tunnel t starts a setup");
+}
+
+}  // namespace
+}  // namespace pomona
