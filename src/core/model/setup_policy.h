@@ -33,6 +33,7 @@ enum class DrainUse : std::uint8_t {
   kNoDrains,     // Except for those that the tunnel already crosses.
   kFewerDrains,  // Fewer than the active LSP crosses, and no others.
   kLastResort,
+  kSavedPath,    // As a last resort, and on the suggested route, where the tunnel may have been stuck.
   kLastAttempt,  // As a last resort. A router whose drain the TED lacks refuses all attempts but the last.
 };
 
@@ -83,9 +84,9 @@ inline constexpr auto kSetupPolicies = [] {
   using Cause = ChangeCause;
   return std::to_array<SetupPolicy>({
       {Class::kRestoration, Cause::kRestoration, kPreempt, true, kLastResort, kBlock, kCrankback, kNoExpiry},
-      {Class::kRestoration, Cause::kStart, kPreempt, true, kLastResort, kBlock, kCrankback, kNoExpiry},
+      {Class::kRestoration, Cause::kStart, kPreempt, true, kSavedPath, kBlock, kCrankback, kNoExpiry},
       {Class::kRequest, Cause::kRequest, kPreempt, true, kNoDrains, kRefuse, kLateRetry, kNoExpiry},
-      {Class::kRequest, Cause::kRequest, kPreempt, true, kLastResort, kSave, kLateRetry, kNoExpiry},
+      {Class::kRequest, Cause::kRequest, kPreempt, true, kSavedPath, kSave, kLateRetry, kNoExpiry},
       {Class::kMove, Cause::kConstraintViolation, kUnreserved, true, kLastAttempt, kConfirmTakeDown,
        kNoCrankback, kAfterRetries},
       {Class::kMove, Cause::kUnconfirmed, kUnreserved, false, kLastAttempt, kTakeDown},

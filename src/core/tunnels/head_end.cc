@@ -84,17 +84,22 @@ void HeadEnd::handle_messages() {
 
 void HeadEnd::run_due_work() {
   tracer_.expire_probes();
+  const WorkClass work_class = context_.budget.switch_class(WorkClass::kRestoration);
   expire_repairs();
   lifecycle_.take_down_lost_tunnels();
+  context_.budget.switch_class(work_class);
   groups_.run_due_work();
   loader_.run_due_steps();
   // Restorations start by priority, so the searches wait until all lost tunnels have theirs.
   if (!loader_.has_due_step() && !lifecycle_.has_lost_tunnels() &&
       ted_.get_loading_end_time() <= context_.now.monotonic) {
+    context_.budget.switch_class(WorkClass::kMove);
     moves_.run_due_work();
+    context_.budget.switch_class(work_class);
     for (WorkShare share(context_.budget); queue_.has_due_step() && share.take_step();) {
       finish_setup(engine_.run_next_step());
     }
+    context_.budget.switch_class(work_class);
     for (WorkShare share(context_.budget);
          previewer_.get_next_deadline() <= context_.now.monotonic && share.take_step();) {
       previewer_.run_next_step();
@@ -138,6 +143,11 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
     return;
   }
   Setup& setup = *result->setup;
+  if (setup.lsp && setup.get_policy().drain_use == DrainUse::kSavedPath &&
+      ted_.count_drained(setup.lsp->edges) > 0) {
+    // Its drain move would take the saved paths of other tunnels before those have returned.
+    setup.tunnel->earliest_drain_move = context_.now.monotonic + settings_.timers.request_timeout;
+  }
   if (setup.is_request()) {
     requests_.finish_setup(std::move(*result));
   } else if (setup.is_move()) {

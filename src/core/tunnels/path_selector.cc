@@ -55,8 +55,7 @@ Selection PathSelector::select_suggested_path(const Setup& setup) const {
                                                                                  : setup.suggested_route);
   TunnelQuery query(*this, setup);
   query.level = AdmissionLevel::kIgnoreBandwidth;
-  // The path in a backup may be that of a tunnel that could not leave a drain.
-  query.allows_drained = setup.kind == SetupKind::kBackupRequest && !keeps_path;
+  query.allows_drained = setup.get_policy().drain_use == DrainUse::kSavedPath && !keeps_path;
   if (check_path(ted_.get_bandwidth(), query, edges)) {
     return SearchCursor{SearchStage::kUnreserved};
   }

@@ -406,10 +406,6 @@ void RequestHandler::apply_change(TunnelId id) {
     lifecycle_.report_saved_change(
         tunnel, is_unchanged ? "a change without a path was reverted" : "description changed");
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
-    if (operation.restore && ted_.count_drained(lsp->edges) > 0) {
-      // Its move would take the bandwidth of the backup's other tunnels before they have arrived.
-      tunnel.earliest_drain_move = get_now() + settings_.timers.request_timeout;
-    }
     lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
   } else {
     lifecycle_.take_down(tunnel, {tunnel.active ? ChangeCause::kRequest : ChangeCause::kRestoration,

@@ -148,6 +148,7 @@ void SetupQueue::run_next_step(const std::function<void(Setup&)>& serve) {
   } else {
     const Key key = select_next_setup();
     const bool is_retry = retries_.contains(key);
+    context_.budget.switch_class(key.work_class);
     serve(get_setup(key));
     if (const auto next = retries_.lower_bound(key); is_retry) {
       next_retry_key_ = next == retries_.end() ? std::nullopt : std::optional(*next);
@@ -227,6 +228,7 @@ void SetupQueue::wake_blocked_setups() {
   wake_round_->next_key = is_last_step ? Key{} : *next;
 
   const TedChanges changes = wake_round_->changes;
+  context_.budget.switch_class(keys.empty() ? WorkClass::kRequest : keys.front().work_class);
   FitFilter filter(ted_.get_bandwidth(), ted_.get_own_node());
   context_.budget.charge(keys.size() + graph.get_nodes().size());
   for (const Key& key : keys) {

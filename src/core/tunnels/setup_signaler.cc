@@ -76,8 +76,9 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
       .priority = setup.demand->spec.priority,
       .admission = path.admission,
       .is_head_end_routed = path.is_head_end_routed,
-      .refuses_drained = drain_use == DrainUse::kLastAttempt ? failure_count < kMaxImmediateRetries
-                                                             : drain_use != DrainUse::kLastResort,
+      .refuses_drained = drain_use == DrainUse::kLastAttempt
+                             ? failure_count < kMaxImmediateRetries
+                             : drain_use == DrainUse::kNoDrains || drain_use == DrainUse::kFewerDrains,
       // Waiting at a full link costs up to a round trip, which a restoration spends only when it has no
       // alternative.
       .may_wait = setup.is_request() || setup.was_blocked || failure_count > kMaxImmediateRetries,

@@ -129,6 +129,38 @@ TEST_F(Outages, TunnelThatStaysDownAfterItsTailEndReturnsDisplacesNoneInARestart
   EXPECT_TRUE(get_tunnel("a/new").is_up);
 }
 
+// Searches would place "third" on "ab", and leave one of the others no path.
+TEST_F(Outages, TunnelsThatAreStuckOnADrainReturnToTheirPathsAfterARestart) {
+  start_network({{.name = "ab", .srlgs = {"s"}},
+                 {.name = "ac", .capacity_mbps = 600},
+                 {.name = "cb", .capacity_mbps = 600, .srlgs = {"s"}}});
+  add_tunnel("a/first", {.tail_end = "b", .bandwidth_mbps = 500});
+  add_tunnel("a/second", {.tail_end = "b", .bandwidth_mbps = 500});
+  add_tunnel("a/third", {.tail_end = "b", .bandwidth_mbps = 600});
+  set_drain({DrainKind::kSrlg, "s"}, true);
+  wait_for_convergence();
+
+  restart_router("a");
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("a/first"), ElementsAre("ab"));
+  EXPECT_THAT(get_path("a/second"), ElementsAre("ab"));
+  EXPECT_THAT(get_path("a/third"), ElementsAre("ac", "cb"));
+}
+
+TEST_F(Outages, TunnelLeavesALastPathThatWasDrainedWhileItsHeadEndWasDown) {
+  start_network(make_diamond());
+  add_tunnel("a/t", {.tail_end = "d", .bandwidth_mbps = 500});
+  apply_action(KillRouterAction{"a"});
+  run_for(1s);
+  set_drain({DrainKind::kLink, "bd"}, true);
+
+  apply_action(StartRouterAction{"a"});
+  wait_for_convergence();
+
+  EXPECT_THAT(get_path("a/t"), ElementsAre("ac", "cd"));
+}
+
 TEST_F(Outages, RevertedChangeRevertsTheSavedPath) {
   start_network({{.name = "ab", .capacity_mbps = 600}, {.name = "ab2", .metric = 20}});
   add_tunnel("a/video", {.tail_end = "b", .bandwidth_mbps = 600});
