@@ -22,7 +22,10 @@ struct Exclusions {
   std::vector<EdgeIndex> edges;
 };
 
-using Branch = absl::btree_map<std::size_t, Exclusions>;  // By partner index.
+struct Branch {
+  absl::btree_map<std::size_t, Exclusions> exclusions;  // By partner index.
+  std::optional<Path> first_path;                       // That of the parent branch, if it still applies.
+};
 
 void append_risks(Risks& risks, std::span<const LinkId> links, std::span<const GroupId> srlgs) {
   risks.links.insert(risks.links.end(), links.begin(), links.end());
@@ -74,8 +77,10 @@ class DiverseSetSearch {
          ++count) {
       branch_ = std::move(branches_.front());
       branches_.pop_front();
-      std::optional<Path> path =
-          find_path(kFirstIndex, first, present_paths_.size() > 1 ? &shared_links : nullptr);
+      std::optional<Path>& path = branch_.first_path;
+      if (!path) {
+        path = find_path(kFirstIndex, first, present_paths_.size() > 1 ? &shared_links : nullptr);
+      }
       if (path && place_partners(path->edges)) {
         return DiverseSet{std::move(*path), {new_paths_.begin(), new_paths_.end()}};
       }
@@ -102,7 +107,7 @@ class DiverseSetSearch {
     Risks avoided;
     std::vector<EdgeIndex> excluded_edges(query.excluded_edges.begin(), query.excluded_edges.end());
     append_risks(avoided, query.diverse_links, query.diverse_srlgs);
-    if (const auto entry = branch_.find(index); entry != branch_.end()) {
+    if (const auto entry = branch_.exclusions.find(index); entry != branch_.exclusions.end()) {
       append_risks(avoided, entry->second.risks.links, entry->second.risks.srlgs);
       std::ranges::copy(entry->second.edges, std::back_inserter(excluded_edges));
     }
@@ -196,7 +201,11 @@ class DiverseSetSearch {
   void add_branches(std::vector<std::size_t> indexes, std::size_t last_index, const Exclusions& conflict) {
     indexes.push_back(last_index);
     for (std::size_t count = 0; count < indexes.size() && branches_.size() <= kMaxBranchCount; ++count) {
-      Exclusions& exclusions = branches_.emplace_back(branch_)[indexes[count]];
+      Branch& branch = branches_.emplace_back(branch_);
+      if (indexes[count] == kFirstIndex) {
+        branch.first_path.reset();
+      }
+      Exclusions& exclusions = branch.exclusions[indexes[count]];
       append_risks(exclusions.risks, conflict.risks.links, conflict.risks.srlgs);
       std::ranges::copy(conflict.edges, std::back_inserter(exclusions.edges));
     }
