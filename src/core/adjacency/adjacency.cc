@@ -107,7 +107,7 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
   }
   record_renewal(old_expiry, now);
   if (auto result = connection.pacer.handle_frame(frame, std::min(now, arrival_time),
-                                                  {timers, network_link_count, lease_grace_ > Duration{}});
+                                                  {timers, network_link_count, grace_.base > Duration{}});
       !result) {
     return result;
   }
@@ -189,12 +189,12 @@ TimePoint Adjacency::get_expiry() const {
     return connection_->lease.get_expiry();
   }
   return connection_->lease.get_expiry() +
-         std::max(lease_grace_, std::min(connection_->renewal_grace, max_renewal_grace_));
+         std::max(grace_.base, std::min(connection_->renewal_grace, grace_.max_renewal_grace));
 }
 
-void Adjacency::handle_keepalive_tick(Duration lease_grace, Duration max_renewal_grace) {
-  lease_grace_ = lease_grace;
-  max_renewal_grace_ = max_renewal_grace;
+void Adjacency::handle_keepalive_tick(LeaseGrace grace, bool is_overloaded) {
+  grace_ = grace;
+  is_overloaded_ = is_overloaded;
   request_keepalive();
 }
 

@@ -12,6 +12,7 @@
 #include "core/adjacency/frame_pacer.h"
 #include "core/adjacency/lease.h"
 #include "core/model/identifiers.h"
+#include "core/model/overload_policy.h"
 #include "core/wire/frame.pb.h"
 
 namespace pomona {
@@ -38,11 +39,11 @@ class Adjacency {
   bool detect_duplicate_neighbor(const wire::Frame& frame, TimePoint now);
   // Requires a connection. See Lease::extend_term.
   void extend_lease(const wire::Lease& message, TimePoint now);
-  // Until the next tick, a lease lasts `lease_grace` longer, or up to `max_renewal_grace` longer if its
-  // recent renewals were late.
-  void handle_keepalive_tick(Duration lease_grace = {}, Duration max_renewal_grace = {});
-  void raise_max_renewal_grace(Duration grace) { max_renewal_grace_ = std::max(max_renewal_grace_, grace); }
-  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  // The arguments apply until the next tick.
+  void handle_keepalive_tick(LeaseGrace grace = {}, bool is_overloaded = false);
+  void raise_max_renewal_grace(Duration grace) {
+    grace_.max_renewal_grace = std::max(grace_.max_renewal_grace, grace);
+  }
   void request_keepalive();
   void set_writable(bool is_writable);
 
@@ -121,8 +122,7 @@ class Adjacency {
   Timers timers_;
   DelayMonitor delay_monitor_;
   bool is_overloaded_ = false;
-  Duration lease_grace_{};
-  Duration max_renewal_grace_{};
+  LeaseGrace grace_;
   TimePoint probe_lost_at_ = TimePoint::min();  // When an adjacency last ended behind a probe.
   std::vector<std::uint64_t> peer_boot_ids_;    // Of the last few processes of the neighbor, oldest first.
   TimePoint next_duplicate_report_at_ = TimePoint::min();

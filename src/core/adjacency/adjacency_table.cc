@@ -6,15 +6,6 @@
 #include <utility>
 
 namespace pomona {
-namespace {
-
-// A busy neighbor on the same machine gets no more CPU time than this router, and so runs far later.
-Duration get_max_renewal_grace(const OverloadPolicy& overload) {
-  constexpr int kRenewalGracePerTimeoutGrace = 3;
-  return kRenewalGracePerTimeoutGrace * overload.get_timeout_grace();
-}
-
-}  // namespace
 
 AdjacencyTable::AdjacencyTable(Context& context, const RouterSettings& settings) : context_(context) {
   reconfigure(settings);
@@ -41,7 +32,6 @@ void AdjacencyTable::reconfigure(const RouterSettings& settings) {
   links_.clear();
   std::ranges::transform(adjacencies_, std::back_inserter(links_), &Adjacency::get_link);
   keepalive_interval_ = settings.timers.keepalive_interval;
-  hold_time_ = settings.timers.hold_time;
   // A random phase keeps the routers of one machine from ticking together.
   next_tick_ = std::min(next_tick_, context_.now.monotonic + context_.draw_jitter(keepalive_interval_));
 }
@@ -126,7 +116,7 @@ void AdjacencyTable::expire_leases() {
   earliest_expiry_ = kNever;
   for (Adjacency& adjacency : adjacencies_) {
     // The lag may have risen since the last tick.
-    adjacency.raise_max_renewal_grace(get_max_renewal_grace(context_.overload));
+    adjacency.raise_max_renewal_grace(context_.overload.get_lease_grace().max_renewal_grace);
     if (adjacency.get_expiry() <= context_.now.monotonic) {
       abort_connection(adjacency, "the lease expired");
     }
@@ -138,40 +128,14 @@ bool AdjacencyTable::run_timers() {
   if (context_.now.monotonic < next_tick_) {
     return false;
   }
-  // On a machine that stays saturated, any router may stall for seconds after one long slice.
-  const Duration min_grace = context_.overload.get_state() == OverloadState::kSustained
-                                 ? context_.overload.get_timeout_grace()
-                                 : Duration{};
-  const Duration lease_grace = std::max(update_lease_grace(), min_grace);
-  const Duration max_renewal_grace = get_max_renewal_grace(context_.overload);
+  context_.overload.record_tick(next_tick_, context_.now.monotonic);
+  const LeaseGrace grace = context_.overload.get_lease_grace();
   next_tick_ = context_.now.monotonic + keepalive_interval_;
   for (Adjacency& adjacency : adjacencies_) {
-    adjacency.set_overloaded(context_.overload.is_batching());
-    adjacency.handle_keepalive_tick(lease_grace, max_renewal_grace);
+    adjacency.handle_keepalive_tick(grace, context_.overload.is_batching());
     earliest_expiry_ = std::min(earliest_expiry_, adjacency.get_expiry());
   }
   return true;
-}
-
-// A router that runs late delays its own echoes, and its neighbors probably share its machine. Ending their
-// adjacencies would add to the load. P3 rests on evidence, so a longer lease costs only time.
-Duration AdjacencyTable::update_lease_grace() {
-  // A router that has used more CPU time waits that many times longer for a core.
-  constexpr int kGracePerLag = 32;
-  constexpr Duration kToleratedLag = std::chrono::milliseconds(5);
-  constexpr int kGracePerLostTime = 8;
-  constexpr Duration kMaxLostTime = std::chrono::milliseconds(375);
-  const Duration excess_lag = std::max(context_.now.monotonic - next_tick_ - kToleratedLag, Duration{});
-  tick_lag_ = tick_lag_ * 7 / 8;
-  lost_tick_time_ /= 2;
-  // One stall does not count.
-  if (std::exchange(was_tick_late_, excess_lag > Duration{})) {
-    tick_lag_ = std::max(tick_lag_, std::min(excess_lag, 2 * hold_time_ / kGracePerLag));
-    lost_tick_time_ = std::min(lost_tick_time_ + excess_lag, kMaxLostTime);
-  }
-  // The first term outlasts the lag, for the next burst. The second applies only while ticks keep slipping.
-  return std::min(hold_time_, std::max(kGracePerLag * tick_lag_, context_.overload.get_timeout_grace())) +
-         kGracePerLostTime * lost_tick_time_;
 }
 
 TimePoint AdjacencyTable::get_next_deadline() const {

@@ -41,7 +41,6 @@ class AdjacencyTable {
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
 
  private:
-  Duration update_lease_grace();
   void report_delay_change(const Adjacency& adjacency, Duration old_delay);
   void end_connection(Adjacency& adjacency, std::string_view cause);
   // Also asks the host to close the connection.
@@ -50,10 +49,6 @@ class AdjacencyTable {
   Context& context_;
   std::uint64_t boot_id_ = 0;  // The nonce of this process's first connection.
   Duration keepalive_interval_{};
-  Duration hold_time_{};
-  Duration tick_lag_{};        // The decaying peak of how late the ticks have run.
-  Duration lost_tick_time_{};  // The sum of those delays, which halves with each tick.
-  bool was_tick_late_ = false;
   std::vector<Adjacency> adjacencies_;  // In the order of the settings.
   std::vector<LinkId> links_;           // The same order. Searching these touches one cache line.
   std::vector<AdjacencyChange> changes_;

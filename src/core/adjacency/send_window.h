@@ -10,8 +10,11 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <vector>
 
+#include "core/adjacency/probe_schedule.h"
+#include "core/adjacency/round_trip_estimator.h"
 #include "core/model/settings.h"
 
 namespace pomona {
@@ -19,7 +22,7 @@ namespace pomona {
 struct WindowConditions {
   Timers timers;
   std::ptrdiff_t network_link_count = 1;  // At most this many links share a bottleneck.
-  bool is_running_late = false;           // A delay may then be a wait for a core, which makes no link slow.
+  bool is_cpu_saturated = false;          // A delay may then be a wait for a core, which makes no link slow.
 };
 
 struct Acknowledgment {
@@ -38,9 +41,8 @@ class SendWindow {
   // and bounds the receiver's work ahead of the next lease.
   static constexpr std::ptrdiff_t kMaxBulkBytes = 64 << 10;
 
-  // `nonce` is random, and keeps the probes of different links apart.
   SendWindow(Duration declared_round_trip, std::uint64_t nonce)
-      : nonce_(nonce), declared_round_trip_(declared_round_trip) {}
+      : round_trips_(declared_round_trip), probes_(nonce) {}
 
   // These return 0 instead of a remainder that is not worth a frame. An acknowledgment is then on its way.
   [[nodiscard]] std::ptrdiff_t get_free_bytes() const { return get_free_bytes(size_bytes_); }
@@ -72,7 +74,7 @@ class SendWindow {
   [[nodiscard]] std::ptrdiff_t get_probe_bytes() const;
   [[nodiscard]] bool has_overdue_probe(TimePoint now, const Timers& timers) const;
   // Only payload then opens the window.
-  void disable_probes() { may_probe_ = is_probing_ = false; }
+  void disable_probes() { probes_.disable_probes(); }
 
   // Call it for every frame. Returns whether the peer must acknowledge the frame at once.
   bool record_frame(std::ptrdiff_t byte_count, std::ptrdiff_t age_bytes, TimePoint now, bool is_probe,
@@ -92,25 +94,28 @@ class SendWindow {
     std::ptrdiff_t signaling_bytes = 0;  // The part of `byte_count` that is signaling.
   };
 
-  // An unbroken series of round trips that seem to have met a queue.
-  struct LongRoundTrips {
-    TimePoint start = kNever;
-    Duration least = Duration::max();
-    bool has_exact_sample = false;
+  // What one acknowledgment has shown.
+  struct Delivery {
+    std::span<const SentFrame> frames;
+    std::ptrdiff_t byte_count = 0;
+    std::ptrdiff_t old_size_bytes = 0;  // `size_bytes_` before the acknowledgment.
+    bool is_exact = false;              // The acknowledgment was requested.
+    Duration round_trip{};
+    Duration queueing_delay{};
+    Duration forward_delay{};  // This direction's part of `queueing_delay`.
+    Duration target_delay{};
   };
 
   [[nodiscard]] std::ptrdiff_t get_free_bytes(std::ptrdiff_t limit_bytes) const;
-  void choose_first_window(Duration queueing_delay, Duration target_delay, TimePoint now,
-                           const Timers& timers);
-  void shrink_window(const SentFrame& frame, Duration round_trip, Duration target_delay);
-  void schedule_probe(bool is_immediate, TimePoint now, const Timers& timers);
-  void record_round_trip(Duration round_trip, bool is_exact);
-  void detect_longer_path(Duration round_trip, bool is_exact, TimePoint now, const Timers& timers);
-  // Returns this direction's part of `queueing_delay`. `return_time` includes the offset between the clocks.
-  Duration measure_forward_delay(Duration queueing_delay, Duration return_time);
+  Delivery measure_delivery(const Acknowledgment& acknowledgment, TimePoint now, const Timers& timers);
+  void grow_window(const Delivery& delivery);
+  void choose_first_window(const Delivery& delivery, TimePoint now, const Timers& timers);
+  void handle_exact_delivery(const Delivery& delivery, TimePoint now, const WindowConditions& conditions);
+  void shrink_window(const Delivery& delivery);
+  void limit_shared_window(const Delivery& delivery, std::ptrdiff_t network_link_count);
+  void release_frames(const Delivery& delivery, TimePoint now);
   void update_queued_bytes(TimePoint now, Duration target_delay, std::ptrdiff_t max_drained_bytes);
   void record_usage(TimePoint now);
-  [[nodiscard]] Duration get_hidden_delay() const;
   [[nodiscard]] bool is_fast() const;
 
   std::vector<SentFrame> frames_;  // Not acknowledged yet, oldest first.
@@ -120,26 +125,17 @@ class SendWindow {
   std::ptrdiff_t flight_bytes_ = 0;
   std::ptrdiff_t queued_bytes_ = 0;  // The part of `flight_bytes_` that may not have passed the bottleneck.
   std::ptrdiff_t measured_size_bytes_ = 0;  // The largest `size_bytes_` since shrink_window.
-  std::ptrdiff_t peak_size_bytes_ = 0;      // The largest `size_bytes_`. See detect_longer_path.
+  std::ptrdiff_t peak_size_bytes_ = 0;      // The largest `size_bytes_`. See measure_delivery.
   std::ptrdiff_t age_flight_bytes_ = 0;
   std::ptrdiff_t signaling_flight_bytes_ = 0;
   std::ptrdiff_t max_signaling_bytes_ = PTRDIFF_MAX;
   std::ptrdiff_t unrequested_bytes_ = 0;  // In flight, and sent after the last request for an acknowledgment.
   std::size_t open_request_count_ = 0;
-  std::uint64_t nonce_;
-  Duration declared_round_trip_;
-  Duration base_round_trip_ = Duration::max();
-  LongRoundTrips long_round_trips_;
-  Duration base_return_time_ = Duration::max();
-  Duration round_trip_spread_{};             // The recent peak of the distance from `base_round_trip_`.
-  Duration least_spread_ = Duration::max();  // Of `round_trip_spread_`.
   std::ptrdiff_t idle_size_bytes_ = kInitialBytes;  // What an unused window of a slow link closes to.
   std::ptrdiff_t used_bytes_ = 0;                   // The recent peak of `queued_bytes_`, without probes.
   TimePoint used_at_;
-  bool may_probe_ = true;
-  bool is_probing_ = true;
-  TimePoint probe_time_;
-  Duration probe_interval_{};
+  RoundTripEstimator round_trips_;
+  ProbeSchedule probes_;
 };
 
 }  // namespace pomona

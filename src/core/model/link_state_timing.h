@@ -22,9 +22,6 @@ constexpr Duration get_target_queueing_delay(const Timers& timers, Duration roun
                             std::chrono::milliseconds(1));
 }
 
-// How often a link that has shown itself slow is measured again, at the least.
-inline constexpr Duration kMaxProbeInterval = std::chrono::seconds(30);
-
 // P4 allows 10 s, which cover one of each: link-up damping or loading the database, the reoptimization after
 // a repair, and a bandwidth record's turn. Each of these may take this long.
 inline constexpr Duration kMaxConvergenceStep = std::chrono::seconds(3);

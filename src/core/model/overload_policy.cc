@@ -31,6 +31,14 @@ constexpr Duration kMaxBatchingDelay = milliseconds(200);
 constexpr int kTimeoutGracePerLag = 1000;
 constexpr Duration kMaxTimeoutGrace = seconds(3);
 
+constexpr Duration kToleratedTickLag = milliseconds(5);
+// A router that has used more CPU time waits that many times longer for a core.
+constexpr int kLeaseGracePerTickLag = 32;
+constexpr int kLeaseGracePerLostTime = 8;
+constexpr Duration kMaxLostTickTime = milliseconds(375);
+// A busy neighbor on the same machine gets no more CPU time than this router, and so runs far later.
+constexpr int kRenewalGracePerTimeoutGrace = 3;
+
 // The longest waits of the routers on a path are about this many times the average one.
 constexpr int kAgeLimitReductionPerLag = 100;
 // About the longest wait for a core at the start of a burst.
@@ -47,6 +55,7 @@ OverloadPolicy::OverloadPolicy() : max_batching_delay_(kMaxBatchingDelay) {}
 // A lease waits for a batch at each end of its link, so a short hold_time limits each batch to a third of the
 // lease's slack.
 void OverloadPolicy::reconfigure(const RouterSettings& settings) {
+  hold_time_ = settings.timers.hold_time;
   max_batching_delay_ = kMaxBatchingDelay;
   if (const Timers& timers = settings.timers; timers.hold_time < Timers{}.hold_time) {
     for (const LinkSettings& link : settings.links) {
@@ -69,6 +78,17 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
   overload_time_ = std::clamp(overload_time_ + (is_batching() ? elapsed : -elapsed), Duration{},
                               2 * kSustainedOverloadTime);
   update_decisions();
+}
+
+void OverloadPolicy::record_tick(TimePoint due_time, TimePoint now) {
+  const Duration excess_lag = std::max(now - due_time - kToleratedTickLag, Duration{});
+  peak_tick_lag_ = peak_tick_lag_ * 7 / 8;
+  lost_tick_time_ /= 2;
+  // One stall does not count.
+  if (std::exchange(was_tick_late_, excess_lag > Duration{})) {
+    peak_tick_lag_ = std::max(peak_tick_lag_, std::min(excess_lag, 2 * hold_time_ / kLeaseGracePerTickLag));
+    lost_tick_time_ = std::min(lost_tick_time_ + excess_lag, kMaxLostTickTime);
+  }
 }
 
 void OverloadPolicy::update_decisions() {
@@ -104,6 +124,18 @@ bool OverloadPolicy::is_batching() const {
 // The average lag stays high for seconds after the last late slice, so it cannot answer this.
 bool OverloadPolicy::is_sustained_after(TimePoint time) const {
   return state_ == OverloadState::kSustained && last_saturation_time_ > time;
+}
+
+// A router that runs late delays its own echoes, and its neighbors probably share its machine. Ending their
+// adjacencies would add to the load. P3 rests on evidence, so a longer lease costs only time.
+LeaseGrace OverloadPolicy::get_lease_grace() const {
+  // The first term outlasts the lag, for the next burst. The second applies only while ticks keep slipping.
+  const Duration grace =
+      std::min(hold_time_, std::max(kLeaseGracePerTickLag * peak_tick_lag_, timeout_grace_)) +
+      kLeaseGracePerLostTime * lost_tick_time_;
+  // On a machine that stays saturated, any router may stall for seconds after one long slice.
+  return {.base = state_ == OverloadState::kSustained ? std::max(grace, timeout_grace_) : grace,
+          .max_renewal_grace = kRenewalGracePerTimeoutGrace * timeout_grace_};
 }
 
 // The message may pass two routers that wake up late, and each router may hold it and its answer for a batch.

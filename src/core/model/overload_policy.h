@@ -19,12 +19,20 @@ enum class OverloadState : std::uint8_t {
   kSustained,  // The overload has lasted for seconds. This state outlasts gaps in the load.
 };
 
+// What a router adds to the hold time of its leases.
+struct LeaseGrace {
+  Duration base{};
+  Duration max_renewal_grace{};  // A link whose renewals were late gets up to this much instead.
+};
+
 class OverloadPolicy {
  public:
   OverloadPolicy();
   void reconfigure(const RouterSettings& settings);
-  // A slice that was due at `due_time` begins at `now`. The results below change only here.
+  // A slice that was due at `due_time` begins at `now`. The results below change only in these calls.
   void record_slice(TimePoint due_time, TimePoint now);
+  // The same for a keepalive tick, whose lag delays the echoes on which the leases rest.
+  void record_tick(TimePoint due_time, TimePoint now);
 
   [[nodiscard]] OverloadState get_state() const { return state_; }
   // Whether optional work of `work_class` may start. Only kMove and kPlanning are ever refused.
@@ -40,6 +48,7 @@ class OverloadPolicy {
   // What a timeout adds, since the peer probably shares the machine and a repetition would add to the load.
   // Records that every router must apply wait as long.
   [[nodiscard]] Duration get_timeout_grace() const { return timeout_grace_; }
+  [[nodiscard]] LeaseGrace get_lease_grace() const;
   // The timeout of a message and its answer, which cross `hop_count` links with `round_trip` in all.
   [[nodiscard]] Duration get_path_timeout(std::size_t hop_count, Duration round_trip) const;
   // By how much a router lowers the age limits of its evidence, since its keepalives leave late.
@@ -51,12 +60,16 @@ class OverloadPolicy {
   void update_decisions();
 
   Duration max_batching_delay_;
+  Duration hold_time_{};
 
   Duration average_lag_{};
   Duration last_lag_{};
   Duration overload_time_{};  // Counts up while the router is batching, and down otherwise.
   TimePoint last_sample_time_;
   TimePoint last_saturation_time_;
+  Duration peak_tick_lag_{};   // It decays by an eighth with each tick.
+  Duration lost_tick_time_{};  // The sum of the ticks' lags, which halves with each tick.
+  bool was_tick_late_ = false;
 
   OverloadState state_ = OverloadState::kNormal;
   Duration batching_delay_{};

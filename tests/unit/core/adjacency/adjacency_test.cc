@@ -116,7 +116,7 @@ TEST_F(AdjacencyTest, GraceEndsIfThePeerRunsButReceivesNothing) {
   for (int count = 0; count < 3; ++count) {
     exchange_frames();
   }
-  near_end.handle_keepalive_tick(3s);
+  near_end.handle_keepalive_tick({3s});
   for (int count = 0; count < 8; ++count) {
     now += 200ms;
     take_frame(near_end);
