@@ -223,17 +223,17 @@ class ChangePredictor {
   bool review_tunnel(double optional_move_probability, TunnelIndex index) {
     if (breaks_constraint(index)) {
       // A head-end makes one attempt for a broken constraint, whereas a link's owner asks again.
-      if (!head_ends_.move_tunnel(index, ChangeCause::kConstraintViolation)) {
+      if (!head_ends_.move_tunnel(index, SetupKind::kConstraintMove)) {
         take_down(index);
       }
       return true;
     }
     if (const std::vector<EdgeIndex> edges = list_overbooked_edges(index); !edges.empty()) {
-      return head_ends_.move_tunnel(index, ChangeCause::kCapacityChange, edges);
+      return head_ends_.move_tunnel(index, SetupKind::kCapacityMove, edges);
     }
     // An optional move may fail on a stale database, and may get another attempt.
-    return head_ends_.draw_fraction() >= optional_move_probability || relieve_congestion(index) ||
-           head_ends_.move_tunnel(index, ChangeCause::kReoptimization) || head_ends_.draw_fraction() < 0.5;
+    return head_ends_.draw_fraction() >= optional_move_probability || head_ends_.relieve_congestion(index) ||
+           head_ends_.move_tunnel(index, SetupKind::kReoptimization) || head_ends_.draw_fraction() < 0.5;
   }
 
   [[nodiscard]] bool is_overbooked(EdgeIndex edge) const {
@@ -262,17 +262,6 @@ class ChangePredictor {
     query.get().diverse_srlgs = risks.srlgs;
     const std::optional<ReasonCode> reason = check_path(head_ends_.get_view(), query.get(), tunnel.edges);
     return reason && reason != ReasonCode::kLinkDown;
-  }
-
-  bool relieve_congestion(TunnelIndex index) {
-    for (const EdgeIndex edge_index : model_.get_tunnels()[index].edges) {
-      const Edge& edge = graph_.get_edge(edge_index);
-      if (edge.free_mbps + edge.congestion_offset_mbps < 0 &&
-          head_ends_.move_tunnel(index, ChangeCause::kCongestion, {&edge_index, 1})) {
-        return true;
-      }
-    }
-    return false;
   }
 
   // Names the lowest priorities for a reload that its router refuses. Returns whether there are any.

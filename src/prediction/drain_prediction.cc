@@ -96,7 +96,7 @@ class DrainPredictor {
 
   // Returns whether the tunnel found a path with fewer drained elements.
   bool move_tunnel(TunnelIndex index) {
-    if (!head_ends_.is_on_drain(index) || !head_ends_.move_tunnel(index, ChangeCause::kDrain)) {
+    if (!head_ends_.is_on_drain(index) || !head_ends_.move_tunnel(index, SetupKind::kDrainMove)) {
       return false;
     }
     moved_priorities_.insert(model_.get_tunnels()[index].view->spec.priority);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/paths/diverse_pair.h"
 #include "core/paths/edge_filter.h"
 #include "core/paths/path_check.h"
 #include "core/placement/bypass.h"
@@ -135,37 +134,46 @@ bool HeadEndModel::restore_tunnel(TunnelIndex index) {
   }
   // Before it preempts, a head-end asks the owners about its own path, but not about a move of its partner.
   const bool is_stale = !tunnel.partners.empty() && draw_deviation();
-  return set_up_path(index, AdmissionLevel::kUnreservedOnly, !is_stale) ||
-         (tunnel.view->spec.priority < kLowestPriority && set_up_path(index, AdmissionLevel::kPreempt)) ||
-         (is_stale && set_up_path(index, AdmissionLevel::kUnreservedOnly));
+  const ModelSetup setup{index};
+  return set_up_path(setup, AdmissionLevel::kUnreservedOnly, !is_stale) ||
+         (tunnel.view->spec.priority < kLowestPriority && set_up_path(setup, AdmissionLevel::kPreempt)) ||
+         (is_stale && set_up_path(setup, AdmissionLevel::kUnreservedOnly));
 }
 
-bool HeadEndModel::move_tunnel(TunnelIndex index, ChangeCause cause,
-                               std::span<const EdgeIndex> edges_to_leave) {
-  if (cause == ChangeCause::kConstraintViolation) {
-    return set_up_path(index, AdmissionLevel::kUnreservedOnly);
+bool HeadEndModel::move_tunnel(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave) {
+  const SetupPolicy& policy = get_setup_policy(kind);
+  if (policy.may_move_partners) {
+    return set_up_path({index, kind}, AdmissionLevel::kUnreservedOnly);
   }
   const std::vector<EdgeIndex>& edges = model_.get_tunnels()[index].edges;
-  ModelQuery model_query(model_, index);
-  PathQuery& query = model_query.get();
+  const bool leaves_drains = policy.drain_use == DrainUse::kFewerDrains;
   const std::vector<EdgeIndex> excluded_edges =
-      cause == ChangeCause::kDrain ? list_other_drained_edges(view_.get_graph(), edges)
-                                   : std::vector(edges_to_leave.begin(), edges_to_leave.end());
+      leaves_drains ? list_other_drained_edges(view_.get_graph(), edges)
+                    : std::vector(edges_to_leave.begin(), edges_to_leave.end());
+  ModelQuery model_query(model_, index);
+  PathQuery& query =
+      complete_query(model_query, {index, kind},
+                     policy.admission == PathAdmission::kUncongested ? AdmissionLevel::kUncongested
+                                                                     : AdmissionLevel::kUnreservedOnly);
   query.excluded_edges = excluded_edges;
-  query.allows_drained = cause == ChangeCause::kDrain;
-  query.allows_credited_drained = true;
-  query.leaves_congested_links = cause == ChangeCause::kCongestion;
-  if (cause == ChangeCause::kCongestion || cause == ChangeCause::kReoptimization) {
-    query.level = AdmissionLevel::kUncongested;
-  }
-  if (cause == ChangeCause::kReoptimization) {
+  query.leaves_congested_links = kind == SetupKind::kCongestionMove;
+  if (kind == SetupKind::kReoptimization) {
     query.max_metric = describe_path(view_, query, edges).metric - 1;
   }
   const std::optional<Path> path = choose_path(index, query);
   return path &&
-         (cause != ChangeCause::kDrain ||
+         (!leaves_drains ||
           model_.list_drained_edges(path->edges).size() < model_.list_drained_edges(edges).size()) &&
          signal_path(index, path->edges);
+}
+
+bool HeadEndModel::relieve_congestion(TunnelIndex index) {
+  for (const EdgeIndex edge : model_.get_tunnels()[index].edges) {
+    if (model_.is_congested(edge) && move_tunnel(index, SetupKind::kCongestionMove, {&edge, 1})) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool HeadEndModel::draw_deviation() {
@@ -221,71 +229,96 @@ void HeadEndModel::credit_released_path(TunnelIndex index, ModelQuery& query) {
   }
 }
 
-bool HeadEndModel::set_up_path(TunnelIndex index, AdmissionLevel level, bool may_move_partner) {
-  const ModelTunnel& tunnel = model_.get_tunnels()[index];
-  const bool may_preempt = level == AdmissionLevel::kPreempt;
-  ModelQuery query(model_, index);
+PathQuery& HeadEndModel::complete_query(ModelQuery& query, const ModelSetup& setup, AdmissionLevel level) {
+  credit_released_path(setup.index, query);
   query.get().level = level;
-  credit_released_path(index, query);
+  query.get().allows_drained = get_setup_policy(setup.kind).drain_use != DrainUse::kNoDrains;
+  query.get().allows_credited_drained = true;
+  return query.get();
+}
+
+bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners) {
+  const ModelTunnel& tunnel = model_.get_tunnels()[setup.index];
+  const bool may_preempt = level == AdmissionLevel::kPreempt;
+  const bool allows_detour = !may_preempt && !tunnel.is_head_end_routed() &&
+                             get_setup_policy(setup.kind).crankback_use == CrankbackUse::kCrankback;
+  ModelQuery query(model_, setup.index);
   const std::optional<Path> path =
-      choose_path(index, query.get(), !may_preempt && tunnel.edges.empty() && !tunnel.is_head_end_routed());
+      choose_path(setup.index, complete_query(query, setup, level), allows_detour);
   if (!path) {
-    return may_move_partner && move_partner(index, level, /*allows_drained=*/true);
+    return may_move_partners && move_partners(setup, level, /*avoids_drains=*/false);
   }
-  return (path->is_drained && may_move_partner && !may_preempt &&
-          move_partner(index, level, /*allows_drained=*/false)) ||
-         signal_path(index, path->edges, may_preempt);
+  return (path->is_drained && query.get().allows_drained && may_move_partners && !may_preempt &&
+          move_partners(setup, level, /*avoids_drains=*/true)) ||
+         signal_path(setup.index, path->edges, may_preempt);
 }
 
-bool HeadEndModel::move_partner(TunnelIndex index, AdmissionLevel level, bool allows_drained) {
-  for (const TunnelIndex partner_index : model_.get_tunnels()[index].partners) {
-    const ModelTunnel& partner = model_.get_tunnels()[partner_index];
-    if (partner.edges.empty()) {
-      continue;
+bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains) {
+  const ModelTunnel& tunnel = model_.get_tunnels()[setup.index];
+  std::vector<TunnelIndex> partners = tunnel.partners;
+  std::erase_if(partners, [this](TunnelIndex index) { return model_.get_tunnels()[index].edges.empty(); });
+  std::ranges::sort(partners, {}, [this](TunnelIndex index) { return model_.get_tunnels()[index].id; });
+  partners.erase(std::ranges::unique(partners).begin(), partners.end());
+  if (partners.empty()) {
+    return false;
+  }
+  ModelQuery model_query(model_, setup.index, tunnel, partners);
+  PathQuery& query = complete_query(model_query, setup, level);
+  if (avoids_drains) {
+    query.allows_drained = query.allows_credited_drained = false;
+  }
+  std::optional<DiverseSet> set = choose_diverse_set(query, partners);
+  if (!set) {  // The partners may move first, which frees their bandwidth.
+    for (const TunnelIndex partner : partners) {
+      model_query.add_partner_credits(model_.get_tunnels()[partner]);
     }
-    ModelQuery own_query(model_, index, partner_index);
-    own_query.get().level = level;
-    credit_released_path(index, own_query);
-    own_query.get().allows_drained = allows_drained;
-    ModelQuery partner_query(model_, partner_index);
-    partner_query.get().allows_drained = false;
-    partner_query.get().allows_credited_drained = true;
-    const bool may_preempt = level == AdmissionLevel::kPreempt;
-    if (const auto pair = choose_pair(own_query.get(), partner_query.get());
-        pair && (!may_preempt || signal_path(partner_index, pair->second.edges)) &&
-        signal_path(index, pair->first.edges, may_preempt)) {
-      if (!may_preempt) {
-        signal_path(partner_index, pair->second.edges);
+    query.allows_credited_drained = false;
+    set = choose_diverse_set(query, partners);
+  }
+  const auto move_partner = [&](const auto& move) {
+    return signal_path(partners[move.first], move.second.edges);
+  };
+  return set && std::ranges::all_of(set->partner_paths, move_partner) &&
+         signal_path(setup.index, set->first.edges, /*may_preempt=*/level == AdmissionLevel::kPreempt);
+}
+
+// The search for a set returns the first solution, which ties decide, and not the best one.
+std::optional<DiverseSet> HeadEndModel::choose_diverse_set(PathQuery query,
+                                                           std::span<const TunnelIndex> partners) {
+  std::vector<std::span<const EdgeIndex>> present_paths(partners.size());
+  std::ranges::transform(partners, present_paths.begin(),
+                         [this](TunnelIndex index) { return std::span(model_.get_tunnels()[index].edges); });
+  Exclusions own_exclusions;
+  std::vector<Exclusions> partner_exclusions(partners.size());
+  std::optional<ModelQuery> partner_query;
+  const auto make_partner_query = [&](std::size_t index) {
+    PartnerQuery result{partner_query.emplace(model_, partners[index]).get()};
+    result.query.allows_drained = false;
+    result.query.allows_credited_drained = true;
+    result.query.excluded_edges = partner_exclusions[index];
+    for (const TunnelIndex other : model_.get_tunnels()[partners[index]].partners) {
+      if (const auto match = std::ranges::find(partners, other); match != partners.end()) {
+        result.diverse_indexes.push_back(static_cast<std::size_t>(match - partners.begin()));
       }
-      return true;
     }
-    own_query.add_credits(partner);  // The partner may move first, which frees its bandwidth.
-    if (const auto pair = choose_pair(own_query.get(), partner_query.get());
-        pair && signal_path(partner_index, pair->second.edges) &&
-        signal_path(index, pair->first.edges, may_preempt)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// The search for a pair returns the first solution, which ties decide, and not the best one.
-std::optional<std::pair<Path, Path>> HeadEndModel::choose_pair(PathQuery first, PathQuery second) {
-  auto pair = find_diverse_pair(finder_, view_, first, second);
-  std::array<Exclusions, 2> exclusions;
-  while (pair && draw_deviation()) {
-    if (random_() % 2 == 0) {
-      exclude_random_edge(pair->first.edges, exclusions[0], first);
+    return result;
+  };
+  std::optional<DiverseSet> set = find_diverse_set(finder_, view_, query, present_paths, make_partner_query);
+  while (set && draw_deviation()) {
+    if (const std::size_t choice = random_() % (set->partner_paths.size() + 1); choice == 0) {
+      exclude_random_edge(set->first.edges, own_exclusions, query);
     } else {
-      exclude_random_edge(pair->second.edges, exclusions[1], second);
+      const auto& [index, path] = set->partner_paths[choice - 1];
+      partner_exclusions[index].push_back(path.edges[random_() % path.edges.size()]);
     }
-    auto other = find_diverse_pair(finder_, view_, first, second);
+    std::optional<DiverseSet> other =
+        find_diverse_set(finder_, view_, query, present_paths, make_partner_query);
     if (!other) {
       break;
     }
-    pair = std::move(other);
+    set = std::move(other);
   }
-  return pair;
+  return set;
 }
 
 }  // namespace pomona

@@ -5,13 +5,19 @@
 
 #include <random>
 
-#include "core/paths/path_finder.h"
+#include "core/model/setup_policy.h"
+#include "core/paths/diverse_pair.h"
 #include "prediction/model_query.h"
 
 namespace pomona {
 
 // About a second of searches. See kMaxSearchEffort for the unit.
 inline constexpr std::uint64_t kMaxPredictionEffort = 100'000'000;
+
+struct ModelSetup {
+  TunnelIndex index = 0;
+  SetupKind kind = SetupKind::kRestoration;
+};
 
 class HeadEndModel {
  public:
@@ -46,7 +52,8 @@ class HeadEndModel {
   bool signal_path(TunnelIndex index, std::span<const EdgeIndex> edges, bool may_preempt = false);
   bool repair_tunnel(TunnelIndex index);
   bool restore_tunnel(TunnelIndex index);
-  bool move_tunnel(TunnelIndex index, ChangeCause cause, std::span<const EdgeIndex> edges_to_leave = {});
+  bool move_tunnel(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave = {});
+  bool relieve_congestion(TunnelIndex index);
 
  private:
   using Exclusions = std::vector<EdgeIndex>;
@@ -56,9 +63,11 @@ class HeadEndModel {
   void exclude_random_edge(std::span<const EdgeIndex> edges, Exclusions& exclusions, PathQuery& query);
   std::optional<Path> choose_path(TunnelIndex index, PathQuery query, bool allows_detour = false);
   void credit_released_path(TunnelIndex index, ModelQuery& query);
-  bool set_up_path(TunnelIndex index, AdmissionLevel level, bool may_move_partner = true);
-  bool move_partner(TunnelIndex index, AdmissionLevel level, bool allows_drained);
-  std::optional<std::pair<Path, Path>> choose_pair(PathQuery first, PathQuery second);
+  // Applies the policy of `setup` to `query`.
+  PathQuery& complete_query(ModelQuery& query, const ModelSetup& setup, AdmissionLevel level);
+  bool set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners = true);
+  bool move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains);
+  std::optional<DiverseSet> choose_diverse_set(PathQuery query, std::span<const TunnelIndex> partners);
 
   const NetworkModel& initial_;
   NetworkModel model_;

@@ -49,6 +49,10 @@ Mbps NetworkModel::get_reserved_mbps(EdgeIndex edge) const {
   return graph_.get_details(edge).reservable_mbps - graph_.get_edge(edge).free_mbps;
 }
 
+bool NetworkModel::is_congested(EdgeIndex edge) const {
+  return graph_.get_edge(edge).free_mbps + graph_.get_edge(edge).congestion_offset_mbps < 0;
+}
+
 std::vector<EdgeIndex> NetworkModel::list_drained_edges(std::span<const EdgeIndex> edges) const {
   std::vector<EdgeIndex> drained;
   for (const EdgeIndex index : edges) {

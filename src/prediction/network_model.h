@@ -50,6 +50,7 @@ class NetworkModel {
     return edge_tunnels_[edge];
   }
   [[nodiscard]] Mbps get_reserved_mbps(EdgeIndex edge) const;
+  [[nodiscard]] bool is_congested(EdgeIndex edge) const;
   // Lists an edge of a path once if it is drained, and once if it enters a drained transit router.
   [[nodiscard]] std::vector<EdgeIndex> list_drained_edges(std::span<const EdgeIndex> edges) const;
 

@@ -64,7 +64,7 @@ bool RandomSchedule::handle_tunnel(TunnelIndex index, const Review& review) {
     return head_ends_.restore_tunnel(index);
   }
   const bool is_settled = review(index);
-  return head_ends_.is_on_drain(index) ? head_ends_.move_tunnel(index, ChangeCause::kDrain) : is_settled;
+  return head_ends_.is_on_drain(index) ? head_ends_.move_tunnel(index, SetupKind::kDrainMove) : is_settled;
 }
 
 void RandomSchedule::delay_release(const HeadEndModel::PathChange& change) {

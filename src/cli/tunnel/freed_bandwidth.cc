@@ -185,7 +185,7 @@ class RowModel {
   }
 
   bool can_move_partner(TunnelIndex index, TunnelIndex partner) {
-    ModelQuery query(model_, index, partner);
+    ModelQuery query(model_, index, model_.get_tunnels()[index], {&partner, 1});
     ModelQuery partner_query(model_, partner);
     partner_query.get().allows_drained = false;
     partner_query.get().allows_credited_drained = true;

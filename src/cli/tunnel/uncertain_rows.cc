@@ -267,7 +267,8 @@ class CertaintyChecker {
     if (!partner) {
       return best_.finder.find_path(best_.view, query.get()).has_value();
     }
-    ModelQuery partner_query(best_.model, *partner, row.saved_tunnel);
+    ModelQuery partner_query(best_.model, *partner, best_.model.get_tunnels()[*partner],
+                             {row.saved_tunnel ? &*row.saved_tunnel : nullptr, row.saved_tunnel ? 1U : 0U});
     partner_query.get().level = AdmissionLevel::kPreempt;
     return find_diverse_pair(best_.finder, best_.view, query.get(), partner_query.get()).has_value();
   }

@@ -122,6 +122,17 @@ TEST_F(Predictions, CutMovesNoPartnerOntoADrainedLink) {
   EXPECT_THAT(check_cut("ad"), ElementsAre("main"));
 }
 
+TEST_F(Predictions, CutMovesBothPartnersThatBlockTheOnlyPath) {
+  start_network({{"ad"}, {.name = "ad2", .metric = 20}, {.name = "ad3", .metric = 30, .delay = 5ms}});
+  add_tunnel("a/main", {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.max_delay = 2ms}});
+  for (const char* name : {"a/first", "a/second"}) {
+    add_tunnel(name, {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.diverse_from = "main"}});
+  }
+
+  EXPECT_THAT(check_cut("ad"), IsEmpty());
+  EXPECT_THAT(get_path("a/main"), ElementsAre("ad2"));
+}
+
 TEST_F(Predictions, CutUnderShortageIsMarkedAsARace) {
   start_network({{.name = "ad", .capacity_mbps = 2000}, {.name = "ad2", .metric = 20}});
   add_tunnel("a/first", {.tail_end = "d", .bandwidth_mbps = 600});
