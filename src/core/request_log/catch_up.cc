@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "core/request_log/legacy_copy_adoption.h"
+
 namespace pomona {
 namespace {
 
@@ -116,18 +118,16 @@ void CatchUp::restart_rounds() {
 
 // The copy of another generation counts as empty.
 ReadCopies CatchUp::read_copies() const {
-  ReadCopies copies{.own = own_copy_.get_stored_header(),
+  ReadCopies copies{.all = {{own_copy_.get_stored_header()}},
                     .advertised_replicas = advertised_replicas_,
                     .clock_epoch = get_clock_epoch(context_.now.wall)};
   for (const ReplicaSession& session : sessions_) {
     if (const ReplicaStatus* status = session.find_status()) {
-      const bool is_own_generation = status->header.generation == generation_;
-      copies.replicas.emplace(session.get_name(), is_own_generation ? status->header : LogHeader());
-      if (status->is_caught_up) {
-        copies.caught_up_replicas.push_back(session.get_name());
-      }
+      copies.all.push_back({status->header.generation == generation_ ? status->header : LogHeader(),
+                            session.get_name(), status->is_caught_up});
     }
   }
+  std::ranges::sort(copies.all, {}, &ReadCopy::replica);
   return copies;
 }
 
@@ -144,11 +144,11 @@ void CatchUp::stage_best_state() {
   const ReadCopies copies = read_copies();
   // A source that now holds another log was running on a foreign data directory. An emptied one has the
   // origin_epoch 0, as a log of release 0.2.0 has.
-  if (const auto source = copies.replicas.find(staged_source_);
-      source != copies.replicas.end() &&
-      (own_copy_.get_header().origin_epoch != source->second.origin_epoch ||
-       (!source->second.has_state() && (find_tied_logs(copies, own_copy_.get_header()) ||
-                                        find_future_epoch_conflict(copies, own_copy_.get_header()))))) {
+  if (const ReadCopy* source = copies.find_replica(staged_source_);
+      source != nullptr &&
+      (own_copy_.get_header().origin_epoch != source->origin_epoch ||
+       (!source->has_state() && (find_tied_logs(copies, own_copy_.get_header()) ||
+                                 find_future_epoch_conflict(copies, own_copy_.get_header()))))) {
     staged_source_.clear();
     own_copy_.discard_staged_state();
     std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);
@@ -158,13 +158,14 @@ void CatchUp::stage_best_state() {
   if (is_fetching()) {
     return;
   }
-  if (&best == &copies.own) {
+  if (&best == &copies.get_own()) {
     own_copy_.discard_staged_state();
   }
-  for (const auto& [name, header] : copies.replicas) {
-    if (&best == &header) {
-      std::ranges::find(sessions_, name, &ReplicaSession::get_name)->begin_fetch(own_copy_.get_content());
-      compared_sources_ = {name};
+  for (const ReadCopy& copy : copies.get_replicas()) {
+    if (&best == &copy) {
+      std::ranges::find(sessions_, copy.replica, &ReplicaSession::get_name)
+          ->begin_fetch(own_copy_.get_content());
+      compared_sources_ = {copy.replica};
     }
   }
   comparison_time_ = is_fetching() ? context_.now.monotonic + kFetchComparisonInterval : kNever;
@@ -185,7 +186,7 @@ void CatchUp::compare_fetch_sources(const ReadCopies& copies, const LogHeader& b
   const bool has_winner = leader.get_fetched_chunk_count() >= kRaceChunkCount;
   for (ReplicaSession& session : sessions_) {
     const bool has_best =
-        has_answered(session) && is_same_state(copies.replicas.at(session.get_name()), best);
+        has_answered(session) && copies.find_replica(session.get_name())->is_same_state(best);
     if (!has_best || (has_winner && session.is_fetching() && &session != &leader)) {
       session.cancel_transfers();
     } else if (is_due && compared_sources_.insert(session.get_name()).second) {
@@ -344,7 +345,7 @@ void CatchUp::write_recovered_state() {
   own_copy_.write_state(std::move(header));
   recovery_time_ = context_.now.monotonic;
   recovery_index_ = std::max(get_clock_index(context_.now.wall), own_copy_.get_header().position.index);
-  for (const auto& [name, copy] : read_copies().replicas) {
+  for (const ReadCopies copies = read_copies(); const ReadCopy& copy : copies.get_replicas()) {
     recovery_index_ = std::max(recovery_index_, copy.position.index);
   }
 }
@@ -404,23 +405,19 @@ bool CatchUp::is_superseded(const ReplicaSession& session) const {
       (has_later_index || session.find_status()->earliest_write_time > recovery_time_);
   const bool is_newer = header.has_state()
                             ? (header.position.epoch > last_store_epoch_ || follows_recovery) &&
-                                  get_provenance(header) >= get_provenance(own_copy_.get_header())
+                                  header.get_provenance() >= own_copy_.get_header().get_provenance()
                             : header.replica_set_epoch > last_store_epoch_;
   return header.generation > generation_ || (is_ready_ && header.generation == generation_ && is_newer);
 }
 
-bool CatchUp::holds_other_log(const ReplicaSession& session) const {
-  const LogHeader& own = own_copy_.get_header();
-  if (!is_superseded(session) || !own.network_id.empty()) {
-    return false;
-  }
-  const LogHeader& header = session.find_status()->header;
-  return header.has_state() && header.generation == generation_ && header.origin_epoch != own.origin_epoch;
+bool CatchUp::is_superseded_by_other_log(const ReplicaSession& session) const {
+  return is_superseded(session) && session.find_status()->header.generation == generation_ &&
+         holds_other_log(own_copy_.get_header(), session.find_status()->header);
 }
 
 std::string CatchUp::describe_failure(const ReplicaSession& session) const {
-  return holds_other_log(session) ? "its data directory is that of another network"
-                                  : session.describe_failure();
+  return is_superseded_by_other_log(session) ? "its data directory is that of another network"
+                                             : session.describe_failure();
 }
 
 bool CatchUp::is_writable(const ReplicaSession& session) const {
@@ -448,9 +445,7 @@ LogHeader CatchUp::make_state_header() const {
   header.format_version = kLogFormatVersion;
   header.network_id = get_network_id();
   header.generation = generation_;
-  if (header.network_id.empty() && header.origin_epoch == 0) {
-    header.origin_epoch = own_copy_.get_header().position.epoch;
-  }
+  header.origin_epoch = choose_origin_epoch(own_copy_.get_header(), header.network_id);
   return header;
 }
 

@@ -55,7 +55,7 @@ class CatchUp {
   // Whether a later owner of the same name has written the replica's state, or has removed the replica.
   [[nodiscard]] bool is_superseded(const ReplicaSession& session) const;
   // Whether is_superseded() holds for a state that does not descend from this log.
-  [[nodiscard]] bool holds_other_log(const ReplicaSession& session) const;
+  [[nodiscard]] bool is_superseded_by_other_log(const ReplicaSession& session) const;
   // Returns why the replica cannot acknowledge a write, or an empty string.
   [[nodiscard]] std::string describe_failure(const ReplicaSession& session) const;
   // Whether the ready owner has changed its replica set, so that round 1 needs an answer from every replica.

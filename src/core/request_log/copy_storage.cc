@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
+#include "core/request_log/legacy_copy_adoption.h"
 #include "core/request_log/log_codec.h"
 
 namespace pomona {
@@ -43,11 +42,8 @@ std::optional<std::string> find_header_conflict(const RouterSettings& settings, 
                        describe_network(header.network_id()), settings.name,
                        describe_network(settings.network_id));
   }
-  // Format 1 names no holder, but only the owner and its replicas store a state.
-  if (header.holder().empty() && header.epoch() != 0 && owner != settings.name &&
-      std::ranges::count(header.replicas(), settings.name) == 0) {
-    return fmt::format("belongs to router {:.80} or to one of its replicas [{}], but this is router {}",
-                       owner, fmt::join(header.replicas(), ", "), settings.name);
+  if (auto conflict = find_format_1_holder_conflict(settings.name, owner, header)) {
+    return conflict;
   }
   if (owner == settings.name && header.generation() > settings.generation) {
     return fmt::format("belongs to generation {} of router {}, but the configuration has generation {}",
@@ -138,39 +134,6 @@ void CopyStorage::write_entries(const LogCopy& copy, const LogChanges& changed_k
     mutations.push_back(make_mutation(key, LogView(copy.entries).find_entry(key)));
   }
   write_mutations(copy.header, std::move(mutations));
-}
-
-void CopyStorage::save_overwritten_entries(const LogHeader& header, LogPosition predecessor,
-                                           const LogChanges& changed_keys, const LogView& old_entries,
-                                           const LogView& new_entries) {
-  const bool is_prefix = header.position.epoch == predecessor.epoch && header.position <= predecessor;
-  if (!header.has_state() || header.origin_epoch != 0 || is_prefix) {
-    return;
-  }
-  OverwrittenEntries overwritten{.owner = owner_};
-  std::uint64_t digest = 0;
-  for (const auto& [key, unused_entry] : changed_keys) {
-    const LogEntry* old_entry = old_entries.find_entry(key);
-    const LogEntry* new_entry = new_entries.find_entry(key);
-    if (old_entry != nullptr && (new_entry == nullptr || new_entry->value != old_entry->value) &&
-        !key.starts_with(kPathKeyPrefix)) {
-      overwritten.values.emplace(key, old_entry->value);
-      digest += hash_entry(key, old_entry);
-    }
-  }
-  if (overwritten.values.empty()) {
-    return;
-  }
-  overwritten.directory_name = fmt::format("overwritten-{}-{:016x}", owner_, digest);
-  context_.raise_alarm(
-      "log_entries_overwritten",
-      fmt::format(
-          "replaced {} saved requests of {} in a copy at epoch {}, and saved them as {} in the data "
-          "directory of {}. If that copy was outdated, delete them. If disks from before a rebuild of "
-          "the network have returned, restore them with `pomona apply`",
-          overwritten.values.size(), owner_, header.position.epoch, overwritten.directory_name, holder_));
-  last_sequence_ = context_.write_storage({});
-  context_.output.storage_writes.back().overwritten_entries = std::move(overwritten);
 }
 
 void CopyStorage::erase_entries(LogCopy& copy, LogHeader header) {

@@ -31,12 +31,6 @@ class CopyStorage {
   void write_changes(const LogHeader& header, const LogChanges& changes = {});
   // Writes the present entries of the keys of `changed_keys`.
   void write_entries(const LogCopy& copy, const LogChanges& changed_keys);
-  // Call this before the write that replaces the copy with `header` by a state that continues the one at
-  // `predecessor`. Without an origin, nothing shows that both are of one log, so the host saves the requests
-  // that differ between `old_entries` and `new_entries`, among the keys of `changed_keys`.
-  void save_overwritten_entries(const LogHeader& header, LogPosition predecessor,
-                                const LogChanges& changed_keys, const LogView& old_entries,
-                                const LogView& new_entries);
   // Replaces `copy` by one with `header` and no entries.
   void erase_entries(LogCopy& copy, LogHeader header);
 

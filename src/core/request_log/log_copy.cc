@@ -4,6 +4,21 @@
 
 namespace pomona {
 
+Provenance LogHeader::get_provenance() const {
+  if (!has_state()) {
+    return Provenance::kNoState;
+  }
+  if (format_version == 1) {
+    return Provenance::kFormat1;
+  }
+  return network_id.empty() ? Provenance::kDigest : Provenance::kNetworkId;
+}
+
+ReplicaNames subtract_names(ReplicaNames names, const ReplicaNames& excluded_names) {
+  std::erase_if(names, [&](const std::string& name) { return std::ranges::count(excluded_names, name) > 0; });
+  return names;
+}
+
 void apply_update(LogEntries& entries, LogUpdate update) {
   if (update.value) {
     entries.insert_or_assign(std::move(update.key), LogEntry{std::move(*update.value), update.index});

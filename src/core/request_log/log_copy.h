@@ -12,6 +12,12 @@ namespace pomona {
 
 inline constexpr std::uint32_t kLogFormatVersion = 2;
 
+using ReplicaNames = std::vector<std::string>;
+
+// How much of its identity a copy proves. Once a majority has stored it, a log's provenance only grows, so a
+// copy that is ahead of one with a higher provenance belongs to another log.
+enum class Provenance : std::uint8_t { kNoState, kFormat1, kDigest, kNetworkId };
+
 // One boot of the owner writes each epoch, so of two copies with equal epochs one is a prefix of the other.
 struct LogPosition {
   std::uint64_t epoch = 0;
@@ -23,7 +29,7 @@ struct LogPosition {
 struct LogHeader {
   std::uint64_t promised_epoch = 0;  // At least `position.epoch`.
   LogPosition position;
-  std::vector<std::string> replicas;    // The sorted replica set under which the state was stored.
+  ReplicaNames replicas;                // The sorted replica set under which the state was stored.
   std::uint64_t replica_set_epoch = 0;  // The epoch in which `replicas` replaced another set, or 0.
   std::uint64_t digest = 0;             // The sum of hash_entry() over all entries.
   // A copy of format 1 keeps that version until catch-up has compared its content with the other copies.
@@ -33,7 +39,7 @@ struct LogHeader {
   // Identifies a log: an early epoch of it, which every later state inherits, or 0.
   std::uint64_t origin_epoch = 0;
   // The sorted set of a pending change that the ready owner accepted, if it lacks a majority of `replicas`.
-  std::vector<std::string> accepted_replicas;
+  ReplicaNames accepted_replicas;
   bool has_accepted_empty_set = false;  // Stands for an empty `accepted_replicas`.
   std::uint64_t commit_index = 0;       // Every entry up to this index is committed. Later ones may be.
   std::string unknown_fields;           // Those of a later release, encoded.
@@ -41,6 +47,14 @@ struct LogHeader {
   [[nodiscard]] bool has_state() const { return position.epoch != 0; }
   // A copy that failed its verification has no state, but keeps its entries until a state replaces them.
   [[nodiscard]] bool is_damaged() const { return !has_state() && position.index != 0; }
+  [[nodiscard]] Provenance get_provenance() const;
+  [[nodiscard]] bool is_same_state(const LogHeader& other) const {
+    return position == other.position && digest == other.digest && get_provenance() == other.get_provenance();
+  }
+  // Whether `other` has a state with this origin_epoch.
+  [[nodiscard]] bool shares_origin_with(const LogHeader& other) const {
+    return other.has_state() && other.origin_epoch == origin_epoch;
+  }
 };
 
 struct LogCopy {
@@ -105,6 +119,9 @@ inline std::uint64_t get_clock_index(UnixTime wall_time) {
 inline std::uint64_t get_clock_epoch(UnixTime wall_time) {
   return get_clock_index(wall_time) / 1000;
 }
+
+// Returns the members of `names` that `excluded_names` lacks.
+ReplicaNames subtract_names(ReplicaNames names, const ReplicaNames& excluded_names);
 
 // Returns how many of `replica_count` replicas are a majority, which is 0 if there are none.
 constexpr std::size_t get_majority_count(std::size_t replica_count) {

@@ -149,10 +149,11 @@ void LogOwner::handle_storage_synced(std::uint64_t sequence) {
 void LogOwner::detect_successor() {
   // Another log on a minority is a misplaced data directory. On a majority, a successor may have rebuilt it.
   const bool has_lost_majority = std::cmp_greater_equal(
-      std::ranges::count_if(sessions_, std::bind_front(&CatchUp::holds_other_log, &catch_up_)),
+      std::ranges::count_if(sessions_, std::bind_front(&CatchUp::is_superseded_by_other_log, &catch_up_)),
       get_majority_count(sessions_.size()));
   const auto witness = std::ranges::find_if(sessions_, [&](const ReplicaSession& session) {
-    return catch_up_.is_superseded(session) && (has_lost_majority || !catch_up_.holds_other_log(session));
+    return catch_up_.is_superseded(session) &&
+           (has_lost_majority || !catch_up_.is_superseded_by_other_log(session));
   });
   if (witness == sessions_.end()) {
     return;
@@ -270,7 +271,7 @@ std::vector<std::string> LogOwner::get_replica_names() const {
   }
   std::vector<std::string> names = configured_replicas_;
   for (const ReplicaSessions* sessions : {&sessions_, &joining_sessions_}) {
-    std::ranges::copy_if(list_removed_replicas(get_replica_set(*sessions), configured_replicas_),
+    std::ranges::copy_if(subtract_names(get_replica_set(*sessions), configured_replicas_),
                          std::back_inserter(names),
                          [&](const std::string& name) { return addressed_replicas_.contains(name); });
   }
@@ -349,7 +350,7 @@ std::vector<std::string> LogOwner::list_awaited_replicas(const std::vector<std::
       awaited.push_back(name);
     }
   }
-  return list_removed_replicas(configured_replicas_, replicas).empty() ? std::vector<std::string>() : awaited;
+  return subtract_names(configured_replicas_, replicas).empty() ? std::vector<std::string>() : awaited;
 }
 
 std::optional<std::string> LogOwner::find_unsafe_change(const std::vector<std::string>& replicas) const {
@@ -359,14 +360,14 @@ std::optional<std::string> LogOwner::find_unsafe_change(const std::vector<std::s
       return fmt::format(
           "it has not caught up, and {} may hold the only copies of saved requests; start {}, or first run "
           "`pomona router recover --accept-data-loss`",
-          fmt::join(list_removed_replicas(configured_replicas_, replicas), ", "), fmt::join(awaited, " or "));
+          fmt::join(subtract_names(configured_replicas_, replicas), ", "), fmt::join(awaited, " or "));
     }
-    const auto unread = list_removed_replicas(catch_up_.find_stored_replica_set(), replicas);
+    const auto unread = subtract_names(catch_up_.find_stored_replica_set(), replicas);
     if (unread.empty()) {
       return std::nullopt;
     }
     // Missing replicas may be put back one at a time.
-    const auto missing = list_removed_replicas(catch_up_.find_stored_replica_set(), configured_replicas_);
+    const auto missing = subtract_names(catch_up_.find_stored_replica_set(), configured_replicas_);
     if (unread != missing && std::ranges::includes(missing, unread)) {
       return std::nullopt;
     }
@@ -379,16 +380,15 @@ std::optional<std::string> LogOwner::find_unsafe_change(const std::vector<std::s
   if (std::ranges::is_permutation(replicas, serving)) {
     return std::nullopt;  // This withdraws a pending change.
   }
-  const std::vector<std::string> removed = list_removed_replicas(configured_replicas_, replicas);
+  const std::vector<std::string> removed = subtract_names(configured_replicas_, replicas);
   if (removed.size() > 1) {
     return fmt::format("the change removes {}; replace one replica at a time", fmt::join(removed, ", "));
   }
   const auto is_available = [&](const std::string& name) {
     return catch_up_.describe_failure(*find_session(name)).empty();
   };
-  if (const auto leaving = list_removed_replicas(serving, replicas);
-      leaving.size() > 1 &&
-      !std::ranges::includes(list_removed_replicas(serving, configured_replicas_), leaving) &&
+  if (const auto leaving = subtract_names(serving, replicas);
+      leaving.size() > 1 && !std::ranges::includes(subtract_names(serving, configured_replicas_), leaving) &&
       std::ranges::any_of(leaving, is_available)) {
     return fmt::format("with the pending change it removes {}; complete or revert that change first",
                        fmt::join(leaving, ", "));
@@ -428,7 +428,7 @@ void LogOwner::reconfigure(const RouterSettings& settings) {
 }
 
 void LogOwner::remove_sessions(ReplicaSessions& sessions, const std::vector<std::string>& kept_replicas) {
-  for (const std::string& replica : list_removed_replicas(get_replica_set(sessions), kept_replicas)) {
+  for (const std::string& replica : subtract_names(get_replica_set(sessions), kept_replicas)) {
     const auto session = std::ranges::find(sessions, replica, &ReplicaSession::get_name);
     session->close_session();
     session->add_counters(counters_);

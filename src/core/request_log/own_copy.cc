@@ -2,12 +2,13 @@
 
 #include <fmt/core.h>
 
-#include "core/request_log/state_selection.h"
+#include "core/request_log/legacy_copy_adoption.h"
 
 namespace pomona {
 
 OwnCopy::OwnCopy(Context& context, const RouterSettings& settings, const StoredState& stored_state)
     : context_(context),
+      name_(settings.name),
       storage_(context, settings.name, settings.name),
       copy_(storage_.load_copy(stored_state)) {
   if (copy_.header.position != LogPosition() && copy_.header.generation < settings.generation) {
@@ -57,7 +58,7 @@ void OwnCopy::write_promise(std::uint64_t epoch) {
 
 bool OwnCopy::needs_acceptance_record(const std::vector<std::string>& replicas) const {
   const std::vector<std::string>& stored = copy_.header.replicas;
-  return list_removed_replicas(stored, replicas).size() >= get_majority_count(stored.size());
+  return subtract_names(stored, replicas).size() >= get_majority_count(stored.size());
 }
 
 void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
@@ -78,8 +79,8 @@ void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
 
 void OwnCopy::write_state(LogHeader header) {
   if (staged_) {
-    storage_.save_overwritten_entries(staged_->header, copy_.header.position, staged_->changes,
-                                      LogView(copy_.entries, &staged_->changes), LogView(copy_.entries));
+    save_overwritten_entries(context_, name_, name_, staged_->header, copy_.header.position,
+                             LogView(copy_.entries, &staged_->changes), LogView(copy_.entries));
   }
   copy_.header = std::move(header);
   storage_.write_entries(copy_, std::exchange(staged_, std::nullopt).value_or(ReceivedState()).changes);

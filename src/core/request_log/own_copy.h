@@ -59,7 +59,8 @@ class OwnCopy {
 
   void track_last_write();
 
-  const Context& context_;
+  Context& context_;
+  std::string name_;
   CopyStorage storage_;
   LogCopy copy_;
   std::optional<ReceivedState> staged_;  // What the disk holds instead of the staged state.

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
+#include "core/request_log/legacy_copy_adoption.h"
 
 namespace pomona {
 namespace {
@@ -180,9 +180,9 @@ Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogC
     notice_version_ += is_advertised(hosted.copy.header) || is_advertised(state.header) ? 1 : 0;
     if (const LogHeader& header = hosted.copy.header; header.position.epoch != state.header.position.epoch &&
                                                       header.generation == state.header.generation) {
-      hosted.storage.save_overwritten_entries(header, {chunk.predecessor_epoch(), chunk.predecessor_index()},
-                                              state.changes, LogView(hosted.copy.entries),
-                                              LogView(hosted.copy.entries, &state.changes));
+      save_overwritten_entries(context_, name_, request.owner, header,
+                               {chunk.predecessor_epoch(), chunk.predecessor_index()},
+                               LogView(hosted.copy.entries), LogView(hosted.copy.entries, &state.changes));
     }
     hosted.copy.header = std::move(state.header);
     hosted.storage.write_changes(hosted.copy.header, state.changes);
