@@ -2,45 +2,19 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <functional>
 
 #include "core/request_log/legacy_copy_adoption.h"
+#include "core/request_log/state_selection.h"
 
 namespace pomona {
-namespace {
-
-constexpr Duration kFetchComparisonInterval = std::chrono::milliseconds(500);
-constexpr std::size_t kRaceChunkCount = 8;
-constexpr Duration kMaxClockSkew = std::chrono::hours(1);
-
-template <typename Predicate>
-std::size_t count_sessions(const ReplicaSessions& sessions, Predicate predicate) {
-  return static_cast<std::size_t>(std::ranges::count_if(sessions, predicate));
-}
-
-bool has_answered(const ReplicaSession& session) {
-  return session.find_status() != nullptr;
-}
-
-bool is_caught_up(const ReplicaSession& session) {
-  return has_answered(session) && session.find_status()->is_caught_up;
-}
-
-}  // namespace
-
-std::vector<std::string> get_replica_set(const ReplicaSessions& sessions) {
-  std::vector<std::string> names;
-  std::ranges::transform(sessions, std::back_inserter(names), &ReplicaSession::get_name);
-  std::ranges::sort(names);
-  return names;
-}
 
 CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_copy,
-                 ReplicaSessions& sessions)
+                 ReplicaMembership& membership)
     : context_(context),
       own_copy_(own_copy),
-      sessions_(sessions),
+      membership_(membership),
+      fetcher_(context, own_copy),
       network_id_(settings.network_id),
       generation_(settings.generation),
       connect_timeout_(std::chrono::seconds(1) + 3 * settings.timers.hold_time),
@@ -51,13 +25,13 @@ CatchUp::CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_
 void CatchUp::advance_rounds() {
   // A boot that ended in round 1 can leave a promise on a minority, which would refuse this epoch forever.
   if (((phase_ == Phase::kStoring || phase_ == Phase::kEstablished) &&
-       std::ranges::any_of(sessions_, std::bind_front(&CatchUp::has_higher_promise, this))) ||
+       std::ranges::any_of(get_sessions(), std::bind_front(&CatchUp::has_higher_promise, this))) ||
       (phase_ == Phase::kEstablished && own_copy_.get_header().network_id != get_network_id())) {
     restart_rounds();
   }
-  if (phase_ == Phase::kPromising && !is_ready_) {
+  if (phase_ == Phase::kPromising && !is_ready()) {
     update_connect_deadline();
-    stage_best_state();
+    fetcher_.stage_best_state(get_sessions(), read_copies());
   }
   if (phase_ == Phase::kPromising) {
     run_promise_round();
@@ -68,32 +42,30 @@ void CatchUp::advance_rounds() {
   }
 }
 
-void CatchUp::handle_replica_set_changed() {
-  is_changing_replica_set_ = is_ready_;
-  restart_rounds();
-}
-
-void CatchUp::handle_replica_set_restored() {
-  is_changing_replica_set_ = false;
-  restart_rounds();
-}
-
-void CatchUp::waive_quorum() {
+void CatchUp::begin_recovery() {
+  if (is_ready()) {
+    return;
+  }
+  context_.raise_alarm("log_recovery_forced",
+                       "an operator started the request log without its quorum; saved requests may be lost");
   // The write of a fetched state cannot be withdrawn, and has had its quorum.
-  if (!is_writing_own_copy() && !std::exchange(is_quorum_waived_, true)) {
+  if (mode_ == Mode::kStart && !is_writing_own_copy()) {
+    mode_ = Mode::kRecovery;
     restart_connect_timeout();
     restart_rounds();
   }
 }
 
 TimePoint CatchUp::get_next_deadline() const {
-  return phase_ == Phase::kPromising && !is_ready_ ? std::min(connect_deadline_, comparison_time_) : kNever;
+  return phase_ == Phase::kPromising && !is_ready()
+             ? std::min(connect_deadline_, fetcher_.get_next_deadline())
+             : kNever;
 }
 
 // The state of a single replica may be that of a former one.
 bool CatchUp::is_waiting_for_topology() const {
   const LogHeader& header = own_copy_.get_header();
-  return !is_ready_ && !is_topology_loaded_ && is_connecting() && header.replicas.size() <= 1 &&
+  return !is_ready() && !is_topology_loaded_ && is_connecting() && header.replicas.size() <= 1 &&
          (!own_copy_.get_stored_header().has_state() || header.replica_set_epoch != 0);
 }
 
@@ -103,7 +75,7 @@ void CatchUp::restart_connect_timeout() {
 
 // The source of a fetch that breaks has a better copy, so a recovery gives it the whole timeout again.
 void CatchUp::update_connect_deadline() {
-  if (is_quorum_waived_ && comparison_time_ != kNever) {
+  if (mode_ == Mode::kRecovery && fetcher_.get_next_deadline() != kNever) {
     restart_connect_timeout();
   } else if (connect_deadline_ <= context_.now.monotonic) {
     connect_deadline_ = kNever;
@@ -113,7 +85,7 @@ void CatchUp::update_connect_deadline() {
 void CatchUp::restart_rounds() {
   phase_ = Phase::kPromising;
   epoch_ = 0;
-  std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);
+  std::ranges::for_each(get_sessions(), &ReplicaSession::cancel_transfers);
 }
 
 // The copy of another generation counts as empty.
@@ -121,7 +93,7 @@ ReadCopies CatchUp::read_copies() const {
   ReadCopies copies{.all = {{own_copy_.get_stored_header()}},
                     .advertised_replicas = advertised_replicas_,
                     .clock_epoch = get_clock_epoch(context_.now.wall)};
-  for (const ReplicaSession& session : sessions_) {
+  for (const ReplicaSession& session : get_sessions()) {
     if (const ReplicaStatus* status = session.find_status()) {
       copies.all.push_back({status->header.generation == generation_ ? status->header : LogHeader(),
                             session.get_name(), status->is_caught_up});
@@ -131,87 +103,21 @@ ReadCopies CatchUp::read_copies() const {
   return copies;
 }
 
-// This needs no quorum, so that a router that lacks one still signals the newest tunnels that it can know.
-void CatchUp::stage_best_state() {
-  for (ReplicaSession& session : sessions_) {
-    if (std::optional<ReceivedState> state = session.take_fetched_state()) {
-      own_copy_.stage_state(std::move(*state));
-      staged_source_ = session.get_name();
-      // The other fetches are relative to the previous entries.
-      std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);
-    }
-  }
-  const ReadCopies copies = read_copies();
-  // A source that now holds another log was running on a foreign data directory. An emptied one has the
-  // origin_epoch 0, as a log of release 0.2.0 has.
-  if (const ReadCopy* source = copies.find_replica(staged_source_);
-      source != nullptr &&
-      (own_copy_.get_header().origin_epoch != source->origin_epoch ||
-       (!source->has_state() && (find_tied_logs(copies, own_copy_.get_header()) ||
-                                 find_future_epoch_conflict(copies, own_copy_.get_header()))))) {
-    staged_source_.clear();
-    own_copy_.discard_staged_state();
-    std::ranges::for_each(sessions_, &ReplicaSession::cancel_transfers);
-  }
-  const LogHeader& best = select_state(copies, own_copy_.get_header());
-  compare_fetch_sources(copies, best);
-  if (is_fetching()) {
-    return;
-  }
-  if (&best == &copies.get_own()) {
-    own_copy_.discard_staged_state();
-  }
-  for (const ReadCopy& copy : copies.get_replicas()) {
-    if (&best == &copy) {
-      std::ranges::find(sessions_, copy.replica, &ReplicaSession::get_name)
-          ->begin_fetch(own_copy_.get_content());
-      compared_sources_ = {copy.replica};
-    }
-  }
-  comparison_time_ = is_fetching() ? context_.now.monotonic + kFetchComparisonInterval : kNever;
-}
-
-// A fetch that lasts races against one from each equal copy, once. The first to deliver kRaceChunkCount
-// chunks continues alone.
-void CatchUp::compare_fetch_sources(const ReadCopies& copies, const LogHeader& best) {
-  if (!is_fetching()) {
-    return;
-  }
-  const bool is_due = comparison_time_ <= context_.now.monotonic;
-  if (is_due) {
-    comparison_time_ = context_.now.monotonic + kFetchComparisonInterval;
-  }
-  const ReplicaSession& leader =
-      *std::ranges::max_element(sessions_, {}, &ReplicaSession::get_fetched_chunk_count);
-  const bool has_winner = leader.get_fetched_chunk_count() >= kRaceChunkCount;
-  for (ReplicaSession& session : sessions_) {
-    const bool has_best =
-        has_answered(session) && copies.find_replica(session.get_name())->is_same_state(best);
-    if (!has_best || (has_winner && session.is_fetching() && &session != &leader)) {
-      session.cancel_transfers();
-    } else if (is_due && compared_sources_.insert(session.get_name()).second) {
-      std::ranges::for_each(sessions_, &ReplicaSession::reset_fetched_chunk_count);
-      session.begin_fetch(own_copy_.get_content());
-    }
-  }
-}
-
 void CatchUp::run_promise_round() {
   // No majority of an earlier replica set may stay caught up once this one stores a state.
-  if (is_quorum_waived_ || std::ranges::all_of(sessions_, has_answered)) {
-    const std::vector<std::string> replicas = get_replica_set(sessions_);
-    for (ReplicaSession& session : sessions_) {
-      session.revoke_other_replica_set(replicas);
+  if (mode_ == Mode::kRecovery || std::ranges::all_of(get_sessions(), &ReplicaSession::has_answered)) {
+    for (ReplicaSession& session : get_sessions()) {
+      session.revoke_other_replica_set(membership_.get_active_replicas());
     }
   }
   if (!has_read_quorum() || is_fetching()) {
-    obstacle_.reset();
+    blocking_error_.reset();
     return;
   }
-  if (const auto previous = std::exchange(obstacle_, find_obstacle()); obstacle_) {
-    is_quorum_waived_ = false;  // A refused recovery must not go on when a replica disconnects.
-    if (previous != obstacle_) {
-      context_.raise_alarm("log_catch_up_blocked", *obstacle_);
+  if (const auto previous = std::exchange(blocking_error_, find_blocking_error()); blocking_error_) {
+    mode_ = Mode::kStart;  // A refused recovery must not continue when a replica disconnects.
+    if (previous != blocking_error_) {
+      context_.raise_alarm("log_catch_up_blocked", *blocking_error_);
     }
     return;
   }
@@ -219,58 +125,56 @@ void CatchUp::run_promise_round() {
     return;
   }
   choose_epoch();
-  for (ReplicaSession& session : sessions_) {
+  for (ReplicaSession& session : get_sessions()) {
     if (is_writable(session)) {
       session.send_promise_once(epoch_);
     }
   }
-  if (own_copy_.is_synced() &&
-      count_sessions(sessions_, std::bind_front(&CatchUp::has_promised, this)) >= get_write_quorum()) {
-    is_changing_replica_set_ = false;
+  if (own_copy_.is_synced() && has_quorum(std::bind_front(&CatchUp::has_promised, this))) {
+    membership_.handle_epoch_promised();
     last_store_epoch_ = epoch_;
     predecessor_ = own_copy_.get_header().position;
-    recovery_index_ = kMaxLogCounter;
-    recovery_time_ = kNever;
+    recovery_point_ = {};
     phase_ = Phase::kStoring;
   }
 }
 
 bool CatchUp::has_read_quorum() const {
-  if (is_quorum_waived_) {
-    return std::ranges::all_of(sessions_, [&](const ReplicaSession& session) {
-      return session.is_connected() ? session.is_refused() || has_answered(session)
+  if (mode_ == Mode::kRecovery) {
+    return std::ranges::all_of(get_sessions(), [&](const ReplicaSession& session) {
+      return session.is_connected() ? session.is_refused() || session.has_answered()
                                     : connect_deadline_ == kNever;
     });
   }
   // A committed entry is on three disks, so after the loss of two it is on the own disk or on some replica.
-  if (std::ranges::all_of(sessions_, has_answered)) {
+  if (std::ranges::all_of(get_sessions(), &ReplicaSession::has_answered)) {
     return true;
   }
   // A replica that missed the new set's hello would still claim to be caught up under the old set.
-  if (is_changing_replica_set_) {
+  if (membership_.is_switching()) {
     return false;
   }
   // A caught-up replica has forgotten no acknowledgment, so a majority of them intersects every commit. A
   // ready owner holds every committed entry itself.
-  const std::vector<std::string> replicas = get_replica_set(sessions_);
-  const auto is_counted = [&](const ReplicaSession& session) {
-    return is_ready_ ? has_answered(session)
-                     : is_caught_up(session) && session.find_status()->header.replicas == replicas;
-  };
-  return count_sessions(sessions_, is_counted) >= get_write_quorum();
+  return has_quorum([&](const ReplicaSession& session) {
+    const ReplicaStatus* status = session.find_status();
+    return status != nullptr &&
+           (is_ready() ||
+            (status->is_caught_up && status->header.replicas == membership_.get_active_replicas()));
+  });
 }
 
-std::optional<std::string> CatchUp::find_obstacle() const {
-  if (is_ready_) {
+std::optional<std::string> CatchUp::find_blocking_error() const {
+  if (is_ready()) {
     return std::nullopt;
   }
-  // A recovery would have to guess.
-  if (auto tie = find_tied_logs(read_copies(), own_copy_.get_header())) {
+  const ReadCopies copies = read_copies();
+  // A recovery accepts every risk except a tie, in which it would have to guess.
+  if (auto tie = find_tied_logs(copies, own_copy_.get_header()); tie || mode_ == Mode::kRecovery) {
     return tie;
   }
-  const auto risk = is_quorum_waived_ ? std::nullopt
-                                      : find_adoption_risk(read_copies(), own_copy_.get_header(),
-                                                           get_replica_set(sessions_), network_id_);
+  const auto risk =
+      find_adoption_risk(copies, own_copy_.get_header(), membership_.get_active_replicas(), network_id_);
   return risk ? std::optional(*risk + "; correct that, or run `pomona router recover --accept-data-loss`")
               : std::nullopt;
 }
@@ -280,7 +184,7 @@ void CatchUp::choose_epoch() {
   std::uint64_t highest_promise =
       std::max(own_copy_.get_stored_header().promised_epoch, staged.position.epoch);
   bool is_epoch_valid = epoch_ > staged.position.epoch;
-  for (const ReplicaSession& session : sessions_) {
+  for (const ReplicaSession& session : get_sessions()) {
     if (const ReplicaStatus* status = session.find_status()) {
       const LogHeader& header = status->header;
       highest_promise = std::max(highest_promise, header.promised_epoch);
@@ -295,16 +199,16 @@ void CatchUp::choose_epoch() {
   }
   // Safety does not depend on the clock. It only lets an epoch that was chosen without a quorum exceed those
   // of the replicas that were not read.
-  epoch_ = std::max(highest_promise + 1,
-                    get_clock_epoch(context_.now.wall) + (is_quorum_waived_ ? kRecoveryEpochOffset : 0));
+  epoch_ = std::max(highest_promise + 1, get_clock_epoch(context_.now.wall) +
+                                             (mode_ == Mode::kRecovery ? kRecoveryEpochOffset : 0));
   own_copy_.write_promise(epoch_);
 }
 
 // The state includes the uncommitted updates, so that a replica that counts as caught up has every entry
 // that it may have acknowledged before its restart.
 void CatchUp::send_state_to_new_sessions() {
-  for (ReplicaSession& session : sessions_) {
-    if (!is_quorum_waived_ && !session.has_sent_state(epoch_) && is_writable(session) &&
+  for (ReplicaSession& session : get_sessions()) {
+    if (mode_ != Mode::kRecovery && !session.has_sent_state(epoch_) && is_writable(session) &&
         !has_higher_promise(session)) {
       session.send_state(make_state_header(), predecessor_, own_copy_.get_written_entries());
     }
@@ -315,9 +219,9 @@ void CatchUp::finish_store_round() {
   const auto has_stored = [&](const ReplicaSession& session) {
     return session.find_synced_index(epoch_).has_value();
   };
-  if (phase_ == Phase::kStoring && count_sessions(sessions_, has_stored) >= get_write_quorum()) {
+  if (phase_ == Phase::kStoring && has_quorum(has_stored)) {
     report_own_repair();
-    if (is_quorum_waived_ && !sessions_.empty()) {
+    if (mode_ == Mode::kRecovery && !get_sessions().empty()) {
       write_recovered_state();
     } else {
       own_copy_.write_state(make_state_header());
@@ -326,8 +230,7 @@ void CatchUp::finish_store_round() {
   } else if (phase_ == Phase::kWritingOwnCopy && own_copy_.is_synced()) {
     own_copy_.commit_updates(own_copy_.get_header().position.index);
     phase_ = Phase::kEstablished;
-    is_ready_ = true;
-    if (std::exchange(is_quorum_waived_, false) && !sessions_.empty()) {
+    if (std::exchange(mode_, Mode::kReconfiguration) == Mode::kRecovery && !get_sessions().empty()) {
       restart_rounds();
     }
   }
@@ -343,10 +246,9 @@ void CatchUp::write_recovered_state() {
   }
   header.promised_epoch = epoch_;
   own_copy_.write_state(std::move(header));
-  recovery_time_ = context_.now.monotonic;
-  recovery_index_ = std::max(get_clock_index(context_.now.wall), own_copy_.get_header().position.index);
-  for (const ReadCopies copies = read_copies(); const ReadCopy& copy : copies.get_replicas()) {
-    recovery_index_ = std::max(recovery_index_, copy.position.index);
+  recovery_point_ = {get_clock_index(context_.now.wall), context_.now.monotonic};
+  for (const ReadCopies copies = read_copies(); const ReadCopy& copy : copies.all) {
+    recovery_point_.index = std::max(recovery_point_.index, copy.position.index);
   }
 }
 
@@ -372,42 +274,44 @@ const std::string& CatchUp::get_network_id() const {
 
 bool CatchUp::has_any_copy() const {
   const LogHeader& header = own_copy_.get_header();
-  return header.has_state() || (!header.is_damaged() && !is_fetching() && !obstacle_ &&
-                                count_sessions(sessions_, has_answered) >= get_write_quorum());
+  return header.has_state() || (!header.is_damaged() && !is_fetching() && !blocking_error_ &&
+                                has_quorum(&ReplicaSession::has_answered));
 }
 
-std::vector<std::string> CatchUp::find_stored_replica_set() const {
+ReplicaNames CatchUp::find_stored_replica_set() const {
   const ReadCopies copies = read_copies();
   return find_latest_replica_set(copies, select_state(copies, own_copy_.get_header()))
-      .value_or(get_replica_set(sessions_));
+      .value_or(membership_.get_active_replicas());
 }
 
 const ReplicaSession* CatchUp::find_fetching_session() const {
-  const auto session = std::ranges::find_if(sessions_, &ReplicaSession::is_fetching);
-  return session == sessions_.end() ? nullptr : &*session;
+  const auto session = std::ranges::find_if(get_sessions(), &ReplicaSession::is_fetching);
+  return session == get_sessions().end() ? nullptr : &*session;
 }
 
-std::size_t CatchUp::get_write_quorum() const {
-  return is_quorum_waived_ ? 0 : get_majority_count(sessions_.size());
+bool CatchUp::has_quorum(const ReplicaMembership::SessionPredicate& predicate) const {
+  return mode_ == Mode::kRecovery || std::cmp_greater_equal(std::ranges::count_if(get_sessions(), predicate),
+                                                            get_majority_count(get_sessions().size()));
 }
 
 bool CatchUp::is_superseded(const ReplicaSession& session) const {
-  if (!has_answered(session)) {
+  if (!session.has_answered()) {
     return false;
   }
   const LogHeader& header = session.find_status()->header;
+  constexpr Duration kMaxClockSkew = std::chrono::hours(1);
   // Only the index dates a write that preceded the replica's restart, unless it is far ahead of the clock.
-  const bool has_later_index = header.position.index > recovery_index_ &&
+  const bool has_later_index = header.position.index > recovery_point_.index &&
                                header.position.index <= get_clock_index(context_.now.wall + kMaxClockSkew);
   // A successor has a later epoch.
   const bool follows_recovery =
       header.position.epoch > own_copy_.get_header().position.epoch &&
-      (has_later_index || session.find_status()->earliest_write_time > recovery_time_);
+      (has_later_index || session.find_status()->earliest_write_time > recovery_point_.time);
   const bool is_newer = header.has_state()
                             ? (header.position.epoch > last_store_epoch_ || follows_recovery) &&
                                   header.get_provenance() >= own_copy_.get_header().get_provenance()
                             : header.replica_set_epoch > last_store_epoch_;
-  return header.generation > generation_ || (is_ready_ && header.generation == generation_ && is_newer);
+  return header.generation > generation_ || (is_ready() && header.generation == generation_ && is_newer);
 }
 
 bool CatchUp::is_superseded_by_other_log(const ReplicaSession& session) const {
@@ -421,7 +325,7 @@ std::string CatchUp::describe_failure(const ReplicaSession& session) const {
 }
 
 bool CatchUp::is_writable(const ReplicaSession& session) const {
-  return has_answered(session) && !session.find_status()->is_storage_failing && !is_superseded(session);
+  return session.has_answered() && !session.find_status()->is_storage_failing && !is_superseded(session);
 }
 
 bool CatchUp::has_promised(const ReplicaSession& session) const {
@@ -434,7 +338,7 @@ bool CatchUp::has_higher_promise(const ReplicaSession& session) const {
 
 LogHeader CatchUp::make_state_header() const {
   LogHeader header = own_copy_.get_header();
-  const std::vector<std::string> replicas = get_replica_set(sessions_);
+  const ReplicaNames& replicas = membership_.get_active_replicas();
   if (header.has_state() && header.replicas != replicas) {
     header.replica_set_epoch = epoch_;
     header.accepted_replicas.clear();
@@ -450,8 +354,8 @@ LogHeader CatchUp::make_state_header() const {
 }
 
 std::string CatchUp::describe_wait() const {
-  if (obstacle_) {
-    return *obstacle_;
+  if (blocking_error_) {
+    return *blocking_error_;
   }
   if (const ReplicaSession* source = find_fetching_session()) {
     return fmt::format("fetching the saved requests from replica {}", source->get_name());
@@ -460,18 +364,18 @@ std::string CatchUp::describe_wait() const {
   if (!is_reading && is_waiting_for_topology()) {
     return "waiting for the topology records of the other routers";
   }
-  std::vector<std::string> awaited_names;
-  for (const ReplicaSession& session : sessions_) {
+  ReplicaNames pending_names;
+  for (const ReplicaSession& session : get_sessions()) {
     const bool has_written =
         phase_ == Phase::kPromising ? has_promised(session) : session.find_synced_index(epoch_).has_value();
-    if (phase_ != Phase::kWritingOwnCopy && !(is_reading ? has_answered(session) : has_written)) {
-      awaited_names.push_back(session.is_refused()
+    if (phase_ != Phase::kWritingOwnCopy && !(is_reading ? session.has_answered() : has_written)) {
+      pending_names.push_back(session.is_refused()
                                   ? fmt::format("{} ({})", session.get_name(), session.describe_failure())
                                   : session.get_name());
     }
   }
-  return awaited_names.empty() ? "waiting for the own disk"
-                               : fmt::format("waiting for replicas {}", fmt::join(awaited_names, ", "));
+  return pending_names.empty() ? "waiting for the own disk"
+                               : fmt::format("waiting for replicas {}", fmt::join(pending_names, ", "));
 }
 
 }  // namespace pomona

@@ -6,37 +6,36 @@
 // a higher promise.
 #pragma once
 
-#include "core/request_log/own_copy.h"
-#include "core/request_log/replica_session.h"
-#include "core/request_log/state_selection.h"
+#include "core/request_log/replica_membership.h"
+#include "core/request_log/state_fetcher.h"
 
 namespace pomona {
 
-using ReplicaSessions = std::vector<ReplicaSession>;
-
-// Returns the sorted names of `sessions`.
-std::vector<std::string> get_replica_set(const ReplicaSessions& sessions);
-
 class CatchUp {
  public:
-  CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_copy, ReplicaSessions& sessions);
+  enum class Mode : std::uint8_t {
+    kStart,            // The rounds adopt the best state of a read quorum.
+    kRecovery,         // An operator has waived the quorum. Tied logs return the mode to kStart.
+    kReconfiguration,  // Final: the owner is ready, and any further rounds store its own state.
+  };
+
+  CatchUp(Context& context, const RouterSettings& settings, OwnCopy& own_copy, ReplicaMembership& membership);
 
   // Takes every step that the sessions and the own copy now allow. Once an epoch is established, that is
   // sending the state to each replica that connects.
   void advance_rounds();
-  // These two require !is_writing_own_copy(). The second also requires is_changing_replica_set().
-  void handle_replica_set_changed();
-  void handle_replica_set_restored();
+  // Call this when the active replica set has changed. Requires !is_writing_own_copy().
+  void restart_rounds();
   void set_network_id(std::string network_id) { network_id_ = std::move(network_id); }
-  void waive_quorum();  // Requires !is_ready().
+  void begin_recovery();  // Does nothing if is_ready().
   // The topology record of `router` says that it holds a copy of this log.
   void add_advertised_replica(const std::string& router, std::uint64_t replica_set_epoch) {
     advertised_replicas_[router] = replica_set_epoch;
   }
   void handle_topology_loaded() { is_topology_loaded_ = true; }
 
-  [[nodiscard]] bool is_ready() const { return is_ready_; }
-  [[nodiscard]] bool is_quorum_waived() const { return is_quorum_waived_; }
+  [[nodiscard]] Mode get_mode() const { return mode_; }
+  [[nodiscard]] bool is_ready() const { return mode_ == Mode::kReconfiguration; }
   // Whether appends may be written and committed.
   [[nodiscard]] bool is_established() const { return phase_ == Phase::kEstablished; }
   [[nodiscard]] bool is_writing_own_copy() const { return phase_ == Phase::kWritingOwnCopy; }
@@ -58,13 +57,14 @@ class CatchUp {
   [[nodiscard]] bool is_superseded_by_other_log(const ReplicaSession& session) const;
   // Returns why the replica cannot acknowledge a write, or an empty string.
   [[nodiscard]] std::string describe_failure(const ReplicaSession& session) const;
-  // Whether the ready owner has changed its replica set, so that round 1 needs an answer from every replica.
-  [[nodiscard]] bool is_changing_replica_set() const { return is_changing_replica_set_; }
+  [[nodiscard]] bool is_available(const ReplicaSession& session) const {
+    return describe_failure(session).empty();
+  }
   // Whether the own copy holds a state, or a majority of the replicas has answered without one.
   [[nodiscard]] bool has_any_copy() const;
   [[nodiscard]] bool is_fetching() const { return find_fetching_session() != nullptr; }
-  // The latest replica set that any copy names, or else the advertised one, or else the present one.
-  [[nodiscard]] std::vector<std::string> find_stored_replica_set() const;
+  // The latest replica set that any copy names, or else the advertised one, or else the active one.
+  [[nodiscard]] ReplicaNames find_stored_replica_set() const;
   [[nodiscard]] bool has_repaired_own_copy() const { return has_repaired_own_copy_; }
   // Says what an unfinished round waits for.
   [[nodiscard]] std::string describe_wait() const;
@@ -72,15 +72,19 @@ class CatchUp {
  private:
   enum class Phase : std::uint8_t { kPromising, kStoring, kWritingOwnCopy, kEstablished };
 
-  void restart_rounds();
+  // The end of a recovery. A write with a higher index, or at a later time, is that of a successor.
+  struct RecoveryPoint {
+    std::uint64_t index = kMaxLogCounter;
+    TimePoint time = kNever;
+  };
+
+  [[nodiscard]] std::span<ReplicaSession> get_sessions() const { return membership_.get_active_sessions(); }
   [[nodiscard]] ReadCopies read_copies() const;
-  void stage_best_state();
-  void compare_fetch_sources(const ReadCopies& copies, const LogHeader& best);
   void restart_connect_timeout();
   void update_connect_deadline();
   void run_promise_round();
   [[nodiscard]] bool has_read_quorum() const;
-  [[nodiscard]] std::optional<std::string> find_obstacle() const;
+  [[nodiscard]] std::optional<std::string> find_blocking_error() const;
   void choose_epoch();
   void send_state_to_new_sessions();
   void finish_store_round();
@@ -88,35 +92,29 @@ class CatchUp {
   void report_own_repair();
 
   [[nodiscard]] const ReplicaSession* find_fetching_session() const;
-  [[nodiscard]] std::size_t get_write_quorum() const;
+  // Whether a majority of the sessions satisfies `predicate`. Always true in a recovery.
+  [[nodiscard]] bool has_quorum(const ReplicaMembership::SessionPredicate& predicate) const;
   [[nodiscard]] bool has_promised(const ReplicaSession& session) const;
   [[nodiscard]] bool has_higher_promise(const ReplicaSession& session) const;
   [[nodiscard]] LogHeader make_state_header() const;
 
   Context& context_;
   OwnCopy& own_copy_;
-  ReplicaSessions& sessions_;
+  ReplicaMembership& membership_;
+  StateFetcher fetcher_;
   std::string network_id_;
   std::uint64_t generation_;
+  Mode mode_ = Mode::kStart;
   Phase phase_ = Phase::kPromising;
-  std::uint64_t epoch_ = 0;              // 0 until round 1 has its read quorum.
-  std::uint64_t last_store_epoch_ = 0;   // The latest epoch under which this process has sent its state.
-  LogPosition predecessor_;              // Of the state with which `last_store_epoch_` began.
-  std::optional<std::string> obstacle_;  // Why round 1 does not continue although it has its read quorum.
-  Duration connect_timeout_;             // Covers a failing connection attempt, and the next ones.
-  TimePoint connect_deadline_ = kNever;  // Of the start, or of a recovery. kNever once it has passed.
-  TimePoint comparison_time_ =
-      kNever;                  // Of the next compare_fetch_sources(). kNever unless a fetch has begun.
-  std::string staged_source_;  // The replica that has sent the staged state.
-  std::set<std::string> compared_sources_;  // The replicas that have been asked for the best state.
+  std::uint64_t epoch_ = 0;                    // 0 until round 1 has its read quorum.
+  std::uint64_t last_store_epoch_ = 0;         // The latest epoch under which this process has sent a state.
+  LogPosition predecessor_;                    // Of the state with which `last_store_epoch_` began.
+  std::optional<std::string> blocking_error_;  // Why round 1 stops although it has its read quorum.
+  Duration connect_timeout_;                   // Covers a failing connection attempt, and the next ones.
+  TimePoint connect_deadline_ = kNever;        // Of the start, or of a recovery. kNever once it has passed.
   std::map<std::string, std::uint64_t> advertised_replicas_;
-  // From a recovery until a majority has promised: any higher index was written after it.
-  std::uint64_t recovery_index_ = kMaxLogCounter;
-  TimePoint recovery_time_ = kNever;  // Set for the same period.
+  RecoveryPoint recovery_point_;  // Set from a recovery until a majority has promised an epoch.
   bool is_topology_loaded_;
-  bool is_ready_ = false;
-  bool is_quorum_waived_ = false;
-  bool is_changing_replica_set_ = false;
   bool has_repaired_own_copy_ = false;
 };
 

@@ -15,7 +15,7 @@ Provenance LogHeader::get_provenance() const {
 }
 
 ReplicaNames subtract_names(ReplicaNames names, const ReplicaNames& excluded_names) {
-  std::erase_if(names, [&](const std::string& name) { return std::ranges::count(excluded_names, name) > 0; });
+  std::erase_if(names, [&](const std::string& name) { return contains_name(excluded_names, name); });
   return names;
 }
 

@@ -120,6 +120,10 @@ inline std::uint64_t get_clock_epoch(UnixTime wall_time) {
   return get_clock_index(wall_time) / 1000;
 }
 
+inline bool contains_name(const auto& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
 // Returns the members of `names` that `excluded_names` lacks.
 ReplicaNames subtract_names(ReplicaNames names, const ReplicaNames& excluded_names);
 

@@ -17,7 +17,7 @@ class LogOwner {
   LogOwner(Context& context, const RouterSettings& settings, const StoredState& stored_state);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
-  [[nodiscard]] const CatchUp& get_catch_up() const { return catch_up_; }
+  [[nodiscard]] CatchUp& get_catch_up() { return catch_up_; }
   [[nodiscard]] const OwnCopy& get_copy() const { return own_copy_; }
   std::uint64_t append_entry(std::string key, std::optional<std::string> value,
                              Duration max_write_delay = {});
@@ -37,54 +37,34 @@ class LogOwner {
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
 
-  [[nodiscard]] std::vector<std::string> get_replica_names() const;
+  [[nodiscard]] ReplicaNames get_replica_names() const {
+    return superseded_cause_ ? ReplicaNames() : membership_.list_dialed_replicas();
+  }
   [[nodiscard]] std::uint64_t get_replica_set_epoch() const;
   void fill_notice(wire::ReplicaSetNotice& notice) const;
   void handle_replica_set_notice(const std::string& router, std::string_view bytes);
-  void handle_topology_loaded() { catch_up_.handle_topology_loaded(); }
   [[nodiscard]] std::optional<CommandError> find_reconfigure_error(
       const RouterSettings& settings, const std::optional<std::string>& storage_error) const;
-  bool store_accepted_replicas(const std::vector<std::string>& replicas);
+  bool store_accepted_replicas(const ReplicaNames& replicas);
   void reconfigure(const RouterSettings& settings);
-  void waive_quorum();
 
  private:
-  [[nodiscard]] const ReplicaSession* find_session(const std::string& replica) const;
-  ReplicaSession* find_session(const std::string& replica);
   [[nodiscard]] CommandError make_not_ready(std::string_view cause) const;
-  void send_hello(ReplicaSession& session, std::vector<std::string> replicas) const;
   void advance_commit_index();
   void detect_successor();
-  void add_sessions(const std::vector<std::string>& replicas);
-  void remove_sessions(ReplicaSessions& sessions, const std::vector<std::string>& kept_replicas);
-  void switch_replica_set();
-  // Makes `replicas` the set that commits.
-  void select_sessions(const std::vector<std::string>& replicas);
-  [[nodiscard]] std::vector<std::string> choose_catch_up_replicas() const;
-  // Returns whether each configured replica is writable, and has answered a probe since all of them were.
-  bool probe_configured_replicas();
-  [[nodiscard]] std::vector<std::string> list_awaited_replicas(
-      const std::vector<std::string>& replicas) const;
-  [[nodiscard]] std::optional<std::string> find_unsafe_change(const std::vector<std::string>& replicas) const;
+  void update_active_replicas();
+  [[nodiscard]] ReplicaNames choose_catch_up_replicas() const;
+  [[nodiscard]] std::optional<std::string> find_unsafe_change(const ReplicaNames& replicas) const;
 
   Context& context_;
   std::string name_;
-  std::vector<std::string> configured_replicas_;
-  std::vector<std::string> accepted_replicas_;  // The same, or those of a reload that is not yet applied.
   OwnCopy own_copy_;
-  // The replica set that commits. It stays in use until each of `configured_replicas_` has answered.
-  ReplicaSessions sessions_;
-  // With the members of `configured_replicas_` and `previous_replicas_` that `sessions_` lacks.
-  ReplicaSessions joining_sessions_;
-  std::vector<std::string> previous_replicas_;  // The set that serves again if round 1 of a change fails.
-  std::set<std::string> addressed_replicas_;    // Those that any configuration of this process has named.
-  bool has_sent_probes_ = false;
+  ReplicaMembership membership_;
   CatchUp catch_up_;
   std::optional<std::string> superseded_cause_;
   std::uint64_t last_append_index_ = 0;  // 0 until this process has appended.
   std::vector<LogUpdate> unwritten_updates_;
   TimePoint write_deadline_ = kNever;  // The earliest of `unwritten_updates_`.
-  Counters counters_;                  // Of the sessions that were removed.
   std::uint64_t append_count_ = 0;
   std::uint64_t batch_count_ = 0;
 };

@@ -65,6 +65,7 @@ class ReplicaSession {
   [[nodiscard]] bool is_connected() const { return connection_.has_value(); }
   // Returns the latest status, or nullptr until the latest hello is accepted.
   [[nodiscard]] const ReplicaStatus* find_status() const;
+  [[nodiscard]] bool has_answered() const { return find_status() != nullptr; }
   [[nodiscard]] bool is_refused() const { return connection_ && !connection_->refusal.empty(); }
   // Returns why the replica cannot acknowledge a write, or an empty string.
   [[nodiscard]] std::string describe_failure() const;

@@ -195,7 +195,7 @@ bool RequestLog::is_waiting_for_topology() const {
 }
 
 void RequestLog::handle_topology_loaded() {
-  owner_->handle_topology_loaded();
+  owner_->get_catch_up().handle_topology_loaded();
 }
 
 void RequestLog::flush() {
@@ -236,7 +236,7 @@ void RequestLog::erase_hosted_copy(RequestId request, const std::string& owner) 
 }
 
 void RequestLog::recover_accepting_data_loss() {
-  owner_->waive_quorum();
+  owner_->get_catch_up().begin_recovery();
 }
 
 }  // namespace pomona

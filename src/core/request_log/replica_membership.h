@@ -1,0 +1,73 @@
+// The owner's replica sets and its sessions with their members. The *active* set commits. It differs from the
+// *configured* set until each configured replica has answered, so a change never costs the owner its quorum.
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "core/request_log/replica_session.h"
+
+namespace pomona {
+
+class ReplicaMembership {
+ public:
+  // The configured set is active.
+  struct Stable {};
+  // Another set is active, until all configured replicas are writable and have answered a probe since then.
+  struct Probing {
+    bool has_sent_probes = false;
+  };
+  // The configured set is active, and in round 1 of catch-up. `previous` returns if that round fails.
+  struct Switching {
+    ReplicaNames previous;
+  };
+  using State = std::variant<Stable, Probing, Switching>;
+  using SessionPredicate = std::function<bool(const ReplicaSession&)>;
+
+  ReplicaMembership(Context& context, std::string owner, const ReplicaNames& replicas);
+
+  void set_configured_replicas(const ReplicaNames& replicas);
+  void set_accepted_replicas(ReplicaNames replicas) { accepted_ = std::move(replicas); }
+  // For an owner that is not ready. These two return whether the active set has changed.
+  bool activate_replicas(const ReplicaNames& replicas);
+  // For a ready owner: goes from Probing to Switching, or back.
+  bool advance_change(const SessionPredicate& is_writable, const SessionPredicate& is_available);
+  void handle_epoch_promised();
+  void remove_unused_sessions();
+
+  [[nodiscard]] const State& get_state() const { return state_; }
+  [[nodiscard]] bool is_switching() const { return std::holds_alternative<Switching>(state_); }
+  [[nodiscard]] const ReplicaNames& get_configured_replicas() const { return configured_; }
+  [[nodiscard]] const ReplicaNames& get_accepted_replicas() const { return accepted_; }
+  [[nodiscard]] const ReplicaNames& get_active_replicas() const { return active_; }  // Sorted.
+  // The replicas that have a session and an address.
+  [[nodiscard]] ReplicaNames list_dialed_replicas() const;
+  [[nodiscard]] std::span<ReplicaSession> get_sessions() { return sessions_; }
+  [[nodiscard]] std::span<const ReplicaSession> get_sessions() const { return sessions_; }
+  [[nodiscard]] auto get_active_sessions() { return get_sessions().first(active_.size()); }
+  [[nodiscard]] auto get_active_sessions() const { return get_sessions().first(active_.size()); }
+  // Each active or configured replica has a session.
+  [[nodiscard]] const ReplicaSession* find_session(const std::string& replica) const;
+  [[nodiscard]] ReplicaSession* find_session(const std::string& replica);
+  // Returns why the ready owner must not change its configured set to `replicas` now, or nullopt.
+  [[nodiscard]] std::optional<std::string> find_unsafe_change(const ReplicaNames& replicas,
+                                                              const SessionPredicate& is_available) const;
+  void add_counters(Counters& counters) const;
+
+ private:
+  void add_sessions(const ReplicaNames& replicas);
+  void reset_state();
+  bool probe_configured_replicas(Probing& probing, const SessionPredicate& is_writable);
+
+  Context& context_;
+  std::string owner_;
+  State state_;
+  ReplicaNames configured_;
+  ReplicaNames accepted_;  // The same as `configured_`, or the set of a reload that is not yet applied.
+  ReplicaNames active_;
+  std::set<std::string> addressed_;       // The replicas that any configuration of this process has named.
+  std::vector<ReplicaSession> sessions_;  // Those of `active_` come first.
+  Counters removed_session_counters_;
+};
+
+}  // namespace pomona
