@@ -87,6 +87,7 @@ struct LinkState::Modules {
   NodeIndex own_node = kNoNode;
   std::vector<AdjacencyChange> adjacency_changes;
   SearchSchedule reachability_schedule;
+  bool has_unhandled_tick = false;
   bool is_updating_reachability = false;
   GraphVersions reachability_versions;  // Of the graph, as of the last update.
   std::uint64_t keepalive_count = 0;
@@ -151,9 +152,10 @@ void LinkState::extend_lease(LinkId link, const wire::Lease& message, TimePoint 
   modules_->adjacencies.find_adjacency(link)->extend_lease(message, now);
 }
 
-void LinkState::expire_leases() {
+bool LinkState::expire_leases() {
   modules_->adjacencies.expire_leases();
   modules_->apply_adjacency_changes();
+  return !modules_->adjacency_changes.empty();
 }
 
 void LinkState::handle_connected(LinkId link) {
@@ -201,11 +203,24 @@ std::uint64_t LinkState::get_adjacency_id(LinkId link) const {
   return modules_->adjacencies.get_adjacency_id(link);
 }
 
-void LinkState::run_timers() {
-  const bool is_tick = modules_->adjacencies.run_timers();
+bool LinkState::run_keepalive_timer() {
+  modules_->has_unhandled_tick |= modules_->adjacencies.run_timers();
+  return modules_->has_unhandled_tick;
+}
+
+bool LinkState::has_record_backlog() const {
+  return modules_->flooder.get_synchronizer().has_backlog();
+}
+
+void LinkState::apply_record_backlog() {
   if (const auto result = modules_->flooder.get_synchronizer().process_backlog(); !result) {
     close_link(result.error().link, result.error().message);
   }
+}
+
+bool LinkState::run_flooding_timers() {
+  const GraphVersions old_versions = get_graph().get_versions();
+  const std::uint64_t old_record_count = modules_->originator.get_record_count();
   for (const RecordKind kind : kRecordKinds) {
     if (const auto version = modules_->flooder.get_synchronizer().take_conflicting_version(kind)) {
       modules_->originator.handle_conflicting_version(kind, *version);
@@ -219,10 +234,12 @@ void LinkState::run_timers() {
   if (activity.has_withdrawal) {
     modules_->reachability_schedule.handle_withdrawal(modules_->context, modules_->timers);
   }
-  if (modules_->update_reachability(is_tick)) {
+  if (modules_->update_reachability(std::exchange(modules_->has_unhandled_tick, false))) {
     modules_->age_and_compare_records();
   }
   modules_->flooder.run_timers(activity);
+  return get_graph().get_versions() != old_versions ||
+         modules_->originator.get_record_count() != old_record_count;
 }
 
 void LinkState::set_writable(LinkId link, bool is_writable) {
@@ -283,10 +300,9 @@ bool LinkState::finish_frame(LinkId link, wire::Frame& frame) {
   return is_urgent;
 }
 
-TimePoint LinkState::get_next_deadline() const {
+TimePoint LinkState::get_flooding_deadline() const {
   return std::min(
-      {modules_->adjacencies.get_next_deadline(), modules_->originator.get_next_deadline(),
-       modules_->flooder.get_next_deadline(),
+      {modules_->originator.get_next_deadline(), modules_->flooder.get_next_deadline(),
        modules_->is_updating_reachability ? modules_->reachability_schedule.get_start_time() : kNever});
 }
 

@@ -1,7 +1,8 @@
 // The link-state protocol of one router: adjacencies, origination, the database and flooding, connected.
 //
-// In each slice the router calls expire_leases first, then any handlers, then run_timers, then fill_frame for
-// each link that needs a frame or has signaling to send. See docs/protocol/link-state.md.
+// In each slice the router calls expire_leases first, then any handlers, then what is due of
+// run_keepalive_timer, apply_record_backlog and run_flooding_timers, then fill_frame for each link that needs
+// a frame or has signaling to send. See docs/protocol/link-state.md.
 #pragma once
 
 #include <memory>
@@ -48,7 +49,7 @@ class LinkState {
   void extend_lease(LinkId link, const wire::Lease& message, TimePoint now);
 
   // These may change adjacencies, as may reconfigure. They ignore a link that is not configured.
-  void expire_leases();
+  bool expire_leases();  // Returns whether an adjacency has changed.
   void handle_connected(LinkId link);
   void handle_closed(LinkId link, std::string_view cause);
   // Ends a connection after a protocol error, and raises an alarm.
@@ -69,8 +70,14 @@ class LinkState {
   // The one-way delay that is advertised in place of the declared one, if any. `link` must be configured.
   [[nodiscard]] std::optional<Duration> get_measured_delay(LinkId link) const;
 
-  // May change the graph, but never an adjacency.
-  void run_timers();
+  // Returns whether a keepalive tick has passed. run_flooding_timers must then follow.
+  bool run_keepalive_timer();
+  // Whether received records wait for the work budget.
+  [[nodiscard]] bool has_record_backlog() const;
+  // An invalid record ends its adjacency.
+  void apply_record_backlog();
+  // Must follow any change. Returns whether it may have changed the graph.
+  bool run_flooding_timers();
   // While a link is not writable, it carries only keepalives. A new connection is writable.
   void set_writable(LinkId link, bool is_writable);
   // All are 0 unless the adjacency is up and the link is writable. They grow only in handle_frame and
@@ -90,7 +97,7 @@ class LinkState {
   // peer must read the frame at once for what this added.
   bool finish_frame(LinkId link, wire::Frame& frame);
   // Valid after the frames of the slice are filled.
-  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] TimePoint get_flooding_deadline() const;
 
   [[nodiscard]] const Graph& get_graph() const;
   [[nodiscard]] NodeIndex get_own_node() const;

@@ -1,5 +1,7 @@
 #include "core/router/router.h"
 
+#include <fmt/core.h>
+
 #include "core/router/router_modules.h"
 
 namespace pomona {
@@ -16,22 +18,22 @@ void Router::preview_link_frame(Instant now, LinkId link, std::string_view bytes
 void Router::begin_slice(Instant now) {
   modules_->context.now = now;
   modules_->context.budget.begin_slice();
-  if (now.monotonic >= modules_->next_deadline) {
-    modules_->context.overload.record_slice(modules_->next_deadline, now.monotonic);
-    modules_->begin_input();
+  if (const TimePoint due_time = modules_->slice_times.next_deadline; now.monotonic >= due_time) {
+    modules_->context.overload.record_slice(due_time, now.monotonic);
+    modules_->begin_work();
   }
 }
 
 Output Router::finish_slice() {
-  if (std::exchange(modules_->has_work, false)) {
-    modules_->resume_reconfiguration();
-    modules_->run_timers();
+  if (modules_->has_work) {
+    modules_->scheduler.run_ready_tasks();
     modules_->send_frames();
-    modules_->update_deadline();
+    modules_->plan_next_slice();
+    modules_->has_work = false;
   }
-  modules_->context.output.next_deadline = modules_->next_deadline;
-  modules_->context.output.read_deadline = modules_->read_deadline;
-  modules_->context.output.batching_end = modules_->batching_end;
+  modules_->context.output.next_deadline = modules_->slice_times.next_deadline;
+  modules_->context.output.read_deadline = modules_->slice_times.read_deadline;
+  modules_->context.output.batching_end = modules_->slice_times.batching_end;
   modules_->context.output.timeout_grace = modules_->context.overload.get_timeout_grace();
   modules_->context.output.work_units = modules_->context.budget.get_spent_units();
   return std::exchange(modules_->context.output, {});
@@ -176,7 +178,11 @@ StatusView Router::get_status() {
   modules_->restoration.fill_status(status);
   modules_->head_end.fill_status(status);
   modules_->congestion.fill_status(status);
-  status.counters["path_searches"] = modules_->network.get_finder().get_search_count();
+  status.counters["path_searches"] = modules_->ted.get_finder().get_search_count();
+  for (std::size_t index = 0; index < kWorkClassCount; ++index) {
+    status.counters[fmt::format("work_units_{}", get_enum_names(WorkClass{})[index])] =
+        modules_->context.budget.get_total_units(static_cast<WorkClass>(index));
+  }
   return status;
 }
 

@@ -94,7 +94,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
       signaling.handle_batch(link, frame->signaling());
       planning.handle_hops_changed();
       if (!frame->signaling().repair_resvs().empty()) {
-        network.record_repair();
+        ted.record_repair();
       }
     }
     receive_ages(link, *frame);
@@ -184,6 +184,7 @@ void Router::Modules::send_frame(LinkId link, bool has_payload, bool has_notific
     restoration.get_notifier().fill_frame(link, *frame, budgets.signaling_bytes);
   }
   if (has_signaling) {
+    scheduler.record_change();
     if (reports.has_reports_for(link)) {
       reports.fill_reports(link, *frame->mutable_scarcity_reports(), budgets.signaling_bytes / 4);
     }

@@ -10,6 +10,7 @@
 #include "core/restoration/srlg_planning.h"
 #include "core/restoration/ted_transit_router.h"
 #include "core/router/router.h"
+#include "core/router/scheduler.h"
 #include "core/tunnels/head_end.h"
 
 namespace pomona {
@@ -17,8 +18,9 @@ namespace pomona {
 struct Router::Modules {
   Modules(RouterSettings initial_settings, const StoredState& stored_state, std::uint64_t seed, Instant now);
 
-  // Precedes each input but a keepalive, and the timers. The first call of a slice applies the passage of
-  // time.
+  // Precedes all work of a slice. The first call applies the passage of time.
+  void begin_work();
+  // Precedes each input but a keepalive.
   Modules& begin_input();
   // Passes what an input changed from module to module: adjacencies, the graph, then the head-end's messages.
   void propagate_changes();
@@ -28,12 +30,21 @@ struct Router::Modules {
   void propagate_log_changes();
   void follow_catch_up();
   void apply_drains();
-  void run_congestion_control();
-  void run_deferrable_work();
   void report_evidence(Duration lookahead = {});
-  // What each slice does after its inputs.
-  void run_timers();
-  void update_deadline();
+
+  // In router_tasks.cc.
+  void add_tasks();
+  [[nodiscard]] TimePoint get_liveness_deadline();
+  void run_liveness();
+  void apply_commits();
+  void apply_record_backlog();
+  void rebuild_search_index();
+  void run_head_end();
+  void run_congestion_control();
+  void run_flooding();
+  void flush_request_log();
+  // Follows send_frames.
+  void plan_next_slice();
 
   // In router_frames.cc.
   void preview_frame(LinkId link, std::string_view bytes, TimePoint now);
@@ -59,7 +70,7 @@ struct Router::Modules {
   Ledger ledger;
   LinkState link_state;
   DatagramForwarder datagrams;
-  TeDatabase network;
+  TeDatabase ted;
   ScarcityReports reports;
   TedTransitRouter transit_router;
   Signaling signaling;
@@ -76,9 +87,10 @@ struct Router::Modules {
   std::optional<std::pair<RequestId, RouterSettings>> pending_reconfiguration;
   // Most slices of an idle router only receive keepalives. They touch no other module, whose memory is cold.
   bool has_work = false;
-  TimePoint next_deadline = context.now.monotonic;
-  TimePoint read_deadline = TimePoint::min();
-  TimePoint batching_end = TimePoint::min();
+  Scheduler scheduler{context};
+  Scheduler::TaskIndex planning_task = 0;
+  Scheduler::TaskIndex flooding_task = 0;
+  SliceTimes slice_times{.next_deadline = context.now.monotonic};
   TimePoint last_flush_time;  // When every link last sent its payload.
   bool has_adopted_log = false;
   TimePoint disk_fallback_time;  // When to signal the best known tunnels, if catch-up has not finished.

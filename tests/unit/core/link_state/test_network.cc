@@ -245,7 +245,9 @@ void TestNetwork::run_slice(int index) {
   for (const auto& input : std::exchange(router.inputs, {})) {
     input(link_state);
   }
-  link_state.run_timers();
+  link_state.run_keepalive_timer();
+  link_state.apply_record_backlog();
+  link_state.run_flooding_timers();
   std::ranges::copy(link_state.take_adjacency_changes(), std::back_inserter(router.adjacency_changes));
   link_state.take_graph_changes();
   for (const LinkSettings& link : router.settings.links) {
@@ -256,7 +258,7 @@ void TestNetwork::run_slice(int index) {
   apply_output(index);
   router.total_units += router.context.budget.get_spent_units();
   router.max_slice_units = std::max(router.max_slice_units, router.context.budget.get_spent_units());
-  const TimePoint deadline = link_state.get_next_deadline();
+  const TimePoint deadline = std::min(link_state.get_liveness_deadline(), link_state.get_flooding_deadline());
   schedule_slice(index, std::max(deadline, now_) + kWakeUpLatency);
 }
 

@@ -1,0 +1,162 @@
+// What a router does after the inputs of a slice: its tasks, in their order.
+#include <algorithm>
+
+#include "core/router/router_modules.h"
+
+namespace pomona {
+namespace {
+
+// Catch-up has about ten consecutive steps, and a first start awaits records, so it would add up the waits.
+constexpr Duration kMaxStartingBatchingDelay = std::chrono::milliseconds(20);
+
+// The deadline of work that has no timer.
+TimePoint get_work_deadline(bool has_work) {
+  return has_work ? TimePoint::min() : kNever;
+}
+
+// Returns whether every router that a record names as a neighbor has a record too.
+bool has_all_records(const Graph& graph) {
+  return std::ranges::all_of(graph.get_nodes(), [&](const Node& node) {
+    return std::ranges::none_of(node.out_edges, [&](EdgeIndex edge) {
+      return graph.get_node(graph.get_edge(edge).to).out_edges.empty();
+    });
+  });
+}
+
+}  // namespace
+
+void Router::Modules::add_tasks() {
+  scheduler.add_task({.work_class = WorkClass::kLiveness,
+                      .trigger = Trigger::kEverySlice,
+                      .get_deadline = [this] { return get_liveness_deadline(); },
+                      .run = [this] { run_liveness(); }});
+  scheduler.add_task({.work_class = WorkClass::kRepair,
+                      .get_deadline = [this] { return restoration.get_next_deadline(); },
+                      .run = [this] { restoration.run_due_work(); }});
+  scheduler.add_task(
+      {.work_class = WorkClass::kRequest,
+       .trigger = Trigger::kChange,
+       .get_deadline = [this] { return std::min(drains.get_next_deadline(), disk_fallback_time); },
+       .run = [this] { apply_commits(); }});
+  // The searches below need the graph that these two bring up to date.
+  scheduler.add_task({.work_class = WorkClass::kFlooding,
+                      .get_deadline = [this] { return get_work_deadline(link_state.has_record_backlog()); },
+                      .run = [this] { apply_record_backlog(); }});
+  scheduler.add_task({.work_class = WorkClass::kFlooding,
+                      .get_deadline = [this] { return ted.get_next_deadline(); },
+                      .run = [this] { rebuild_search_index(); }});
+  scheduler.add_task(
+      {.work_class = WorkClass::kRequest,
+       .get_deadline = [this] { return get_work_deadline(signaling.has_unnotified_victims()); },
+       .run = [this] { signaling.notify_further_victims(context.budget); }});
+  scheduler.add_task({.work_class = WorkClass::kRequest,
+                      .trigger = Trigger::kChange,
+                      .get_deadline = [this] { return head_end.get_next_deadline(); },
+                      .run = [this] { run_head_end(); }});
+  scheduler.add_task({.work_class = WorkClass::kMove,
+                      .trigger = Trigger::kChange,
+                      .get_deadline = [this] { return congestion.get_next_deadline(); },
+                      .run = [this] { run_congestion_control(); }});
+  planning_task = scheduler.add_task({.work_class = WorkClass::kPlanning,
+                                      .is_optional = true,
+                                      .get_deadline = [this] { return planning.get_next_deadline(); },
+                                      .run = [this] { planning.run_due_work(); }});
+  // These two publish what the tasks above have reserved, released and appended.
+  flooding_task = scheduler.add_task({.work_class = WorkClass::kFlooding,
+                                      .trigger = Trigger::kChange,
+                                      .get_deadline = [this] { return link_state.get_flooding_deadline(); },
+                                      .run = [this] { run_flooding(); }});
+  scheduler.add_task({.work_class = WorkClass::kRequest,
+                      .trigger = Trigger::kChange,
+                      .get_deadline = [this] { return log.get_next_deadline(); },
+                      .run = [this] { flush_request_log(); }});
+}
+
+TimePoint Router::Modules::get_liveness_deadline() {
+  const EvidenceTable& evidence = signaling.get_evidence();
+  return std::min({link_state.get_liveness_deadline(), evidence.get_tick_time(), evidence.get_change_time()});
+}
+
+void Router::Modules::run_liveness() {
+  const Duration batching_delay = context.overload.get_batching_delay();
+  report_evidence(batching_delay);
+  // Digests and the drift of plans are checked on ticks, so that they need no wake-up of their own.
+  if (link_state.run_keepalive_timer()) {
+    scheduler.wake_task(flooding_task);
+    scheduler.wake_task(planning_task);
+  }
+  EvidenceTable& evidence = signaling.get_evidence();
+  evidence.set_overload_limits(context.overload.get_age_limit_reduction(), batching_delay);
+  for (const LinkId link : evidence.take_due_links(context.now.monotonic)) {
+    link_state.request_keepalive(link);
+  }
+}
+
+void Router::Modules::apply_commits() {
+  resume_reconfiguration();
+  propagate_log_changes();
+  propagate_changes();
+}
+
+void Router::Modules::apply_record_backlog() {
+  link_state.apply_record_backlog();
+  propagate_changes();
+}
+
+// A rebuild takes all of a slice.
+void Router::Modules::rebuild_search_index() {
+  if (ted.rebuild_index_if_due()) {
+    context.budget.charge(WorkBudget::kSliceUnits);
+  }
+}
+
+void Router::Modules::run_head_end() {
+  head_end.run_due_work();
+  head_end.handle_messages();
+}
+
+void Router::Modules::run_congestion_control() {
+  propagate_ledger_changes();
+  for (const LinkMoveRequest& request : congestion.run_timers()) {
+    signaling.request_move(request.link, request.tunnel, request.cause);
+  }
+  if (auto result = congestion.take_capacity_result()) {
+    finish_reconfiguration(std::move(*result));
+  }
+  head_end.handle_messages();
+  propagate_ledger_changes();
+}
+
+void Router::Modules::run_flooding() {
+  if (link_state.run_flooding_timers()) {
+    scheduler.record_change();
+    propagate_changes();
+  }
+  link_state.set_withdrawal_delay(restoration.get_withdrawal_delay());
+}
+
+void Router::Modules::flush_request_log() {
+  for (const auto& [owner, notice] : link_state.take_replica_set_notices()) {
+    log.handle_replica_set_notice(owner, notice);
+  }
+  if (log.is_waiting_for_topology() && has_all_records(link_state.get_graph())) {
+    log.handle_topology_loaded();
+  }
+  drains.update_former_neighbors(link_state.get_generations());
+  log.flush();
+}
+
+void Router::Modules::plan_next_slice() {
+  TimePoint payload_time = kNever;
+  for (const LinkLedger& link : ledger.get_links()) {
+    payload_time = std::min(payload_time, get_payload_time(link.get_id()));
+    if (link_state.is_keepalive_due(link.get_id())) {
+      signaling.get_evidence().record_postponement(link.get_id(), context.now.monotonic);
+    }
+  }
+  const Duration batching_delay = context.overload.get_batching_delay();
+  slice_times = scheduler.plan_next_slice(
+      payload_time, log.is_starting() ? std::min(batching_delay, kMaxStartingBatchingDelay) : batching_delay);
+}
+
+}  // namespace pomona
