@@ -8,8 +8,8 @@ Status: fixed: the right log cannot be chosen, but nothing is lost
     Caught-up replicas of the winner alone lift it. Otherwise a log whose clock was once years ahead would stop at every start with an outdated replica.
   - Afterwards, and in a recovery, each holder saves the differing requests as a backup before the transaction that replaces them, and raises `log_entries_overwritten`. If the backup cannot be written, neither is the state.
     A backup, unlike one table, also holds drains. It is marked as partial, so that `apply --prune` refuses it.
-  - A replica that merely lags would raise that alarm at each restart of its owner, with deleted tunnels to restore. So the owner sends the position that its epoch began with, and a prefix of that saves nothing.
-    A copy that is two starts old still gets a needless backup.
+  - A replica that merely lags would raise that alarm at each restart of its owner, with deleted tunnels to restore. So the header lists the positions of the last 16 states that the log has continued, and a prefix of one saves nothing.
+    The first fix sent only the latest of those positions, so a copy that was two starts old got a needless backup: see [log-states.md](../log-states.md).
   - Giving these logs an origin now was rejected: their own disks from before the upgrade would then read as another log, and stop starts that repair themselves today.
 - **Test:** `RebuildWithoutOriginTest` in tests/unit/core/request_log/copy_identity_test.cc, and `StoreTest.OverwrittenEntriesBecomeABackupBeforeTheirRowsChange`. Once with the programs of 0.2.0 under
   faketime: the start stopped, and after `recover`, `apply` restored the tunnel and the drain from the backup.

@@ -133,7 +133,6 @@ void CatchUp::run_promise_round() {
   if (own_copy_.is_synced() && has_quorum(std::bind_front(&CatchUp::has_promised, this))) {
     membership_.handle_epoch_promised();
     last_store_epoch_ = epoch_;
-    predecessor_ = own_copy_.get_header().position;
     recovery_point_ = {};
     phase_ = Phase::kStoring;
   }
@@ -210,7 +209,7 @@ void CatchUp::send_state_to_new_sessions() {
   for (ReplicaSession& session : get_sessions()) {
     if (mode_ != Mode::kRecovery && !session.has_sent_state(epoch_) && is_writable(session) &&
         !has_higher_promise(session)) {
-      session.send_state(make_state_header(), predecessor_, own_copy_.get_written_entries());
+      session.send_state(make_state_header(), own_copy_.get_written_entries());
     }
   }
 }
@@ -349,7 +348,7 @@ LogHeader CatchUp::make_state_header() const {
   header.format_version = kLogFormatVersion;
   header.network_id = get_network_id();
   header.generation = generation_;
-  header.origin_epoch = choose_origin_epoch(own_copy_.get_header(), header.network_id);
+  record_lineage(header, own_copy_.get_header());
   return header;
 }
 

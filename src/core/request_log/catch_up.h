@@ -108,7 +108,6 @@ class CatchUp {
   Phase phase_ = Phase::kPromising;
   std::uint64_t epoch_ = 0;                    // 0 until round 1 has its read quorum.
   std::uint64_t last_store_epoch_ = 0;         // The latest epoch under which this process has sent a state.
-  LogPosition predecessor_;                    // Of the state with which `last_store_epoch_` began.
   std::optional<std::string> blocking_error_;  // Why round 1 stops although it has its read quorum.
   Duration connect_timeout_;                   // Covers a failing connection attempt, and the next ones.
   TimePoint connect_deadline_ = kNever;        // Of the start, or of a recovery. kNever once it has passed.

@@ -25,8 +25,16 @@ std::optional<std::string> find_format_1_holder_conflict(const std::string& rout
   return std::nullopt;
 }
 
-std::uint64_t choose_origin_epoch(const LogHeader& previous, const std::string& network_id) {
-  return network_id.empty() && previous.origin_epoch == 0 ? previous.position.epoch : previous.origin_epoch;
+void record_lineage(LogHeader& state, const LogHeader& previous) {
+  if (state.network_id.empty() && state.origin_epoch == 0) {
+    state.origin_epoch = previous.position.epoch;
+  }
+  if (!previous.has_state()) {
+    state.ancestors.clear();  // A damaged copy may lack entries of its ancestors.
+  } else if (previous.origin_epoch == 0 && previous.position != state.position) {
+    state.ancestors.insert(state.ancestors.begin(), previous.position);
+    state.ancestors.resize(std::min(state.ancestors.size(), kMaxAncestorCount));
+  }
 }
 
 // A crash can leave the first state with a network_id on a minority. If the owner has then continued the same
@@ -73,7 +81,7 @@ std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const 
   });
   for (const ReadCopy& copy : copies.all) {
     const bool is_own = &copy == &copies.get_own();
-    // See choose_origin_epoch().
+    // See record_lineage().
     const bool is_last_state_before_upgrade = copy.position.epoch == selected.origin_epoch;
     const bool is_other_log = copy.origin_epoch != 0
                                   ? copy.origin_epoch != selected.origin_epoch
@@ -113,10 +121,13 @@ std::optional<std::string> find_future_epoch_conflict(const ReadCopies& copies, 
 }
 
 void save_overwritten_entries(Context& context, const std::string& holder, const std::string& owner,
-                              const LogHeader& header, LogPosition predecessor, const LogView& old_entries,
-                              const LogView& new_entries) {
-  const bool is_prefix = header.position.epoch == predecessor.epoch && header.position <= predecessor;
-  if (!header.has_state() || header.origin_epoch != 0 || is_prefix) {
+                              const LogHeader& old_header, const LogView& old_entries,
+                              const LogHeader& new_header, const LogView& new_entries) {
+  const auto contains_copy = [&](const LogPosition& position) {
+    return position.epoch == old_header.position.epoch && position >= old_header.position;
+  };
+  if (!old_header.has_state() || old_header.origin_epoch != 0 || contains_copy(new_header.position) ||
+      std::ranges::any_of(new_header.ancestors, contains_copy)) {
     return;
   }
   OverwrittenEntries overwritten{.owner = owner};
@@ -138,7 +149,7 @@ void save_overwritten_entries(Context& context, const std::string& holder, const
           "replaced {} saved requests of {} in a copy at epoch {}, and saved them as {} in the data "
           "directory of {}. If that copy was outdated, delete them. If disks from before a rebuild of "
           "the network have returned, restore them with `pomona apply`",
-          overwritten.values.size(), owner, header.position.epoch, overwritten.directory_name, holder));
+          overwritten.values.size(), owner, old_header.position.epoch, overwritten.directory_name, holder));
   context.write_storage({});
   context.output.storage_writes.back().overwritten_entries = std::move(overwritten);
 }

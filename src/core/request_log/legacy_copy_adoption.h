@@ -9,12 +9,15 @@
 
 namespace pomona {
 
+// Every write stores the header, so its `ancestors` are limited. An older copy gets a needless backup.
+inline constexpr std::size_t kMaxAncestorCount = 16;
+
 // Returns why the stored `header` of the log of `owner` cannot be from the disk of `router`, or nullopt.
 std::optional<std::string> find_format_1_holder_conflict(const std::string& router, const std::string& owner,
                                                          const wire::LogHeader& header);
 
-// Returns the origin_epoch of the state that continues `previous` under `network_id`.
-std::uint64_t choose_origin_epoch(const LogHeader& previous, const std::string& network_id);
+// Sets the `origin_epoch` and the `ancestors` of `state`, which is `previous` under the owner's epoch.
+void record_lineage(LogHeader& state, const LogHeader& previous);
 
 // Returns the provenance by which `header` ranks among `copies`.
 Provenance get_ranked_provenance(const ReadCopies& copies, const LogHeader& header);
@@ -32,11 +35,11 @@ std::optional<std::string> find_origin_conflict(const ReadCopies& copies, const 
 // differs from it. That copy may be of a log that was rebuilt after the clock was corrected.
 std::optional<std::string> find_future_epoch_conflict(const ReadCopies& copies, const LogHeader& selected);
 
-// Call this before the write that replaces the copy with `header` by a state that continues the one at
-// `predecessor`. Without an origin, nothing shows that both are of one log, so `holder` saves a backup of the
-// requests that `new_entries` lacks or changes.
+// Call this before the write that replaces the copy with `old_header` by the state with `new_header`. If the
+// copy has no origin and is not an ancestor of the state, it may be of another log. `holder` then saves a
+// backup of the requests that `new_entries` lacks or changes.
 void save_overwritten_entries(Context& context, const std::string& holder, const std::string& owner,
-                              const LogHeader& header, LogPosition predecessor, const LogView& old_entries,
-                              const LogView& new_entries);
+                              const LogHeader& old_header, const LogView& old_entries,
+                              const LogHeader& new_header, const LogView& new_entries);
 
 }  // namespace pomona

@@ -29,6 +29,12 @@ void assign_known_fields(const LogHeader& header, wire::LogHeader& message) {
                                               header.accepted_replicas.end());
   message.set_has_accepted_empty_set(header.has_accepted_empty_set);
   message.set_commit_index(header.commit_index);
+  message.clear_ancestors();
+  for (const LogPosition& position : header.ancestors) {
+    wire::LogPosition& ancestor = *message.add_ancestors();
+    ancestor.set_epoch(position.epoch);
+    ancestor.set_index(position.index);
+  }
   message.clear_holder();
 }
 
@@ -81,6 +87,10 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
         fmt::format("invalid position: promised_epoch {}, replica_set_epoch {}, epoch {}, index {}",
                     message.promised_epoch(), message.replica_set_epoch(), message.epoch(), message.index()));
   }
+  std::vector<LogPosition> ancestors;
+  for (const wire::LogPosition& ancestor : message.ancestors()) {
+    ancestors.push_back({ancestor.epoch(), ancestor.index()});
+  }
   return LogHeader{
       .promised_epoch = message.promised_epoch(),
       .position = {message.epoch(), message.index()},
@@ -94,6 +104,7 @@ Decoded<LogHeader> decode_header(const wire::LogHeader& message, std::uint32_t p
       .accepted_replicas = {message.accepted_replicas().begin(), message.accepted_replicas().end()},
       .has_accepted_empty_set = message.has_accepted_empty_set(),
       .commit_index = std::min(message.commit_index(), message.index()),
+      .ancestors = std::move(ancestors),
       .unknown_fields = encode_unknown_fields(message)};
 }
 

@@ -42,6 +42,7 @@ struct LogHeader {
   ReplicaNames accepted_replicas;
   bool has_accepted_empty_set = false;  // Stands for an empty `accepted_replicas`.
   std::uint64_t commit_index = 0;       // Every entry up to this index is committed. Later ones may be.
+  std::vector<LogPosition> ancestors;   // The latest states without an origin that this state continues.
   std::string unknown_fields;           // Those of a later release, encoded.
 
   [[nodiscard]] bool has_state() const { return position.epoch != 0; }

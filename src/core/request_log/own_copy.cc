@@ -79,8 +79,8 @@ void OwnCopy::record_accepted_replicas(std::vector<std::string> replicas) {
 
 void OwnCopy::write_state(LogHeader header) {
   if (staged_) {
-    save_overwritten_entries(context_, name_, name_, staged_->header, copy_.header.position,
-                             LogView(copy_.entries, &staged_->changes), LogView(copy_.entries));
+    save_overwritten_entries(context_, name_, name_, staged_->header,
+                             LogView(copy_.entries, &staged_->changes), header, LogView(copy_.entries));
   }
   copy_.header = std::move(header);
   storage_.write_entries(copy_, std::exchange(staged_, std::nullopt).value_or(ReceivedState()).changes);

@@ -178,11 +178,9 @@ Decoded<void> ReplicaHost::handle_state(const Request& request, const wire::LogC
   }
   return check_epoch(state.header.position.epoch, hosted.copy.header).map([&] {
     notice_version_ += is_advertised(hosted.copy.header) || is_advertised(state.header) ? 1 : 0;
-    if (const LogHeader& header = hosted.copy.header; header.position.epoch != state.header.position.epoch &&
-                                                      header.generation == state.header.generation) {
-      save_overwritten_entries(context_, name_, request.owner, header,
-                               {chunk.predecessor_epoch(), chunk.predecessor_index()},
-                               LogView(hosted.copy.entries), LogView(hosted.copy.entries, &state.changes));
+    if (const LogCopy& copy = hosted.copy; copy.header.generation == state.header.generation) {
+      save_overwritten_entries(context_, name_, request.owner, copy.header, LogView(copy.entries),
+                               state.header, LogView(copy.entries, &state.changes));
     }
     hosted.copy.header = std::move(state.header);
     hosted.storage.write_changes(hosted.copy.header, state.changes);

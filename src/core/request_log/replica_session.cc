@@ -240,7 +240,7 @@ void ReplicaSession::begin_transfer(const LogHeader& header) {
   }
 }
 
-void ReplicaSession::send_state(const LogHeader& header, LogPosition predecessor, const LogView& entries) {
+void ReplicaSession::send_state(const LogHeader& header, const LogView& entries) {
   Connection& connection = *connection_;
   if (!connection.transfer) {
     begin_transfer(header);
@@ -255,8 +255,6 @@ void ReplicaSession::send_state(const LogHeader& header, LogPosition predecessor
     wire::OwnerFrame frame;
     *frame.mutable_state() = connection.transfer->sender->take_chunk(header, entries);
     if (frame.state().has_header()) {
-      frame.mutable_state()->set_predecessor_epoch(predecessor.epoch);
-      frame.mutable_state()->set_predecessor_index(predecessor.index);
       connection.sent_state_epoch = header.position.epoch;
       connection.transfer.reset();
     }

@@ -50,8 +50,7 @@ class ReplicaSession {
   void send_promise_once(std::uint64_t epoch);
   void begin_fetch(const LogCopy& own_copy);
   // Begins or continues the transfer of a state under `header.position.epoch`, as far as the window allows.
-  // That epoch began with the state at `predecessor`.
-  void send_state(const LogHeader& header, LogPosition predecessor, const LogView& entries);
+  void send_state(const LogHeader& header, const LogView& entries);
 
   // Sends `frames`, which encode `updates`, or leaves the updates to a transfer under `epoch` that has not
   // ended.

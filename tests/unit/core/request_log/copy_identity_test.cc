@@ -1,6 +1,7 @@
 // Damaged and foreign copies, generations, and the migration of format 1.
 #include <ranges>
 
+#include "core/request_log/legacy_copy_adoption.h"
 #include "core/request_log/log_codec.h"
 #include "core/request_log/replica_session.h"
 #include "request_log_fixture.h"
@@ -428,6 +429,78 @@ TEST_F(RebuildWithoutOriginTest, ReplicaThatLagsInTheSameLogSavesNothingAndBlock
   expect_saved_entries({});
 }
 
+TEST_F(RebuildWithoutOriginTest, ReplicaThatMissedSeveralStartsSavesNothing) {
+  commit_entry("deleted");
+  stop_node("c");
+  commit_entry("deleted", std::nullopt);
+  for (std::size_t count = 0; count < kMaxAncestorCount; ++count) {
+    restart_and_settle(kOwner);
+  }
+  restart_and_settle("c");
+  EXPECT_FALSE(load_stored_copy("c").entries.contains("deleted"));
+  expect_saved_entries({});
+}
+
+TEST_F(RebuildWithoutOriginTest, OwnDiskThatIsSeveralStartsOldSavesNothing) {
+  commit_entry("deleted");
+  const StoredState old_disk = get_node(kOwner).disk;
+  commit_entry("deleted", std::nullopt);
+  restart_all();
+  restart_all();
+  restart_node_on_disk(kOwner, old_disk);
+  run_until_idle();
+  expect_committed_keys({"added", "changed", "equal", "path/added"});
+  expect_saved_entries({});
+}
+
+TEST_F(RebuildWithoutOriginTest, CopyOlderThanEveryRecordedAncestorIsSaved) {
+  stop_node("c");
+  commit_entry("added", std::nullopt);
+  commit_entry("changed", "newer");
+  for (std::size_t count = 0; count <= kMaxAncestorCount; ++count) {
+    restart_and_settle(kOwner);
+  }
+  restart_and_settle("c");
+  EXPECT_EQ(load_stored_copy("c").header.ancestors.size(), kMaxAncestorCount);
+  expect_saved_entries({"c"});
+}
+
+TEST_F(RebuildWithoutOriginTest, EntriesThatARecoveryAbandonedAreSavedSeveralStartsLater) {
+  commit_entry("added", std::nullopt);
+  commit_entry("changed", "old");
+  stop_node("a");
+  const StoredState old_disk = get_node(kOwner).disk;
+  commit_entry("added");
+  commit_entry("changed", "new");
+  stop_node("c");
+  restart_node_on_disk(kOwner, old_disk);
+  restart_node_on_disk("b", {});
+  start_node("a");
+  recover_owner();
+  restart_and_settle(kOwner);
+  restart_and_settle("c");
+  expect_committed_keys({"changed", "equal", "path/added"});
+  expect_saved_entries({"c"});
+}
+
+TEST_F(RebuildWithoutOriginTest, StateRecoveredFromADamagedCopyHasNoAncestors) {
+  const StoredState intact_disk = get_node("c").disk;
+  restart_all();
+  for (const std::string& name : copy_holders) {
+    crash_node(name);
+    get_node(name).disk["log/owner"].erase("added");
+    get_node(name).disk["log/owner"].erase("changed");
+  }
+  for (const char* name : {kOwner, "a", "b"}) {
+    start_node(name);
+  }
+  recover_owner();
+  restart_node_on_disk("c", intact_disk);
+  run_until_idle();
+  expect_committed_keys({"equal", "path/added"});
+  expect_saved_entries({"c"});
+}
+
 // The history of a log and of its predecessor.
 struct RebuildHistory {
   Names replicas;
@@ -673,6 +746,17 @@ TEST_F(MigrationTest, ReplicasOnEarlierDisksAreNotBlamedOnAnotherNetworkAlone) {
   restart_all("");
   EXPECT_THAT(get_write_error(),
               HasSubstr("another network, or the second is an old disk from before an upgrade"));
+}
+
+TEST_F(MigrationTest, ReplicaThatReturnsTwoStartsAfterTheUpgradeSavesNothing) {
+  const StoredState format_1_disk = get_node("c").disk;
+  restart_all("");
+  commit_entry("t1", std::nullopt);
+  restart_all("");
+  restart_node_on_disk("c", format_1_disk);
+  run_until_idle();
+  EXPECT_THAT(load_stored_copy("c").entries, testing::IsEmpty());
+  EXPECT_THAT(get_node("c").overwritten_entries, testing::IsEmpty());
 }
 
 TEST_F(MigrationTest, ConfigurationNeedsNoNetworkId) {
