@@ -220,9 +220,10 @@ void LogOwner::fill_status(StatusView& status) const {
   }
   status.counters["log_appends"] = append_count_;
   status.counters["log_append_batches"] = batch_count_;
-  status.counters["log_unresponsive_replicas"] = 0;
-  status.counters["log_repaired_copies"] = catch_up_.has_repaired_own_copy() ? 1 : 0;
-  membership_.add_counters(status.counters);
+  for (const auto& [name, count] : membership_.get_counters()) {
+    status.counters[name] = count;
+  }
+  status.counters[kRepairCounter] += catch_up_.has_repaired_own_copy() ? 1 : 0;
 }
 
 std::uint64_t LogOwner::get_replica_set_epoch() const {

@@ -95,7 +95,7 @@ bool ReplicaMembership::probe_configured_replicas(Probing& probing, const Sessio
 
 void ReplicaMembership::add_sessions(const ReplicaNames& replicas) {
   for (const std::string& replica : subtract_names(replicas, list_sorted_names(sessions_))) {
-    sessions_.emplace_back(context_, SessionId{owner_, replica});
+    sessions_.emplace_back(context_, counters_, SessionId{owner_, replica});
   }
 }
 
@@ -107,7 +107,6 @@ void ReplicaMembership::remove_unused_sessions() {
   for (const std::string& replica : subtract_names(inactive, configured_)) {
     const auto session = std::ranges::find(sessions_, replica, &ReplicaSession::get_name);
     session->close_session();
-    session->add_counters(removed_session_counters_);
     sessions_.erase(session);
     context_.output.has_new_replica_names = true;
   }
@@ -157,15 +156,6 @@ std::optional<std::string> ReplicaMembership::find_unsafe_change(const ReplicaNa
                        fmt::join(disconnected, ", "));
   }
   return std::nullopt;
-}
-
-void ReplicaMembership::add_counters(Counters& counters) const {
-  for (const auto& [name, count] : removed_session_counters_) {
-    counters[name] += count;
-  }
-  for (const ReplicaSession& session : get_active_sessions()) {
-    session.add_counters(counters);
-  }
 }
 
 }  // namespace pomona

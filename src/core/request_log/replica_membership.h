@@ -52,7 +52,8 @@ class ReplicaMembership {
   // Returns why the ready owner must not change its configured set to `replicas` now, or nullopt.
   [[nodiscard]] std::optional<std::string> find_unsafe_change(const ReplicaNames& replicas,
                                                               const SessionPredicate& is_available) const;
-  void add_counters(Counters& counters) const;
+  // The timeouts and repairs of all sessions, including removed ones.
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
  private:
   void add_sessions(const ReplicaNames& replicas);
@@ -67,7 +68,7 @@ class ReplicaMembership {
   ReplicaNames active_;
   std::set<std::string> addressed_;       // The replicas that any configuration of this process has named.
   std::vector<ReplicaSession> sessions_;  // Those of `active_` come first.
-  Counters removed_session_counters_;
+  Counters counters_ = {{kTimeoutCounter, 0}, {kRepairCounter, 0}};
 };
 
 }  // namespace pomona

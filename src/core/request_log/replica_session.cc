@@ -145,7 +145,7 @@ void ReplicaSession::report_changes() {
   const LogPosition position = status->header.position;
   // A replica that is added again may erase its copy late, on the notice of its earlier removal.
   if (position < acknowledged_position_ && status->header.replica_set_epoch <= acknowledged_position_.epoch) {
-    ++repair_count_;
+    ++(*counters_)[kRepairCounter];
     context_->raise_alarm(
         "log_copy_repaired",
         fmt::format("refilling replica {}, whose copy fell from epoch {}, index {} to epoch {}, index {}",
@@ -174,7 +174,7 @@ void ReplicaSession::run_timers() {
     if (is_due) {
       response_timeout_ = std::min(2 * response_timeout_, kMaxResponseTimeout);
     }
-    ++timeout_count_;
+    ++(*counters_)[kTimeoutCounter];
     close_session();
   }
 }
@@ -334,11 +334,6 @@ TimePoint ReplicaSession::get_next_deadline() const {
   }
   return std::max(connection_->outstanding_requests.front().send_time, connection_->last_response_time) +
          response_timeout_ + context_->overload.get_timeout_grace();
-}
-
-void ReplicaSession::add_counters(Counters& counters) const {
-  counters["log_unresponsive_replicas"] += timeout_count_;
-  counters["log_repaired_copies"] += repair_count_;
 }
 
 }  // namespace pomona

@@ -21,6 +21,9 @@ inline constexpr Duration kProbeInterval = std::chrono::seconds(5);
 // A session is closed when its unacknowledged requests exceed this size.
 inline constexpr std::size_t kMaxAppendBacklogBytes = std::size_t{32} << 20U;
 
+inline constexpr const char* kTimeoutCounter = "log_unresponsive_replicas";
+inline constexpr const char* kRepairCounter = "log_repaired_copies";
+
 struct ReplicaStatus {
   LogHeader header;           // Appends advance only its index.
   bool is_caught_up = false;  // Under `header.replicas`.
@@ -32,7 +35,9 @@ struct ReplicaStatus {
 
 class ReplicaSession {
  public:
-  ReplicaSession(Context& context, SessionId id) : context_(&context), id_(std::move(id)) {}
+  // The session counts its timeouts and repairs in `counters`.
+  ReplicaSession(Context& context, Counters& counters, SessionId id)
+      : context_(&context), counters_(&counters), id_(std::move(id)) {}
 
   void handle_connected() { connection_ = Connection(); }
   void handle_closed() { connection_.reset(); }
@@ -85,8 +90,6 @@ class ReplicaSession {
   // Returns the age of the oldest outstanding request, or 0.
   [[nodiscard]] Duration get_lag() const;
   [[nodiscard]] TimePoint get_next_deadline() const;
-  // Adds this session's timeouts and repairs.
-  void add_counters(Counters& counters) const;
 
  private:
   struct OutstandingRequest {
@@ -132,15 +135,14 @@ class ReplicaSession {
   void report_changes();
 
   Context* context_;
+  Counters* counters_;
   SessionId id_;
   Duration response_timeout_ = kInitialResponseTimeout;
   std::optional<Connection> connection_;
   std::size_t fetched_chunk_count_ = 0;
-  // For the alarms and the status only.
+  // For the alarms only.
   LogPosition acknowledged_position_;
   std::string reported_failure_;
-  std::uint64_t timeout_count_ = 0;
-  std::uint64_t repair_count_ = 0;
 };
 
 }  // namespace pomona

@@ -47,6 +47,15 @@ TEST_F(RequestLogTest, OldReplicaSetServesUntilTheNewOneHasAnswered) {
   EXPECT_EQ(get_owner().get_replica_names(), get_replicas());
 }
 
+TEST_F(RequestLogTest, CountersDoNotFallWhileAReplicaIsBeingReplaced) {
+  commit_entry("t1");
+  restart_node_on_disk("c", {});
+  run_until_idle();
+  get_node(kOwner).is_disk_stalled = true;  // Round 1 of the change does not end.
+  EXPECT_EQ(change_replicas({"a", "b", "d"}), "");
+  EXPECT_EQ(get_owner_status().counters["log_repaired_copies"], 1U);
+}
+
 TEST_F(RequestLogTest, PendingChangeCanBeWithdrawn) {
   stop_node("d");
   stop_node("c");
