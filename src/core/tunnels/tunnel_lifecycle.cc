@@ -231,6 +231,10 @@ void TunnelLifecycle::restart_restoration(Tunnel& tunnel, Route route, TimePoint
 
 // Make-before-break (RFC 3209 section 2.5): the old LSP is torn down only now that the new one is up.
 void TunnelLifecycle::activate_lsp(Tunnel& tunnel, Lsp lsp, ChangeCause cause, const SetupTrace& trace) {
+  if (const auto* pending = tunnel.state.find<TeardownPending>()) {
+    take_down(tunnel,
+              pending->loss);  // Reads have shown the tunnel down, so its events and its history must too.
+  }
   if (tunnel.active && tunnel.active->route != lsp.route) {
     tunnel.path_changed = context_.now.wall;
   }

@@ -9,11 +9,11 @@ namespace pomona {
 using tunnel_state::Kind;
 
 bool tunnel_state::is_valid_transition(Kind from, Kind to) {
-  if (from == to || to == Kind::kUnsaved || to == Kind::kDown || to == Kind::kUp) {
+  if (from == to || to == Kind::kUnsaved || to == Kind::kDown) {
     return true;
   }
-  // The other states keep an active LSP, which must not be lost yet.
-  return from == Kind::kUp || from == Kind::kAwaitingRepair || from == Kind::kUnconfirmed;
+  const bool has_working_lsp = is_up(from) || from == Kind::kUnconfirmed;
+  return has_working_lsp || (to == Kind::kUp && from != Kind::kTeardownPending);
 }
 
 Reason make_unconfirmed_reason() {
@@ -25,8 +25,8 @@ std::vector<HistoryEntry> make_history(std::span<const TunnelTransition> transit
   std::vector<HistoryEntry> history;
   for (const TunnelTransition& transition : transitions) {
     const bool is_up = tunnel_state::is_up(transition.to);
-    if (transition.cause == ChangeCause::kRestoration && is_up && tunnel_state::is_up(transition.from)) {
-      // The tunnel has not been reported down, so only its history shows the outage that a repair has ended.
+    if (transition.outage && transition.to == Kind::kUp && tunnel_state::is_up(transition.from)) {
+      // The tunnel has not been reported down, so only its history shows the outage that has ended.
       const UnixTime time =
           std::max(transition.outage->detection_time, history.empty() ? UnixTime() : history.back().time);
       history.push_back(

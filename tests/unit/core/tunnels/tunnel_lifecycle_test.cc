@@ -113,6 +113,26 @@ TEST_F(TunnelLifecycleTest, LostTunnelReadsDownBeforeTheBudgetAllowsItsTeardown)
   EXPECT_THAT(table.make_view(tunnel, false).last_path, ElementsAre("ab", "bc"));
 }
 
+TEST_F(TunnelLifecycleTest, NewLspDoesNotHideALossWhoseTeardownIsPending) {
+  context.budget.charge(100 * WorkBudget::kSliceUnits);
+  lifecycle.handle_active_lost(tunnel, {ChangeCause::kPreemption, {ReasonCode::kPreempted}});
+
+  lifecycle.activate_lsp(tunnel, {{tunnel.id, 2}, tunnel.saved, get_edges(), route}, ChangeCause::kDrain, {});
+  lifecycle.take_down_lost_tunnels();
+
+  EXPECT_THAT(take_event_states(), ElementsAre(TunnelState::kDown, TunnelState::kUp));
+  EXPECT_FALSE(tunnel.reroute);
+}
+
+TEST_F(TunnelLifecycleTest, NewLspDoesNotHideAnOutageThatAwaitsItsRepair) {
+  await_repair();
+
+  lifecycle.activate_lsp(tunnel, {{tunnel.id, 2}, tunnel.saved, get_edges(), route}, ChangeCause::kRequest,
+                         {});
+
+  EXPECT_THAT(list_history_states(), ElementsAre(true, false, true));
+}
+
 TEST_F(TunnelLifecycleTest, HistoryKeepsTheLatestEntries) {
   for (std::size_t count = 0; count < kMaxHistorySize; ++count) {
     finish_repair();
