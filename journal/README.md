@@ -21,6 +21,7 @@ Each entry records a design decision: the problem, the options with their number
 | Entry | Question |
 | --- | --- |
 | [restoration](restoration.md) | How do 3,000 tunnels reroute at once without competing for the same links? |
+| [head-end-states](head-end-states.md) | How are the states of a tunnel and of a setup kept explicit? |
 | [repair-races](repair-races.md) | How does a segment repair survive a second failure? |
 | [path-search](path-search.md) | Which search is fast enough for a restoration? |
 | [competing-setups](competing-setups.md) | Which of two setups wins, and when may one preempt? |

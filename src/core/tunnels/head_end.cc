@@ -145,7 +145,7 @@ void HeadEnd::finish_setup(std::optional<SetupResult> result) {
   Setup& setup = *result->setup;
   if (setup.lsp && setup.get_policy().drain_use == DrainUse::kSavedPath &&
       ted_.count_drained(setup.lsp->edges) > 0) {
-    // Its drain move would take the saved paths of other tunnels before those have returned.
+    // A drain move could take the saved path of a tunnel that has not returned yet.
     setup.tunnel->earliest_drain_move = context_.now.monotonic + settings_.timers.request_timeout;
   }
   if (setup.is_request()) {
@@ -299,7 +299,7 @@ void HeadEnd::fail_repairs_of_removed_edges() {
 void HeadEnd::expire_repairs() {
   const TimePoint now = context_.now.monotonic;
   const auto is_usable = [this](EdgeIndex edge) { return ted_.get_graph().get_edge(edge).is_usable; };
-  // Until its turn, the evidence of a tunnel decides whether it reads up.
+  // Until the budget reaches a tunnel, its evidence decides whether it reads up.
   for (WorkShare share(context_.budget, 2);
        !repair_deadlines_.empty() && repair_deadlines_.begin()->first <= now && share.take_step();) {
     Tunnel* tunnel = table_.find(repair_deadlines_.extract(repair_deadlines_.begin()).mapped());

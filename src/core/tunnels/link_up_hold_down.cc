@@ -5,10 +5,10 @@
 namespace pomona {
 namespace {
 
-// It exceeds the 1 s after which a starting router without a quorum signals its tunnels.
+// Longer than the 1 s after which a starting router without a quorum signals its tunnels.
 constexpr Duration kLinkUpHoldDown = std::chrono::milliseconds(1250);
 constexpr Duration kMaxHoldDown = std::chrono::seconds(3);
-// Head-ends exchange no message about their setups, so only time orders those of different head-ends.
+// Head-ends exchange no message about their setups, so only time can order the setups of two head-ends.
 constexpr Duration kMoveOrderInterval = std::chrono::milliseconds(75);
 
 TimePoint compute_end_time(TimePoint held_since, TimePoint last_return_time) {
@@ -36,7 +36,7 @@ void LinkUpHoldDown::set_claim(Setup& setup, TimePoint time) {
   claimed_mbps_[spec.priority] += time == kNever ? 0 : spec.bandwidth_mbps;
 }
 
-// A request does not wait for a lower priority, which it would then preempt. A drain move keeps its turn.
+// A request does not wait for a lower priority, which it would then preempt. A drain move does not wait.
 bool LinkUpHoldDown::must_yield(const Setup& setup, std::span<const EdgeIndex> path) const {
   const TunnelSpec& spec = setup.demand->spec;
   const TimePoint start =

@@ -79,8 +79,8 @@ void MoveScheduler::finish_move(SetupResult result) {
   } else if (policy.failure_action == FailureAction::kConfirmTakeDown &&
              !selector_.meets_own_constraints(tunnel)) {
     lifecycle_.take_down(tunnel, {policy.cause, std::move(*result.reason)});
-  } else if (move.links_to_leave.size() >
-             1) {  // The tunnel cannot leave them all, so it tries the first alone.
+  } else if (move.links_to_leave.size() > 1) {
+    // The tunnel cannot leave all those links, so it tries the first alone.
     leave_links(tunnel, move.kind, {move.links_to_leave.front()});
   } else if (move.links_to_leave.size() == 1) {
     decline_move(tunnel, move.links_to_leave.front());

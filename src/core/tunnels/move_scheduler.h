@@ -59,7 +59,7 @@ class MoveScheduler : HeadEndPart {
   DrainMover drain_mover_;
   Reoptimizer reoptimizer_;
   TimePoint backlog_since_ = kNever;  // Since then, every slice has begun with due reviews or setups.
-  std::map<LinkId, TimePoint> closing_links_;  // They are being removed, as far as is known until that time.
+  std::map<LinkId, TimePoint> closing_links_;  // The links being removed, with the expiry of each notice.
 };
 
 }  // namespace pomona

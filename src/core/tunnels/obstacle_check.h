@@ -10,10 +10,10 @@ namespace pomona {
 // Without replies, a setup then acts on the TED. Only a refusal waits on, until its request times out.
 inline constexpr Duration kConfirmationTimeout = std::chrono::seconds(1);
 
-// What a setup is about to do because a search has failed.
+// What would follow a failed search, unless the ledger reports contradict the TED.
 enum class LedgerQueryReason : std::uint8_t {
-  kOutage,       // It preempts, or takes its own tunnel down. Only free bandwidth could avoid that.
-  kDrainedPath,  // It takes a drained path. Only free bandwidth on another could avoid that.
+  kOutage,       // A preemption, or an outage of the own tunnel. Only free bandwidth could avoid that.
+  kDrainedPath,  // A drained path. Only free bandwidth on another could avoid it.
   kRefusal,      // Whatever could give the request a path counts.
 };
 

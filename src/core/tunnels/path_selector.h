@@ -17,7 +17,8 @@ struct SelectedPath {
   bool is_head_end_routed = false;
   std::uint32_t detour_budget = 0;
   std::vector<PartnerMove> partner_moves;  // The path is diverse once they are done.
-  bool must_precede_signaling = false;     // Of those moves: the path preempts, or needs their bandwidth.
+  bool must_precede_signaling =
+      false;  // The partners move first: the path preempts, or needs their bandwidth.
 };
 
 struct NoPath {};

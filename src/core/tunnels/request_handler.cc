@@ -229,7 +229,7 @@ RequestHandler::Operation* RequestHandler::find_partner_creation(const TunnelSpe
   const auto queue = table_.find_partner_error(spec, existing)
                          ? queues_.find(table_.make_id(spec.constraints.diverse_from))
                          : queues_.end();
-  // A new tunnel has got its room in the order of arrival, so a partner that waits for room is a later entry.
+  // New tunnels get their quota in the order of arrival, so a partner that waits for quota arrived later.
   if (queue == queues_.end() || queue->second.front().phase == Phase::kAwaitingGroup ||
       (existing == nullptr && queue->second.front().phase == Phase::kAwaitingTunnelQuota)) {
     return nullptr;
@@ -237,8 +237,8 @@ RequestHandler::Operation* RequestHandler::find_partner_creation(const TunnelSpe
   return &queue->second.front();
 }
 
-void RequestHandler::handle_partner_verdict(const PartnerVerdict& verdict) {
-  const auto timeout = timeouts_.find(verdict.dependent_number);
+void RequestHandler::handle_partner_result(const PartnerResult& result) {
+  const auto timeout = timeouts_.find(result.dependent_number);
   if (timeout == timeouts_.end()) {
     return;
   }
@@ -246,18 +246,18 @@ void RequestHandler::handle_partner_verdict(const PartnerVerdict& verdict) {
   Tunnel& tunnel = *table_.find(id);
   Operation& operation = queues_.at(id).front();
   const TunnelSpec& spec = operation.demand->spec;
-  if (!verdict.error) {
+  if (!result.error) {
     start_setup(operation, tunnel);
-  } else if (const ErrorCode code = verdict.error->code; code == ErrorCode::kRefused ||
-                                                         code == ErrorCode::kInvalidRequest ||
-                                                         code == ErrorCode::kLimitExceeded) {
+  } else if (const ErrorCode code = result.error->code; code == ErrorCode::kRefused ||
+                                                        code == ErrorCode::kInvalidRequest ||
+                                                        code == ErrorCode::kLimitExceeded) {
     abandon_change(id, tl::unexpected(table_.make_partner_error(spec)));
   } else {  // This write has not started, and a repeat of both may succeed.
     abandon_change(
         id,
         make_error(ErrorCode::kNotReady,
                    fmt::format("diverse_from \"{}\" is not saved yet, because its own write failed with: {}",
-                               spec.constraints.diverse_from, verdict.error->message)));
+                               spec.constraints.diverse_from, result.error->message)));
   }
 }
 
@@ -467,7 +467,7 @@ void RequestHandler::send_reply(Operation& operation, Reply reply) {
   victim_waiters_.erase(operation.number);
   group_waiters_.erase(operation.number);
   for (const std::uint64_t number : std::exchange(operation.dependent_numbers, {})) {
-    partner_verdicts_.push_back({number, reply ? std::nullopt : std::optional(reply.error())});
+    partner_results_.push_back({number, reply ? std::nullopt : std::optional(reply.error())});
   }
   if (const std::optional<RequestId> request = std::exchange(operation.request, std::nullopt)) {
     context_.send_reply(*request, std::move(reply));
@@ -488,10 +488,10 @@ void RequestHandler::finish_writes() {
       const PendingCommit commit = commits_.front();
       commits_.pop_front();
       finish_commit(commit);
-    } else if (!partner_verdicts_.empty()) {
-      const PartnerVerdict verdict = std::move(partner_verdicts_.front());
-      partner_verdicts_.pop_front();
-      handle_partner_verdict(verdict);
+    } else if (!partner_results_.empty()) {
+      const PartnerResult result = std::move(partner_results_.front());
+      partner_results_.pop_front();
+      handle_partner_result(result);
     } else if (has_due_quota_waiter()) {
       restart_operation(quota_waiters_.extract(quota_waiters_.begin()).value());
     } else if (get_group_deadline() <= get_now()) {
@@ -516,7 +516,7 @@ bool RequestHandler::has_finished_commit() const {
 }
 
 TimePoint RequestHandler::get_next_deadline() const {
-  if (has_finished_commit() || !partner_verdicts_.empty() || has_due_quota_waiter()) {
+  if (has_finished_commit() || !partner_results_.empty() || has_due_quota_waiter()) {
     return get_now();
   }
   return std::min({get_group_deadline(), timeouts_.empty() ? kNever : timeouts_.begin()->second.deadline,

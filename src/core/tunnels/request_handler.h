@@ -79,7 +79,7 @@ class RequestHandler : HeadEndPart {
     TunnelId tunnel;
   };
 
-  struct PartnerVerdict {
+  struct PartnerResult {
     std::uint64_t dependent_number;
     std::optional<CommandError> error;  // Of the partner. Without one, the partner is saved.
   };
@@ -97,7 +97,7 @@ class RequestHandler : HeadEndPart {
                                                                  const TunnelSpec& spec, bool is_restore);
   // Returns the operation that adds the tunnel in the diverse_from of `spec`, or nullptr.
   [[nodiscard]] Operation* find_partner_creation(const TunnelSpec& spec, const Tunnel* existing);
-  void handle_partner_verdict(const PartnerVerdict& verdict);
+  void handle_partner_result(const PartnerResult& result);
   // Saves the request of an operation whose setup has ended, if the log accepts writes.
   void save_signaled_request(TunnelId id, Duration max_write_delay);
   // Whether max_tunnels is reached with tunnels that may yet be refused.
@@ -129,7 +129,7 @@ class RequestHandler : HeadEndPart {
   std::map<TunnelId, std::list<Operation>> queues_;   // Only the front operation has started.
   std::map<std::uint64_t, PendingTimeout> timeouts_;  // By operation number, which is the order of arrival.
   std::deque<PendingCommit> commits_;
-  std::deque<PartnerVerdict> partner_verdicts_;
+  std::deque<PartnerResult> partner_results_;
   std::size_t creation_count_ = 0;          // Of the tunnels in the table that are not saved yet.
   std::set<std::uint64_t> quota_waiters_;   // The numbers of the operations in phase kAwaitingTunnelQuota.
   std::set<std::uint64_t> victim_waiters_;  // The same for kAwaitingVictims.

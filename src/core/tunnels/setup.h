@@ -31,7 +31,7 @@ struct Lsp {
   Route route;
   bool is_repairable = false;
   std::uint64_t delay_digest = 0;        // Of the declared delays for which its age limits were assigned.
-  TimePoint limit_update_time = kNever;  // When to assign them once more.
+  TimePoint limit_update_time = kNever;  // When to assign the age limits once more.
 };
 
 // By this time after a ledger changed, every TED shows it: the change waits up to one pacing interval for its
@@ -177,7 +177,7 @@ struct Setup : SetupGoal {
   TimePoint displacement_time = kNever;  // When partners last began to move, unless they failed a request.
 
   std::optional<Lsp> lsp;  // Of the current attempt: from its Path until it is permitted or has failed.
-  std::vector<PartnerMove> partner_moves;  // These make `lsp` diverse.
+  std::vector<PartnerMove> partner_moves;  // The moves that make `lsp` diverse.
   TimePoint last_attempt;
   SetupTrace trace;
 

@@ -73,7 +73,7 @@ std::optional<SetupResult> SetupEngine::handle_resv(Setup& setup, ResvMessage re
 }
 
 // Constraints and partners may have changed since the search. The partners that must move do so only now that
-// the LSP is reserved, so a request that is refused has moved nobody.
+// the LSP is reserved, so a request that is refused has moved no partner.
 std::optional<SetupResult> SetupEngine::check_reserved_lsp(Setup& setup) {
   if (selector_.is_permitted(*setup.tunnel, *setup.lsp)) {
     return finish_setup(setup);
@@ -144,7 +144,7 @@ bool SetupEngine::delay_search(Setup& setup, SearchCursor cursor) {
   return !setup.is_in<setup_state::Queued>();
 }
 
-// An improvement between two steps of a path selection may not have been seen, and wakes nobody again.
+// A path selection may have missed an improvement between two of its steps, which is not announced again.
 TimePoint SetupEngine::get_recheck_time(const Setup& setup) const {
   return setup.improvement_count == queue_.get_improvement_count() ? kNever : get_now() + kMaxBackoff;
 }

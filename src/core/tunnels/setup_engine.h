@@ -15,7 +15,7 @@ struct SetupResult {
   bool has_displaced_partner = false;
 };
 
-// It calls no other part of the head-end back: a setup that ends is returned.
+// The engine calls neither TunnelLifecycle nor RequestHandler: it returns a setup that ends.
 class SetupEngine : HeadEndPart {
  public:
   SetupEngine(const HeadEndPart& part, SetupQueue& queue, LinkUpHoldDown& hold_down,

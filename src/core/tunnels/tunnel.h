@@ -71,7 +71,7 @@ struct Tunnel {
   DecayingPenalty congestion_move_penalty;
   TimePoint reoptimization_time = kNever;  // From then on it is due to look for a shorter path.
   TimePoint earliest_drain_move = TimePoint::min();
-  TimePoint latest_drain_move = kNever;  // While it waits for its turn, which no later drain postpones.
+  TimePoint latest_drain_move = kNever;  // When its waiting move starts. No later drain postpones it.
   PartnerCache partner_cache;
 
   UnixTime path_changed;

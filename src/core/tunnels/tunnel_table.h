@@ -28,7 +28,7 @@ class TunnelTable {
   [[nodiscard]] std::optional<CommandError> find_partner_error(const TunnelSpec& spec,
                                                                const Tunnel* existing) const;
   [[nodiscard]] CommandError make_partner_error(const TunnelSpec& spec) const;
-  // Refuses a `name` for which the table, with `assumed_count` further tunnels, has no room.
+  // Refuses a `name` whose ID is taken, or that exceeds max_tunnels with `assumed_count` further tunnels.
   [[nodiscard]] std::optional<CommandError> find_insertion_error(const std::string& name,
                                                                  std::size_t assumed_count = 0) const;
   Tunnel& find_or_insert(const std::string& name);
