@@ -201,6 +201,9 @@ def test_drain_of_a_router_counts_a_transit_setup_that_holds_only_a_claim(create
         options = ["--timeout", 1] if option == "--wait" else []
         result = run_pomona("--inventory", path, "--json", "drain", "router", "r", option, *options,
                             expected_status=1)
+        if option == "--dry-run":
+            text = run_pomona("--inventory", path, "drain", "router", "r", option, expected_status=1).stdout
+            assert "Not exact: a setup or teardown has not finished" in text
         server.shutdown()
     answer = json.loads(result.stdout)
     assert [tunnel["name"] for tunnel in answer["tunnels"] if "reason" in tunnel] == ["video"]

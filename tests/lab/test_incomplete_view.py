@@ -46,6 +46,9 @@ def test_predictions_name_a_transit_router_that_was_not_read(line, is_listed):
     for arguments in (["config", "check", line.write_topology(LINE)], ["drain", "list"], ["link", "bridge"],
                       ["drain", "srlg", "bridge"]):
         run_command(*arguments)
+    inventory = line.directory.with_name("partial-inventory.json")
+    text = run_pomona("--inventory", inventory, "drain", "link", "a_b", "--dry-run", expected_status=1).stdout
+    assert "Not exact: the prediction lacks the links" in text
 
 
 def test_lists_and_short_names_notice_a_router_that_the_inventory_lacks(line):

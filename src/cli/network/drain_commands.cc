@@ -131,8 +131,8 @@ ExitStatus preview_drain(Application& application, const DrainOptions& options) 
   // The tunnels that need attention go last, beside the total, since a conduit carries thousands.
   std::ranges::stable_partition(document["tunnels"].get_ref<Json::array_t&>(),
                                 [](const Json& row) { return row["can_leave"].get<bool>(); });
-  const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& /*document*/) {
-    print_preview(document, outlook.has_pending_tunnels ? kPendingTunnelNote : kDrainRaceNote);
+  const ExitStatus status = print_answers(application, document, unanswered, [&](const Json& answer) {
+    print_preview(answer, outlook.has_pending_tunnels ? kPendingTunnelNote : kDrainRaceNote);
   });
   return outlook.prediction.staying_tunnels.empty() ? status : ExitStatus::kFailed;
 }
