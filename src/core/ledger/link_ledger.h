@@ -41,7 +41,6 @@ class LinkLedger {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] Mbps get_reservable_mbps() const { return reservable_mbps_; }
   [[nodiscard]] Mbps get_reserved_mbps() const { return reserved_mbps_; }
-  [[nodiscard]] Mbps get_peak_reserved_mbps() const { return peak_reserved_mbps_; }
   [[nodiscard]] Mbps get_load_mbps() const { return load_mbps_; }
   [[nodiscard]] Mbps get_committed_mbps() const { return reserved_mbps_ + shortfall_mbps_; }
   [[nodiscard]] bool can_shrink_to(Mbps limit_mbps) const { return get_committed_mbps() <= limit_mbps; }

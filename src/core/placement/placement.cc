@@ -8,7 +8,7 @@
 namespace pomona {
 namespace {
 
-// Room for the requests that arrive between the plan and the cut.
+// Bandwidth for the requests that arrive between the plan and the cut.
 constexpr Mbps kMarginPercent = 2;
 // Up to this share of a priority's tunnels may be left over before the order of placement changes.
 constexpr std::ptrdiff_t kShortagePercent = 2;
@@ -137,7 +137,7 @@ std::vector<EdgeAssumption> Placement::list_assumptions() const {
     if (const Mbps added_mbps = edges[edge].free_mbps - initial_bandwidth_.get_free_mbps(edge);
         added_mbps > 0) {
       assumptions.push_back({edge, edges[edge].free_mbps, static_cast<std::int32_t>(added_mbps),
-                             margins_mbps_[edge], get_preferred_mbps(graph_, edges[edge])});
+                             get_preferred_mbps(graph_, edges[edge])});
     }
   }
   return assumptions;

@@ -17,7 +17,7 @@ namespace pomona {
 
 struct BypassChoice {
   Bypass bypass;
-  std::uint64_t best_metric = 0;  // Of the path with the shortest bypass that had room.
+  std::uint64_t best_metric = 0;  // Of the path with the shortest bypass that fitted.
 };
 
 struct PlannedTunnel {
@@ -29,7 +29,7 @@ struct PlannedTunnel {
   std::shared_ptr<const ResolvedConstraints> constraints;
   EdgeList current_edges;
   const BypassChoice* previous_choice = nullptr;  // For the same failure and path. It is kept if it fits.
-  EdgeList planned_edges;                         // Empty if there is no room.
+  EdgeList planned_edges;                         // Empty if no path fits.
   std::optional<Bypass> bypass;   // What makes `planned_edges` of `current_edges`, unless it is a new path.
   std::uint64_t best_metric = 0;  // See BypassChoice.
   bool needs_preemption = false;
@@ -43,7 +43,6 @@ struct EdgeAssumption {
   EdgeIndex edge = kNoEdge;
   std::int32_t free_mbps = 0;
   std::int32_t added_mbps = 0;
-  std::int32_t margin_mbps = 0;
   std::int32_t preferred_mbps = 0;
 };
 

@@ -84,7 +84,7 @@ TEST_F(LedgerTest, FailedResizeKeepsTheOldReservation) {
   ASSERT_TRUE(reserve("t", 200'000, 7, ReserveMode::kUnreservedOnly, 3));
   release("t", 3);
   EXPECT_EQ(get_link().get_share_mbps(make_lsp("t").tunnel), 100'000);
-  EXPECT_EQ(get_link().get_peak_reserved_mbps(), 400'000);
+  EXPECT_EQ(get_link().get_view().peak_reserved_mbps, 400'000);
 }
 
 TEST_F(LedgerTest, ReportsEachChangeOfAShareOnce) {
@@ -194,7 +194,7 @@ TEST_F(LedgerTest, AdmissionLimitStopsGrowthAndALowerLimitResetsThePeak) {
   EXPECT_EQ(reserve("stays", 100, 7, ReserveMode::kUnreservedOnly, 2), Admission::kReserved);
   release("leaves");
   configure_link(500, 500);
-  EXPECT_EQ(get_link().get_peak_reserved_mbps(), 100);
+  EXPECT_EQ(get_link().get_view().peak_reserved_mbps, 100);
   EXPECT_EQ(get_link().get_free_mbps(), 400);
 }
 
