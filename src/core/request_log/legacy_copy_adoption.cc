@@ -126,8 +126,11 @@ void save_overwritten_entries(Context& context, const std::string& holder, const
   const auto contains_copy = [&](const LogPosition& position) {
     return position.epoch == old_header.position.epoch && position >= old_header.position;
   };
-  if (!old_header.has_state() || old_header.origin_epoch != 0 || contains_copy(new_header.position) ||
-      std::ranges::any_of(new_header.ancestors, contains_copy)) {
+  const bool is_same_log =
+      old_header.origin_epoch != 0
+          ? old_header.origin_epoch == new_header.origin_epoch
+          : contains_copy(new_header.position) || std::ranges::any_of(new_header.ancestors, contains_copy);
+  if (!old_header.has_state() || is_same_log) {
     return;
   }
   OverwrittenEntries overwritten{.owner = owner};

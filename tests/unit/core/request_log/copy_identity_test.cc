@@ -343,6 +343,24 @@ TEST_F(RebuildTest, TwoDisksFromBeforeARebuildAreRefilled) {
   }
 }
 
+TEST_F(RebuildTest, LastCopyOfARebuiltLogIsSavedBeforeThreeOldDisksOverwriteIt) {
+  for (const std::string& survivor : copy_holders) {
+    rebuild_log(std::chrono::hours(9));
+    commit_entry("old");
+    rebuild_log(std::chrono::hours(2));
+    commit_entry("added");
+    get_node(survivor).overwritten_entries.clear();
+    stop_node(kOwner);
+    restart_node(survivor);
+    roll_back_disks(subtract_names(copy_holders, {survivor}));
+    recover_owner();
+    expect_committed_keys({"old"});
+    EXPECT_THAT(get_node(survivor).overwritten_entries,
+                ElementsAre(Field(&OverwrittenEntries::values, StoredTable{{"added", "value"}})))
+        << survivor;
+  }
+}
+
 // Release 0.2.0 has begun a log under a clock that was 7 h ahead, and has rebuilt it. It stores no origin.
 class RebuildWithoutOriginTest : public RebuildTest {
  protected:
