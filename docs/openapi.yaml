@@ -416,6 +416,45 @@ paths:
                   routes: {type: array, items: {$ref: "#/components/schemas/Route"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/forwarding:
+    get:
+      operationId: getForwardingTable
+      summary: The forwarding table. From the first call on, its changes are events
+      responses:
+        "200":
+          description: The table.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [boot_id, version, last_number, entries]
+                properties:
+                  boot_id: {$ref: "#/components/schemas/Hex"}
+                  version: {type: integer, description: Counts the changes of this boot.}
+                  last_number: {type: integer, description: The events after this number have every later change.}
+                  entries: {type: array, items: {$ref: "#/components/schemas/ForwardingEntry"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/forwarding/acknowledgment:
+    put:
+      operationId: acknowledgeForwarding
+      summary: Report that the switch has every change of the table up to a version
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [boot_id, version]
+              additionalProperties: false
+              properties:
+                boot_id: {$ref: "#/components/schemas/Hex"}
+                version: {type: integer, minimum: 0}
+      responses:
+        "204": {description: The setups that waited for this version go on.}
+        "409": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -597,7 +636,7 @@ components:
       enum: [up, signal, silent]
       description: signal is a loss of signal. silent drops everything that this end sends.
     DrainKind: {enum: [link, router, srlg]}
-    EventKind: {enum: [tunnel, ledger, adjacency, congestion, alarm]}
+    EventKind: {enum: [tunnel, ledger, adjacency, congestion, alarm, forwarding]}
     ReasonCode:
       enum: [unreachable, exceeds_capacity, insufficient_bandwidth, admin_group, excluded_srlg, max_delay,
              max_hops, explicit_hop, diversity, drained, congested, link_down, preempted, setup_timeout, invalid_saved_tunnel, starting, held_down,
@@ -630,6 +669,11 @@ components:
             properties:
               router: {$ref: "#/components/schemas/Name"}
               strict: {type: boolean, description: "The router is a neighbor of the previous hop. Default: true."}
+        prefixes:
+          type: array
+          maxItems: 64
+          items: {type: string, examples: [192.0.2.0/24]}
+          description: The IPv4 destinations that the head-end sends into the tunnel, each a network address with its length.
         diverse_from:
           type: string
           description: A tunnel of the same head-end with which to share no link and no SRLG, or empty.
@@ -888,6 +932,18 @@ components:
           description: Totals since the router's start.
           additionalProperties: {type: integer}
 
+    ForwardingEntry:
+      type: object
+      required: [action, head_end, tunnel, prefixes, in_label, out_link, out_label]
+      properties:
+        action: {enum: [push, swap, pop, drop]}
+        head_end: {$ref: "#/components/schemas/Name"}
+        tunnel: {$ref: "#/components/schemas/Name"}
+        prefixes: {type: array, items: {type: string}, description: Of push and drop.}
+        in_label: {type: integer, description: Of swap and pop; otherwise 0.}
+        out_link: {type: string, description: Of push and swap; otherwise empty.}
+        out_label: {type: integer, description: Of push and swap; otherwise 0.}
+
     EventPage:
       type: object
       required: [boot_id, events, missed_count, last_number]
@@ -954,3 +1010,10 @@ components:
             kind: {const: alarm}
             code: {type: string}
             message: {type: string}
+        - description: The entry with this in_label, or of this tunnel if that is 0, was added, replaced or removed.
+          required: [version, removed, entry]
+          properties:
+            kind: {const: forwarding}
+            version: {type: integer, description: Of the table after the change.}
+            removed: {type: boolean}
+            entry: {$ref: "#/components/schemas/ForwardingEntry"}

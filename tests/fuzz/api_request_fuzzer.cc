@@ -23,7 +23,8 @@ class SimulatedBackend final : public ApiBackend {
   void reload_configuration(ReplyHandler handle_reply) override {
     submit_command(Reconfigure{get_network().get_simulator().get_settings("a")}, std::move(handle_reply), {});
   }
-  Reply set_emulation(const std::vector<LinkEmulation>& /*changes*/) override {
+  Reply set_emulation(const std::vector<LinkEmulation>& /*changes*/,
+                      std::optional<UnixTime> /*due_time*/) override {
     return make_error(ErrorCode::kRefused, "emulation is not enabled");
   }
 
@@ -38,6 +39,7 @@ class SimulatedBackend final : public ApiBackend {
   std::vector<LinkSummary> get_link_summaries() override { return read_router(&Router::get_link_summaries); }
   DatabaseView get_database() override { return read_router(&Router::get_database); }
   std::vector<RouteView> get_routes() override { return read_router(&Router::get_routes); }
+  ForwardingView get_forwarding_table() override { return read_router(&Router::get_forwarding_table); }
   StatusView get_status() override { return read_router(&Router::get_status); }
   void log_warning(std::string_view /*event*/, std::string_view /*message*/) override {}
 

@@ -28,7 +28,8 @@ def test_every_operation_matches_the_description(create_lab):
 
     full_request = {**REQUEST, "priority": 3, "max_delay_us": 5000, "max_hops": 2, "description": "é <b>",
                     "include_admin_groups": ["gold"], "exclude_admin_groups": ["red"], "diverse_from": "",
-                    "explicit_hops": [{"router": "r1", "strict": True}], "exclude_srlgs": ["sea"]}
+                    "explicit_hops": [{"router": "r1", "strict": True}], "exclude_srlgs": ["sea"],
+                    "prefixes": ["192.0.2.0/24"]}
     assert call("POST", TUNNEL + "/preview", full_request, name="t")["path"] == ["r0_r1", "r1_r2"]
     assert call("GET", "/v1/tunnels") == {"tunnels": []}
     assert call("PUT", TUNNEL, full_request, 201, name="t").items() >= full_request.items()
@@ -36,8 +37,12 @@ def test_every_operation_matches_the_description(create_lab):
     assert patched.items() >= {**full_request, "max_hops": None}.items()
     assert call("GET", TUNNEL, name="t")["history"]
     assert [hop["router"] for hop in call("POST", TUNNEL + "/trace", name="t")["hops"]] == ["r0", "r1", "r2"]
+    table = call("GET", "/v1/forwarding")
+    assert [(entry["action"], entry["prefixes"]) for entry in table["entries"]] == [("push", ["192.0.2.0/24"])]
     assert call("POST", "/v1/tunnel-batches", {"tunnels": [{"name": "u", **REQUEST}]})[0]["status"] == 201
     call("DELETE", TUNNEL, None, 204, name="u")
+    call("PUT", "/v1/forwarding/acknowledgment", {"boot_id": table["boot_id"], "version": 2}, 204)
+    call("PUT", "/v1/forwarding/acknowledgment", {"boot_id": table["boot_id"], "version": 3}, 409)
     call("POST", "/v1/reoptimize", None, 204)
 
     call("PUT", "/v1/loads", {"loads": [{"link": "r3_r0", "load_mbps": 7}], "expiry_ms": 600000}, 204)
@@ -60,7 +65,7 @@ def test_every_operation_matches_the_description(create_lab):
     assert call("GET", "/v1/tunnels")["tunnels"][0]["last_path"] == ["r0_r1", "r1_r2"]
     call("PUT", "/v1/links/{name}/emulation", {"state": "up"}, 204, name="r0_r1")
     kinds = {event["kind"] for event in call("GET", "/v1/events")["events"]}
-    assert kinds >= {"tunnel", "ledger", "adjacency", "congestion"}
+    assert kinds >= {"tunnel", "ledger", "adjacency", "congestion", "forwarding"}
 
     call("POST", "/v1/reload", None, 204)
     call("POST", "/v1/recover", {"accept_data_loss": True}, 204)

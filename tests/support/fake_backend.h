@@ -48,6 +48,7 @@ struct FakeBackend : ApiBackend {
   std::vector<LinkSummary> get_link_summaries() override { return {}; }
   DatabaseView get_database() override { return database; }
   std::vector<RouteView> get_routes() override { return {}; }
+  ForwardingView get_forwarding_table() override { return {}; }
   StatusView get_status() override { return {.name = "a"}; }
   void log_warning(std::string_view event, std::string_view /*message*/) override {
     warnings.emplace_back(event);

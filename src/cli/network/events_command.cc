@@ -189,7 +189,7 @@ void add_events_command(Application& application) {
       ->needs(router)
       ->type_name("N");
   const auto kind_names = get_enum_names(EventKind{});
-  events.add_option("--kind", options->kinds, "Default: all but ledger")
+  events.add_option("--kind", options->kinds, "Default: all but ledger and forwarding")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->check(CLI::IsMember(std::vector<std::string>(kind_names.begin(), kind_names.end())));

@@ -352,8 +352,7 @@ bool needs_path(TunnelRequest request, const NetworkState& network) {
   if (saved == network.tunnels.end()) {
     return true;
   }
-  request.spec.description = saved->second.spec.description;
-  return request.spec != saved->second.spec;
+  return needs_new_lsp(std::move(request.spec), saved->second.spec);
 }
 
 std::map<TunnelName, const TunnelSpec*> index_submitted_specs(const ChangePlan& plan) {

@@ -51,7 +51,7 @@ struct ChangePlan {
   std::vector<std::string> warnings;
 };
 
-// Returns false if `request` changes at most the description of a saved tunnel.
+// Returns false if `request` changes at most the description and the prefixes of a saved tunnel.
 bool needs_path(TunnelRequest request, const NetworkState& network);
 
 // Returns the values of the rows in `plan.waves`.

@@ -33,7 +33,8 @@ std::optional<TunnelView> find_reverse_tunnel(Application& application, const Tu
 
 void note_unchanged_reverse(Application& application, const TunnelView& tunnel) {
   const std::optional<TunnelView> reverse = find_reverse_tunnel(application, tunnel);
-  if (!reverse || reverse->spec == reverse_tunnel_spec(tunnel.head_end, tunnel.spec)) {
+  if (!reverse || apply_patch(reverse->spec, {.prefixes = std::vector<std::string>()}) ==
+                      reverse_tunnel_spec(tunnel.head_end, tunnel.spec)) {
     return;
   }
   const std::string name = fmt::format("{}/{}", reverse->head_end, reverse->name);

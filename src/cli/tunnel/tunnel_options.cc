@@ -108,6 +108,9 @@ void add_tunnel_field_options(CLI::App& command, TunnelPatch& patch) {
   add_parsed_option(command, "--diverse-from", patch.diverse_from, parse_optional_name,
                     "Share no link and no SRLG with this tunnel of the same head-end")
       ->type_name("NAME");
+  add_list_option(command, "--prefix,--prefixes", patch.prefixes, copy_text,
+                  "Send the IPv4 traffic for these destinations into the tunnel")
+      ->type_name("PREFIX");
   add_parsed_option(command, "--description", patch.description, parse_description, "Free text");
 }
 
@@ -127,6 +130,7 @@ TunnelSpec reverse_tunnel_spec(const std::string& head_end, const TunnelSpec& sp
   }
   TunnelSpec reversed = spec;
   reversed.tail_end = head_end;
+  reversed.prefixes.clear();  // They lie behind the tail-end.
   reversed.constraints.explicit_hops = std::move(hops);
   return reversed;
 }

@@ -34,6 +34,7 @@ void print_tunnel(const Json& tunnel) {
                         {"Exclude SRLGs", "/exclude_srlgs"},
                         {"Explicit hops", "/explicit_hops"},
                         {"Diverse from", "/diverse_from"},
+                        {"Prefixes", "/prefixes"},
                         {"Description", "/description"},
                         {"Revision", "/revision"}});
   if (!tunnel["reason"].is_null()) {

@@ -90,9 +90,17 @@ struct EraseLogCopy {
   std::string owner;
 };
 
+// A forwarder's switch has every change of the forwarding table up to `version`.
+struct AcknowledgeForwarding {
+  std::uint64_t boot_id = 0;
+  std::uint64_t version = 0;
+
+  bool operator==(const AcknowledgeForwarding&) const = default;
+};
+
 using Command =
     std::variant<PutTunnel, PatchTunnel, DeleteTunnel, PreviewTunnel, TraceTunnel, ReoptimizeTunnels,
-                 SetLoads, SetDrain, Reconfigure, RecoverRequestLog, EraseLogCopy>;
+                 SetLoads, SetDrain, Reconfigure, RecoverRequestLog, EraseLogCopy, AcknowledgeForwarding>;
 
 struct Done {};
 

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "core/model/forwarding.h"
 #include "core/model/views.h"
 
 namespace pomona {
@@ -66,13 +67,15 @@ struct AlarmEvent {
   std::string message;
 };
 
-using Event = std::variant<TunnelEvent, LedgerEvent, AdjacencyEvent, CongestionEvent, AlarmEvent>;
+using Event =
+    std::variant<TunnelEvent, LedgerEvent, AdjacencyEvent, CongestionEvent, AlarmEvent, ForwardingEvent>;
 
 // The alternatives of Event, in the same order.
-enum class EventKind : std::uint8_t { kTunnel, kLedger, kAdjacency, kCongestion, kAlarm };
+enum class EventKind : std::uint8_t { kTunnel, kLedger, kAdjacency, kCongestion, kAlarm, kForwarding };
 
 constexpr auto get_enum_names(EventKind /*tag*/) {
-  return std::to_array<std::string_view>({"tunnel", "ledger", "adjacency", "congestion", "alarm"});
+  return std::to_array<std::string_view>(
+      {"tunnel", "ledger", "adjacency", "congestion", "alarm", "forwarding"});
 }
 
 // An event as a host publishes it. `number` counts from 1 in each boot.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/model/field_checks.h"
+#include "core/model/ipv4_prefix.h"
 
 namespace pomona {
 namespace {
@@ -28,6 +29,18 @@ ErrorMessage find_explicit_hop_error(std::string_view head_end, const TunnelSpec
   return find_list_error("explicit_hops", routers, kMaxConstraintListSize);
 }
 
+ErrorMessage find_prefix_error(const std::vector<std::string>& prefixes) {
+  if (prefixes.size() > kMaxPrefixCount) {
+    return fmt::format("prefixes has {} entries; the limit is {}", prefixes.size(), kMaxPrefixCount);
+  }
+  for (const std::string& text : prefixes) {
+    if (const auto prefix = parse_ipv4_prefix(text); !prefix) {
+      return "prefixes: " + prefix.error();
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 TunnelSpec apply_patch(TunnelSpec spec, const TunnelPatch& patch) {
@@ -42,7 +55,14 @@ TunnelSpec apply_patch(TunnelSpec spec, const TunnelPatch& patch) {
   replace_if_given(spec.constraints.explicit_hops, patch.explicit_hops);
   replace_if_given(spec.constraints.diverse_from, patch.diverse_from);
   replace_if_given(spec.description, patch.description);
+  replace_if_given(spec.prefixes, patch.prefixes);
   return spec;
+}
+
+bool needs_new_lsp(TunnelSpec spec, const TunnelSpec& saved) {
+  spec.description = saved.description;
+  spec.prefixes = saved.prefixes;
+  return spec != saved;
 }
 
 std::optional<std::string> find_spec_error(std::string_view head_end, std::string_view name,
@@ -69,6 +89,7 @@ std::optional<std::string> find_spec_error(std::string_view head_end, std::strin
            find_list_error("exclude_admin_groups", constraints.exclude_admin_groups, kMaxConstraintListSize),
            find_list_error("exclude_srlgs", constraints.exclude_srlgs, kMaxConstraintListSize),
            find_explicit_hop_error(head_end, spec),
+           find_prefix_error(spec.prefixes),
        }) {
     if (error) {
       return error;

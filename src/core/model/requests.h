@@ -36,6 +36,7 @@ struct TunnelSpec {
   Priority priority = kLowestPriority;
   Constraints constraints;
   std::string description;
+  std::vector<std::string> prefixes;  // The IPv4 destinations that the head-end sends into the tunnel.
 
   bool operator==(const TunnelSpec&) const = default;
 };
@@ -53,12 +54,17 @@ struct TunnelPatch {
   std::optional<std::vector<ExplicitHop>> explicit_hops;
   std::optional<std::string> diverse_from;
   std::optional<std::string> description;
+  std::optional<std::vector<std::string>> prefixes;
 };
 
 inline constexpr std::size_t kMaxDescriptionBytes = 1024;
 inline constexpr std::size_t kMaxConstraintListSize = 64;
+inline constexpr std::size_t kMaxPrefixCount = 64;
 
 TunnelSpec apply_patch(TunnelSpec spec, const TunnelPatch& patch);
+
+// Whether `spec` differs from `saved` in a field that its path or its reservation depends on.
+bool needs_new_lsp(TunnelSpec spec, const TunnelSpec& saved);
 
 // Returns a message that names the first invalid field of the tunnel `name` at `head_end`, or nullopt.
 std::optional<std::string> find_spec_error(std::string_view head_end, std::string_view name,

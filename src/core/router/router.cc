@@ -28,6 +28,7 @@ Output Router::finish_slice() {
   if (modules_->has_work) {
     modules_->scheduler.run_ready_tasks();
     modules_->send_frames();
+    modules_->forwarding.finish_slice();
     modules_->plan_next_slice();
     modules_->has_work = false;
   }
@@ -160,6 +161,10 @@ std::vector<RouteView> Router::get_routes() {
   return modules_->link_state.get_routes();
 }
 
+ForwardingView Router::get_forwarding_table() {
+  return modules_->forwarding.get_view();
+}
+
 StatusView Router::get_status() {
   modules_->report_evidence();
   const std::optional<CommandError> write_error =
@@ -178,6 +183,7 @@ StatusView Router::get_status() {
   modules_->restoration.fill_status(status);
   modules_->head_end.fill_status(status);
   modules_->congestion.fill_status(status);
+  modules_->forwarding.fill_status(status);
   status.counters["path_searches"] = modules_->ted.get_finder().get_search_count();
   for (std::size_t index = 0; index < kWorkClassCount; ++index) {
     status.counters[fmt::format("work_units_{}", get_enum_names(WorkClass{})[index])] =

@@ -68,6 +68,8 @@ class Router {
   [[nodiscard]] std::vector<LinkSummary> get_link_summaries() const;
   [[nodiscard]] DatabaseView get_database();
   [[nodiscard]] std::vector<RouteView> get_routes();
+  // From the first call on, the router reports each change of the table as a ForwardingEvent.
+  [[nodiscard]] ForwardingView get_forwarding_table();
   [[nodiscard]] StatusView get_status();
   [[nodiscard]] const RouterSettings& get_settings() const;
   [[nodiscard]] std::uint64_t get_boot_id() const;

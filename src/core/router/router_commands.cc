@@ -17,7 +17,8 @@ std::optional<CommandError> Router::Modules::find_read_error() const {
 void Router::Modules::execute_command(RequestId request, Command command) {
   const bool needs_log =
       !std::holds_alternative<SetLoads>(command) && !std::holds_alternative<Reconfigure>(command) &&
-      !std::holds_alternative<RecoverRequestLog>(command) && !std::holds_alternative<EraseLogCopy>(command);
+      !std::holds_alternative<RecoverRequestLog>(command) && !std::holds_alternative<EraseLogCopy>(command) &&
+      !std::holds_alternative<AcknowledgeForwarding>(command);
   if (auto error = find_read_error(); error && needs_log) {
     context.send_reply(request, tl::unexpected(std::move(*error)));
     return;
@@ -40,6 +41,9 @@ void Router::Modules::execute_command(RequestId request, Command command) {
                  },
                  [&](Reconfigure& change) { begin_reconfiguration(request, std::move(change.settings)); },
                  [&](EraseLogCopy& erasure) { log.erase_hosted_copy(request, erasure.owner); },
+                 [&](AcknowledgeForwarding& acknowledgment) {
+                   context.send_reply(request, forwarding.handle_acknowledgment(acknowledgment));
+                 },
                  [&](RecoverRequestLog&) {
                    log.recover_accepting_data_loss();
                    propagate_log_changes();

@@ -38,6 +38,7 @@ Router::Modules::Modules(RouterSettings initial_settings, const StoredState& sto
       restoration(context, settings, ted, signaling, planning.get_plans(), datagrams),
       head_end(context, settings, ted, signaling, log, boot_id),
       congestion(context, ledger),
+      forwarding(context, settings, stored_state, boot_id, ledger, signaling, head_end.get_table()),
       disk_fallback_time(now.monotonic + kDiskFallbackDelay) {
   ted.get_ledger_queries().set_adjacency_source(
       [this](LinkId link) { return link_state.is_adjacency_up(link); });

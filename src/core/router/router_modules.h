@@ -5,6 +5,7 @@
 #include "core/datagram/datagram_forwarder.h"
 #include "core/drains/drain_table.h"
 #include "core/feedback/scarcity_reports.h"
+#include "core/forwarding/forwarding_table.h"
 #include "core/link_state/link_state.h"
 #include "core/restoration/restoration.h"
 #include "core/restoration/srlg_planning.h"
@@ -80,6 +81,7 @@ struct Router::Modules {
   Restoration restoration;
   HeadEnd head_end;
   CongestionControl congestion;
+  ForwardingTable forwarding;
 
   // The settings that wait until the request log has stored their replica set.
   std::optional<std::pair<RequestId, RouterSettings>> unsynced_reconfiguration;

@@ -50,6 +50,9 @@ void Router::Modules::add_tasks() {
        .get_deadline = [this] { return get_work_deadline(signaling.has_unnotified_victims()); },
        .run = [this] { signaling.notify_further_victims(context.budget); }});
   scheduler.add_task({.work_class = WorkClass::kRequest,
+                      .get_deadline = [this] { return forwarding.get_next_deadline(); },
+                      .run = [this] { forwarding.run_due_work(); }});
+  scheduler.add_task({.work_class = WorkClass::kRequest,
                       .trigger = Trigger::kChange,
                       .get_deadline = [this] { return head_end.get_next_deadline(); },
                       .run = [this] { run_head_end(); }});

@@ -35,7 +35,7 @@ void EvidenceTable::confirm_hop(Label label, LinkId out_link, Label out_label, s
                                 const AgeLimit& downstream_limit) {
   LinkEntries& link = links_.at(out_link);
   link.labels_by_out_label[out_label] = label;
-  const Entry old_entry = label < entries_.size() ? entries_[label] : Entry{};
+  const Entry old_entry = entries_.contains(label) ? entries_[label] : Entry{};
   set_entry(label, compute_confirmation_time(link.timing, age_ms),
             downstream_limit.extend(link.timing.round_trip));
   if (old_entry.list_index != kNotListed) {
@@ -99,7 +99,7 @@ void EvidenceTable::unbind_hop(Label label, LinkId out_link, Label out_label) {
 }
 
 void EvidenceTable::stop_listing(Label label, LinkId in_link) {
-  const std::uint32_t index = label < entries_.size() ? entries_[label].list_index : kNotListed;
+  const std::uint32_t index = entries_.contains(label) ? entries_[label].list_index : kNotListed;
   if (index != kNotListed) {
     std::vector<Label>& labels = in_link == kNoLink ? watched_labels_ : links_.at(in_link).labels;
     entries_[labels.back()].list_index = index;
@@ -272,10 +272,7 @@ std::vector<EvidenceTable::Change> EvidenceTable::take_changes(TimePoint now) {
 }
 
 void EvidenceTable::set_entry(Label label, TimePoint confirmed_at, const AgeLimit& limit) {
-  if (label >= entries_.size()) {
-    entries_.resize(label + 1);
-  }
-  entries_[label] = {.confirmed_at = confirmed_at};
+  entries_.set_value(label, {.confirmed_at = confirmed_at});
   set_limit(label, limit);
 }
 

@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "core/signaling/label_array.h"
 #include "core/signaling/messages.h"
 
 namespace pomona {
@@ -127,7 +128,7 @@ class EvidenceTable {
   // Schedules the next check if it returns false.
   bool check_keepalive_due(LinkEntries& link, TimePoint now);
 
-  std::vector<Entry> entries_;  // By label.
+  LabelArray<Entry> entries_;
   absl::flat_hash_map<LinkId, LinkEntries> links_;
   std::vector<Label> watched_labels_;
   // The watched hops whose repair is not reported yet, with the `confirmed_at` of their old route.

@@ -76,7 +76,7 @@ struct Waiting : OnLink {};
 // Downstream routers know nothing yet, so a teardown sends nothing.
 struct PathQueued : Unconfirmed {};
 struct PathSent : Unconfirmed {};
-// The Resv waits for the victims of the claim to leave.
+// The Resv waits for the victims of the claim to leave, and then for the forwarder.
 struct ResvHeld : Unconfirmed {
   std::unique_ptr<ResvMessage> resv;
 };

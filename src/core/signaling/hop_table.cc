@@ -52,30 +52,37 @@ void move_label(absl::flat_hash_map<LinkId, absl::btree_set<Label>>& labels_by_l
 }  // namespace
 
 Hop& HopTable::insert(PathMessage path, Upstream upstream, Downstream downstream) {
-  if (free_labels_.empty()) {
-    free_labels_.push_back(static_cast<Label>(kFirstLabel + slots_.size()));
-    slots_.emplace_back();
+  if (free_slots_.empty()) {
+    free_slots_.push_back(&slots_.emplace_back());
   }
-  const Label label = free_labels_.front();
-  free_labels_.pop_front();
-  const bool is_new = !is_full() && labels_.emplace(path.lsp, label).second;
+  Hop& hop = *free_slots_.back();
+  free_slots_.pop_back();
+  const bool is_new = hops_by_lsp_.emplace(path.lsp, &hop).second;
   POMONA_CHECK(is_new, "LSP {} of {}/{} already has one of the {} hops", path.lsp.lsp_id, path.name.head_end,
                path.name.name, size());
-  Hop& hop = slots_[label - kFirstLabel];
+  if (path.carries_packets) {
+    allocator_.enter_range();
+  }
+  const Label label = allocator_.allocate_label();
+  hops_by_label_.set_value(label, &hop);
   hop.in_label = label;
   hop.path = std::move(path);
   hop.upstream_ = std::move(upstream);
   hop.downstream_ = std::move(downstream);
   move_label(labels_by_in_link_, label, kNoLink, hop.get_in_link());
   move_label(labels_by_out_link_, label, kNoLink, hop.get_out_link());
+  record_change(hop);
   return hop;
 }
 
 void HopTable::erase(Hop& hop) {
   move_label(labels_by_in_link_, hop.in_label, hop.get_in_link(), kNoLink);
   move_label(labels_by_out_link_, hop.in_label, hop.get_out_link(), kNoLink);
-  labels_.erase(hop.path.lsp);
-  free_labels_.push_back(hop.in_label);
+  record_change(hop);
+  hops_by_lsp_.erase(hop.path.lsp);
+  hops_by_label_[hop.in_label] = nullptr;
+  allocator_.release_label(hop.in_label);
+  free_slots_.push_back(&hop);
   hop = {};
 }
 
@@ -89,16 +96,33 @@ void HopTable::set_downstream(Hop& hop, Downstream state) {
   const LinkId old_link = hop.get_out_link();
   apply_transition(hop, hop.downstream_, std::move(state));
   move_label(labels_by_out_link_, hop.in_label, old_link, hop.get_out_link());
+  record_change(hop);
+}
+
+std::vector<Label> HopTable::start_recording_changes() {
+  records_changes_ = true;
+  std::vector<Label> labels;
+  for (const Hop& hop : slots_) {
+    if (hop.in_label != 0) {
+      labels.push_back(hop.in_label);
+    }
+  }
+  return labels;
+}
+
+void HopTable::record_change(const Hop& hop) {
+  if (records_changes_) {
+    changes_.push_back({hop.path.lsp.tunnel, hop.in_label, hop.has_state<upstream::HeadEnd>()});
+  }
 }
 
 const Hop* HopTable::find(LspId lsp) const {
-  const auto match = labels_.find(lsp);
-  return match == labels_.end() ? nullptr : &slots_[match->second - kFirstLabel];
+  const auto match = hops_by_lsp_.find(lsp);
+  return match == hops_by_lsp_.end() ? nullptr : match->second;
 }
 
 Hop* HopTable::find_by_label(Label in_label) {
-  const std::size_t slot_index = in_label - kFirstLabel;  // A reserved label wraps to a large index.
-  return slot_index < slots_.size() && slots_[slot_index].in_label != 0 ? &slots_[slot_index] : nullptr;
+  return hops_by_label_.contains(in_label) ? hops_by_label_[in_label] : nullptr;
 }
 
 Hop* HopTable::find_at_head_end(LspId lsp) {
@@ -122,7 +146,7 @@ std::vector<const Hop*> HopTable::list_incoming_hops(LinkId link) const {
   std::vector<const Hop*> hops;
   if (const auto labels = labels_by_in_link_.find(link); labels != labels_by_in_link_.end()) {
     std::ranges::transform(labels->second, std::back_inserter(hops),
-                           [this](Label label) { return &slots_[label - kFirstLabel]; });
+                           [this](Label label) { return hops_by_label_[label]; });
   }
   return hops;
 }

@@ -1,6 +1,5 @@
-// The hop of every LSP that crosses this router, by LSP, by label and by link. It is also the label table: a
-// hop's incoming label is derived from its slot, and every change of its links or its outgoing label is a
-// call of this class.
+// The hop of every LSP that crosses this router, by LSP, by label and by link. It is also the label table:
+// every change of a hop's links or labels is a call of this class.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,8 +7,17 @@
 #include <deque>
 
 #include "core/signaling/hop.h"
+#include "core/signaling/label_allocator.h"
+#include "core/signaling/label_array.h"
 
 namespace pomona {
+
+// A hop that was inserted or erased, or whose downstream state has changed.
+struct HopChange {
+  TunnelId tunnel{};
+  Label in_label = 0;
+  bool is_head_end = false;
+};
 
 class HopTable {
  public:
@@ -32,19 +40,26 @@ class HopTable {
   [[nodiscard]] std::vector<const Hop*> list_incoming_hops(LinkId link) const;
   [[nodiscard]] std::vector<Label> list_labels(LinkId link);
 
-  [[nodiscard]] std::size_t size() const { return labels_.size(); }
-  [[nodiscard]] bool is_full() const { return size() == kLabelCount; }
+  [[nodiscard]] std::size_t size() const { return hops_by_lsp_.size(); }
+  [[nodiscard]] bool is_full() const { return allocator_.is_exhausted(); }
+  [[nodiscard]] LabelAllocator& get_allocator() { return allocator_; }
+
+  // Returns the labels of the present hops. The caller then owes regular calls of take_changes.
+  [[nodiscard]] std::vector<Label> start_recording_changes();
+  [[nodiscard]] std::vector<HopChange> take_changes() { return std::exchange(changes_, {}); }
 
  private:
-  // Labels below 16 are reserved (RFC 3032 section 2.1), and a label has 20 bits.
-  static constexpr Label kFirstLabel = 16;
-  static constexpr std::size_t kLabelCount = (std::size_t{1} << 20U) - kFirstLabel;
+  void record_change(const Hop& hop);
 
-  std::deque<Hop> slots_;          // A free slot has the in_label 0.
-  std::deque<Label> free_labels_;  // First in, first out, so a label is reused late.
-  absl::flat_hash_map<LspId, Label> labels_;
+  std::deque<Hop> slots_;  // A free slot has the in_label 0.
+  std::vector<Hop*> free_slots_;
+  LabelAllocator allocator_;
+  LabelArray<Hop*> hops_by_label_;
+  absl::flat_hash_map<LspId, Hop*> hops_by_lsp_;
   absl::flat_hash_map<LinkId, absl::btree_set<Label>> labels_by_in_link_;
   absl::flat_hash_map<LinkId, absl::btree_set<Label>> labels_by_out_link_;
+  bool records_changes_ = false;
+  std::vector<HopChange> changes_;
 };
 
 }  // namespace pomona

@@ -188,6 +188,8 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
       static_cast<std::uint32_t>(std::min(message.round_trip, kMaxEvidenceAge).count()));
   encoded.set_is_head_end_routed(message.is_head_end_routed);
   encoded.set_may_wait(message.may_wait);
+  encoded.set_carries_packets(message.carries_packets);
+  encoded.set_awaits_forwarder(message.awaits_forwarder);
   encode_ids(std::span(message.victims).first(std::min(message.victims.size(), kMaxPathVictimCount)),
              *encoded.mutable_victims());
   encoded.set_refuses_drained(message.refuses_drained);
@@ -210,6 +212,8 @@ PathMessage decode_message(const wire::Path& encoded) {
           .is_head_end_routed = encoded.is_head_end_routed(),
           .refuses_drained = encoded.refuses_drained(),
           .may_wait = encoded.may_wait(),
+          .carries_packets = encoded.carries_packets(),
+          .awaits_forwarder = encoded.awaits_forwarder(),
           .hop_index = encoded.hop_index() + 1,
           .crankback_budget = encoded.crankback_budget(),
           .crankback_count = encoded.crankback_count(),

@@ -10,11 +10,10 @@
 #include "core/ledger/reservation.h"
 #include "core/model/commands.h"
 #include "core/model/evidence_limits.h"
+#include "core/model/forwarding.h"
 #include "core/paths/constraints.h"
 
 namespace pomona {
-
-using Label = std::uint32_t;
 
 // The links of a path, from the head-end to the tail-end.
 using Route = std::vector<LinkId>;
@@ -35,8 +34,10 @@ struct PathMessage {
   ReserveMode admission = ReserveMode::kUnreservedOnly;
   bool is_head_end_routed = false;
   bool refuses_drained = false;
-  bool may_wait = false;        // See ContentionTable.
-  std::uint32_t hop_index = 0;  // Of the link in `explicit_route` that the holder of this message sends on.
+  bool may_wait = false;          // See ContentionTable.
+  bool carries_packets = false;   // Its head-end may have a switch. See LabelAllocator.
+  bool awaits_forwarder = false;  // A hop with a forwarder holds the Resv until its entry is programmed.
+  std::uint32_t hop_index = 0;    // Of the link in `explicit_route` that the holder of this message sends on.
   std::uint32_t crankback_budget = 0;
   std::uint32_t crankback_count = 0;
   Duration round_trip{};  // Of the links that the Path has crossed.

@@ -34,6 +34,8 @@ Signaling::Signaling(Context& context, const RouterSettings& settings, Ledger& l
       repair_(context, settings, ledger, hops_, evidence_, lifecycle_, transit_router) {}
 
 void Signaling::start_setup(PathMessage path) {
+  path.carries_packets = hops_.get_allocator().is_in_range();
+  path.awaits_forwarder &= forwarder_state_ != ForwarderState::kAbsent;
   handle_path(std::move(path), kNoLink);
 }
 
@@ -261,6 +263,24 @@ void Signaling::handle_message(ResvMessage resv, LinkId link) {
 }
 
 void Signaling::confirm_hop(Hop& hop, ResvMessage resv) {
+  if (forwarder_state_ != ForwarderState::kCurrent || !hop.path.awaits_forwarder ||
+      hop.has_state<upstream::HeadEnd>()) {
+    pass_resv(hop, std::move(resv));
+    return;
+  }
+  if (auto* sent = hop.find_state<downstream::PathSent>()) {
+    hops_.set_downstream(hop, downstream::ResvHeld{std::move(*sent), std::make_unique<ResvMessage>(resv)});
+  }
+  held_resvs_.push_back({hop.get_in_link(), hop.in_label, std::move(resv)});
+}
+
+void Signaling::release_resv(HeldResv resv) {
+  if (Hop* hop = hops_.find_by_in_link(resv.message.lsp, resv.in_link, resv.in_label)) {
+    pass_resv(*hop, std::move(resv.message));
+  }
+}
+
+void Signaling::pass_resv(Hop& hop, ResvMessage resv) {
   if (const LinkId link = hop.get_out_link(); link != kNoLink) {
     lifecycle_.bind_downstream(hop, {{link}, resv.label});
     contention_.remove(link, hop.path);

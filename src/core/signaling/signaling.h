@@ -14,6 +14,16 @@
 
 namespace pomona {
 
+// kOverdue has let a Resv time out, and has not caught up since.
+enum class ForwarderState : std::uint8_t { kAbsent, kCurrent, kOverdue };
+
+// A Resv that waits until the forwarder has programmed the entry of its hop.
+struct HeldResv {
+  LinkId in_link = kNoLink;
+  Label in_label = 0;
+  ResvMessage message;
+};
+
 class Signaling {
  public:
   Signaling(Context& context, const RouterSettings& settings, Ledger& ledger, TransitRouter& transit_router);
@@ -45,6 +55,12 @@ class Signaling {
   // Returns the own links that have refused a reservation since the last call.
   [[nodiscard]] std::vector<LinkId> take_refusing_links() { return lifecycle_.take_refusing_links(); }
 
+  // Forwarding calls. Only the Resv of a Path with `awaits_forwarder` is held.
+  void set_forwarder_state(ForwarderState state) { forwarder_state_ = state; }
+  [[nodiscard]] std::vector<HeldResv> take_held_resvs() { return std::exchange(held_resvs_, {}); }
+  // Has no effect if the hop has ended. The caller then calls resume_waiting_hops.
+  void release_resv(HeldResv resv);
+
   [[nodiscard]] SegmentRepair& get_segment_repair() { return repair_; }
   // Passes released bandwidth on to the claims and the Paths that wait for it.
   void resume_waiting_hops();
@@ -62,6 +78,7 @@ class Signaling {
   [[nodiscard]] EvidenceTable& get_evidence() { return evidence_; }
 
   [[nodiscard]] const HopTable& get_hops() const { return hops_; }
+  [[nodiscard]] HopTable& get_hops() { return hops_; }
   void fill_status(StatusView& status) const;
 
  private:
@@ -84,6 +101,7 @@ class Signaling {
   // The claim has become a reservation, so a Resv that it holds goes on.
   void finish_claim(Hop& hop);
   void confirm_hop(Hop& hop, ResvMessage resv);
+  void pass_resv(Hop& hop, ResvMessage resv);
   void send_notice(Hop& hop, NoticeMessage notice);
   void forward_decline(Hop& hop, NoticeMessage notice);
   void forward_probe(const Hop& hop, ProbeMessage probe);
@@ -104,6 +122,8 @@ class Signaling {
   std::vector<LinkId> closing_links_;
   std::set<LinkId> drained_links_;
   bool is_router_drained_ = false;
+  ForwarderState forwarder_state_ = ForwarderState::kAbsent;
+  std::vector<HeldResv> held_resvs_;
 
   std::uint64_t sent_message_count_ = 0;
   std::uint64_t refused_path_count_ = 0;

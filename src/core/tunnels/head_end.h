@@ -33,6 +33,8 @@ class HeadEnd {
   }
   [[nodiscard]] tl::expected<TunnelView, CommandError> get_tunnel(std::string_view name) const;
 
+  [[nodiscard]] const TunnelTable& get_table() const { return table_; }
+
   void reoptimize_tunnels() { moves_.schedule_reoptimization(); }
   void handle_graph_changes(const GraphChanges& changes);
   void handle_bandwidth_improved() { queue_.handle_bandwidth_improved(); }

@@ -22,11 +22,6 @@ const std::string& get_name(const TunnelWrite& write) {
   return std::visit([](const auto& command) -> const std::string& { return command.name; }, write);
 }
 
-bool differs_only_in_description(TunnelSpec spec, const TunnelSpec& saved) {
-  spec.description = saved.description;
-  return spec == saved;
-}
-
 bool holds_down(const std::optional<RestoreOptions>& restore) {
   return restore && restore->hold_down.value_or(false);
 }
@@ -159,7 +154,7 @@ std::optional<Reply> RequestHandler::start_change(Operation& operation, const st
     save_request(operation, table_.find_or_insert(name));
     return std::nullopt;
   }
-  if (saved != nullptr && differs_only_in_description(operation.demand->spec, saved->saved->spec)) {
+  if (saved != nullptr && !needs_new_lsp(operation.demand->spec, saved->saved->spec)) {
     save_request(operation, *saved);
     return std::nullopt;
   }
@@ -404,7 +399,7 @@ void RequestHandler::apply_change(TunnelId id) {
     lifecycle_.hold_down(tunnel, /*is_changed=*/true);
   } else if (!operation.needs_lsp) {
     lifecycle_.report_saved_change(
-        tunnel, is_unchanged ? "a change without a path was reverted" : "description changed");
+        tunnel, is_unchanged ? "a change without a path was reverted" : "description or prefixes changed");
   } else if (const std::unique_ptr<Lsp> lsp = std::move(tunnel.uncommitted)) {
     lifecycle_.activate_lsp(tunnel, std::move(*lsp), ChangeCause::kRequest, operation.trace);
   } else {

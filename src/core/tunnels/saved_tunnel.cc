@@ -34,6 +34,7 @@ std::string encode_saved_tunnel(const TunnelSpec& spec, const std::string& previ
   copy_names(constraints.include_admin_groups, saved.mutable_include_admin_groups());
   copy_names(constraints.exclude_admin_groups, saved.mutable_exclude_admin_groups());
   copy_names(constraints.exclude_srlgs, saved.mutable_exclude_srlgs());
+  copy_names(spec.prefixes, saved.mutable_prefixes());
   for (const ExplicitHop& hop : constraints.explicit_hops) {
     wire::SavedTunnel::ExplicitHop& saved_hop = *saved.add_explicit_hops();
     saved_hop.set_router(hop.router);
@@ -57,7 +58,8 @@ std::optional<TunnelSpec> decode_saved_tunnel(const std::string& bytes) {
                                   .exclude_admin_groups = copy_names(saved.exclude_admin_groups()),
                                   .exclude_srlgs = copy_names(saved.exclude_srlgs()),
                                   .diverse_from = saved.diverse_from()},
-                  .description = saved.description()};
+                  .description = saved.description(),
+                  .prefixes = copy_names(saved.prefixes())};
   if (saved.has_max_delay_us()) {
     spec.constraints.max_delay = Duration(saved.max_delay_us());
   }

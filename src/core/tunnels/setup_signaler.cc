@@ -82,6 +82,7 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
       // Waiting at a full link costs up to a round trip, which a restoration spends only when it has no
       // alternative.
       .may_wait = setup.is_request() || setup.was_blocked || failure_count > kMaxImmediateRetries,
+      .awaits_forwarder = setup.is_request() || setup.is_move(),
       .crankback_budget = path.detour_budget,
       .explicit_route = setup.lsp->route,
       .constraints = setup.demand->constraints};

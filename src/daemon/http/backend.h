@@ -7,6 +7,7 @@
 
 #include "core/model/commands.h"
 #include "core/model/emulation_state.h"
+#include "core/model/forwarding.h"
 #include "core/model/link_summary.h"
 
 namespace pomona {
@@ -36,6 +37,8 @@ class ApiBackend {
   virtual std::vector<LinkSummary> get_link_summaries() = 0;
   virtual DatabaseView get_database() = 0;
   virtual std::vector<RouteView> get_routes() = 0;
+  // From the first call on, the router publishes each change of the table as an event.
+  virtual ForwardingView get_forwarding_table() = 0;
   // The daemon may add counters of its own. /metrics exports each as pomona_NAME_total.
   virtual StatusView get_status() = 0;
 

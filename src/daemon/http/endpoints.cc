@@ -99,6 +99,18 @@ void list_routes(const Call& call) {
   respond_with_list(call, "routes", std::move(routes));
 }
 
+// The query's own slice may change the table after the snapshot, so the number is read first.
+void get_forwarding_table(const Call& call) {
+  const std::uint64_t last_number = call.services.events.get_last_number();
+  ForwardingView table = call.services.backend.get_forwarding_table();
+  auto source = std::make_shared<ListSource>();
+  source->add_text(fmt::format(R"({{"boot_id":"{}","version":{},"last_number":{},"entries":)",
+                               format_hex(table.boot_id), table.version, last_number));
+  source->add_array(std::move(table.entries));
+  source->add_text("}\n");
+  call.respond({.source = source, .snapshot_bytes = source->get_snapshot_bytes()});
+}
+
 // Drains are saved requests, so they are unknown until the request log has caught up.
 void list_drains(const Call& call) {
   StatusView status = call.services.backend.get_status();
@@ -225,6 +237,10 @@ void set_drain(const Call& call) {
   call.submit_command(SetDrain{drain, call.request.method == "PUT"});
 }
 
+void acknowledge_forwarding(const Call& call) {
+  call.submit_command(call.get_body<AcknowledgeForwarding>());
+}
+
 void reoptimize_tunnels(const Call& call) {
   call.submit_command(ReoptimizeTunnels{});
 }
@@ -284,6 +300,8 @@ constexpr auto kEndpoints = std::to_array<Endpoint>({
     {"DELETE", {"v1", "drains", "*", "*"}, Access::kAdmin, set_drain},
     {"GET", {"v1", "database"}, Access::kReadOnly, get_database, Cost::kSnapshot, {"origin"}},
     {"GET", {"v1", "routes"}, Access::kReadOnly, list_routes, Cost::kSnapshot, {"destination"}},
+    {"GET", {"v1", "forwarding"}, Access::kReadOnly, get_forwarding_table, Cost::kSnapshot},
+    {"PUT", {"v1", "forwarding", "acknowledgment"}, Access::kAdmin, acknowledge_forwarding},
     {"GET", {"v1", "status"}, Access::kReadOnly, get_status},
     {"GET", {"v1", "ping"}, Access::kReadOnly, answer_ping},
     {"GET",
@@ -329,9 +347,17 @@ void check_options(const Endpoint& endpoint, const Call& call) {
 
 // Like check_options, for the body. An empty object has no field to ignore.
 void check_unread_body(const Endpoint& endpoint, const Call& call) {
-  static constexpr std::array kBodyReaders{
-      put_tunnel, patch_tunnel,  preview_tunnel, submit_batch,        set_load,
-      set_loads,  set_emulation, set_emulations, recover_request_log, erase_log_copy};
+  static constexpr std::array kBodyReaders{put_tunnel,
+                                           patch_tunnel,
+                                           preview_tunnel,
+                                           submit_batch,
+                                           set_load,
+                                           set_loads,
+                                           set_emulation,
+                                           set_emulations,
+                                           recover_request_log,
+                                           erase_log_copy,
+                                           acknowledge_forwarding};
   if (std::ranges::count(kBodyReaders, endpoint.handle_call) == 0 &&
       !absl::StripAsciiWhitespace(call.request.body).empty() && !(call.document && call.document->empty())) {
     throw InvalidRequest(fmt::format("this call takes no body, so its fields would be ignored{}",

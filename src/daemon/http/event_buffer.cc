@@ -71,7 +71,12 @@ std::size_t EventBuffer::estimate_bytes(const Entry& entry) {
                  [](const LedgerEvent& /*event*/) { return std::size_t{0}; },
                  [](const AdjacencyEvent& event) { return event.link.size() + event.message.size(); },
                  [](const CongestionEvent& event) { return event.link.size(); },
-                 [](const AlarmEvent& event) { return event.code.size() + event.message.size(); }},
+                 [](const AlarmEvent& event) { return event.code.size() + event.message.size(); },
+                 [](const ForwardingEvent& event) {
+                   const ForwardingEntry& changed = event.entry;
+                   return changed.tunnel.head_end.size() + changed.tunnel.name.size() +
+                          changed.out_link.size() + (changed.prefixes.size() * sizeof(std::string));
+                 }},
       (*boxed)->event);
   return sizeof(Entry) + sizeof(BoxedEvent) + (*boxed)->joined_path.size() + text_bytes;
 }

@@ -58,6 +58,7 @@ class Daemon : private ApiBackend {
   std::vector<LinkSummary> get_link_summaries() override;
   DatabaseView get_database() override;
   std::vector<RouteView> get_routes() override;
+  ForwardingView get_forwarding_table() override;
   StatusView get_status() override;
   void log_warning(std::string_view event, std::string_view message) override;
 

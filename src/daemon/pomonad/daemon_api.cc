@@ -94,6 +94,10 @@ std::vector<RouteView> Daemon::get_routes() {
   return host_.run_query(std::mem_fn(&Router::get_routes));
 }
 
+ForwardingView Daemon::get_forwarding_table() {
+  return host_.run_query(std::mem_fn(&Router::get_forwarding_table));
+}
+
 StatusView Daemon::get_status() {
   StatusView status = host_.run_query(std::mem_fn(&Router::get_status));
   status.configuration_error = configuration_error_;

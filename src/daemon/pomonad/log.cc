@@ -56,6 +56,7 @@ void Log::write_event(const Event& event) {
   std::visit(
       Overloaded{
           [](const LedgerEvent& /*ledger*/) {},
+          [](const ForwardingEvent& /*forwarding*/) {},
           [this](const TunnelEvent& tunnel) {
             if (level_ == LogLevel::kDebug) {
               write_entry(LogLevel::kDebug, "tunnel_changed",

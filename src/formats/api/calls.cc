@@ -132,6 +132,10 @@ CommandCall make_call(const EraseLogCopy& command) {
           decode_done};
 }
 
+CommandCall make_call(const AcknowledgeForwarding& command) {
+  return {{"PUT", "/v1/forwarding/acknowledgment", format_as_json(command)}, decode_done};
+}
+
 std::string make_events_target(const EventQuery& query) {
   std::string target = fmt::format("/v1/events?after={}", query.after);
   if (query.boot_id) {
@@ -195,6 +199,10 @@ ApiCall<std::vector<RouteView>> make_routes_call(std::string_view destination) {
 ApiCall<std::vector<Drain>> make_drains_call() {
   return {{"GET", "/v1/drains"},
           [](const ApiResponse& response) { return decode_list<Drain>(response, "drains"); }};
+}
+
+ApiCall<ForwardingView> make_forwarding_call() {
+  return {{"GET", "/v1/forwarding"}, decode_body<ForwardingView>};
 }
 
 ApiCall<EventPage> make_events_call(const EventQuery& query) {

@@ -56,6 +56,7 @@ ApiCall<DatabaseView> make_database_call(std::string_view origin = {});
 // A non-empty `destination` selects the route to that router.
 ApiCall<std::vector<RouteView>> make_routes_call(std::string_view destination = {});
 ApiCall<std::vector<Drain>> make_drains_call();
+ApiCall<ForwardingView> make_forwarding_call();
 ApiCall<EventPage> make_events_call(const EventQuery& query);
 
 // The responses of these two calls are streams of JSON lines.

@@ -85,6 +85,7 @@ template Decoded<PathPreview> parse_response_json(std::string_view, std::string_
 template Decoded<TraceResult> parse_response_json(std::string_view, std::string_view);
 template Decoded<DatabaseView> parse_response_json(std::string_view, std::string_view);
 template Decoded<StatusView> parse_response_json(std::string_view, std::string_view);
+template Decoded<ForwardingView> parse_response_json(std::string_view, std::string_view);
 template Decoded<EventPage> parse_response_json(std::string_view, std::string_view);
 template Decoded<std::vector<TunnelView>> parse_response_json(std::string_view, std::string_view);
 template Decoded<std::vector<LinkView>> parse_response_json(std::string_view, std::string_view);

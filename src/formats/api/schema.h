@@ -27,6 +27,7 @@ void visit_spec_fields(auto& fields, Is<TunnelSpec> auto& spec) {
   fields.add_optional("explicit_hops", spec.constraints.explicit_hops);
   fields.add_optional("diverse_from", spec.constraints.diverse_from);
   fields.add_optional("description", spec.description);
+  fields.add_optional("prefixes", spec.prefixes);
 }
 
 void visit_fields(auto& fields, Is<TunnelSpec> auto& spec) {
@@ -74,6 +75,7 @@ void visit_fields(auto& fields, Is<TunnelPatch> auto& patch) {
   fields.add_if_set("explicit_hops", patch.explicit_hops);
   fields.add_if_set("diverse_from", patch.diverse_from);
   fields.add_if_set("description", patch.description);
+  fields.add_if_set("prefixes", patch.prefixes);
   fields.refuse_unknown_fields();
 }
 
@@ -317,6 +319,31 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add("counters", status.counters);
 }
 
+// Forwarding
+
+void visit_fields(auto& fields, Is<ForwardingEntry> auto& entry) {
+  fields.add("action", entry.action);
+  fields.add("head_end", entry.tunnel.head_end);
+  fields.add("tunnel", entry.tunnel.name);
+  fields.add("prefixes", entry.prefixes);
+  fields.add("in_label", entry.in_label);
+  fields.add("out_link", entry.out_link);
+  fields.add("out_label", entry.out_label);
+}
+
+void visit_fields(auto& fields, Is<ForwardingView> auto& table) {
+  fields.add("boot_id", Hex{table.boot_id});
+  fields.add("version", table.version);
+  fields.add("last_number", table.last_number);
+  fields.add("entries", table.entries);
+}
+
+void visit_fields(auto& fields, Is<AcknowledgeForwarding> auto& acknowledgment) {
+  fields.add("boot_id", Hex{acknowledgment.boot_id});
+  fields.add("version", acknowledgment.version);
+  fields.refuse_unknown_fields();
+}
+
 // Events
 
 void visit_fields(auto& fields, Is<SetupTrace> auto& setup) {
@@ -366,6 +393,12 @@ void visit_fields(auto& fields, Is<AlarmEvent> auto& event) {
   fields.add("message", event.message);
 }
 
+void visit_fields(auto& fields, Is<ForwardingEvent> auto& event) {
+  fields.add("version", event.version);
+  fields.add("removed", event.is_removed);
+  fields.add("entry", event.entry);
+}
+
 void visit_fields(auto& fields, Is<RecordedEvent> auto& recorded) {
   fields.add("number", recorded.number);
   fields.add("time_unix_us", recorded.time);
@@ -373,7 +406,7 @@ void visit_fields(auto& fields, Is<RecordedEvent> auto& recorded) {
   fields.add("kind", kind);
   if constexpr (!std::is_const_v<std::remove_reference_t<decltype(recorded)>>) {
     static const auto empty_events = std::to_array<Event>(
-        {TunnelEvent{}, LedgerEvent{}, AdjacencyEvent{}, CongestionEvent{}, AlarmEvent{}});
+        {TunnelEvent{}, LedgerEvent{}, AdjacencyEvent{}, CongestionEvent{}, AlarmEvent{}, ForwardingEvent{}});
     static_assert(std::tuple_size_v<decltype(empty_events)> == std::variant_size_v<Event>);
     recorded.event = empty_events.at(static_cast<std::size_t>(kind));
   }

@@ -125,6 +125,7 @@ constexpr std::array kTunnelColumns{
     make_constraint_column<&Constraints::explicit_hops>("explicit_hops"),
     make_constraint_column<&Constraints::diverse_from>("diverse_from"),
     make_column<&TunnelRequest::spec, &TunnelSpec::description>({"description"}),
+    make_column<&TunnelRequest::spec, &TunnelSpec::prefixes>({"prefixes", false, "prefix"}),
 };
 
 constexpr std::size_t kHeadEndColumnIndex = 1;

@@ -118,6 +118,11 @@ void CheckedSimulator::reset_sessions(const std::string& router) {
   simulator_.reset_sessions(router);
 }
 
+void CheckedSimulator::attach_forwarders(const std::vector<Duration>& delays) {
+  switches_.emplace(simulator_, delays,
+                    [this](std::string message) { add_violation(verify::kForwarding, std::move(message)); });
+}
+
 void CheckedSimulator::run_for(Duration duration) {
   pomona::run_for(simulator_, duration);
   checker_.advance_time(simulator_.get_time());
@@ -144,6 +149,9 @@ void CheckedSimulator::check_convergence() {
                                    return checker_;
                                  }},
                                 verify::make_audit_options(graph_, simulator_.get_faults()), log_);
+  if (switches_) {
+    switches_->audit_tables();
+  }
   for (const TopologyRouter& router : get_topology().routers) {
     submit_listing(router.name);
   }
@@ -201,6 +209,9 @@ void CheckedSimulator::handle_event(const std::string& router, const Event& even
       !checker_.get_requests().get_diverse_pairs().empty() &&
       std::exchange(last_listing_times_[router], simulator_.get_time()) != simulator_.get_time()) {
     submit_listing(router);
+  }
+  if (const auto* forwarding = std::get_if<ForwardingEvent>(&event); forwarding != nullptr && switches_) {
+    switches_->handle_event(router, *forwarding);
   }
   process_item(verify::RouterEvent{graph_.find_router(router).value(), event});
   if (event_listener_) {

@@ -2,6 +2,7 @@
 // judged after each step. Scenario tests and fault exploration drive it.
 #pragma once
 
+#include "testbed/checked_sim/simulated_switches.h"
 #include "testbed/checked_sim/trace.h"
 #include "verify/checks/history_checker.h"
 
@@ -26,6 +27,8 @@ class CheckedSimulator {
   void set_disk_health(const std::string& router, DiskHealth health);
   void partition_management_network(const std::set<std::string>& side);
   void reset_sessions(const std::string& router);
+  // Gives each router a forwarder, whose delay is the element of `delays` at its index.
+  void attach_forwarders(const std::vector<Duration>& delays);
 
   void run_for(Duration duration);
   void wait_for_replies();
@@ -44,6 +47,8 @@ class CheckedSimulator {
   [[nodiscard]] const Topology& get_topology() const { return simulator_.get_topology(); }
   [[nodiscard]] const verify::Exemptions& get_exemptions() const { return checker_.get_exemptions(); }
   [[nodiscard]] const verify::NetworkMirror& get_mirror() const { return checker_.get_mirror(); }
+  // Requires attach_forwarders.
+  [[nodiscard]] const SimulatedSwitches& get_switches() const { return switches_.value(); }
   // For queries. The checks would not know of a fault that is injected there.
   [[nodiscard]] Simulator& get_simulator() { return simulator_; }
   void set_event_listener(EventListener listener) { event_listener_ = std::move(listener); }
@@ -65,6 +70,7 @@ class CheckedSimulator {
   // Without a limit, so that exempt findings do not displace a later violation.
   verify::ViolationLog log_{std::numeric_limits<std::size_t>::max()};
   verify::HistoryChecker checker_;
+  std::optional<SimulatedSwitches> switches_;
   EventListener event_listener_;
   OutputHook output_hook_ = [](const std::string& /*router*/, Output& /*output*/) {};
   std::size_t collected_count_ = 0;  // Of the violations in `log_`.

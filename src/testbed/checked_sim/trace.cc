@@ -102,6 +102,13 @@ void Trace::write_event(const std::string& router, const Event& event) const {
       [](const CongestionEvent& congestion) {
         return fmt::format("congestion {} excess {}", congestion.link, congestion.excess_mbps);
       },
+      [](const ForwardingEvent& forwarding) {
+        const ForwardingEntry& entry = forwarding.entry;
+        return fmt::format("forwarding {} {} of {}/{}: {} to {} {}",
+                           forwarding.is_removed ? "removes" : "sets", get_enum_name(entry.action),
+                           entry.tunnel.head_end, entry.tunnel.name, entry.in_label, entry.out_link,
+                           entry.out_label);
+      },
       [](const AlarmEvent& alarm) { return fmt::format("alarm {}: {}", alarm.code, alarm.message); }};
   write_line(router, std::visit(format_event, event));
 }

@@ -144,6 +144,13 @@ std::vector<Violation> explore_seed(std::uint64_t seed, const TraceOptions& trac
   defaults.network_id = "explored";
   const SimulatorOptions options = generate_simulator_options(random);
   CheckedSimulator network(topology, make_router_settings(topology, defaults), options, trace);
+  if (seed % 2 == 1) {
+    Random delay_random(seed);
+    const Duration max_delay = delay_random.draw_element(std::array<Duration, 3>{2ms, 20ms, 400ms});
+    std::vector<Duration> delays(topology.routers.size());
+    std::ranges::generate(delays, [&] { return delay_random.draw_log_duration(100us, max_delay); });
+    network.attach_forwarders(delays);
+  }
   Exploration(network, random, large_dimension).run_rounds();
   return network.get_violations();
 }

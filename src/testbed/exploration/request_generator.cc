@@ -73,6 +73,9 @@ TunnelSpec RequestGenerator::draw_spec(const TunnelName& tunnel) {
     spec.priority = random_.draw_chance(0.4) ? drawn.priority : spec.priority;
     spec.description =
         random_.draw_chance(0.4) ? fmt::format("note {}", random_.draw_index(100)) : spec.description;
+    if (drawn.bandwidth_mbps % 3 == 0) {
+      spec.prefixes = {fmt::format("10.{}.0.0/16", drawn.bandwidth_mbps % 256)};
+    }
     if (random_.draw_chance(0.6)) {
       return spec;
     }
@@ -136,6 +139,7 @@ TunnelPatch RequestGenerator::draw_patch(const TunnelName& tunnel) {
   draw_field(patch.explicit_hops, spec.constraints.explicit_hops);
   draw_field(patch.diverse_from, spec.constraints.diverse_from);
   draw_field(patch.description, spec.description);
+  patch.prefixes = patch.description ? std::optional(spec.prefixes) : std::nullopt;
   return patch;
 }
 

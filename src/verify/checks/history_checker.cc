@@ -113,6 +113,7 @@ void HistoryChecker::handle_router_event(UnixTime time, const RouterEvent& entry
                    exemptions_.record_alarm(graph_.get_router_name(entry.router), event);
                  },
                  [](const CongestionEvent& /*derived from the ledgers instead*/) {},
+                 [](const ForwardingEvent& /*checked with the simulated switches*/) {},
              },
              entry.event);
 }

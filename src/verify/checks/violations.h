@@ -18,6 +18,7 @@ inline constexpr std::string_view kUpMeansUp = "P3";
 inline constexpr std::string_view kOneMap = "P4";
 inline constexpr std::string_view kConstraints = "constraint";
 inline constexpr std::string_view kNoLeaks = "leak";
+inline constexpr std::string_view kForwarding = "forwarding";
 inline constexpr std::string_view kLiveness = "liveness";
 inline constexpr std::string_view kAllUp = "down";
 inline constexpr std::string_view kCompleteEvents = "events";

@@ -1,0 +1,1 @@
+pomona_add_module(forwarding DEPENDS model signaling tunnels absl::btree)

@@ -1,0 +1,68 @@
+// Derives the forwarding table from the hops and the tunnels, and publishes its changes. Until a client first
+// reads the table, it keeps no entry, and the hops record no change. See docs/forwarding.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "core/forwarding/label_range.h"
+#include "core/signaling/signaling.h"
+#include "core/tunnels/tunnel_table.h"
+
+namespace pomona {
+
+class ForwardingTable {
+ public:
+  // Requires that `signaling` has no hop yet.
+  ForwardingTable(Context& context, const RouterSettings& settings, const StoredState& stored_state,
+                  std::uint64_t boot_id, const Ledger& ledger, Signaling& signaling,
+                  const TunnelTable& tunnels);
+
+  // From the first call on, each change is a ForwardingEvent.
+  [[nodiscard]] ForwardingView get_view();
+  [[nodiscard]] Reply handle_acknowledgment(const AcknowledgeForwarding& acknowledgment);
+
+  // Ends every slice that has changed a hop or a tunnel.
+  void finish_slice();
+  // Releases the Resvs for which the forwarder is late.
+  void run_due_work();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  void fill_status(StatusView& status) const;
+
+ private:
+  struct PendingResv {
+    HeldResv resv;
+    std::uint64_t version = 0;  // The table has had the hop's entry since this version.
+    TimePoint deadline;
+  };
+
+  void publish_changes();
+  [[nodiscard]] std::optional<ForwardingEntry> make_label_entry(Label label) const;
+  [[nodiscard]] std::optional<ForwardingEntry> make_tunnel_entry(TunnelId id) const;
+  [[nodiscard]] std::string get_link_name(LinkId link) const;
+  template <typename Key>
+  void update_entry(absl::btree_map<Key, ForwardingEntry>& entries, Key key,
+                    std::optional<ForwardingEntry> entry);
+  void release_resvs(std::uint64_t max_version);
+
+  Context& context_;
+  const RouterSettings& settings_;
+  const std::uint64_t boot_id_;
+  const Ledger& ledger_;
+  Signaling& signaling_;
+  HopTable& hops_;
+  const TunnelTable& tunnels_;
+  LabelRange label_range_;
+
+  bool is_publishing_ = false;
+  std::uint64_t version_ = 0;
+  absl::btree_map<Label, ForwardingEntry> label_entries_;
+  absl::btree_map<TunnelId, ForwardingEntry> tunnel_entries_;
+
+  std::deque<PendingResv> pending_resvs_;
+  // After a timeout, no Resv is held until the forwarder has acknowledged this version.
+  std::uint64_t overdue_version_ = 0;
+  std::uint64_t acknowledgment_count_ = 0;
+  std::uint64_t timeout_count_ = 0;
+};
+
+}  // namespace pomona

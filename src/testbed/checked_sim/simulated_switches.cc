@@ -1,0 +1,200 @@
+#include "testbed/checked_sim/simulated_switches.h"
+
+#include <fmt/format.h>
+
+#include "verify/access/fan_out.h"
+
+namespace pomona {
+namespace {
+
+constexpr Duration kForwarderPollInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+SimulatedSwitches::SimulatedSwitches(Simulator& simulator, const std::vector<Duration>& delays,
+                                     ViolationHandler handle_violation)
+    : simulator_(simulator), handle_violation_(std::move(handle_violation)) {
+  for (auto delay = delays.begin(); const TopologyRouter& router : simulator.get_topology().routers) {
+    switches_[router.name].delay = *delay++;
+  }
+  poll_routers();
+}
+
+SimulatedSwitches::EntryKey SimulatedSwitches::make_key(const ForwardingEntry& entry) {
+  return {entry.in_label, entry.in_label == 0 ? entry.tunnel : TunnelName()};
+}
+
+bool SimulatedSwitches::is_running(const std::string& router) const {
+  const FaultState& faults = simulator_.get_faults();
+  return faults.get_process_state(faults.get_index().find_router(router).value()) == ProcessState::kRunning;
+}
+
+SimulatedSwitches::RouterLabel SimulatedSwitches::get_next_label(const std::string& router,
+                                                                 const ForwardingEntry& entry) const {
+  const std::size_t link_index = simulator_.get_faults().get_index().find_link(entry.out_link).value();
+  const TopologyLink& link = simulator_.get_topology().links[link_index];
+  return {link.a == router ? link.b : link.a, entry.out_label};
+}
+
+void SimulatedSwitches::poll_routers() {
+  const UnixTime now = simulator_.get_time();
+  for (auto& [name, state] : switches_) {
+    const std::string& router = name;
+    if (is_running(router)) {
+      state.lease_end = now + kSwitchLeaseTime;
+      if (const std::uint64_t boot_id = simulator_.get_boot_id(router); state.boot_id != boot_id) {
+        simulator_.post_input(router, [this, router](Router& core) {
+          switches_.at(router).boot_id = core.get_boot_id();
+          simulator_.schedule_handler(
+              switches_.at(router).delay,
+              std::bind_front(&SimulatedSwitches::load_table, this, router, core.get_forwarding_table()));
+        });
+      }
+    } else if (state.lease_end <= now) {
+      load_table(router, {});
+      state.boot_id.reset();
+    }
+    for (const auto& [key, end] : std::map(state.linger_ends)) {
+      if (end <= now) {
+        erase_entry(router, key);
+      }
+    }
+  }
+  simulator_.schedule_handler(kForwarderPollInterval, [this] { poll_routers(); });
+}
+
+void SimulatedSwitches::load_table(const std::string& router, const ForwardingView& table) {
+  for (const auto& entries = switches_.at(router).entries; !entries.empty();) {
+    erase_entry(router, EntryKey(entries.begin()->first));
+  }
+  for (const ForwardingEntry& entry : table.entries) {
+    set_entry(router, entry);
+  }
+  acknowledge_version(router, table.boot_id, table.version);
+}
+
+void SimulatedSwitches::handle_event(const std::string& router, const ForwardingEvent& event) {
+  simulator_.schedule_handler(
+      switches_.at(router).delay, [this, router, event, boot_id = simulator_.get_boot_id(router)] {
+        const EntryKey key = make_key(event.entry);
+        if (!event.is_removed) {
+          set_entry(router, event.entry);
+        } else if (event.entry.in_label == 0) {
+          erase_entry(router, key);
+        } else {
+          switches_.at(router).linger_ends[key] = simulator_.get_time() + kEntryLingerTime;
+        }
+        acknowledge_version(router, boot_id, event.version);
+      });
+}
+
+// The changes of one slice share an acknowledgment.
+void SimulatedSwitches::acknowledge_version(const std::string& router, std::uint64_t boot_id,
+                                            std::uint64_t version) {
+  switches_.at(router).version = version;
+  simulator_.schedule_handler({}, [=, this] {
+    if (switches_.at(router).version == version && is_running(router)) {
+      simulator_.submit_command(router, AcknowledgeForwarding{boot_id, version},
+                                [](const Reply& /*reply*/) {});
+    }
+  });
+}
+
+void SimulatedSwitches::set_entry(const std::string& router, const ForwardingEntry& entry) {
+  erase_entry(router, make_key(entry));
+  switches_.at(router).entries.emplace(make_key(entry), entry);
+  if (entry.in_label != 0) {
+    check_owner({router, entry.in_label});
+  }
+  if (entry.out_label != 0) {
+    check_owner(senders_.emplace(get_next_label(router, entry), entry.tunnel)->first);
+  }
+}
+
+void SimulatedSwitches::erase_entry(const std::string& router, const EntryKey& key) {
+  Switch& state = switches_.at(router);
+  state.linger_ends.erase(key);
+  if (const auto node = state.entries.extract(key); node && node.mapped().out_label != 0) {
+    const auto [first, last] = senders_.equal_range(get_next_label(router, node.mapped()));
+    senders_.erase(
+        std::find_if(first, last, [&](const auto& sender) { return sender.second == node.mapped().tunnel; }));
+  }
+}
+
+void SimulatedSwitches::check_owner(const RouterLabel& label) {
+  const auto& entries = switches_.at(label.first).entries;
+  const auto entry = entries.find({label.second, {}});
+  for (auto [sender, last] = senders_.equal_range(label); entry != entries.end() && sender != last;
+       ++sender) {
+    if (const TunnelName& owner = entry->second.tunnel; sender->second != owner) {
+      handle_violation_(fmt::format("packets of {}/{} reach the label {} of {}, which belongs to {}/{}",
+                                    sender->second.head_end, sender->second.name, label.second, label.first,
+                                    owner.head_end, owner.name));
+    }
+  }
+}
+
+std::optional<std::vector<std::string>> SimulatedSwitches::follow_labels(const TunnelName& tunnel) const {
+  std::vector<std::string> links;
+  for (RouterLabel position{tunnel.head_end, 0}; links.size() <= kMaxHopCount;) {
+    const auto& entries = switches_.at(position.first).entries;
+    const auto match = entries.find({position.second, links.empty() ? tunnel : TunnelName()});
+    if (match == entries.end() || match->second.action == ForwardingAction::kDrop) {
+      break;
+    }
+    if (match->second.action == ForwardingAction::kPop) {
+      return links;
+    }
+    links.push_back(match->second.out_link);
+    position = get_next_label(position.first, match->second);
+  }
+  return std::nullopt;
+}
+
+void SimulatedSwitches::audit_tables() {
+  std::size_t entry_count = 0;
+  std::size_t expected_count = 0;
+  for (const auto& [name, state] : switches_) {
+    const std::string& router = name;
+    if (!is_running(router)) {
+      continue;
+    }
+    std::optional<ForwardingView> table;
+    simulator_.post_input(router, [&](Router& core) { table = core.get_forwarding_table(); });
+    run_until_done(simulator_, [&] { return table.has_value(); });
+    std::size_t equal_count = 0;
+    for (const ForwardingEntry& entry : table->entries) {
+      const auto match = state.entries.find(make_key(entry));
+      equal_count += match != state.entries.end() && match->second == entry ? 1 : 0;
+      entry_count += entry.action == ForwardingAction::kDrop ? 0 : 1;
+    }
+    if (equal_count != table->entries.size() ||
+        equal_count != state.entries.size() - state.linger_ends.size()) {
+      handle_violation_(fmt::format("the events of {} do not add up to its forwarding table", router));
+    }
+    const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router, 1}).front();
+    for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
+      const auto links = follow_labels({router, tunnel.name});
+      if (tunnel.is_up && links != tunnel.path) {
+        handle_violation_(fmt::format("{}/{} has the path [{}], but its labels lead over [{}]", router,
+                                      tunnel.name, fmt::join(tunnel.path, " "),
+                                      fmt::join(links.value_or(std::vector<std::string>()), " ")));
+      }
+      const auto entry = state.entries.find({0, {router, tunnel.name}});
+      if (entry == state.entries.end() ? !tunnel.spec.prefixes.empty()
+                                       : entry->second.prefixes != tunnel.spec.prefixes) {
+        handle_violation_(fmt::format("the switch of {} lacks the prefixes of {}", router, tunnel.name));
+      }
+    }
+    for (const auto& [key, entry] : state.entries) {
+      const auto links = key.first == 0 ? follow_labels(entry.tunnel) : std::nullopt;
+      expected_count += links ? links->size() + 1 : 0;
+    }
+  }
+  if (entry_count != expected_count) {
+    handle_violation_(fmt::format("the forwarding tables have {} entries, but the tunnels' labels pass {}",
+                                  entry_count, expected_count));
+  }
+}
+
+}  // namespace pomona

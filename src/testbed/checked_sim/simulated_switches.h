@@ -1,0 +1,56 @@
+// A forwarder and a switch for each simulated router. A switch lags behind its router's table, and keeps its
+// entries while the router is dead or paused. After each change, no label may lead into the entry of another
+// tunnel.
+#pragma once
+
+#include "testbed/sim/simulator.h"
+
+namespace pomona {
+
+class SimulatedSwitches {
+ public:
+  using ViolationHandler = std::function<void(std::string message)>;
+
+  // `delays` has, for each router of the topology, the time that its forwarder needs to program a change.
+  SimulatedSwitches(Simulator& simulator, const std::vector<Duration>& delays,
+                    ViolationHandler handle_violation);
+
+  void handle_event(const std::string& router, const ForwardingEvent& event);
+
+  // Returns the links over which a packet of `tunnel` reaches its pop entry now, or nullopt if it is dropped.
+  [[nodiscard]] std::optional<std::vector<std::string>> follow_labels(const TunnelName& tunnel) const;
+  // Requires a settled network. Each up tunnel's labels must follow its path, each switch must equal its
+  // router's table, and each entry must belong to such a path.
+  void audit_tables();
+
+ private:
+  using EntryKey = std::pair<Label, TunnelName>;
+  using RouterLabel = std::pair<std::string, Label>;
+
+  struct Switch {
+    Duration delay{};
+    std::optional<std::uint64_t> boot_id;  // Of the table that its forwarder has read.
+    std::uint64_t version = 0;
+    UnixTime lease_end;
+    std::map<EntryKey, ForwardingEntry> entries;
+    std::map<EntryKey, UnixTime> linger_ends;  // Of the entries that the table no longer has.
+  };
+
+  static EntryKey make_key(const ForwardingEntry& entry);
+  [[nodiscard]] bool is_running(const std::string& router) const;
+  [[nodiscard]] RouterLabel get_next_label(const std::string& router, const ForwardingEntry& entry) const;
+  void poll_routers();
+  void load_table(const std::string& router, const ForwardingView& table);
+  void acknowledge_version(const std::string& router, std::uint64_t boot_id, std::uint64_t version);
+  void set_entry(const std::string& router, const ForwardingEntry& entry);
+  void erase_entry(const std::string& router, const EntryKey& key);
+  void check_owner(const RouterLabel& label);
+
+  Simulator& simulator_;
+  ViolationHandler handle_violation_;
+  std::map<std::string, Switch> switches_;
+  std::multimap<RouterLabel, TunnelName>
+      senders_;  // The tunnel of each entry that sends a label to a router.
+};
+
+}  // namespace pomona

@@ -1,0 +1,175 @@
+// The forwarding table, with a lagging switch at each router. The fixture checks that no label leads into
+// another tunnel, and that the labels of each up tunnel follow its path.
+#include "scenario.h"
+
+namespace pomona {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Optional;
+
+class Forwarding : public Scenario {
+ protected:
+  // `delays` are those of the forwarders of a, b, c and d.
+  void start_diamond(const std::vector<Duration>& delays) {
+    start_network(make_diamond());
+    get_network().attach_forwarders(delays);
+    run_for(1s);
+  }
+
+  std::optional<LinkNames> follow_labels(const std::string& name) {
+    return get_network().get_switches().follow_labels({"a", name});
+  }
+
+  // Sends a packet of a/video each 100 us.
+  int count_dropped_packets(Duration duration) {
+    int count = 0;
+    for (; duration > Duration{}; duration -= 100us) {
+      run_for(100us);
+      count += follow_labels("video") ? 0 : 1;
+    }
+    return count;
+  }
+
+  std::vector<ForwardingEntry> get_entries(const std::string& router) {
+    std::optional<ForwardingView> table;
+    get_simulator().post_input(router, [&](Router& core) { table = core.get_forwarding_table(); });
+    run_until_done(get_simulator(), [&] { return table.has_value(); });
+    return table->entries;
+  }
+
+  const TunnelSpec video{.tail_end = "d", .bandwidth_mbps = 100, .prefixes = {"192.0.2.0/24"}};
+};
+
+TEST_F(Forwarding, FirstReadListsPushSwapAndPop) {
+  start_network(make_diamond());
+  int event_count = 0;
+  get_network().set_output_hook([&](const std::string& /*router*/, Output& output) {
+    event_count += static_cast<int>(std::ranges::count_if(
+        output.events, [](const Event& event) { return std::holds_alternative<ForwardingEvent>(event); }));
+  });
+  add_tunnel("a/video", video);
+  const ForwardingEntry pop = get_entries("d").at(0);
+  const ForwardingEntry swap = get_entries("b").at(0);
+  const TunnelName name{"a", "video"};
+  EXPECT_EQ(pop, (ForwardingEntry{ForwardingAction::kPop, name, {}, pop.in_label}));
+  EXPECT_EQ(swap, (ForwardingEntry{ForwardingAction::kSwap, name, {}, swap.in_label, "bd", pop.in_label}));
+  EXPECT_THAT(get_entries("a"), ElementsAre(ForwardingEntry{ForwardingAction::kPush, name, video.prefixes, 0,
+                                                            "ab", swap.in_label}));
+  EXPECT_THAT(get_entries("c"), IsEmpty());
+  EXPECT_EQ(event_count, 0);
+
+  EXPECT_EQ(get_outcome(delete_tunnel("a/video")), "ok");
+  run_for(100ms);
+  EXPECT_EQ(event_count, 3);
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+}
+
+TEST_F(Forwarding, ChangeOfPrefixesKeepsTheLsp) {
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  ForwardingEntry expected = get_entries("a").at(0);
+  expected.prefixes = {"10.0.0.0/8", "0.0.0.0/0"};
+  EXPECT_EQ(get_outcome(run_command("a", PatchTunnel{"video", {.prefixes = expected.prefixes}})), "ok");
+  EXPECT_THAT(get_entries("a"), ElementsAre(expected));
+  restart_router("a");
+  wait_for_convergence();
+  EXPECT_EQ(get_tunnel("a/video").spec.prefixes, expected.prefixes);
+}
+
+TEST_F(Forwarding, PrefixesOfADownTunnelAreDropped) {
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", video);
+  add_tunnel("a/plain", {.tail_end = "d", .bandwidth_mbps = 100});
+  cut_link("bd");
+  cut_link("cd");
+  wait_for_convergence();
+  EXPECT_THAT(get_entries("a"),
+              ElementsAre(ForwardingEntry{ForwardingAction::kDrop, {"a", "video"}, video.prefixes}));
+}
+
+TEST_F(Forwarding, ResizeAndDrainDropNoPacketAlthoughSwitchesLag) {
+  start_diamond({20ms, 80ms, 80ms, 150ms});
+  add_tunnel("a/video", video);
+  run_for(30ms);
+  submit_command("a", PatchTunnel{"video", {.bandwidth_mbps = 200}});
+  EXPECT_EQ(count_dropped_packets(1s), 0);
+  EXPECT_EQ(get_tunnel("a/video").spec.bandwidth_mbps, 200);
+  submit_command("b", SetDrain{{DrainKind::kRouter, "b"}, true});
+  EXPECT_EQ(count_dropped_packets(3s), 0);
+  EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ac", "cd")));
+}
+
+TEST_F(Forwarding, SlowForwarderDelaysOnlyOneSetup) {
+  start_diamond({1ms, 900ms, 1ms, 1ms});
+  for (const auto& [name, max_duration] :
+       {std::pair<const char*, Duration>("a/first", kForwarderTimeout + 50ms), {"a/second", 50ms}}) {
+    const UnixTime start = get_simulator().get_time();
+    add_tunnel(name, {.tail_end = "d", .bandwidth_mbps = 100});
+    EXPECT_LT(get_simulator().get_time() - start, max_duration) << name;
+  }
+  EXPECT_EQ(get_status("b").counters.at("forwarder_timeouts"), 1);
+}
+
+TEST_F(Forwarding, NeitherRepairNorRestorationWaits) {
+  start_diamond({150ms, 150ms, 150ms, 150ms});
+  add_tunnel("a/video", video);
+  add_tunnel("a/loose",
+             {.tail_end = "d", .bandwidth_mbps = 100, .constraints = {.explicit_hops = {{"d", false}}}});
+  wait_for_convergence();
+  cut_link("bd");
+  run_for(100ms);
+  EXPECT_THAT(get_path("a/video"), ElementsAre("ac", "cd"));
+  EXPECT_THAT(get_path("a/loose"), ElementsAre("ac", "cd"));
+  EXPECT_EQ(get_down_count("a/loose"), 1);
+}
+
+TEST_F(Forwarding, CutWhileAResvIsHeldRestartsTheSetup) {
+  start_diamond({1ms, 100ms, 1ms, 1ms});
+  const PendingReply reply = submit_put("a/video", video);
+  run_for(50ms);
+  cut_link("bd");
+  EXPECT_THAT(get_tunnel_result(wait_for_reply(reply)).tunnel.path, ElementsAre("ac", "cd"));
+}
+
+// The switch of the dead head-end keeps sending its label.
+TEST_F(Forwarding, ReleasedLabelIsQuarantined) {
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", {.tail_end = "b", .bandwidth_mbps = 100});
+  const Label label = get_entries("b").at(0).in_label;
+  run_for(10ms);
+  apply_action(KillRouterAction{"a"});
+  run_for(5s);
+  add_tunnel("d/early", {.tail_end = "b", .bandwidth_mbps = 100});
+  EXPECT_NE(get_entries("b").at(0).in_label, label);
+  run_for(kLabelQuarantineTime);
+  add_tunnel("d/late", {.tail_end = "b", .bandwidth_mbps = 100});
+  EXPECT_THAT(get_entries("b"), testing::Contains(testing::Field(&ForwardingEntry::in_label, label)));
+  apply_action(StartRouterAction{"a"});
+}
+
+TEST_F(Forwarding, RestartReusesNoLabel) {
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  add_tunnel("a/video", {.tail_end = "b", .bandwidth_mbps = 100});
+  add_tunnel("d/other", {.tail_end = "b", .bandwidth_mbps = 100});
+  run_for(10ms);
+  apply_action(KillRouterAction{"a"});
+  for (const DiskChoice disk : {DiskChoice::kKept, DiskChoice::kKept, DiskChoice::kEmpty}) {
+    restart_router("b", disk);
+    run_for(5s);
+    EXPECT_THAT(get_path("d/other"), ElementsAre("bd"));
+  }
+  apply_action(StartRouterAction{"a"});
+}
+
+TEST_F(Forwarding, AcknowledgmentOfAnotherBootOrAFutureVersionIsRefused) {
+  start_diamond({1ms, 1ms, 1ms, 1ms});
+  const std::uint64_t boot_id = get_status("b").boot_id;
+  EXPECT_EQ(get_outcome(run_command("b", AcknowledgeForwarding{boot_id, 0})), "ok");
+  EXPECT_EQ(get_outcome(run_command("b", AcknowledgeForwarding{boot_id, 1})), "refused");
+  EXPECT_EQ(get_outcome(run_command("b", AcknowledgeForwarding{boot_id + 1, 0})), "refused");
+}
+
+}  // namespace
+}  // namespace pomona
