@@ -11,4 +11,7 @@ Status: open for the plain restart, since 0.1.0 stored no paths; the manual has 
     Finding the packing again is the disjoint paths problem, which is NP-hard, and across head-ends no router knows all requests.
   - A start that reads recorded paths needs the same recording step as the manual's way, which brought both tunnels back on their old paths. It would save
     the `apply`, but not help the plain restart.
+- **From 0.2.1:** the saved paths suffice only if the hosts restart together. With 16 routers on 4 hosts and about 135 tunnels in a full network, gaps of 0 and 0.3 s between the hosts left
+  no tunnel down in 4 runs, and gaps of 1 to 6 s left 1 to 7 down in 9 of 12. The old routers see a partition, reroute, and save those paths, so no change of the new release can prevent that.
+  `apply` of the backup from before the restart brought every tunnel up in all 6 runs that tried it, so the manual has that step.
 - **Test:** `tests/known_issues/scripts/upgrade_leaves_tunnel_down_in_full_network.py`, expected to fail.
