@@ -912,6 +912,7 @@ components:
           type: string
           description: Of network_id, tls_group, flooding, and the timers, limits and restoration switches that the router runs.
         peer_address_digest: {type: string, description: Of the addresses of the links and replicas that the router runs.}
+        max_tunnels: {type: integer, description: The most tunnels that the router saves.}
         has_pending_work: {type: boolean, description: "A request, a setup or a scheduled move is unfinished."}
         has_pending_moves: {type: boolean, description: The part of that work that moves tunnels which are up.}
         replicas:

@@ -55,3 +55,8 @@ Only the ends of the covered links saved a drain, so it missed a link that joine
 every router would miss new routers, and fail whenever any router is down. Instead the topology record lists the saved drains, and a router adopts those of
 reachable routers that concern it. Adopted drains are neither saved nor advertised, so an undrain ends them. Exploration detects the mutation
 `srlg_drain_ignores_joining_link` at seed 147.
+
+## Several partners
+
+The head-ends learned to move every partner that blocks a path, and the model still moved one, so `plan` named a tunnel as down that returned. The model now calls
+`find_diverse_set` too, and reads `core/model/setup_policy.h` for drains, admission levels, detours and partner moves. The order of the search stages is still written twice.

@@ -75,7 +75,7 @@ class CutPredictor {
     for (const PlannedTunnel& entry : compute_plan()) {
       const TunnelIndex index = indexes.at(entry.id);
       if (entry.bypass) {
-        head_ends_.signal_path(index, entry.planned_edges);
+        head_ends_.signal_path({index}, entry.planned_edges);
       } else if (entry.is_unplaced()) {
         postponed_.insert(index);
       } else if (!entry.is_head_end_routed) {
@@ -95,7 +95,7 @@ class CutPredictor {
 
   bool signal_planned_route(TunnelIndex index) {
     const auto route = planned_routes_.extract(index);
-    return route && head_ends_.signal_path(index, route.mapped());
+    return route && head_ends_.signal_path({index}, route.mapped());
   }
 
   // Returns whether one came up. Repeating it ends, because a tunnel preempts only lower priorities.

@@ -132,7 +132,7 @@ class DrainPredictor {
     query.get().level = AdmissionLevel::kPreempt;
     if (const std::optional<Path> path = finder_.find_path(view_, query.get())) {
       for (const TunnelIndex victim :
-           model_.find_victims(index, path->edges).value_or(std::vector<TunnelIndex>())) {
+           model_.find_victims(index, spec, path->edges).value_or(std::vector<TunnelIndex>())) {
         obstacle.blocking_tunnels.push_back(model_.get_tunnels()[victim].get_name());
       }
     }

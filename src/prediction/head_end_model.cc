@@ -42,6 +42,7 @@ HeadEndModel::HeadEndModel(const NetworkModel& initial, std::span<const EdgeInde
 
 std::vector<TunnelIndex> HeadEndModel::list_down_tunnels() const {
   std::vector<TunnelIndex> indexes(down_tunnels_.begin(), down_tunnels_.end());
+  std::erase_if(indexes, [this](TunnelIndex index) { return !model_.get_tunnels()[index].is_saved; });
   model_.sort_for_setup(indexes);
   return indexes;
 }
@@ -53,21 +54,33 @@ bool HeadEndModel::is_on_drain(TunnelIndex index) const {
 bool HeadEndModel::start_random_run(std::uint64_t max_effort) {
   blocked_tunnels_.clear();
   for (const TunnelIndex index : changed_tunnels_) {
-    set_path(index, initial_.get_tunnels()[index].edges);
+    const ModelTunnel& initial = initial_.get_tunnels()[index];
+    if (const ModelTunnel& tunnel = model_.get_tunnels()[index];
+        tunnel.view != initial.view || tunnel.is_saved != initial.is_saved) {
+      replace_request(index, *initial.view, initial.is_saved);
+    }
+    set_path(index, initial.edges);
   }
   involved_tunnels_.merge(std::exchange(changed_tunnels_, {}));
   path_changes_.clear();
   victims_.clear();
+  recent_victims_.clear();
+  has_shortage_ = false;
   deviation_probability_ = 0.7 * draw_fraction();
-  const std::size_t tunnel_count = involved_tunnels_.size() + 1;
-  const std::size_t max_run_count =
-      std::min(kRandomRunsPerTunnelPair * tunnel_count * tunnel_count, kMaxRandomRunCount);
-  const std::uint64_t effort =
-      finder_.get_effort() + stale_finder_.get_effort() + (kEffortPerDraw * draw_count_);
+  const std::uint64_t effort = finder_.get_effort() + stale_finder_.get_effort() + other_effort_;
   ++random_run_count_;
   return random_run_count_ <= kMinRandomRunCount ||
-         (random_run_count_ <= max_run_count &&
+         (random_run_count_ <= get_max_run_count() &&
           effort < (has_contention_ ? kMaxPredictionEffort : max_effort));
+}
+
+std::size_t HeadEndModel::get_max_run_count() const {
+  const std::size_t tunnel_count = involved_tunnels_.size() + 1;
+  return std::min(kRandomRunsPerTunnelPair * tunnel_count * tunnel_count, kMaxRandomRunCount);
+}
+
+bool HeadEndModel::is_sample_small() const {
+  return random_run_count_ <= get_max_run_count();
 }
 
 bool HeadEndModel::has_too_few_runs() const {
@@ -75,12 +88,13 @@ bool HeadEndModel::has_too_few_runs() const {
 }
 
 double HeadEndModel::draw_fraction() {
-  ++draw_count_;
+  add_effort(kEffortPerDraw);
   return std::ldexp(random_(), -32);
 }
 
 void HeadEndModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges) {
-  path_changes_.push_back({index, model_.get_tunnels()[index].edges});
+  const ModelTunnel& tunnel = model_.get_tunnels()[index];
+  path_changes_.push_back({index, tunnel.edges, tunnel.view->spec.bandwidth_mbps});
   changed_tunnels_.insert(index);
   if (edges.empty()) {
     down_tunnels_.insert(index);
@@ -91,18 +105,35 @@ void HeadEndModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges)
   model_.set_path(index, edges);
 }
 
-bool HeadEndModel::signal_path(TunnelIndex index, std::span<const EdgeIndex> edges, bool may_preempt) {
-  const auto victims = model_.find_victims(index, edges);
-  if (!victims || (!victims->empty() && !may_preempt)) {
+void HeadEndModel::replace_request(TunnelIndex index, const TunnelView& view, bool is_saved) {
+  set_path(index, {});
+  model_.replace_request(index, view, is_saved);
+}
+
+bool HeadEndModel::signal_path(const ModelSetup& setup, std::span<const EdgeIndex> edges, bool may_preempt) {
+  const TunnelView& view = *get_request(setup).view;
+  const auto lacks_bandwidth = [&](EdgeIndex edge) {
+    return model_.get_missing_mbps(setup.index, view.spec.bandwidth_mbps, edge) > 0;
+  };
+  const auto victims = !may_preempt && std::ranges::any_of(edges, lacks_bandwidth)
+                           ? std::nullopt
+                           : model_.find_victims(setup.index, view.spec, edges);
+  if (!victims) {
     return false;
   }
   for (const TunnelIndex victim : *victims) {
     set_path(victim, {});
+    record_shortage();
+    preempting_priority_ = std::min(preempting_priority_, view.spec.priority);
+    recent_victims_.push_back(victim);
     if (!initial_.get_tunnels()[victim].edges.empty()) {
       victims_.insert(victim);
     }
   }
-  set_path(index, edges);
+  if (setup.request != nullptr) {
+    replace_request(setup.index, view);
+  }
+  set_path(setup.index, edges);
   return true;
 }
 
@@ -120,7 +151,7 @@ bool HeadEndModel::repair_tunnel(TunnelIndex index) {
       exclusions.pop_back();
     }
   }
-  return bypass && signal_path(index, bypass->apply(edges));
+  return bypass && signal_path({index}, bypass->apply(edges));
 }
 
 bool HeadEndModel::restore_tunnel(TunnelIndex index) {
@@ -129,7 +160,7 @@ bool HeadEndModel::restore_tunnel(TunnelIndex index) {
     ModelQuery query(model_, index);
     query.get().allows_drained = false;
     if (!check_path(view_, query.get(), tunnel.last_edges)) {
-      return signal_path(index, tunnel.last_edges);
+      return signal_path({index}, tunnel.last_edges);
     }
   }
   // Before it preempts, a head-end asks the owners about its own path, but not about a move of its partner.
@@ -164,7 +195,7 @@ bool HeadEndModel::move_tunnel(TunnelIndex index, SetupKind kind, std::span<cons
   return path &&
          (!leaves_drains ||
           model_.list_drained_edges(path->edges).size() < model_.list_drained_edges(edges).size()) &&
-         signal_path(index, path->edges);
+         signal_path({index, kind}, path->edges);
 }
 
 bool HeadEndModel::relieve_congestion(TunnelIndex index) {
@@ -202,6 +233,8 @@ std::optional<Path> HeadEndModel::choose_path(TunnelIndex index, PathQuery query
     if (const std::optional<Path> stale_path = stale_finder_.find_path(stale_view_, query);
         stale_path && !check_path(view_, query, stale_path->edges)) {
       path = describe_path(view_, query, stale_path->edges);
+    } else if (stale_path) {
+      record_shortage();
     }
   }
   Exclusions exclusions(query.excluded_edges.begin(), query.excluded_edges.end());
@@ -237,12 +270,43 @@ PathQuery& HeadEndModel::complete_query(ModelQuery& query, const ModelSetup& set
   return query.get();
 }
 
+const ModelTunnel& HeadEndModel::get_request(const ModelSetup& setup) const {
+  return setup.request != nullptr ? *setup.request : model_.get_tunnels()[setup.index];
+}
+
+// Whether the setup may get a worse path than the best. A request must avoid what other setups hold only
+// briefly: the links of a Path that a later hop refuses, and the former path of a partner that has just
+// changed.
+bool HeadEndModel::may_take_detour(const ModelSetup& setup) const {
+  const ModelTunnel& tunnel = get_request(setup);
+  const auto has_left_path = [this](TunnelIndex index) {
+    return changed_tunnels_.contains(index) && !initial_.get_tunnels()[index].edges.empty();
+  };
+  return setup.request != nullptr ? has_shortage_ || std::ranges::any_of(tunnel.partners, has_left_path)
+                                  : get_setup_policy(setup.kind).crankback_use == CrankbackUse::kCrankback &&
+                                        !tunnel.is_head_end_routed();
+}
+
+bool HeadEndModel::signal_suggestion(const ModelSetup& setup, std::span<const EdgeIndex> edges,
+                                     bool allows_drained) {
+  ModelQuery query(model_, setup.index, get_request(setup));
+  complete_query(query, setup, AdmissionLevel::kIgnoreBandwidth).allows_drained = allows_drained;
+  if (edges.empty() || check_path(view_, query.get(), edges)) {
+    return false;
+  }
+  // The Path that another hop refuses may hold the bandwidth just then.
+  const bool is_own_path = std::ranges::equal(edges, model_.get_tunnels()[setup.index].edges);
+  if ((has_shortage_ && !is_own_path && draw_deviation()) || !signal_path(setup, edges)) {
+    record_shortage();
+    return false;
+  }
+  return true;
+}
+
 bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners) {
-  const ModelTunnel& tunnel = model_.get_tunnels()[setup.index];
   const bool may_preempt = level == AdmissionLevel::kPreempt;
-  const bool allows_detour = !may_preempt && !tunnel.is_head_end_routed() &&
-                             get_setup_policy(setup.kind).crankback_use == CrankbackUse::kCrankback;
-  ModelQuery query(model_, setup.index);
+  const bool allows_detour = !may_preempt && may_take_detour(setup);
+  ModelQuery query(model_, setup.index, get_request(setup));
   const std::optional<Path> path =
       choose_path(setup.index, complete_query(query, setup, level), allows_detour);
   if (!path) {
@@ -250,11 +314,11 @@ bool HeadEndModel::set_up_path(const ModelSetup& setup, AdmissionLevel level, bo
   }
   return (path->is_drained && query.get().allows_drained && may_move_partners && !may_preempt &&
           move_partners(setup, level, /*avoids_drains=*/true)) ||
-         signal_path(setup.index, path->edges, may_preempt);
+         signal_path(setup, path->edges, may_preempt);
 }
 
 bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains) {
-  const ModelTunnel& tunnel = model_.get_tunnels()[setup.index];
+  const ModelTunnel& tunnel = get_request(setup);
   std::vector<TunnelIndex> partners = tunnel.partners;
   std::erase_if(partners, [this](TunnelIndex index) { return model_.get_tunnels()[index].edges.empty(); });
   std::ranges::sort(partners, {}, [this](TunnelIndex index) { return model_.get_tunnels()[index].id; });
@@ -276,10 +340,10 @@ bool HeadEndModel::move_partners(const ModelSetup& setup, AdmissionLevel level, 
     set = choose_diverse_set(query, partners);
   }
   const auto move_partner = [&](const auto& move) {
-    return signal_path(partners[move.first], move.second.edges);
+    return signal_path({partners[move.first], SetupKind::kPartnerMove}, move.second.edges);
   };
   return set && std::ranges::all_of(set->partner_paths, move_partner) &&
-         signal_path(setup.index, set->first.edges, /*may_preempt=*/level == AdmissionLevel::kPreempt);
+         signal_path(setup, set->first.edges, /*may_preempt=*/level == AdmissionLevel::kPreempt);
 }
 
 // The search for a set returns the first solution, which ties decide, and not the best one.

@@ -17,6 +17,8 @@ inline constexpr std::uint64_t kMaxPredictionEffort = 100'000'000;
 struct ModelSetup {
   TunnelIndex index = 0;
   SetupKind kind = SetupKind::kRestoration;
+  // A client's request, from NetworkModel::resolve_request. It replaces the saved one once it has a path.
+  const ModelTunnel* request = nullptr;
 };
 
 class HeadEndModel {
@@ -24,6 +26,7 @@ class HeadEndModel {
   struct PathChange {
     TunnelIndex index = 0;
     std::vector<EdgeIndex> old_edges;
+    Mbps old_bandwidth_mbps = 0;
   };
 
   // `initial` must outlive this object. No new path uses `failed_edges`.
@@ -38,18 +41,39 @@ class HeadEndModel {
   // The tunnels whose initial path uses a drained element.
   [[nodiscard]] const std::vector<TunnelIndex>& get_draining_tunnels() const { return draining_tunnels_; }
   [[nodiscard]] bool is_on_drain(TunnelIndex index) const;
+  // The tunnels that have changed in an earlier run.
+  [[nodiscard]] const std::set<TunnelIndex>& get_involved_tunnels() const { return involved_tunnels_; }
+  // Whether, in any run, a setup has lacked bandwidth that the initial network has, or has had to wait.
+  [[nodiscard]] bool has_had_shortage() const { return has_had_shortage_ || has_contention_; }
+  // The highest priority that has preempted in any run.
+  [[nodiscard]] Priority get_preempting_priority() const { return preempting_priority_; }
+  // Every victim since the last call, also those that were down initially.
+  std::vector<TunnelIndex> take_recent_victims() { return std::exchange(recent_victims_, {}); }
   std::vector<PathChange> take_path_changes() { return std::exchange(path_changes_, {}); }
 
-  // Returns every tunnel to its initial path, and returns whether another run is due. `max_effort` applies
-  // until a setup has had to wait, to preempt or to move a partner. The runs depend only on the model.
+  // Returns every tunnel to its initial request and path, and returns whether another run is due.
+  // `max_effort` applies until a setup has had to wait, to preempt or to move a partner. The runs depend only
+  // on the model.
   bool start_random_run(std::uint64_t max_effort = kMaxPredictionEffort);
   // Returns whether there was such a setup, and the effort has allowed too few runs to rule out a race.
   [[nodiscard]] bool has_too_few_runs() const;
+  [[nodiscard]] std::uint32_t get_random_run_count() const { return random_run_count_; }
+  // Whether the effort limit has ended the runs before a rare race would have shown.
+  [[nodiscard]] bool is_sample_small() const;
+  void add_effort(std::uint64_t effort) { other_effort_ += effort; }
   double draw_fraction();  // From 0 to 1.
 
   void set_path(TunnelIndex index, std::span<const EdgeIndex> edges);
+  // Releases the tunnel's path. See NetworkModel::replace_request.
+  void replace_request(TunnelIndex index, const TunnelView& view, bool is_saved = true);
+  // Applies the policy of `setup` to `query`.
+  PathQuery& complete_query(ModelQuery& query, const ModelSetup& setup, AdmissionLevel level);
   // Each of these returns whether the tunnel has a new path.
-  bool signal_path(TunnelIndex index, std::span<const EdgeIndex> edges, bool may_preempt = false);
+  bool set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners = true);
+  // Tries `edges` without a search. With `allows_drained` they may cross further drained elements.
+  bool signal_suggestion(const ModelSetup& setup, std::span<const EdgeIndex> edges,
+                         bool allows_drained = false);
+  bool signal_path(const ModelSetup& setup, std::span<const EdgeIndex> edges, bool may_preempt = false);
   bool repair_tunnel(TunnelIndex index);
   bool restore_tunnel(TunnelIndex index);
   bool move_tunnel(TunnelIndex index, SetupKind kind, std::span<const EdgeIndex> edges_to_leave = {});
@@ -63,9 +87,10 @@ class HeadEndModel {
   void exclude_random_edge(std::span<const EdgeIndex> edges, Exclusions& exclusions, PathQuery& query);
   std::optional<Path> choose_path(TunnelIndex index, PathQuery query, bool allows_detour = false);
   void credit_released_path(TunnelIndex index, ModelQuery& query);
-  // Applies the policy of `setup` to `query`.
-  PathQuery& complete_query(ModelQuery& query, const ModelSetup& setup, AdmissionLevel level);
-  bool set_up_path(const ModelSetup& setup, AdmissionLevel level, bool may_move_partners = true);
+  [[nodiscard]] const ModelTunnel& get_request(const ModelSetup& setup) const;
+  [[nodiscard]] bool may_take_detour(const ModelSetup& setup) const;
+  [[nodiscard]] std::size_t get_max_run_count() const;
+  void record_shortage() { has_shortage_ = has_had_shortage_ = true; }
   bool move_partners(const ModelSetup& setup, AdmissionLevel level, bool avoids_drains);
   std::optional<DiverseSet> choose_diverse_set(PathQuery query, std::span<const TunnelIndex> partners);
 
@@ -82,10 +107,14 @@ class HeadEndModel {
   std::set<TunnelIndex> down_tunnels_;
   std::set<TunnelIndex> blocked_tunnels_;  // One of their searches has failed in this run.
   bool has_contention_ = false;            // In some run, a blocked tunnel got a path.
+  bool has_shortage_ = false;              // In this run, a Path has been refused, or a tunnel preempted.
+  bool has_had_shortage_ = false;
+  Priority preempting_priority_ = kLowestPriority;
+  std::vector<TunnelIndex> recent_victims_;
   std::vector<PathChange> path_changes_;
 
   std::uint32_t random_run_count_ = 0;
-  std::uint64_t draw_count_ = 0;
+  std::uint64_t other_effort_ = 0;  // Outside of searches.
   std::mt19937 random_{random_run_count_};
   double deviation_probability_ = 0;
 };

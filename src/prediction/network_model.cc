@@ -25,24 +25,114 @@ AdvertisedLink advertise_link(const LinkView& link, const std::set<Drain>& drain
           .measured_delay = link.measured_delay.value_or(Duration{})};
 }
 
+void remove_one_index(std::vector<TunnelIndex>& indexes, TunnelIndex index) {
+  indexes.erase(std::ranges::find(indexes, index));
+}
+
 }  // namespace
 
-NetworkModel::NetworkModel(const ReportedNetwork& state) : drains_(&state.drains) {
+void ReportedNetwork::add_database(DatabaseView database) {
+  database_links = std::move(database.links);
+  std::map<std::string, std::vector<LinkView>> unread_links;
+  for (const DatabaseLinkView& link : database_links) {
+    if (!links.contains(link.from)) {
+      unread_links[link.from].push_back({.name = link.name,
+                                         .neighbor = link.to,
+                                         .is_up = true,
+                                         .capacity_mbps = link.capacity_mbps,
+                                         .reservable_mbps = link.reservable_mbps,
+                                         .reserved_mbps = link.reservable_mbps - link.unreserved_mbps.back(),
+                                         .load_mbps = link.load_mbps,
+                                         .is_drained = link.is_drained,
+                                         .srlgs = link.srlgs,
+                                         .admin_groups = link.admin_groups,
+                                         .metric = link.metric,
+                                         .delay = link.delay});
+    }
+  }
+  links.merge(unread_links);
+}
+
+NetworkModel::NetworkModel(const ReportedNetwork& state, std::span<const TunnelView> unsaved_tunnels)
+    : drains_(&state.drains) {
   for (const auto& [router, links] : state.links) {
     set_links(router, links);
   }
   edge_tunnels_.resize(graph_.get_edges().size());
   for (const TunnelView& view : state.tunnels) {
-    add_tunnel(view);
+    add_tunnel(view, /*is_saved=*/true);
   }
-  link_partners();
-  for (const auto& [router, links] : state.links) {
-    for (const LinkView& link : links) {
-      const EdgeIndex edge =
-          graph_.find_edge(graph_.find_node(make_router_id(router)), make_link_id(link.name));
-      add_reservation(edge, 0, std::max<Mbps>(link.reserved_mbps - get_reserved_mbps(edge), 0));
+  for (const TunnelView& view : unsaved_tunnels) {
+    add_tunnel(view, /*is_saved=*/false);
+  }
+  for (TunnelIndex index = 0; index < tunnels_.size(); ++index) {
+    if (const std::optional<TunnelIndex> partner = find_named_partner(*tunnels_[index].view)) {
+      tunnels_[index].partners.push_back(*partner);
+      tunnels_[*partner].partners.push_back(index);
     }
   }
+  add_unlisted_reservations(state);
+}
+
+// A reservation whose priority the database does not show has priority 0.
+void NetworkModel::add_unlisted_reservations(const ReportedNetwork& state) {
+  const auto find_edge = [this](const std::string& router, const std::string& link) {
+    return graph_.find_edge(graph_.find_node(make_router_id(router)), make_link_id(link));
+  };
+  absl::flat_hash_map<EdgeIndex, const DatabaseLinkView*> advertised_links;
+  for (const DatabaseLinkView& link : state.database_links) {
+    advertised_links.emplace(find_edge(link.from, link.name), &link);
+  }
+  for (const auto& [router, links] : state.links) {
+    for (const LinkView& link : links) {
+      const EdgeIndex edge = find_edge(router, link.name);
+      const auto advertised = advertised_links.find(edge);
+      for (Priority priority = 0; priority < kPriorityCount && get_reserved_mbps(edge) < link.reserved_mbps;
+           ++priority) {
+        Mbps unlisted_mbps = link.reserved_mbps - get_reserved_mbps(edge);
+        if (advertised != advertised_links.end() && priority < kLowestPriority) {
+          unlisted_mbps = std::clamp<Mbps>(graph_.get_details(edge).unreserved_mbps[priority] -
+                                               advertised->second->unreserved_mbps[priority],
+                                           0, unlisted_mbps);
+        }
+        add_reservation(edge, priority, unlisted_mbps);
+      }
+    }
+  }
+}
+
+std::optional<TunnelIndex> NetworkModel::find_tunnel(const std::string& head_end,
+                                                     std::string_view name) const {
+  const auto index = indexes_.find(make_tunnel_id(make_router_id(head_end), name));
+  return index == indexes_.end() ? std::nullopt : std::optional(index->second);
+}
+
+std::optional<TunnelIndex> NetworkModel::find_named_partner(const TunnelView& view) const {
+  const std::string& name = view.spec.constraints.diverse_from;
+  return name.empty() ? std::nullopt : find_tunnel(view.head_end, name);
+}
+
+ModelTunnel NetworkModel::resolve_request(TunnelIndex index, const TunnelView& view) const {
+  ModelTunnel request = resolve_tunnel(view);
+  request.partners = tunnels_[index].partners;
+  if (const std::optional<TunnelIndex> partner = find_named_partner(*tunnels_[index].view)) {
+    remove_one_index(request.partners, *partner);
+  }
+  if (const std::optional<TunnelIndex> partner = find_named_partner(view)) {
+    request.partners.push_back(*partner);
+  }
+  return request;
+}
+
+void NetworkModel::replace_request(TunnelIndex index, const TunnelView& view, bool is_saved) {
+  if (const std::optional<TunnelIndex> partner = find_named_partner(*tunnels_[index].view)) {
+    remove_one_index(tunnels_[*partner].partners, index);
+  }
+  if (const std::optional<TunnelIndex> partner = find_named_partner(view)) {
+    tunnels_[*partner].partners.push_back(index);
+  }
+  tunnels_[index] = resolve_request(index, view);
+  tunnels_[index].is_saved = is_saved;
 }
 
 Mbps NetworkModel::get_reserved_mbps(EdgeIndex edge) const {
@@ -77,31 +167,42 @@ void NetworkModel::set_path(TunnelIndex index, std::span<const EdgeIndex> edges)
   }
 }
 
-std::optional<std::vector<TunnelIndex>> NetworkModel::find_victims(TunnelIndex index,
+Mbps NetworkModel::get_missing_mbps(TunnelIndex index, Mbps bandwidth_mbps, EdgeIndex edge) const {
+  const ModelTunnel& tunnel = tunnels_[index];
+  const Mbps growth_mbps =
+      bandwidth_mbps - (std::ranges::count(tunnel.edges, edge) > 0 ? tunnel.view->spec.bandwidth_mbps : 0);
+  return growth_mbps > 0 ? growth_mbps - graph_.get_edge(edge).free_mbps : 0;
+}
+
+std::optional<std::vector<TunnelIndex>> NetworkModel::find_victims(TunnelIndex index, const TunnelSpec& spec,
                                                                    std::span<const EdgeIndex> edges) const {
-  const TunnelSpec& spec = tunnels_[index].view->spec;
-  std::map<TunnelId, TunnelIndex> indexes;
   // Adds to `victims` what `edge` needs. Returns false if its lower priorities do not suffice.
   const auto add_victims = [&](EdgeIndex edge, const ReserveRequest& request,
                                std::vector<TunnelId>& victims) {
-    Mbps missing_mbps = spec.bandwidth_mbps - graph_.get_edge(edge).free_mbps;
-    if (missing_mbps <= 0 || std::ranges::count(tunnels_[index].edges, edge) > 0) {
+    const Mbps missing_mbps = get_missing_mbps(index, spec.bandwidth_mbps, edge);
+    if (missing_mbps <= 0) {
       return true;
     }
+    // It includes the lower priorities of the tunnels that the model does not list.
+    Mbps preemptible_mbps =
+        graph_.get_details(edge).unreserved_mbps[spec.priority] - graph_.get_edge(edge).free_mbps;
     VictimCandidates candidates;
     std::map<TunnelId, std::optional<TunnelShare>> shares;
     for (const TunnelIndex other : edge_tunnels_[edge]) {
       const TunnelSpec& other_spec = tunnels_[other].view->spec;
+      if (other == index) {
+        preemptible_mbps -= other_spec.priority > spec.priority ? other_spec.bandwidth_mbps : 0;
+        continue;
+      }
       const TunnelShare share{tunnels_[other].id, other_spec.bandwidth_mbps, other_spec.priority};
       candidates.add(share);
       shares[share.tunnel] = share;
-      indexes[share.tunnel] = other;
     }
     const VictimSelection selection =
         candidates.select_for_request(request, missing_mbps, [&](TunnelId tunnel) { return shares[tunnel]; });
     std::ranges::copy_if(selection.victims, std::back_inserter(victims),
                          [&](TunnelId victim) { return std::ranges::count(victims, victim) == 0; });
-    return selection.total_mbps >= missing_mbps;
+    return preemptible_mbps >= missing_mbps;
   };
 
   // As in signaling, the Path claims victims downstream, and each hop chooses again on the way back.
@@ -123,7 +224,7 @@ std::optional<std::vector<TunnelIndex>> NetworkModel::find_victims(TunnelIndex i
   }
   std::vector<TunnelIndex> victims;
   std::ranges::transform(preempted, std::back_inserter(victims),
-                         [&](TunnelId victim) { return indexes.at(victim); });
+                         [this](TunnelId victim) { return indexes_.at(victim); });
   return victims;
 }
 
@@ -170,38 +271,27 @@ std::vector<EdgeIndex> NetworkModel::resolve_path(RouterId head_end,
   return edges;
 }
 
-// A tunnel through a router that did not answer is left out.
-void NetworkModel::add_tunnel(const TunnelView& view) {
+ModelTunnel NetworkModel::resolve_tunnel(const TunnelView& view) const {
   const RouterId head_end = make_router_id(view.head_end);
-  const std::vector<EdgeIndex> edges = resolve_path(head_end, view.path);
-  if (edges.size() != view.path.size()) {
-    return;
-  }
-  tunnels_.push_back({.view = &view,
-                      .id = make_tunnel_id(head_end, view.name),
-                      .head_end = graph_.find_node(head_end),
-                      .tail_end = graph_.find_node(make_router_id(view.spec.tail_end)),
-                      .last_edges = resolve_path(head_end, view.last_path)});
+  ModelTunnel tunnel{.view = &view,
+                     .id = make_tunnel_id(head_end, view.name),
+                     .head_end = graph_.find_node(head_end),
+                     .tail_end = graph_.find_node(make_router_id(view.spec.tail_end)),
+                     .last_edges = resolve_path(head_end, view.last_path)};
   if (view.spec.constraints != Constraints{}) {
-    tunnels_.back().constraints =
-        std::make_shared<ResolvedConstraints>(resolve_constraints(view.spec.constraints));
+    tunnel.constraints = std::make_shared<ResolvedConstraints>(resolve_constraints(view.spec.constraints));
   }
-  set_path(static_cast<TunnelIndex>(tunnels_.size() - 1), edges);
+  return tunnel;
 }
 
-void NetworkModel::link_partners() {
-  absl::flat_hash_map<TunnelId, TunnelIndex> indexes;
-  for (TunnelIndex index = 0; index < tunnels_.size(); ++index) {
-    indexes.emplace(tunnels_[index].id, index);
-  }
-  for (TunnelIndex index = 0; index < tunnels_.size(); ++index) {
-    const TunnelView& view = *tunnels_[index].view;
-    const auto partner =
-        indexes.find(make_tunnel_id(make_router_id(view.head_end), view.spec.constraints.diverse_from));
-    if (partner != indexes.end()) {
-      tunnels_[index].partners.push_back(partner->second);
-      tunnels_[partner->second].partners.push_back(index);
-    }
+// A tunnel through a router that did not answer is left out.
+void NetworkModel::add_tunnel(const TunnelView& view, bool is_saved) {
+  const std::vector<EdgeIndex> edges = resolve_path(make_router_id(view.head_end), view.path);
+  ModelTunnel tunnel = resolve_tunnel(view);
+  const auto index = static_cast<TunnelIndex>(tunnels_.size());
+  if (edges.size() == view.path.size() && indexes_.emplace(tunnel.id, index).second) {
+    tunnels_.emplace_back(std::move(tunnel)).is_saved = is_saved;
+    set_path(index, edges);
   }
 }
 

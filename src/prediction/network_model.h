@@ -1,6 +1,8 @@
 // A copy of a network's links and tunnels, on which a prediction moves reservations.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <optional>
 #include <set>
@@ -17,6 +19,11 @@ struct ReportedNetwork {
   std::vector<TunnelView> tunnels;
   std::set<Drain> drains;
   std::map<Drain, std::set<std::string>> drain_routers;  // Those that have saved each drain.
+  // One router's database, or empty. It shows the priorities of the reservations that `tunnels` lacks.
+  std::vector<DatabaseLinkView> database_links;
+
+  // Sets `database_links`, and adds those of the routers that `links` lacks to `links`.
+  void add_database(DatabaseView database);
 };
 
 using TunnelIndex = std::uint32_t;
@@ -30,6 +37,7 @@ struct ModelTunnel {
   std::vector<TunnelIndex> partners;  // Diversity binds both tunnels.
   std::vector<EdgeIndex> edges;       // Empty while down.
   std::vector<EdgeIndex> last_edges;  // Of a tunnel that was reported down.
+  bool is_saved = true;               // False before its creation and after its deletion.
 
   [[nodiscard]] TunnelName get_name() const { return {view->head_end, view->name}; }
   [[nodiscard]] bool is_head_end_routed() const {
@@ -40,8 +48,9 @@ struct ModelTunnel {
 class NetworkModel {
  public:
   // `state` must outlive the model and its copies. A link is usable if both ends report it up. Bandwidth that
-  // no listed tunnel accounts for stays reserved.
-  explicit NetworkModel(const ReportedNetwork& state);
+  // no listed tunnel accounts for stays reserved. `unsaved_tunnels` must outlive them too, and name the
+  // tunnels that replace_request may create.
+  explicit NetworkModel(const ReportedNetwork& state, std::span<const TunnelView> unsaved_tunnels = {});
 
   // Shows the model's reservations exactly.
   [[nodiscard]] const Graph& get_graph() const { return graph_; }
@@ -49,6 +58,13 @@ class NetworkModel {
   [[nodiscard]] std::span<const TunnelIndex> get_tunnels_on(EdgeIndex edge) const {
     return edge_tunnels_[edge];
   }
+  [[nodiscard]] std::optional<TunnelIndex> find_tunnel(const std::string& head_end,
+                                                       std::string_view name) const;
+  // The result is empty if the graph lacks one of `links`.
+  [[nodiscard]] std::vector<EdgeIndex> resolve_path(RouterId head_end,
+                                                    std::span<const std::string> links) const;
+  // Returns the tunnel as it would be with the request in `view`, without a path.
+  [[nodiscard]] ModelTunnel resolve_request(TunnelIndex index, const TunnelView& view) const;
   [[nodiscard]] Mbps get_reserved_mbps(EdgeIndex edge) const;
   [[nodiscard]] bool is_congested(EdgeIndex edge) const;
   // Lists an edge of a path once if it is drained, and once if it enters a drained transit router.
@@ -59,23 +75,29 @@ class NetworkModel {
   void add_reservation(EdgeIndex edge, Priority priority, Mbps delta_mbps);
   // Moves the tunnel's reservations to `edges`, which may be empty.
   void set_path(TunnelIndex index, std::span<const EdgeIndex> edges);
-  // The tunnels that the ledgers along `edges` would preempt for this one, or nullopt if one would refuse it.
+  // Requires a tunnel without a path. `view` must outlive its use.
+  void replace_request(TunnelIndex index, const TunnelView& view, bool is_saved);
+  // The tunnels that the ledgers along `edges` would preempt for this one with `spec`, or nullopt if one
+  // would refuse it.
   [[nodiscard]] std::optional<std::vector<TunnelIndex>> find_victims(TunnelIndex index,
+                                                                     const TunnelSpec& spec,
                                                                      std::span<const EdgeIndex> edges) const;
+  // The bandwidth that `edge` lacks for this tunnel with `bandwidth_mbps`. It is not positive if that fits.
+  [[nodiscard]] Mbps get_missing_mbps(TunnelIndex index, Mbps bandwidth_mbps, EdgeIndex edge) const;
   // Sorts in the order in which a head-end signals: by priority, then the largest first.
   void sort_for_setup(std::vector<TunnelIndex>& indexes) const;
 
  private:
-  // The result is empty if the graph lacks one of `links`.
-  [[nodiscard]] std::vector<EdgeIndex> resolve_path(RouterId head_end,
-                                                    std::span<const std::string> links) const;
-  void add_tunnel(const TunnelView& view);
-  void link_partners();
+  [[nodiscard]] ModelTunnel resolve_tunnel(const TunnelView& view) const;
+  [[nodiscard]] std::optional<TunnelIndex> find_named_partner(const TunnelView& view) const;
+  void add_tunnel(const TunnelView& view, bool is_saved);
+  void add_unlisted_reservations(const ReportedNetwork& state);
   void set_bandwidth(EdgeIndex edge, Priority priority, Mbps delta_mbps, Mbps load_mbps);
 
   const std::set<Drain>* drains_;
   Graph graph_;
   std::vector<ModelTunnel> tunnels_;
+  absl::flat_hash_map<TunnelId, TunnelIndex> indexes_;
   std::vector<std::vector<TunnelIndex>> edge_tunnels_;
 };
 

@@ -8,6 +8,9 @@ namespace {
 
 // Further changes of a tunnel cause no events, so every run ends.
 constexpr int kMaxPathChangeCount = 32;
+// Further retries of a tunnel wait ever longer, so their number grows only with the logarithm of a run's
+// length.
+constexpr int kMaxPromptRetryCount = 8;
 
 // From far less than the spread of the reviews to several times as much.
 double draw_max_delay(HeadEndModel& head_ends) {
@@ -22,8 +25,17 @@ RandomSchedule::RandomSchedule(HeadEndModel& head_ends)
       max_release_delay_(draw_max_delay(head_ends)),
       max_retry_delay_(draw_max_delay(head_ends)) {}
 
+double RandomSchedule::draw_delay(double max_delay) {
+  return head_ends_.get_random_run_count() == 0 ? 0 : max_delay * head_ends_.draw_fraction();
+}
+
+void RandomSchedule::schedule_retry(TunnelIndex index) {
+  const int doubling_count = std::clamp(++retry_counts_[index] - kMaxPromptRetryCount, 0, 10);
+  events_.emplace(time_ + draw_delay(std::ldexp(max_retry_delay_, doubling_count)), ScheduledEvent{index});
+}
+
 void RandomSchedule::schedule_review(TunnelIndex index, double delay) {
-  events_.emplace(time_ + delay + head_ends_.draw_fraction(), ScheduledEvent{index});
+  events_.emplace(time_ + delay + draw_delay(1), ScheduledEvent{index});
 }
 
 void RandomSchedule::run_until_stable(const Review& review) {
@@ -33,29 +45,41 @@ void RandomSchedule::run_until_stable(const Review& review) {
   for (const TunnelIndex index : head_ends_.get_draining_tunnels()) {
     schedule_review(index, /*delay=*/model_.get_tunnels()[index].view->spec.priority);
   }
-  std::set<TunnelIndex> blocked;
-  std::map<TunnelIndex, int> change_counts;
-  while (!events_.empty()) {
+  change_counts_.clear();
+  retry_counts_.clear();
+  run_events([&](TunnelIndex index) { return handle_tunnel(index, review); });
+  blocked_tunnels_.clear();
+}
+
+void RandomSchedule::run_events(const Review& handler, const std::function<bool()>& is_done) {
+  while (!events_.empty() && !(is_done && is_done())) {
     const auto event = events_.extract(events_.begin());
     const auto [index, is_release] = event.mapped();
     time_ = event.key();
     // A tunnel's own reservations never block its setup.
-    bool has_change = release_former_path(index);
-    if (!is_release && !handle_tunnel(index, review)) {
-      blocked.insert(index);
+    bool has_release = release_former_path(index);
+    if (!is_release && !handler(index)) {
+      blocked_tunnels_.insert(index);
     }
+    std::set<TunnelIndex> due_tunnels;
     for (const HeadEndModel::PathChange& change : head_ends_.take_path_changes()) {
-      if (++change_counts[change.index] <= kMaxPathChangeCount) {
-        has_change = true;
+      if (++change_counts_[change.index] <= kMaxPathChangeCount) {
+        has_release |= !change.old_edges.empty();
         delay_release(change);
-        blocked.insert(change.index);
+        due_tunnels.insert(change.index);
       }
     }
-    if (has_change) {
-      for (const TunnelIndex other : std::exchange(blocked, {})) {
-        events_.emplace(time_ + (max_retry_delay_ * head_ends_.draw_fraction()), ScheduledEvent{other});
-      }
+    if (has_release) {
+      due_tunnels.merge(std::exchange(blocked_tunnels_, {}));
     }
+    std::ranges::for_each(due_tunnels, std::bind_front(&RandomSchedule::schedule_retry, this));
+  }
+}
+
+void RandomSchedule::cancel_events() {
+  events_.clear();
+  while (!unreleased_reservations_.empty()) {
+    release_former_path(unreleased_reservations_.begin()->first);
   }
 }
 
@@ -69,27 +93,29 @@ bool RandomSchedule::handle_tunnel(TunnelIndex index, const Review& review) {
 
 void RandomSchedule::delay_release(const HeadEndModel::PathChange& change) {
   const ModelTunnel& tunnel = model_.get_tunnels()[change.index];
-  const Mbps bandwidth_mbps = tunnel.view->spec.bandwidth_mbps;
   for (const EdgeIndex edge : change.old_edges) {
+    const Mbps released_mbps =
+        change.old_bandwidth_mbps -
+        (std::ranges::count(tunnel.edges, edge) > 0 ? tunnel.view->spec.bandwidth_mbps : 0);
     // What a preemptor or a partner has taken was released before.
-    if (std::ranges::count(tunnel.edges, edge) == 0 &&
-        model_.get_graph().get_edge(edge).free_mbps >= bandwidth_mbps) {
-      model_.add_reservation(edge, 0, bandwidth_mbps);
-      unreleased_edges_[change.index].push_back(edge);
+    if (released_mbps > 0 && model_.get_graph().get_edge(edge).free_mbps >= released_mbps) {
+      model_.add_reservation(edge, 0, released_mbps);
+      unreleased_reservations_[change.index].emplace_back(edge, released_mbps);
     }
   }
-  events_.emplace(time_ + (max_release_delay_ * head_ends_.draw_fraction()),
-                  ScheduledEvent{change.index, true});
+  if (!change.old_edges.empty()) {
+    events_.emplace(time_ + draw_delay(max_release_delay_), ScheduledEvent{change.index, true});
+  }
 }
 
 bool RandomSchedule::release_former_path(TunnelIndex index) {
-  const auto edges = unreleased_edges_.extract(index);
-  if (edges) {
-    for (const EdgeIndex edge : edges.mapped()) {
-      model_.add_reservation(edge, 0, -model_.get_tunnels()[index].view->spec.bandwidth_mbps);
+  const auto reservations = unreleased_reservations_.extract(index);
+  if (reservations) {
+    for (const auto& [edge, bandwidth_mbps] : reservations.mapped()) {
+      model_.add_reservation(edge, 0, -bandwidth_mbps);
     }
   }
-  return !edges.empty();
+  return !reservations.empty();
 }
 
 }  // namespace pomona

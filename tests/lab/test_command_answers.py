@@ -122,10 +122,9 @@ def test_a_dry_run_refuses_a_row_that_a_returning_tunnel_displaces(ring, tmp_pat
     path.write_text("name,head_end,tail_end,bandwidth\nnew,r0,r1,4G\nwaiting,r0,r1,8G\n")
     answer = ring.run_json("apply", path, "--dry-run", "--prune", expected_status=1)
     assert answer["changes"][0]["error"]["code"] == "insufficient_bandwidth"
-    assert "row 2 races" in answer["warnings"][0]
-    assert answer["changes"][0]["uncertain"] and not answer["exact"]
-    is_admitted = ring.run("apply", path, "--prune", expected_status=None).returncode == 0
-    assert ring.fetch("r0", "tunnels/waiting")["state"] == ("down" if is_admitted else "up")
+    assert answer["exact"]
+    ring.run("apply", path, "--prune", expected_status=1)
+    assert ring.fetch("r0", "tunnels/waiting")["state"] == "up"
 
 
 def test_a_dry_run_counts_the_decrease_of_a_down_tunnel(ring):
@@ -133,11 +132,10 @@ def test_a_dry_run_counts_the_decrease_of_a_down_tunnel(ring):
     apply_after_dry_run(ring, "new,r0,r1,6G,7,,\nwaiting,r0,r1,2G,7,,\n", "--prune")
 
 
-def test_a_dry_run_names_a_row_that_races_with_another_head_end(ring, tmp_path):
+def test_apply_leaves_freed_bandwidth_to_a_down_tunnel_of_another_head_end(ring):
     take_down_beside_old_tunnel(ring, "r3")
-    path = tmp_path / "renamed.csv"
-    path.write_text("name,head_end,tail_end,bandwidth\nnew,r0,r1,6G\nwaiting,r3,r1,8G\n")
-    assert "row 2 races" in ring.run_json("apply", path, "--dry-run", "--prune")["warnings"][0]
+    apply_after_dry_run(ring, "new,r0,r1,6G,7,,\nwaiting,r3,r1,8G,7,,\n", "--prune", expected_status=1)
+    assert ring.fetch("r3", "tunnels/waiting")["state"] == "up"
 
 
 def test_a_dry_run_moves_a_partner_onto_freed_bandwidth(ring):
@@ -200,7 +198,9 @@ def test_a_dry_run_names_the_rows_that_compete_and_is_exact_otherwise(ring):
     assert list_uncertain_rows(ring, pair_rows) == []
     competing_rows = "urgent,r2,r1,1G,0,,\nfirst,r0,r1,6G,7,1,\nsecond,r0,r1,6G,7,1,\nhuge,r1,r2,50G,7,,\n"
     assert list_uncertain_rows(ring, competing_rows) == ["first", "second"]
-    assert list_uncertain_rows(ring, "main,r0,r1,1G,0,1,\nlarge,r0,r3,10G,7,1,\n") == ["large"]
+    ordered_rows = "main,r0,r1,1G,0,1,\nlarge,r0,r3,10G,7,1,\n"
+    assert list_uncertain_rows(ring, ordered_rows) == []
+    apply_after_dry_run(ring, ordered_rows)
 
 
 def test_a_dry_run_names_a_row_that_competes_with_a_tunnel_on_a_drain(ring):

@@ -273,8 +273,12 @@ def test_restore_returns_every_tunnel_of_a_full_network(create_lab, tmp_path):
     smaller = create_lab(make_topology([make_link("a", "d"), make_link("a", "b"), make_link("a", "c"),
                                         make_link("d", "spur", capacity_mbps=10)]))
     preview = smaller.run_json("apply", backup, "--dry-run", expected_status=1)
-    assert [change["name"] for change in preview["changes"] if "down_reason" in change] == ["gold", "victim"]
+    certain = {f"{change['head_end']}/{change['name']}": "down" if "down_reason" in change else "up"
+               for change in preview["changes"] if not change.get("uncertain")}
+    assert {"d/gold": "down", "d/victim": "down", "b/orphan": "up"}.items() <= certain.items()
+    assert preview["down"] > 2  # The link a_d lacks the bandwidth for t0 to t5 together.
     assert "SAVED BUT DOWN" in smaller.run("apply", backup, expected_status=1).stdout
+    assert {name: list_tunnels(smaller)[name]["state"] for name in certain} == certain
     assert list_tunnels(smaller).keys() == list_tunnels(lab).keys()
 
 

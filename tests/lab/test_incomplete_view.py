@@ -51,6 +51,23 @@ def test_predictions_name_a_transit_router_that_was_not_read(line, is_listed):
     assert "Not exact: the prediction lacks the links" in text
 
 
+def test_dry_run_takes_links_and_priorities_beyond_the_inventory_from_a_database(line, tmp_path):
+    line.add_tunnel("c", "bulk", "d", 8000, priority=5)
+    wait_until(lambda: any(link["unreserved_mbps"][4] > link["unreserved_mbps"][5]
+                           for link in line.fetch("a", "database")["links"]))
+    inventory = line.read_inventory()
+    inventory["routers"] = [entry for entry in inventory["routers"] if entry["name"] == "a"]
+    inventory_path = tmp_path / "head-end.json"
+    inventory_path.write_text(json.dumps(inventory))
+    inventory_path.chmod(0o600)
+    table = tmp_path / "tunnels.csv"
+    for priority, expected_status in ((6, 1), (4, 0)):
+        table.write_text(f"name,head_end,tail_end,bandwidth,priority\nnew,a,d,5G,{priority}\n")
+        for options in (["--dry-run"], []):
+            run_pomona("--inventory", inventory_path, "apply", table, *options,
+                       expected_status=expected_status)
+
+
 def test_lists_and_short_names_notice_a_router_that_the_inventory_lacks(line):
     for arguments in (["status"], ["tunnel", "list"], ["events"], ["tunnel", "reoptimize"]):
         run_without_routers(line, ["c"], *arguments, is_listed=False)

@@ -6,14 +6,12 @@
 #include <iostream>
 
 #include "cli/common/decimal_mark_option.h"
-#include "cli/network/live_network.h"
 #include "cli/tunnel/backup_paths.h"
 #include "cli/tunnel/change_report.h"
 #include "cli/tunnel/change_submitter.h"
 #include "cli/tunnel/drain_changes.h"
-#include "cli/tunnel/freed_bandwidth.h"
-#include "cli/tunnel/tunnel_limit.h"
-#include "cli/tunnel/uncertain_rows.h"
+#include "cli/tunnel/dry_run.h"
+#include "cli/tunnel/live_target.h"
 #include "formats/backup/backup.h"
 #include "formats/files/files.h"
 #include "formats/topology_import/names.h"
@@ -159,22 +157,36 @@ void write_refused_rows(const std::string& path, const TunnelRequestTable& table
   }
 }
 
-// Corrects the verdicts of the previews, and marks the uncertain ones. Returns warnings.
-std::vector<std::string> model_dry_run(Application& application, const ChangePlan& plan,
-                                       const NetworkState& network, const ChangeOptions& options,
-                                       ChangeResults& results) {
-  if (plan.waves.empty() ||
-      (index_submitted_specs(plan).size() == 1 && plan.deletions.empty() && plan.decreases.empty() &&
-       results.row_errors.empty() && results.down_reasons.empty())) {
-    return {};
+// Whether the router's report that `link` is drained may be due to one of `drains`.
+bool is_covered(const std::string& router, const LinkView& link, const DrainChanges& drains) {
+  return drains.contains({DrainKind::kLink, link.name}) || drains.contains({DrainKind::kRouter, router}) ||
+         std::ranges::any_of(
+             link.srlgs, [&](const std::string& srlg) { return drains.contains({DrainKind::kSrlg, srlg}); });
+}
+
+ChangeResults execute_dry_run(Application& application, const ChangeJob& job,
+                              const DrainChanges& cleared_drains, RouterErrors& unanswered) {
+  ReportedNetwork reported{.links = job.network.links};
+  for (const auto& [name, tunnel] : job.network.tunnels) {
+    reported.tunnels.push_back(tunnel);
   }
-  RouterErrors unanswered;  // The model then has fewer paths.
-  ReportedNetwork live_network = read_live_network(application, unanswered);
-  std::vector<std::string> warnings = apply_freed_bandwidth(live_network, plan, network, options, results);
-  results.uncertain_rows.merge(
-      unanswered.empty() ? list_uncertain_rows(plan, network, options, results, std::move(live_network))
-                         : list_interacting_rows(plan, network, results));
-  return warnings;
+  RequestModelOptions options{.has_cleared_drain = !cleared_drains.empty(),
+                              .has_unread_tunnels = !job.network.unread_head_ends.empty()};
+  for (const auto& [router, status] :
+       query_routers(application, list_answering_routers(reported.links), make_status_call(), unanswered)) {
+    std::ranges::copy_if(status.drains, std::inserter(reported.drains, reported.drains.end()),
+                         [&](const Drain& drain) { return !cleared_drains.contains(drain); });
+    if (status.max_tunnels) {
+      options.max_tunnels.emplace(router, *status.max_tunnels);
+    }
+    for (LinkView& link : reported.links.at(router)) {
+      link.is_drained = link.is_drained && !is_covered(router, link, cleared_drains);
+    }
+  }
+  if (options.has_unread_tunnels) {
+    add_live_database(application, reported);
+  }
+  return predict_changes(job, reported, std::move(options), unanswered);
 }
 
 // Returns whether a row or a deletion has failed, or a tunnel is down that was up in the backup.
@@ -238,21 +250,16 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   // Drains are saved last, since a tunnel that could not leave a drained link needs that link again.
   std::size_t cleared_drain_count = drains.removals.size();
   std::size_t saved_drain_count = drains.additions.size();
-  if (!options.is_dry_run) {
+  ChangeJob job{plan, network, options.changes};
+  ChangeResults results;
+  if (options.is_dry_run) {
+    results = execute_dry_run(application, job, drains.removals, unanswered);
+  } else {
     confirm_pruning(options, plan, drains);
     cleared_drain_count =
         submit_drain_changes(application, drains.removals, /*is_drained=*/false, unanswered);
-  }
-  ChangeResults results =
-      submit_changes(application, plan, network, options.changes, options.is_dry_run, unanswered);
-  if (options.is_dry_run) {
-    for (const std::string& warning : model_dry_run(application, plan, network, options.changes, results)) {
-      print_error_line("pomona: warning: " + warnings.emplace_back(warning));
-    }
-    apply_tunnel_limits(plan, network, results);
-    add_unchanged_down_rows(plan, network, options.changes, results);
-  } else {
-    return_blockers_to_paths(application, plan, network, options.changes, results, unanswered);
+    LiveTarget target(application);
+    results = submit_changes(target, job, unanswered);
     saved_drain_count = submit_drain_changes(application, drains.additions, /*is_drained=*/true, unanswered);
   }
   write_refused_rows(options.refused_path, input.tunnels, results);
@@ -262,6 +269,7 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
   document.update({{"dry_run", options.is_dry_run}, {"warnings", warnings}});
   if (options.is_dry_run) {
     document["exact"] = results.uncertain_rows.empty() && unanswered.empty();
+    document["may_be_preempted"] = std::exchange(document["preempted"], Json::array());
   }
   if (options.changes.is_backup) {
     document.update({{"drains_saved", saved_drain_count}, {"drains_cleared", cleared_drain_count}});

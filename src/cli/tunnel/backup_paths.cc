@@ -1,7 +1,5 @@
 #include "cli/tunnel/backup_paths.h"
 
-#include <thread>
-
 #include "cli/tunnel/change_requests.h"
 #include "cli/tunnel/diversity_groups.h"
 #include "cli/tunnel/release_plan.h"
@@ -9,8 +7,6 @@
 
 namespace pomona {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 // A head-end learns of released bandwidth within two pacing intervals.
@@ -123,15 +119,14 @@ class BlockerFinder {
 
 class PathRestorer {
  public:
-  PathRestorer(Application& application, const ChangePlan& plan, const NetworkState& network,
-               const ChangeOptions& options, ChangeResults& results, RouterErrors& unanswered)
-      : application_(application),
-        plan_(plan),
-        options_(options),
+  PathRestorer(ChangeTarget& target, const ChangeJob& job, ChangeResults& results, RouterErrors& unanswered)
+      : target_(target),
+        plan_(job.plan),
+        options_(job.options),
         results_(results),
         unanswered_(unanswered),
-        routers_(list_answering_routers(network.links)),
-        groups_(find_diversity_groups(plan, {})) {}  // Only the rows' pairs are left.
+        routers_(list_answering_routers(job.network.links)),
+        groups_(find_diversity_groups(job.plan, {})) {}  // Only the rows' pairs are left.
 
   // `must_wait` says that a down tunnel may come up without any request.
   void restore_paths(bool must_wait) {
@@ -143,7 +138,7 @@ class PathRestorer {
     }
     if (!held_names_.empty()) {
       send_requests(std::exchange(held_names_, {}), /*holds_down=*/false);
-      std::this_thread::sleep_for(kMaxTimeWithoutProgress);  // They may find other paths, or preempt.
+      target_.sleep_for(kMaxTimeWithoutProgress);  // They may find other paths, or preempt.
       read_tunnels();
     }
   }
@@ -166,13 +161,13 @@ class PathRestorer {
 
   // Moves tunnels make-before-break, until none is lost or has to return, or none moves.
   void return_blockers(bool must_wait) {
-    const Clock::time_point deadline = Clock::now() + kMaxWaitTime;
-    Clock::time_point last_progress = Clock::now();
+    const Duration deadline = target_.get_elapsed_time() + kMaxWaitTime;
+    Duration last_progress = target_.get_elapsed_time();
     std::map<std::size_t, std::vector<std::string>> last_paths;
     for (read_tunnels(); has_lost_tunnel() || !list_pending_returns().empty(); read_tunnels()) {
       for (const RestoredTunnel& tunnel : tunnels_) {
         if (std::exchange(last_paths[tunnel.row_index], tunnel.view.path) != tunnel.view.path) {
-          last_progress = Clock::now();
+          last_progress = target_.get_elapsed_time();
         }
       }
       read_links();
@@ -181,12 +176,13 @@ class PathRestorer {
         blockers.insert(blocker->name);
       }
       must_wait = must_wait || !blockers.empty();
-      if (!must_wait || Clock::now() >= std::min(deadline, last_progress + kMaxTimeWithoutProgress)) {
+      if (!must_wait ||
+          target_.get_elapsed_time() >= std::min(deadline, last_progress + kMaxTimeWithoutProgress)) {
         return;
       }
       send_requests(held_names_, /*holds_down=*/true);
       send_requests(blockers, /*holds_down=*/false);
-      std::this_thread::sleep_for(kPollInterval);
+      target_.sleep_for(kPollInterval);
     }
   }
 
@@ -214,7 +210,7 @@ class PathRestorer {
                                 std::inserter(down_in_backup, down_in_backup.end()));
     if (down_in_backup.empty() && std::ranges::includes(returning_names_, plan.released)) {
       send_requests(plan.placed, /*holds_down=*/true);
-      std::this_thread::sleep_for(kMaxTimeWithoutProgress);
+      target_.sleep_for(kMaxTimeWithoutProgress);
       send_requests(plan.placed, /*holds_down=*/false);
     }
     send_requests(down_in_backup, /*holds_down=*/true);
@@ -225,7 +221,7 @@ class PathRestorer {
 
   void read_links() {
     std::erase_if(routers_, [&](const std::string& router) { return unanswered_.contains(router); });
-    state_.links = query_routers(application_, routers_, make_links_call(false), unanswered_);
+    state_.links = target_.read_links(routers_, unanswered_);
   }
 
   // Also updates `results_.down_reasons`.
@@ -238,11 +234,9 @@ class PathRestorer {
       }
     }
     state_.tunnels.clear();
-    for (const auto& [head_end, views] : query_routers(application_, {head_ends.begin(), head_ends.end()},
-                                                       make_tunnels_call(), unanswered_)) {
-      for (const TunnelView& view : views) {
-        state_.tunnels.emplace(TunnelName{head_end, view.name}, view);
-      }
+    for (TunnelView& view : target_.read_tunnels({head_ends.begin(), head_ends.end()}, unanswered_)) {
+      TunnelName name{view.head_end, view.name};
+      state_.tunnels.emplace(std::move(name), std::move(view));
     }
     tunnels_.clear();
     for (std::size_t index = 0; index < plan_.rows.size(); ++index) {
@@ -268,29 +262,24 @@ class PathRestorer {
 
   // Holds the tunnels down, or else asks them to take their paths. The next read shows the result.
   void send_requests(const std::set<TunnelName>& names, bool holds_down) {
-    std::map<std::string, std::vector<PutTunnel>> batches;
-    std::size_t open_count = 0;
+    std::vector<RouterRequest> requests;
     for (const RestoredTunnel& tunnel : tunnels_) {
       if (names.contains(tunnel.name)) {
-        PutTunnel& request = batches[tunnel.name.head_end].emplace_back(
-            make_write_request(plan_,
-                               {.row_index = tunnel.row_index,
-                                .expected_revision = tunnel.view.revision,
-                                .holds_down = holds_down},
-                               options_));
+        PutTunnel request = make_write_request(plan_,
+                                               {.row_index = tunnel.row_index,
+                                                .expected_revision = tunnel.view.revision,
+                                                .holds_down = holds_down},
+                                               options_);
         request.restore.value().moves_unchanged = !holds_down;
-        ++open_count;
+        requests.push_back({tunnel.name.head_end, std::move(request)});
       }
     }
-    ApiClient& client = application_.get_client();
-    for (const auto& [head_end, batch] : batches) {
-      client.submit_batch(head_end, batch,
-                          [&](std::size_t /*index*/, const Reply& /*reply*/) { --open_count; });
-    }
-    client.run_until([&] { return open_count == 0; });
+    std::vector<RouterRequest*> pointers(requests.size());
+    std::ranges::transform(requests, pointers.begin(), [](RouterRequest& request) { return &request; });
+    target_.send_requests(pointers);
   }
 
-  Application& application_;
+  ChangeTarget& target_;
   const ChangePlan& plan_;
   const ChangeOptions& options_;
   ChangeResults& results_;
@@ -304,38 +293,15 @@ class PathRestorer {
   std::set<TunnelName> returning_names_;  // Those that a ReleasePlan has placed.
 };
 
-std::map<std::size_t, std::string> list_unchanged_down_rows(const ChangePlan& plan,
-                                                            const NetworkState& network,
-                                                            const ChangeOptions& options) {
-  std::map<std::size_t, std::string> reasons;
-  for (std::size_t index = 0; index < plan.rows.size(); ++index) {
-    const TunnelRequest& request = plan.rows[index].request;
-    if (const TunnelName name{request.head_end, request.name};
-        options.paths.contains(name) && !needs_path(request, network) && !network.tunnels.at(name).is_up) {
-      reasons.emplace(index, network.tunnels.at(name).reason.value_or(Reason{}).message);
-    }
-  }
-  return reasons;
+bool has_unchanged_lost_tunnel(const ChangeJob& job) {
+  return std::ranges::any_of(job.plan.rows, [&](const TunnelRow& row) {
+    const TunnelName name{row.request.head_end, row.request.name};
+    return job.options.paths.contains(name) && !needs_path(row.request, job.network) &&
+           !job.network.tunnels.at(name).is_up;
+  });
 }
 
 }  // namespace
-
-void add_unchanged_down_rows(const ChangePlan& plan, const NetworkState& network,
-                             const ChangeOptions& options, ChangeResults& results) {
-  for (auto& [row_index, reason] : list_unchanged_down_rows(plan, network, options)) {
-    results.down_reasons.emplace(row_index, std::move(reason));
-    results.uncertain_rows.insert(row_index);
-  }
-  // The real run may move or release the tunnels on a path of the backup.
-  for (const std::size_t row_index : list_lost_rows(plan, options, results)) {
-    const TunnelRequest& request = plan.rows[row_index].request;
-    if (!resolve_live_path(network.links, request.head_end,
-                           options.paths.at({request.head_end, request.name}))
-             .empty()) {
-      results.uncertain_rows.insert(row_index);
-    }
-  }
-}
 
 std::vector<std::size_t> list_lost_rows(const ChangePlan& plan, const ChangeOptions& options,
                                         const ChangeResults& results) {
@@ -349,14 +315,15 @@ std::vector<std::size_t> list_lost_rows(const ChangePlan& plan, const ChangeOpti
   return row_indexes;
 }
 
-void return_blockers_to_paths(Application& application, const ChangePlan& plan, const NetworkState& network,
-                              const ChangeOptions& options, ChangeResults& results,
+void return_blockers_to_paths(ChangeTarget& target, const ChangeJob& job, ChangeResults& results,
                               RouterErrors& unanswered) {
+  if (job.options.paths.empty()) {
+    return;
+  }
   // No reply has waited for the verdict on these tunnels.
-  const bool must_wait =
-      !results.victims.empty() || !list_unchanged_down_rows(plan, network, options).empty();
-  if (!options.paths.empty() && (must_wait || !results.down_reasons.empty())) {
-    PathRestorer(application, plan, network, options, results, unanswered).restore_paths(must_wait);
+  const bool must_wait = !results.victims.empty() || has_unchanged_lost_tunnel(job);
+  if (must_wait || !results.down_reasons.empty()) {
+    PathRestorer(target, job, results, unanswered).restore_paths(must_wait);
   }
 }
 

@@ -311,12 +311,12 @@ class ChangePlanner {
 
   // The row of `change` names the tunnel of `partner_index`. With `is_saved_pair`, its saved tunnel does too.
   void order_pair(Change& change, std::size_t partner_index, bool is_saved_pair) {
-    const std::size_t partner_row = changes_[partner_index].submission.row_index;
-    const TunnelRequest& partner = rows_[partner_row].request;
+    const TunnelRequest& partner = rows_[changes_[partner_index].submission.row_index].request;
     const TunnelView* saved_partner = find_saved(partner);
     if (saved_partner != nullptr && is_saved_pair) {
-      plan_.changed_pairs.emplace_back(partner_row, change.submission.row_index);
-    } else if (saved_partner == nullptr || partner.spec.constraints.diverse_from.empty()) {
+      return;  // Either may fit only after the other has changed, so link_partner has made them companions.
+    }
+    if (saved_partner == nullptr || partner.spec.constraints.diverse_from.empty()) {
       // A cycle must have only new tunnels, since a refusal deletes the one that was written first.
       change.prerequisite = partner_index;
     } else if (change.is_saved ||
@@ -353,17 +353,6 @@ bool needs_path(TunnelRequest request, const NetworkState& network) {
     return true;
   }
   return needs_new_lsp(std::move(request.spec), saved->second.spec);
-}
-
-std::map<TunnelName, const TunnelSpec*> index_submitted_specs(const ChangePlan& plan) {
-  std::map<TunnelName, const TunnelSpec*> specs;
-  for (const std::vector<Submission>& wave : plan.waves) {
-    for (const Submission& submission : wave) {
-      const TunnelRequest& request = plan.rows[submission.row_index].request;
-      specs[{request.head_end, request.name}] = &request.spec;
-    }
-  }
-  return specs;
 }
 
 tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& table,

@@ -45,17 +45,11 @@ struct ChangePlan {
   std::vector<std::size_t> decreases;  // The rows that release bandwidth on their present paths.
   // A wave starts when the one before it has been answered.
   std::vector<std::vector<Submission>> waves;
-  // The rows of each saved diverse pair that both change: of the named tunnel, and of the one that names it.
-  // Either may fit only after the other has changed, so they share a wave.
-  std::vector<std::pair<std::size_t, std::size_t>> changed_pairs;
   std::vector<std::string> warnings;
 };
 
 // Returns false if `request` changes at most the description and the prefixes of a saved tunnel.
 bool needs_path(TunnelRequest request, const NetworkState& network);
-
-// Returns the values of the rows in `plan.waves`.
-std::map<TunnelName, const TunnelSpec*> index_submitted_specs(const ChangePlan& plan);
 
 // A wave is small enough for a head-end to answer within its request timeout.
 inline constexpr std::size_t kMaxWaveSize = 2000;

@@ -67,7 +67,8 @@ Json describe_changes(const NetworkState& network, const ChangePlan& plan, const
     const auto existing = network.tunnels.find(name);
     const bool is_new = existing == network.tunnels.end();
     const bool is_unchanged = !is_new && existing->second.spec == rows[index].request.spec;
-    if (is_unchanged && !results.row_errors.contains(index) && !results.down_reasons.contains(index)) {
+    if (is_unchanged && !results.row_errors.contains(index) && !results.down_reasons.contains(index) &&
+        !results.uncertain_rows.contains(index)) {
       ++counts["unchanged"];
       continue;
     }
@@ -120,8 +121,10 @@ void print_changes(const Json& document) {
                        [](const Json& change) { return change.contains("uncertain"); });
   print_first_rows(
       uncertain_rows,
-      {{"UNCERTAIN ROW", "/row"}, {"HEAD-END", "/head_end"}, {"NAME", "/name"}, {"BY ITSELF", "/outcome"}});
+      {{"UNCERTAIN ROW", "/row"}, {"HEAD-END", "/head_end"}, {"NAME", "/name"}, {"PREDICTED", "/outcome"}});
   print_first_rows(document["preempted"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
+  print_first_rows(document.value("may_be_preempted", Json::array()),
+                   {{"HEAD-END", "/head_end"}, {"MAY BE PREEMPTED", "/name"}});
   print_fields(document, {{"Created", "/created"},
                           {"Changed", "/changed"},
                           {"Unchanged", "/unchanged"},
@@ -136,9 +139,8 @@ void print_changes(const Json& document) {
   }
   if (!uncertain_rows.empty()) {
     print_line(
-        fmt::format("Not exact: the real run may differ for {} uncertain rows. They depend on other rows, or "
-                    "on tunnels that "
-                    "may move or return.",
+        fmt::format("Not exact: the real run may differ for {} uncertain rows. They race with other rows, or "
+                    "with tunnels that move or return.",
                     uncertain_rows.size()));
   }
 }

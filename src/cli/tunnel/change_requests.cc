@@ -1,6 +1,18 @@
 #include "cli/tunnel/change_requests.h"
 
 namespace pomona {
+namespace {
+
+// The plan allows such a name only where the write does, in a restore or a saved tunnel. It excludes no link.
+TunnelSpec remove_retired_exclusions(TunnelSpec spec, const NetworkNames& names) {
+  std::erase_if(spec.constraints.exclude_srlgs,
+                [&](const std::string& name) { return !names.srlgs.contains(name); });
+  std::erase_if(spec.constraints.exclude_admin_groups,
+                [&](const std::string& name) { return !names.admin_groups.contains(name); });
+  return spec;
+}
+
+}  // namespace
 
 PutTunnel make_write_request(const ChangePlan& plan, const Submission& submission,
                              const ChangeOptions& options) {
@@ -19,40 +31,12 @@ PutTunnel make_write_request(const ChangePlan& plan, const Submission& submissio
   return request;
 }
 
-PreviewFactory::PreviewFactory(const ChangePlan& plan, const NetworkState& network,
-                               const ChangeOptions& options)
-    : plan_(plan), network_(network), options_(options), submitted_specs_(index_submitted_specs(plan)) {}
-
-PreviewTunnel PreviewFactory::make_request(const Submission& submission) const {
-  const TunnelRequest& tunnel = plan_.rows[submission.row_index].request;
-  PreviewTunnel request{tunnel.name, remove_retired_exclusions(tunnel.spec)};
-  request.restore = make_write_request(plan_, submission, options_).restore;
-  const TunnelName partner{tunnel.head_end, tunnel.spec.constraints.diverse_from};
-  if (const auto submitted = submitted_specs_.find(partner); submitted != submitted_specs_.end()) {
-    if (needs_path({partner.name, partner.head_end, *submitted->second}, network_)) {
-      request.partner = remove_retired_exclusions(*submitted->second);
-    }
-  } else if (!network_.tunnels.contains(partner) || std::ranges::binary_search(plan_.deletions, partner)) {
-    request.spec.constraints.diverse_from.clear();
-  }
-  return request;
-}
-
-PreviewTunnel PreviewFactory::make_reversed_request(const Submission& submission) const {
-  PreviewTunnel request = make_request(submission);
-  std::swap(request.spec, request.partner.value());
-  request.spec.constraints.diverse_from =
-      std::exchange(request.name, std::exchange(request.partner->constraints.diverse_from, ""));
-  return request;
-}
-
-// The plan allows such a name only where the write does, in a restore or a saved tunnel. It excludes no link.
-TunnelSpec PreviewFactory::remove_retired_exclusions(TunnelSpec spec) const {
-  std::erase_if(spec.constraints.exclude_srlgs,
-                [&](const std::string& name) { return !network_.names.srlgs.contains(name); });
-  std::erase_if(spec.constraints.exclude_admin_groups,
-                [&](const std::string& name) { return !network_.names.admin_groups.contains(name); });
-  return spec;
+PreviewTunnel make_pair_preview(const ChangeJob& job, const Submission& submission,
+                                std::size_t partner_row_index) {
+  PutTunnel write = make_write_request(job.plan, submission, job.options);
+  return {write.name, remove_retired_exclusions(std::move(write.spec), job.network.names),
+          remove_retired_exclusions(job.plan.rows[partner_row_index].request.spec, job.network.names),
+          std::move(write.restore)};
 }
 
 }  // namespace pomona

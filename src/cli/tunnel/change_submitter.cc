@@ -1,28 +1,21 @@
 #include "cli/tunnel/change_submitter.h"
 
-#include <fmt/core.h>
-
 #include <ranges>
-#include <thread>
 
-#include "cli/network/live_network.h"
+#include "cli/tunnel/backup_paths.h"
 #include "cli/tunnel/change_requests.h"
-#include "cli/tunnel/diversity_groups.h"
 #include "cli/tunnel/pair_feasibility.h"
 
 namespace pomona {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr int kMaxAttemptCount = 3;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
-constexpr Duration kProgressInterval = std::chrono::seconds(1);
 
-struct Request {
-  std::string head_end;
-  Command command;
-  Reply reply = make_error(ErrorCode::kUnavailable, "not sent");
+struct Request : RouterRequest {
+  Request(const std::string& router, Command router_command)
+      : RouterRequest{router, std::move(router_command)} {}
+
   bool has_unknown_attempt = false;
 };
 
@@ -33,18 +26,15 @@ ChangeError make_change_error(const Request& request) {
 
 class ChangeSubmitter {
  public:
-  ChangeSubmitter(Application& application, const ChangePlan& plan, const NetworkState& network,
-                  const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered)
-      : application_(application),
-        client_(application.get_client()),
-        plan_(plan),
-        network_(network),
-        options_(options),
-        previews_(plan, network, options),
-        is_dry_run_(is_dry_run),
+  ChangeSubmitter(ChangeTarget& target, ChangeJob& job, RouterErrors& unanswered)
+      : target_(target),
+        job_(job),
+        plan_(job.plan),
+        network_(job.network),
+        options_(job.options),
         unanswered_(unanswered),
-        total_count_(is_dry_run ? 0 : plan.confirmations.size() + plan.deletions.size()) {
-    for (const auto& wave : plan.waves) {
+        total_count_(plan_.confirmations.size() + plan_.deletions.size()) {
+    for (const auto& wave : plan_.waves) {
       total_count_ += wave.size();
     }
   }
@@ -52,7 +42,7 @@ class ChangeSubmitter {
   void submit_deletions(std::span<const TunnelName> tunnels) {
     std::vector<Request> requests;
     for (const TunnelName& tunnel : tunnels) {
-      requests.push_back({tunnel.head_end, DeleteTunnel{tunnel.name, network_.tunnels.at(tunnel).revision}});
+      requests.emplace_back(tunnel.head_end, DeleteTunnel{tunnel.name, network_.tunnels.at(tunnel).revision});
     }
     complete_requests(requests);
     for (std::size_t index = 0; index < tunnels.size(); ++index) {
@@ -71,17 +61,13 @@ class ChangeSubmitter {
       if (results_.row_errors.contains(submission.row_index)) {
         continue;  // The first write of this row has failed.
       }
-      if (is_dry_run_ && !needs_path(plan_.rows[submission.row_index].request, network_)) {
-        continue;
-      }
       if (const auto revision = provisional_revisions_.find(submission.row_index);
           revision != provisional_revisions_.end()) {
         submission.expected_revision = revision->second;
       }
       submissions.push_back(submission);
-      requests.push_back({plan_.rows[submission.row_index].request.head_end,
-                          is_dry_run_ ? Command(previews_.make_request(submission))
-                                      : make_write_request(plan_, submission, options_)});
+      requests.emplace_back(plan_.rows[submission.row_index].request.head_end,
+                            make_write_request(plan_, submission, options_));
     }
     complete_requests(requests);
     for (std::size_t index = 0; index < requests.size(); ++index) {
@@ -92,35 +78,16 @@ class ChangeSubmitter {
     report_progress(wave.size());
   }
 
-  // A preview must also be diverse from the partner's present path. So it refuses a row that fits only after
-  // its partner's row, which passes if the partner can go first and the two fit together.
-  void preview_changed_pairs() {
-    std::vector<Request> requests;
-    std::vector<std::size_t> row_indexes;
-    for (const auto& [named_index, naming_index] : plan_.changed_pairs) {
-      if (is_refused(named_index) && takes_new_path(naming_index)) {
-        results_.row_errors.erase(named_index);
-      } else if (is_refused(naming_index) && takes_new_path(named_index)) {
-        requests.push_back(
-            {plan_.rows[naming_index].request.head_end, previews_.make_reversed_request({naming_index})});
-        row_indexes.push_back(naming_index);
-      }
-    }
-    complete_requests(requests);
-    for (std::size_t index = 0; index < requests.size(); ++index) {
-      if (requests[index].reply) {
-        results_.row_errors.erase(row_indexes[index]);
-      }
-    }
-  }
-
   // No order of the waves suits every table. So a refused row is repeated if a row that diverse_from connects
   // with it has been saved since, or if a later wave has changed a saved tunnel.
   void repeat_blocked_rows() {
     if (results_.row_errors.empty()) {
       return;
     }
-    const DiversityGroups groups = find_diversity_groups(plan_, network_);
+    if (!job_.groups) {
+      job_.groups = find_diversity_groups(plan_, network_);
+    }
+    const DiversityGroups& groups = *job_.groups;
     repeat_unblocked_rows(groups);
     repeat_mutual_pairs(/*holds_down=*/false);
     repeat_mutual_pairs(/*holds_down=*/true);
@@ -221,7 +188,8 @@ class ChangeSubmitter {
   std::vector<bool> preview_pairs(std::span<const std::pair<Submission, Submission>> pairs) {
     std::vector<Request> previews;
     for (const auto& [saved, created] : pairs) {
-      previews.push_back({plan_.rows[saved.row_index].request.head_end, previews_.make_request(saved)});
+      previews.emplace_back(plan_.rows[saved.row_index].request.head_end,
+                            make_pair_preview(job_, saved, created.row_index));
     }
     complete_requests(previews);
     std::vector<bool> verdicts;
@@ -237,9 +205,7 @@ class ChangeSubmitter {
     for (const auto& [saved, created] : pairs) {
       requests.push_back({plan_.rows[saved.row_index].request, plan_.rows[created.row_index].request});
     }
-    RouterErrors unread_routers;  // The model then has fewer paths.
-    return pairs.empty() ? std::vector<bool>()
-                         : check_pair_feasibility(read_live_network(application_, unread_routers), requests);
+    return pairs.empty() ? std::vector<bool>() : check_pair_feasibility(target_.read_network(), requests);
   }
 
   // A new tunnel may need the links of a saved one whose row names it, and that row needs the new tunnel to
@@ -270,19 +236,6 @@ class ChangeSubmitter {
     repeat_waves(waves);
   }
 
-  // For the row of a saved tunnel.
-  [[nodiscard]] bool takes_new_path(std::size_t row_index) const {
-    const TunnelRequest& request = plan_.rows[row_index].request;
-    const TunnelSpec& saved = network_.tunnels.at({request.head_end, request.name}).spec;
-    return !results_.row_errors.contains(row_index) &&
-           (request.spec.tail_end != saved.tail_end || request.spec.constraints != saved.constraints);
-  }
-
-  [[nodiscard]] bool is_refused(std::size_t row_index) const {
-    const auto error = results_.row_errors.find(row_index);
-    return error != results_.row_errors.end() && error->second.code == ErrorCode::kRefused;
-  }
-
   // A conditional write fails if an attempt whose outcome was unknown, or another client, has saved the same
   // values. Another client's tunnel must not count as provisional, since it would be changed or deleted.
   void accept_saved_values(const Submission& submission, Request& request) {
@@ -291,7 +244,7 @@ class ChangeSubmitter {
       return;
     }
     const auto& command = std::get<PutTunnel>(request.command);
-    ApiResult<TunnelView> saved = client_.call_router(request.head_end, make_tunnel_call(command.name));
+    ApiResult<TunnelView> saved = target_.read_tunnel({request.head_end, command.name});
     if (saved && saved->spec == command.spec) {
       request.reply = TunnelResult{.tunnel = std::move(*saved)};
     } else if (!saved && request.has_unknown_attempt && is_outcome_unknown(saved.error().code)) {
@@ -309,7 +262,7 @@ class ChangeSubmitter {
         return false;
       }
       const TunnelRequest& tunnel = plan_.rows[entry.first].request;
-      requests.push_back({tunnel.head_end, DeleteTunnel{tunnel.name, entry.second}});
+      requests.emplace_back(tunnel.head_end, DeleteTunnel{tunnel.name, entry.second});
       errors.push_back(&error->second);
       created_revisions_.erase(entry.first);
       return true;
@@ -331,12 +284,8 @@ class ChangeSubmitter {
     const Reply& reply = request.reply;
     last_waves_[row_index] = wave_number_;
     results_.down_reasons.erase(row_index);
-    if (!reply && is_dry_run_ && options_.is_backup && reply.error().code == ErrorCode::kRefused) {
-      results_.down_reasons.emplace(row_index, reply.error().message);
-    } else if (!reply) {
+    if (!reply) {
       results_.row_errors.emplace(row_index, make_change_error(request));
-    } else if (const auto* preview = std::get_if<PathPreview>(&*reply)) {
-      results_.max_tunnels[request.head_end] = preview->max_tunnels;
     } else if (const auto* result = std::get_if<TunnelResult>(&*reply)) {
       if (submission.omits_partner) {
         provisional_revisions_.emplace(row_index, result->tunnel.revision);
@@ -364,13 +313,15 @@ class ChangeSubmitter {
       }
     }
     for (int attempt = 0; attempt < kMaxAttemptCount && !pending.empty(); ++attempt) {
-      std::this_thread::sleep_for(attempt * kRetryDelay);
-      send_requests(pending);
+      if (attempt > 0) {
+        target_.sleep_for(attempt * kRetryDelay);
+      }
+      target_.send_requests(std::vector<RouterRequest*>(pending.begin(), pending.end()));
       std::erase_if(pending, [](const Request* request) {
         return request->reply || !is_outcome_unknown(request->reply.error().code);
       });
       for (Request* request : pending) {
-        request->has_unknown_attempt = !is_dry_run_;
+        request->has_unknown_attempt = true;
       }
     }
     for (const Request* request : pending) {
@@ -380,50 +331,19 @@ class ChangeSubmitter {
     }
   }
 
-  // Returns once each request has its reply. The tunnels of a head-end share one batch.
-  void send_requests(const std::vector<Request*>& requests) {
-    std::size_t open_count = requests.size();
-    const auto store_reply = [&open_count](Request* request, Reply reply) {
-      request->reply = std::move(reply);
-      --open_count;
-    };
-    std::map<std::string, std::pair<std::vector<PutTunnel>, std::vector<Request*>>> batches;
-    for (Request* request : requests) {
-      if (const auto* tunnel = std::get_if<PutTunnel>(&request->command)) {
-        batches[request->head_end].first.push_back(*tunnel);
-        batches[request->head_end].second.push_back(request);
-      } else {
-        client_.submit_command(request->head_end, request->command, std::bind_front(store_reply, request));
-      }
-    }
-    for (const auto& [head_end, batch] : batches) {
-      client_.submit_batch(head_end, batch.first,
-                           [&store_reply, &sent = batch.second](std::size_t index, Reply reply) {
-                             store_reply(sent[index], std::move(reply));
-                           });
-    }
-    client_.run_until([&] { return open_count == 0; });
-  }
-
   void report_progress(std::size_t answered_count) {
     answered_count_ += answered_count;
-    if (Clock::now() - last_report_ >= kProgressInterval || answered_count_ == total_count_) {
-      last_report_ = Clock::now();
-      print_error_line(fmt::format("{} of {} requests answered", answered_count_, total_count_));
-    }
+    target_.report_progress(answered_count_, total_count_);
   }
 
-  Application& application_;
-  ApiClient& client_;
+  ChangeTarget& target_;
+  ChangeJob& job_;
   const ChangePlan& plan_;
   const NetworkState& network_;
   const ChangeOptions& options_;
-  PreviewFactory previews_;
-  bool is_dry_run_;
   RouterErrors& unanswered_;
   std::size_t total_count_;
   std::size_t answered_count_ = 0;
-  Clock::time_point last_report_ = Clock::now();
   ChangeResults results_;
   std::size_t wave_number_ = 0;
   std::map<std::size_t, std::size_t> last_waves_;  // By row index, the number of the wave that last sent it.
@@ -440,24 +360,53 @@ void submit_in_waves(const std::vector<Element>& elements, const auto& submit_wa
   }
 }
 
+// A saved tunnel goes before a request of the same or a lower priority. So the rows of `waves` leave what the
+// deletions and decreases have released to the down tunnels that this returns, and do not race with them. In
+// a backup, the paths say which tunnels are to be up.
+std::vector<TunnelName> list_preceding_tunnels(const ChangeJob& job,
+                                               std::span<const std::vector<Submission>> waves) {
+  if (waves.empty() || job.options.is_backup || (job.plan.deletions.empty() && job.plan.decreases.empty())) {
+    return {};
+  }
+  std::set<TunnelName> changing_names;
+  Priority lowest_priority = 0;
+  for (const Submission& submission : waves | std::views::join) {
+    if (const TunnelRequest& request = job.plan.rows[submission.row_index].request;
+        needs_path(request, job.network)) {
+      changing_names.insert({request.head_end, request.name});
+      lowest_priority = std::max(lowest_priority, request.spec.priority);
+    }
+  }
+  std::vector<TunnelName> names;
+  for (const auto& [name, tunnel] : job.network.tunnels) {
+    if (tunnel.path.empty() && tunnel.spec.priority <= lowest_priority && !changing_names.contains(name) &&
+        !std::ranges::binary_search(job.plan.deletions, name)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
-ChangeResults submit_changes(Application& application, const ChangePlan& plan, const NetworkState& network,
-                             const ChangeOptions& options, bool is_dry_run, RouterErrors& unanswered) {
-  ChangeSubmitter submitter(application, plan, network, options, is_dry_run, unanswered);
-  if (!is_dry_run) {
-    submit_in_waves(plan.confirmations, std::bind_front(&ChangeSubmitter::submit_wave, &submitter));
-    submit_in_waves(plan.deletions, std::bind_front(&ChangeSubmitter::submit_deletions, &submitter));
+ChangeResults submit_changes(ChangeTarget& target, ChangeJob& job, RouterErrors& unanswered) {
+  const ChangePlan& plan = job.plan;
+  ChangeSubmitter submitter(target, job, unanswered);
+  const auto submit_wave = std::bind_front(&ChangeSubmitter::submit_wave, &submitter);
+  submit_in_waves(plan.confirmations, submit_wave);
+  submit_in_waves(plan.deletions, std::bind_front(&ChangeSubmitter::submit_deletions, &submitter));
+  const auto decreases_end = std::ranges::find_if(plan.waves, [&](const std::vector<Submission>& wave) {
+    return !std::ranges::binary_search(plan.decreases, wave.front().row_index);
+  });
+  std::for_each(plan.waves.begin(), decreases_end, submit_wave);
+  if (const auto names = list_preceding_tunnels(job, {decreases_end, plan.waves.end()}); !names.empty()) {
+    target.wait_for_restorations(names);
   }
-  for (const auto& wave : plan.waves) {
-    submitter.submit_wave(wave);
-  }
-  if (is_dry_run) {
-    submitter.preview_changed_pairs();
-  } else {
-    submitter.repeat_blocked_rows();
-  }
-  return submitter.take_results();
+  std::for_each(decreases_end, plan.waves.end(), submit_wave);
+  submitter.repeat_blocked_rows();
+  ChangeResults results = submitter.take_results();
+  return_blockers_to_paths(target, job, results, unanswered);
+  return results;
 }
 
 }  // namespace pomona

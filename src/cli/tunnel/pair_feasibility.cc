@@ -6,66 +6,40 @@
 #include "prediction/model_query.h"
 
 namespace pomona {
-namespace {
 
-// Each request is a tunnel without a path. The saved tunnel of its name gets this suffix, and keeps its path.
-constexpr const char* kPresentSuffix = " present";
-
-void add_requests(ReportedNetwork& network, std::span<const RequestPair> pairs) {
-  std::set<TunnelName> names;
+std::vector<bool> check_pair_feasibility(const ReportedNetwork& network, std::span<const RequestPair> pairs) {
+  std::vector<TunnelView> views;
   for (const TunnelRequest& request : pairs | std::views::join) {
-    names.insert({request.head_end, request.name});
+    views.push_back({.name = request.name, .head_end = request.head_end, .spec = request.spec});
   }
-  for (TunnelView& tunnel : network.tunnels) {
-    if (names.contains({tunnel.head_end, tunnel.name})) {
-      tunnel.name += kPresentSuffix;
-      tunnel.spec.constraints.diverse_from.clear();
-    }
-  }
-  for (const TunnelRequest& request : pairs | std::views::join) {
-    network.tunnels.push_back({.name = request.name, .head_end = request.head_end, .spec = request.spec});
-  }
-}
-
-}  // namespace
-
-std::vector<bool> check_pair_feasibility(ReportedNetwork network, std::span<const RequestPair> pairs) {
-  add_requests(network, pairs);
-  NetworkModel model(network);
-  std::map<TunnelName, TunnelIndex> indexes;
-  for (TunnelIndex index = 0; index < model.get_tunnels().size(); ++index) {
-    indexes.emplace(model.get_tunnels()[index].get_name(), index);
-  }
+  NetworkModel model(network, views);
   const BandwidthView view(model.get_graph());
   PathFinder finder(model.get_graph(), RouterId{});
-  const auto has_paths = [&](const RequestPair& pair) {
-    const auto first = indexes.find({pair[0].head_end, pair[0].name});
-    const auto second = indexes.find({pair[1].head_end, pair[1].name});
-    if (first == indexes.end() || second == indexes.end()) {
-      return false;
+  const auto has_paths = [&](const TunnelView& first_view, const TunnelView& second_view) {
+    const TunnelIndex first = model.find_tunnel(first_view.head_end, first_view.name).value();
+    const TunnelIndex second = model.find_tunnel(second_view.head_end, second_view.name).value();
+    const std::array present_paths{std::pair(first, model.get_tunnels()[first].edges),
+                                   std::pair(second, model.get_tunnels()[second].edges)};
+    for (const auto& [index, edges] : present_paths) {
+      model.set_path(index, {});
     }
-    ModelQuery first_query(model, first->second);
-    ModelQuery second_query(model, second->second);
+    const ModelTunnel first_request = model.resolve_request(first, first_view);
+    const ModelTunnel second_request = model.resolve_request(second, second_view);
+    ModelQuery first_query(model, first, first_request);
+    ModelQuery second_query(model, second, second_request);
     for (PathQuery* query : {&first_query.get(), &second_query.get()}) {
       query->level = AdmissionLevel::kPreempt;
       query->allows_drained = false;
     }
-    return find_diverse_pair(finder, view, first_query.get(), second_query.get()).has_value();
-  };
-  std::vector<bool> verdicts;
-  for (const RequestPair& pair : pairs) {
-    std::map<TunnelIndex, std::vector<EdgeIndex>> present_paths;
-    for (const TunnelRequest& request : pair) {
-      if (const auto index = indexes.find({request.head_end, request.name + kPresentSuffix});
-          index != indexes.end()) {
-        present_paths.emplace(index->second, model.get_tunnels()[index->second].edges);
-        model.set_path(index->second, {});
-      }
-    }
-    verdicts.push_back(has_paths(pair));
+    const bool has_pair = find_diverse_pair(finder, view, first_query.get(), second_query.get()).has_value();
     for (const auto& [index, edges] : present_paths) {
       model.set_path(index, edges);
     }
+    return has_pair;
+  };
+  std::vector<bool> verdicts;
+  for (std::size_t index = 0; index < views.size(); index += 2) {
+    verdicts.push_back(has_paths(views[index], views[index + 1]));
   }
   return verdicts;
 }

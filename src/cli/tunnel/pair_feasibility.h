@@ -10,6 +10,6 @@ using RequestPair = std::array<TunnelRequest, 2>;
 
 // Returns for each of `pairs` whether its requests have two diverse paths in `network`, once both tunnels
 // have released their present paths. The other pairs keep theirs.
-std::vector<bool> check_pair_feasibility(ReportedNetwork network, std::span<const RequestPair> pairs);
+std::vector<bool> check_pair_feasibility(const ReportedNetwork& network, std::span<const RequestPair> pairs);
 
 }  // namespace pomona

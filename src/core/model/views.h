@@ -159,6 +159,7 @@ struct StatusView {
   std::size_t reachable_router_count = 0;
   std::size_t up_tunnel_count = 0;
   std::size_t down_tunnel_count = 0;
+  std::optional<std::uint64_t> max_tunnels;
   bool has_unadvertised_changes = false;  // An own record waits for its pacing timer.
   bool has_pending_work = false;          // A request, a setup or a scheduled move is unfinished.
   bool has_pending_moves = false;         // The part of that work that moves tunnels which are up.

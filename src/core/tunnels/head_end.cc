@@ -134,6 +134,7 @@ void HeadEnd::fill_status(StatusView& status) const {
   status.has_pending_moves |= moves_.has_pending_work();
   status.has_pending_work |= queue_.has_pending_work() || moves_.has_pending_work() ||
                              requests_.has_pending_work() || lifecycle_.has_lost_tunnels();
+  status.max_tunnels = settings_.max_tunnels;
   signaler_.fill_status(status);
   moves_.fill_status(status);
 }

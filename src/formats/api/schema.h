@@ -305,6 +305,7 @@ void visit_fields(auto& fields, Is<StatusView> auto& status) {
   fields.add("reachable_router_count", status.reachable_router_count);
   fields.add("up_tunnel_count", status.up_tunnel_count);
   fields.add("down_tunnel_count", status.down_tunnel_count);
+  fields.add_if_set("max_tunnels", status.max_tunnels);
   fields.add("has_unadvertised_changes", status.has_unadvertised_changes);
   fields.add("has_pending_work", status.has_pending_work);
   fields.add_optional("has_pending_moves", status.has_pending_moves);
