@@ -38,7 +38,7 @@ def test_every_operation_matches_the_description(create_lab):
     assert call("GET", TUNNEL, name="t")["history"]
     assert [hop["router"] for hop in call("POST", TUNNEL + "/trace", name="t")["hops"]] == ["r0", "r1", "r2"]
     table = call("GET", "/v1/forwarding")
-    assert [(entry["action"], entry["prefixes"]) for entry in table["entries"]] == [("push", ["192.0.2.0/24"])]
+    assert [(row["action"], row["prefixes"]) for row in table["entries"]] == [("push", ["192.0.2.0/24"])]
     assert call("POST", "/v1/tunnel-batches", {"tunnels": [{"name": "u", **REQUEST}]})[0]["status"] == 201
     call("DELETE", TUNNEL, None, 204, name="u")
     call("PUT", "/v1/forwarding/acknowledgment", {"boot_id": table["boot_id"], "version": 2}, 204)

@@ -23,8 +23,8 @@ def test_prefixes_outlast_an_export_and_a_backup(ring, tmp_path):
 
 
 def test_an_invalid_prefix_is_named(ring):
-    result = ring.run("tunnel", "add", "r0/video", "--to", "r2", "--bandwidth", "1G", "--prefix", "10.1.2.3/16",
-                      expected_status=2)
+    result = ring.run("tunnel", "add", "r0/video", "--to", "r2", "--bandwidth", "1G",
+                      "--prefix", "10.1.2.3/16", expected_status=2)
     assert "expected 10.1.0.0/16" in result.stderr
     for prefixes in (["2001:db8::/32"], [f"10.{index}.0.0/16" for index in range(65)]):
         status, body = ring.call_api("r0", "PUT", "/v1/tunnels/video",

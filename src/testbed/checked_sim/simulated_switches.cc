@@ -154,46 +154,55 @@ std::optional<std::vector<std::string>> SimulatedSwitches::follow_labels(const T
 void SimulatedSwitches::audit_tables() {
   std::size_t entry_count = 0;
   std::size_t expected_count = 0;
-  for (const auto& [name, state] : switches_) {
-    const std::string& router = name;
+  for (const auto& [router, state] : switches_) {
     if (!is_running(router)) {
       continue;
     }
-    std::optional<ForwardingView> table;
-    simulator_.post_input(router, [&](Router& core) { table = core.get_forwarding_table(); });
-    run_until_done(simulator_, [&] { return table.has_value(); });
-    std::size_t equal_count = 0;
-    for (const ForwardingEntry& entry : table->entries) {
-      const auto match = state.entries.find(make_key(entry));
-      equal_count += match != state.entries.end() && match->second == entry ? 1 : 0;
-      entry_count += entry.action == ForwardingAction::kDrop ? 0 : 1;
-    }
-    if (equal_count != table->entries.size() ||
-        equal_count != state.entries.size() - state.linger_ends.size()) {
-      handle_violation_(fmt::format("the events of {} do not add up to its forwarding table", router));
-    }
-    const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router, 1}).front();
-    for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
-      const auto links = follow_labels({router, tunnel.name});
-      if (tunnel.is_up && links != tunnel.path) {
-        handle_violation_(fmt::format("{}/{} has the path [{}], but its labels lead over [{}]", router,
-                                      tunnel.name, fmt::join(tunnel.path, " "),
-                                      fmt::join(links.value_or(std::vector<std::string>()), " ")));
-      }
-      const auto entry = state.entries.find({0, {router, tunnel.name}});
-      if (entry == state.entries.end() ? !tunnel.spec.prefixes.empty()
-                                       : entry->second.prefixes != tunnel.spec.prefixes) {
-        handle_violation_(fmt::format("the switch of {} lacks the prefixes of {}", router, tunnel.name));
-      }
-    }
+    audit_mirror(router);
+    audit_tunnels(router);
     for (const auto& [key, entry] : state.entries) {
       const auto links = key.first == 0 ? follow_labels(entry.tunnel) : std::nullopt;
       expected_count += links ? links->size() + 1 : 0;
+      entry_count += entry.action == ForwardingAction::kDrop || state.linger_ends.contains(key) ? 0 : 1;
     }
   }
   if (entry_count != expected_count) {
     handle_violation_(fmt::format("the forwarding tables have {} entries, but the tunnels' labels pass {}",
                                   entry_count, expected_count));
+  }
+}
+
+void SimulatedSwitches::audit_mirror(const std::string& router) {
+  std::optional<ForwardingView> table;
+  simulator_.post_input(router, [&](Router& core) { table = core.get_forwarding_table(); });
+  run_until_done(simulator_, [&] { return table.has_value(); });
+  const Switch& state = switches_.at(router);
+  const auto is_mirrored = [&](const ForwardingEntry& entry) {
+    const auto match = state.entries.find(make_key(entry));
+    return match != state.entries.end() && match->second == entry &&
+           !state.linger_ends.contains(match->first);
+  };
+  if (!std::ranges::all_of(table->entries, is_mirrored) ||
+      table->entries.size() != state.entries.size() - state.linger_ends.size()) {
+    handle_violation_(fmt::format("the events of {} do not add up to its forwarding table", router));
+  }
+}
+
+void SimulatedSwitches::audit_tunnels(const std::string& router) {
+  const auto tunnels = query_routers(simulator_, &RouterAccess::fetch_tunnels, {&router, 1}).front();
+  const auto& entries = switches_.at(router).entries;
+  for (const TunnelView& tunnel : tunnels.value_or(std::vector<TunnelView>())) {
+    const auto links = follow_labels({router, tunnel.name});
+    if (tunnel.is_up && links != tunnel.path) {
+      handle_violation_(fmt::format("{}/{} has the path [{}], but its labels lead over [{}]", router,
+                                    tunnel.name, fmt::join(tunnel.path, " "),
+                                    fmt::join(links.value_or(std::vector<std::string>()), " ")));
+    }
+    const auto entry = entries.find({0, {router, tunnel.name}});
+    if (entry == entries.end() ? !tunnel.spec.prefixes.empty()
+                               : entry->second.prefixes != tunnel.spec.prefixes) {
+      handle_violation_(fmt::format("the switch of {} lacks the prefixes of {}", router, tunnel.name));
+    }
   }
 }
 

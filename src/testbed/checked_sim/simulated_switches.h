@@ -45,6 +45,8 @@ class SimulatedSwitches {
   void set_entry(const std::string& router, const ForwardingEntry& entry);
   void erase_entry(const std::string& router, const EntryKey& key);
   void check_owner(const RouterLabel& label);
+  void audit_mirror(const std::string& router);
+  void audit_tunnels(const std::string& router);
 
   Simulator& simulator_;
   ViolationHandler handle_violation_;
