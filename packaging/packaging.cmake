@@ -12,7 +12,7 @@ install(DIRECTORY docs DESTINATION share/doc/pomona)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/pomona OPTIONAL)
 install(FILES ${packaging_directory}/debian/copyright DESTINATION share/doc/pomona)
 install(FILES ${packaging_directory}/pomonad@.service ${packaging_directory}/system-pomonad.slice
-  DESTINATION lib/systemd/system)
+  ${packaging_directory}/pomona-forward@.service DESTINATION lib/systemd/system)
 install(FILES ${packaging_directory}/sysusers.conf DESTINATION lib/sysusers.d RENAME pomona.conf)
 install(FILES ${packaging_directory}/pomona.bash DESTINATION share/bash-completion/completions RENAME pomona)
 

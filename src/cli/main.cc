@@ -29,6 +29,7 @@ int main(int argument_count, char** arguments) {
   pomona::add_export_command(application);
   pomona::add_plan_command(application);
   pomona::add_dashboard_command(application);
+  pomona::add_forward_command(application);
   pomona::add_man_pages_command(application);
   pomona::add_complete_command(application);
   return application.run(argument_count, arguments);

@@ -62,7 +62,10 @@ def test_systemd_accepts_the_unit(root):
     instance = root / "pomonad@lax-1.service"
     instance.write_text(unit.replace("=pomonad ", f"={root}/usr/bin/pomonad "))
     assert "Slice=system-pomonad.slice" in unit
-    for path in (instance, root / "usr/lib/systemd/system/system-pomonad.slice"):
+    forwarder = root / "pomona-forward@lax-1.service"
+    forwarder.write_text((root / "usr/lib/systemd/system/pomona-forward@.service").read_text()
+                         .replace("=pomona ", f"={root}/usr/bin/pomona "))
+    for path in (instance, forwarder, root / "usr/lib/systemd/system/system-pomonad.slice"):
         assert run_tool("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", path) == ""
 
 

@@ -1,1 +1,1 @@
-pomona_add_module(cli_network DEPENDS cli_common checks deployment prediction PRIVATE_DEPENDS api_access config dashboard placement)
+pomona_add_module(cli_network DEPENDS cli_common checks deployment prediction PRIVATE_DEPENDS api_access config dashboard forwarder placement)

@@ -14,5 +14,6 @@ void add_drain_commands(Application& application);
 void add_check_command(Application& application);
 void add_plan_command(Application& application);
 void add_dashboard_command(Application& application);
+void add_forward_command(Application& application);
 
 }  // namespace pomona

@@ -1,0 +1,69 @@
+// A mirror of a router's forwarding table, and the flows that implement it. A packet passes these tables:
+//
+//   0 lease    goes on only while the lease lasts
+//   1 prefix   from the host port, selects the tunnel of the longest prefix; from any other port, goes to
+//   table 3 2 tunnel   pushes the tunnel's label, so a new path changes one flow, whatever the number of
+//   prefixes 3 label    swaps or pops
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <set>
+
+#include "forwarder/openflow.h"
+
+namespace pomona {
+
+inline constexpr std::uint8_t kLeaseTable = 0;
+inline constexpr std::uint8_t kPrefixTable = 1;
+inline constexpr std::uint8_t kTunnelTable = 2;  // Matches the TunnelId in the metadata.
+inline constexpr std::uint8_t kLabelTable = 3;
+
+struct BridgeOptions {
+  std::string host_port;                             // Where traffic enters and leaves the tunnels.
+  std::optional<openflow::MacAddress> host_mac;      // The destination of the frames that leave there.
+  std::map<std::string, std::string> ports_by_link;  // Any other link's port has the link's name.
+};
+
+using PortNumbers = std::map<std::string, openflow::PortNumber>;  // By name.
+
+class FlowTable {
+ public:
+  explicit FlowTable(BridgeOptions options) : options_(std::move(options)) {}
+
+  void set_entry(ForwardingEntry entry);
+  // A swap or pop entry stays until expire_entries(now + kEntryLingerTime).
+  void remove_entry(const ForwardingEntry& entry, TimePoint now);
+  // Changes only the entries that differ.
+  void replace_entries(std::vector<ForwardingEntry> entries, TimePoint now);
+  void expire_entries(TimePoint now);
+
+  // Returns what has changed since the last call, or every flow. An entry whose port is missing has no flow.
+  [[nodiscard]] std::vector<openflow::FlowChange> take_changes(const PortNumbers& ports, bool includes_all);
+  // Returns the ports that take_changes has missed since the last call.
+  [[nodiscard]] std::set<std::string> take_missing_ports() { return std::exchange(missing_ports_, {}); }
+
+ private:
+  void index_prefixes(const ForwardingEntry& entry, bool is_present);
+  std::optional<openflow::PortNumber> find_port(const PortNumbers& ports, const std::string& name);
+  std::optional<openflow::Instructions> make_instructions(const ForwardingEntry& entry,
+                                                          const PortNumbers& ports);
+  [[nodiscard]] std::optional<openflow::Instructions> make_prefix_instructions(Ipv4Prefix prefix) const;
+
+  BridgeOptions options_;
+  absl::btree_map<Label, ForwardingEntry> label_entries_;
+  absl::btree_map<Label, TimePoint> linger_ends_;
+  std::map<TunnelName, ForwardingEntry> tunnel_entries_;
+  std::map<Ipv4Prefix, std::set<TunnelName>> tunnels_by_prefix_;  // No set is empty.
+
+  std::set<Label> changed_labels_;
+  std::set<TunnelName> changed_tunnels_;
+  std::set<Ipv4Prefix> changed_prefixes_;
+  std::set<std::string> missing_ports_;
+};
+
+// The flow that lets packets pass for `duration`, which is positive.
+openflow::FlowChange make_lease_flow(std::chrono::seconds duration);
+
+}  // namespace pomona
