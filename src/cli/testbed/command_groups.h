@@ -10,6 +10,7 @@ void add_lifecycle_commands(Application& application, CLI::App& group);
 void add_run_command(Application& application, CLI::App& group);
 void add_event_commands(Application& application, CLI::App& group);
 void add_feed_command(Application& application, CLI::App& group);
+void add_ping_command(Application& application, CLI::App& group);
 void add_lab_status_command(Application& application, CLI::App& group);
 void add_demo_command(Application& application);
 

@@ -11,6 +11,7 @@ void add_lab_commands(Application& application) {
   add_run_command(application, group);
   add_event_commands(application, group);
   add_feed_command(application, group);
+  add_ping_command(application, group);
   add_lab_status_command(application, group);
   add_demo_command(application);
 }

@@ -2,6 +2,7 @@
 
 #include "cli/testbed/command_groups.h"
 #include "cli/testbed/policy_options.h"
+#include "testbed/lab/lab_switch.h"
 
 namespace pomona {
 
@@ -14,6 +15,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   add_plan_options(command, options.plan);
   command.add_option("--host", options.settings.local_host, "This machine's name in the hosts file");
   command.add_flag("--delay,!--no-delay", options.settings.has_link_delay, "Emulate each link's delay_us");
+  command.add_flag("--forwarding", options.settings.has_switches,
+                   "Also carry real packets, with Open vSwitch; needs root");
   command.add_flag("--fresh", options.clears_data, "First delete the routers' data directories and logs");
   add_data_loss_option(command, options);
   command
@@ -26,6 +29,9 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
 
 LabLaunch::LabLaunch(const LabDirectory& directory, Topology topology, const LaunchOptions& options) {
   const auto start = std::chrono::steady_clock::now();
+  if (options.settings.has_switches) {
+    require_switch_support(topology);
+  }
   create_directories(directory.get_root());
   const FileDescriptor lock = directory.lock_commands();
   lab_ = prepare_lab(directory, std::move(topology), options.plan, options.settings, options.clears_data,
@@ -40,6 +46,9 @@ LabLaunch::LabLaunch(const LabDirectory& directory, Topology topology, const Lau
     if (is_interrupted()) {
       throw CliError(ExitStatus::kFailed, "interrupted");
     }
+  }
+  if (options.settings.has_switches) {
+    start_switches(*lab_);
   }
   duration_ = std::chrono::steady_clock::now() - start;
 }

@@ -8,6 +8,7 @@
 #include "cli/deployment/topology_impact.h"
 #include "cli/testbed/command_groups.h"
 #include "cli/testbed/lab_launch.h"
+#include "testbed/lab/lab_switch.h"
 #include "testbed/lab/reconfiguration.h"
 
 namespace pomona {
@@ -101,6 +102,7 @@ ExitStatus run_apply(Application& application, const LifecycleOptions& options) 
   Topology topology = require_value(read_topology(options.topology_path));
   const FileDescriptor lock = lock_existing_lab(application);
   const Lab lab = load_lab(application);
+  require_same_wiring(lab, topology);
   const TopologyImpact impact = predict_topology_impact(application, topology);
   TopologyImpact unpermitted = impact;
   if (options.is_forced) {

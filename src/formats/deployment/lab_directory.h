@@ -29,6 +29,7 @@ class LabDirectory {
   [[nodiscard]] std::filesystem::path get_settings_file() const { return root_ / "lab.json"; }
   [[nodiscard]] std::filesystem::path get_cuts_file() const { return root_ / "cuts.jsonl"; }
   [[nodiscard]] std::filesystem::path get_secrets_directory() const { return root_ / "secrets"; }
+  [[nodiscard]] std::filesystem::path get_forwarding_directory() const { return root_ / "forwarding"; }
   [[nodiscard]] RouterFiles get_router_files(const std::string& router) const {
     return {root_ / "routers" / router};
   }

@@ -1,3 +1,3 @@
 pomona_add_module(lab
   DEPENDS client deployment testbed_driver api_access testbed_interface transport workload Boost::headers Threads::Threads
-  PRIVATE_DEPENDS files placement storage absl::strings)
+  PRIVATE_DEPENDS files forwarder placement storage absl::strings)

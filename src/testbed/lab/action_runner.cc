@@ -7,6 +7,7 @@
 
 #include "daemon/transport/clock.h"
 #include "testbed/lab/lab_error.h"
+#include "testbed/lab/lab_switch.h"
 
 namespace pomona {
 namespace {
@@ -113,8 +114,9 @@ bool ActionRunner::announce_action(const WorkloadAction& action, UnixTime time) 
   const auto announcement =
       std::make_shared<Announcement>(Announcement{.time = time, .router = get_action_router(action)});
   const auto* kill = std::get_if<KillRouterAction>(&action);
+  // An armed cut would reach the routers before the switch, and hide a part of the outage.
   const bool is_armed =
-      time > read_wall_clock() &&
+      time > read_wall_clock() && !lab_->settings.has_switches &&
       (kill != nullptr ? can_arm_kill(kill->router) : std::holds_alternative<CutAction>(action));
   if (is_armed && kill != nullptr) {
     processes_.schedule_kill(kill->router, time);
@@ -219,6 +221,9 @@ void ActionRunner::apply_action(const WorkloadAction& action, ActionHandler hand
 
 void ActionRunner::apply_cut_or_repair(const WorkloadAction& action, ActionHandler handler) {
   faults_.apply_action(action);
+  if (lab_->settings.has_switches) {
+    apply_cuts_to_switches(*lab_, faults_, find_fault_links(action, faults_.get_index()));
+  }
   // Ends that seem unchanged get their state too, so repeating an action that failed halfway completes it.
   RouterChanges changes = collect_end_states(action, faults_);
   const auto times = std::make_shared<std::map<std::string, UnixTime>>();

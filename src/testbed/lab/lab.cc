@@ -13,8 +13,9 @@ namespace pomona {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestorationPolicy, feedback, detours, plans)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterSettings, flooding, restoration)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LabSettings, local_host, has_link_delay, router_defaults,
-                                                is_changing, joining_routers, starting_routers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LabSettings, local_host, has_link_delay, has_switches,
+                                                router_defaults, is_changing, joining_routers,
+                                                starting_routers)
 
 void require_lab(const LabDirectory& directory) {
   if (!exists(directory.get_settings_file())) {

@@ -37,6 +37,18 @@ std::string read_process_field(pid_t id, std::string_view file, std::string_view
   return input >> word ? word : std::string();
 }
 
+// The process may exit at any time, so no step throws.
+bool has_open_file(pid_t id, const std::function<bool(const std::string& path)>& is_match) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", id), error); entry != end(entry);
+       entry.increment(error)) {
+    if (is_match(read_symlink(entry->path(), error))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Returns whether the process `id` was started for a router of `directory`, and has that router's deleted
 // lock file open. Only the lab passes that descriptor.
 bool holds_deleted_lock(pid_t id, const LabDirectory& directory) {
@@ -47,24 +59,27 @@ bool holds_deleted_lock(pid_t id, const LabDirectory& directory) {
   }
   const RouterFiles files =
       directory.get_router_files(std::filesystem::path(last_argument).parent_path().filename());
-  if (last_argument != files.config.string()) {
-    return false;
-  }
-  // The process may exit at any time, so no step throws.
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", id), error); entry != end(entry);
-       entry.increment(error)) {
-    if (read_symlink(entry->path(), error) == files.process_lock.string() + " (deleted)") {
-      return true;
-    }
-  }
-  return false;
+  return last_argument == files.config.string() && has_open_file(id, [&](const std::string& path) {
+           return path == files.process_lock.string() + " (deleted)";
+         });
+}
+
+// Makes this process a scheduler group with a high weight, which needs CAP_SYS_NICE or a raised RLIMIT_NICE.
+void start_weighted_session() {
+  setsid();
+  constexpr std::string_view kGroupNiceValue = "-15";
+  std::ignore = write(FileDescriptor(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC)).get(),
+                      kGroupNiceValue.data(), kGroupNiceValue.size());
 }
 
 // Runs in the child of vfork, which shares the parent's memory, so it makes system calls only.
 [[noreturn]] void execute_daemon(const char* const* arguments, int null_device, int log,
-                                 const char* lock_path) {
-  setpgid(0, 0);
+                                 const char* lock_path, ProcessGrouping grouping) {
+  if (grouping == ProcessGrouping::kOwnSession) {
+    start_weighted_session();
+  } else {
+    setpgid(0, 0);
+  }
   // A reload that arrives before the daemon handles SIGHUP must not end it.
   signal(SIGHUP, SIG_IGN);
   struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
@@ -81,12 +96,7 @@ bool holds_deleted_lock(pid_t id, const LabDirectory& directory) {
 // Runs in the child of fork, so its workers are processes. An ID stays 0 if its router was not started.
 [[noreturn]] void run_launcher(const std::filesystem::path& daemon, std::span<const RouterFiles> routers,
                                std::span<pid_t> shared_ids) {
-  setsid();
-  // All routers together would otherwise weigh as much as one busy process of another session. This needs
-  // CAP_SYS_NICE, or a raised RLIMIT_NICE.
-  constexpr std::string_view kGroupNiceValue = "-15";
-  std::ignore = write(FileDescriptor(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC)).get(),
-                      kGroupNiceValue.data(), kGroupNiceValue.size());
+  start_weighted_session();  // All routers together would otherwise weigh as much as one busy process.
   for (std::size_t worker = 0; worker < std::min(kSpawnThreadCount, routers.size()); ++worker) {
     if (fork() != 0) {
       continue;
@@ -139,13 +149,14 @@ std::optional<RouterProcess> RouterProcess::find(const RouterFiles& files) {
   return RouterProcess(id, std::move(handle));
 }
 
-std::vector<RouterProcess> RouterProcess::list_with_deleted_lock(const LabDirectory& directory) {
+std::vector<RouterProcess> RouterProcess::list_matching_processes(
+    const std::function<bool(pid_t)>& is_match) {
   std::vector<RouterProcess> processes;
   for (const std::filesystem::path& entry : std::filesystem::directory_iterator("/proc")) {
-    if (pid_t id = 0; absl::SimpleAtoi(entry.filename().string(), &id) && holds_deleted_lock(id, directory)) {
+    if (pid_t id = 0; absl::SimpleAtoi(entry.filename().string(), &id) && is_match(id)) {
       FileDescriptor handle(static_cast<int>(syscall(SYS_pidfd_open, id, 0)));
-      // If `id` still holds the file, it did when the handle was opened.
-      if (handle.is_open() && holds_deleted_lock(id, directory)) {
+      // If `id` still matches, it did when the handle was opened.
+      if (handle.is_open() && is_match(id)) {
         processes.push_back(RouterProcess(id, std::move(handle)));
       }
     }
@@ -153,20 +164,43 @@ std::vector<RouterProcess> RouterProcess::list_with_deleted_lock(const LabDirect
   return processes;
 }
 
+std::vector<RouterProcess> RouterProcess::list_with_deleted_lock(const LabDirectory& directory) {
+  return list_matching_processes([&](pid_t id) { return holds_deleted_lock(id, directory); });
+}
+
+// An operator's shell in a switch's directory has no lock file open.
+std::vector<RouterProcess> RouterProcess::list_switch_processes(const LabDirectory& directory) {
+  const std::string root = weakly_canonical(directory.get_forwarding_directory());
+  const auto is_lock = [&](const std::string& path) {
+    return path.starts_with(root + '/') && (path.ends_with(".lock") || path.ends_with(".lock (deleted)"));
+  };
+  return list_matching_processes([&](pid_t id) {
+    std::error_code error;
+    return std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", id), error).string().starts_with(root) &&
+           has_open_file(id, is_lock);
+  });
+}
+
 pid_t RouterProcess::spawn(const std::filesystem::path& daemon, const RouterFiles& files) {
+  return spawn_program({daemon, "--config", files.config}, files, ProcessGrouping::kOwnGroup);
+}
+
+pid_t RouterProcess::spawn_program(const std::vector<std::string>& arguments, const RouterFiles& files,
+                                   ProcessGrouping grouping) {
   const FileDescriptor null_device(open("/dev/null", O_RDONLY | O_CLOEXEC));
   const FileDescriptor log(open(files.log.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, DEFFILEMODE));
   if (!null_device.is_open() || !log.is_open()) {
     throw std::system_error(errno, std::generic_category(), files.log.string());
   }
-  const std::array<const char*, 4> arguments{daemon.c_str(), "--config", files.config.c_str(), nullptr};
+  std::vector<const char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), &std::string::c_str);
   // posix_spawn cannot take a lock in the child, and fork would copy the page tables of a large workload.
   const pid_t id = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (id == 0) {
-    execute_daemon(arguments.data(), null_device.get(), log.get(), files.process_lock.c_str());
+    execute_daemon(pointers.data(), null_device.get(), log.get(), files.process_lock.c_str(), grouping);
   }
   if (id < 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot start " + daemon.string());
+    throw std::system_error(errno, std::generic_category(), "cannot start " + arguments.front());
   }
   return id;
 }

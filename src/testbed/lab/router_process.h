@@ -5,6 +5,7 @@
 // lab directory can direct a signal at a stranger. See journal/lab-processes.md.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -18,16 +19,25 @@ namespace pomona {
 // parallel.
 constexpr std::size_t kSpawnThreadCount = 8;
 
+// A session of its own gives a process the scheduler weight of all routers together.
+enum class ProcessGrouping : std::uint8_t { kOwnGroup, kOwnSession };
+
 class RouterProcess {
  public:
   static std::optional<RouterProcess> find(const RouterFiles& files);
   // Returns the routers of `directory` whose lock files were deleted while they ran, which find() misses.
   static std::vector<RouterProcess> list_with_deleted_lock(const LabDirectory& directory);
+  // Returns the processes that spawn_program has started for the switches of `directory`, even if it was
+  // deleted.
+  static std::vector<RouterProcess> list_switch_processes(const LabDirectory& directory);
 
   // Starts `daemon` in a process group of its own, and returns its ID once it holds the lock. No other thread
   // may call find() with `files` meanwhile: the child would inherit that descriptor, and unlock by closing
   // it.
   static pid_t spawn(const std::filesystem::path& daemon, const RouterFiles& files);
+  // The same for any program, whose path is the first of `arguments`.
+  static pid_t spawn_program(const std::vector<std::string>& arguments, const RouterFiles& files,
+                             ProcessGrouping grouping);
   // The same for several routers, which share a new session. Linux may make that a scheduler group
   // (sched(7)): they then yield the core to each other, and together cannot starve the caller.
   static std::vector<pid_t> spawn_session(const std::filesystem::path& daemon,
@@ -45,6 +55,7 @@ class RouterProcess {
   [[nodiscard]] bool wait_for_exit(Duration timeout) const;
 
  private:
+  static std::vector<RouterProcess> list_matching_processes(const std::function<bool(pid_t)>& is_match);
   RouterProcess(pid_t id, FileDescriptor handle) : id_(id), handle_(std::move(handle)) {}
 
   pid_t id_;

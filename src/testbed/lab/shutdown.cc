@@ -83,6 +83,7 @@ std::size_t stop_lab(const LabDirectory& directory) {
   std::vector<RouterProcess> processes = find_processes(directory, routers);
   std::ranges::move(RouterProcess::list_with_deleted_lock(directory), std::back_inserter(processes));
   const std::size_t process_count = stop_processes(std::move(processes));
+  stop_processes(RouterProcess::list_switch_processes(directory));
   if (exists(directory.get_inventory_file())) {
     ProcessIds cleared_ids;
     for (const std::string& router : routers) {

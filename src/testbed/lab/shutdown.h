@@ -8,8 +8,8 @@ namespace pomona {
 // Ends the processes of `routers`, paused ones included, and returns how many there were.
 std::size_t stop_routers(const LabDirectory& directory, const std::vector<std::string>& routers);
 
-// Does the same for every router that the lab has ever started, even if its files were deleted, and updates
-// the inventory.
+// Does the same for every router that the lab has ever started, even if its files were deleted. It also stops
+// the switches, and updates the inventory.
 std::size_t stop_lab(const LabDirectory& directory);
 
 // Stops the lab unless release() is called, however this process ends. A helper process does the work when a

@@ -32,6 +32,11 @@ void require_stopped_lab(const LabDirectory& directory) {
         "{} routers of a deleted lab in {} still run, such as process {}; stop them with `lab down`",
         processes.size(), directory.get_root().string(), processes.front().get_id()));
   }
+  if (const auto processes = RouterProcess::list_switch_processes(directory); !processes.empty()) {
+    throw LabError(
+        fmt::format("the switches of the lab in {} still run, such as process {}; stop them with `lab down`",
+                    directory.get_root().string(), processes.front().get_id()));
+  }
 }
 
 // Binds the port as the daemon will, so that a conflict is reported before any router starts.
@@ -116,6 +121,9 @@ Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOpti
   DeploymentPlan plan = apply_plan_options(previous, options);
   if (settings.local_host.empty() && plan.hosts.size() == 1) {
     settings.local_host = plan.hosts.front().name;
+  }
+  if (settings.has_switches && plan.hosts.size() > 1) {
+    throw LabInputError("--forwarding needs a lab on one host");
   }
   // Each machine of a larger lab has its own copy of the plan, and all must name the same network.
   const bool is_only_copy = plan.hosts.size() == 1 || settings.local_host.empty() || previous.routers.empty();

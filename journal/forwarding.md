@@ -1,0 +1,59 @@
+# Forwarding
+
+**Problem.** No packet had followed Pomona's labels. There was no table for a switch, a label was a slot number that the next LSP took at once, and a head-end
+tore its old LSP down as soon as the new one's Resv arrived. A switch that lags by a millisecond would lose packets in every move, and could deliver them to another customer.
+
+All figures are of an `-O1` build on 4 cores that other programs kept busy, so they compare options, and are no benchmark.
+
+## The table
+
+The table is derived, not maintained. `HopTable` lists the hops that a slice has changed, and `ForwardingTable` compares their entries with the published ones at the slice's end.
+Signaling and repairs therefore know nothing of it, and several changes of one hop in a slice are one event. The list starts with the first read.
+
+- Swap entries do not name the incoming link, so a merge point's entry survives a repair unchanged.
+- A tunnel with prefixes and no path has a `drop` entry. Without it, its traffic would follow a shorter prefix to another tail-end during each repair.
+- The changes share the event buffer and its `missed_count`, so there is no second stream protocol.
+
+## Labels
+
+A quarantine needs a bound on how long a switch can send an old label, and a dead forwarder sets none. So the first flow of the pipeline has a hard timeout of 30 s. The forwarder
+renews it after a query for events, whose answer proves the mirror current; the stream alone can be late by any time. The cost: a forwarder that stays dead stops its router's traffic.
+
+| Option | Outcome |
+| --- | --- |
+| One cursor over all 20 bits | Not built. It needs a hash lookup for each age of each keepalive, and a label that is released just ahead of the cursor is still reused at once |
+| Generation bits in the label | Not built. Two bits last for four quick restarts, and cost three quarters of the labels |
+| A first label from the wall clock | Not built. A long-lived label can lie anywhere |
+| Every boot starts at a stored or random label | Built first. My guess that a third byte for each label is free was wrong: it and the 3 bytes of a flag in each Path failed three scenarios on slow links, in networks without any forwarder |
+| **Small labels until packets follow them, then a stored range** | Chosen. Without a forwarder a router sends the same bytes as before, and stores nothing |
+
+A router enters its range when its table is read, or when a Path says that its head-end has entered its own. The Path matters after a lost disk: restorations arrive before the
+forwarder has reconnected. The range's end is stored 4,096 to 8,192 labels ahead, so nothing waits for the disk. What remains is a matter of chance: after a lost or an old disk the new
+range is random, and harms only if it meets an old label that a stale upstream switch still sends within its lease.
+
+## Make-before-break
+
+A hop holds the Resv in `ResvHeld`, the state in which it already waits for victims. Holding it in the outbox of a `Bound` hop looked simpler, but a RepairResv could then overtake it, and
+the head-end would report the old route. After one timeout the router stops holding until the forwarder has caught up, so a dead forwarder costs 200 ms once, not for each setup.
+Lingering is the forwarder's job, because the router's table should not list hops that have no reservation.
+
+## The forwarder
+
+It speaks OpenFlow 1.4 itself, in about 300 lines. `ovs-ofctl` would be a process for each change. `libopenvswitch` would make Open vSwitch a build dependency, and has no stable interface.
+One bundle is in flight, and the changes that arrive meanwhile share the next. Prefixes and labels are in different tables, so a new path changes one flow.
+
+## The lab
+
+Each row adds to the previous one. `pomona-60` carried its 4,000 tunnels, and 20 of them 1,000 packets a second each.
+
+| Step | Lost without a fault | Lost in 20 resizes |
+| --- | --- | --- |
+| One `ovs-vswitchd` with 60 bridges | 4,196 of 54,494 | 7,916 of 73,208 |
+| One for each router, in its own namespace | 195 of 56,592 | 1,963 of 75,613 |
+| Each in a scheduler group of its own | 0 of 55,777 | 0 of 79,205 |
+
+A single switch polls all 540 ports on one thread for each packet, and overflows.
+
+A cut first set the veth pair down. That took 2.4 to 2.9 ms for each link, under a lock that all namespaces share, and the routers of an 11-link conduit learned of it 61 ms after the
+command's start. Now a cut sets the limit of the link's queue to 0, which made that 36 ms, most of it the command's own start. It also gives a one-way cut its direction.
+Cuts are not armed in such a lab: the routers would learn of them before the packets stop, which would flatter the gap.

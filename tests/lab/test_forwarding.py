@@ -1,0 +1,213 @@
+"""Real packets over a private Open vSwitch: `lab up --forwarding`, `pomona forward` and `lab ping`."""
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from lab_harness import POMONA, SOURCE_DIRECTORY, make_link, make_ring, make_topology, run_pomona, wait_until
+
+HAS_SWITCH = os.geteuid() == 0 and shutil.which("ovs-vswitchd", path=os.environ["PATH"] + ":/usr/sbin")
+needs_switch = pytest.mark.skipif(not HAS_SWITCH, reason="forwarding needs root and Open vSwitch")
+PACKET_COUNT = 1500
+
+
+@pytest.fixture
+def lab(create_lab):
+    """A ring with switches, and r0/video over r1 to r2."""
+    topology = make_ring(delay_us=500)
+    topology["links"][2]["metric"] = 20
+    lab = create_lab(topology, "--forwarding")
+    lab.run("tunnel", "add", "r0/video", "--to", "r2", "--bandwidth", "1G", "--prefix", "192.0.2.0/24")
+    return lab
+
+
+def run_in_switch(lab, router, *arguments):
+    """Return the output of a program that runs in the directory and the namespace of a switch."""
+    directory = lab.directory / "forwarding" / "switches" / router
+    return subprocess.run(["nsenter", "--net=netns", *arguments], cwd=directory, check=True, text=True,
+                          env={**os.environ, "OVS_RUNDIR": str(directory)}, capture_output=True).stdout
+
+
+def dump_flows(lab, router_index, selection):
+    return run_in_switch(lab, f"r{router_index}", "ovs-ofctl", "-O", "OpenFlow14", "dump-flows", "bridge",
+                         selection)
+
+
+def list_labels(lab, router_index):
+    return sorted(map(int, re.findall(r"mpls_label=(\d+)", dump_flows(lab, router_index, "table=3"))))
+
+
+def wait_until_bridges_equal_tables(lab):
+    for index in range(4):
+        def has_table(index=index):
+            entries = lab.fetch(f"r{index}", "forwarding")["entries"]
+            return list_labels(lab, index) == sorted({entry["in_label"] for entry in entries} - {0})
+        wait_until(has_table, description=f"the bridge of r{index} equals its table")
+
+
+def ping_during(lab, run_action):
+    """Return the result of a ping of 1,000 packets a second, during which `run_action` runs."""
+    command = [POMONA, "--lab", lab.directory, "--json", "lab", "ping", "r0/video", "--interval", "1ms"]
+    with subprocess.Popen([*command, "--count", "60000"], stdout=subprocess.PIPE) as ping:
+        try:
+            wait_until(lambda: re.search(r"n_packets=\d\d.*priority=65535", dump_flows(lab, 0, "table=1")))
+            run_action()
+            lab.run("lab", "ping", "r0/video", "--count", 300, "--interval", "1ms")
+        finally:
+            ping.send_signal(signal.SIGINT)
+        return json.loads(ping.communicate(timeout=30)[0])
+
+
+def list_switch_processes(lab, subdirectory=""):
+    """Return the command line of each process of the switches, by process ID."""
+    processes = {}
+    for path in Path("/proc").glob("[0-9]*"):
+        try:
+            if os.readlink(path / "cwd").startswith(f"{lab.directory}/forwarding/{subdirectory}"):
+                processes[int(path.name)] = (path / "cmdline").read_text().split("\0")[:-1]
+        except OSError:
+            pass  # The process has exited.
+    return processes
+
+
+@pytest.fixture
+def restart_process(lab):
+    """A function that kills a program of a router's switch, runs an action, and starts it again."""
+    replacements = []
+
+    def restart(router, argument, run_action=lambda: None, prefix=()):
+        (process_id, command), = [item for item in list_switch_processes(lab, f"switches/{router}").items()
+                                  if argument in item[1]]
+        environment = dict(entry.split("=", 1) for entry in
+                           Path(f"/proc/{process_id}/environ").read_text().split("\0")[:-1])
+        os.kill(process_id, signal.SIGKILL)
+        wait_until(lambda: process_id not in list_switch_processes(lab))
+        run_action()
+        directory = lab.directory / "forwarding" / "switches" / router
+        replacements.append(subprocess.Popen([*prefix, *command], cwd=directory, env=environment))
+    yield restart
+    for process in replacements:
+        process.kill()
+        process.wait()
+
+
+@needs_switch
+def test_a_resize_and_a_drain_lose_no_packet(lab):
+    def resize_and_drain():
+        for bandwidth in ("2G", "3G", "1G"):
+            lab.run("tunnel", "resize", "r0/video", bandwidth)
+        lab.run("drain", "router", "r1", "--wait")
+        assert lab.fetch("r0", "tunnels/video")["path"] == ["r3_r0", "r2_r3"]
+        wait_until_bridges_equal_tables(lab)
+    result = ping_during(lab, resize_and_drain)
+    assert result["sent"] == result["received"] > PACKET_COUNT and result["misdelivered"] == 0
+    assert list_labels(lab, 1) == []
+
+
+@needs_switch
+def test_a_cut_acts_on_the_veth_pair_and_the_traffic_returns(lab):
+    result = ping_during(lab, lambda: lab.run("lab", "cut", "r1_r2"))
+    assert 0 < result["longest_gap_ms"] < 2000 and result["misdelivered"] == 0
+    assert "limit 0p" in run_in_switch(lab, "r1", "tc", "qdisc", "show", "dev", "link1")
+
+    # The routers detect a silent cut only after their hold time, so at first only the link drops the packets.
+    lab.run("lab", "cut", "r2_r3", "--mode", "silent")
+    result = lab.run_json("lab", "ping", "r0/video", "--count", 5, "--interval", "10ms", expected_status=1)
+    assert result["sent"] == 5 and result["received"] == 0 and result["longest_gap_ms"] >= 40
+    lab.run("lab", "repair", "r1_r2")
+    wait_until(lambda: lab.run("lab", "ping", "video", "--count", 1, expected_status=None).returncode == 0)
+
+
+@needs_switch
+def test_the_longest_prefix_selects_the_tunnel(lab):
+    def trace_packet(packet):
+        output = run_in_switch(lab, "r0", "ovs-appctl", "ofproto/trace", "bridge", f"in_port=edge,{packet}")
+        match = re.search(r"Datapath actions: .*push_mpls\(label=(\d+)", output)
+        return match and int(match[1])
+
+    def get_label(name):
+        return next(entry["out_label"] for entry in lab.fetch("r0", "forwarding")["entries"]
+                    if entry["tunnel"] == name)
+
+    lab.add_tunnel("r0", "default", "r3", 100, prefixes=["0.0.0.0/0"])
+    wait_until(lambda: trace_packet("ip,nw_dst=203.0.113.1") == get_label("default"))
+    assert trace_packet("ip,nw_dst=192.0.2.7") == get_label("video")
+
+    lab.add_tunnel("r1", "transit", "r3", 100, explicit_hops=[{"router": "r0"}])
+    host_label = f"in_port=edge,mpls,mpls_bos=1,mpls_label={list_labels(lab, 0)[0]}"
+    output = run_in_switch(lab, "r0", "ovs-appctl", "ofproto/trace", "bridge", host_label)
+    assert "Datapath actions: drop" in output
+
+    lab.run("lab", "kill", "r2")
+    wait_until(lambda: trace_packet("ip,nw_dst=192.0.2.7") is None)
+    lab.run("tunnel", "delete", "r0/video")
+    wait_until(lambda: trace_packet("ip,nw_dst=192.0.2.7") == get_label("default"))
+
+
+@needs_switch
+def test_the_bridge_is_resynchronized_after_each_restart(lab, restart_process):
+    def count_acknowledgments():
+        return lab.fetch("r1", "status")["counters"]["forwarder_acknowledgments"]
+
+    def restart_forwarder():
+        old_count = count_acknowledgments()
+        restart_process("r1", "forward")
+        wait_until(lambda: count_acknowledgments() > old_count)
+    result = ping_during(lab, restart_forwarder)
+    assert result["sent"] == result["received"]
+
+    restart_process("r2", "forward", lambda: lab.run("tunnel", "resize", "r0/video", "2G"))
+    assert lab.fetch("r2", "status")["counters"]["forwarder_timeouts"] == 1
+    wait_until_bridges_equal_tables(lab)
+
+    labels = list_labels(lab, 2)
+    lab.run("lab", "kill", "r2")
+    assert list_labels(lab, 2) == labels
+    assert re.search(r"hard_timeout=(2\d|30),.*goto_table:1", dump_flows(lab, 2, "table=0"))
+    lab.run("lab", "start", "r2")
+    wait_until(lambda: lab.fetch("r0", "tunnels/video")["state"] == "up" and list_labels(lab, 2) != labels)
+    wait_until_bridges_equal_tables(lab)
+    assert not set(labels) & set(list_labels(lab, 2))
+
+    restart_process("r1", "ovs-vswitchd", prefix=["nsenter", "--net=netns"])
+    wait_until(lambda: lab.run("lab", "ping", "video", "--count", 1, expected_status=None).returncode == 0)
+
+
+@needs_switch
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_lab_down_leaves_nothing(create_lab, is_deleted):
+    interfaces = sorted(os.listdir("/sys/class/net"))
+    lab = create_lab(make_topology([make_link("a", "b")]), "--forwarding")
+    assert len(list_switch_processes(lab)) == 7
+    assert sorted(os.listdir("/sys/class/net")) == interfaces
+    assert "keeps its routers and links" in lab.run("lab", "apply", lab.write_topology(make_ring()),
+                                                    expected_status=2).stderr
+    if is_deleted:
+        shutil.rmtree(lab.directory)
+    lab.run("lab", "down")
+    assert list_switch_processes(lab) == {}
+    lab.directory.mkdir(exist_ok=True)
+
+
+def test_forwarding_names_what_it_needs(ring, tmp_path):
+    assert "lab up --forwarding" in ring.run("lab", "ping", "video", expected_status=1).stderr
+    topology_path = SOURCE_DIRECTORY / "workloads" / "pomona-60"
+    prefix = ["unshare", "--user"] if os.geteuid() == 0 else []  # Its user is not root.
+    result = subprocess.run([*prefix, POMONA, "--lab", tmp_path / "other", "lab", "up", "--forwarding",
+                             topology_path], capture_output=True, text=True)
+    assert result.returncode == 1 and "needs root" in result.stderr, result.stderr
+    assert not (tmp_path / "other").exists()
+
+
+@pytest.mark.parametrize("option, message", [
+    ("--port=r0_r1", "expected LINK=PORT"), ("--port=r0_r1=host", "repeats"),
+    ("--host-mac=02:00", "MAC address"), ("--port=r0_r1=" + "p" * 16, "1 to 15 bytes")])
+def test_an_invalid_option_of_the_forwarder_is_named(tmp_path, option, message):
+    result = run_pomona("--lab", tmp_path, "forward", "r0", "--switch", tmp_path / "bridge.mgmt",
+                        "--host-port", "host", option, expected_status=2)
+    assert message in result.stderr
