@@ -140,6 +140,9 @@ def test_down_stops_the_routers_of_deleted_files(ring, deleted_path):
     assert "`lab down`" in ring.start(make_ring(), expected_status=1).stderr
     if deleted_path == ".":
         shutil.rmtree(ring.directory)
+    else:
+        for command in [("kill", "r1"), ("status",)]:
+            assert "`lab down`" in ring.run("lab", *command, expected_status=1).stderr
     assert ring.run_json("lab", "down") == {"routers": 4}
     assert ring.list_process_ids() == []
     ring.start(make_ring())

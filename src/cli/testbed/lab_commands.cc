@@ -2,6 +2,7 @@
 
 #include "cli/testbed/command_groups.h"
 #include "testbed/lab/lab_error.h"
+#include "testbed/lab/startup.h"
 
 namespace pomona {
 
@@ -30,7 +31,14 @@ CLI::App& add_lab_command(Application& application, CLI::App& group, const std::
 }
 
 Lab load_lab(const Application& application) {
-  return load_lab(LabDirectory(application.get_lab_directory()));
+  Lab lab = load_lab(LabDirectory(application.get_lab_directory()));
+  // The lab finds a process by its lock file, so it would count a router without one as dead.
+  if (std::ranges::any_of(list_local_routers(lab), [&](const std::string& router) {
+        return !exists(lab.directory.get_router_files(router).process_lock);
+      })) {
+    require_no_deleted_locks(lab.directory);
+  }
+  return lab;
 }
 
 FileDescriptor lock_existing_lab(const Application& application) {

@@ -27,11 +27,7 @@ void require_stopped_lab(const LabDirectory& directory) {
                       directory.get_root().string(), router, process->get_id()));
     }
   }
-  if (const auto processes = RouterProcess::list_with_deleted_lock(directory); !processes.empty()) {
-    throw LabError(fmt::format(
-        "{} routers of a deleted lab in {} still run, such as process {}; stop them with `lab down`",
-        processes.size(), directory.get_root().string(), processes.front().get_id()));
-  }
+  require_no_deleted_locks(directory);
   if (const auto processes = RouterProcess::list_switch_processes(directory); !processes.empty()) {
     throw LabError(
         fmt::format("the switches of the lab in {} still run, such as process {}; stop them with `lab down`",
@@ -161,6 +157,15 @@ void start_lab(Lab& lab, bool clears_data) {
   }
   start_routers(lab.directory, make_local_configs(lab), /*is_interruptible=*/true);
   lab.inventory = get_or_throw(read_inventory(lab.directory.get_inventory_file()));
+}
+
+void require_no_deleted_locks(const LabDirectory& directory) {
+  if (const auto processes = RouterProcess::list_with_deleted_lock(directory); !processes.empty()) {
+    throw LabError(
+        fmt::format("{} routers in {} still run although their files were deleted, such as process {}; stop "
+                    "them with `lab down`",
+                    processes.size(), directory.get_root().string(), processes.front().get_id()));
+  }
 }
 
 void require_free_ports(const RouterConfig& config) {

@@ -15,6 +15,9 @@ Lab prepare_lab(const LabDirectory& directory, Topology topology, const PlanOpti
 // deletes those directories first.
 void start_lab(Lab& lab, bool clears_data);
 
+// Throws if a router of `directory` still runs although its lock file was deleted.
+void require_no_deleted_locks(const LabDirectory& directory);
+
 // Throws if another process listens on a port of `config`. Its answers would pass for those of the router.
 void require_free_ports(const RouterConfig& config);
 
