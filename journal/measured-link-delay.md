@@ -14,9 +14,13 @@ The head-ends already review their tunnels after a changed delay, so the moves n
 | Half of the round trip | Wrong for a link that is declared as 1 ms one way and 100 ms back. Each end now announces its declared delay |
 | Only the local lag as "overload" | A router on an idle machine would blame the link for its neighbor's batching. Frames now carry `is_backlogged` |
 | No allowance for the rate (tried) | 45 links behind one bottleneck of 10 Mbit/s advertised 7 ms instead of 1, and links of 64 kbit/s changed their records. Two scenarios failed their final checks, and passed with the allowance |
-| That allowance alone (tried) | During a restoration over a shared bottleneck of 2 Mbit/s, 4 of 45 links advertised the queue of the others, 13 to 24 ms. A slow link now also needs steady round trips |
+| That allowance alone (tried) | During a restoration over a shared bottleneck of 2 Mbit/s, 4 of 45 links advertised the queue of the others, 13 to 24 ms. Requiring steady round trips on a slow link cured that |
+| An allowance computed from the window, and steady round trips (tried) | On real processes, a fast link of 100 to 160 ms was never advertised, and a steady one only after 14 to 20 s. Undeclared delay keeps the window small, so it is no upper bound of the rate. Replaced by a fixed 25 ms until the window has opened |
 
-**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. An undeclared asymmetry cannot be measured without common clocks.
+**On real processes**, through a delaying proxy, one run each: links of 50 and 180 ms, of 100 to 160 ms, and of 50 ms at 2 Mbit/s or under 100 requests a second were advertised about 10 s after they came up.
+A link of 1 Mbit/s under those requests, and one to a router that was paused for 60 ms in every 62, were not within 45 s.
+
+**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. A control channel below about 300 kbit/s counts as long. An undeclared asymmetry cannot be measured without common clocks.
 
 **A wrong guess.** `LongSlowLinks.EvidenceLeavesRoomForSetups` failed with the first version, and the probes were suspected. The cause was the two bytes of the flag, which shifted the timing.
 That scenario is marginal: of 24 simulator seeds, 2 fail without this change, and 1 with it.

@@ -117,12 +117,11 @@ tl::expected<void, std::string> Adjacency::handle_frame(wire::Frame& frame, Time
         std::min<std::uint64_t>(frame.lease().echo_delay_us(), (now - echoed_at).count()));
     connection.is_outbound_broken =
         connection.pacer.get_window().get_oldest_departure_time() < echoed_at + echo_delay - timers.hold_time;
-    delay_monitor_.record_sample(
-        {.sent_at = echoed_at,
-         .round_trip = connection.lease.get_last_round_trip(),
-         .has_waited = frame.lease().is_backlogged() || is_backlogged(),
-         .transmission_time = connection.pacer.get_window().estimate_transmission_time(timers)},
-        now);
+    delay_monitor_.record_sample({.sent_at = echoed_at,
+                                  .round_trip = connection.lease.get_last_round_trip(),
+                                  .has_waited = frame.lease().is_backlogged() || is_backlogged(),
+                                  .may_be_slow = !connection.pacer.get_window().has_proven_high_rate()},
+                                 now);
   }
   connection.is_keepalive_due |= connection.lease.is_echo_urgent(timers);
   if (frame.lease().adjacency_id() == 0) {

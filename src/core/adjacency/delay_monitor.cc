@@ -12,6 +12,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kDelayAllowance = milliseconds(5);
+// What transmission, and the queues of other links behind the same bottleneck, add to the least delay.
+constexpr Duration kSlowLinkAllowance = milliseconds(25);
 constexpr Duration kExcessTime = seconds(10);
 // A probe wakes both ends, and a link whose keepalives wait unread needs one in every idle interval.
 constexpr Duration kIdleProbeInterval = seconds(5);
@@ -35,6 +37,7 @@ void DelayMonitor::restart_measurement() {
   excess_.reset();
   is_unconfirmed_ = false;
   next_probe_time_ = {};
+  first_sample_time_ = kNever;
   probe_time_ = kNever;
 }
 
@@ -48,7 +51,7 @@ void DelayMonitor::record_sample(const RoundTripSample& sample, TimePoint now) {
     measured_delay_ = delay > get_tolerated_delay() ? delay : Duration{};
   }
   const bool is_excessive =
-      delay - sample.transmission_time >
+      delay - (sample.may_be_slow ? kSlowLinkAllowance : Duration{}) >
       std::max(get_tolerated_delay(), measured_delay_ + get_hysteresis(measured_delay_));
   // Only a probe can show that a measured delay has become too long.
   is_unconfirmed_ = is_excessive || measured_delay_ > Duration{};
@@ -59,18 +62,15 @@ void DelayMonitor::record_sample(const RoundTripSample& sample, TimePoint now) {
   } else if (is_probe) {
     excess_ = {now, delay};
   }
-  if (is_probe && excess_) {
-    excess_->greatest_probe_delay = std::max(excess_->greatest_probe_delay, delay);
-    // A slow link may share its bottleneck. The queues of the other links vary, which a long path does not.
-    if (sample.transmission_time > Duration{} &&
-        2 * excess_->greatest_probe_delay > 3 * excess_->least_delay) {
-      excess_.reset();
-    } else if (now >= excess_->start + kExcessTime) {
-      measured_delay_ = std::exchange(excess_, std::nullopt)->least_delay;
-    }
+  if (is_probe && excess_ && now >= excess_->start + kExcessTime) {
+    measured_delay_ = std::exchange(excess_, std::nullopt)->least_delay;
   }
+  first_sample_time_ = std::min(first_sample_time_, now);
   if (is_probe || !is_unconfirmed_) {
-    next_probe_time_ = now + (excess_ ? kExcessProbeInterval : kIdleProbeInterval);
+    // The idle interval starts short, since a new connection proves its rate within a few round trips.
+    const Duration idle_interval =
+        std::clamp(now - first_sample_time_, kExcessProbeInterval, kIdleProbeInterval);
+    next_probe_time_ = now + (excess_ ? kExcessProbeInterval : idle_interval);
   }
 }
 

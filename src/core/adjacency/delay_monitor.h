@@ -13,8 +13,8 @@ namespace pomona {
 struct RoundTripSample {
   TimePoint sent_at;
   Duration round_trip{};
-  bool has_waited = false;       // An end was overloaded, or had filled half of its send window.
-  Duration transmission_time{};  // What a low rate may add to each direction. 0 on a fast link.
+  bool has_waited = false;   // An end was overloaded, or had filled half of its send window.
+  bool may_be_slow = false;  // The link has not proven a high rate.
 };
 
 class DelayMonitor {
@@ -38,7 +38,6 @@ class DelayMonitor {
   struct Excess {
     TimePoint start;
     Duration least_delay{};
-    Duration greatest_probe_delay{};
   };
 
   [[nodiscard]] Duration get_tolerated_delay() const;
@@ -46,6 +45,7 @@ class DelayMonitor {
   Duration declared_delay_{};
   Duration reverse_delay_{};
   Duration measured_delay_{};
+  TimePoint first_sample_time_ = kNever;  // Of this connection.
   std::optional<Excess> excess_;
   bool is_unconfirmed_ = false;    // The last sample does not confirm the advertised delay.
   TimePoint next_probe_time_;      // Applies while `is_unconfirmed_`.

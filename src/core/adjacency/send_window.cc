@@ -47,12 +47,8 @@ std::ptrdiff_t SendWindow::get_signaling_allowance() const {
   return free_bytes < kMinFreeBytes ? 0 : free_bytes;
 }
 
-Duration SendWindow::estimate_transmission_time(const Timers& timers) const {
-  constexpr std::ptrdiff_t kPaddedFrameBytes = 1024;  // The transport pads a frame that must wake the peer.
-  const std::ptrdiff_t size_bytes = std::max(size_bytes_, measured_size_bytes_);
-  return size_bytes >= kBurstBytes
-             ? Duration{}
-             : get_target_queueing_delay(timers, {}) * (used_bytes_ + kPaddedFrameBytes) / size_bytes;
+bool SendWindow::is_busy() const {
+  return used_bytes_ > std::max(kUnqueuedInitialBytes, std::max(size_bytes_, measured_size_bytes_) / 2);
 }
 
 TimePoint SendWindow::get_probe_time() const {

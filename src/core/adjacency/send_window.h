@@ -57,9 +57,11 @@ class SendWindow {
     return std::clamp<std::ptrdiff_t>(size_bytes_ + size_bytes_ / 2 - queued_bytes_, 0, size_bytes_);
   }
   // Whether payload has recently taken over half of what the link delivers within the target delay.
-  [[nodiscard]] bool is_busy() const { return 2 * used_bytes_ > std::max(size_bytes_, measured_size_bytes_); }
-  // The part of one direction's delay that a low rate of the link may explain.
-  [[nodiscard]] Duration estimate_transmission_time(const Timers& timers) const;
+  [[nodiscard]] bool is_busy() const;
+  // False on a slow link, but also on a long or jittery one, whose window opens slowly.
+  [[nodiscard]] bool has_proven_high_rate() const {
+    return std::max(size_bytes_, measured_size_bytes_) >= kBurstBytes;
+  }
   [[nodiscard]] std::ptrdiff_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] std::int64_t get_sent_bytes() const { return acknowledged_bytes_ + flight_bytes_; }
   [[nodiscard]] std::int64_t get_acknowledged_bytes() const { return acknowledged_bytes_; }

@@ -58,6 +58,19 @@ TEST_F(MeasuredDelay, LowRateIsNoDelayButDoesNotHideOne) {
   EXPECT_GE(get_link("ac").measured_delay, 100ms);
 }
 
+// The jitter keeps the send window as small as that of a slow link.
+TEST_F(MeasuredDelay, JitterDoesNotHideALongLink) {
+  start_network({{"ab"}});
+  cut_link("ab");
+  repair_link("ab");
+  for (int step = 0; step < 160; ++step) {
+    get_network().set_link_conditions("ab", {.queueing_delay = 100ms + step * 37 % 60 * 1ms});
+    run_for(100ms);
+  }
+
+  EXPECT_GE(get_link("ab").measured_delay, 100ms);
+}
+
 // Router b has no lag of its own on an idle machine, so only a's frames tell it of the overload.
 TEST_F(MeasuredDelay, LateRouterMakesNoLinkLong) {
   start_network({{"ba"}});

@@ -34,7 +34,9 @@ TEST_F(DelayMonitorTest, AdvertisesTheLeastDelayAfterTenSeconds) {
 }
 
 TEST_F(DelayMonitorTest, UnreadKeepalivesAreNoDelayAndCostFewProbes) {
-  run_for(60s, 1ms);
+  run_for(10s, 1ms);
+  probe_count = 0;
+  run_for(62s, 1ms);
   EXPECT_EQ(monitor.get_measured_delay(), 0ms);
   EXPECT_EQ(probe_count, 12);
 }
