@@ -70,6 +70,7 @@ void OverloadPolicy::record_slice(TimePoint due_time, TimePoint now) {
   // One stall does not count.
   const Duration lag = std::min(now - due_time, 2 * kMaxWakeupDelay);
   const Duration sample = std::min(lag, std::exchange(last_lag_, lag));
+  is_shedding_load_ = sample > kMaxWakeupDelay;
   last_saturation_time_ = sample > kSaturationLag ? now : last_saturation_time_;
   const Duration elapsed = std::min(now - std::exchange(last_sample_time_, now), kDecayTime / 4);
   const Duration averaging_time = sample > average_lag_ ? kRiseTime : kDecayTime;

@@ -40,6 +40,8 @@ class OverloadPolicy {
   [[nodiscard]] bool is_batching() const;
   // False while a missing answer is more likely queued than lost, so that a repetition would add to the load.
   [[nodiscard]] bool allows_retransmission() const { return !is_batching(); }
+  // Whether the API refuses calls that would add to the load.
+  [[nodiscard]] bool is_shedding_load() const { return is_shedding_load_; }
   // Whether the overload is sustained, and a slice after `time` still found the machine saturated.
   [[nodiscard]] bool is_sustained_after(TimePoint time) const;
 
@@ -72,6 +74,7 @@ class OverloadPolicy {
   bool was_tick_late_ = false;
 
   OverloadState state_ = OverloadState::kNormal;
+  bool is_shedding_load_ = false;
   Duration batching_delay_{};
   Duration timeout_grace_{};
 };

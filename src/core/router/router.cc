@@ -36,6 +36,7 @@ Output Router::finish_slice() {
   modules_->context.output.read_deadline = modules_->slice_times.read_deadline;
   modules_->context.output.batching_end = modules_->slice_times.batching_end;
   modules_->context.output.timeout_grace = modules_->context.overload.get_timeout_grace();
+  modules_->context.output.is_shedding_load = modules_->context.overload.is_shedding_load();
   modules_->context.output.work_units = modules_->context.budget.get_spent_units();
   return std::exchange(modules_->context.output, {});
 }

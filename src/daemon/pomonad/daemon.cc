@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "core/model/evidence_limits.h"
 #include "core/request_log/copy_storage.h"
 #include "daemon/pomonad/reload_request.h"
 #include "daemon/transport/clock.h"
@@ -84,7 +83,7 @@ void Daemon::serve_until_stopped() {
   request_precise_timeouts();
   while (!is_stopping_) {
     host_.run_ready_work();
-    http_->set_load_shedding(loop_.get_lag() > kMaxWakeupDelay);
+    http_->set_load_shedding(host_.is_shedding_load());
     loop_.wait_until(is_stopping_ ? TimePoint() : host_.get_next_deadline(), host_.get_batching_end());
   }
   log_.write_entry(LogLevel::kInfo, "stopped", "by a signal");

@@ -47,27 +47,18 @@ void EventLoop::wait_until(TimePoint deadline, TimePoint batching_end) {
   const TimePoint now = read_monotonic_clock();
   if (has_exhausted_api_budget_ || deadline <= now) {
     std::this_thread::sleep_for(kYieldTime);
-    record_lag(now);
   } else if (!may_have_api_handlers_ && now < batching_end) {
     std::this_thread::sleep_for(batching_end - now);
     ++wakeup_count_;
-    record_lag(batching_end);
   } else if (!may_have_api_handlers_) {
     poller_.wait_and_run_handlers(std::min(deadline - now, kMaxWaitTime));
     ++wakeup_count_;
-    record_lag(deadline);
     return;
   }
   if (std::exchange(may_have_api_handlers_, false) || has_exhausted_api_budget_) {
     has_exhausted_api_budget_ = run_api_handlers();
   }
   poller_.run_ready_handlers();
-}
-
-void EventLoop::record_lag(TimePoint due_time) {
-  if (const TimePoint now = read_monotonic_clock(); now >= due_time) {
-    lags_ = {lags_[1], now - due_time};
-  }
 }
 
 bool EventLoop::run_api_handlers() {

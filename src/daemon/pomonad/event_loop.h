@@ -5,7 +5,6 @@
 // Asio.
 #pragma once
 
-#include <array>
 #include <memory>
 
 #include "daemon/transport/poller.h"
@@ -31,9 +30,6 @@ class EventLoop {
   // Must follow anything but an API handler that may have queued one, since that makes no descriptor ready.
   void schedule_api_handlers() { may_have_api_handlers_ = true; }
 
-  // How late the loop runs. It is the smaller of the last two measurements, so one stall does not count.
-  [[nodiscard]] Duration get_lag() const { return std::min(lags_[0], lags_[1]); }
-
   [[nodiscard]] Poller& get_poller() { return poller_; }
   [[nodiscard]] boost::asio::io_context& get_io_context() { return *io_; }
   [[nodiscard]] std::uint64_t get_wakeup_count() const { return wakeup_count_; }
@@ -41,14 +37,12 @@ class EventLoop {
  private:
   // Runs the API handlers that are ready, for one time budget. Returns whether any may remain.
   bool run_api_handlers();
-  void record_lag(TimePoint due_time);
 
   Poller poller_;
   std::unique_ptr<boost::asio::io_context> io_;
   Poller::Watch api_watch_;
   bool may_have_api_handlers_ = true;
   bool has_exhausted_api_budget_ = false;
-  std::array<Duration, 2> lags_{};
   std::uint64_t wakeup_count_ = 0;
 };
 

@@ -135,6 +135,7 @@ void RouterHost::finish_slice() {
   next_deadline_ = output.next_deadline;
   read_deadline_ = output.read_deadline;
   batching_end_ = output.batching_end;
+  is_shedding_load_ = output.is_shedding_load;
   transport_.set_handshake_grace(output.timeout_grace);
   // Read before any frame leaves, so that no event of a neighbor precedes the event that caused it.
   const UnixTime end_time = read_wall_clock();

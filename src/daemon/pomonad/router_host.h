@@ -47,6 +47,7 @@ class RouterHost {
   // Until this time, inputs wait for each other.
   [[nodiscard]] TimePoint get_batching_end() const { return has_inputs() ? TimePoint() : batching_end_; }
 
+  [[nodiscard]] bool is_shedding_load() const { return is_shedding_load_; }
   [[nodiscard]] std::uint64_t get_boot_id() const { return router_.get_boot_id(); }
   [[nodiscard]] std::uint64_t get_slice_count() const { return slice_count_; }
 
@@ -74,6 +75,7 @@ class RouterHost {
   TimePoint next_deadline_{};
   TimePoint read_deadline_{};
   TimePoint batching_end_;
+  bool is_shedding_load_ = false;
   std::uint64_t slice_count_ = 0;
   std::uint64_t last_request_number_ = 0;
   std::deque<std::pair<RequestId, Command>> commands_;

@@ -24,5 +24,93 @@ TEST(OverloadPolicy, BatchesAtBothEndsOfALinkLeaveALeaseAThirdOfItsSlack) {
   EXPECT_EQ(measure_max_batching_delay({.keepalive_interval = 50ms, .hold_time = 750ms}), 200ms);
 }
 
+class OverloadPolicyTest : public testing::Test {
+ protected:
+  OverloadPolicyTest() { policy.reconfigure({}); }
+
+  // Records a slice every 100 ms.
+  void run_with_lag(Duration duration, Duration lag) {
+    for (const TimePoint end = now + duration; now < end;) {
+      now += 100ms;
+      policy.record_slice(now - lag, now);
+    }
+  }
+
+  void record_ticks(int tick_count, Duration lag) {
+    for (int count = 0; count < tick_count; ++count) {
+      now += 200ms + lag;
+      policy.record_tick(now - lag, now);
+    }
+  }
+
+  OverloadPolicy policy;
+  TimePoint now{1h};
+};
+
+TEST_F(OverloadPolicyTest, OneStallChangesNothing) {
+  run_with_lag(1s, 1ms);
+  run_with_lag(100ms, 5s);
+  record_ticks(1, 5s);
+
+  EXPECT_EQ(policy.get_state(), OverloadState::kNormal);
+  EXPECT_TRUE(policy.is_admitted(WorkClass::kPlanning));
+  EXPECT_FALSE(policy.is_shedding_load());
+  EXPECT_EQ(policy.get_batching_delay(), 0ms);
+  EXPECT_EQ(policy.get_lease_grace().base, 0ms);
+  EXPECT_EQ(policy.get_path_timeout(5, 30ms), 230ms);
+}
+
+TEST_F(OverloadPolicyTest, BatchingSuspendsOnlyPlanningAndRetransmissions) {
+  run_with_lag(5s, 4ms);
+
+  EXPECT_EQ(policy.get_state(), OverloadState::kBatching);
+  EXPECT_FALSE(policy.is_admitted(WorkClass::kPlanning));
+  EXPECT_FALSE(policy.allows_retransmission());
+  EXPECT_TRUE(policy.is_admitted(WorkClass::kMove));
+  EXPECT_NEAR(policy.get_batching_delay() / 1.0ms, 64, 1);
+  EXPECT_NEAR(policy.get_timeout_grace() / 1.0ms, 2000, 10);
+}
+
+TEST_F(OverloadPolicyTest, SaturationSuspendsMovesAndLengthensPathTimeouts) {
+  run_with_lag(5s, 100ms);
+
+  EXPECT_EQ(policy.get_state(), OverloadState::kSaturated);
+  EXPECT_FALSE(policy.is_admitted(WorkClass::kMove));
+  EXPECT_TRUE(policy.is_admitted(WorkClass::kRepair));
+  EXPECT_EQ(policy.get_move_window(), 160);
+  EXPECT_EQ(policy.get_path_timeout(5, 30ms), 230ms + 10 * 200ms);
+  EXPECT_EQ(policy.get_lease_grace().base, Timers{}.hold_time);
+}
+
+TEST_F(OverloadPolicyTest, SustainedOverloadOutlastsAGapButThenEnds) {
+  run_with_lag(30s, 10ms);
+  EXPECT_EQ(policy.get_lease_grace().base, 3s);
+  const TimePoint gap_start = now;
+
+  run_with_lag(6s, 0ms);
+  EXPECT_EQ(policy.get_state(), OverloadState::kSustained);
+  EXPECT_FALSE(policy.is_admitted(WorkClass::kPlanning));
+  EXPECT_TRUE(policy.is_admitted(WorkClass::kMove));
+  EXPECT_TRUE(policy.is_sustained_after(gap_start - 1s));
+  EXPECT_FALSE(policy.is_sustained_after(gap_start));
+
+  run_with_lag(10s, 0ms);
+  EXPECT_EQ(policy.get_state(), OverloadState::kNormal);
+}
+
+TEST_F(OverloadPolicyTest, ShedsLoadOnlyWhileConsecutiveSlicesAreVeryLate) {
+  run_with_lag(200ms, 150ms);
+  EXPECT_TRUE(policy.is_shedding_load());
+  run_with_lag(100ms, 50ms);
+  EXPECT_FALSE(policy.is_shedding_load());
+}
+
+TEST_F(OverloadPolicyTest, SlippingTicksLengthenLeasesUpToALimit) {
+  record_ticks(5, 2s);
+  EXPECT_EQ(policy.get_lease_grace().base, Timers{}.hold_time + 3s);
+  record_ticks(100, 0ms);
+  EXPECT_EQ(policy.get_lease_grace().base, 0ms);
+}
+
 }  // namespace
 }  // namespace pomona
