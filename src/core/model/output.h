@@ -51,9 +51,9 @@ struct Output {
   TimePoint read_deadline = kNever;
   // The host lets inputs wait until this time, so that they share a slice. It is never after `next_deadline`.
   TimePoint batching_end = TimePoint::min();
-  Duration timeout_grace{};      // The host adds it to the timeout of a new handshake.
+  Duration timeout_grace{};       // The host adds it to the timeout of a new handshake.
   bool is_shedding_load = false;  // The API refuses calls that would add to the load.
-  std::uint64_t work_units = 0;  // What the slice has spent. The simulator's CPU model reads it.
+  std::uint64_t work_units = 0;   // What the slice has spent. The simulator's CPU model reads it.
 };
 
 }  // namespace pomona

@@ -39,6 +39,19 @@ bool is_keepalive(const wire::Frame& frame) {
          frame.fragment_case() == wire::Frame::FRAGMENT_NOT_SET;
 }
 
+// Received signaling cannot wait for the budget, but it leaves less of the slice to the work that can.
+void charge_signaling(const wire::SignalingBatch& batch, WorkBudget& budget) {
+  constexpr WorkUnits kMessageUnits = 4;
+  budget.switch_class(WorkClass::kRepair);
+  budget.charge(kMessageUnits *
+                (batch.splices_size() + batch.repair_errors_size() + batch.repair_resvs_size() +
+                 batch.route_updates_size() + batch.limit_updates_size()));
+  budget.switch_class(WorkClass::kRequest);
+  budget.charge(kMessageUnits * (batch.paths_size() + batch.resvs_size() + batch.path_errors_size() +
+                                 batch.path_tears_size() / 3 + batch.notices_size() + batch.probes_size() +
+                                 batch.claim_lists_size() + batch.victim_lists_size()));
+}
+
 // Returns what `frame` leaves of a send budget, but at least the share of one kind of payload.
 std::size_t get_remaining_bytes(std::ptrdiff_t budget_bytes, std::ptrdiff_t share_bytes,
                                 const wire::Frame& frame) {
@@ -78,6 +91,7 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
     return;
   }
   begin_input();
+  context.budget.switch_class(WorkClass::kFlooding);
   if (!is_decoded) {
     link_state.close_link(link, "a frame does not decode");
   } else if (const bool is_up = link_state.handle_frame(link, *frame, arrival_time);
@@ -91,7 +105,9 @@ void Router::Modules::receive_frame(LinkId link, std::string_view bytes, TimePoi
       head_end.handle_bandwidth_improved();
     }
     if (frame->has_signaling()) {
+      context.budget.switch_class(WorkClass::kRequest);
       signaling.handle_batch(link, frame->signaling());
+      charge_signaling(frame->signaling(), context.budget);
       planning.handle_hops_changed();
       if (!frame->signaling().repair_resvs().empty()) {
         ted.record_repair();
@@ -146,6 +162,7 @@ TimePoint Router::Modules::get_payload_time(LinkId link) const {
 }
 
 void Router::Modules::send_frames() {
+  context.budget.switch_class(WorkClass::kFlooding);  // Only records cost units to send.
   // The next slice follows at once, and may add to the same frames.
   const bool holds_payload = context.budget.is_exhausted() &&
                              context.now.monotonic < last_flush_time + context.overload.get_batching_delay();

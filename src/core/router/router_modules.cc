@@ -61,6 +61,7 @@ void Router::Modules::begin_work() {
 Router::Modules& Router::Modules::begin_input() {
   begin_work();
   scheduler.record_change();
+  context.budget.switch_class(WorkClass::kRequest);
   return *this;
 }
 
