@@ -12,6 +12,12 @@
 namespace pomona {
 namespace {
 
+// While some links are still down, a link that comes up waits for them. The delay doubles while links keep
+// coming up, as in a slow cold start.
+constexpr Duration kMinLinkUpDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxLinkUpDelay = 4 * kMinLinkUpDelay;
+constexpr Duration kLinkUpQuietInterval = 3 * kMaxLinkUpDelay;
+
 // In a larger network, links that come up are advertised on a common tick. When a whole machine returns, the
 // records of its routers then cross the network together, and share their frames at every hop.
 constexpr std::size_t kMaxUnbatchedRouterCount = 1000;

@@ -30,12 +30,6 @@ inline constexpr Duration kMaxConvergenceStep = std::chrono::seconds(3);
 inline constexpr Duration kFirstFlapDelay = std::chrono::milliseconds(400);
 inline constexpr Duration kFlapResetInterval = std::chrono::seconds(10);
 
-// While some links are still down, a link that comes up waits for them. The delay doubles while links keep
-// coming up, as in a slow cold start.
-inline constexpr Duration kMinLinkUpDelay = std::chrono::milliseconds(250);
-inline constexpr Duration kMaxLinkUpDelay = 4 * kMinLinkUpDelay;
-inline constexpr Duration kLinkUpQuietInterval = 3 * kMaxLinkUpDelay;
-
 // The gap between two flushes of topology records, which grows under sustained flooding.
 inline constexpr Duration kMinTopologyGap = std::chrono::milliseconds(8);
 inline constexpr Duration kMaxTopologyGap = 4 * kMinTopologyGap;

@@ -66,7 +66,7 @@ void RouterHost::begin_slice() {
   ++slice_count_;
   Instant now = read_clocks();
   if (now.monotonic >= read_deadline_) {
-    transport_.read_quiet_frames();
+    transport_.read_deferred_keepalives();
     transport_.run_timers(read_monotonic_clock());
     now = read_clocks();
   }

@@ -232,7 +232,7 @@ void Connection::read_socket() {
                         !received_plaintext_.empty());
 }
 
-void Connection::read_quiet_frames() {
+void Connection::read_deferred_keepalives() {
   if (phase_ == Phase::kEstablished && low_water_mark_ > 1) {
     read_socket();
   }

@@ -5,7 +5,7 @@
 // frame in flight does not need the sender's CPU again, as on a fiber.
 //
 // On such a local link, keepalives wake nobody: the socket has a low-water mark, and every other write is
-// padded to it. The receiver reads them with read_quiet_frames, and the marker tells it when they arrived.
+// padded to it. The receiver reads them with read_deferred_keepalives, and the marker tells it when they arrived.
 #pragma once
 
 #include "daemon/transport/framing.h"
@@ -71,7 +71,7 @@ class Connection {
   void flush_frames(TimePoint now);
 
   // Reads the keepalives that have not made the socket readable.
-  void read_quiet_frames();
+  void read_deferred_keepalives();
 
   // Delivers the segments that are due, and applies the timeout of the current phase.
   void run_timers(TimePoint now);

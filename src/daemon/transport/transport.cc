@@ -133,9 +133,9 @@ void Transport::apply_emulation_state(LinkId link, EmulationState state) {
   }
 }
 
-void Transport::read_quiet_frames() {
+void Transport::read_deferred_keepalives() {
   for (const auto& connection : connections_) {
-    connection->read_quiet_frames();
+    connection->read_deferred_keepalives();
   }
 }
 

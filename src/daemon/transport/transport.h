@@ -59,7 +59,7 @@ class Transport : private Connection::Listener {
   }
 
   // Reads the keepalives that wake nobody. Call it before a lease or evidence may expire.
-  void read_quiet_frames();
+  void read_deferred_keepalives();
   [[nodiscard]] bool has_events() const { return events_.has_events(); }
   [[nodiscard]] std::vector<StreamEvent> take_events() { return events_.take_batch(); }
 

@@ -330,7 +330,7 @@ TEST_F(TransportPair, KeepaliveOnOneMachineWakesNobodyAndKeepsItsArrivalTime) {
   const TimePoint send_time = read_monotonic_clock();
   run_for(20ms);
   EXPECT_THAT(b.events, IsEmpty());
-  b.transport->read_quiet_frames();
+  b.transport->read_deferred_keepalives();
   const std::vector<StreamEvent> events = b.transport->take_events();
   ASSERT_EQ(events.size(), 1);
   EXPECT_LE(events[0].arrival_time, send_time);
