@@ -89,9 +89,9 @@ struct Router::Modules {
   std::optional<std::pair<RequestId, RouterSettings>> pending_reconfiguration;
   // Most slices of an idle router only receive keepalives. They touch no other module, whose memory is cold.
   bool has_work = false;
-  Scheduler scheduler{context};
-  Scheduler::TaskIndex planning_task = 0;
-  Scheduler::TaskIndex flooding_task = 0;
+  TaskScheduler scheduler{context};
+  TaskScheduler::TaskIndex planning_task = 0;
+  TaskScheduler::TaskIndex flooding_task = 0;
   SliceTimes slice_times{.next_deadline = context.now.monotonic};
   TimePoint last_flush_time;  // When every link last sent its payload.
   bool has_adopted_log = false;

@@ -27,7 +27,7 @@ bool has_all_records(const Graph& graph) {
 
 void Router::Modules::add_tasks() {
   scheduler.add_task({.work_class = WorkClass::kLiveness,
-                      .trigger = Trigger::kEverySlice,
+                      .trigger = TaskTrigger::kEverySlice,
                       .get_deadline = [this] { return get_liveness_deadline(); },
                       .run = [this] { run_liveness(); }});
   scheduler.add_task({.work_class = WorkClass::kRepair,
@@ -35,7 +35,7 @@ void Router::Modules::add_tasks() {
                       .run = [this] { restoration.run_due_work(); }});
   scheduler.add_task(
       {.work_class = WorkClass::kRequest,
-       .trigger = Trigger::kChange,
+       .trigger = TaskTrigger::kChange,
        .get_deadline = [this] { return std::min(drains.get_next_deadline(), disk_fallback_time); },
        .run = [this] { apply_commits(); }});
   // The searches below need the graph that these two bring up to date.
@@ -53,11 +53,11 @@ void Router::Modules::add_tasks() {
                       .get_deadline = [this] { return forwarding.get_next_deadline(); },
                       .run = [this] { forwarding.run_due_work(); }});
   scheduler.add_task({.work_class = WorkClass::kRequest,
-                      .trigger = Trigger::kChange,
+                      .trigger = TaskTrigger::kChange,
                       .get_deadline = [this] { return head_end.get_next_deadline(); },
                       .run = [this] { run_head_end(); }});
   scheduler.add_task({.work_class = WorkClass::kMove,
-                      .trigger = Trigger::kChange,
+                      .trigger = TaskTrigger::kChange,
                       .get_deadline = [this] { return congestion.get_next_deadline(); },
                       .run = [this] { run_congestion_control(); }});
   planning_task = scheduler.add_task({.work_class = WorkClass::kPlanning,
@@ -66,11 +66,11 @@ void Router::Modules::add_tasks() {
                                       .run = [this] { planning.run_due_work(); }});
   // These two publish what the tasks above have reserved, released and appended.
   flooding_task = scheduler.add_task({.work_class = WorkClass::kFlooding,
-                                      .trigger = Trigger::kChange,
+                                      .trigger = TaskTrigger::kChange,
                                       .get_deadline = [this] { return link_state.get_flooding_deadline(); },
                                       .run = [this] { run_flooding(); }});
   scheduler.add_task({.work_class = WorkClass::kRequest,
-                      .trigger = Trigger::kChange,
+                      .trigger = TaskTrigger::kChange,
                       .get_deadline = [this] { return log.get_next_deadline(); },
                       .run = [this] { flush_request_log(); }});
 }

@@ -40,14 +40,14 @@ TimePoint get_batching_limit(Batching batching, TimePoint deadline, TimePoint no
 
 }  // namespace
 
-Scheduler::TaskIndex Scheduler::add_task(Task task) {
+TaskScheduler::TaskIndex TaskScheduler::add_task(Task task) {
   POMONA_CHECK(tasks_.size() < kMaxTaskCount, "a scheduler has at most {} tasks", kMaxTaskCount);
   tasks_.push_back(std::move(task));
   deadlines_.push_back(kNever);
   return tasks_.size() - 1;
 }
 
-void Scheduler::run_ready_tasks() {
+void TaskScheduler::run_ready_tasks() {
   const TimePoint now = context_.now.monotonic;
   for (TaskIndex index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
@@ -55,13 +55,14 @@ void Scheduler::run_ready_tasks() {
       continue;
     }
     const bool may_have_changed = phase_ != Phase::kQuiet;
-    if (task.trigger == Trigger::kEverySlice) {
+    if (task.trigger == TaskTrigger::kEverySlice ||
+        (may_have_changed && task.trigger == TaskTrigger::kChange)) {
       wake_task(index);
-    } else if (deadlines_[index] <= now || (may_have_changed && task.get_deadline() <= now)) {
+    }
+    if (task.trigger != TaskTrigger::kEverySlice &&
+        (deadlines_[index] <= now || (may_have_changed && task.get_deadline() <= now))) {
       wake_task(index);
       record_change();
-    } else if (may_have_changed && task.trigger == Trigger::kChange) {
-      wake_task(index);
     }
     if (ready_mask_.test(index)) {
       ready_mask_.reset(index);
@@ -72,7 +73,7 @@ void Scheduler::run_ready_tasks() {
   }
 }
 
-SliceTimes Scheduler::plan_next_slice(TimePoint payload_time, Duration batching_delay) {
+SliceTimes TaskScheduler::plan_next_slice(TimePoint payload_time, Duration batching_delay) {
   const TimePoint now = context_.now.monotonic;
   SliceTimes times{.next_deadline = payload_time,
                    .read_deadline = kNever,
@@ -96,7 +97,7 @@ SliceTimes Scheduler::plan_next_slice(TimePoint payload_time, Duration batching_
   return times;
 }
 
-bool Scheduler::is_admitted(const Task& task) const {
+bool TaskScheduler::is_admitted(const Task& task) const {
   return !task.is_optional || context_.overload.is_admitted(task.work_class);
 }
 

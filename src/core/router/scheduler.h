@@ -13,7 +13,7 @@ namespace pomona {
 struct Context;
 
 // What makes a task ready besides its deadline.
-enum class Trigger : std::uint8_t {
+enum class TaskTrigger : std::uint8_t {
   kDeadlineOnly,
   kChange,      // Any change: its module has work that its deadline does not show.
   kEverySlice,  // Its runs are no change, so it calls record_change if it affects another task.
@@ -21,7 +21,7 @@ enum class Trigger : std::uint8_t {
 
 struct Task {
   WorkClass work_class{};
-  Trigger trigger = Trigger::kDeadlineOnly;
+  TaskTrigger trigger = TaskTrigger::kDeadlineOnly;
   bool is_optional = false;  // It waits while the overload policy does not admit its class.
   std::function<TimePoint()> get_deadline;
   std::function<void()> run;
@@ -34,11 +34,11 @@ struct SliceTimes {
   TimePoint batching_end = TimePoint::min();
 };
 
-class Scheduler {
+class TaskScheduler {
  public:
   using TaskIndex = std::size_t;
 
-  explicit Scheduler(Context& context) : context_(context) {}
+  explicit TaskScheduler(Context& context) : context_(context) {}
   // Tasks run in the order of these calls.
   TaskIndex add_task(Task task);
 

@@ -5,7 +5,8 @@
 // frame in flight does not need the sender's CPU again, as on a fiber.
 //
 // On such a local link, keepalives wake nobody: the socket has a low-water mark, and every other write is
-// padded to it. The receiver reads them with read_deferred_keepalives, and the marker tells it when they arrived.
+// padded to it. The receiver reads them with read_deferred_keepalives, and the marker tells it when they
+// arrived.
 #pragma once
 
 #include "daemon/transport/framing.h"

@@ -14,14 +14,14 @@ using namespace std::chrono_literals;
 class SchedulerTest : public testing::Test {
  protected:
   struct FakeModule {
-    Scheduler::TaskIndex index = 0;
+    TaskScheduler::TaskIndex index = 0;
     TimePoint deadline = kNever;
     int query_count = 0;
     std::function<void()> on_run = [] {};
   };
 
   // A run appends `name` to the slice's log, charges 5 units and clears the deadline.
-  FakeModule& add_module(char name, WorkClass work_class, Trigger trigger = Trigger::kDeadlineOnly,
+  FakeModule& add_module(char name, WorkClass work_class, TaskTrigger trigger = TaskTrigger::kDeadlineOnly,
                          bool is_optional = false) {
     FakeModule& module = modules.emplace_back();
     const auto get_deadline = [&module] {
@@ -59,7 +59,7 @@ class SchedulerTest : public testing::Test {
 
   Context context{.now = {.monotonic = TimePoint(1h)}};
   TimePoint& now = context.now.monotonic;
-  Scheduler scheduler{context};
+  TaskScheduler scheduler{context};
   std::deque<FakeModule> modules;
   std::string run_log;
   SliceTimes times;
@@ -77,9 +77,9 @@ TEST_F(SchedulerTest, RunsOnlyDueTasksInTheirOrder) {
 }
 
 TEST_F(SchedulerTest, QuietSliceTouchesOnlyLivenessAndWokenTasks) {
-  add_module('l', WorkClass::kLiveness, Trigger::kEverySlice).deadline = now;
-  FakeModule& polled = add_module('p', WorkClass::kRequest, Trigger::kChange);
-  FakeModule& woken = add_module('w', WorkClass::kFlooding, Trigger::kChange);
+  add_module('l', WorkClass::kLiveness, TaskTrigger::kEverySlice).deadline = now;
+  FakeModule& polled = add_module('p', WorkClass::kRequest, TaskTrigger::kChange);
+  FakeModule& woken = add_module('w', WorkClass::kFlooding, TaskTrigger::kChange);
   run_until_quiet();
   polled.query_count = 0;
   woken.on_run = [&] { woken.deadline = now + 1s; };
@@ -93,7 +93,7 @@ TEST_F(SchedulerTest, QuietSliceTouchesOnlyLivenessAndWokenTasks) {
 
 TEST_F(SchedulerTest, ChangeRunsPollingTasksInTwoSlices) {
   add_module('d', WorkClass::kRepair);
-  add_module('p', WorkClass::kRequest, Trigger::kChange);
+  add_module('p', WorkClass::kRequest, TaskTrigger::kChange);
   run_until_quiet();
 
   scheduler.record_change();
@@ -127,7 +127,7 @@ TEST_F(SchedulerTest, CountsChargesByClass) {
 }
 
 TEST_F(SchedulerTest, OptionalTaskWaitsForTheEndOfAnOverload) {
-  add_module('o', WorkClass::kPlanning, Trigger::kDeadlineOnly, /*is_optional=*/true).deadline = now;
+  add_module('o', WorkClass::kPlanning, TaskTrigger::kDeadlineOnly, /*is_optional=*/true).deadline = now;
   add_module('m', WorkClass::kMove).deadline = now;
   const auto record_lag = [&](Duration lag, int slice_count) {
     for (int count = 0; count < slice_count; ++count) {
@@ -146,7 +146,7 @@ TEST_F(SchedulerTest, OptionalTaskWaitsForTheEndOfAnOverload) {
 }
 
 TEST_F(SchedulerTest, EachClassMeetsTheBatchingInItsOwnWay) {
-  FakeModule& liveness = add_module('l', WorkClass::kLiveness, Trigger::kEverySlice);
+  FakeModule& liveness = add_module('l', WorkClass::kLiveness, TaskTrigger::kEverySlice);
   FakeModule& request = add_module('r', WorkClass::kRequest);
   FakeModule& flooding = add_module('f', WorkClass::kFlooding);
 
