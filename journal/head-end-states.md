@@ -43,7 +43,7 @@ A new class costs about 40 lines of declarations. One struct of references to al
 - **The history is a function of the records.** `make_history` adds the down entry of an outage that no event reported, and merges an expiry of the evidence with the loss that explains it. Events still report both.
 - **An outage's `failure_time` is the last evidence**, which a PathErr or a repair brings along. Without either, it is the detection minus `kMaxEvidenceAge`. After a cut with loss of signal it is up to 1.9 s early, since no message carries the time at which a neighbor saw the cut.
 - **Only the removal of an own edge ends a wait for a repair.** With the old rule put back, 199 of 200 traces equal those before the tunnel states. The other was not examined. With the new rule, 13 differ.
-- **Lost tunnels draw on the work budget.** About 100 go down as their notices arrive, instead of 1,024, and the rest in later slices. Searches wait for them, because they would otherwise start in the order of arrival instead of priority.
+- **Lost tunnels draw on the work budget.** About 100 go down as their notices arrive, instead of 1,024, and the rest in later slices. Searches wait for them, because they would otherwise start in the order of arrival instead of priority. Eight simulated failures of sites and conduits in `pomona-60` gave the same figures with and without that limit; larger head-ends were not timed.
 - **The policy table is in `core/model`**, so that predictions can read it without depending on the head-end.
 - **The partner index stays in `TunnelTable`.** `SetupQueue` needs it in its wake rounds, and `DiversityCoordinator` needs the queue.
 - **`Setup::lsp` is outside the state variant.** It outlives `Signaling` while partners move, in two states.

@@ -1,7 +1,6 @@
 #include "core/paths/obstacles.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/paths/best_values.h"
 #include "core/paths/edge_filter.h"
@@ -34,6 +33,21 @@ void add_detour_obstacles(const Graph& graph, const EdgeFilter& filter, const Pa
   for (const auto& [metric, edge] : detours) {
     obstacles.push_back(edge);
   }
+}
+
+// In ascending order. `extend` is that of compute_best_values, and gets only usable edges.
+template <typename Extend>
+std::vector<NodeIndex> list_reached_nodes(const Graph& graph, NodeIndex start, const Extend& extend) {
+  const auto values = compute_best_values(graph, start, 0, [&](std::int64_t value, EdgeIndex edge) {
+    return graph.get_edge(edge).is_usable ? extend(value, edge) : kNotReached;
+  });
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < values.size(); ++node) {
+    if (values[node] != kNotReached) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
 }
 
 }  // namespace
@@ -69,29 +83,36 @@ std::vector<EdgeIndex> list_obstacles(const BandwidthView& view, const PathQuery
 SideEdges list_side_edges(const BandwidthView& view, const PathQuery& query) {
   const Graph& graph = view.get_graph();
   const EdgeFilter filter(view, query);
-  const auto list_routers = [&](NodeIndex start, const auto& admits_edge) {
-    const auto values = compute_best_values(graph, start, 0, [&](std::int64_t, EdgeIndex edge) {
-      return graph.get_edge(edge).is_usable && admits_edge(edge) ? 0 : kNotReached;
-    });
-    std::vector<NodeIndex> nodes;
-    std::ranges::copy_if(std::views::iota(NodeIndex{0}, static_cast<NodeIndex>(values.size())),
-                         std::back_inserter(nodes),
-                         [&](NodeIndex node) { return values[node] != kNotReached; });
-    return nodes;
+  // Returns the routers within `radius` of the source or the destination, over admitted edges.
+  const auto list_side = [&](bool is_source, std::int64_t radius, const auto& get_length) {
+    return list_reached_nodes(
+        graph, is_source ? query.source : query.destination, [&](std::int64_t length, EdgeIndex edge) {
+          const EdgeIndex forward = is_source ? edge : graph.get_edge(edge).reverse;
+          length += get_length(graph.get_edge(forward));
+          return length <= radius && !filter.assess_edge(forward).rejection ? length : kNotReached;
+        });
   };
-  std::vector<NodeIndex> side =
-      list_routers(query.source, [&](EdgeIndex edge) { return !filter.assess_edge(edge).rejection; });
-  // No query gets to a router that is cut off.
-  const bool is_connected = std::ranges::binary_search(
-      list_routers(query.source, [](EdgeIndex) { return true; }), query.destination);
-  if (is_connected) {
-    std::vector<NodeIndex> other_side = list_routers(query.destination, [&](EdgeIndex edge) {
-      return !filter.assess_edge(graph.get_edge(edge).reverse).rejection;
-    });
-    if (other_side.size() < side.size()) {
-      side = std::move(other_side);
+  const auto get_zero = [](const Edge& /*edge*/) { return 0; };
+  std::vector<std::vector<NodeIndex>> sides{list_side(true, 0, get_zero)};
+  // Under a bound, the path's part before its first new link, or that after its last one, takes at most half
+  // of the bound.
+  const auto add_bounded_side = [&](std::int64_t bound, const auto& get_length) {
+    std::ranges::set_union(list_side(true, bound / 2, get_length), list_side(false, bound / 2, get_length),
+                           std::back_inserter(sides.emplace_back()));
+  };
+  // No query gets to a destination that is cut off.
+  if (std::ranges::binary_search(
+          list_reached_nodes(graph, query.source, [](std::int64_t, EdgeIndex) { return 0; }),
+          query.destination)) {
+    sides.push_back(list_side(false, 0, get_zero));
+    if (const auto max_hops = get_constraints(query).max_hops) {
+      add_bounded_side(*max_hops - 1, [](const Edge& /*edge*/) { return 1; });
+    }
+    if (const auto max_delay = get_constraints(query).max_delay) {
+      add_bounded_side(max_delay->count(), [](const Edge& edge) { return edge.delay_us; });
     }
   }
+  const std::vector<NodeIndex>& side = *std::ranges::min_element(sides, {}, &std::vector<NodeIndex>::size);
   SideEdges result{.is_complete = side.size() <= kMaxSideRouters};
   const auto is_usable = [&](EdgeIndex edge) { return graph.get_edge(edge).is_usable; };
   for (const NodeIndex node : side) {

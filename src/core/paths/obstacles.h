@@ -19,8 +19,9 @@ struct SideEdges {
   bool is_complete = true;
 };
 
-// Such a link has an end on each side of the obstacles, so the routers of the smaller side suffice. If even
-// those are too many, the result has only the destination and some routers with a link that is down.
+// Such a link has an end on each side of the obstacles, so the routers of the smaller side suffice, or those
+// within half of a bound from either end of the path. If even those are too many, the result has only the
+// destination and some routers with a link that is down.
 SideEdges list_side_edges(const BandwidthView& view, const PathQuery& query);
 
 }  // namespace pomona
