@@ -16,14 +16,14 @@ Counted with `grep` over `src/core/tunnels`. Members are those declared in heade
 | Fields of `Setup` with its goal and its round | 44 | 36 |
 | Of them, booleans and time points | 12 and 11 | 7 and 10 |
 | Members of `SetupEngine`, and of `MoveScheduler` | 30 and 27 | 10 and 13 |
-| `bool` members | 33 | 22 |
+| `bool` members | 33 | 21 |
 | `TimePoint` members | 42 | 41 |
 | Named durations | 37 | 34 |
-| Comparisons of a purpose, cause, kind or class | 80 | 28 |
+| Comparisons of a purpose, cause, kind or class | 80 | 27 |
 | Lines of `setup_engine.cc`, and of `move_scheduler.cc` | 958 and 402 | 380 and 215 |
 | `POMONA_CHECK` | 0 | 3 |
-| Lines of unit tests | 96 | 569 |
-| Lines | 5,541 | 6,070 |
+| Lines of unit tests | 96 | 570 |
+| Lines | 5,541 | 6,071 |
 
 **The module grew, although the plan was to shrink it by 450 lines.** The estimate assumed that the flags were the bulk. They were not: most branches are the fixes of earlier bugs,
 so the restructuring could rename and group the branches, but not delete them. Each step's own change in lines:
