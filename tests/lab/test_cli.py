@@ -109,8 +109,10 @@ def test_show_lists_the_links_that_block_a_down_tunnel(lab):
     add_tunnel(lab, "a/t", "z", "1G", "--exclude-srlgs", "duct")
     lab.run("lab", "event", json.dumps({"type": "cut", "link": "a_s"}))
     wait_until(lambda: "BLOCKING LINK" in lab.run("tunnel", "show", "t").stdout)
-    assert ["a_n", "a", "excluded_srlg"] in [line.split()[:3] for line in
+    assert ["a_n", "a", "excluded_srlg"] in [line.split() for line in
                                              lab.run("tunnel", "show", "t").stdout.splitlines()]
+    refusal = lab.run("tunnel", "add", "a/large", "--to", "z", "--bandwidth", "1T", expected_status=1)
+    assert "REQUESTED  AVAILABLE" in refusal.stderr
 
 
 def test_a_description_cannot_drive_the_terminal(lab):

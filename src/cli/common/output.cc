@@ -165,12 +165,18 @@ void print_fields(const Json& object, const std::vector<Column>& fields) {
   write_aligned(std::cout, lines);
 }
 
-const std::vector<Column>& get_blocking_link_columns() {
-  static const std::vector<Column> columns = {{"BLOCKING LINK", "/link"},
-                                              {"FROM", "/from"},
-                                              {"CONSTRAINT", "/constraint"},
-                                              {"REQUESTED", "/requested_mbps"},
-                                              {"AVAILABLE", "/available_mbps"}};
+std::vector<Column> choose_blocking_link_columns(const Json& links) {
+  const auto lacks_bandwidth = [](const Json& link) {
+    return std::ranges::any_of(
+        std::array{ReasonCode::kInsufficientBandwidth, ReasonCode::kExceedsCapacity, ReasonCode::kCongested,
+                   ReasonCode::kPreempted},
+        [&](ReasonCode code) { return link["constraint"].get<std::string>() == get_enum_name(code); });
+  };
+  std::vector<Column> columns = {
+      {"BLOCKING LINK", "/link"}, {"FROM", "/from"}, {"CONSTRAINT", "/constraint"}};
+  if (std::ranges::any_of(links, lacks_bandwidth)) {
+    columns.insert(columns.end(), {{"REQUESTED", "/requested_mbps"}, {"AVAILABLE", "/available_mbps"}});
+  }
   return columns;
 }
 
@@ -184,7 +190,7 @@ void print_error(bool is_json, const CommandError& error) {
       error.reason ? fmt::format("pomona: refused ({}): {}", get_enum_name(error.reason->code), error.message)
                    : "pomona: " + error.message);
   if (error.reason && !error.reason->blocking_links.empty()) {
-    write_table(std::cerr, json["blocking_links"], get_blocking_link_columns());
+    write_table(std::cerr, json["blocking_links"], choose_blocking_link_columns(json["blocking_links"]));
   }
   if (!error.blocking_tunnels.empty()) {
     write_table(std::cerr, json["blocking_tunnels"],

@@ -37,7 +37,8 @@ void print_table_unless_empty(const Json& rows, const std::vector<Column>& colum
 // Prints one "title: value" line for each field that `object` has.
 void print_fields(const Json& object, const std::vector<Column>& fields);
 
-const std::vector<Column>& get_blocking_link_columns();
+// The bandwidth columns are included only if one of `links` blocks for its bandwidth.
+std::vector<Column> choose_blocking_link_columns(const Json& links);
 
 // Prints `error` with its blocking links and tunnels: as JSON on standard output, or as text on standard
 // error.

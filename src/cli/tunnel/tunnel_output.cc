@@ -38,7 +38,8 @@ void print_tunnel(const Json& tunnel) {
                         {"Description", "/description"},
                         {"Revision", "/revision"}});
   if (!tunnel["reason"].is_null()) {
-    print_table_unless_empty(tunnel["reason"]["blocking_links"], get_blocking_link_columns());
+    const Json& links = tunnel["reason"]["blocking_links"];
+    print_table_unless_empty(links, choose_blocking_link_columns(links));
   }
   if (tunnel.contains("victims")) {
     print_table_unless_empty(tunnel["victims"], {{"HEAD-END", "/head_end"}, {"PREEMPTED TUNNEL", "/name"}});
