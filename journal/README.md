@@ -29,6 +29,7 @@ Each entry records a design decision: the problem, the options with their number
 | [needless-refusals](needless-refusals.md) | Why did an overloaded network refuse requests that fit? |
 | [congestion](congestion.md) | Which tunnels leave a congested link? |
 | [predictions](predictions.md) | How does `plan` predict a cut or a drain? |
+| [dry-run-model](dry-run-model.md) | How does `apply --dry-run` agree with the real run? |
 
 ## CPU time and scale
 

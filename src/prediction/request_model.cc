@@ -97,11 +97,16 @@ RequestModel::Lag RequestModel::draw_lag(bool has_restore) {
   return head_ends_.draw_fraction() < 0.7 ? Lag::kMovesAndRestorations : Lag::kMoves;
 }
 
+bool RequestModel::is_lagging(TunnelIndex index) const {
+  return get_tunnel(index).edges.empty() ? run_->lag > Lag::kMoves && !run_->awaited_tunnels.contains(index)
+                                         : run_->lag > Lag::kNone;
+}
+
 void RequestModel::set_lag(Lag lag) {
   run_->lag = lag;
   std::vector<TunnelIndex> due_tunnels;
   std::erase_if(run_->lagging_tunnels, [&](TunnelIndex index) {
-    const bool is_due = lag <= (get_tunnel(index).edges.empty() ? Lag::kMoves : Lag::kNone);
+    const bool is_due = !is_lagging(index);
     if (is_due) {
       due_tunnels.push_back(index);
     }
@@ -208,6 +213,17 @@ void RequestModel::wait_for_restorations() {
   run_events();
 }
 
+void RequestModel::wait_for_restorations(std::span<const TunnelName> tunnels) {
+  for (const TunnelName& name : tunnels) {
+    if (const std::optional<TunnelIndex> index = model_.find_tunnel(name.head_end, name.name)) {
+      run_->awaited_tunnels.insert(*index);
+    }
+  }
+  set_lag(draw_lag(/*has_restore=*/false));
+  run_events();
+  run_->awaited_tunnels.clear();
+}
+
 void RequestModel::run_events(const std::function<bool()>& is_done) {
   run_->schedule.run_events(std::bind_front(&RequestModel::handle_tunnel, this), is_done);
 }
@@ -247,7 +263,7 @@ bool RequestModel::handle_saved_tunnel(TunnelIndex index) {
       !run_->unoptimized_tunnels.contains(index)) {
     return true;
   }
-  if (run_->lag > (is_down ? Lag::kMoves : Lag::kNone)) {
+  if (is_lagging(index)) {
     run_->lagging_tunnels.insert(index);
     return true;
   }

@@ -38,6 +38,8 @@ class RequestModel {
   void answer_requests(std::span<RouterRequest* const> requests);
   // Runs until every tunnel that can return has returned.
   void wait_for_restorations();
+  // The same for only `tunnels`. Any other tunnel may return later.
+  void wait_for_restorations(std::span<const TunnelName> tunnels);
   std::vector<TunnelView> read_tunnels();
   std::map<std::string, std::vector<LinkView>> read_links();  // By router.
 
@@ -66,6 +68,7 @@ class RequestModel {
 
   [[nodiscard]] const ModelTunnel& get_tunnel(TunnelIndex index) const { return model_.get_tunnels()[index]; }
   [[nodiscard]] bool is_nominal() const { return head_ends_.get_random_run_count() == 0; }
+  [[nodiscard]] bool is_lagging(TunnelIndex index) const;
   void begin_run();
   void set_lag(Lag lag);
   Lag draw_lag(bool has_restore);
@@ -113,6 +116,7 @@ class RequestModel {
     std::map<TunnelIndex, PendingRequest> pending_requests;
     std::vector<TunnelIndex> admitted_tunnels;  // By the present requests.
     std::set<TunnelIndex> lagging_tunnels;
+    std::set<TunnelIndex> awaited_tunnels;  // They do not lag.
     std::set<TunnelIndex> held_tunnels;
     std::set<TunnelIndex> unoptimized_tunnels;
     std::map<TunnelIndex, std::vector<EdgeIndex>> suggested_paths;  // Of down tunnels.

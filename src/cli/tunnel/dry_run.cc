@@ -45,8 +45,8 @@ class ModelTarget : public ChangeTarget {
     model_.wait_for_restorations();
   }
 
-  void wait_for_restorations(std::span<const TunnelName> /*tunnels*/) override {
-    model_.wait_for_restorations();
+  void wait_for_restorations(std::span<const TunnelName> tunnels) override {
+    model_.wait_for_restorations(tunnels);
   }
 
  private:

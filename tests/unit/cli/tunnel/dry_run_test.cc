@@ -379,6 +379,11 @@ class RandomTableTrial : public DryRuns {
   std::uint32_t tunnel_count_ = 0;
 };
 
+// The real run waits for one down tunnel, and so overtakes another one whose row it has yet to send.
+TEST(KnownSeedDryRuns, WaitOnlyForTheUnchangedDownTunnels) {
+  EXPECT_GT(RandomTableTrial(12'734, /*scale=*/1).run_trial().uncertain_count, 0);
+}
+
 unsigned read_setting(const char* name, unsigned default_value) {
   const char* text = std::getenv(name);
   return text == nullptr ? default_value : static_cast<unsigned>(std::stoul(text));
