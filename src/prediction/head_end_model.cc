@@ -282,9 +282,9 @@ bool HeadEndModel::may_take_detour(const ModelSetup& setup) const {
   const auto has_left_path = [this](TunnelIndex index) {
     return changed_tunnels_.contains(index) && !initial_.get_tunnels()[index].edges.empty();
   };
-  return setup.request != nullptr ? has_shortage_ || std::ranges::any_of(tunnel.partners, has_left_path)
-                                  : get_setup_policy(setup.kind).crankback_use == CrankbackUse::kCrankback &&
-                                        !tunnel.is_head_end_routed();
+  return setup.request != nullptr
+             ? has_shortage_ || std::ranges::any_of(tunnel.partners, has_left_path)
+             : get_setup_policy(setup.kind).detour_use == DetourUse::kDetour && !tunnel.is_head_end_routed();
 }
 
 bool HeadEndModel::signal_suggestion(const ModelSetup& setup, std::span<const EdgeIndex> edges,

@@ -16,7 +16,7 @@ struct SetupTrace {
   Duration signaling{};  // From the last attempt to its Resv.
   std::uint32_t attempt_count = 0;
   std::uint32_t search_count = 0;
-  std::uint32_t crankback_count = 0;
+  std::uint32_t detour_count = 0;
   bool used_plan = false;
 };
 

@@ -37,10 +37,10 @@ enum class DrainUse : std::uint8_t {
   kLastAttempt,  // As a last resort. A router whose drain the TED lacks refuses all attempts but the last.
 };
 
-enum class CrankbackUse : std::uint8_t {
-  kNoCrankback,
+enum class DetourUse : std::uint8_t {
+  kNoDetour,
   kLateRetry,  // The losers of a race all choose the same next path, so on long paths few would win in time.
-  kCrankback,
+  kDetour,
 };
 
 // What ends a move once its timeout has passed, which it may have spent in the queue or on one round trip.
@@ -68,7 +68,7 @@ struct SetupPolicy {
   bool may_move_partners;
   DrainUse drain_use;
   FailureAction failure_action;
-  CrankbackUse crankback_use = CrankbackUse::kNoCrankback;
+  DetourUse detour_use = DetourUse::kNoDetour;
   MoveExpiry expiry = MoveExpiry::kAfterTimeout;
   Duration move_timeout = kMoveTimeout;
 };
@@ -77,27 +77,26 @@ struct SetupPolicy {
 inline constexpr auto kSetupPolicies = [] {
   using enum PathAdmission;
   using enum DrainUse;
-  using enum CrankbackUse;
+  using enum DetourUse;
   using enum MoveExpiry;
   using enum FailureAction;
   using Class = WorkClass;
   using Cause = ChangeCause;
   return std::to_array<SetupPolicy>({
-      {Class::kRestoration, Cause::kRestoration, kPreempt, true, kLastResort, kBlock, kCrankback, kNoExpiry},
-      {Class::kRestoration, Cause::kStart, kPreempt, true, kSavedPath, kBlock, kCrankback, kNoExpiry},
+      {Class::kRestoration, Cause::kRestoration, kPreempt, true, kLastResort, kBlock, kDetour, kNoExpiry},
+      {Class::kRestoration, Cause::kStart, kPreempt, true, kSavedPath, kBlock, kDetour, kNoExpiry},
       {Class::kRequest, Cause::kRequest, kPreempt, true, kNoDrains, kRefuse, kLateRetry, kNoExpiry},
       {Class::kRequest, Cause::kRequest, kPreempt, true, kSavedPath, kSave, kLateRetry, kNoExpiry},
       {Class::kMove, Cause::kConstraintViolation, kUnreserved, true, kLastAttempt, kConfirmTakeDown,
-       kNoCrankback, kAfterRetries},
+       kNoDetour, kAfterRetries},
       {Class::kMove, Cause::kUnconfirmed, kUnreserved, false, kLastAttempt, kTakeDown},
       {Class::kMove, Cause::kCapacityChange, kUnreserved, false, kNoDrains, kKeepPath},
       {Class::kMove, Cause::kDrain, kUnreserved, false, kFewerDrains, kKeepPath},
-      {Class::kMove, Cause::kDiversity, kSuggestion, false, kNoDrains, kKeepPath, kNoCrankback, kAfterTimeout,
+      {Class::kMove, Cause::kDiversity, kSuggestion, false, kNoDrains, kKeepPath, kNoDetour, kAfterTimeout,
        std::chrono::seconds(2)},
       {Class::kMove, Cause::kRequest, kSuggestion, false, kNoDrains, kKeepPath},
       {Class::kMove, Cause::kCongestion, kUncongested, false, kNoDrains, kKeepPath},
-      {Class::kMove, Cause::kReoptimization, kUncongested, false, kNoDrains, kKeepPath, kNoCrankback,
-       kAtOnce},
+      {Class::kMove, Cause::kReoptimization, kUncongested, false, kNoDrains, kKeepPath, kNoDetour, kAtOnce},
   });
 }();
 static_assert(kSetupPolicies.size() == static_cast<std::size_t>(SetupKind::kReoptimization) + 1);

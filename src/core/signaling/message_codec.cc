@@ -8,7 +8,7 @@ namespace pomona {
 namespace {
 
 constexpr int kMaxRouteSize = kMaxHopCount;
-constexpr std::uint32_t kMaxCrankbackCount = 16;
+constexpr std::uint32_t kMaxDetourCount = 16;
 
 // These enumerations have the same values on the wire.
 static_assert(static_cast<int>(ReserveMode::kPreempt) == wire::ADMISSION_PREEMPT &&
@@ -68,7 +68,7 @@ bool is_valid_path(const wire::Path& path, LinkId link) {
          path.explicit_route_size() <= kMaxRouteSize &&
          std::cmp_less(path.hop_index(), path.explicit_route_size()) &&
          LinkId{path.explicit_route(static_cast<int>(path.hop_index()))} == link &&
-         path.crankback_budget() <= kMaxCrankbackCount && path.crankback_count() <= kMaxCrankbackCount &&
+         path.detour_budget() <= kMaxDetourCount && path.detour_count() <= kMaxDetourCount &&
          has_bounded_lists(path.constraints()) && path.known_drained_links_size() <= kMaxRouteSize &&
          path.known_drained_routers_size() <= kMaxRouteSize &&
          std::cmp_less_equal(path.victims_size(), kMaxVictimCount);
@@ -182,8 +182,8 @@ void encode_message(const PathMessage& message, wire::Path& encoded) {
   encoded.set_admission(static_cast<wire::Admission>(message.admission));
   encode_ids(message.explicit_route, *encoded.mutable_explicit_route());
   encoded.set_hop_index(message.hop_index);
-  encoded.set_crankback_budget(message.crankback_budget);
-  encoded.set_crankback_count(message.crankback_count);
+  encoded.set_detour_budget(message.detour_budget);
+  encoded.set_detour_count(message.detour_count);
   encoded.set_round_trip_us(
       static_cast<std::uint32_t>(std::min(message.round_trip, kMaxEvidenceAge).count()));
   encoded.set_is_head_end_routed(message.is_head_end_routed);
@@ -215,8 +215,8 @@ PathMessage decode_message(const wire::Path& encoded) {
           .carries_packets = encoded.carries_packets(),
           .awaits_forwarder = encoded.awaits_forwarder(),
           .hop_index = encoded.hop_index() + 1,
-          .crankback_budget = encoded.crankback_budget(),
-          .crankback_count = encoded.crankback_count(),
+          .detour_budget = encoded.detour_budget(),
+          .detour_count = encoded.detour_count(),
           .round_trip = Duration(encoded.round_trip_us()),
           .explicit_route = decode_ids<Route>(encoded.explicit_route()),
           .constraints = encoded.has_constraints() ? decode_constraints(encoded.constraints()) : nullptr,
@@ -240,7 +240,7 @@ void encode_message(const ResvMessage& message, wire::Resv& encoded) {
   encoded.set_label(message.label);
   encoded.set_age_ms(message.age_ms);
   encode_age_limit(message.age_limit, encoded);
-  encoded.set_crankback_count(message.crankback_count);
+  encoded.set_detour_count(message.detour_count);
   encoded.mutable_free_mbps()->Add(message.samples.begin(), message.samples.end());
   encode_ids(message.recorded_route, *encoded.mutable_recorded_route());
   encode_names(message.victims, *encoded.mutable_victims());
@@ -250,7 +250,7 @@ void encode_message(const ResvMessage& message, wire::Resv& encoded) {
 ResvMessage decode_message(const wire::Resv& encoded) {
   return {.lsp = decode_lsp(encoded),
           .label = encoded.label(),
-          .crankback_count = encoded.crankback_count(),
+          .detour_count = encoded.detour_count(),
           .samples = {encoded.free_mbps().begin(), encoded.free_mbps().end()},
           .recorded_route = decode_ids<Route>(encoded.recorded_route()),
           .victims = decode_names(encoded.victims()),

@@ -38,8 +38,8 @@ struct PathMessage {
   bool carries_packets = false;   // Its head-end may have a switch. See LabelAllocator.
   bool awaits_forwarder = false;  // A hop with a forwarder holds the Resv until its entry is programmed.
   std::uint32_t hop_index = 0;    // Of the link in `explicit_route` that the holder of this message sends on.
-  std::uint32_t crankback_budget = 0;
-  std::uint32_t crankback_count = 0;
+  std::uint32_t detour_budget = 0;
+  std::uint32_t detour_count = 0;
   Duration round_trip{};  // Of the links that the Path has crossed.
   Route explicit_route;
   std::shared_ptr<const ResolvedConstraints> constraints;  // Null if there are none.
@@ -60,7 +60,7 @@ inline constexpr std::size_t kMaxVictimBytes = 256;
 struct ResvMessage {
   LspId lsp;
   Label label = 0;
-  std::uint32_t crankback_count = 0;
+  std::uint32_t detour_count = 0;
   BandwidthSamples samples;
   Route recorded_route;
   std::vector<TunnelName> victims;

@@ -14,7 +14,7 @@ bool refuses_drain(const PathMessage& path, LinkId link) {
 }
 
 Route get_recorded_route(const PathMessage& path) {
-  return path.crankback_count > 0 ? path.explicit_route : Route{};
+  return path.detour_count > 0 ? path.explicit_route : Route{};
 }
 
 Upstream make_upstream(LinkId in_link) {
@@ -149,9 +149,9 @@ void Signaling::handle_path(PathMessage path, LinkId in_link) {
   }
 
   tl::expected<Admission, ReasonCode> admission = reserve_next_link(path);
-  if (!admission && path.crankback_budget > 0 && in_link != kNoLink && transit_router_.route_detour(path)) {
-    --path.crankback_budget;
-    ++path.crankback_count;
+  if (!admission && path.detour_budget > 0 && in_link != kNoLink && transit_router_.route_detour(path)) {
+    --path.detour_budget;
+    ++path.detour_count;
     ++detour_count_;
     admission = reserve_next_link(path);
   }
@@ -207,7 +207,7 @@ void Signaling::terminate_path(PathMessage path, LinkId in_link) {
     return;
   }
   ResvMessage resv{
-      .lsp = path.lsp, .crankback_count = path.crankback_count, .recorded_route = get_recorded_route(path)};
+      .lsp = path.lsp, .detour_count = path.detour_count, .recorded_route = get_recorded_route(path)};
   const AgeLimit limit = AgeLimit::compute_for_tail_end(path.explicit_route.size(), path.round_trip);
   Hop& hop = hops_.insert(std::move(path), make_upstream(in_link), downstream::TailEnd{});
   evidence_.confirm_tail_end(hop.in_label, limit);

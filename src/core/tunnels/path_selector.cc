@@ -248,10 +248,10 @@ SelectedPath PathSelector::make_selected(const Setup& setup, EdgeList edges, Adm
                                                                         : ReserveMode::kUnreservedOnly;
   const bool is_head_end_routed = !setup.demand->spec.constraints.explicit_hops.empty() ||
                                   table_.has_partner(setup.tunnel->id, *setup.demand);
-  const CrankbackUse use = setup.get_policy().crankback_use;
+  const DetourUse use = setup.get_policy().detour_use;
   const bool is_late_retry = setup.round.failure_count > 0 && setup.preempt_from <= get_now();
   const bool allows_detours =
-      (use == CrankbackUse::kCrankback || (use == CrankbackUse::kLateRetry && is_late_retry)) &&
+      (use == DetourUse::kDetour || (use == DetourUse::kLateRetry && is_late_retry)) &&
       settings_.restoration.detours && admission == ReserveMode::kUnreservedOnly && !is_head_end_routed &&
       setup.search_from == TimePoint::min();
   return {std::move(edges), admission, is_head_end_routed, allows_detours ? kDetourBudget : 0};

@@ -83,7 +83,7 @@ PathMessage SetupSignaler::make_path_message(const Setup& setup, const SelectedP
       // alternative.
       .may_wait = setup.is_request() || setup.was_blocked || failure_count > kMaxImmediateRetries,
       .awaits_forwarder = setup.is_request() || setup.is_move(),
-      .crankback_budget = path.detour_budget,
+      .detour_budget = path.detour_budget,
       .explicit_route = setup.lsp->route,
       .constraints = setup.demand->constraints};
   const Graph& graph = ted_.get_graph();
@@ -112,7 +112,7 @@ bool SetupSignaler::record_resv(Setup& setup, ResvMessage resv) {
     return false;
   }
   ted_.record_samples(lsp.edges, resv.samples);
-  setup.trace.crankback_count += resv.crankback_count;
+  setup.trace.detour_count += resv.detour_count;
   setup.trace.retrying = setup.last_attempt - setup.started - setup.trace.queueing;
   setup.trace.signaling = get_now() - setup.last_attempt;
   return true;

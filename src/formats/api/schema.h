@@ -353,7 +353,7 @@ void visit_fields(auto& fields, Is<SetupTrace> auto& setup) {
   fields.add("signaling_us", setup.signaling);
   fields.add("attempt_count", setup.attempt_count);
   fields.add("search_count", setup.search_count);
-  fields.add("detour_count", setup.crankback_count);
+  fields.add("detour_count", setup.detour_count);
   fields.add("used_plan", setup.used_plan);
 }
 

@@ -26,7 +26,7 @@ RestorationBreakdown compute_breakdown(const CutRecord& record, const Floors& fl
     mean.floor += floors[index].value_or(Duration());
     mean.attempts += setup.attempt_count;
     mean.searches += setup.search_count;
-    mean.detours += setup.crankback_count;
+    mean.detours += setup.detour_count;
     mean.plan_share += setup.used_plan ? 1 : 0;
   }
   for (Duration* sum : {&mean.notice, &mean.queueing, &mean.retrying, &mean.signaling, &mean.floor}) {

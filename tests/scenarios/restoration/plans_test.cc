@@ -34,7 +34,7 @@ class Plans : public Scenario {
     EXPECT_EQ(event.cause, ChangeCause::kRestoration) << tunnel;
     EXPECT_TRUE(event.setup.used_plan) << tunnel;
     EXPECT_EQ(event.setup.attempt_count, attempt_count) << tunnel;
-    EXPECT_EQ(event.setup.crankback_count, 0) << tunnel;
+    EXPECT_EQ(event.setup.detour_count, 0) << tunnel;
   }
 };
 
