@@ -2,6 +2,7 @@
 
 import fcntl
 import hashlib
+import json
 import os
 import signal
 import socket
@@ -15,7 +16,7 @@ from pathlib import Path
 import pytest
 
 from host_faults import make_fault_environment, make_openssl_environment
-from lab_harness import POMONAD, wait_until
+from lab_harness import POMONAD, run_pomona, wait_until
 from standalone_router import ADMIN_TOKEN, NETWORK_KEY, StandaloneRouter
 
 pytestmark = pytest.mark.sanitized
@@ -89,6 +90,25 @@ def test_a_file_without_replicas_restores_tunnels_but_refuses_writes(pair):
     assert b.call("PUT", "/v1/tunnels/new", tunnel)[0] == 201
     b.edit_config(replica, "")
     assert reload_router(b)[0] == 409
+
+
+def test_export_includes_a_router_whose_file_has_no_replicas(pair, tmp_path):
+    b, _ = pair
+    assert b.call("PUT", "/v1/tunnels/saved", {"tail_end": "c", "bandwidth_mbps": 10})[0] == 201
+    assert b.call("PUT", "/v1/drains/router/b")[0] == 204
+    b.stop()
+    b.edit_config("replicas = []", "# No replicas.")
+    b.start()
+    wait_until(lambda: b.call("GET", "/v1/tunnels/saved")[0] == 200)
+    entries = [{"name": name, "api": "http://{}:{}".format(*router.api_address)}
+               for name, router in zip("bc", pair)]
+    b.write_secrets("inventory.json", json.dumps({"token": ADMIN_TOKEN, "routers": entries}))
+    # No router a exists, so the backup is partial.
+    result = run_pomona("--inventory", b.directory / "inventory.json", "--json", "export", "--partial",
+                        tmp_path / "backup", expected_status=None)
+    summary = json.loads(result.stdout)
+    assert (summary["tunnels"], summary["drains"]) == (1, 1), result.stderr
+    assert "refuses writes" not in result.stdout + result.stderr
 
 
 def test_check_accepts_a_valid_file_and_creates_nothing(create_router):

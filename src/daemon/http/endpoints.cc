@@ -111,10 +111,11 @@ void get_forwarding_table(const Call& call) {
   call.respond({.source = source, .snapshot_bytes = source->get_snapshot_bytes()});
 }
 
-// Drains are saved requests, so they are unknown until the request log has caught up.
+// Drains are saved requests, so they are unknown until the request log has caught up. A router that lacks
+// only its replica list has caught up and has a quorum, and a backup needs its drains.
 void list_drains(const Call& call) {
   StatusView status = call.services.backend.get_status();
-  if (status.is_ready) {
+  if (status.is_ready || status.not_ready_reason.ends_with(kMissingReplicaListError)) {
     respond_with_list(call, "drains", std::move(status.drains));
   } else {
     call.respond(make_reply_response(make_error(ErrorCode::kNotReady, status.not_ready_reason)));
