@@ -145,6 +145,23 @@ def test_the_api_accepts_no_tls_that_its_host_forbids(router, setting, is_permit
         context.wrap_socket(socket.create_connection(router.api_address), server_hostname="localhost").close()
 
 
+@pytest.mark.parametrize("setting, is_usable", [
+    ("MaxProtocol = TLSv1.2", True),
+    ("CipherString = AES128-SHA", True),
+    ("Groups = P-384", True),
+    ("MaxProtocol = TLSv1.2\nCipherString = AES128-SHA", False),
+    ("MaxProtocol = TLSv1.2\nCipherString = ECDHE-RSA-AES128-GCM-SHA256", False),  # The key is Ed25519.
+    ("Protocol = -TLSv1.2, -TLSv1.3", False),
+])
+def test_check_names_host_tls_settings_that_make_the_api_unusable(router, setting, is_usable):
+    environment = make_openssl_environment(router.directory, setting)
+    result = router.run_to_completion("--check", environment=environment)
+    assert (result.returncode, "CipherString" in result.stderr) == ((0, False) if is_usable else (2, True))
+    router.stop()
+    router.start(environment)
+    run_status(router, expected_status=0 if is_usable else 1)
+
+
 @pytest.mark.parametrize("setting, is_permitted", HOST_TLS_SETTINGS)
 def test_the_client_uses_no_tls_that_its_host_forbids(router, setting, is_permitted):
     request_paths = []

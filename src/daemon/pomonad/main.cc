@@ -5,6 +5,7 @@
 #include "daemon/pomonad/daemon.h"
 #include "daemon/pomonad/reload_request.h"
 #include "daemon/transport/sockets.h"
+#include "http/server/listener.h"
 
 namespace pomona {
 namespace {
@@ -65,6 +66,12 @@ int run_daemon(const Options& options) {
   if (options.is_check_only) {
     if (const auto error = find_certificate_error(*configuration)) {
       fmt::print(stderr, "pomonad: {}\n", *error);
+      return kExitInvalidInput;
+    }
+    if (const ApiConfig& api = configuration->router.api;
+        const auto error = find_listener_handshake_error(
+            {.certificate_file = api.certificate_file, .private_key_file = api.private_key_file})) {
+      fmt::print(stderr, "pomonad: api: {}\n", *error);
       return kExitInvalidInput;
     }
     if (const auto warning = find_chain_warning(*configuration)) {

@@ -20,6 +20,9 @@ using TlsContext = std::unique_ptr<asio::ssl::context>;
 // An accept error, such as a lack of descriptors, would repeat at once.
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMaxAcceptBatchSize = 64;
+// Holds a flight with the longest certificate chain that OpenSSL accepts, which has 100 KiB.
+constexpr std::size_t kHandshakeBufferBytes = std::size_t{128} << 10U;
+constexpr int kMaxHandshakeRoundTrips = 3;  // With a HelloRetryRequest.
 
 tl::expected<TlsContext, std::string> load_tls_context(const ListenerSettings& settings) {
   auto context = std::make_unique<asio::ssl::context>(SSL_CTX_new(TLS_server_method()));
@@ -61,6 +64,28 @@ tl::expected<TlsContext, std::string> check_settings(const ListenerSettings& set
   return nullptr;
 }
 
+// Returns whether a client with the host's OpenSSL configuration completes a handshake with `server_context`.
+bool can_complete_handshake(SSL_CTX* server_context) {
+  using Ssl = std::unique_ptr<SSL, decltype(&SSL_free)>;
+  asio::ssl::context client_context(SSL_CTX_new(TLS_client_method()));
+  SSL_CTX_set1_groups_list(client_context.native_handle(), "X25519:P-256:P-384:P-521");
+  const Ssl client(SSL_new(client_context.native_handle()), SSL_free);
+  const Ssl server(SSL_new(server_context), SSL_free);
+  BIO* client_bio = nullptr;
+  BIO* server_bio = nullptr;
+  BIO_new_bio_pair(&client_bio, kHandshakeBufferBytes, &server_bio, kHandshakeBufferBytes);
+  SSL_set_bio(client.get(), client_bio, client_bio);
+  SSL_set_bio(server.get(), server_bio, server_bio);
+  for (int round_trip = 0; round_trip < kMaxHandshakeRoundTrips; ++round_trip) {
+    SSL_connect(client.get());
+    if (SSL_accept(server.get()) == 1) {
+      return true;
+    }
+  }
+  ERR_clear_error();
+  return false;
+}
+
 void accept_connections(const std::shared_ptr<ServerState>& server);
 
 void handle_accept(const std::shared_ptr<ServerState>& server, error_code error,
@@ -94,6 +119,18 @@ void accept_connections(const std::shared_ptr<ServerState>& server) {
 std::optional<std::string> find_listener_settings_error(const ListenerSettings& settings) {
   const auto checked = check_settings(settings);
   return checked ? std::nullopt : std::optional(checked.error());
+}
+
+std::optional<std::string> find_listener_handshake_error(const ListenerSettings& settings) {
+  const TlsContext context = check_settings(settings).value_or(nullptr);
+  if (!context || can_complete_handshake(context->native_handle())) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "no client can connect: this host's OpenSSL configuration (openssl.cnf) permits neither TLS 1.3 nor "
+      "TLS 1.2 with an ECDHE AEAD cipher for the certificate {}; correct its CipherString, Ciphersuites, "
+      "SignatureAlgorithms, Protocol or MaxProtocol, or set OPENSSL_CONF to another file for pomonad",
+      settings.certificate_file);
 }
 
 tl::expected<std::unique_ptr<HttpListener>, std::string> HttpListener::listen(

@@ -26,6 +26,10 @@ struct ListenerSettings {
 // Returns why a listener would refuse `settings`, or nullopt. It reads the TLS files and opens no socket.
 std::optional<std::string> find_listener_settings_error(const ListenerSettings& settings);
 
+// Returns why the host's OpenSSL configuration lets no client connect to a listener with the valid
+// `settings`, or nullopt. It runs one handshake in memory.
+std::optional<std::string> find_listener_handshake_error(const ListenerSettings& settings);
+
 struct ServerState;
 
 class HttpListener {
