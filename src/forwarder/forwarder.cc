@@ -6,7 +6,6 @@ namespace pomona {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(500);
-constexpr Duration kTableRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kConfirmationInterval = kSwitchLeaseTime / 6;
 
 TimePoint read_steady_clock() {
@@ -71,10 +70,10 @@ void Forwarder::follow_table(ForwardingView table, TimePoint request_time) {
   program_switch();
 }
 
-void Forwarder::lose_router(const std::string& message) {
+void Forwarder::lose_router(const std::string& message, Duration retry_delay) {
   log_change(last_router_message_, fmt::format("cannot follow {}: {}", options_.router, message));
   is_following_ = false;
-  retry_timer_.expires_after(kTableRetryDelay);
+  retry_timer_.expires_after(retry_delay);
   retry_timer_.async_wait([this](const boost::system::error_code& error) {
     if (!error) {
       read_table();
@@ -84,8 +83,11 @@ void Forwarder::lose_router(const std::string& message) {
 
 // The pages of the stream and of confirm_mirror overlap.
 bool Forwarder::apply_page(ApiResult<EventPage> page) {
-  if (is_following_ && (!page || page->missed_count > 0)) {
-    lose_router(page ? "it has restarted, or dropped events" : page.error().message);
+  if (is_following_ && !page) {
+    lose_router(page.error().message);
+  } else if (is_following_ && page->missed_count > 0) {
+    // A large restoration overflows the router's events, and its traffic waits for the table.
+    lose_router("it has restarted, or dropped events", Duration{});
   }
   if (!is_following_) {
     return false;

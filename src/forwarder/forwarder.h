@@ -23,7 +23,7 @@ class Forwarder {
  private:
   void read_table();
   void follow_table(ForwardingView table, TimePoint request_time);
-  void lose_router(const std::string& message);
+  void lose_router(const std::string& message, Duration retry_delay = std::chrono::milliseconds(100));
   // Returns whether the mirror has every change of `page`.
   bool apply_page(ApiResult<EventPage> page);
   void confirm_mirror();

@@ -123,6 +123,8 @@ TEST_F(Forwarding, NeitherRepairNorRestorationWaits) {
   EXPECT_THAT(get_path("a/video"), ElementsAre("ac", "cd"));
   EXPECT_THAT(get_path("a/loose"), ElementsAre("ac", "cd"));
   EXPECT_EQ(get_down_count("a/loose"), 1);
+  run_for(150ms);
+  EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ac", "cd")));
 }
 
 TEST_F(Forwarding, CutWhileAResvIsHeldRestartsTheSetup) {
