@@ -57,3 +57,23 @@ A single switch polls all 540 ports on one thread for each packet, and overflows
 A cut first set the veth pair down. That took 2.4 to 2.9 ms for each link, under a lock that all namespaces share, and the routers of an 11-link conduit learned of it 61 ms after the
 command's start. Now a cut sets the limit of the link's queue to 0, which made that 36 ms, most of it the command's own start. It also gives a one-way cut its direction.
 Cuts are not armed in such a lab: the routers would learn of them before the packets stop, which would flatter the gap.
+
+## Measured
+
+| Ring of 4 routers, tunnels of one head-end | 100 | 20,000 |
+| --- | --- | --- |
+| `tunnel apply`, without and with forwarders | 30 and 40 ms | 2.6 and 3.3 s |
+| Median of 41 resizes, without and with | 3.9 and 6.9 ms | 12 and 11 ms |
+| `GET /v1/forwarding`, first and later | 1.9 and 0.5 ms | 72 and 35 ms |
+| From a forwarder's start to its acknowledgment | 28 ms | 605 ms |
+| Gap of one tunnel in the cut of a link that carries all | 8 ms | 1.1 s |
+
+On `pomona-60` with 4,000 tunnels, a drain lost none of 71,817 packets. Through 50 faults (cuts in three modes, kills with kept and empty disks, pauses, and stopped forwarders), none
+of 409,370 packets was misdelivered. The lease of a stopped forwarder ended after 29.4 s.
+
+**A conduit's cut misses 50 ms on these 4 cores:** three pings saw gaps of 65 to 127 ms, and with 20 pings, which alone fill the cores, 0.6 to 1.1 s. The cores are the limit that I could see. In
+three cuts, the routers took 280 to 370 ms of CPU time (254 to 310 ms without forwarding), the switches 57 to 173 ms and the forwarders 18 to 55 ms. The p95 of restoration was
+51 to 101 ms (23 to 41 ms without). More cores and `-O2` are untried. So is acknowledging only the versions that a Resv waits for, which would save a router one API call for each bundle of a restoration.
+
+The simulated switches catch a missing quarantine in 54 of 200 seeds (half have forwarders), equal ranges after a restart in 17, and an unpublished repair in only 1, because the tables are
+audited after convergence. A scenario therefore covers the last. The fuzzers of OpenFlow messages and of prefixes found nothing in 3.6 and 11 million inputs.

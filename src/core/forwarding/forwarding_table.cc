@@ -45,6 +45,7 @@ Reply ForwardingTable::handle_acknowledgment(const AcknowledgeForwarding& acknow
                     acknowledgment.version, format_hex(acknowledgment.boot_id)));
   }
   ++acknowledgment_count_;
+  acknowledged_version_ = std::max(acknowledged_version_, acknowledgment.version);
   if (acknowledgment.version >= overdue_version_) {
     signaling_.set_forwarder_state(ForwarderState::kCurrent);
   }
@@ -53,6 +54,7 @@ Reply ForwardingTable::handle_acknowledgment(const AcknowledgeForwarding& acknow
 }
 
 void ForwardingTable::run_due_work() {
+  release_resvs(acknowledged_version_);
   if (get_next_deadline() <= context_.now.monotonic) {
     ++timeout_count_;
     overdue_version_ = version_;
@@ -71,7 +73,12 @@ void ForwardingTable::finish_slice() {
 }
 
 TimePoint ForwardingTable::get_next_deadline() const {
-  return pending_resvs_.empty() ? kNever : pending_resvs_.front().deadline;
+  if (pending_resvs_.empty()) {
+    return kNever;
+  }
+  // A hop that has waited for its victims may have had its entry for long, so no acknowledgment follows.
+  const PendingResv& first = pending_resvs_.front();
+  return first.version <= acknowledged_version_ ? context_.now.monotonic : first.deadline;
 }
 
 void ForwardingTable::fill_status(StatusView& status) const {

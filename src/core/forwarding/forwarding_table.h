@@ -23,7 +23,7 @@ class ForwardingTable {
 
   // Ends every slice that has changed a hop or a tunnel.
   void finish_slice();
-  // Releases the Resvs for which the forwarder is late.
+  // Releases the Resvs whose entries were already programmed, and all if the forwarder is late.
   void run_due_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
   void fill_status(StatusView& status) const;
@@ -59,6 +59,7 @@ class ForwardingTable {
   absl::btree_map<TunnelId, ForwardingEntry> tunnel_entries_;
 
   std::deque<PendingResv> pending_resvs_;
+  std::uint64_t acknowledged_version_ = 0;
   // After a timeout, no Resv is held until the forwarder has acknowledged this version.
   std::uint64_t overdue_version_ = 0;
   std::uint64_t acknowledgment_count_ = 0;

@@ -112,6 +112,18 @@ TEST_F(Forwarding, SlowForwarderDelaysOnlyOneSetup) {
   EXPECT_EQ(get_status("b").counters.at("forwarder_timeouts"), 1);
 }
 
+TEST_F(Forwarding, ResvWaitsForVictimsAndThenForTheForwarder) {
+  start_network({{"ab"}, {"bc"}, {.name = "db", .delay = 40ms}});
+  get_network().attach_forwarders({1ms, 150ms, 1ms, 1ms});
+  add_tunnel("d/victim", {.tail_end = "c", .bandwidth_mbps = 600});
+  wait_for_convergence();
+  const Reply reply = put_tunnel("a/video", {.tail_end = "c", .bandwidth_mbps = 600, .priority = 0});
+  EXPECT_THAT(get_tunnel_result(reply).victims, ElementsAre(TunnelName{"d", "victim"}));
+  run_for(2ms);
+  EXPECT_THAT(follow_labels("video"), Optional(ElementsAre("ab", "bc")));
+  EXPECT_EQ(get_status("b").counters.at("forwarder_timeouts"), 0);
+}
+
 TEST_F(Forwarding, NeitherRepairNorRestorationWaits) {
   start_diamond({150ms, 150ms, 150ms, 150ms});
   add_tunnel("a/video", video);
