@@ -7,6 +7,9 @@ namespace pomona {
 namespace {
 
 constexpr Duration kReportCheckInterval = std::chrono::milliseconds(10);
+// A query confirms only the previews that arrived before it. Those that arrive within this time after one
+// start together, and so share the next.
+constexpr Duration kBatchInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -44,7 +47,7 @@ void TunnelPreviewer::submit_preview(RequestId request, PreviewTunnel command) {
   setup.started = setup.preempt_from = setup.round.confirmation_start = get_now();
   setup.deadline = get_now() + settings_.timers.request_timeout;
   preview.cursor = setup.make_first_cursor();
-  previews_.emplace(get_now(), std::move(preview));
+  previews_.emplace(std::max(get_now(), next_batch_time_), std::move(preview));
 }
 
 void TunnelPreviewer::run_next_step() {
@@ -71,6 +74,9 @@ bool TunnelPreviewer::await_confirmation(Setup& setup, const Selection& selectio
   if (request_ledger_reports(ted_, setup, selector_.list_unconfirmed_edges(setup, query_reason))) {
     setup.state = setup_state::AwaitingLedgerReports{get_now()};
     setup.search_from = get_now() + kReportCheckInterval;
+    if (next_batch_time_ <= get_now()) {
+      next_batch_time_ = get_now() + kBatchInterval;
+    }
   }
   // The reports may already count the head-end's unanswered Paths.
   if (!std::exchange(setup.round.ignores_pending, true) || !setup.unconfirmed_edges.empty()) {

@@ -39,7 +39,8 @@ class TunnelPreviewer : HeadEndPart {
 
   GroupCatalog& groups_;
   const PathSelector& selector_;
-  std::multimap<TimePoint, Preview> previews_;  // By the time from which their next step is due.
+  std::multimap<TimePoint, Preview> previews_;    // By the time from which their next step is due.
+  TimePoint next_batch_time_ = TimePoint::min();  // A new preview takes no step before this.
 };
 
 }  // namespace pomona

@@ -1,4 +1,5 @@
 // What a client sees: verdicts and their timing, revisions, traces, and requests that outlive disks.
+#include "core/wire/frame.pb.h"
 #include "scenario.h"
 
 namespace pomona {
@@ -233,6 +234,33 @@ TEST_F(PathPreviews, PreviewIsRefusedAsSoonAsTheOwnersHaveReplied) {
   EXPECT_EQ(get_outcome(run_command("a", PreviewTunnel{"t", {.tail_end = "b", .bandwidth_mbps = 1}})),
             "refused: insufficient_bandwidth");
   EXPECT_LT(get_simulator().get_time() - start, 20ms);
+}
+
+TEST_F(PathPreviews, BurstOfRefusedPreviewsSharesItsQueries) {
+  start_network({{"ab"}, {"bc"}});
+  add_tunnel("b/full", {.tail_end = "c", .bandwidth_mbps = 1000});
+  wait_for_convergence();
+  int datagram_count = 0;
+  get_network().set_output_hook([&](const std::string& router, Output& output) {
+    for (const LinkFrame& link_frame : output.link_frames) {
+      if (wire::Frame frame; router == "a" && frame.ParseFromString(link_frame.bytes)) {
+        datagram_count += frame.datagrams_size();
+      }
+    }
+  });
+
+  std::vector<PendingReply> replies(40);
+  for (PendingReply& reply : replies) {
+    reply = submit_command("a", PreviewTunnel{"t", {.tail_end = "c", .bandwidth_mbps = 1}});
+    run_for(100us);
+  }
+
+  for (const PendingReply& reply : replies) {
+    EXPECT_EQ(get_outcome(wait_for_reply(reply)), "refused: insufficient_bandwidth");
+  }
+  get_network().set_output_hook([](const std::string& /*router*/, Output& /*output*/) {});
+  // The 4 ms of arrivals make three batches, and each queries b and c.
+  EXPECT_EQ(datagram_count, 6);
 }
 
 }  // namespace
