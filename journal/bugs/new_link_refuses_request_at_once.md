@@ -1,5 +1,5 @@
 # new_link_refuses_request_at_once
-Status: fixed
+Status: open where the smaller side has over 64 routers and a link is slower than it advertises
 - **Found by:** the tester `journeys`, a model.
 - **Symptom:** A request got 409 `max_hops` at once, although both ends of the new link that it needed reported it up. The head-end was 450 ms away.
 - **Cause:** A request that no empty path could hold was refused as soon as the owners of the rejected links had replied. A link that the database lacks has no owner to ask.
@@ -13,6 +13,28 @@ Status: fixed
   | `max_hops` 1 | 2,825 | 2.0 s | 12.1 s | 3.6 s |
   | `max_delay_us` 4,000 | 2,654 | 1.9 s | Not run | 6.0 s |
 
+- **Shared queries:** A query confirms only what arrived before it left, so previews shared one only within a slice. Previews that arrive within 2 ms after a query now start together. The table counts query messages, and virtual time, for 1,000 previews in the simulator on the links of `pomona-60`. They ran 64 at a time, between random routers, each up to 2 ms after a reply; one seed.
+
+  | Head-ends | Previews | No batches | 2 ms (chosen) | 10 ms |
+  | --- | --- | --- | --- | --- |
+  | 1 | Above every capacity | 689 in 178 ms | 30 in 69 ms | 18 in 181 ms |
+  | 1 | `max_hops` 1 | 1,576 in 217 ms | 892 in 235 ms | 732 in 371 ms |
+  | 1 | `max_delay_us` 4,000 | 9,548 in 164 ms | 3,136 in 179 ms | 1,464 in 311 ms |
+  | 20 | Above every capacity | 976 in 178 ms | 826 in 188 ms | 479 in 262 ms |
+  | 20 | `max_hops` 1 | 1,730 in 237 ms | 1,669 in 239 ms | 1,386 in 318 ms |
+  | 20 | `max_delay_us` 4,000 | 10,612 in 190 ms | 9,760 in 195 ms | 8,256 in 264 ms |
+
+  With 20 head-ends, each has only about three previews at a time, to different tail-ends, so there is little to share, and the first table's cost remains. Requests that wait for a path already shared their queries for 100 ms.
 - **Rejected:** Querying all routers, which is about 600 multi-hop messages for each refusal. Comparing the digest of the whole topology with the tail-end alone, which misses a link that is far from both.
-- **Limit:** If the smaller side has over 64 routers, as for a cut through the middle of a large network, the head-end queries the tail-end and up to 64 routers with a down link, and also waits for the declared flooding delay, now for previews too. There a link that is slower than it declares can still outlast both.
-- **Test:** `NewLink.*` in `tests/scenarios/admission/stale_database_test.cc`, and `tests/unit/core/paths/obstacles_test.cc`. Two tests in `requests_test.cc` demand the refusal within 1 ms again.
+- **Still open:** If the smaller side has over 64 routers, the head-end queries the tail-end and up to 64 routers with a down link, and waits for the advertised flooding delay. A link that is slower than it advertises can outlast both. A link advertises its measured delay only after that has exceeded twice the declared one plus 5 ms for 10 s, so a smaller error lasts. Only previews, and requests that no empty path could hold, are exposed: any other request waits 2 s.
+  The tail-end's reply must be faster than the record, so the reproduction has a short route to it, and slow links on both sides of the new one. In the simulator and on real processes, a preview and a request got 409 with a side of 65 routers, and a path with 64. In the simulator, 65 routers with true delays also got the path.
+- **Why it stays:** The only small fix is to lift the limit of 64. The table shows what one refusal would then cost on `pomona-600`, computed from the topology for 200 random pairs: a query and a reply for each router, over shortest paths. A refusal in those cases now queries the owners of at most 32 links, and the tail-end.
+
+  | Refusal | Pairs with a side over 64 | Their mean side | Messages on links |
+  | --- | --- | --- | --- |
+  | `max_hops` one below the least possible | 46% | 135 | 1,741 |
+  | `max_delay_us` just below the least possible | 80% | 245 | 3,100 |
+  | No cut and no bound, as with explicit hops or diversity | All | 599 | 8,985 |
+
+  A longer wait would only move the threshold. Not tried: a router reports a new link as up only once the whole network has acknowledged its record. That costs messages for each new link instead of each refusal, but flooding has only acknowledgments between neighbors.
+- **Test:** `NewLink.*` in `tests/scenarios/admission/stale_database_test.cc`, and `tests/unit/core/paths/obstacles_test.cc`. Two tests in `requests_test.cc` demand the refusal within 1 ms again. `PathPreviews.BurstOfRefusedPreviewsSharesItsQueries` counts the queries. `tests/known_issues/scripts/new_link_refuses_request_at_once.py` is expected to fail.
