@@ -20,7 +20,9 @@ The head-ends already review their tunnels after a changed delay, so the moves n
 **On real processes**, through a delaying proxy, one run each: links of 50 and 180 ms, of 100 to 160 ms, and of 50 ms at 2 Mbit/s or under 100 requests a second were advertised about 10 s after they came up.
 A link of 1 Mbit/s under those requests, and one to a router that was paused for 60 ms in every 62, were not within 45 s.
 
-**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. A control channel below about 300 kbit/s counts as long. An undeclared asymmetry cannot be measured without common clocks.
+**Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. A control channel below about 300 kbit/s counts as long. A standing queue counts too: with 15,000 tunnels behind one bottleneck of 10 Mbit/s, one of 45 links advertises 7.1 ms instead of 1. Extending the 25 ms to such links
+would hide a real delay of that size, which is the worse error.
+An undeclared asymmetry cannot be measured without common clocks.
 
 **A wrong guess.** `LongSlowLinks.EvidenceLeavesRoomForSetups` failed with the first version, and the probes were suspected. The cause was the two bytes of the flag, which shifted the timing.
 That scenario is marginal: of 24 simulator seeds, 2 fail without this change, and 1 with it.

@@ -39,6 +39,16 @@ The ring is `pomona topology ring --sites 30 --routers-per-site 5`, with `pomona
 | The scheduler alone | 20.6; 24.6 | 152; 399 | 113; 152 |
 | All | 24.0; 24.2; 24.3; 24.9 | 266; 421; 230; 240 | 76; 182; 198; 152 |
 
+The first cut looked slower, so the same tunnels got a workload of three other cuts (`--keep-tunnels --phases cut,cut,cut`), in 5 or 6 runs of each variant, again without a violation or a loss:
+
+| Variant | Mean of the cuts' p99, ms | Range | Idle CPU time of 60 routers without tunnels in 15 s, ms |
+| --- | --- | --- | --- |
+| Before | 377 | 245 to 602 | 1,444; 1,399; 1,426; 1,447 |
+| The scheduler alone | 386 | 228 to 549 | Not measured |
+| All | 438 | 242 to 640 | 1,317; 1,370; 1,379; 1,393 |
+
+So the charge for signaling may cost a saturated core's cut about 15%, which these runs cannot separate from the noise. The likely cause is that a slice with many messages leaves its repairs one step.
+
 ## Counts
 
 | Router, adjacency, link state, flooding, their headers in `core/model`, and the event loop | 0.2.1 | Now |
@@ -55,5 +65,6 @@ The area has grown. About 230 lines are the [measured delay](measured-link-delay
 ## For the tuning
 
 - **Repairs without batching:** give `kRepair` `kEndsBatch` in `get_batching`, and exempt frames with repairs from `holds_payload` in `send_frames`. A sleeping host still reads no socket before `batching_end`.
+- **Repairs first:** the repair task should draw on the budget before received signaling does.
 - **Cheap ticks:** each probe of a replica is a change, so it makes two slices poll. Longer probe intervals, or `kDeadlineOnly` for the head-end and the log, would leave most ticks quiet.
 - **A lease and a broken direction:** seed 4089595 once kept a connection that a brief cut had broken for 2.0 s, because both routers ran late. A lease now has no grace if the peer runs but receives nothing.
