@@ -60,6 +60,11 @@ them too, which the control run exposed. The overload bug had no patch. Each got
 
 The overload patch removes one of that bug's five fixes. Only the scenarios of `overload_test.cc` cover the batching and the planning.
 
+A refactoring can outdate a patch, and CI does not run the mutations. So `tests/mutations/test_patches.py` applies each one in a
+dry run, without fuzz. That cannot show that a patch still means the same: `catch_up_ignores_newer_state` was detected, but only as an
+owner that stays not ready, because a later guard refuses a state that a copy is ahead of. In 30 seeds it broke P2 in none.
+The patch now removes that guard too, and seed 2 loses acknowledged tunnels.
+
 ## What this does not show
 
 - A hop that waits forever for its repair breaks no promise, because the head-end's own deadline and the evidence end

@@ -20,6 +20,12 @@ WORKLOAD_MUTATIONS = {"adjacency_loss_keeps_downstream_state", "catch_up_ignores
                       "evidence_outlasts_the_deadline", "ledger_admits_too_much"}
 
 
+def make_patch_command(name: str, *options: str) -> list[str]:
+    """Requires the exact context, because a hunk could otherwise change a similar line elsewhere."""
+    return ["patch", "--strip=1", "--force", "--fuzz=0", "--no-backup-if-mismatch", *options,
+            f"--input={PATCH_DIRECTORY / name}.patch"]
+
+
 class SourceCopy:
     def __init__(self, directory: Path, job_count: int):
         self.directory = directory
@@ -38,8 +44,7 @@ class SourceCopy:
             sys.exit(f"{' '.join(map(str, command))} failed:\n{result.stdout}{result.stderr}")
 
     def apply_patch(self, name: str, *options: str):
-        self.run_tool("patch", "--strip=1", "--force", "--no-backup-if-mismatch", *options,
-                      f"--input={PATCH_DIRECTORY / name}.patch")
+        self.run_tool(*make_patch_command(name, *options))
 
     def build_programs(self) -> Path:
         """Returns the path of `pomona`."""
