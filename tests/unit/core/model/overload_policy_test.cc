@@ -112,5 +112,13 @@ TEST_F(OverloadPolicyTest, SlippingTicksLengthenLeasesUpToALimit) {
   EXPECT_EQ(policy.get_lease_grace().base, 0ms);
 }
 
+TEST_F(OverloadPolicyTest, LagLowersTheAgeLimitByAtMost300Ms) {
+  EXPECT_EQ(policy.get_age_limit_reduction(), 0ms);
+  run_with_lag(10s, 500us);
+  EXPECT_NEAR(policy.get_age_limit_reduction() / 1.0ms, 50, 1);
+  run_with_lag(10s, 50ms);
+  EXPECT_EQ(policy.get_age_limit_reduction(), 300ms);
+}
+
 }  // namespace
 }  // namespace pomona
