@@ -83,10 +83,9 @@ void Scenario::TearDown() {
   network_->check_convergence();
   network_->check_release_of_all_tunnels();
   for (const Violation& violation : network_->get_violations()) {
-    // Scenarios delay links through the simulator, of which the checkers know nothing.
-    const bool is_delay_alarm = violation.message.find("alarm link_delay_exceeded") != std::string::npos;
-    if (!is_delay_alarm &&
-        (!allowed_violation_text_ || violation.message.find(*allowed_violation_text_) == std::string::npos)) {
+    if (std::ranges::none_of(allowed_violation_texts_, [&](const std::string& text) {
+          return violation.message.find(text) != std::string::npos;
+        })) {
       ADD_FAILURE() << violation.promise << ": " << violation.message;
     }
   }

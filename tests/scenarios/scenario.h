@@ -79,14 +79,14 @@ class Scenario : public testing::Test {
   [[nodiscard]] std::size_t get_down_count(std::string_view tunnel) const;
 
   // For a fault that the checkers do not know of: accepts the violations whose message contains `text`.
-  void allow_violations(std::string text) { allowed_violation_text_ = std::move(text); }
+  void allow_violations(std::string text) { allowed_violation_texts_.push_back(std::move(text)); }
 
   Simulator& get_simulator() { return network_->get_simulator(); }
   CheckedSimulator& get_network() { return *network_; }
 
  private:
   std::optional<CheckedSimulator> network_;
-  std::optional<std::string> allowed_violation_text_;
+  std::vector<std::string> allowed_violation_texts_;
   std::map<TunnelName, std::vector<TunnelEvent>> events_;
 };
 

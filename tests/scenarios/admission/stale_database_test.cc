@@ -397,6 +397,7 @@ TEST_F(NewLink, AdmitsAPreviewBeforeItsRecordsArrive) {
 }
 
 TEST_F(NewLink, AdmitsARequestAcrossLinksThatAreSlowerThanTheyDeclare) {
+  allow_violations("link_delay_exceeded");
   start_without_new_link();
   for (const char* router : {"a", "b", "c"}) {
     RouterSettings settings = get_simulator().get_settings(router);

@@ -198,6 +198,7 @@ TEST_P(LongSlowLinks, IdleLinkCarriesABatchInTime) {
 }
 
 TEST_P(LongSlowLinks, LinkWithUndeclaredDelayCarriesABatchInTime) {
+  allow_violations("link_delay_exceeded: link ab ");
   EXPECT_EQ(count_batch_failures(5000, start_line(1, 0ms, {.queueing_delay = 200ms, .rate_kbps = 10'000})),
             0);
 }
@@ -343,6 +344,10 @@ class SharedBottleneck : public LinkShares, public testing::WithParamInterface<B
 TEST_P(SharedBottleneck, RestorationOverItKeepsEveryAdjacency) {
   const auto [rate_kbps, tunnel_count, delay, link_count, idle_time] = GetParam();
   allow_violations("unconfirmed");
+  if (tunnel_count == 15'000) {
+    // This restoration keeps the bottleneck's queue filled for so long that a link advertises its delay.
+    allow_violations("link_delay_exceeded");
+  }
   std::vector<ScenarioLink> links;
   links.reserve(link_count);
   for (std::size_t index = 0; index < link_count; ++index) {

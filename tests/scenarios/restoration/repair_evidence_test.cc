@@ -18,6 +18,7 @@ class RepairEvidence : public Scenario, public testing::WithParamInterface<int> 
 
   void add_undeclared_delay(const std::string& link, Duration delay) {
     get_simulator().set_link_conditions(link, {.queueing_delay = delay});
+    allow_violations("link_delay_exceeded: link " + link + " ");
     run_for(5s);
   }
 

@@ -148,6 +148,7 @@ TEST_F(RaisedDelay, LeavesATunnelConfirmed) {
     }
   };
 
+  allow_violations("link_delay_exceeded");  // Only one end of each link declares the new delay.
   set_delays(85ms);
   run_for(20s);
 
