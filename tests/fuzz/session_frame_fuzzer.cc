@@ -1,5 +1,6 @@
 // Replica session frames in both directions, with real routers behind the decoder. Restarts make routers
 // fetch, adopt and load what a corrupt frame has left on a disk.
+#include "core/wire/replication.pb.h"
 #include "frame_corruption.h"
 #include "fuzz_input.h"
 
@@ -11,6 +12,27 @@ using namespace std::chrono_literals;
 void restart_router(FuzzNetwork& network, const std::string& router, DiskChoice disk) {
   network.apply_action(KillRouterAction{router});
   network.apply_action(StartRouterAction{router, disk});
+  network.run_for(400ms);
+}
+
+// Release 0.2.0 stored no origin_epoch. After a start on such disks, a log's header lists its ancestors.
+void restart_without_origins(FuzzNetwork& network) {
+  Simulator& simulator = network.get_simulator();
+  for (const TopologyRouter& router : simulator.get_topology().routers) {
+    network.apply_action(KillRouterAction{router.name});
+  }
+  for (const TopologyRouter& router : simulator.get_topology().routers) {
+    SimulatedDisk& disk = simulator.get_disk(router.name);
+    StoredState state = disk.get_durable_state();
+    for (auto& [owner, row] : state["log_state"]) {
+      if (wire::LogHeader header; header.ParseFromString(row)) {
+        header.clear_origin_epoch();
+        row = header.SerializeAsString();
+      }
+    }
+    disk.replace_content(std::move(state));
+    network.apply_action(StartRouterAction{router.name, DiskChoice::kKept});
+  }
   network.run_for(400ms);
 }
 
@@ -32,6 +54,8 @@ void run_script(FuzzNetwork& network) {
   restart_router(network, "a", DiskChoice::kKept);
   network.submit_command("a", PatchTunnel{"small", {.bandwidth_mbps = 200}});
   network.run_for(5100ms);  // Idle sessions send probes.
+
+  restart_without_origins(network);
 
   // A router of another network refuses every session.
   RouterSettings settings = network.get_simulator().get_settings("d");
