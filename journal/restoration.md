@@ -29,7 +29,7 @@ That run restored all of the planner's bandwidth, with no violation. The price i
 The sections below record the earlier design, in which the planner sent each head-end a **hint** with a whole path, and head-ends waited before they signaled it
 under shortage. The last commit with hints and those waits is `db7b9aa`. Feedback, detours, the diagnosis and the planner's budgets remain in use.
 
-On real processes ([figures](../docs/performance.md#restoration)), a cut is bound by CPU time, with a flat profile: about 38% in `pomonad`, 27% in the kernel, and 14% each in libc and OpenSSL.
+On real processes ([figures](#figures-of-release-020)), a cut is bound by CPU time, with a flat profile: about 38% in `pomonad`, 27% in the kernel, and 14% each in libc and OpenSSL.
 
 - With the record of the lost link flooded after 12.5 ms, p99 was 52 to 55 ms on a loaded host, and after 45 ms it was 36 to 39 ms. The delay is now 37.5 ms.
 - A repair timeout of 50 ms gave up 2,508 queued repairs in a cut during the burst. With 200 ms it gave up none, at about the same p99.
@@ -340,3 +340,46 @@ which last about 200 ms there. G with the wait of 200 to 300 ms, the largest fir
 | --- | --- | --- |
 | First cut, p99 | 32.5, 30.4, 27.4 | 31.5, 66.6, 28.1 |
 | Burst, from its last request to its last acknowledgment | 320, 200, 227 | 243, 217, 393 |
+
+## Figures of release 0.2.0
+
+On an AMD EPYC virtual machine with 32 cores, with link-time optimization (about 2% of CPU time), and before cuts were armed.
+
+**The target of 18 ms, 0.75x the floor, is missed: the worst cut's median is 33 ms (1.4x), against 78 ms for 0.1.0.** In the simulator, which has no CPU cost,
+a cut takes 11 ms. The difference is CPU time: the wake-ups of a cut keep the cores busy ([journal](restoration.md#segment-repair)).
+
+`pomona-600` ran in full with `pomona lab run`. Three runs of `a430f30` alternated with 0.1.0, whose runs had 3 to 17 s of steal time. Three runs of `6dce318`
+followed on a busier host, with 37 to 172 s, and without 0.1.0. None of these nine runs broke a promise. Times are in ms, one for each run.
+
+| `pomona-600` | 0.1.0 | `a430f30` | `6dce318`, busier host | Target |
+| --- | --- | --- | --- | --- |
+| First cut, p99 (floor 23.6) | 77, 93, 73 | **33, 33, 35** | **46, 28, 111** | 18 |
+| Second cut, p99 (floor 23.7) | 73, 88, 78 | **28, 29, 93** | **28, 31, 24** | 18 |
+| Silent cut, p99 | 743, 715, 893 | 821, **934**, 831 | 790, 824, 833 | 850 |
+| Metric ratio, at most | 1.02 | 1.09 | 1.09 | 1.10 |
+| Routes after the first cut | 46, 55, 34 | **71, 82, 74** | **83, 68, 109** | As 0.1.0 |
+| Burst of 5,000, from its last request to its last acknowledgment | 226, 267, 240 | **290, 326, 393** | **339, 339, 304** | 100 |
+| Its flood frames, at most | 8,914 | 12,436 | 12,217 | 15,000 |
+| One request: p99 over its round trip | 27, 45, 27 | **18, 28, 18** | **159, 31, 13** | 10 |
+| CPU time of the run, s | 491, 511, 506 | 462, 522, 469 | 518, 470, 471 | 550 |
+| Mean PSS, MB | 5.2 | 5.7 | 5.7 | 8 |
+
+- Every cut restored all of the planner's bandwidth.
+- In the second cut that took 93 ms, 14% of the tunnels did not use the plan. The first cut that took 111 ms followed its plan, and is not explained.
+- Routes converge later than in 0.1.0, because the [record of a lost link waits](../docs/protocol/restoration.md#timeouts-and-limits) for the repairs.
+
+Other cases, one run of `6dce318` each, with 13 to 52 s of steal time and no violation. `-tight` and `-overloaded` ran their first two cuts.
+The 0.1.0 column is from [other runs](measurement-check.md), at `ca10a66`.
+
+| Case | Floor | p99 | Metric ratio | 0.1.0's p99 | Target |
+| --- | --- | --- | --- | --- | --- |
+| `-tight`, first; second | 28; 26 | **79; 208** | **1.16; 1.23** | 105 to 159; 113 to 151 | 1.5x |
+| `-overloaded`, first; second | 26; 26 | 823; 903. `bandwidth_restored_ms`: **445; 557** | 1.12; 1.16 | 177 to 366; 898 to 1,560 | 4x |
+| One link | 25 | **61** | 1.01 | 89 to 111 | 1.5x |
+| A whole site | 25 | **422** | 1.04 | 255 to 271 | 2x |
+| A conduit's cut during the burst | 25 | **461** | 1.05 | 262 to 542 | 3x |
+
+- A whole site, the second cut of `-tight` and the first of `-overloaded` are slower than in 0.1.0.
+- One run of `-overloaded` at `a430f30`, with 1,200 s of steal time, **collapsed**: 531 unexpected adjacency losses and 56,767 violations. See [CPU time](../docs/guarantees.md#cpu-time).
+- Requests are slower where capacity is scarce: their p99 over the round trip was 119 ms on `-tight`, and 1,854 ms on `-overloaded`.
+- Replica sessions have no emulated delay. At fiber distance they would add about 10 ms to a request.
