@@ -7,6 +7,16 @@
 namespace pomona {
 namespace {
 
+// Distances from a router in the result are distances to it in `graph`, whose directions may differ in
+// metric.
+verify::NetworkGraph transpose_graph(const verify::NetworkGraph& graph) {
+  Topology topology = graph.get_topology();
+  for (TopologyLink& link : topology.links) {
+    std::swap(link.a, link.b);
+  }
+  return verify::NetworkGraph(std::move(topology));
+}
+
 verify::Path follow_distances(const verify::NetworkGraph& graph, const std::vector<std::int64_t>& distances,
                               verify::RouterIndex router, verify::DirectionFilter is_usable, Random& random) {
   verify::Path path;
@@ -34,11 +44,11 @@ std::vector<verify::Path> compute_shortest_paths(const verify::NetworkGraph& gra
   for (std::size_t index = 0; index < tunnels.size(); ++index) {
     by_tail_end[graph.find_router(tunnels[index].spec.tail_end).value()].push_back(index);
   }
+  const verify::NetworkGraph transposed_graph = transpose_graph(graph);
   std::vector<verify::Path> paths(tunnels.size());
   for (const auto& [tail_end, indices] : by_tail_end) {
-    // Both directions of a link have one metric, so these are also the distances to the tail-end.
     const auto distances =
-        verify::compute_distances(graph, {&tail_end, 1}, verify::Weight::kMetric, is_usable);
+        verify::compute_distances(transposed_graph, {&tail_end, 1}, verify::Weight::kMetric, is_usable);
     for (const std::size_t index : indices) {
       paths[index] = follow_distances(graph, distances, graph.find_router(tunnels[index].head_end).value(),
                                       is_usable, random);

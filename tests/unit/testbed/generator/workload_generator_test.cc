@@ -142,6 +142,17 @@ TEST(WorkloadGenerator, ScalesBandwidthToTheRequestedFill) {
   EXPECT_NEAR(reserved_mbps[reserved_mbps.size() * 95 / 100], 160'000, 20'000);
 }
 
+TEST(WorkloadGenerator, ShortestPathsFollowTheMetricOfEachDirection) {
+  Topology topology = make_diamond_topology();
+  TopologyLink& link = topology.links[0];
+  link.b_to_a = get_link_direction(link, link.a);
+  link.b_to_a->metric = 900;
+  const verify::NetworkGraph graph(topology);
+  const std::vector<TunnelRequest> tunnels{{"forward", "a", {"b", 1}}, {"backward", "b", {"a", 1}}};
+  Random random(1);
+  EXPECT_THAT(compute_shortest_paths(graph, tunnels, random), testing::ElementsAre(SizeIs(1), SizeIs(3)));
+}
+
 TEST(WorkloadGenerator, CutsTheBusiestConduitThatSplitsNothing) {
   Topology topology = make_diamond_topology();
   topology.routers.push_back({"e"});
