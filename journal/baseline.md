@@ -19,5 +19,6 @@ and SRLG plans. It lacks scarcity reports, the planning budget and the receiver-
 
 ## The baseline of the failure matrix
 
-The baseline for restoration at any moment is commit `1624ed5`: release 0.2.1 (`6818647`) with only the changes to the measurement.
+The baseline for restoration at any moment is commit `7949f21`: release 0.2.1 (`6818647`) with only the changes to the measurement.
+The figures are of its parent `1624ed5`, whose generator crashes on a link with another metric in `b_to_a`. For other topologies the two are the same.
 [failure-matrix.md](failure-matrix.md) has the method and the figures. Run the same `benchmarks/failure_matrix.py` command in both checkouts.
