@@ -212,15 +212,15 @@ ExitStatus run_apply(Application& application, ApplyOptions options) {
                                                              make_links_call(false), unanswered);
   RouterErrors unready_routers = covers_network ? list_unready_routers(application, links) : RouterErrors();
   const NetworkState network = read_network_state(application, links, unanswered);
+  const ChangePlan plan = require_value(
+      plan_changes(input.tunnels, network, options.changes).map_error([&](const std::string& error) {
+        return fmt::format("{}: {}", options.path, error);
+      }));
   for (const TunnelRow& row : input.tunnels.rows) {
     if (!links.contains(row.request.head_end)) {
       add_unlisted_router(unanswered, row.request.head_end);
     }
   }
-  const ChangePlan plan = require_value(
-      plan_changes(input.tunnels, network, options.changes).map_error([&](const std::string& error) {
-        return fmt::format("{}: {}", options.path, error);
-      }));
   if (plan.rows.empty() && !plan.deletions.empty()) {
     throw CliError(ExitStatus::kUsage, fmt::format("{} has no tunnels, so --prune would delete all {}",
                                                    options.path, plan.deletions.size()));

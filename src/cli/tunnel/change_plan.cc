@@ -112,6 +112,36 @@ std::vector<std::vector<Submission>> split_into_waves(std::vector<Change> change
   return waves;
 }
 
+// Returns a message for each end of `row` that the network lacks.
+std::vector<std::string> list_unknown_routers(const TunnelRow& row, const NetworkNames& names) {
+  std::vector<std::string> messages;
+  for (const auto& [column, router] :
+       {std::pair("head_end", &row.request.head_end), std::pair("tail_end", &row.request.spec.tail_end)}) {
+    if (!names.routers.contains(*router)) {
+      messages.push_back(format_unknown_name(column, *router));
+    }
+  }
+  return messages;
+}
+
+// Planning needs several times the memory of the table, so a table for another network is refused before it.
+std::optional<std::string> find_foreign_table_error(const TunnelRequestTable& table,
+                                                    const NetworkNames& names) {
+  std::vector<std::string> errors;
+  std::size_t invalid_row_count = 0;
+  for (const TunnelRow& row : table.rows) {
+    const std::vector<std::string> messages = list_unknown_routers(row, names);
+    for (const std::string& message : messages) {
+      errors.push_back(fmt::format("row {}: {}", row.row_number, message));
+    }
+    if (!messages.empty() && ++invalid_row_count == kMaxInvalidRowCount) {
+      return fmt::format("{}\nchecking ends at row {}, at the limit of {} invalid rows",
+                         join_row_errors(errors), row.row_number, kMaxInvalidRowCount);
+    }
+  }
+  return std::nullopt;
+}
+
 class ChangePlanner {
  public:
   ChangePlanner(const TunnelRequestTable& table, const NetworkState& network, const ChangeOptions& options)
@@ -248,11 +278,8 @@ class ChangePlanner {
   }
 
   void check_names(const TunnelRow& row) {
-    for (const auto& [column, router] :
-         {std::pair("head_end", row.request.head_end), std::pair("tail_end", row.request.spec.tail_end)}) {
-      if (!network_.names.routers.contains(router)) {
-        add_problem(row, format_unknown_name(column, router));
-      }
+    for (const std::string& message : list_unknown_routers(row, network_.names)) {
+      add_problem(row, message);
     }
     // A saved tunnel may keep a name that the network has since retired.
     const TunnelView* saved = find_saved(row.request);
@@ -367,6 +394,9 @@ tl::expected<ChangePlan, std::string> plan_changes(const TunnelRequestTable& tab
       return tl::unexpected(fmt::format("\"{:.80}\" may be the router {} or {}; write the router's name",
                                         label, name, namesake));
     }
+  }
+  if (auto error = options.is_backup ? std::nullopt : find_foreign_table_error(table, network.names)) {
+    return tl::unexpected(std::move(*error));
   }
   return ChangePlanner(table, network, options).make_plan();
 }

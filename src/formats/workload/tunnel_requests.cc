@@ -229,8 +229,6 @@ class TableConverter {
   }
 
  private:
-  static constexpr std::size_t kMaxInvalidRowCount = 1000;
-
   // Returns the errors.
   std::vector<std::string> add_skipped_rows(const CsvTable& header) {
     std::vector<std::string> errors;

@@ -49,6 +49,9 @@ struct TunnelRequestTable {
   std::map<std::string, std::string> router_names;  // By the labels in the table that are not valid names.
 };
 
+// The checks of a table end at this many invalid rows.
+inline constexpr std::size_t kMaxInvalidRowCount = 1000;
+
 // Returns the name that a topology import gives to a router with this label.
 using RouterNamer = std::string (*)(const std::string& label);
 

@@ -43,6 +43,15 @@ TEST(ChangePlan, OrdersByPriorityThenSize) {
   EXPECT_THAT(plan_waves("p,a,b,1,7\nq,a,b,9,7\nr,a,b,1,0\n"), ElementsAre("r", "qp"));
 }
 
+TEST(ChangePlan, StopsAtTheLimitOfRowsThatNameUnknownRouters) {
+  std::string rows;
+  for (int index = 0; index < 1500; ++index) {
+    rows += "t" + std::to_string(index) + ",x,y,1\n";
+  }
+  EXPECT_THAT(plan_changes(parse_rows(rows), make_network(), {}).error(),
+              testing::EndsWith("checking ends at row 1001, at the limit of 1000 invalid rows"));
+}
+
 TEST(ChangePlan, PutsAPartnerFirstWhateverItsPriority) {
   EXPECT_THAT(plan_waves("p,a,b,1,0,q\nq,a,b,1,7,r\nr,a,b,1,7\ns,a,b,1,3\n"),
               ElementsAre("r", "q", "p", "s"));
