@@ -121,6 +121,9 @@ void RequestModel::set_lag(Lag lag) {
 void RequestModel::answer_requests(std::span<RouterRequest* const> requests) {
   add_effort(kEffortPerRequest * requests.size());
   std::vector<RouterRequest*> waiting(requests.begin(), requests.end());
+  // Head-ends do not coordinate their setups, so in the nominal run each takes its turn. The largest first
+  // across all head-ends refuses far more requests than the routers do: see journal/dry-run-model.md.
+  std::ranges::stable_sort(waiting, {}, &RouterRequest::head_end);
   // Which creations reach max_tunnels depends on their order of arrival.
   for (std::size_t count = is_nominal() ? 0 : waiting.size(); count > 1; --count) {
     std::swap(waiting[count - 1],
