@@ -44,3 +44,60 @@ The third rule removed those, and raised the uncertain rows from 3,129 to 4,412.
 
 A preview needed only its head-end. So that an inventory of one router still works, the model takes the other links from a database, with their reservations by priority.
 It then cannot name victims or move those tunnels, so the margins apply. `max_tunnels` is now a field of the status; before, the dry run parsed it from an error message.
+
+## Agreement with the real run
+
+`RandomDryRuns` compares both runs on simulated networks of four to seven routers, nearly full, with pairs, constraints, drains, loads and down tunnels. A third of the tables
+are backups. `POMONA_SCALE` multiplies the tunnels and the capacities. Each line has fresh seeds, and ran with the fixes for the lines above it.
+
+| First seed | Tables | Scale | Rows sent | Uncertain | Other verdict in the real run | Tables with a wrong certain row |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100 | 1,200 | 1 | 6,630 | 706 | 98 | 0 |
+| 10,000 | 4,000 | 1 | 22,292 | 2,567 | 268 | 1 |
+| 20,000 | 4,000 | 1 | 22,050 | 2,556 | 289 | 0 |
+| 30,000 | 500 | 5 | 14,368 | 3,991 | 275 | 0 |
+| 40,000 | 200 | 20 | 23,165 | 9,411 | 422 | 0 |
+| 50,000 | 2,000 | 1 | 10,926 | 1,269 | 124 | 2 |
+
+Each of the three was a timing that the model lacked, and is now a `KnownSeedDryRuns` test. The model let every down tunnel return during the real run's wait, and not only
+the awaited ones. It let a victim always return before the next wave. And a restore can end between a preemption and the return of a tunnel that was down in the backup.
+Further such timings are likely, at about one table in 4,000. Without the real run's wait, 1 of 400 tables had a wrong certain row.
+
+## The nominal order
+
+With real processes, `pomona-60` and three times its bandwidths, the real run refused 89 and 54 of 4,000 rows in two runs. The previews refused none, and called all uncertain.
+
+| Order within a wave | Refused; real 54 | With 2,000 tunnels then grown fivefold; real 598 |
+| --- | --- | --- |
+| Largest first, as planned | 1,229 | 755 |
+| One request of each head-end in turn | 1,021 | 809 |
+| Head-end by head-end (chosen) | 411 | 828 |
+
+No certain row was wrong in any of these. The count of an overloaded table is still far off, and the cause is not known.
+
+## Cost
+
+Wall time in seconds with real processes: `pomona-60` on four shared cores, an `-O1` build, three alternating runs. This was before the last changes of the order and the lag.
+
+| Table | Previews | Model | Uncertain rows before; after |
+| --- | --- | --- | --- |
+| 1 new row | 0.03 | 0.03 to 0.05 | |
+| 4,000 new rows | 0.73 to 0.84 | 0.64 to 0.66 | 2,363; 0 |
+| 100 rows grow by 10% | 0.14 to 0.16 | 0.22 to 0.27 | |
+| 4,000 rows grow by 10% | 0.84 to 0.97 | 0.54 to 0.75 | |
+| 1,000 rows grow fourfold | 0.28 to 0.30 | 0.39 to 0.45 | 999; 7 |
+| 2,000 rows grow fivefold, overloaded | 1.02 to 1.25 | 2.69 to 2.70 | 1,995; 1,631 |
+
+CPU time of the model alone, from `dry_run_time WORKLOAD`, at `-O1`, one run. The previews were not timed at this size, which needs 600 processes.
+
+| Table | `pomona-600` | `pomona-600-overloaded` |
+| --- | --- | --- |
+| 1 row grows | 0.11 | 0.15 |
+| 1,000 rows grow | 0.38 | 2.3 |
+| A backup of 40,000, on the empty network | 6.2 | 8.6 |
+| 40,000 new rows | 10.7 | 29 |
+| 40,000 rows grow | 12.4 | 80 |
+
+The large tables take five runs, and in the last case path searches take most of the time. The runs are independent, so threads would divide that time. That is not built.
+
+The change did not shrink the code. `cli/tunnel` went from 4,828 to 3,986 lines, and `prediction` from 1,616 to about 2,580, for the writes, the restores and the margins.

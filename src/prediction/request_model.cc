@@ -185,6 +185,9 @@ void RequestModel::run_pending_requests() {
     set_lag(Lag::kMoves);
     run_events(is_answered);
   }
+  if (!is_answered()) {  // The deadline follows a preemption too soon for every victim to return before it.
+    set_lag(std::max(run_->lag, draw_lag(/*has_restore=*/false)));
+  }
   run_phase(Phase::kPreemption);
   run_phase(Phase::kDeadline);
   if (head_ends_.get_random_run_count() < kMaxMarginRunCount) {

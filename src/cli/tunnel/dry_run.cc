@@ -96,6 +96,17 @@ void add_marginless_rows(const ChangeJob& job, RequestModel& model, const Router
   }
 }
 
+// A restore does not wait for a victim that was down in the backup, so it may end before that one has
+// returned.
+void add_unawaited_victims(const ChangeJob& job, ChangeResults& results) {
+  for (std::size_t index = 0; !job.options.paths.empty() && index < job.plan.rows.size(); ++index) {
+    const TunnelName name{job.plan.rows[index].request.head_end, job.plan.rows[index].request.name};
+    if (results.victims.contains(name) && !job.options.paths.contains(name)) {
+      results.uncertain_rows.insert(index);
+    }
+  }
+}
+
 }  // namespace
 
 ChangeResults predict_changes(const ChangeJob& job, const ReportedNetwork& reported,
@@ -121,6 +132,7 @@ ChangeResults predict_changes(const ChangeJob& job, const ReportedNetwork& repor
     add_differing_keys(results.down_reasons, other.down_reasons, results.uncertain_rows);
     results.victims.merge(other.victims);
   }
+  add_unawaited_victims(job, results);
   if (model.needs_margin()) {
     add_marginless_rows(job, model, unanswered, results);
   }

@@ -384,6 +384,14 @@ TEST(KnownSeedDryRuns, WaitOnlyForTheUnchangedDownTunnels) {
   EXPECT_GT(RandomTableTrial(12'734, /*scale=*/1).run_trial().uncertain_count, 0);
 }
 
+TEST(KnownSeedDryRuns, LetTheNextWaveOvertakeAVictim) {
+  EXPECT_GT(RandomTableTrial(50'141, /*scale=*/1).run_trial().uncertain_count, 0);
+}
+
+TEST(KnownSeedDryRuns, LetARestoreEndBeforeAVictimReturns) {
+  EXPECT_GT(RandomTableTrial(50'841, /*scale=*/1).run_trial().uncertain_count, 0);
+}
+
 unsigned read_setting(const char* name, unsigned default_value) {
   const char* text = std::getenv(name);
   return text == nullptr ? default_value : static_cast<unsigned>(std::stoul(text));
