@@ -22,6 +22,7 @@ A link of 1 Mbit/s under those requests, and one to a router that was paused for
 
 **Limits.** A restart forgets the value for 10 s. A path that grows while the link is up is advertised after 10 to 15 s. A control channel below about 300 kbit/s counts as long. A standing queue counts too: with 15,000 tunnels behind one bottleneck of 10 Mbit/s, one of 45 links advertises 7.1 ms instead of 1. Extending the 25 ms to such links
 would hide a real delay of that size, which is the worse error.
+On real processes, an idle link shaped to 64, 100, 160 or 256 kbit/s advertised no delay within 60 s (one run each), so only the simulator has shown a false one.
 An undeclared asymmetry cannot be measured without common clocks.
 
 **A wrong guess.** `LongSlowLinks.EvidenceLeavesRoomForSetups` failed with the first version, and the probes were suspected. The cause was the two bytes of the flag, which shifted the timing.
