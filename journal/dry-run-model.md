@@ -58,10 +58,15 @@ are backups. `POMONA_SCALE` multiplies the tunnels and the capacities. Each line
 | 30,000 | 500 | 5 | 14,368 | 3,991 | 275 | 0 |
 | 40,000 | 200 | 20 | 23,165 | 9,411 | 422 | 0 |
 | 50,000 | 2,000 | 1 | 10,926 | 1,269 | 124 | 2 |
+| 60,000 | 2,000 | 1 | 11,039 | 1,338 | 114 | 1 |
 
-Each of the three was a timing that the model lacked, and is now a `KnownSeedDryRuns` test. The model let every down tunnel return during the real run's wait, and not only
+Each of the first three was a timing that the model lacked, and is now a `KnownSeedDryRuns` test. The model let every down tunnel return during the real run's wait, and not only
 the awaited ones. It let a victim always return before the next wave. And a restore can end between a preemption and the return of a tunnel that was down in the backup.
-Further such timings are likely, at about one table in 4,000. Without the real run's wait, 1 of 400 tables had a wrong certain row.
+Further such timings are likely, at about one table in 3,500. Without the real run's wait, 1 of 400 tables had a wrong certain row.
+
+**Open: seed 61,604.** A down tunnel returns with its saved request just before its own decrease, and preempts. The victim takes a long detour, which leaves a later row
+no bandwidth, and the dry run calls that row certain. Letting the restoration go first in half of the runs did not make the row uncertain, so that change was dropped.
+`KnownSeedDryRuns.StillMissTheDetourOfAVictim` expects the failure.
 
 ## The nominal order
 

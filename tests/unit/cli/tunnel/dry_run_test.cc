@@ -1,6 +1,8 @@
 // Each dry run is compared with the real run, which changes a simulated network.
 #include "cli/tunnel/dry_run.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <cstdlib>
 #include <random>
 
@@ -390,6 +392,11 @@ TEST(KnownSeedDryRuns, LetTheNextWaveOvertakeAVictim) {
 
 TEST(KnownSeedDryRuns, LetARestoreEndBeforeAVictimReturns) {
   EXPECT_GT(RandomTableTrial(50'841, /*scale=*/1).run_trial().uncertain_count, 0);
+}
+
+// An expected failure: see the open case in journal/dry-run-model.md.
+TEST(KnownSeedDryRuns, StillMissTheDetourOfAVictim) {
+  EXPECT_NONFATAL_FAILURE(RandomTableTrial(61'604, /*scale=*/1).run_trial(), "t8 was predicted to be ok");
 }
 
 unsigned read_setting(const char* name, unsigned default_value) {
